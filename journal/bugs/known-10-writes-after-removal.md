@@ -51,12 +51,27 @@ Tests: `a_server_that_returns_with_a_slow_clock_marks_no_earlier_run`, `a_slow_s
 `a_holder_that_was_down_marks_nothing_that_the_others_had_saved_before_they_restarted`. Cost: two cases are again as they were before ages. A slow server's closed run escapes if it is saved
 before the server hears. And an open run's earlier, unsaved edits are marked if their server restarts between the revocation and hearing of it.
 
-**Still open.** A clock's error shows only when its server hears, so a run escapes if the clock is put right or the run is saved before that, or if the clock is a laptop's. Ages are not stored, and after a restart only the peer that gave a date can tell one.
-That one corrects no clock: a first form let it, and a peer that started with a fast clock would have had closed runs marked.
-Earlier edits of an open run are still marked if every server that held them took other changes after the revocation, and restarted or unloaded the document before it heard. A new document gets no mark if its peer reached all its neighbours, and they too had not heard, or if it had yet to notice a cut.
+**What was left.** A clock's error showed only when its server heard. So a run escaped if the clock was put right or the run was saved before that, or if the clock was a laptop's. Ages were not stored.
+Earlier edits of an open run were marked if every holder took other changes and restarted. A tester of that fix also found that a slow holder which restarted cleared a mark on every replica,
+since the date of its copy's growth was believed (`revoked_edit_is_cleared_by_slow_holder.py`).
 
-**Open, and new with the fix: a slow holder clears a mark.** A tester of the fix found it. A server that is 60 s slow only stores an open run's edit after the revocation, and restarts with the right time before it hears.
-`Vigil::held_at` believes the date of its copy's growth, so its word counts as prompt, and clears the edit on every replica. Before the fix the edit was marked. If that server restarts still slow and the revoking one restarts too, it was not marked before either.
-Test: `revoked_edit_is_cleared_by_slow_holder.py`. No fix was tried, and two were weighed. Not believing that date brings back the false marks of
-`a_holder_that_was_down_marks_nothing_that_the_others_had_saved_before_they_restarted`. Not believing it when it lies before the stint's start helps only runs that are younger than the clock's error.
-A lapse would have to say whether it rests on a date or on the steady clock, and the writer's own word would have to outrank a date.
+**Ages are gone.** All of those came from judging a clock at the moment of hearing, in memory. Evidence without any clock was weighed first, and is not enough: a run on the far side of a cut
+is concurrent with the revocation whether it came before or after, so causal order would mark all of it. What can be made durable is each clock's error.
+
+Each peer now learns the cluster's time on every new link, and writes a note if its own clock is off (`retract-sync/src/clocks/`). [load-9](load-9-sweep-takes-later-run.md) has that design. For marks:
+
+- A revocation's date, the moment of hearing, a run's start and a copy's growth all name their clock, and are corrected by the notes.
+- A run's end names none, so it is given by the clock that dated the run's start.
+- A summary stores up to 16 times at which its copy grew, in place of the last one. A time from a process that never met a server clears nothing.
+- A peer that has revoked without knowing its clock's error keeps the date back for the one round trip in which it learns that.
+- A lapse can say that the run's clock was ahead. The first form said only behind, and a fast laptop's earlier run was marked when its edit arrived before its end.
+
+Tests: the four stories that were open, that script, and six more in `stories/revoking.rs`. One is for a lead that proved true: a slow revoker's restart marked closed runs.
+Cost: up to 256 bytes in a summary. A run that is ended on another peer shows its end by its first peer's clock.
+
+**No fix is possible for one case.** Take a peer that is cut off, starts, takes a run and ends it, and starts again before it meets a server. In one history its clock is right, and it does that a minute before the revocation.
+In the other its clock is a minute slow during that one process, and it does it after. Its disk and every message are the same in both. Marking both would mark the earlier work of any laptop
+that is started offline and shut down again. So the date is believed, unless the clock was off before. An open run is marked.
+Test: `a_server_that_is_slow_between_two_restarts_while_it_is_cut_off_hides_no_closed_run`.
+
+**Still open.** A new document gets no mark if its peer reached all its neighbours, and they too had not heard, or if it had yet to notice a cut.

@@ -60,7 +60,7 @@ Test: `a_server_names_earlier_work_that_a_slow_offline_laptops_sweep_leaves_in_d
 Right clocks give no such run. Tests: `sweep_misses_work_of_fast_clock_put_right.py` and `a_sweep_names_earlier_work_on_a_fast_server_that_is_put_right_with_a_restart`.
 Cost: some 20 bytes a server, for at most 64, in each step of a sweep that missed a server and meets later work.
 
-**Still open.** Earlier work stays if the slow laptop has met no server since its process began, or if the fast server's last restart came after the run's date. All that the resume then sees is the same as with right clocks and a later run.
+**What was left.** Earlier work stayed if the slow laptop has met no server since its process began, or if the fast server's last restart came after the run's date. All that the resume then sees is the same as with right clocks and a later run.
 It would take clock readings that are kept on disk. A later run is taken if its clock was slow and nothing that answers shows it: the server was put right with a restart, or it is a laptop, and the run has seen no revert of the sweep's.
 Doubting every run of a restarted server would keep a sweep from finishing after any crash. Each has a story.
 
@@ -68,3 +68,26 @@ Doubting every run of a restarted server would keep a sweep from finishing after
 so the lag stood until the next link came up. A laptop whose clock has been set forward now asks for the time again with each beat, until a server answers. Cost: two small messages a link after such a setting.
 Test: `a_sweep_is_completed_on_a_server_if_the_laptops_clock_was_put_right_while_it_was_linked`. It stays open for a clock that is put right offline, which the laptop cannot tell from a sleep:
 `a_sweep_is_completed_on_a_server_if_the_laptops_clock_was_put_right_offline`. No text is wrong then.
+
+**The witness is gone, and so is that lag.** Every try above worked out a clock's past at the resume, from what a running process remembered. So each restart, drained server or laptop was a new hole.
+Causal order cannot replace clocks, since a run across a cut is concurrent with the sweep either way. Now the error is written down when it can be seen:
+
+- The cluster's time is the servers' median. A peer learns it on each new link, and keeps it by its steady clock while it is cut off.
+- If its wall clock is off, it writes a note, which spreads and is stored with the revocations. A laptop sends its own to a server.
+- After a step of its clock it notes bounds at once, and the exact error when it next meets a server. That also tells a sleep from a setting.
+- A sweep's name has one date. A replica corrects that and each run's by the notes. Within half a second of the sweep, the survey's readings still decide.
+- The first pass takes all that its survey found, so that no note can make it miss saved work.
+
+Two other forms were weighed. Dating every run by the cluster's time needs the same notes for a peer that starts while it is cut off. A time that never goes back would have every right clock write a note at each start, for ever, after one fast clock.
+
+Tests: the six stories in `stories/clocks.rs` that were open pass, and the five that accepted a run in doubt now want the right answer. Three are new.
+
+Cost: two small messages on each new link to a server, and every 30 s with a few neighbours. A note is about 80 bytes on every peer for good. Right clocks write none, but for two when a server starts with nobody in reach.
+A sweep's name is about 35 characters longer, and each step carries a version. If most servers' clocks are set back, runs in the repeated time can be in doubt on a resume.
+
+**No fix is possible for one case.** A peer is cut off, starts, takes a run, and starts again before it meets a server. In one history its clock is right, and the run came before the sweep. In the other it is slow during that one
+process, and the run came after. Its disk and every message are the same. The same holds for a fast clock, unless the heal comes before the run's date, and for a sweep that is begun in such a process. Doubting every such date would keep a sweep from completing
+whenever a laptop with a right clock was started offline and shut down. Test: `a_sweep_leaves_a_later_run_that_a_slow_server_dated_between_two_restarts_while_it_was_cut_off`.
+
+**A run that was restored since.** Where a run stood reverted when the sweep began, the sweep wrote nothing, so nothing showed that a later undo came after it. A retry then took the run back again. Such an undo is now judged by its date.
+The author's own undo of their own later revert spares nothing. Tests: `a_retry_leaves_a_run_that_was_taken_back_before_the_sweep_and_restored_since` and `an_author_does_not_escape_a_resume_by_reverting_a_run_and_undoing_that`.

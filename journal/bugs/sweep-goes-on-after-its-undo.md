@@ -15,3 +15,12 @@ Such an undo now leaves its note wherever the author has work in effect, and lis
 Tests: `an_undo_stops_a_sweep_whose_record_it_cannot_read`, and `sweep_goes_on_after_undo_without_record.py`, which showed it in 3 of 9 runs before and 0 of 6 after.
 
 **Cost.** One empty change and a second round trip in those documents. A resume after an undo no longer takes them back. By the code, a revert so large that it is planned on a copy can still land just after the note, until the undo is repeated.
+
+**From an offline laptop.** A tester of the core began a sweep on an offline laptop, and undid it on a server. That said `complete`, and the laptop's revert stood when it returned. An undo cannot wait for every laptop.
+So a reviewer's note now names the sweep, and a server that holds both undoes the revert in the note's name, unless that would lift someone else's. That also ends the race with a large revert above.
+An agent's note does not, since an agent may not undo a person's revert.
+Tests: `a_sweep_that_is_undone_on_a_server_stays_undone_when_its_offline_laptop_returns` and `sweep_on_laptop_outlasts_its_undo.py`. Cost: about 90 bytes in the note.
+
+**An agent called off its own sweeping.** A tester of the core had the swept agent undo a reviewer's sweep. That left the note wherever the sweep had yet to arrive, and the reviewer's resume said `complete`.
+The agent could as well have resumed the sweep there, and undone that as its own. A sweep's name now says that a reviewer began it, and then any other token gets 403 for both. A name can be made up, so the keys of its reverts say the same.
+Sweeps from before this keep their keys, and so the hole. Test: `sweep_is_called_off_by_its_agent.py`.

@@ -2,7 +2,6 @@
 the right time. No replica marks the edit. CONTROL=1: that holder's clock was always right.
 """
 
-# open, shows sometimes: known-10
 # needs: cc
 
 import os

@@ -4,8 +4,8 @@ mod cursor;
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerClock, PeerId,
-    Query, SURVEY_PAGE, SlowClock, Survey, Time, attribute,
+    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerClock, Query,
+    SURVEY_PAGE, Survey, Time, attribute,
 };
 use retract_text::{ChangeId, Key, Version};
 
@@ -149,30 +149,14 @@ pub struct Found {
     missed: u64,
     pub clock_ms: u64,
     pub clocks: Vec<PeerClock>,
-    pub clocks_within_ms: u64,
     pub slowest_clock_ms: u64,
-    pub slow_clocks: Vec<SlowClock>,
-    /// This peer, if it is one. No other laptop's clock is read.
-    pub laptop: Option<PeerId>,
-    /// As [`Node::clock_lag_ms`].
-    pub lag_ms: u64,
 }
 
 async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
     let only = caller.0.docs.as_ref().map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
-    let Survey {
-        documents: mut docs,
-        resume,
-        mut silent,
-        mut may_hide,
-        clock_ms,
-        slowest_clock_ms,
-        slow_clocks,
-        clocks,
-        clocks_within_ms,
-        ..
-    } = survey(api, caller, Query::Documents(Filter { reader, only, ..filter })).await?;
+    let Survey { documents: mut docs, resume, mut silent, mut may_hide, clock_ms, slowest_clock_ms, clocks, .. } =
+        survey(api, caller, Query::Documents(Filter { reader, only, ..filter })).await?;
     if api.core.peek(|node| is_guest(node, caller)) {
         // No server took the call, and any that answered now did so with the owner's rights.
         api.core.peek(|node| {
@@ -191,12 +175,8 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
         may_hide,
         missed,
         clocks,
-        clocks_within_ms,
         clock_ms,
         slowest_clock_ms,
-        slow_clocks,
-        laptop: api.core.peek(|node| node.profile().owner.is_some().then(|| node.id())),
-        lag_ms: api.core.with(|node, now| node.clock_lag_ms(now)),
     })
 }
 

@@ -9,7 +9,7 @@ use crate::access::Kind;
 use crate::extract::Caller;
 use crate::failure::{Failure, Result};
 
-fn is_reviewer(caller: &Caller) -> bool {
+pub fn is_reviewer(caller: &Caller) -> bool {
     caller.0.kind != Kind::Agent || caller.0.reviewer
 }
 

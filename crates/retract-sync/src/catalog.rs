@@ -138,7 +138,9 @@ impl Replica {
         {
             let old_ms = self.summary.changed_ms;
             self.summary.read_state(&loaded.document);
-            self.summary.note_grown(cx.now.unix_ms);
+            if self.state.is_whole() {
+                self.summary.note_grown(cx.date(), loaded.document.operations());
+            }
             self.summary.note_learnt(old_ms, cx.agenda.changes.learning_ms(cx.now));
             self.count_in_digests(cx);
             cx.agenda.changes.unannounced.insert(cx.doc);

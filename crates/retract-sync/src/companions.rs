@@ -10,9 +10,9 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use retract_text::{Change, ChangeId, Document, Key, Lift, RunId, Signature, Written};
+use retract_text::{Change, ChangeId, Document, Key, Lift, RevertInfo, RunId, Signature, Written};
 
-use crate::{DocId, Error, InForce, Node, Time, Trial};
+use crate::{DocId, Error, InForce, Node, Time, Trial, attribute};
 
 fn signed_with<'a>(document: &'a Document, signature: &'a Signature) -> impl Iterator<Item = RunId> {
     document.reverts_at(signature.time_ms).filter(move |&other| document.signature(other) == Some(signature))
@@ -84,13 +84,76 @@ pub fn lifted_by(document: &Document, revert: RunId) -> Vec<RunId> {
     companions(document, revert).into_iter().chain([revert]).filter_map(|it| document.undone_by_undo(it)).collect()
 }
 
-/// Undoes a copy of a request that turned up after another copy had been undone, as a companion of that undo.
-pub(crate) fn undo_late_copy(document: &mut Document) -> Option<Written> {
-    if !document.has_copies() || !document.has_new_reverts() {
+/// Undoes a revert that turned up after the undo that was meant for it.
+pub(crate) fn undo_late_revert(document: &mut Document) -> Option<Written> {
+    let orders = document.attributes(attribute::CALLED_OFF).count();
+    if !(document.has_copies() || orders > 0) || !document.has_new_reverts(orders) {
         return None;
     }
-    let (late, undo) = document.reverts().find_map(|undo| Some((late_part(document, undo)?, undo)))?;
-    document.undo(late, &document.signature(undo)?.for_companions(), None).ok()
+    let (late, signature) = late_copy(document).or_else(|| called_off_part(document))?;
+    document.undo(late, &signature, None).ok()
+}
+
+/// Of a request whose other copy has been undone. It is undone by a companion of that undo.
+fn late_copy(document: &Document) -> Option<(RunId, Signature)> {
+    let mut undos = document.reverts().take_while(|_| document.has_copies());
+    let (late, undo) = undos.find_map(|undo| Some((late_part(document, undo)?, undo)))?;
+    Some((late, document.signature(undo)?.for_companions()))
+}
+
+/// The keys of a sweep's reverts in one document. There is one, unless a replica made it while it lacked some of the work.
+pub struct SweepKeys {
+    pub name: String,
+    pub content: String,
+}
+
+impl SweepKeys {
+    /// Under no author's name, so that any reviewer's resumption finds the part done.
+    pub fn of(&self, part: usize) -> Key {
+        let suffix = if part == 0 { String::new() } else { format!(" {part}") };
+        Key::new("", &format!("sweep revert {}{suffix}", self.name), self.content.as_bytes())
+    }
+
+    /// Of the change by which an undo stops the sweep in a document that it has yet to reach.
+    pub fn called_off(&self) -> Key {
+        self.of(u32::MAX as usize)
+    }
+
+    /// An attribute for that change, with which any of the sweep's reverts that still turns up is undone in its name.
+    pub fn order_to_undo(&self) -> (String, String) {
+        (format!("{}{}", attribute::CALLED_OFF, self.name), self.content.clone())
+    }
+
+    /// The sweep's reverts, by part.
+    pub fn parts(&self, document: &Document) -> Vec<Vec<ChangeId>> {
+        (0..).map(|part| document.all_written_with(self.of(part))).take_while(|reverts| !reverts.is_empty()).collect()
+    }
+}
+
+/// Of a sweep that has been called off here, unless someone has undone it before or would be overruled.
+fn called_off_part(document: &Document) -> Option<(RunId, Signature)> {
+    document.attributes(attribute::CALLED_OFF).find_map(|(name, content)| {
+        let keys = SweepKeys { name: name[attribute::CALLED_OFF.len()..].to_owned(), content: content.to_owned() };
+        let reverts = keys.parts(document).concat();
+        let signature = document.signature(document.written_with(keys.called_off()).ok()??.run)?;
+        let own = Vec::from_iter(reverts.iter().flat_map(|revert| parts(document, revert.run)));
+        let undone = BTreeSet::from_iter(
+            own.first().into_iter().flat_map(|_| document.reverts()).filter_map(|it| document.undone_by_undo(it)),
+        );
+        let is_due = |info: &RevertInfo| {
+            !undone.contains(&info.revert) && info.undone_by.is_none() && !overrules(document, info, &own)
+        };
+        let late = own.iter().filter_map(|part| document.revert_info(*part)).find(is_due)?.revert;
+        let is_companion = reverts.iter().all(|revert| revert.run != late);
+        Some((late, if is_companion { signature.for_companions() } else { signature.clone() }))
+    })
+}
+
+/// Whether undoing one of a request's `own` parts would lift another reviewer's revert.
+fn overrules(document: &Document, part: &RevertInfo, own: &[RunId]) -> bool {
+    let alongside = InForce::new(document).on_any(&part.runs);
+    let others = alongside.iter().map(Rc::as_ref).filter(|other| !own.contains(&other.revert));
+    part.takes_back && Trial::new(document).first_lifted(part, others).is_some()
 }
 
 /// A part of what an undo names that it had not seen, unless lifting that would overrule another reviewer.
@@ -101,10 +164,7 @@ fn late_part(document: &Document, undo: RunId) -> Option<RunId> {
     let own: Vec<RunId> = parts(document, named).collect();
     let is_late = |part: &RunId| {
         document.revert_info(*part).is_some_and(|info| {
-            let alongside = InForce::new(document).on_any(&info.runs);
-            let others = alongside.iter().map(Rc::as_ref).filter(|other| !own.contains(&other.revert));
-            document.includes(&seen, &info.change.into()) == Ok(false)
-                && (!info.takes_back || Trial::new(document).first_lifted(&info, others).is_none())
+            document.includes(&seen, &info.change.into()) == Ok(false) && !overrules(document, &info, &own)
         })
     };
     parts_beyond(document, named, &done).into_iter().find(is_late).filter(|_| principal(document, undo).is_none())

@@ -137,8 +137,9 @@ impl Node {
         self.contacts.absences.remove(&peer);
         self.introduce_to(peer);
         self.begin_visit(peer);
+        // In this order, so that it knows how far its clock is off when it hears of a revocation.
+        self.ask_the_time(peer);
         self.ask_for_revocations(peer);
-        self.tell_the_time(peer);
         self.beat(peer);
         self.confirm_unsaved_with(peer);
         self.advance_all_requests();
@@ -221,6 +222,7 @@ impl Node {
 
     fn forget_link(&mut self, peer: PeerId) {
         if self.links.remove(peer).is_some() {
+            self.clocks.forget(peer);
             self.end_exchanges_with(peer);
         }
     }

@@ -6,15 +6,11 @@ use std::str::FromStr;
 
 use retract_text::Signature;
 
-use crate::{CLOCK_SLACK_MS, PeerId, Time, fold_name};
+use crate::clocks::{Date, Ledger};
+use crate::{PeerId, fold_name};
 
-/// Followed by a time, the peer whose clock gave it, and a revocation, it dates that. It spreads and is stored as one itself.
+/// Followed by a [`Date`] and a revocation, it dates that. It spreads and is stored as one itself.
 const DATE: &str = "at:";
-/// Followed by a duration and such a date, it says how old that is at least, by steady clocks. It travels with the date,
-/// and is never stored.
-const AGE: &str = "age:";
-/// Before the duration: it was read off a wall clock after a restart, and so shows no other clock to be slow.
-const GUESSED: &str = "~";
 
 /// Withdraws tokens and laptop credentials for good. Peers spread and store it in its printed form.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,41 +64,43 @@ impl FromStr for Revocation {
     }
 }
 
-fn parse_date(date: &str) -> Option<(u64, Option<PeerId>, &str)> {
-    let (when, revocation) = date.strip_prefix(DATE)?.split_once(':')?;
-    let (at_ms, by) = when.split_once('/').unwrap_or((when, ""));
-    Some((at_ms.parse().ok()?, by.parse().ok(), revocation))
+fn parse_date(entry: &str) -> Option<(Date, Revocation)> {
+    let (date, revocation) = entry.strip_prefix(DATE)?.split_once(':')?;
+    let mut parts = date.split('/');
+    let ms = parts.next()?.parse().ok()?;
+    let peer = parts.next().and_then(|peer| peer.parse().ok()).unwrap_or(PeerId(0));
+    let mark = parts.next().and_then(|mark| mark.parse().ok()).unwrap_or(0);
+    Some((Date { peer, mark, ms }, revocation.parse().ok()?))
 }
 
-/// What this peer knows of when a token was revoked.
+/// When a token was revoked, and when this peer heard of that or last started.
 #[derive(Clone, Copy)]
 pub(crate) struct Ending {
-    /// By the clock of the peer that took the revocation.
-    pub at_ms: u64,
-    /// By this peer's clock.
-    pub heard_ms: u64,
-    /// How far this peer's clock was behind the other, at least.
-    pub behind_ms: u64,
-    /// The latest that it can have been by this peer's steady clock, if its age has been told.
-    pub steady_ms: Option<i64>,
+    pub at: Date,
+    pub heard: Date,
 }
 
-/// The dated revocations.
+impl Ending {
+    /// The earliest that it was revoked and the latest that this peer heard, by the cluster's time.
+    pub fn times_ms(self, ledger: &Ledger) -> [u64; 2] {
+        let heard_ms = ledger.latest_ms(self.heard);
+        [ledger.lead(self.at).correct(self.at.ms)[0].min(heard_ms), heard_ms]
+    }
+}
+
+/// The dated revocations. Peers that take the same one apart each give it a date.
 #[derive(Default)]
 pub(crate) struct Endings {
     count: usize,
-    by_id: BTreeMap<u64, Ending>,
+    by_id: BTreeMap<u64, Vec<Ending>>,
     /// By the digest of a name, and then by the date of the last token that is covered.
-    by_name: BTreeMap<String, BTreeMap<u64, Ending>>,
-    /// For each date in the roster whose age is known: whether that is guessed, and its `steady_ms`.
-    timed: BTreeMap<String, (bool, i64)>,
+    by_name: BTreeMap<String, BTreeMap<u64, Vec<Ending>>>,
 }
 
 impl Endings {
-    /// The roster's entry that dates a revocation made now, and its age.
-    pub fn date(credential: &str, at_ms: u64, me: PeerId) -> Option<[String; 2]> {
-        let date = credential.parse::<Revocation>().ok().map(|_| format!("{DATE}{at_ms}/{me}:{credential}"))?;
-        Some([format!("{AGE}0:{date}"), date])
+    /// The roster's entry that dates a revocation.
+    pub fn date(credential: &str, Date { peer, mark, ms }: Date) -> Option<String> {
+        credential.parse::<Revocation>().ok().map(|_| format!("{DATE}{ms}/{peer}/{mark}:{credential}"))
     }
 
     pub fn len(&self) -> usize {
@@ -113,78 +111,26 @@ impl Endings {
         self.count == 0
     }
 
-    /// Grows with all that is learnt.
-    pub fn revision(&self) -> usize {
-        self.count + self.timed.len()
-    }
-
-    /// Of two dates for one revocation, the earlier counts.
-    fn entry(&mut self, date: &str, heard_ms: u64) -> Option<&mut Ending> {
-        let (at_ms, _, revocation) = parse_date(date)?;
-        let new = Ending { at_ms, heard_ms, behind_ms: 0, steady_ms: None };
-        let known = match revocation.parse().ok()? {
-            Revocation::Id(id) => self.by_id.entry(u64::from_str_radix(&id, 16).ok()?).or_insert(new),
+    /// Takes in a new entry of the roster's, if it is a date.
+    pub fn hear(&mut self, entry: &str, heard: Date) -> Option<()> {
+        let (at, revocation) = parse_date(entry)?;
+        let known = match revocation {
+            Revocation::Id(id) => self.by_id.entry(u64::from_str_radix(&id, 16).ok()?).or_default(),
             Revocation::Name { digest, until_ms } => {
-                self.by_name.entry(digest).or_default().entry(until_ms).or_insert(new)
+                self.by_name.entry(digest).or_default().entry(until_ms).or_default()
             }
             Revocation::Author { .. } => return None,
         };
-        known.at_ms = known.at_ms.min(new.at_ms);
-        Some(known)
-    }
-
-    /// Takes in a new entry of the roster's, if it is a date.
-    pub fn hear(&mut self, credential: &str, heard_ms: u64) {
-        self.count += usize::from(self.entry(credential, heard_ms).is_some());
-    }
-
-    /// The same for a stored one. The clock that gave a date can still tell its age.
-    pub fn recover(&mut self, credential: &str, me: PeerId, now: Time) {
-        self.hear(credential, now.unix_ms);
-        if let Some((at_ms, ..)) = parse_date(credential).filter(|(_, by, _)| *by == Some(me)) {
-            self.note_age(credential, now.unix_ms.saturating_sub(at_ms), true, now);
-        }
-    }
-
-    /// Takes the ages out of what came as the roster's entries.
-    pub fn hear_ages(&mut self, told: &mut Vec<String>, now: Time) {
-        told.retain(|entry| entry.strip_prefix(AGE).map(|age| self.hear_age(age, now)).is_none());
-    }
-
-    fn hear_age(&mut self, age: &str, now: Time) -> Option<()> {
-        let (age_ms, date) = age.split_once(':')?;
-        let guessed_ms = age_ms.strip_prefix(GUESSED);
-        self.note_age(date, guessed_ms.unwrap_or(age_ms).parse().ok()?, guessed_ms.is_some(), now)
-    }
-
-    fn note_age(&mut self, date: &str, age_ms: u64, is_guessed: bool, now: Time) -> Option<()> {
-        let known = self.entry(date, now.unix_ms)?;
-        let steady_ms = now.steady_ms.cast_signed().saturating_sub_unsigned(age_ms);
-        let behind_ms = known.at_ms.saturating_sub(now.unix_ms.saturating_sub(age_ms));
-        known.behind_ms = known.behind_ms.max(if behind_ms > CLOCK_SLACK_MS && !is_guessed { behind_ms } else { 0 });
-        known.steady_ms = Some(known.steady_ms.map_or(steady_ms, |it| it.min(steady_ms)));
-        let told = (is_guessed, steady_ms);
-        self.timed.entry(date.to_owned()).and_modify(|it| *it = told.min(*it)).or_insert(told);
+        known.push(Ending { at, heard: known.first().map_or(heard, |first| first.heard) });
+        self.count += 1;
         Some(())
     }
 
-    /// Adds the ages of those of the roster's entries that have one.
-    pub fn with_ages(&self, mut entries: Vec<String>, now: Time) -> Vec<String> {
-        let age = |date| {
-            let (is_guessed, steady_ms) = *self.timed.get(date)?;
-            let (sign, age_ms) =
-                (if is_guessed { GUESSED } else { "" }, now.steady_ms.cast_signed().abs_diff(steady_ms));
-            Some(format!("{AGE}{sign}{age_ms}:{date}"))
-        };
-        entries.extend(Vec::from_iter(entries.iter().filter_map(age)));
-        entries
-    }
-
-    /// The first revocation of the token that something was signed with.
-    pub fn of(&self, by: &Signature) -> Option<Ending> {
-        let token = by.token?;
-        let by_name = (!self.by_name.is_empty()).then(|| self.by_name.get(&name_digest(&by.author))).flatten();
-        let covering = by_name.into_iter().flat_map(|all| all.range(token.issued_ms..).map(|(_, ending)| ending));
-        covering.chain(self.by_id.get(&token.id)).min_by_key(|ending| ending.at_ms).copied()
+    /// The revocations of the token that something was signed with.
+    pub fn of(&self, by: &Signature) -> impl Iterator<Item = Ending> {
+        let by_name = by.token.filter(|_| !self.by_name.is_empty()).and_then(|token| {
+            Some(self.by_name.get(&name_digest(&by.author))?.range(token.issued_ms..).map(|(_, endings)| endings))
+        });
+        by_name.into_iter().flatten().chain(by.token.and_then(|token| self.by_id.get(&token.id))).flatten().copied()
     }
 }

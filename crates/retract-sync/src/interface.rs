@@ -260,26 +260,14 @@ pub struct Survey {
     pub clock_ms: u64,
     /// The lowest reading among them. Each was taken after the survey began.
     pub slowest_clock_ms: u64,
-    /// The few that are furthest behind the median, if that is by more than answers take. Unless most servers have
-    /// answered, the median may be slow itself, so then any counts.
-    pub slow_clocks: Vec<SlowClock>,
     /// Those of all that answered, slowest first.
     pub clocks: Vec<crate::PeerClock>,
-    /// They were read no further apart than this.
-    pub clocks_within_ms: u64,
     /// The servers that did not answer, those of `doubts`, and for a search by author any laptop that
     /// [is awaited](Status::awaited). Without any, nothing that was saved is left out.
     pub silent: Vec<PeerId>,
     pub doubts: BTreeMap<PeerId, Doubt>,
     /// The `silent` may hold the only copy of something that was saved.
     pub may_hide: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SlowClock {
-    pub peer: PeerId,
-    pub read_ms: u64,
-    pub behind_ms: u64,
 }
 
 /// Why a server's answer about documents may leave some out.

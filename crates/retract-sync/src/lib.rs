@@ -13,6 +13,7 @@
 //! | Who is in the cluster, and where a document lives | | `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
+//! | Which clocks are off | | `clocks` |
 //! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `runs` |
 //! | Finding what is missing | | `anti_entropy`, `lags`, `catch_up`, `handoff` |
 //! | Fetching it | `pull`, `transfer`, `merge`, `serve` | `exchanges` |
@@ -29,6 +30,7 @@ mod authors;
 mod bulk;
 mod catalog;
 mod catch_up;
+mod clocks;
 mod companions;
 mod config;
 mod contacts;
@@ -70,7 +72,8 @@ mod wire;
 
 pub use access::{Access, AccessAction, AccessChange};
 pub use authors::{AuthorWork, InForce, Trial};
-pub use companions::{companions, lifted_by, undone_with, without_copies};
+pub use clocks::{CLOCK_SLACK_MS, Date, Lead, Ledger, PeerClock, Reading};
+pub use companions::{SweepKeys, companions, lifted_by, undone_with, without_copies};
 pub use config::{Config, Tuning};
 pub use containment::{contain, contained_panics, is_containing};
 pub use drain::Hindrance;
@@ -86,4 +89,4 @@ pub use node::Node;
 pub use placement::Ring;
 pub use provenance::{Grant, Notary};
 pub use summary::{MAX_REPLICAS, MIN_REPLICAS, Summary, attribute};
-pub use survey::{CLOCK_SLACK_MS, PeerClock, Reading, SURVEY_PAGE};
+pub use survey::SURVEY_PAGE;

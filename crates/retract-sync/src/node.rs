@@ -8,6 +8,7 @@ use crate::actions::Actions;
 use crate::agenda::{Agenda, Index};
 use crate::anti_entropy::Digests;
 use crate::bulk::Subject;
+use crate::clocks::Clocks;
 use crate::contacts::Contacts;
 use crate::endings::Endings;
 use crate::gossip::Gossip;
@@ -67,6 +68,7 @@ pub struct Node {
     pub(crate) notary: Option<Notary>,
     pub(crate) keeping: Keeping,
     pub(crate) endings: Endings,
+    pub(crate) clocks: Clocks,
 }
 
 impl Node {
@@ -102,6 +104,7 @@ impl Node {
             tokens: BTreeMap::new(),
             notary: None,
             endings: Endings::default(),
+            clocks: Clocks::new(now, seed),
             keeping: recovered.blobs.get(provenance::BLOB).and_then(|bytes| Keeping::decode(bytes)).unwrap_or_default(),
         };
         node.clock = Clock::starting_at(node.random() >> 9);
@@ -110,7 +113,10 @@ impl Node {
         node.roster.is_founded |= founds;
         node.recover_doubts(&recovered.blobs);
         node.start_membership(me, key_mark, join, &recovered.blobs);
-        node.roster.revoked().iter().for_each(|credential| node.endings.recover(credential, node.me, node.now));
+        for entry in node.roster.revoked() {
+            node.clocks.hear(entry);
+            node.endings.hear(entry, node.clocks.date(node.me, now));
+        }
         node.examine_some();
         node
     }
@@ -180,6 +186,7 @@ impl Node {
             notary: self.notary.as_ref(),
             keeping: &self.keeping,
             endings: &self.endings,
+            clocks: &self.clocks,
             links: &mut self.links,
             disk: &mut self.disk,
             actions: &mut self.actions,
@@ -193,6 +200,7 @@ impl Node {
 
     /// Callers on several threads can read the clock in one order and arrive in another.
     pub(crate) fn enter(&mut self, now: Time) {
+        self.clocks.read(now);
         let now = Time { steady_ms: now.steady_ms.max(self.now.steady_ms), ..now };
         let before = std::mem::replace(&mut self.now, now);
         self.links.now_ms = now.steady_ms;
@@ -289,6 +297,7 @@ impl Node {
         self.review_losses();
         self.follow_roster();
         self.review_briefing();
+        self.review_clock();
         self.tick_links();
         self.announce_if_due();
         self.catch_up_some();
@@ -362,10 +371,14 @@ impl Node {
                 Message::Receipt { stamp, lacking } => self.on_receipt(from, stamp, lacking),
                 Message::AskRoster { buckets, revocations } => self.on_ask_roster(from, &buckets, revocations),
                 Message::Roster { members, revoked, whole_of } => self.on_roster(from, members, revoked, whole_of),
-                Message::AskRevocations { stamp, digest, count } => self.on_ask_revocations(from, stamp, digest, count),
+                Message::AskRevocations { stamp, digest, count, notes } => {
+                    self.on_ask_revocations(from, stamp, [digest, notes], count)
+                }
                 Message::Revocations { stamp, revoked } => self.on_revocations(from, stamp, revoked),
                 Message::Visitors(visitors) => self.on_visitors(from, visitors),
-                Message::Clock { unix_ms } => self.on_clock(from, unix_ms),
+                Message::AskTime { asked_ms, unix_ms } => self.on_ask_time(from, asked_ms, unix_ms),
+                Message::Time { asked_ms, unix_ms, cluster_ms } => self.on_time(from, asked_ms, unix_ms, cluster_ms),
+                Message::ClockNotes(notes) => self.on_clock_notes(from, notes),
                 Message::Survey { id, question } => self.on_survey(from, id, question),
                 Message::Report { id, number, report } => self.on_report(from, id, number, *report),
             }

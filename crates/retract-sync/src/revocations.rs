@@ -1,10 +1,12 @@
-//! Revoked credentials: a set that only grows, and spreads and is stored with the roster.
+//! Revoked credentials: a set that only grows, and spreads and is stored with the roster. Their dates are in it too, and
+//! so are the notes that correct dates.
 //!
 //! A peer that has been away cannot know what was revoked meanwhile. So each link begins with a question about that, and
 //! after a start or a sleep nobody is let in until every neighbour in reach has answered. With none in reach, all are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::clocks::Ledger;
 use crate::contacts::{DIALLED_MS, Reach};
 use crate::endings::Endings;
 use crate::roster::{self, Roster};
@@ -31,6 +33,8 @@ pub(crate) struct Revocations {
     /// Those that are not on this disk: before the roster's write, and during it.
     unstored: BTreeSet<String>,
     storing: BTreeSet<String>,
+    /// The dates that this peer has given without knowing how far its clock is off.
+    unchecked: Vec<String>,
     questions: BTreeMap<PeerId, Question>,
     /// From a start or a sleep until the neighbours have been heard: since when, and who has answered.
     returning: Option<(u64, BTreeSet<PeerId>)>,
@@ -62,11 +66,16 @@ impl Node {
         if credential.len() > MAX_REVOCATION_BYTES {
             return Err(Error::Refused("a credential's name has at most 200 bytes"));
         }
-        if self.roster.revoked().len() - self.endings.len() >= MAX_REVOCATIONS {
+        if self.own_revocations().1 as usize - self.endings.len() >= MAX_REVOCATIONS {
             return Err(Error::Refused("200,000 credentials have been revoked; make a new cluster key"));
         }
-        let date = Endings::date(credential, now.unix_ms, self.me).filter(|_| !self.is_revoked(credential));
-        self.merge_revocations(date.into_iter().flatten().chain([credential.to_owned()]).collect());
+        self.read_clock();
+        let date = Endings::date(credential, self.clocks.date(self.me, now)).filter(|_| !self.is_revoked(credential));
+        self.gossip
+            .revocations
+            .unchecked
+            .extend(date.clone().filter(|_| !self.clocks.is_settled() && self.has_company()));
+        self.merge_revocations(date.into_iter().chain([credential.to_owned()]).collect());
         self.follow_roster();
         Ok(())
     }
@@ -92,14 +101,19 @@ impl Node {
     }
 
     pub(crate) fn merge_revocations(&mut self, mut revoked: Vec<String>) {
-        self.endings.hear_ages(&mut revoked, self.now);
-        revoked.retain(|credential| self.roster.revoke(credential));
+        revoked.retain(|entry| self.roster.revoke(entry));
         if revoked.is_empty() {
             return;
         }
-        revoked.iter().for_each(|credential| self.endings.hear(credential, self.now.unix_ms));
+        for entry in &revoked {
+            self.clocks.hear(entry);
+            self.endings.hear(entry, self.clocks.date(self.me, self.now));
+        }
         self.gossip.revocations.unstored.extend(revoked.iter().cloned());
-        self.gossip.revocations.news.extend(self.endings.with_ages(revoked, self.now));
+        self.gossip.revocations.news.extend(revoked.iter().cloned());
+        if revoked.iter().all(|entry| Ledger::is_note(entry)) {
+            return self.gossip.store_in_time();
+        }
         self.gossip.hasten_store();
         self.actions.push_back(Action::Revoked);
         let links = self.links.open.iter();
@@ -204,27 +218,45 @@ impl Node {
         }
     }
 
-    fn send_question(&mut self, peer: PeerId, stamp: Stamp) {
-        let (digest, count) = (self.roster.revoked_digest(), self.roster.revoked().len() as u64);
-        self.links.send(peer, &Message::AskRevocations { stamp, digest, count });
+    /// The digest and the size of the set, without the notes.
+    fn own_revocations(&self) -> (u64, u64) {
+        let notes = &self.clocks.ledger;
+        (self.roster.revoked_digest() ^ notes.digest(), (self.roster.revoked().len() - notes.len()) as u64)
     }
 
-    pub(crate) fn on_ask_revocations(&mut self, from: PeerId, stamp: Stamp, digest: u64, count: u64) {
+    fn send_question(&mut self, peer: PeerId, stamp: Stamp) {
+        let ((digest, count), notes) = (self.own_revocations(), self.clocks.ledger.digest());
+        self.links.send(peer, &Message::AskRevocations { stamp, digest, count, notes });
+    }
+
+    pub(crate) fn on_ask_revocations(&mut self, from: PeerId, stamp: Stamp, [digest, notes]: [u64; 2], count: u64) {
         // This comes before any edit on a new link, so the end of a partition shows a revoked token nothing new. A peer
         // that has fewer was away, and must not hold up this one's clients unless this one was too.
         let is_answered =
             |peer: &PeerId| self.links.is_server(*peer) && !self.gossip.revocations.questions.contains_key(peer);
         let was_alone = !self.links.open.keys().any(is_answered);
-        let may_have_more = count >= self.roster.revoked().len() as u64 || (was_alone && count > 0);
-        let has_more = may_have_more && digest != self.roster.revoked_digest();
+        let (own_digest, own_count) = self.own_revocations();
+        let has_more = (count >= own_count || (was_alone && count > 0)) && digest != own_digest;
         self.gossip.revocations.questions.entry(from).and_modify(|question| question.has_more = has_more);
-        let revoked = self.revoked_unless(digest);
+        let revoked = self.revoked_unless(digest ^ notes);
         self.links.send(from, &Message::Revocations { stamp, revoked });
     }
 
-    /// What to tell a peer whose revocations have this digest.
+    /// What to tell a peer whose revocations have this digest. A mark is for good, so a date waits for its correction.
     pub(crate) fn revoked_unless(&self, digest: u64) -> Vec<String> {
-        self.endings.with_ages(self.roster.revoked_unless(digest), self.now)
+        let mut revoked = self.roster.revoked_unless(digest);
+        if self.clocks.is_learning() {
+            revoked.retain(|entry| !self.gossip.revocations.unchecked.contains(entry));
+        }
+        revoked
+    }
+
+    /// For when a server has told the time.
+    pub(crate) fn release_dates(&mut self) {
+        let Revocations { news, unchecked, .. } = &mut self.gossip.revocations;
+        if !self.clocks.is_learning() {
+            news.append(unchecked);
+        }
     }
 
     pub(crate) fn on_revocations(&mut self, from: PeerId, stamp: Stamp, revoked: Vec<String>) {

@@ -1,8 +1,9 @@
 //! What a peer knows about a document without loading it.
 
 use retract_text::{Document, Version};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::clocks::Date;
 use crate::{Access, PeerId};
 
 /// The document attributes that this crate reads.
@@ -19,6 +20,8 @@ pub mod attribute {
     /// Empty. Its signature names the token that made the document, which the import cannot. Only a peer that may
     /// have missed a revocation writes it.
     pub const CREATED: &str = "created";
+    /// Followed by a sweep's name. See [`crate::SweepKeys::order_to_undo`].
+    pub const CALLED_OFF: &str = "called-off/";
     /// Followed by a laptop's ID. Not empty while that laptop keeps a copy.
     pub const PIN: &str = "pin/";
 }
@@ -30,6 +33,7 @@ pub const MAX_REPLICAS: usize = 7;
 /// How far back, and over how many runs, a list's later pages can tell where its first had the document.
 pub(crate) const EARLIER_MS: u64 = 3_600_000;
 const MOST_EARLIER: usize = 512;
+const MOST_GROWTH: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -59,8 +63,39 @@ pub(crate) struct Earlier {
     times: Vec<u64>,
     /// When by this peer's clock its copy got each of its latest values of `changed_ms`, and that value.
     learnt: Vec<(u64, u64)>,
-    /// When by this peer's clock the copy last grew, at the latest. `None` if it came whole and has not grown.
-    grown_ms: Option<u64>,
+    /// Times at which the whole copy had grown, ever further apart. Empty if it came whole and has not grown.
+    #[serde(serialize_with = "store_growth", deserialize_with = "read_growth")]
+    growth: Vec<Growth>,
+}
+
+/// The first two are the form that had only a last time, and no count.
+#[derive(Serialize, Deserialize)]
+enum StoredGrowth<T> {
+    Never,
+    Last(u64),
+    Times(T),
+}
+
+fn store_growth<S: Serializer>(growth: &[Growth], out: S) -> Result<S::Ok, S::Error> {
+    StoredGrowth::Times(growth).serialize(out)
+}
+
+fn read_growth<'a, D: Deserializer<'a>>(stored: D) -> Result<Vec<Growth>, D::Error> {
+    Ok(if let StoredGrowth::Times(growth) = StoredGrowth::deserialize(stored)? { growth } else { Vec::new() })
+}
+
+/// By a [`Date`] of this peer's, its copy had so many operations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Growth {
+    mark: u32,
+    ms: u64,
+    pub operations: u32,
+}
+
+impl Growth {
+    pub fn date(&self, me: PeerId) -> Date {
+        Date { peer: me, mark: self.mark, ms: self.ms }
+    }
 }
 
 /// Keeps the entries of the latest period. The last one before it is the answer for its start.
@@ -173,22 +208,43 @@ impl Summary {
         keep_latest(learnt, |(at_ms, _)| *at_ms);
     }
 
-    /// For a summary that has been made anew, to replace `old`. `has_logged` if changes follow the copy's snapshot.
-    pub(crate) fn succeed(&mut self, old: &Self, has_logged: bool, now_ms: u64) {
+    /// For a summary that has been made anew, to replace `old`.
+    pub(crate) fn succeed(&mut self, old: &Self, now_ms: u64) {
         if !old.learnt().is_empty() {
             self.earlier.get_or_insert_default().learnt = old.learnt().to_vec();
         }
+        if !old.growth().is_empty() {
+            self.earlier.get_or_insert_default().growth = old.growth().to_vec();
+        }
         self.note_learnt(old.changed_ms, now_ms);
-        let grown_ms = if old.version == self.version { old.grown_ms() } else { has_logged.then_some(now_ms) };
-        grown_ms.inspect(|grown_ms| self.note_grown(*grown_ms));
     }
 
-    pub(crate) fn note_grown(&mut self, now_ms: u64) {
-        self.earlier.get_or_insert_default().grown_ms = Some(now_ms);
+    /// Makes room by dropping the entry whose neighbours are closest for its age.
+    pub(crate) fn note_grown(&mut self, now: Date, operations: u64) {
+        let growth = &mut self.earlier.get_or_insert_default().growth;
+        let Ok(operations) = u32::try_from(operations) else { return };
+        if growth.last().is_some_and(|last| last.operations == operations) {
+            return;
+        }
+        if growth.len() >= MOST_GROWTH {
+            let worth = |&at: &usize| {
+                let stood_ms = growth[at + 1].ms.abs_diff(growth[at - 1].ms);
+                (u128::from(stood_ms) << 20) / (u128::from(now.ms.abs_diff(growth[at].ms)) + 1)
+            };
+            let least = (1..growth.len() - 1).min_by_key(worth);
+            _ = least.map(|at| growth.remove(at));
+        }
+        growth.reserve_exact(1);
+        growth.push(Growth { mark: now.mark, ms: now.ms, operations });
     }
 
-    pub(crate) fn grown_ms(&self) -> Option<u64> {
-        self.earlier.as_ref()?.grown_ms
+    /// For a copy whose operations after so many are not the same as before, or not in the same order.
+    pub(crate) fn forget_growth_after(&mut self, operations: u64) {
+        self.earlier.iter_mut().for_each(|it| it.growth.retain(|grown| u64::from(grown.operations) <= operations));
+    }
+
+    pub(crate) fn growth(&self) -> &[Growth] {
+        self.earlier.as_ref().map_or(&[], |earlier| &earlier.growth)
     }
 
     fn learnt(&self) -> &[(u64, u64)] {

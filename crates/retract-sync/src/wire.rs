@@ -61,6 +61,8 @@ pub(crate) enum Message<'a> {
         stamp: Stamp,
         digest: u64,
         count: u64,
+        /// The digest of the notes on clocks, which the other two leave out.
+        notes: u64,
     },
     /// The sender's whole set, or nothing if the asker's is the same.
     Revocations {
@@ -77,10 +79,19 @@ pub(crate) enum Message<'a> {
         lacking: Vec<(DocId, Lack)>,
     },
     Visitors(Visitors),
-    /// What a server's clock reads, for a laptop whose link has just come up. From a laptop, it asks for that again.
-    Clock {
+    /// The sender's two clocks. Answered by `Time`.
+    AskTime {
+        asked_ms: u64,
         unix_ms: u64,
     },
+    /// A server's wall clock, and the cluster's time if it knows that.
+    Time {
+        asked_ms: u64,
+        unix_ms: u64,
+        cluster_ms: Option<u64>,
+    },
+    /// What a laptop has noted of its own clock.
+    ClockNotes(Vec<String>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | `handover/RUN/NUMBER/CHANGE` | When the stint began, at the operation of that number. The attribute's writer has its token. |
 //! | `lapse/RUN/CHANGE/removed/DIGEST` | `0`, and the last changes that the removal had seen. All of these count. |
-//! | `lapse/RUN/CHANGE/revoked/HEARD/DIGEST` | When the token was revoked, and the last changes that a server held when it heard of that. What the first to hear held is trusted, and what any held that heard promptly. The server that dated the stint adds `-MS` if its clock was so far behind. |
+//! | `lapse/RUN/CHANGE/revoked/HEARD/DIGEST` | When the token was revoked, and the last changes that a server held when it heard of that. What the first to hear held is trusted, and what any held that heard promptly. `-MS` or `+MS` follows if the clock that dated the run was so far behind or ahead, and the lowest of those counts. |
 
 use std::collections::BTreeSet;
 
@@ -49,14 +49,20 @@ pub struct Seen(Cuts);
 pub struct Revoked {
     pub at_ms: u64,
     pub heard_ms: u64,
-    /// How far the clock that dated the stint was behind the one that gave those two.
-    pub slow_by_ms: u64,
+    /// When the stint began, by the same clock as those two.
+    pub began_ms: u64,
+    /// How far the clock that dated the run and its end was ahead of that one.
+    pub lead_ms: i64,
 }
 
 impl Revoked {
     pub fn is_prompt(self) -> bool {
-        self.heard_ms <= self.at_ms.saturating_add(PROMPT_MS)
+        is_prompt(self.at_ms, self.heard_ms)
     }
+}
+
+fn is_prompt(at_ms: u64, heard_ms: u64) -> bool {
+    heard_ms <= at_ms.saturating_add(PROMPT_MS)
 }
 
 /// From what follows [`REVOKED`] in a lapse's name.
@@ -64,9 +70,9 @@ fn heard_in(name: &str) -> u64 {
     name.split('/').next().and_then(|ms| ms.parse().ok()).unwrap_or(u64::MAX)
 }
 
-/// From a lapse's value.
-fn slowness_in(value: &str) -> u64 {
-    value.rsplit_once(" -").and_then(|(_, ms)| ms.parse().ok()).unwrap_or(0)
+/// From a lapse's value: how far the run's clock was ahead, if that is said.
+fn lead_in(value: &str) -> Option<i64> {
+    value.rsplit_once(' ').filter(|(_, ms)| ms.starts_with(['-', '+']))?.1.parse().ok()
 }
 
 impl History {
@@ -113,8 +119,8 @@ impl History {
             };
             let (told, time_ms) =
                 (self.opening(self.find_run(writer).ok()?), self.attributes[value as usize].1.parse().ok()?);
-            let Signature { kind, token, origin, .. } = self.run_of(told.chain).opening.signature.clone();
-            let by = Signature { kind, token, origin, time_ms, ..self.run(run).opening.signature.clone() };
+            let Signature { kind, token, origin, nonce, .. } = self.run_of(told.chain).opening.signature.clone();
+            let by = Signature { kind, token, origin, nonce, time_ms, ..self.run(run).opening.signature.clone() };
             let is_sound =
                 seq > 0 && self.chain(chain).run == run && self.chain(chain).numbers::<true>().contains(&seq);
             is_sound.then_some(Stint { by, first: Op { chain, seq }, told, ops: Vec::new() })
@@ -202,11 +208,10 @@ impl Stint {
         };
         let mut revocations = under(REVOKED).filter_map(read);
         let revocation = revocations.next().map(|(heard_ms, at_ms, mut trusted)| {
-            let prompt =
-                revocations.take_while(|&(heard_ms, ..)| Revoked { at_ms, heard_ms, slow_by_ms: 0 }.is_prompt());
+            let prompt = revocations.take_while(|&(heard_ms, ..)| is_prompt(at_ms, heard_ms));
             trusted.extend(prompt.flat_map(|(.., held)| held));
-            let slow_by_ms = under(REVOKED).map(|(_, value, _)| slowness_in(value)).max().unwrap_or(0);
-            (heard_ms, at_ms.saturating_sub(slow_by_ms), trusted)
+            let lead_ms = under(REVOKED).filter_map(|(_, value, _)| lead_in(value)).min().unwrap_or(0);
+            (heard_ms, at_ms.saturating_add_signed(lead_ms), trusted)
         });
         let all = under(REMOVED).filter_map(read).chain(revocation);
         Ops::normalize(all.flat_map(|(_, revoked_ms, trusted)| self.beyond(history, &trusted, revoked_ms))).into_vec()
@@ -257,13 +262,6 @@ impl Document {
         }
         let stints = |run| history.stints(run).into_iter().map(move |stint| (history.run(run).id, stint));
         runs.into_iter().flat_map(stints).filter(|(_, stint)| test(&stint.by)).collect()
-    }
-
-    /// How many operations this replica had before so many latest changes.
-    pub fn operations_before_last(&self, changes: u64) -> u64 {
-        let graph = &self.history.graph;
-        let starts = std::iter::successors(Some(graph.len), |end| Some(graph.change_of(end.checked_sub(1)?).start));
-        starts.zip(0..=changes).last().map_or(0, |(start, _)| start.into())
     }
 
     /// Whether this replica had all of a stint when it held so many operations.
@@ -341,11 +339,14 @@ impl Document {
         held: u64,
         changed_ms: Option<u64>,
     ) -> Option<Lapse> {
-        let (history, Revoked { at_ms, heard_ms, slow_by_ms }) = (&self.history, revoked);
-        if stint.beyond(history, &[], at_ms.saturating_sub(slow_by_ms)).is_empty() {
+        let (history, Revoked { at_ms, heard_ms, began_ms, lead_ms }) = (&self.history, revoked);
+        let prefix = stint.prefix(history) + REVOKED;
+        let others = || history.attributes_under(prefix.clone());
+        let is_said = |(_, value, _): (_, &str, _)| lead_in(value).is_some();
+        let corrects = lead_ms != 0 && others().next().is_some() && !others().any(is_said);
+        if !corrects && stint.beyond(history, &[], at_ms.saturating_add_signed(lead_ms)).is_empty() {
             return None;
         }
-        let prefix = stint.prefix(history) + REVOKED;
         let was_held = |op: Op| u64::from(history.lv(op)) < held && u64::from(history.lv(stint.told)) < held;
         // The first to hear may have been behind.
         let clears_some = || {
@@ -356,19 +357,20 @@ impl Document {
             history.find_run(run).is_ok_and(|run| u64::from(history.lv(history.opening(run))) < held)
                 || heard_in(other) <= heard_ms && !(revoked.is_prompt() && clears_some())
         };
-        let others = || history.attributes_under(prefix.clone());
-        if others().any(stands) && (slow_by_ms == 0 || others().any(|(_, value, _)| slowness_in(value) > 0)) {
+        if !corrects && others().any(stands) {
             return None;
         }
         // Edits have no time of their own. So where some came before this server heard, none of the stint is trusted.
-        let ends = stint.ends(history).into_iter().filter_map(|(_, end_ms)| Some(end_ms?.saturating_add(slow_by_ms)));
+        let ends = stint
+            .ends(history)
+            .into_iter()
+            .filter_map(|(_, end_ms)| Some(end_ms?.saturating_add_signed(lead_ms.saturating_neg())));
         let is_last = |ops: &Ops| ops.end == history.chain(ops.chain).next_seq;
         let changed_ms = changed_ms.filter(|_| stint.ops.iter().any(is_last));
-        let began_ms = stint.by.time_ms.saturating_add(slow_by_ms);
         let went_on = began_ms > at_ms || ends.chain(changed_ms).any(|ms| at_ms < ms && ms <= heard_ms);
         let trusted = if went_on && !revoked.is_prompt() { Vec::new() } else { stint.last_where(was_held) };
-        let slowness = if slow_by_ms > 0 { format!(" -{slow_by_ms}") } else { String::new() };
-        let value = lapse_value(history, at_ms, &trusted) + &slowness;
+        let lead = if lead_ms == 0 { String::new() } else { format!(" {lead_ms:+}") };
+        let value = lapse_value(history, at_ms, &trusted) + &lead;
         Some((format!("{prefix}{heard_ms:020}/{:08x}", short_digest(value.as_bytes())), value))
     }
 }

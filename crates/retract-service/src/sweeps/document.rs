@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{Code, SweepAction, SweepStep, SweptDoc, SweptState};
-use retract_sync::{AuthorWork, DocId, InForce, RevertScope, lifted_by};
+use retract_sync::{AuthorWork, DocId, InForce, Ledger, Node, RevertScope, lifted_by};
 use retract_text::{ChangeId, Document, Preview, Report, RevertInfo, RunId, RunInfo, Unit};
 
 use super::clocks::Order;
@@ -36,7 +36,7 @@ pub async fn step(handle: Handle, name: Name, Body(request): Body<SweepStep>) ->
         (None, None, Some(until_ms)) => Bound::Until(until_ms),
         (None, None, None) => {
             let scope = plan.scope(&handle.api).await?;
-            let clocks = scope.clocks(&super::find(&handle.api, &handle.caller, &plan).await?);
+            let clocks = scope.clocks(&handle.api.core.peek(Node::clock_ledger));
             scope.bound(handle.doc, &clocks).unwrap_or(Bound::Only(Vec::new()))
         }
     };
@@ -47,7 +47,7 @@ pub async fn step(handle: Handle, name: Name, Body(request): Body<SweepStep>) ->
 /// A server that this replica could not ask may hold more of the author's work, and `error` then says so.
 pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAction, wait: u64) -> Result<SweptDoc> {
     if action != SweepAction::Look {
-        rights::require_taking_back(&handle.caller, &plan.author)?;
+        plan.require_steering(&handle.caller)?;
     }
     let (mut work, since) = (plan.work(bound)?, handle.api.core.with(|node, _| node.moment()));
     // Selecting catches up with the other replicas, one of which may have done this step already.
@@ -63,14 +63,20 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
         };
         only.extend(handle.read(unlisted).await?);
     }
+    let (widest, ledger) = (work.clone(), handle.api.core.peek(Node::clock_ledger));
     if let Bound::Cut(cut) = bound {
-        work.only = Some(handle.read(|document| Ok(cut.select(document, &plan.author, Order::Earlier))).await?);
+        let select = |document: &mut Document| {
+            let earlier = cut.select(document, &plan.author, &ledger, Order::Earlier);
+            let dates = earlier.iter().filter_map(|run| Some(document.signature(*run)?.time_ms));
+            Ok((dates.max().unwrap_or(0).min(widest.until_ms), Some(earlier)))
+        };
+        (work.until_ms, work.only) = handle.read(select).await?;
     }
     let may_go_on = action == SweepAction::Undo && !call_off(handle, plan, &work, wait).await?;
     let mut swept = visit_this_copy(handle, plan, work.clone(), action, wait).await?;
     if let Bound::Cut(cut) = bound
         && action != SweepAction::Undo
-        && let Some(doubt) = handle.read(|document| doubt(document, plan, cut, &work)).await?
+        && let Some(doubt) = handle.read(|document| doubt(document, plan, (cut, &ledger), &widest)).await?
     {
         return Ok(failed(swept, doubt));
     }
@@ -95,11 +101,15 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
 /// sure that this copy has every revert that the sweep will make.
 async fn call_off(handle: &Handle, plan: &Plan, work: &AuthorWork, wait: u64) -> Result<bool> {
     let note = handle.with(|node, now| {
-        let read =
-            |it: &mut Document| Ok::<_, Failure>((progress(it, plan, work)?, it.written_with(plan.called_off())?));
+        let read = |it: &mut Document| {
+            Ok::<_, Failure>((progress(it, plan, work)?, it.written_with(plan.keys().called_off())?))
+        };
         Ok(match node.read(now, handle.doc, read)?? {
             ((done, Some(_)), _) if done.is_empty() => {
-                Some(write_attributes(node, now, handle, &[], Some(plan.called_off()))?)
+                // An offline laptop can bring a revert at any time. An agent may not undo a person's.
+                let (name, value) = plan.keys().order_to_undo();
+                let order = Vec::from_iter(rights::is_reviewer(&handle.caller).then_some((&name[..], &value[..])));
+                Some(write_attributes(node, now, handle, &order, Some(plan.keys().called_off()))?)
             }
             (_, note) => note,
         })
@@ -113,8 +123,13 @@ async fn call_off(handle: &Handle, plan: &Plan, work: &AuthorWork, wait: u64) ->
 }
 
 /// Names the work that the sweep leaves because it may be later, and that keeps it from being complete.
-fn doubt(document: &Document, plan: &Plan, cut: &Cut, work: &AuthorWork) -> Result<Option<Failure>> {
-    let doubted = AuthorWork { only: Some(cut.select(document, &plan.author, Order::InDoubt)), ..work.clone() };
+fn doubt(
+    document: &Document,
+    plan: &Plan,
+    (cut, ledger): (&Cut, &Ledger),
+    work: &AuthorWork,
+) -> Result<Option<Failure>> {
+    let doubted = AuthorWork { only: Some(cut.select(document, &plan.author, ledger, Order::InDoubt)), ..work.clone() };
     Ok(progress(document, plan, &doubted)?.1.map(|left| {
         let all = [runs_in_effect(document, &left), left.lifts(document)].concat();
         let mut names: Vec<String> = all.iter().take(MOST_NAMED).map(RunId::to_string).collect();
@@ -130,7 +145,7 @@ fn doubt(document: &Document, plan: &Plan, cut: &Cut, work: &AuthorWork) -> Resu
 /// A sweep leaves out what others have taken back already, so it is complete only once their reverts are saved too.
 async fn others_are_saved(handle: &Handle, plan: &Plan, work: &AuthorWork, wait: u64) -> Result<bool> {
     let relied_on = |document: &mut Document| {
-        let own: BTreeSet<RunId> = parts(document, plan).iter().flatten().map(|change| change.run).collect();
+        let own: BTreeSet<RunId> = plan.keys().parts(document).iter().flatten().map(|change| change.run).collect();
         let is_theirs = |revert: &RunId| document.signature(*revert).is_some_and(|it| it.author == work.author);
         let lifts = document.reverts().filter(is_theirs).filter_map(|it| document.revert_info(it)?.undone_by);
         let reverts: BTreeSet<RunId> =
@@ -156,7 +171,8 @@ async fn visit_this_copy(
         let (mut done, left) = node.read(now, handle.doc, |document| progress(document, plan, &work))??;
         match left {
             Some(left) if action == SweepAction::Revert => {
-                let (signature, key) = (node.sign(now, &handle.caller.writer(), &plan.reason), plan.key(done.len()));
+                let (signature, key) =
+                    (node.sign(now, &handle.caller.writer(), &plan.reason), plan.keys().of(done.len()));
                 done.push(vec![node.take_back(
                     now,
                     handle.doc,
@@ -181,7 +197,7 @@ async fn visit_this_copy(
         whole = Some(whole.into_iter().fold(part, |part, earlier| join(earlier, part)));
     }
     match whole {
-        None => match handle.read(|document| Ok(document.written_with(plan.called_off())?)).await? {
+        None => match handle.read(|document| Ok(document.written_with(plan.keys().called_off())?)).await? {
             Some(note) => {
                 let runs =
                     |it: &mut Document| Ok(describe(handle.doc, it, &runs_in_effect(it, &work), &work.lifts(it)));
@@ -206,7 +222,7 @@ async fn visit_this_copy(
 async fn write_if_slow(handle: &Handle, plan: &Plan, work: &AuthorWork) -> Result<()> {
     let next = |document: &mut Document| {
         let (done, left) = progress(document, plan, work)?;
-        Ok(left.map(|left| (left.selection(document), RevertScope::Author(left), plan.key(done.len()))))
+        Ok(left.map(|left| (left.selection(document), RevertScope::Author(left), plan.keys().of(done.len()))))
     };
     if let Some((selection, target, key)) = handle.read(next).await?
         && reverts::write_if_slow(handle, (&target, &selection), &Default::default(), &plan.reason, Some(key))
@@ -222,12 +238,12 @@ async fn write_if_slow(handle: &Handle, plan: &Plan, work: &AuthorWork) -> Resul
 ///
 /// There is one, unless a replica made it while it lacked some of the work. That is then the next part.
 fn progress(document: &Document, plan: &Plan, work: &AuthorWork) -> Result<(Vec<Vec<ChangeId>>, Option<AuthorWork>)> {
-    let Some(first) = document.written_with(plan.key(0))? else {
-        let is_none = document.written_with(plan.called_off())?.is_some()
+    let Some(first) = document.written_with(plan.keys().of(0))? else {
+        let is_none = document.written_with(plan.keys().called_off())?.is_some()
             || (runs_in_effect(document, work).is_empty() && work.lifts(document).is_empty());
         return Ok((Vec::new(), (!is_none).then(|| work.clone())));
     };
-    let done = parts(document, plan);
+    let done = plan.keys().parts(document);
     let missed = missed_by(document, &done.concat(), work);
     let goes_on = !missed.is_empty() && !last_toggle(document, first.run)?.1;
     Ok((done, goes_on.then(|| AuthorWork { only: Some(missed), ..work.clone() })))
@@ -256,10 +272,6 @@ pub fn missed_by(document: &Document, parts: &[ChangeId], work: &AuthorWork) -> 
     runs.into_iter().chain(lifts).collect()
 }
 
-fn parts(document: &Document, plan: &Plan) -> Vec<Vec<ChangeId>> {
-    (0..).map(|part| document.all_written_with(plan.key(part))).take_while(|reverts| !reverts.is_empty()).collect()
-}
-
 /// Reverts that were made at once on two replicas name many of the same runs.
 fn join(mut whole: SweptDoc, part: SweptDoc) -> SweptDoc {
     let (runs, places): (BTreeSet<_>, BTreeSet<_>) =
@@ -277,11 +289,11 @@ fn join(mut whole: SweptDoc, part: SweptDoc) -> SweptDoc {
 }
 
 fn is_undone(document: &Document, plan: &Plan) -> Result<bool> {
-    document.written_with(plan.key(0))?.map_or(Ok(false), |first| Ok(last_toggle(document, first.run)?.1))
+    document.written_with(plan.keys().of(0))?.map_or(Ok(false), |first| Ok(last_toggle(document, first.run)?.1))
 }
 
 fn check_all_restored(document: &Document, plan: &Plan, whole: SweptDoc) -> Result<SweptDoc> {
-    Ok(match parts(document, plan).iter().flatten().try_for_each(|revert| check_restored(document, revert.run)) {
+    Ok(match plan.keys().parts(document).iter().flatten().try_for_each(|revert| check_restored(document, revert.run)) {
         Err(failure) if whole.error.is_none() => failed(whole, failure),
         _ => whole,
     })

@@ -17,7 +17,7 @@ use http_body_util::BodyExt;
 use retract_api::{
     Code, ErrorReply, Read, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, Wait, limits,
 };
-use retract_sync::{DocId, Filter, Listing};
+use retract_sync::{DocId, Filter, Listing, Node};
 
 use self::document::{failed, pending};
 pub use self::document::{missed_by, step};
@@ -53,7 +53,16 @@ pub(super) async fn start(
     let nonce = key
         .as_ref()
         .map_or_else(|| api.core.random(), |key| DocId::for_key(caller.author(), &format!("sweep {key}")).0);
-    let plan = Plan { nonce, author, since_ms, until_ms, began_ms: 0, reason, witness: None };
+    let plan = Plan {
+        nonce,
+        author,
+        since_ms,
+        until_ms,
+        began_ms: 0,
+        reason,
+        start: None,
+        is_reviewers: rights::is_reviewer(&caller),
+    };
     let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
     let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
     let found = find(&sweeper.api, &sweeper.caller, &sweeper.plan).await?;
@@ -69,7 +78,8 @@ pub(super) async fn start(
     }
     let scope = previewed.unwrap_or_else(|| Scope::so_far(&found));
     let (Sweeper { api, caller, plan, .. }, wait) = (&mut sweeper, wait_ms(request.wait_ms));
-    let (scope, record) = plan.settle(api, caller, scope, [stored_key, first_releases_key], wait).await?;
+    let (settled, record) = plan.settle(api, caller, scope.clone(), [stored_key, first_releases_key], wait).await?;
+    let scope = if settled.starts_as(&scope) { settled.with_all_of(&found) } else { settled };
     let record_saved = record.map(|change| saved(api, plan.record(), change, wait));
     let reply = sweeper.run(found, scope, request.wait_ms).await?;
     OptionFuture::from(record_saved).await.transpose()?;
@@ -124,7 +134,7 @@ struct Sweeper {
 impl Sweeper {
     fn new(api: Api, caller: Caller, headers: HeaderMap, plan: Plan, action: SweepAction) -> Result<Self> {
         if action != SweepAction::Look {
-            rights::require_taking_back(&caller, &plan.author)?;
+            plan.require_steering(&caller)?;
         }
         let mut held = api.pace.account(&caller).hold()?;
         held.grow(SWEEP_BYTES)?;
@@ -143,7 +153,7 @@ impl Sweeper {
     }
 
     async fn run(self, found: Found, scope: Scope, wait: Option<u64>) -> Result<Reply<Sweep>> {
-        let clocks = scope.clocks(&found);
+        let clocks = scope.clocks(&self.api.core.peek(Node::clock_ledger));
         let Found { docs: mut found, unreachable, .. } = found;
         found.sort_by(|(a, first), (b, second)| (&first.title, a).cmp(&(&second.title, b)));
         let in_scope = |(doc, listing): (DocId, Listing)| {

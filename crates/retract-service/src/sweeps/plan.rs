@@ -5,25 +5,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use retract_api::{Code, SweptDoc};
-use retract_sync::{AuthorWork, DocId, MIN_REPLICAS, Need, NewDocument, PeerId, attribute};
-use retract_text::{ChangeId, Document, Key, RunId, Signature, Version};
+use retract_sync::{
+    AuthorWork, CLOCK_SLACK_MS, DocId, Ledger, Listing, MIN_REPLICAS, Need, NewDocument, PeerId, SweepKeys, attribute,
+};
+use retract_text::{ChangeId, Document, Key, RevertInfo, RunId, Signature, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::clocks::{Clocks, Order, Witness};
-use crate::Api;
+use super::clocks::{Clocks, Order, Start};
 use crate::docs::Found;
 use crate::extract::{Caller, check_name, parse_doc, parse_run, to_json, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::written;
+use crate::{Api, rights};
 
 /// Each starts a kind of packed text, and carries its format's version.
-const NAME: &str = "s1";
-const NAME_WITH_WITNESS: &str = "s2";
-const SCOPE: &str = "r2";
-const SCOPE_WITHOUT_CLOCKS: &str = "r1";
+const NAME: &str = "s3";
+const SCOPE: &str = "r3";
+/// These have a [`Plan`] alone, and what follows it no longer counts.
+const EARLY_NAMES: [&str; 2] = ["s1", "s2"];
+/// Likewise for an [`EarlyScope`].
+const EARLY_SCOPES: [&str; 2] = ["r1", "r2"];
 const CUT: &str = "c1";
 const PREVIEW: &str = "p1";
+
+/// A record names no more of the clocks that are behind the median.
+const MOST_SLOW_CLOCKS: usize = 64;
 
 /// The attribute of a sweep's record that holds its scope.
 const RECORDED_SCOPE: &str = "scope";
@@ -47,11 +54,11 @@ pub enum Bound {
     Cut(Cut),
 }
 
-/// A bound for clocks that disagree, so that later work can be dated before earlier work.
+/// A bound that allows for clocks that disagree, by which later work can be dated before earlier work.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cut {
     /// What is earlier by these is within the bound. They are worked out for each pass.
-    clocks: Clocks,
+    clocks: Option<Clocks>,
     /// So is all that the copies held.
     seen: Version,
     /// None of that is dated later.
@@ -59,6 +66,10 @@ pub struct Cut {
 }
 
 impl Cut {
+    fn of(listing: &Listing, floor_ms: u64) -> Self {
+        Self { clocks: None, seen: listing.seen.clone(), latest_ms: listing.author_ms.max(floor_ms) }
+    }
+
     pub fn pack(&self) -> String {
         pack(CUT, self)
     }
@@ -69,17 +80,38 @@ impl Cut {
 
     /// An author's runs and reverts that began in this order with the sweep. A copy that lacks some of `seen` cannot tell
     /// for those that are dated ahead, and leaving some behind would be the worse mistake.
-    pub fn select(&self, document: &Document, author: &str, wanted: Order) -> BTreeSet<RunId> {
+    pub fn select(&self, document: &Document, author: &str, ledger: &Ledger, wanted: Order) -> BTreeSet<RunId> {
         let was_seen = |run: RunId, begun: &Signature| {
             begun.time_ms <= self.latest_ms && document.has_begun_in(&self.seen, run) != Ok(false)
         };
-        let order = |run: RunId, begun: &Signature| match self.clocks.order(begun) {
+        let by_date = |begun: &Signature| self.clocks.as_ref().map_or(Order::Later, |it| it.order(begun, ledger));
+        let order = |run: RunId, begun: &Signature| match by_date(begun) {
             order if order == Order::Earlier || !was_seen(run, begun) => order,
             _ => Order::Earlier,
         };
         let reverts = document.reverts().filter_map(|revert| Some((revert, document.signature(revert)?)));
         let theirs = document.runs().chain(reverts).filter(|(_, begun)| begun.author == author);
-        theirs.filter(|(run, begun)| order(*run, begun) == wanted).map(|(run, _)| run).collect()
+        let spared = self.restored_since(document, author, ledger);
+        theirs
+            .filter(|(run, begun)| !spared.contains(run) && order(*run, begun) == wanted)
+            .map(|(run, _)| run)
+            .collect()
+    }
+
+    /// A later undo is someone's decision, which stands. But an author does not escape by reverting a run and undoing that.
+    fn restored_since(&self, document: &Document, author: &str, ledger: &Ledger) -> BTreeSet<RunId> {
+        let is_later = |step: RunId| {
+            self.clocks.as_ref().zip(document.signature(step)).is_some_and(|(clocks, begun)| {
+                clocks.is_surely_later(begun, ledger) && document.has_begun_in(&self.seen, step) != Ok(true)
+            })
+        };
+        let is_decision = |undo: &RevertInfo| {
+            let is_own_doing = undo.signature.author == author && undo.undoes.is_none_or(is_later);
+            undo.whole && !undo.takes_back && !is_own_doing
+        };
+        let undos = document.reverts().filter(|&step| document.undone_by_undo(step).is_some() && is_later(step));
+        let runs = undos.filter_map(|undo| document.revert_info(undo)).filter(is_decision).flat_map(|undo| undo.runs);
+        runs.filter(|&run| !document.is_taken_back(run)).collect()
     }
 }
 
@@ -88,48 +120,55 @@ pub struct Scope {
     docs: BTreeMap<DocId, Bound>,
     /// The bound in every other document. `None` leaves them alone.
     elsewhere_ms: Option<u64>,
-    /// What the clocks that may have been slow read.
+    /// What the clocks read that were behind the median, if a server was silent.
     #[serde(skip)]
     slow_clocks: Vec<(PeerId, u64)>,
-    /// If a server was silent.
+    /// Goes with `elsewhere_ms`.
     #[serde(skip)]
-    witness: Option<Witness>,
+    start: Option<Start>,
 }
 
 impl Scope {
     pub fn until(time_ms: u64) -> Self {
-        Self { docs: BTreeMap::new(), elsewhere_ms: Some(time_ms), slow_clocks: Vec::new(), witness: None }
+        Self { docs: BTreeMap::new(), elsewhere_ms: Some(time_ms), slow_clocks: Vec::new(), start: None }
     }
 
-    /// All that the author has done so far, whatever the clocks say. Nothing begun from now on is stamped before the
-    /// slowest of them, and work that a faster one has stamped later than that is in the versions that were listed.
+    /// All that the author has done so far, whatever the clocks say. Work that is dated after the sweep's start is in the
+    /// versions that were listed.
     pub fn so_far(found: &Found) -> Self {
-        // Where peers are silent, so are their versions, and leaving work behind would be the worse mistake.
-        let (floor_ms, slow_clocks) = if found.unreachable.is_empty() {
-            (found.slowest_clock_ms, Vec::new())
-        } else {
-            (found.clock_ms, found.slow_clocks.iter().map(|clock| (clock.peer, clock.read_ms)).collect())
-        };
+        let start = Start::of(found);
+        let floor_ms = start.map_or(found.clock_ms, |start| start.floor_ms());
+        let is_slow = |behind_ms: i64| behind_ms > CLOCK_SLACK_MS.cast_signed() && !found.unreachable.is_empty();
+        let slow = found.clocks.iter().filter(|clock| is_slow(clock.behind_ms)).take(MOST_SLOW_CLOCKS);
+        let slow_clocks = Vec::from_iter(slow.map(|clock| (clock.peer, clock.reading.unix_ms)));
         let earliest_ms = slow_clocks.iter().map(|(_, read_ms)| *read_ms).fold(floor_ms, u64::min);
-        let later = found.docs.iter().filter(|(_, listing)| listing.author_ms > earliest_ms).map(|(doc, listing)| {
-            let (seen, latest_ms) = (listing.seen.clone(), listing.author_ms.max(floor_ms));
-            (*doc, Bound::Cut(Cut { clocks: Clocks::default(), seen, latest_ms }))
-        });
-        let witness = Witness::choose(found).filter(|_| !found.unreachable.is_empty());
-        Self { docs: later.collect(), elsewhere_ms: Some(floor_ms), slow_clocks, witness }
+        let later = found.docs.iter().filter(|(_, listing)| listing.author_ms > earliest_ms);
+        let docs = later.map(|(doc, listing)| (*doc, Bound::Cut(Cut::of(listing, floor_ms)))).collect();
+        Self { docs, elsewhere_ms: Some(floor_ms), slow_clocks, start }
     }
 
-    /// The servers that were silent when the sweep began may have been ahead of all that answered, or behind.
-    pub fn clocks(&self, found: &Found) -> Clocks {
-        let (floor_ms, recorded) = (self.elsewhere_ms.unwrap_or(0), &self.slow_clocks);
-        self.witness.map_or_else(|| Clocks::at(floor_ms, recorded), |it| it.look_back(found, floor_ms, recorded))
+    /// For the pass that has settled the scope: whatever it found is earlier, so no note can be wrong about that.
+    pub fn with_all_of(mut self, found: &Found) -> Self {
+        let cuts = self.elsewhere_ms.into_iter().flat_map(|floor_ms| {
+            found.docs.iter().map(move |(doc, listing)| (*doc, Bound::Cut(Cut::of(listing, floor_ms))))
+        });
+        self.docs.extend(cuts);
+        self
+    }
+
+    pub fn clocks(&self, ledger: &Ledger) -> Option<Clocks> {
+        Some(self.start?.look_back(ledger, &self.slow_clocks))
+    }
+
+    pub fn starts_as(&self, other: &Self) -> bool {
+        self.start.is_some() && self.start == other.start
     }
 
     /// What a dry run hands out, for [`Scope::previewed`].
     pub fn preview(author: &str, docs: &[SweptDoc]) -> String {
         let listed = |it: &SweptDoc| Some((parse_doc(&it.doc).ok()?, Bound::Only([&it.runs[..], &it.lifts].concat())));
         let docs = docs.iter().filter_map(listed).collect();
-        pack(PREVIEW, &(author, Self { docs, elsewhere_ms: None, slow_clocks: Vec::new(), witness: None }))
+        pack(PREVIEW, &(author, Self { docs, elsewhere_ms: None, slow_clocks: Vec::new(), start: None }))
     }
 
     pub fn previewed(author: &str, preview: &str) -> Result<Self> {
@@ -138,10 +177,10 @@ impl Scope {
         unpacked.map(|(_, scope)| scope).ok_or_else(wrong)
     }
 
-    pub fn bound(&self, doc: DocId, clocks: &Clocks) -> Option<Bound> {
+    pub fn bound(&self, doc: DocId, clocks: &Option<Clocks>) -> Option<Bound> {
         Some(match self.docs.get(&doc).cloned().or(self.elsewhere_ms.map(Bound::Until))? {
             Bound::Cut(cut) => Bound::Cut(Cut { clocks: clocks.clone(), ..cut }),
-            Bound::Until(_) if *clocks != Clocks::at(self.elsewhere_ms.unwrap_or(0), &[]) => {
+            Bound::Until(_) if clocks.is_some() => {
                 Bound::Cut(Cut { clocks: clocks.clone(), seen: Version::default(), latest_ms: 0 })
             }
             bound => bound,
@@ -167,31 +206,43 @@ pub struct Plan {
     pub reason: String,
     /// Goes with `began_ms`.
     #[serde(skip)]
-    pub witness: Option<Witness>,
+    pub start: Option<Start>,
+    /// A reviewer began it, so only reviewers go on with it or undo it. Its keys say so too, since anyone can make up a name.
+    #[serde(skip)]
+    pub is_reviewers: bool,
 }
 
 impl Plan {
     pub fn name(&self) -> String {
-        self.witness.map_or_else(|| pack(NAME, self), |witness| pack(NAME_WITH_WITNESS, &(self, witness)))
+        match (self.start, self.is_reviewers) {
+            (None, false) => pack(EARLY_NAMES[0], self),
+            rest => pack(NAME, &(self, rest)),
+        }
     }
 
     pub fn parse(name: &str) -> Result<Self> {
-        let plan = unpack(NAME_WITH_WITNESS, name).map(|(plan, witness)| Self { witness: Some(witness), ..plan });
-        let plan = plan.or_else(|| unpack(NAME, name)).ok_or_else(|| Failure::new(Code::NotFound, "no such sweep"))?;
+        let plan = unpack(NAME, name).map(|(plan, (start, is_reviewers))| Self { start, is_reviewers, ..plan });
+        let plan = plan.or_else(|| EARLY_NAMES.iter().find_map(|prefix| unpack(prefix, name)));
+        let plan = plan.ok_or_else(|| Failure::new(Code::NotFound, "no such sweep"))?;
         check_name("author", &plan.author)?;
         check_name("reason", &plan.reason).map(|()| plan)
     }
 
-    /// Of a part of its work in each document. Under no author's name, so that any reviewer's resumption finds it done.
-    pub fn key(&self, part: usize) -> Key {
-        let suffix = if part == 0 { String::new() } else { format!(" {part}") };
-        let name = format!("sweep revert {}{suffix}", URL_SAFE_NO_PAD.encode(self.nonce));
-        Key::new("", &name, &to_json(&(&self.author, self.since_ms, self.until_ms)))
+    /// For all but a look.
+    pub fn require_steering(&self, caller: &Caller) -> Result<()> {
+        rights::require_taking_back(caller, &self.author)?;
+        if self.is_reviewers && !rights::is_reviewer(caller) {
+            return Err(Failure::new(
+                Code::Forbidden,
+                "an agent may not resume or undo a reviewer's sweep; ask a person",
+            ));
+        }
+        Ok(())
     }
 
-    /// Of the empty change by which an undo stops the sweep in a document that it has yet to reach.
-    pub fn called_off(&self) -> Key {
-        self.key(u32::MAX as usize)
+    pub fn keys(&self) -> SweepKeys {
+        let content = String::from_utf8(to_json(&(&self.author, self.since_ms, self.until_ms))).expect("JSON is UTF-8");
+        SweepKeys { name: URL_SAFE_NO_PAD.encode(self.nonce) + if self.is_reviewers { "!" } else { "" }, content }
     }
 
     /// Hashed again, since a caller's own key for a new document could be the one that the nonce was made from.
@@ -203,7 +254,7 @@ impl Plan {
     pub fn work(&self, bound: &Bound) -> Result<AuthorWork> {
         let (until_ms, only) = match bound {
             Bound::Until(time_ms) => (self.until_ms.min(*time_ms), None),
-            Bound::Cut(cut) => (self.until_ms.min(cut.latest_ms.max(cut.clocks.latest_ms())), None),
+            Bound::Cut(_) => (self.until_ms, None),
             Bound::Only(ids) | Bound::UntilAnd(_, ids) => {
                 (self.until_ms, Some(ids.iter().map(|id| parse_run(id)).collect::<Result<BTreeSet<_>>>()?))
             }
@@ -222,7 +273,7 @@ impl Plan {
         wait: u64,
     ) -> Result<(Scope, Option<ChangeId>)> {
         if let (Some(time_ms), None) = (scope.as_time(), key) {
-            (self.began_ms, self.witness) = (time_ms, scope.witness);
+            (self.began_ms, self.start) = (time_ms, scope.start);
             return Ok((scope, None));
         }
         // Servers take a document from a laptop only if its owner is listed.
@@ -238,32 +289,36 @@ impl Plan {
                 // Its record holds no scope. The sweep took all the runs begun until the record was made.
                 let change = written(create(first_releases_key).await??);
                 let import = api.core.with(|node, now| node.read(now, doc, |record| record.run(change.run)))?;
+                self.is_reviewers = false;
                 self.began_ms = import.and_then(|import| import.closed_ms).ok_or_else(unrecorded)?;
                 return Ok((Scope::until(self.began_ms), Some(change)));
             }
             created => drop(created?),
         }
         // The scope is a change of its own, since two tries must build the same first change.
-        let (stored, once) =
-            (pack(SCOPE, &(&scope, &scope.slow_clocks, scope.witness)), Some(Key::new("", RECORDED_SCOPE, &[])));
-        let (change, scope) = api.core.with(|node, now| {
+        let (stored, once) = (
+            pack(SCOPE, &(&scope, &scope.slow_clocks, scope.start, self.is_reviewers)),
+            Some(Key::new("", RECORDED_SCOPE, &[])),
+        );
+        let (change, (scope, is_reviewers)) = api.core.with(|node, now| {
             let signature = node.sign(now, &caller.writer(), "");
             let write = |record: &mut Document| record.set_attributes(&[(RECORDED_SCOPE, &stored)], &signature, once);
             Ok::<_, Failure>((node.write(now, doc, write)?, node.read(now, doc, |record| recorded(record))??))
         })?;
-        (self.began_ms, self.witness) = scope.as_time().map_or((0, None), |time_ms| (time_ms, scope.witness));
+        self.is_reviewers = is_reviewers;
+        (self.began_ms, self.start) = scope.as_time().map_or((0, None), |time_ms| (time_ms, scope.start));
         Ok((scope, Some(change)))
     }
 
     pub(super) async fn scope(&self, api: &Api) -> Result<Scope> {
         if self.began_ms > 0 {
-            return Ok(Scope { witness: self.witness, ..Scope::until(self.began_ms) });
+            return Ok(Scope { start: self.start, ..Scope::until(self.began_ms) });
         }
         let doc = self.record();
         let read = async |stale| match api.core.request(Need::Open { doc, stale }, wait_ms(None)).await {
             Err(retract_sync::Error::NoSuchDocument) => Err(unrecorded()),
             Err(error) => Err(error.into()),
-            Ok(_) => api.core.with(|node, now| node.read(now, doc, |record| recorded(record)))?,
+            Ok(_) => api.core.with(|node, now| node.read(now, doc, |record| Ok(recorded(record)?.0)))?,
         };
         // A scope is written once, so this peer's copy will do while the record's homes are out of reach.
         match read(false).await {
@@ -273,14 +328,40 @@ impl Plan {
     }
 }
 
-fn recorded(record: &Document) -> Result<Scope> {
+/// A [`Bound`] as it was first recorded. The four bytes are zero.
+#[derive(Deserialize)]
+enum EarlyBound {
+    Until(u64),
+    Only(Vec<String>),
+    UntilAnd(u64, Vec<String>),
+    Cut(#[allow(dead_code)] [u8; 4], Version, u64),
+}
+
+#[derive(Deserialize)]
+struct EarlyScope(BTreeMap<DocId, EarlyBound>, Option<u64>);
+
+impl From<EarlyScope> for Scope {
+    fn from(EarlyScope(docs, elsewhere_ms): EarlyScope) -> Self {
+        let bound = |early| match early {
+            EarlyBound::Until(time_ms) => Bound::Until(time_ms),
+            EarlyBound::Only(ids) => Bound::Only(ids),
+            EarlyBound::UntilAnd(time_ms, ids) => Bound::UntilAnd(time_ms, ids),
+            EarlyBound::Cut(_, seen, latest_ms) => Bound::Cut(Cut { clocks: None, seen, latest_ms }),
+        };
+        let has_cuts = docs.values().any(|early| matches!(early, EarlyBound::Cut(..)));
+        let (docs, start) =
+            (docs.into_iter().map(|(doc, early)| (doc, bound(early))), elsewhere_ms.filter(|_| has_cuts));
+        Self { docs: docs.collect(), elsewhere_ms, slow_clocks: Vec::new(), start: start.map(Start::at) }
+    }
+}
+
+/// The scope, and whether a reviewer began the sweep.
+fn recorded(record: &Document) -> Result<(Scope, bool)> {
     let stored = record.attribute(RECORDED_SCOPE).ok_or_else(unrecorded)?;
-    let scope = unpack(SCOPE, stored).map(|(scope, slow_clocks, witness): (Scope, _, _)| Scope {
-        slow_clocks,
-        witness,
-        ..scope
-    });
-    scope.or_else(|| unpack(SCOPE_WITHOUT_CLOCKS, stored)).ok_or_else(unrecorded)
+    let scope = unpack(SCOPE, stored)
+        .map(|(scope, slow_clocks, start, is_reviewers)| (Scope { slow_clocks, start, ..scope }, is_reviewers));
+    let early = || EARLY_SCOPES.iter().find_map(|prefix| unpack::<EarlyScope>(prefix, stored));
+    scope.or_else(|| Some((early()?.into(), false))).ok_or_else(unrecorded)
 }
 
 fn unrecorded() -> Failure {

@@ -8,6 +8,7 @@ use retract_sync::Tuning;
 use serde_json::{Value, json};
 
 use super::claims::cut_off;
+use super::revoking::post_in;
 use super::{add_machine, pass, play, setup, terms, texts};
 use crate::calls::{Client, Request};
 use crate::tasks::Sim;
@@ -42,24 +43,22 @@ fn repair(sim: &Sim) {
 
 /// The first peer is cut off, and the agent writes on `writer`. A sweep is begun on `sweeper`, and after the heal the
 /// agent writes on `writer` again. `clocks` runs long before the first edit, before the sweep, after it, and before the
-/// resume. The sweep must leave the later run, and take the earlier one. If one of them is `doubted`, it must leave and
-/// name that instead, and be complete only once someone has taken it back.
-fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4], doubted: Option<usize>, why: &'static str) {
+/// resume. The sweep must leave the later run, and take the earlier one.
+fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4]) {
     for key in [None, Some("once")] {
         play(async move |sim, ada| {
             let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
             let write = async |find, replace| {
                 let edit = json!({"edits": [{"find": find, "replace": replace}], "wait_ms": 300});
-                let run = agent.require::<EditReply>(writer, &Request::post_in(doc, "/edits", edit)).await.unwrap().run;
-                let close = Request::post_in(doc, &format!("/runs/{run}/close"), json!({"wait_ms": 300}));
+                let run = agent.require::<EditReply>(writer, &post_in(doc, "/edits", edit)).await.unwrap().run;
+                let close = post_in(doc, &format!("/runs/{run}/close"), json!({"wait_ms": 300}));
                 agent.require::<Value>(writer, &close).await.unwrap();
-                run
             };
             clocks[0](sim);
             pass(sim, 100).await;
             cut_off(sim, &[0], 1);
             pass(sim, 5).await;
-            let earlier = write("30", "60").await;
+            write("30", "60").await;
             clocks[1](sim);
             pass(sim, 1).await;
             let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300, "key": key}));
@@ -68,28 +67,20 @@ fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4], doubted: Opti
             clocks[2](sim);
             cut_off(sim, &[0], -1);
             pass(sim, 10).await;
-            let runs = [earlier, write("days", "weeks").await];
+            write("days", "weeks").await;
             clocks[3](sim);
             pass(sim, 10).await;
             let resume = Request::post(&format!("/v1/sweeps/{}/resume", sweep.sweep.unwrap()), json!({}));
             let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
             pass(sim, 1).await;
-            let text = if doubted == Some(0) { "Pay in 60 weeks." } else { "Pay in 30 weeks." };
-            assert_eq!(texts(ada, doc).await, [text; 3], "{why}");
-            assert_eq!(resumed.complete, doubted.is_none(), "{why} {resumed:?}");
-            if let Some(which) = doubted {
-                let message = &resumed.docs[0].error.as_ref().unwrap().message;
-                assert!(message.contains(&runs[which]) && !message.contains(&runs[1 - which]), "{message}");
-                let revert = Request::post_in(doc, "/reverts", json!({"run": runs[which]}));
-                ada.require::<Value>(1, &revert).await.unwrap();
-                assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
-            }
+            assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
+            assert!(resumed.complete, "{resumed:?}");
         });
     }
 }
 
 fn assert_that_only_earlier_work_goes(writer: usize, sweeper: usize, [first, second, third]: [Fault; 3]) {
-    assert_sweep(writer, sweeper, [first, second, third, NONE], None, "");
+    assert_sweep(writer, sweeper, [first, second, third, NONE]);
 }
 
 #[test]
@@ -125,22 +116,21 @@ fn a_sweep_takes_earlier_work_on_a_fast_server_that_was_silent() {
 }
 
 #[test]
-fn a_sweep_names_earlier_work_on_a_fast_server_that_is_put_right_with_a_restart() {
-    assert_sweep(0, 1, [&|sim| fast(sim, 0), NONE, &repair, NONE], Some(0), "");
+fn a_sweep_takes_earlier_work_on_a_fast_server_that_is_put_right_with_a_restart() {
+    assert_sweep(0, 1, [&|sim| fast(sim, 0), NONE, &repair, NONE]);
 }
 
 #[test]
 fn a_later_run_on_a_right_clock_is_not_put_in_doubt_by_a_restart() {
     for writer in [0, 2] {
-        assert_sweep(writer, 1, [NONE, NONE, NONE, &|sim| (0..3).for_each(|it| restart(sim, it))], None, "");
+        assert_sweep(writer, 1, [NONE, NONE, NONE, &|sim| (0..3).for_each(|it| restart(sim, it))]);
     }
 }
 
 #[test]
-#[should_panic = "open: earlier work stays"]
-fn a_sweep_names_earlier_work_on_a_fast_server_that_restarts_after_its_date() {
+fn a_sweep_takes_earlier_work_on_a_fast_server_that_restarts_after_its_date() {
     let clocks: [Fault; 4] = [&|sim| sim.world().peers[0].set_skew(5_000), NONE, &repair, &|sim| restart(sim, 0)];
-    assert_sweep(0, 1, clocks, Some(0), "open: earlier work stays");
+    assert_sweep(0, 1, clocks);
 }
 
 #[test]
@@ -155,20 +145,20 @@ fn a_restart_with_right_clocks_puts_no_run_in_doubt() {
 }
 
 #[test]
-fn a_sweep_that_is_begun_alone_names_what_a_clock_that_is_put_right_with_a_restart_leaves_in_doubt() {
-    assert_sweep(1, 0, [&|sim| slow(sim, 0), NONE, &repair, NONE], Some(0), "");
+fn a_sweep_that_is_begun_alone_allows_for_a_clock_that_is_put_right_with_a_restart() {
+    assert_sweep(1, 0, [&|sim| slow(sim, 0), NONE, &repair, NONE]);
 }
 
 #[test]
 fn a_sweep_leaves_a_later_run_on_a_slow_server_that_was_silent_and_has_restarted() {
     assert_that_only_earlier_work_goes(0, 1, [&|sim| slow(sim, 0), NONE, &|sim| restart(sim, 0)]);
-    assert_sweep(0, 1, [&|sim| slow(sim, 0), NONE, NONE, &|sim| restart(sim, 0)], Some(1), "");
+    assert_sweep(0, 1, [&|sim| slow(sim, 0), NONE, NONE, &|sim| restart(sim, 0)]);
 }
 
 #[test]
 fn a_sweep_leaves_a_later_run_on_a_silent_server_whose_clock_is_set() {
     assert_that_only_earlier_work_goes(0, 1, [NONE, NONE, &|sim| slow(sim, 0)]);
-    assert_sweep(0, 1, [&|sim| slow(sim, 0), NONE, NONE, &|sim| right(sim, 0)], Some(1), "");
+    assert_sweep(0, 1, [&|sim| slow(sim, 0), NONE, NONE, &|sim| right(sim, 0)]);
 }
 
 #[test]
@@ -181,19 +171,16 @@ fn a_sweep_leaves_a_later_run_on_a_slow_server_although_those_that_answered_have
 }
 
 #[test]
-#[should_panic = "open: later work goes"]
 fn a_sweep_leaves_a_later_run_on_a_slow_server_that_is_then_put_right_with_a_restart() {
-    assert_sweep(0, 1, [&|sim| slow(sim, 0), NONE, NONE, &repair], Some(1), "open: later work goes");
+    assert_sweep(0, 1, [&|sim| slow(sim, 0), NONE, NONE, &repair]);
 }
 
 #[test]
-#[should_panic = "open: never complete"]
 fn a_sweep_that_is_begun_alone_is_completed_if_its_server_restarts_after_a_later_run() {
-    assert_sweep(1, 0, [NONE, NONE, NONE, &|sim| restart(sim, 0)], None, "open: never complete");
+    assert_sweep(1, 0, [NONE, NONE, NONE, &|sim| restart(sim, 0)]);
 }
 
 #[test]
-#[should_panic = "open: never complete"]
 fn a_sweep_that_is_begun_alone_is_completed_once_its_server_is_given_up() {
     play(async |sim, ada| {
         add_machine(sim, &setup(Tuning::default(), Options::default()), None);
@@ -215,12 +202,104 @@ fn a_sweep_that_is_begun_alone_is_completed_once_its_server_is_given_up() {
         let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
         let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
         assert!(resumed.unreachable.is_empty() && resumed.docs.iter().all(|doc| doc.revert.is_none()), "{resumed:?}");
-        assert!(resumed.complete, "open: never complete {resumed:?}");
+        assert!(resumed.complete, "{resumed:?}");
     });
 }
 
+/// It has met nobody since, so its clock's error is learnt only after the heal.
+fn restart_with(skew_ms: i64) -> impl Fn(&Sim) {
+    move |sim| {
+        sim.world().stop(0, false);
+        sim.world().peers[0].set_skew(skew_ms);
+        sim.world().start(0);
+    }
+}
+
+#[test]
+fn a_sweep_allows_for_a_server_that_starts_with_a_wrong_clock_while_it_is_cut_off() {
+    for (writer, sweeper) in [(0, 1), (1, 0), (0, 0)] {
+        for skew_ms in [SLOW_MS, -SLOW_MS] {
+            let fault = move |sim: &Sim| {
+                cut_off(sim, &[0], 1);
+                restart_with(skew_ms)(sim);
+            };
+            let fault: Fault = Box::leak(Box::new(fault));
+            assert_sweep(writer, sweeper, [fault, NONE, &|sim| cut_off(sim, &[0], -1), NONE]);
+        }
+    }
+}
+
+#[test]
+fn a_sweep_names_a_run_that_a_fast_server_dated_between_two_restarts_while_it_was_cut_off() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        cut_off(sim, &[0], 1);
+        restart_with(-SLOW_MS)(sim);
+        pass(sim, 5).await;
+        let edit = post_in(doc, "/edits", json!({"edits": [{"find": "30", "replace": "60"}], "wait_ms": 300}));
+        let run = agent.require::<EditReply>(0, &edit).await.unwrap().run;
+        pass(sim, 3).await;
+        restart_with(0)(sim);
+        pass(sim, 3).await;
+        let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
+        let name = ada.require::<Sweep>(1, &start).await.unwrap().sweep.unwrap();
+        cut_off(sim, &[0], -1);
+        pass(sim, 10).await;
+        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
+        let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
+        assert!(!resumed.complete && resumed.docs[0].error.as_ref().unwrap().message.contains(&run), "{resumed:?}");
+        assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
+        ada.require::<Value>(1, &Request::post_in(doc, "/reverts", json!({"run": run}))).await.unwrap();
+        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+    });
+}
+
+#[test]
+#[should_panic = "open: later work goes"]
+fn a_sweep_leaves_a_later_run_that_a_slow_server_dated_between_two_restarts_while_it_was_cut_off() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        cut_off(sim, &[0], 1);
+        pass(sim, 5).await;
+        let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
+        let name = ada.require::<Sweep>(1, &start).await.unwrap().sweep.unwrap();
+        restart_with(SLOW_MS)(sim);
+        pass(sim, 5).await;
+        let edit = post_in(doc, "/edits", json!({"edits": [{"find": "30", "replace": "60"}], "wait_ms": 300}));
+        agent.require::<EditReply>(0, &edit).await.unwrap();
+        restart_with(0)(sim);
+        cut_off(sim, &[0], -1);
+        pass(sim, 10).await;
+        ada.require::<Sweep>(1, &Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}))).await.unwrap();
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3], "open: later work goes");
+    });
+}
+
+#[test]
+fn a_sweep_that_hears_all_takes_all_work_although_most_clocks_were_fast() {
+    for restarts in [false, true] {
+        play(async move |sim, ada| {
+            let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+            (0..2).for_each(|peer| fast(sim, peer));
+            pass(sim, 15).await;
+            for (peer, find, replace) in [(0, "30", "60"), (2, "days", "weeks")] {
+                let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": replace}]}));
+                agent.require::<EditReply>(peer, &edit).await.unwrap();
+            }
+            (0..2).for_each(|peer| right(sim, peer));
+            (0..3).filter(|_| restarts).for_each(|peer| restart(sim, peer));
+            pass(sim, 15).await;
+            let start = Request::post("/v1/sweeps", json!({"author": "agent"}));
+            assert!(ada.require::<Sweep>(1, &start).await.unwrap().complete);
+            pass(sim, 1).await;
+            assert_eq!(texts(ada, doc).await, ["Pay in 30 days."; 3]);
+        });
+    }
+}
+
 /// A sweep misses a server. A slow laptop then begins a run, and the sweep is resumed.
-fn assert_that_a_later_run_on_a_slow_laptop_stays(has_earlier_work: bool, why: &'static str) {
+fn assert_that_a_later_run_on_a_slow_laptop_stays(has_earlier_work: bool) {
     play(async move |sim, ada| {
         let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("lee"));
         slow(sim, laptop);
@@ -243,24 +322,23 @@ fn assert_that_a_later_run_on_a_slow_laptop_stays(has_earlier_work: bool, why: &
         let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
         assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
         pass(sim, 1).await;
-        assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3], "{why}");
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
     });
 }
 
 #[test]
 fn a_sweep_leaves_a_run_that_has_seen_its_revert_whatever_its_date() {
-    assert_that_a_later_run_on_a_slow_laptop_stays(true, "");
+    assert_that_a_later_run_on_a_slow_laptop_stays(true);
 }
 
 #[test]
-#[should_panic = "open: later work goes"]
 fn a_sweep_leaves_a_later_run_on_a_slow_laptop_where_it_has_made_no_revert() {
-    assert_that_a_later_run_on_a_slow_laptop_stays(false, "open: later work goes");
+    assert_that_a_later_run_on_a_slow_laptop_stays(false);
 }
 
 /// A sweep is begun on an offline laptop with this clock, and resumed on a server. That must leave a later run, and take
-/// an earlier one, or else name it until the laptop has taken it.
-fn assert_that_a_laptops_sweep_takes_only_earlier_work(skew_ms: i64, restarts: bool, why: &'static str) {
+/// an earlier one.
+fn assert_that_a_laptops_sweep_takes_only_earlier_work(skew_ms: i64, restarts: bool) {
     play(async move |sim, ada| {
         let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("ada"));
         sim.world().peers[laptop].set_skew(skew_ms);
@@ -272,23 +350,16 @@ fn assert_that_a_laptops_sweep_takes_only_earlier_work(skew_ms: i64, restarts: b
         if restarts {
             restart(sim, laptop);
         }
-        let earlier = agent.require::<EditReply>(0, &edit("30", "60")).await.unwrap().run;
+        agent.require::<EditReply>(0, &edit("30", "60")).await.unwrap();
         pass(sim, 5).await;
         let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
         let name = ada.require::<Sweep>(laptop, &start).await.unwrap().sweep.unwrap();
         cut_off(sim, &[laptop], -1);
         pass(sim, 30).await;
-        let later = agent.require::<EditReply>(1, &edit("days", "weeks")).await.unwrap().run;
+        agent.require::<EditReply>(1, &edit("days", "weeks")).await.unwrap();
         let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
         let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
-        assert_eq!(resumed.complete, skew_ms == 0, "{why}");
-        if !resumed.complete {
-            let message = &resumed.docs[0].error.as_ref().unwrap().message;
-            assert!(message.contains(&earlier) && !message.contains(&later), "{message}");
-            for peer in [laptop, 1] {
-                assert!(ada.require::<Sweep>(peer, &resume).await.unwrap().complete);
-            }
-        }
+        assert!(resumed.complete, "{resumed:?}");
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
     });
@@ -297,17 +368,17 @@ fn assert_that_a_laptops_sweep_takes_only_earlier_work(skew_ms: i64, restarts: b
 #[test]
 fn a_sweep_that_is_begun_on_an_offline_laptop_is_completed_on_a_server() {
     for restarts in [false, true] {
-        assert_that_a_laptops_sweep_takes_only_earlier_work(0, restarts, "");
+        assert_that_a_laptops_sweep_takes_only_earlier_work(0, restarts);
     }
 }
 
 #[test]
-fn a_server_names_earlier_work_that_a_slow_offline_laptops_sweep_leaves_in_doubt() {
-    assert_that_a_laptops_sweep_takes_only_earlier_work(SLOW_MS, false, "");
+fn a_server_takes_earlier_work_for_a_slow_offline_laptops_sweep() {
+    assert_that_a_laptops_sweep_takes_only_earlier_work(SLOW_MS, false);
 }
 
 /// A slow laptop's clock is put right, while it is linked or after. Then it begins a sweep offline.
-fn assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(is_linked: bool, why: &'static str) {
+fn assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(is_linked: bool) {
     play(async move |sim, ada| {
         let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("ada"));
         slow(sim, laptop);
@@ -329,7 +400,7 @@ fn assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(is_linked: bool,
         pass(sim, 30).await;
         agent.require::<EditReply>(1, &edit("days", "weeks")).await.unwrap();
         let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
-        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete, "{why}");
+        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
     });
@@ -337,17 +408,15 @@ fn assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(is_linked: bool,
 
 #[test]
 fn a_sweep_is_completed_on_a_server_if_the_laptops_clock_was_put_right_while_it_was_linked() {
-    assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(true, "later work is in doubt");
+    assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(true);
 }
 
 #[test]
-#[should_panic = "open: later work is in doubt"]
 fn a_sweep_is_completed_on_a_server_if_the_laptops_clock_was_put_right_offline() {
-    assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(false, "open: later work is in doubt");
+    assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(false);
 }
 
 #[test]
-#[should_panic = "open: earlier work stays"]
-fn a_server_names_earlier_work_although_the_slow_laptop_has_restarted_offline() {
-    assert_that_a_laptops_sweep_takes_only_earlier_work(SLOW_MS, true, "open: earlier work stays");
+fn a_server_takes_earlier_work_although_the_slow_laptop_has_restarted_offline() {
+    assert_that_a_laptops_sweep_takes_only_earlier_work(SLOW_MS, true);
 }

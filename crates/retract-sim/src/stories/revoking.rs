@@ -1,12 +1,14 @@
 //! What a revoked token does on a server that has not heard.
 
+use http::Method;
 use retract_api::{DocCreated, EditReply, Places, RunOpened, Why};
 use retract_service::access::Kind;
-use retract_sync::DocId;
+use retract_store::Options;
+use retract_sync::{DocId, Tuning};
 use serde_json::{Value, json};
 
 use super::claims::cut_off;
-use super::{pass, play, terms};
+use super::{add_machine, pass, play, setup, terms};
 use crate::calls::{Client, Request, name};
 use crate::tasks::Sim;
 use crate::world::MS;
@@ -17,12 +19,27 @@ async fn revoke(sim: &Sim, peer: usize, bearer: &Client) {
     pass(sim, 2).await;
 }
 
+fn restart(sim: &Sim, peer: usize, skew_ms: i64) {
+    sim.world().stop(peer, false);
+    sim.world().peers[peer].set_skew(skew_ms);
+    sim.world().start(peer);
+}
+
+/// A peer that has restarted while it was cut off takes it too.
+pub fn post_in(doc: DocId, rest: &str, body: Value) -> Request {
+    Request::post_in(doc, rest, body).with_query("stale=true")
+}
+
 /// One closed run on the last server.
 async fn write(eve: &Client, doc: DocId, find: &str, replace: &str) {
+    write_on(2, eve, doc, find, replace).await;
+}
+
+async fn write_on(peer: usize, eve: &Client, doc: DocId, find: &str, replace: &str) {
     let edit = json!({"edits": [{"find": find, "replace": replace}], "wait_ms": 300});
-    let run = eve.require::<EditReply>(2, &Request::post_in(doc, "/edits", edit)).await.unwrap().run;
-    let close = Request::post_in(doc, &format!("/runs/{run}/close"), json!({"wait_ms": 300}));
-    eve.require::<Value>(2, &close).await.unwrap();
+    let run = eve.require::<EditReply>(peer, &post_in(doc, "/edits", edit)).await.unwrap().run;
+    let close = post_in(doc, &format!("/runs/{run}/close"), json!({"wait_ms": 300}));
+    eve.require::<Value>(peer, &close).await.unwrap();
 }
 
 /// On which the servers agree.
@@ -146,7 +163,6 @@ fn what_a_revoked_token_names_shares_and_creates_is_marked_until_each_is_settled
 }
 
 #[test]
-#[should_panic = "open: known-10"]
 fn a_slow_clock_that_is_put_right_before_its_server_hears_hides_no_run() {
     play(async |sim, ada| {
         sim.world().peers[2].set_skew(-60_000);
@@ -157,12 +173,11 @@ fn a_slow_clock_that_is_put_right_before_its_server_hears_hides_no_run() {
         sim.world().peers[2].set_skew(0);
         cut_off(sim, &[2], -1);
         pass(sim, 15).await;
-        assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "open: known-10");
+        assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())]);
     });
 }
 
 #[test]
-#[should_panic = "open: known-10"]
 fn a_slow_clock_hides_no_run_that_is_saved_before_its_server_hears() {
     play(async |sim, ada| {
         sim.world().peers[2].set_skew(-60_000);
@@ -173,8 +188,139 @@ fn a_slow_clock_hides_no_run_that_is_saved_before_its_server_hears() {
         pass(sim, 5).await;
         cut_off(sim, &[0], -1);
         pass(sim, 15).await;
+        assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())]);
+    });
+}
+
+#[test]
+fn a_wrong_clock_on_a_laptop_hides_no_run_and_marks_no_earlier_one() {
+    for (skew_ms, restarts) in [(-60_000, false), (-60_000, true), (60_000, false), (60_000, true)] {
+        play(async move |sim, ada| {
+            let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("eve"));
+            let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+            sim.world().peers[laptop].set_skew(if restarts { 0 } else { skew_ms });
+            pass(sim, 3).await;
+            let pin = Request { method: Method::PUT, ..Request::get(&format!("/v1/pins/{doc}")) };
+            eve.require::<Value>(laptop, &pin).await.unwrap();
+            cut_off(sim, &[laptop], 1);
+            restarts.then(|| restart(sim, laptop, skew_ms));
+            pass(sim, 5).await;
+            write_on(laptop, &eve, doc, "Pay", "Settle").await;
+            pass(sim, 3).await;
+            revoke(sim, 0, &eve).await;
+            write_on(laptop, &eve, doc, "days", "years").await;
+            cut_off(sim, &[laptop], -1);
+            pass(sim, 15).await;
+            assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "{skew_ms} {restarts}");
+        });
+    }
+}
+
+#[test]
+fn a_server_that_starts_with_a_wrong_clock_while_it_is_cut_off_changes_no_mark() {
+    for (peer, skew_ms) in [(0, -60_000), (0, 60_000), (2, -60_000), (2, 60_000)] {
+        play(async move |sim, ada| {
+            let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+            cut_off(sim, &[peer], 1);
+            restart(sim, peer, skew_ms);
+            pass(sim, 5).await;
+            write(&eve, doc, "Pay", "Settle").await;
+            pass(sim, 3).await;
+            revoke(sim, 0, &eve).await;
+            write(&eve, doc, "days", "years").await;
+            cut_off(sim, &[peer], -1);
+            pass(sim, 15).await;
+            assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "{peer} {skew_ms}");
+        });
+    }
+}
+
+/// Eve edits on the last server in a run that was opened on the first, before and after a revocation on the first. That
+/// is cut off with `apart`, and `faults` run before the second edit and after it.
+fn assert_that_only_the_later_edit_is_marked(apart: &'static [usize], closes: bool, faults: [fn(&Sim); 2]) {
+    play(async move |sim, ada| {
+        let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+        let open = Request::post_in(doc, "/runs", json!({"label": "Work"}));
+        let run = eve.require::<RunOpened>(2, &open).await.unwrap().run;
+        let edit = |find, replace| {
+            let edit = json!({"run": run, "edits": [{"find": find, "replace": replace}], "wait_ms": 300});
+            post_in(doc, "/edits", edit)
+        };
+        eve.require::<EditReply>(2, &edit("Pay", "Settle")).await.unwrap();
+        pass(sim, 3).await;
+        cut_off(sim, apart, 1);
+        faults[0](sim);
+        pass(sim, 5).await;
+        revoke(sim, 0, &eve).await;
+        eve.require::<EditReply>(2, &edit("days", "years")).await.unwrap();
+        if closes {
+            let close = post_in(doc, &format!("/runs/{run}/close"), json!({"wait_ms": 300}));
+            eve.require::<Value>(2, &close).await.unwrap();
+        }
+        pass(sim, 5).await;
+        faults[1](sim);
+        pass(sim, 3).await;
+        cut_off(sim, apart, -1);
+        pass(sim, 15).await;
+        marks(ada, doc).await;
+        pass(sim, 2).await;
+        assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())]);
+    });
+}
+
+#[test]
+fn a_holder_that_stores_an_edit_while_it_is_slow_and_restarts_clears_no_mark() {
+    assert_that_only_the_later_edit_is_marked(&[0], false, [|sim| restart(sim, 1, -60_000), |sim| restart(sim, 1, 0)]);
+    let both = |sim: &Sim| [(1, -60_000), (0, 0)].into_iter().for_each(|(peer, skew_ms)| restart(sim, peer, skew_ms));
+    assert_that_only_the_later_edit_is_marked(&[0], false, [|sim| restart(sim, 1, -60_000), both]);
+}
+
+#[test]
+fn a_server_that_is_slow_between_two_restarts_while_it_is_cut_off_hides_no_edit_of_an_open_run() {
+    assert_that_only_the_later_edit_is_marked(&[2], false, [|sim| restart(sim, 2, -60_000), |sim| restart(sim, 2, 0)]);
+}
+
+#[test]
+fn a_run_does_not_escape_by_being_ended_on_a_clock_that_has_fallen_behind() {
+    assert_that_only_the_later_edit_is_marked(&[2], true, [|sim| sim.world().peers[2].set_skew(-60_000), |_| {}]);
+    assert_that_only_the_later_edit_is_marked(&[2], true, [|sim| restart(sim, 2, -60_000), |_| {}]);
+    assert_that_only_the_later_edit_is_marked(&[0], true, [|sim| restart(sim, 2, -60_000), |sim| restart(sim, 2, 0)]);
+}
+
+#[test]
+#[should_panic = "open: known-10"]
+fn a_server_that_is_slow_between_two_restarts_while_it_is_cut_off_hides_no_closed_run() {
+    play(async |sim, ada| {
+        let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+        cut_off(sim, &[2], 1);
+        restart(sim, 2, -60_000);
+        pass(sim, 5).await;
+        revoke(sim, 0, &eve).await;
+        write(&eve, doc, "days", "years").await;
+        restart(sim, 2, 0);
+        cut_off(sim, &[2], -1);
+        pass(sim, 15).await;
         assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "open: known-10");
     });
+}
+
+#[test]
+fn a_slow_revoker_that_restarts_marks_no_earlier_run() {
+    for skew_ms in [-60_000, 0] {
+        play(async move |sim, ada| {
+            sim.world().peers[0].set_skew(-60_000);
+            let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+            pass(sim, 3).await;
+            cut_off(sim, &[0], 1);
+            write(&eve, doc, "Pay", "Settle").await;
+            pass(sim, 5).await;
+            revoke(sim, 0, &eve).await;
+            restart(sim, 0, skew_ms);
+            cut_off(sim, &[0], -1);
+            pass(sim, 15).await;
+            assert_eq!(marks(ada, doc).await, [], "{skew_ms}");
+        });
+    }
 }
 
 #[test]

@@ -1,12 +1,14 @@
 //! Sweeps that are resumed or undone with work that they have yet to reach.
 
-use retract_api::{EditReply, RevertList, RevertReply, Sweep};
+use http::Method;
+use retract_api::{EditReply, RevertList, RevertReply, Sweep, SweptState};
 use retract_service::access::Kind;
-use retract_sync::DocId;
+use retract_store::Options;
+use retract_sync::{DocId, Tuning};
 use serde_json::{Value, json};
 
 use super::claims::cut_off;
-use super::{pass, play, terms, texts};
+use super::{add_machine, pass, play, setup, terms, texts};
 use crate::calls::{Client, Request};
 
 /// One closed run on the first peer.
@@ -104,4 +106,74 @@ fn an_undo_stops_a_sweep_whose_record_it_cannot_read() {
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
     });
+}
+
+#[test]
+fn a_retry_leaves_a_run_that_was_taken_back_before_the_sweep_and_restored_since() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        let revert = Request::post_in(doc, "/reverts", json!({"run": write(&agent, doc, "30", "60").await}));
+        let revert = ada.require::<RevertReply>(0, &revert).await.unwrap().revert.unwrap();
+        let start = Request::post("/v1/sweeps", json!({"author": "agent", "key": "once"}));
+        assert!(ada.require::<Sweep>(0, &start).await.unwrap().complete);
+        ada.require::<Value>(0, &Request::post_in(doc, &format!("/reverts/{revert}/undo"), json!({}))).await.unwrap();
+        assert!(ada.require::<Sweep>(1, &start).await.unwrap().complete);
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
+    });
+}
+
+#[test]
+fn an_author_does_not_escape_a_resume_by_reverting_a_run_and_undoing_that() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        cut_off(sim, &[2], 1);
+        pass(sim, 5).await;
+        let revert = Request::post_in(doc, "/reverts", json!({"run": write(&agent, doc, "30", "60").await}));
+        pass(sim, 1).await;
+        let name = start(ada, 2).await;
+        pass(sim, 3).await;
+        let revert = agent.require::<RevertReply>(0, &revert).await.unwrap().revert.unwrap();
+        agent.require::<Value>(0, &Request::post_in(doc, &format!("/reverts/{revert}/undo"), json!({}))).await.unwrap();
+        cut_off(sim, &[2], -1);
+        pass(sim, 10).await;
+        assert!(step(ada, &name, "resume").await.complete);
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 days."; 3]);
+    });
+}
+
+#[test]
+fn a_sweep_that_is_undone_on_a_server_stays_undone_when_its_offline_laptop_returns() {
+    for is_reverted_again in [false, true] {
+        play(async move |sim, ada| {
+            let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("ada"));
+            let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+            let (run, adas) = (write(&agent, doc, "30", "60").await, write(ada, doc, "days", "weeks").await);
+            agent.require::<Value>(0, &Request::post_in(doc, "/reverts", json!({"run": adas}))).await.unwrap();
+            pass(sim, 3).await;
+            let pin = Request { method: Method::PUT, ..Request::get(&format!("/v1/pins/{doc}")) };
+            ada.require::<Value>(laptop, &pin).await.unwrap();
+            cut_off(sim, &[laptop], 1);
+            pass(sim, 5).await;
+            let name = start(ada, laptop).await;
+            pass(sim, 5).await;
+            assert!(step(ada, &name, "undo").await.complete);
+            if is_reverted_again {
+                ada.require::<Value>(0, &Request::post_in(doc, "/reverts", json!({"run": run}))).await.unwrap();
+            }
+            cut_off(sim, &[laptop], -1);
+            pass(sim, 15).await;
+            let text = if is_reverted_again { "Pay in 30 days." } else { "Pay in 60 days." };
+            assert_eq!(texts(ada, doc).await, [text; 3]);
+            let reverts: RevertList = ada.require(0, &Request::get_in(doc, "/reverts")).await.unwrap();
+            assert!(reverts.reverts.len() > 2, "the laptop has swept nothing");
+            if !is_reverted_again {
+                let sweep: Sweep = ada.require(1, &Request::get(&format!("/v1/sweeps/{name}"))).await.unwrap();
+                assert!(sweep.complete && sweep.docs[0].state == SweptState::Restored, "{sweep:?}");
+                assert!(step(ada, &name, "resume").await.complete);
+                assert_eq!(texts(ada, doc).await, [text; 3]);
+            }
+        });
+    }
 }

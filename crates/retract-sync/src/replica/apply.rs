@@ -7,7 +7,7 @@ use retract_text::{Change, ChangeId, Head, Patches, Received, Written};
 
 use super::orphans::Orphan;
 use super::{Context, Loaded, Replica};
-use crate::companions::undo_late_copy;
+use crate::companions::undo_late_revert;
 use crate::wire::{self, DocMessage, Stamp, Urgency};
 use crate::{Action, Changed, Error, PeerId};
 
@@ -160,7 +160,7 @@ impl Replica {
             && let Some(document) = self.loaded_mut().map(|loaded| &mut loaded.document)
             && let Some(written) = match cx.roster.get(cx.me).and_then(|me| me.profile.owner.as_ref()) {
                 Some(owner) => document.reconcile_as(owner),
-                None => document.reconcile().or_else(|| undo_late_copy(document)),
+                None => document.reconcile().or_else(|| undo_late_revert(document)),
             }
         {
             self.log_and_push(cx, written);

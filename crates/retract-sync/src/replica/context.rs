@@ -6,6 +6,7 @@ use retract_text::Change;
 use crate::actions::Actions;
 use crate::agenda::Agenda;
 use crate::anti_entropy::Digests;
+use crate::clocks::{Clocks, Date};
 use crate::endings::Endings;
 use crate::jobs::Work;
 use crate::knowledge::Knowledge;
@@ -83,6 +84,7 @@ pub(crate) struct Context<'a> {
     pub notary: Option<&'a Notary>,
     pub keeping: &'a Keeping,
     pub endings: &'a Endings,
+    pub clocks: &'a Clocks,
 
     // The outbox.
     pub links: &'a mut Links,
@@ -97,6 +99,10 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     pub fn is_writable(&self) -> bool {
         self.disk.check_writable(self.tuning).is_ok()
+    }
+
+    pub fn date(&self) -> Date {
+        self.clocks.date(self.me, self.now)
     }
 
     pub fn is_on_laptop(&self) -> bool {

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use retract_text::{AuthorKind, ChangeId, Document, Lapse, Revoked, RunId, Seen, Signature, Stint};
 
 use super::{Context, Loaded, Replica};
+use crate::Access;
+use crate::clocks::Date;
 use crate::endings::Ending;
-use crate::{Access, Time};
 
 const LAPSES_PER_CHANGE: usize = 1_000;
 
@@ -22,14 +23,14 @@ const MOST_GROWTH: usize = 256;
 pub(crate) struct Vigil {
     /// How many operations it had then.
     operations: u64,
-    /// How many of those came before any change that was written here and was not saved.
+    /// How many of those came before any change that has been written since the load and is not saved.
     saved: u64,
-    /// What was known of revocations at the last look at all its runs. `None` if another is due.
+    /// What was known of revocations and clocks at the last look at all its runs. `None` if another is due.
     revocations: Option<usize>,
     /// When the copy was last seen incomplete. What it held before then says nothing.
-    partial_ms: u64,
-    /// Unless it has been incomplete since: when it had last grown before it was loaded, and to how many operations.
-    stored: Option<(u64, u64)>,
+    partial: Option<Date>,
+    /// Unless it has been incomplete since: when it had last grown before it was loaded.
+    grown: Option<Date>,
     /// Times by the steady clock, each with the operations that it had by then.
     growth: Vec<(u64, u64)>,
     /// Since access last changed: what let each author who has written here in again.
@@ -39,9 +40,8 @@ pub(crate) struct Vigil {
 }
 
 impl Vigil {
-    pub fn after_load(document: &Document, grown_ms: Option<u64>, unsaved_changes: u64) -> Self {
-        let (operations, saved) = (document.operations(), document.operations_before_last(unsaved_changes));
-        Self { operations, saved, stored: grown_ms.map(|grown_ms| (grown_ms, operations)), ..Self::default() }
+    pub fn after_load(document: &Document, grown: Option<Date>) -> Self {
+        Self { operations: document.operations(), saved: document.operations(), grown, ..Self::default() }
     }
 
     fn note_size(&mut self, now_ms: u64, operations: u64) {
@@ -54,20 +54,6 @@ impl Vigil {
             let mut places = 0..;
             self.growth.retain(|_| places.next().is_some_and(|at| at % 2 == 0 || at > MOST_GROWTH / 2));
         }
-    }
-
-    /// How many operations the copy surely had when a token was revoked. Its age and its date must agree on that, since
-    /// the one can have been delayed on its way, and the other is from another clock.
-    ///
-    /// A slow clock may have been put right since it dated `stored`. So what no other server has seen is taken
-    /// to be no older than `unsaved_since_ms`, which is by the steady clock.
-    fn held_at(&self, ending: Ending, now: Time, unsaved_since_ms: Option<u64>) -> Option<u64> {
-        let by_date_ms = i128::from(now.steady_ms) - i128::from(now.unix_ms) + i128::from(ending.at_ms);
-        let then_ms = ending.steady_ms.map_or(by_date_ms, |it| by_date_ms.min(it.into()));
-        let stored = self.stored.filter(|(grown_ms, _)| grown_ms.saturating_add(ending.behind_ms) <= ending.at_ms);
-        let most = if unsaved_since_ms.is_some_and(|it| i128::from(it) > then_ms) { self.saved } else { u64::MAX };
-        let seen = self.growth.iter().rfind(|(at_ms, _)| i128::from(*at_ms) <= then_ms);
-        seen.map(|(_, held)| *held).or(stored.map(|(_, held)| held.min(most)))
     }
 
     pub fn note_access_changed(&mut self) {
@@ -122,7 +108,8 @@ impl Replica {
         let Some(loaded) = self.loaded.as_deref_mut() else { return };
         let (vigil, operations) = (&mut loaded.vigil, loaded.document.operations());
         if !is_whole {
-            *vigil = Vigil { operations, saved: vigil.saved, partial_ms: cx.now.unix_ms, ..Vigil::default() };
+            *vigil = Vigil { operations, saved: vigil.saved, partial: Some(cx.date()), ..Vigil::default() };
+            self.summary.forget_growth_after(0);
             return;
         }
         vigil.note_size(cx.now.steady_ms, operations);
@@ -130,7 +117,8 @@ impl Replica {
             vigil.operations = operations;
         } else if cx.is_writable() {
             let held = std::mem::replace(&mut vigil.operations, operations);
-            let has_seen_all = vigil.revocations.replace(cx.endings.revision()) == Some(cx.endings.revision());
+            let revision = cx.endings.len() + cx.clocks.ledger.len();
+            let has_seen_all = vigil.revocations.replace(revision) == Some(revision);
             let found = self.find_lapses(cx, if has_seen_all { held } else { 0 }, held);
             found.chunks(LAPSES_PER_CHANGE).for_each(|lapses| self.write_lapses(cx, lapses));
         }
@@ -145,19 +133,31 @@ impl Replica {
     fn find_lapses(&self, cx: &Context, since: u64, held: u64) -> Vec<(RunId, Lapse)> {
         let (document, mut removals, mut found) = (&self.in_memory().document, Removals::default(), Vec::new());
         let is_out = |by: &Signature| by.kind != AuthorKind::Admin && !self.summary.may_read(&by.author);
-        for (run, stint) in document.stints_since(since, |by| is_out(by) || cx.endings.of(by).is_some()) {
+        for (run, stint) in document.stints_since(since, |by| is_out(by) || cx.endings.of(by).next().is_some()) {
             if is_out(&stint.by) {
                 let all = removals.of(document, &stint.by.author);
                 found.extend(all.filter_map(|seen| Some((run, document.lapse_by_removal(&stint, seen)?))));
             }
-            if let Some(ending) = cx.endings.of(&stint.by) {
+            if let Some(ending) = cx.endings.of(&stint.by).min_by_key(|it| it.times_ms(&cx.clocks.ledger)) {
                 found.extend(self.lapse_by_revocation(cx, (run, &stint), ending, held).map(|lapse| (run, lapse)));
             }
         }
         found
     }
 
-    /// Puts all times by the clock that dated the revocation.
+    /// How many operations the copy surely had at a time of the cluster's. A date by a clock whose error was never
+    /// learnt says nothing of that, unless the time is by the same.
+    fn held_at(&self, cx: &Context, then_ms: u64, by: Date) -> Option<u64> {
+        let ledger = &cx.clocks.ledger;
+        let steady_ms = cx.now.steady_ms.checked_sub(ledger.latest_ms(cx.date()).saturating_sub(then_ms));
+        let seen = self.in_memory().vigil.growth.iter().rfind(|(at_ms, _)| Some(*at_ms) <= steady_ms);
+        let is_before =
+            |it: Date| ledger.latest_ms(it) <= then_ms && (it.shares_clock_with(by) || !ledger.is_guess(it));
+        let stored = self.summary.growth().iter().rfind(|it| is_before(it.date(cx.me)));
+        seen.map(|(_, held)| *held).max(stored.map(|it| it.operations.into()))
+    }
+
+    /// Puts all times by the cluster's.
     fn lapse_by_revocation(
         &self,
         cx: &Context,
@@ -165,24 +165,26 @@ impl Replica {
         ending: Ending,
         held: u64,
     ) -> Option<Lapse> {
-        let (Loaded { document, vigil, activity, .. }, Ending { at_ms, behind_ms, .. }) = (self.in_memory(), ending);
-        let heard_ms = ending.heard_ms.max(vigil.partial_ms).saturating_add(behind_ms);
-        let is_saved = document.held_whole(stint, vigil.saved);
-        // The clock may have fallen behind since it dated the stint, so saved work keeps its dates. So does any whose
-        // date the clock has yet to reach.
-        let is_slow = !is_saved && stint.by.origin.parse() == Ok(cx.me) && stint.by.time_ms <= ending.heard_ms;
-        let revoked = Revoked { at_ms, heard_ms, slow_by_ms: if is_slow { behind_ms } else { 0 } };
-        let unsaved_since_ms = self.unsaved().map(|(since_ms, _)| since_ms);
-        // Without an age, nothing would show that the clock is slow.
-        let recalls = !revoked.is_prompt() && (is_saved || ending.steady_ms.is_some());
-        if let Some(then) = vigil.held_at(ending, cx.now, unsaved_since_ms).filter(|_| recalls) {
+        let (Loaded { document, vigil, activity, .. }, ledger) = (self.in_memory(), &cx.clocks.ledger);
+        let ([at_ms, heard_ms], begun) = (ending.times_ms(ledger), Date::of(document.signature(run)?));
+        let heard_ms = vigil.partial.map_or(heard_ms, |it| heard_ms.max(ledger.latest_ms(it)));
+        // A run that was ended here before the clock's error was learnt has that error in its end's date.
+        let is_own_end = stint.by.origin.parse() == Ok(cx.me) && !document.held_whole(stint, vigil.saved);
+        let own_lead = (is_own_end && !begun.shares_clock_with(cx.date())).then(|| ledger.lead(cx.date()).0);
+        let lead_ms = ledger.lead(begun).0.min(own_lead.unwrap_or(i64::MAX));
+        let revoked = Revoked { at_ms, heard_ms, began_ms: ledger.latest_ms(Date::of(&stint.by)), lead_ms };
+        if let Some(then) = self.held_at(cx, at_ms, ending.at).filter(|_| !revoked.is_prompt()) {
             // That is as good as having heard at once.
             return document.lapse_by_revocation(stint, Revoked { heard_ms: at_ms, ..revoked }, held.min(then), None);
         }
+        // The stint may have come later, and have passed for an earlier one until its clock's note came too.
+        let bound = self.held_at(cx, heard_ms.saturating_add(GROWTH_STEP_MS), ending.heard).filter(|_| lead_ms < 0);
         // Whatever the copy gained before it was loaded may have been the run's.
-        let stored_ms = vigil.stored.map(|(grown_ms, _)| grown_ms.min(ending.heard_ms));
-        let changed_ms = activity.changed_ms(run, cx.now).or(stored_ms).map(|it| it.saturating_add(behind_ms));
-        document.lapse_by_revocation(stint, revoked, held, changed_ms)
+        let grown_ms =
+            vigil.grown.map(|it| if ledger.is_guess(it) { heard_ms } else { heard_ms.min(ledger.latest_ms(it)) });
+        let changed_ms =
+            activity.changed_ms(run).map(|it| ledger.latest_ms(cx.date()).saturating_sub(cx.now.steady_ms - it));
+        document.lapse_by_revocation(stint, revoked, held.min(bound.unwrap_or(held)), changed_ms.or(grown_ms))
     }
 
     /// In the name of a writer of the document, and with a time that it has already, so that no list changes.

@@ -123,7 +123,11 @@ impl Replica {
             self.recover_unsaved(cx, unnoted.count() as u64);
         }
         let access = self.summary.access.clone();
-        built.summary.succeed(&self.summary, built.tail_bytes > 0, cx.agenda.changes.learning_ms(cx.now));
+        built.summary.succeed(&self.summary, cx.agenda.changes.learning_ms(cx.now));
+        built.summary.forget_growth_after(if damaged { 0 } else { built.document.operations() });
+        if built.summary.version != self.summary.version && built.tail_bytes > 0 && self.state.is_whole() {
+            built.summary.note_grown(cx.date(), built.document.operations());
+        }
         // The new one lies among the document's own allocations, and would keep their pages in use when they are freed.
         if self.summary != built.summary {
             self.summary = built.summary;
@@ -140,11 +144,7 @@ impl Replica {
         cx.agenda.residency.memory_bytes += built.document.memory_bytes();
         cx.agenda.residency.room.note_weight(cx.doc, built.document.memory_bytes());
         self.loaded = Some(Box::new(Loaded {
-            vigil: Vigil::after_load(
-                &built.document,
-                self.summary.grown_ms(),
-                self.unsaved().map_or(0, |(_, count)| count),
-            ),
+            vigil: Vigil::after_load(&built.document, self.summary.growth().last().map(|it| it.date(cx.me))),
             document: built.document,
             touched_ms: cx.now.steady_ms,
             unasked_for: wants_snapshot,

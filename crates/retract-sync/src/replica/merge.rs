@@ -119,6 +119,7 @@ impl Replica {
         document.keep(before);
         loaded.document = document;
         loaded.vigil.note_merge(copied_operations);
+        self.summary.forget_growth_after(copied_operations);
 
         (self.altered, loaded.summary_is_stored, loaded.touched_ms) = (cx.clock.stamp(), false, cx.now.steady_ms);
         self.summary.note_authors_of(&summary);

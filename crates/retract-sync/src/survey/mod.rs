@@ -4,14 +4,11 @@
 //! new connections. The result covers every saved document unless it names a server: one that was silent, that had a
 //! [`Doubt`], or that is on another ring, and so may know of servers that were not asked.
 
-mod clocks;
 mod page;
 mod report;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use self::clocks::Watch;
-pub use self::clocks::{CLOCK_SLACK_MS, PeerClock, Reading};
 use self::page::Gathered;
 pub use self::page::SURVEY_PAGE;
 pub(crate) use self::page::{Offer, Wanted};
@@ -19,7 +16,9 @@ use self::report::{Answering, Recipient, SURVEY_MS};
 use crate::contacts::DIALLED_MS;
 use crate::placement::Epoch;
 use crate::wire::{Message, Question, Report, RosterTrust, Stamp};
-use crate::{DocId, Doubt, Error, Member, Names, Node, Outcome, PeerId, Query, SlowClock, Status, Survey, Ticket};
+use crate::{
+    DocId, Doubt, Error, Member, Names, Node, Outcome, PeerClock, PeerId, Query, Reading, Status, Survey, Ticket,
+};
 
 /// In case a message was lost, or a peer on the way died.
 const REPEAT_MS: u64 = 1_000;
@@ -29,9 +28,6 @@ const OTHER_RING_REPEAT_MS: u64 = 200;
 const STRAGGLER_MS: u64 = 100;
 /// A list is asked for again while copies disagree about it. After so many rounds, the page ends where they do.
 const MOST_ROUNDS: u8 = 5;
-
-/// The result names no more of the clocks that are behind the median.
-const MOST_SLOW_CLOCKS: usize = 64;
 
 /// How long a search for a document waits for answers, and how long its result is of use.
 const SEARCH_MS: u64 = 5_000;
@@ -121,7 +117,6 @@ pub(crate) struct Surveys {
     pub answering: Answering,
     inquiries: BTreeMap<Asker, Inquiry>,
     found: BTreeMap<DocId, Found>,
-    clock: Watch,
 }
 
 impl Surveys {
@@ -304,18 +299,11 @@ impl Node {
         let mut clocks = Vec::from_iter(inquiry.clocks.into_iter().map(|(peer, (lead, read))| (lead, peer, read)));
         clocks.sort_unstable_by_key(|(lead_ms, peer, _)| (*lead_ms, *peer));
         let median_lead_ms = clocks.get(clocks.len() / 2).map_or(0, |(lead_ms, ..)| *lead_ms);
-        let is_minority = clocks.len() <= inquiry.unheard.len();
         let clocks = Vec::from_iter(clocks.into_iter().map(|(lead_ms, peer, reading)| PeerClock {
             peer,
             reading,
             behind_ms: median_lead_ms.saturating_sub(lead_ms),
         }));
-        let slow = clocks.iter().map(|&PeerClock { peer, reading, behind_ms }| SlowClock {
-            peer,
-            read_ms: reading.unix_ms,
-            behind_ms: behind_ms.try_into().unwrap_or(0),
-        });
-        let slow = slow.take_while(|clock| is_minority || clock.behind_ms > CLOCK_SLACK_MS);
         inquiry.unheard.extend(doubts.keys());
         inquiry.unheard.extend(inquiry.laptops);
         let is_sure = doubts.is_empty() && inquiry.loss == self.roster.latest_asked();
@@ -331,9 +319,7 @@ impl Node {
             authors: inquiry.authors,
             holders: inquiry.found.holders,
             clock_ms: self.now.unix_ms.saturating_add_signed(median_lead_ms),
-            slow_clocks: slow.take(MOST_SLOW_CLOCKS).collect(),
             clocks,
-            clocks_within_ms: self.now.steady_ms - inquiry.started_ms,
             slowest_clock_ms: inquiry.slowest_clock_ms,
             silent: inquiry.unheard.into_iter().collect(),
             doubts,
@@ -367,7 +353,6 @@ impl Node {
 
     pub(crate) fn review_surveys(&mut self) {
         let now_ms = self.now.steady_ms;
-        self.surveys.clock.read(self.now);
         self.surveys.answering.expire(now_ms);
         self.surveys.found.retain(|_, found| now_ms - found.ended_ms < FOUND_MS);
         self.send_due_reports();

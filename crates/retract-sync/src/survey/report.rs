@@ -167,8 +167,7 @@ impl Node {
             _ => delay,
         };
         let had_loss = matches!(question, Question::Client(Query::AcceptLoss(doc)) if self.accept_loss(*doc));
-        let (clock, Answering { handed_on, first_pages, .. }) =
-            (self.surveys.clock.read(self.now), &mut self.surveys.answering);
+        let (clock, Answering { handed_on, first_pages, .. }) = (self.read_clock(), &mut self.surveys.answering);
         let started = Time { steady_ms: self.started_ms, unix_ms: clock.process };
         let restarted_ms = match question {
             Question::List(wanted) => first_pages.note(&wanted.filter, started, self.now),

@@ -478,13 +478,12 @@ fn a_revocation_on_a_cut_off_holder_that_then_restarts_marks_no_earlier_work() {
 }
 
 #[test]
-#[should_panic(expected = "open: known-10")]
 fn nor_does_it_if_the_other_holders_take_a_colleagues_edit_and_restart() {
     let marks = marks_of_earlier_work(|story| {
         story.replace("ben", &writer("lou"), None, "notice", "word");
         ["ben", "cyd"].into_iter().for_each(|name| story.restart(name));
     });
-    assert_eq!(marks, [""; 0], "open: known-10");
+    assert_eq!(marks, [""; 0]);
 }
 
 /// The marks after a cut-off holder has taken an edit in an open run, and its token is then revoked.
@@ -509,9 +508,6 @@ fn an_unsaved_edit_from_before_the_revocation_is_not_marked() {
 }
 
 #[test]
-#[should_panic(expected = "open: known-10")]
 fn an_unsaved_edit_from_before_the_revocation_is_not_marked_if_its_server_restarts() {
-    let marks = marks_of_unsaved_work(false, true);
-    assert!(marks.iter().all(|mark| mark == "eve: 200"), "{marks:?}");
-    assert_eq!(marks, [""; 0], "open: known-10");
+    assert_eq!(marks_of_unsaved_work(false, true), [""; 0]);
 }

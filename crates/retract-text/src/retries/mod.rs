@@ -34,9 +34,9 @@ impl Document {
         !self.history.copies.is_empty()
     }
 
-    /// Whether reverts or undos have come since this was last asked.
-    pub fn has_new_reverts(&mut self) -> bool {
-        let count = self.history.revert_runs.len();
+    /// Whether reverts, undos or more `orders` for them have come since this was last asked.
+    pub fn has_new_reverts(&mut self, orders: usize) -> bool {
+        let count = self.history.revert_runs.len() + orders;
         std::mem::replace(&mut self.history.reverts_noted, count) != count
     }
 
