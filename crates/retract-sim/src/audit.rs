@@ -162,7 +162,12 @@ impl World {
     /// The same for a reply that was made at some time since `sent_us`. The peer can have handed its copy on meanwhile.
     pub fn audit_answer_since(&mut self, sent_us: u64, origin: usize, doc: DocId, change: Written, saved: bool) {
         if saved {
-            let saved = Saved { written: change.clone(), at_us: self.now, origin, is_stranded: false };
+            // That server's confirmation can have been on its way when it lost its disk.
+            let is_stranded = self.peers[origin].is_laptop() && self.was_data_lost_since(0) && {
+                let servers = self.holders_of_sound_copies(self.peers[origin].machine);
+                servers.machines(doc, |copy| change.is_in(copy)).is_empty()
+            };
+            let saved = Saved { written: change.clone(), at_us: self.now, origin, is_stranded };
             self.audit.saved.entry(doc).or_default().push(saved);
         }
         // Reading disks is half the cost of a run, so only a quarter of the answers are held against them.
