@@ -47,7 +47,10 @@ pub async fn step(handle: Handle, name: Name, Body(request): Body<SweepStep>) ->
 /// A server that this replica could not ask may hold more of the author's work, and `error` then says so.
 pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAction, wait: u64) -> Result<SweptDoc> {
     if action != SweepAction::Look {
-        plan.require_steering(&handle.caller)?;
+        rights::require_taking_back(&handle.caller, &plan.author)?;
+        if let Err(refusal) = plan.require_steering(&handle.caller) {
+            return handle.read(|document| Ok(failed(pending(handle.doc, views::title(document)), refusal))).await;
+        }
     }
     let (mut work, since) = (plan.work(bound)?, handle.api.core.with(|node, _| node.moment()));
     // Selecting catches up with the other replicas, one of which may have done this step already.

@@ -134,6 +134,7 @@ struct Sweeper {
 impl Sweeper {
     fn new(api: Api, caller: Caller, headers: HeaderMap, plan: Plan, action: SweepAction) -> Result<Self> {
         if action != SweepAction::Look {
+            rights::require_taking_back(&caller, &plan.author)?;
             plan.require_steering(&caller)?;
         }
         let mut held = api.pace.account(&caller).hold()?;

@@ -230,7 +230,6 @@ impl Plan {
 
     /// For all but a look.
     pub fn require_steering(&self, caller: &Caller) -> Result<()> {
-        rights::require_taking_back(caller, &self.author)?;
         if self.is_reviewers && !rights::is_reviewer(caller) {
             return Err(Failure::new(
                 Code::Forbidden,
