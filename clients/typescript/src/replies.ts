@@ -330,7 +330,7 @@ export interface Doc {
   authors: string[] | null;
   id: string;
   /**
-   * Changes that this replica once stored are damaged, and no other had them. The text is without them.
+   * Changes that this replica once stored are damaged, and no other has given them back. The text is without them.
    */
   lost_changes: boolean;
   replicas: Replica[];

@@ -55,7 +55,7 @@ pub struct Doc {
     /// The authors that it is restricted to. Null if it is open to everyone with a token.
     #[schema(required = true)]
     pub authors: Option<Vec<String>>,
-    /// Changes that this replica once stored are damaged, and no other had them. The text is without them.
+    /// Changes that this replica once stored are damaged, and no other has given them back. The text is without them.
     #[serde(default)]
     #[schema(required = true)]
     pub lost_changes: bool,

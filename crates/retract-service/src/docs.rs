@@ -95,7 +95,7 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
     }
     let replicas = handle.with(|node, now| Ok(views::replicas(node, now, handle.doc))).await?;
     let authors = handle.with(|node, _| Ok(views::readers(node, handle.doc))).await?;
-    let lost_changes = handle.with(|node, _| Ok(node.has_lost_changes(handle.doc))).await?;
+    let lost_changes = handle.with(|node, _| Ok(node.lacks_stored_changes(handle.doc))).await?;
     let doc = handle.read(|document| {
         let text = past_text.map_or_else(|| if query.brief { Ok(String::new()) } else { handle.text(document) }, Ok)?;
         let version = at.unwrap_or_else(|| document.version()).to_string();

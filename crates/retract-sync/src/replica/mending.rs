@@ -345,7 +345,13 @@ impl Node {
         self.knowledge.damage.get(&doc).is_some_and(|damage| damage.is_loss)
     }
 
-    /// Ends the alarm of such a copy, and says whether there was one.
+    /// The same, also while other holders have yet to answer. A client that takes a stale copy is served then too.
+    pub fn lacks_stored_changes(&self, doc: DocId) -> bool {
+        let damage = self.knowledge.damage.get(&doc).zip(self.docs.get(&doc));
+        damage.is_some_and(|(damage, replica)| damage.is_loss || !replica.is_made_good(damage))
+    }
+
+    /// Ends the alarm of a copy with a loss, and says whether there was one.
     pub fn accept_loss(&mut self, doc: DocId) -> bool {
         let Some(damage) = self.knowledge.damage.get_mut(&doc).filter(|damage| damage.is_loss) else { return false };
         damage.is_accepted = true;
