@@ -137,3 +137,50 @@ test("the preview of a run that is still being written never shows its words as 
   expect(await ana.page.locator(".receipt").innerText()).not.toContain("differs");
   await world.agreeOn(text, doc, [ana]);
 });
+
+async function drafted(): Promise<{ doc: string; run: string }> {
+  const doc = await world.cluster.author("Ines").create("Hire", PAY);
+  return { doc, run: await world.cluster.author("bot", "agent").rewrite(doc, "Terms", [["30", "60"]]) };
+}
+
+test("a sweep's undo is sent while the page waits for its progress", async () => {
+  const { doc } = await drafted();
+  await world.agreeOn("Pay within 60 days", doc, []);
+  await world.cluster.kill(2);
+  const rae = await world.open("Rae", 0, { page: "sweep", author: "bot" });
+  const isPoll = (url: URL) => /\/sweeps\/[^/]+$/.test(url.pathname);
+  const polled = new Promise((resolve) => void rae.page.route(isPoll, resolve));
+  await rae.button("Preview").click();
+  await rae.button(/^Take back 1 run/).click();
+  await world.agreeOn(PAY, doc, [], [0]);
+  await rae.button("Undo in all documents").waitFor();
+  await polled;
+  await rae.button("Undo in all documents").click();
+  await world.agreeOn("Pay within 60 days", doc, [], [0]);
+});
+
+test("Replace changes nothing under Preview only", async () => {
+  const route = await drafted();
+  const rae = await world.open("Rae", 0, route);
+  await rae.place("60", "select");
+  await rae.press("Control+f");
+  await rae.page.getByPlaceholder("Replace").fill("99");
+  await rae.page.getByRole("radio", { name: "After revert" }).click();
+  await rae.shows("Preview only");
+  await rae.button("replace").click();
+  await rae.page.getByRole("radio", { name: "Now" }).click();
+  await rae.place("days", "after");
+  await rae.type("!");
+  await world.agreeOn("Pay within 60 days!", route.doc, [rae]);
+});
+
+test("Export gives the earlier text that is on screen", async () => {
+  const route = await drafted();
+  await world.cluster.author("Lee").rewrite(route.doc, "Less", [["60", "45"]]);
+  const rae = await world.open("Rae", 0, route);
+  await rae.page.getByText("More about this run").click();
+  await rae.button("Show the document as this run left it").click();
+  await rae.shows("60 days", ".past");
+  await rae.button("More").click();
+  expect(await rae.download("Export")).toBe("Pay within 60 days");
+});

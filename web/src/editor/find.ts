@@ -154,6 +154,7 @@ export class FindPanel implements Panel {
   }
 
   private replaceOne(): void {
+    if (this.view.state.readOnly) return;
     this.isTyping = false;
     const { from, to } = this.view.state.selection.main;
     if (this.pattern.checked) replaceNext(this.view);

@@ -5,7 +5,7 @@ import type { EditorState, Line, Range } from "@codemirror/state";
 import { Decoration, type DecorationSet, type EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 import { CLAUSE_NUMBER, HEADING } from "./outline";
 
-/** Shrunk, not replaced: a browser may break a line at a replaced stretch, and would part a quote from its word. */
+/** Squeezed, not replaced: a browser may break a line at a replaced stretch, and would part a quote from its word. */
 const hidden = Decoration.mark({ class: "md-hidden" });
 const carriageReturn = Decoration.replace({});
 const marker = Decoration.mark({ class: "md-marker" });

@@ -1,7 +1,7 @@
 // Takes back all that one author did in a stretch of time, in every document.
 
 import { useSignal } from "@preact/signals";
-import { useEffect } from "preact/hooks";
+import { useEffect, useRef } from "preact/hooks";
 import type { Account } from "../account";
 import { messageOf, path } from "../api/client";
 import type { Sweep, SweptDoc } from "../api/types";
@@ -158,23 +158,31 @@ export function SweepPage({ account }: { account: Account }) {
   const scope = useSignal<Scope | undefined>(undefined);
   const last = useSignal<Action>("resume");
   useEffect(() => void (last.value = "resume"), [id]);
-  const ask = (call: () => Promise<Sweep>) => {
-    if (busy.value) return;
-    [busy.value, problem.value] = [true, ""];
-    call()
+  const latest = useRef<Promise<Sweep>>(undefined);
+  /** Shows the reply, unless another call has begun since. */
+  const follow = (call: Promise<Sweep>) => {
+    [latest.current, problem.value] = [call, ""];
+    call
       .then((reply) => {
+        if (call !== latest.current) return;
         // A preview of a form that has changed since must not be confirmed.
         if (reply.sweep ?? scope.value) sweep.value = reply;
         if (reply.sweep && route.value.page === "sweep") replace({ page: "sweep", sweep: reply.sweep });
       })
-      .catch((error: unknown) => (problem.value = messageOf(error)))
-      .finally(() => (busy.value = false));
+      .catch((error: unknown) => call === latest.current && (problem.value = messageOf(error)))
+      .finally(() => call === latest.current && (busy.value = false));
+  };
+  const ask = (call: () => Promise<Sweep>) => {
+    if (busy.value) return;
+    busy.value = true;
+    follow(call());
   };
   const shown = (sweep.value?.sweep ?? undefined) === id ? sweep.value : undefined;
   useEffect(() => {
     // Asking again would lose the reasons why an undo failed.
     if (!id || shown?.complete || (shown && last.value === "undo")) return undefined;
-    const timer = setTimeout(() => ask(() => client.get(path`/sweeps/${id}`)), shown ? PROGRESS_MS : 0);
+    const poll = () => busy.value || follow(client.get(path`/sweeps/${id}`));
+    const timer = setTimeout(poll, shown ? PROGRESS_MS : 0);
     return () => clearTimeout(timer);
   }, [id, shown]);
   const preview = (chosen: Scope) => ask(() => client.post("/sweeps", { ...(scope.value = chosen), dry_run: true }));
@@ -182,6 +190,8 @@ export function SweepPage({ account }: { account: Account }) {
   const start = (reason: string) =>
     ask(() => client.write("/sweeps", { ...scope.value, previewed: shown!.preview, reason, wait_ms: PROGRESS_MS }));
   const act = (action: Action) => {
+    // An undo does not wait for a resume.
+    if (action === "undo" && last.value !== "undo") busy.value = false;
     if (!busy.value) last.value = action;
     ask(() => client.post(path`/sweeps/${id!}/${action}`, action === "undo" ? { wait_ms: UNDO_MS } : {}));
   };

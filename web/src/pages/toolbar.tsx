@@ -5,7 +5,7 @@ import { type Signal, useSignal } from "@preact/signals";
 import type { Account } from "../account";
 import { reveal } from "../editor/view";
 import { Avatar, Dialog, Icon, IconButton, Menu } from "../ui/parts";
-import { exportText, RenameDialog } from "./files";
+import { download, exportText, RenameDialog } from "./files";
 import { AccountMenu } from "./frame";
 import { SaveStatus } from "./saving";
 import { ShareDialog } from "./sharing";
@@ -77,6 +77,11 @@ export function Toolbar(props: {
   const common = { client: doc.client, id: doc.id, title: doc.title.value, onClose: () => (dialog.value = undefined) };
   const [title, editable] = [doc.title.value || "Untitled", !doc.readOnly.value];
   const find = () => openSearchPanel(view);
+  const exportShown = () => {
+    const [past, { unheard, lostChanges }] = [space.past.value, doc.currency];
+    if (past) download(title, past.text.toString());
+    else exportText(title, view.state.doc.toString(), unheard.value, lostChanges.value);
+  };
   const share = () => (dialog.value = "share");
   return (
     <header class="bar">
@@ -121,13 +126,7 @@ export function Toolbar(props: {
           </button>
         )}
         {editable && <button onClick={() => (dialog.value = "rename")}>Rename</button>}
-        <button
-          onClick={() =>
-            exportText(title, view.state.doc.toString(), doc.currency.unheard.value, doc.currency.lostChanges.value)
-          }
-        >
-          Export
-        </button>
+        <button onClick={exportShown}>Export</button>
         <button onClick={() => (dialog.value = "keys")}>Keyboard shortcuts</button>
       </Menu>
       <IconButton

@@ -51,18 +51,19 @@ impl History {
     }
 
     /// Copies that were made on different texts can differ in their asides, and rarely in their edits.
-    fn counterpart(&self, op: Op, own: Ops, other: Ops) -> Option<Op> {
+    fn counterpart(&self, op: Op, own: Lv, other: Lv) -> Option<Op> {
         let at = |ops: Ops, seq| Op { chain: ops.chain, seq };
-        let edits = |ops: Ops| (ops.start..ops.end).filter(|&seq| !self.is_aside(at(ops, seq))).collect::<Vec<_>>();
-        let (own_edits, other_edits) = (edits(own), edits(other));
+        let (own_edits, other_edits) = (self.edits_in(own), self.edits_in(other));
+        let (own, other) = (self.change_ops(own), self.change_ops(other));
         let index = own_edits.partition_point(|&seq| seq <= op.seq).checked_sub(1)?;
         let text = |op: Op| self.chain(op.chain).operation(op.chain, op.seq).text;
         let edit = if own_edits.len() == other_edits.len() {
             other_edits[index]
         } else {
             let wanted = text(at(own, own_edits[index]));
-            let alike = other_edits.iter().enumerate().filter(|&(_, &seq)| text(at(other, seq)) == wanted);
-            let nearest = alike.min_by_key(|(place, _)| place.abs_diff(index)).map(|(_, seq)| seq);
+            let outwards = (0..=index.max(other_edits.len())).flat_map(|by| [index.checked_sub(by), Some(index + by)]);
+            let nearest =
+                outwards.filter_map(|place| other_edits.get(place?)).find(|&&seq| text(at(other, seq)) == wanted);
             *nearest.or(other_edits.get(index)).or(other_edits.last())?
         };
         let found = at(other, edit + (op.seq - own_edits[index]));
@@ -125,7 +126,7 @@ impl View<'_> {
         let (history, root) = (self.history, self.history.root(op));
         let retired = history.copy_at(root).filter(|&(copy, _)| !self.retirers(copy).is_empty());
         let root = match retired.and_then(|(copy, key)| Some((copy, self.standing_edit(key)?))) {
-            Some((copy, standing)) => history.counterpart(root, history.change_ops(copy), history.change_ops(standing)),
+            Some((copy, standing)) => history.counterpart(root, copy, standing),
             None => Some(root),
         };
         match root.and_then(|root| history.forms(root).next_back()) {

@@ -10,6 +10,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
@@ -47,8 +48,9 @@ pub(crate) struct Reconciling {
     pub(super) first: BTreeMap<Op, Op>,
     /// Those of `again` whose earlier forms may still have to be ended.
     pub(super) outdated: BTreeSet<Op>,
-    /// The last operations of the copies, and the chains that hold those or any of `again`.
-    pub(super) copies: BTreeSet<Lv>,
+    /// The last operations of the copies, each with its [`History::edits_in`].
+    pub(super) copies: BTreeMap<Lv, Arc<[u32]>>,
+    /// The chains that hold those or any of `again`.
     pub(super) chains: FxHashSet<ChainIx>,
     /// The key of the import, if that has copies. Its author's tokens may differ in their kind.
     import: Option<Key>,
@@ -81,6 +83,14 @@ impl History {
         Ops { chain: first.chain, start: first.seq, end: first.seq + change.len() as u32 }
     }
 
+    /// The numbers of a change's operations that are no asides.
+    pub(super) fn edits_in(&self, change: Lv) -> Arc<[u32]> {
+        self.reconciling.copies.get(&change).cloned().unwrap_or_else(|| {
+            let Ops { chain, start, end } = self.change_ops(change);
+            (start..end).filter(|&seq| !self.is_aside(Op { chain, seq })).collect()
+        })
+    }
+
     pub(super) fn change_at(&self, op: Op) -> Lv {
         self.graph.change_of(self.lv(op)).end - 1
     }
@@ -88,7 +98,7 @@ impl History {
     /// The copy that an operation is part of.
     pub(super) fn copy_at(&self, op: Op) -> Option<(Lv, Key)> {
         let change = self.reconciling.chains.contains(&op.chain).then(|| self.change_at(op))?;
-        self.reconciling.copies.contains(&change).then(|| Some((change, self.key_of(change)?)))?
+        self.reconciling.copies.contains_key(&change).then(|| Some((change, self.key_of(change)?)))?
     }
 
     /// The operations of copies and of `again` that an operation names, or whose characters it does.
@@ -147,7 +157,8 @@ impl History {
         };
         let keys = self.effects(op).iter().filter_map(bearing).flatten();
         let copies = keys.flat_map(|&key| self.carriers(key).map(move |copy| (copy, key)));
-        let is_new = |copy: &Lv| self.reconciling.copies.contains(copy) && !self.reconciling.relied_on.contains(copy);
+        let is_new =
+            |copy: &Lv| self.reconciling.copies.contains_key(copy) && !self.reconciling.relied_on.contains(copy);
         let saw = |copy: Lv| !self.saw_withdrawn(op, copy) && self.graph.reaches(&[self.change_at(op)], copy);
         copies.filter(|(copy, _)| is_new(copy) && saw(*copy)).collect()
     }
@@ -307,7 +318,8 @@ impl Document {
                     self.history.reconciling.import = Some(key);
                 }
                 self.history.reconciling.chains.extend(chains);
-                self.history.reconciling.copies.extend(&copies);
+                let edits = Vec::from_iter(copies.iter().map(|&copy| (copy, self.history.edits_in(copy))));
+                self.history.reconciling.copies.extend(edits);
                 for run in Vec::from_iter(copies.iter().flat_map(|&copy| self.history.runs_named_by(copy))) {
                     self.history.reconciling.bearing_on.entry(run).or_default().insert(key);
                 }

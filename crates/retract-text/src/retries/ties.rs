@@ -17,7 +17,7 @@ impl View<'_> {
     /// The operations of a run that are copies, or were written again.
     fn doubled_in(self, run: RunIx) -> Vec<Op> {
         let (history, state) = (self.history, &self.history.reconciling);
-        let copies = state.copies.iter().map(|&copy| history.change_ops(copy));
+        let copies = state.copies.keys().map(|&copy| history.change_ops(copy));
         let copies = copies.flat_map(|ops| (ops.start..ops.end).map(move |seq| Op { chain: ops.chain, seq }));
         let all = copies.chain(state.again.keys().chain(state.first.keys()).copied());
         all.filter(|op| history.chain(op.chain).run == run).collect()
@@ -50,7 +50,7 @@ impl View<'_> {
     pub(crate) fn runs_with_copies_of(self, run: RunIx) -> BTreeSet<RunIx> {
         let history = self.history;
         let run_of = |copy: Lv| history.chain(history.graph.op(copy).chain).run;
-        let own = history.reconciling.copies.iter().filter(|&&copy| run_of(copy) == run);
+        let own = history.reconciling.copies.keys().filter(|&&copy| run_of(copy) == run);
         let copies = own.filter_map(|&copy| history.key_of(copy)).flat_map(|key| history.carriers(key));
         copies.map(run_of).filter(|&other| other != run).collect()
     }
