@@ -48,6 +48,11 @@ impl Document {
         let Some(key) = self.key_of(run) else { return vec![history.id(own)] };
         let mut all = self.all_written_with(key);
         if all.len() > 1 {
+            // A try that found nothing to take back stored only its key.
+            let is_revert = |copy: &ChangeId| self.view().find_revert(copy.run).is_ok();
+            if all.iter().any(is_revert) {
+                all.retain(is_revert);
+            }
             all.sort_by_cached_key(|copy| {
                 let named = self.view().find_revert(copy.run).map_or(0, |it| self.view().selected_levels(it).len());
                 (named, self.signature(copy.run).map(|begun| begun.time_ms))
