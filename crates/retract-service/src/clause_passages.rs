@@ -23,12 +23,12 @@ pub fn select_anywhere(document: &mut Document, run: RunId, clause: &str, unit: 
 /// The names of the passages of a redline that are in a clause, where the clauses are in their old order.
 pub fn select(text: &str, outline: &[Clause], passages: Vec<Passage>, clause: &str, unit: Unit) -> Result<Vec<String>> {
     let clauses = Clauses::new(text, outline, &passages);
-    let find = |outline| find_clause_to_write(text, outline, clause, unit);
-    let (span, present) = match find(outline) {
+    let (span, present) = match find_clause_to_write(text, outline, clause, unit) {
         Ok(found) => (clauses.widen(found), Some(&found.span.chars)),
         // One that the run deleted goes by its old number.
         Err(failure) if failure.code() == Code::NotFound => {
-            (find(clauses.outline()).map_err(|_| failure)?.span.chars.clone(), None)
+            let name = clause.strip_suffix(Clauses::DELETED).unwrap_or(clause);
+            (find_clause_to_write(text, clauses.outline(), name, unit).map_err(|_| failure)?.span.chars.clone(), None)
         }
         Err(failure) => return Err(failure),
     };
@@ -88,12 +88,13 @@ mod tests {
         "Customer may export its Customer Data from the Cloud Service at any time.",
     ];
 
-    /// The text after an agent has made `old` into `new` with one whole text, and one clause is taken back.
-    fn taken_back(old: &str, new: &str, clause: &str) -> Result<String> {
-        let by = |kind, nonce| {
-            let (author, label, origin) = (format!("{kind:?}"), String::new(), String::new());
-            Signature { author, kind, label, origin, time_ms: 0, nonce, automatic: false, token: None }
-        };
+    fn by(kind: AuthorKind, nonce: u64) -> Signature {
+        let (author, label, origin) = (format!("{kind:?}"), String::new(), String::new());
+        Signature { author, kind, label, origin, time_ms: 0, nonce, automatic: false, token: None }
+    }
+
+    /// An agent's run that makes `old` into `new` with one whole text.
+    fn rewritten(old: &str, new: &str) -> Result<(Document, RunId)> {
         let (mut document, unit) = (Document::new(), Unit::Scalar);
         document.create(&by(AuthorKind::Person, 1), old, &[], None)?;
         let run = document.open_run(&by(AuthorKind::Agent, 2), None)?.id.run;
@@ -101,6 +102,12 @@ mod tests {
         let resolved = Resolver::new(old.into(), unit).go_on(&edits, usize::MAX)?.resolved;
         document.edit(&retract_text::Edit { run, base: None, steps: &resolved.steps(), unit, key: None })?;
         assert_eq!(document.text(), new);
+        Ok((document, run))
+    }
+
+    /// The text after one clause of that run is taken back.
+    fn taken_back(old: &str, new: &str, clause: &str) -> Result<String> {
+        let ((mut document, run), unit) = (rewritten(old, new)?, Unit::Scalar);
         let passages = document.redline(run)?;
         let ids = if Reordered::may_be(&passages) {
             select_anywhere(&mut document, run, clause, unit)?
@@ -214,6 +221,24 @@ mod tests {
             }
         }
         assert!(refused * 20 < all, "{refused} of {all} are refused");
+    }
+
+    #[test]
+    fn the_name_that_a_redline_gives_a_deleted_clause_selects_that_one() {
+        let parts = |clauses: [&str; 3]| clauses.map(|it| format!("1. Scope is as ordered.\n\n{it}")).concat();
+        let [audit, tax, law] = ["2. Audits are free.\n\n", "2. Tax is extra.\n\n", "2. Ohio law applies.\n\n"];
+        let stories = [
+            (parts([audit, tax, law]), parts(["", tax, law])),
+            (parts([audit, tax, law]), parts([audit, "", law])),
+            (parts([audit, tax, ""]), parts(["", tax, ""])),
+            ("1. Pay.\n2. Audits are free.\n3. Tax is extra.\n".into(), "1. Pay.\n2. Tax is extra.\n".into()),
+        ];
+        for (old, new) in stories {
+            let (document, run) = rewritten(&old, &new).unwrap();
+            let (passages, outline) = (document.redline(run).unwrap(), retract_prose::outline(&new));
+            let [name, _] = Clauses::new(&new, &outline, &passages).names(0).unwrap();
+            assert_eq!(taken_back(&old, &new, &name).unwrap(), old.replace("3. ", "2. "), "{name}");
+        }
     }
 
     #[test]

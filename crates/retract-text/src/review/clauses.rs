@@ -3,12 +3,15 @@
 use std::ops::Range;
 
 use retract_prose::{Clause, clause_at, outline};
+use rustc_hash::FxHashSet;
 
 use crate::Passage;
 
 /// The outline of a text in which the clauses that a run's passages hide are put back.
 pub struct Clauses<'a> {
     present: &'a [Clause],
+    /// Empty if they hide no clause.
+    present_names: FxHashSet<&'a str>,
     /// `None` if they hide none.
     full: Option<Vec<Clause>>,
     /// For each text that was put back: its present offset, and how many characters have been added up to its end.
@@ -18,6 +21,9 @@ pub struct Clauses<'a> {
 }
 
 impl<'a> Clauses<'a> {
+    /// Ends the name of a deleted clause, if a present one has that name.
+    pub const DELETED: &'static str = " (deleted)";
+
     /// `present` is the outline of `text`, and the passages are in document order.
     pub fn new(text: &str, present: &'a [Clause], passages: &[Passage]) -> Self {
         let (mut full, mut rest, mut done) = (String::new(), text.chars(), 0);
@@ -49,7 +55,8 @@ impl<'a> Clauses<'a> {
             }
         }
         let full = (!added.is_empty()).then(|| outline(&(full + rest.as_str())));
-        Self { present, full, added, spans }
+        let present_names = full.iter().flat_map(|_| present).map(|it| &it.name[..]).collect();
+        Self { present, present_names, full, added, spans }
     }
 
     /// The outline in which to look for a clause that the present text lacks.
@@ -114,7 +121,8 @@ impl<'a> Clauses<'a> {
             let same = self.present.get(self.present.partition_point(|it| self.in_full(it.span.chars.start) < start));
             match same.filter(|it| self.in_full(it.span.chars.start) == start) {
                 Some(same) => same.name.clone(),
-                None => clause.number.clone().unwrap_or_else(|| clause.title.clone()),
+                None if self.present_names.contains(&clause.name[..]) => clause.name.clone() + Self::DELETED,
+                None => clause.name.clone(),
             }
         }))
     }

@@ -266,8 +266,9 @@ impl States {
             Err(retract_prose::ClauseError::NotFound { .. }) => {
                 let old = head(&self.old, &self.old_outline, &self.old_heads)?;
                 let label = self.old.label(self.old_heads[old].line);
-                let is_top = self.old_heads[old].depth == 0 || label.iter().any(|c| c.is_numeric());
-                let namesake = self.heads.iter().position(|it| is_top && it.opens && self.has_old_label(it, old));
+                let has_it = |head: &&Head| self.old.label(head.line) == label;
+                let is_only = self.old_heads.iter().filter(has_it).count() == 1 && !name.contains(" > ");
+                let namesake = self.heads.iter().position(|it| is_only && it.opens && self.has_old_label(it, old));
                 match (self.heads.iter().position(|it| it.old == Some(old)), namesake) {
                     (Some(same), _) if self.has_old_label(&self.heads[same], old) => (Some(old), Some(same)),
                     (_, Some(other)) => (self.heads[other].old, Some(other)),
