@@ -2,6 +2,7 @@
 //! checkout.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
@@ -10,10 +11,13 @@ use super::meter::affords;
 use super::rewrite::Rewrite;
 use super::survey::{Survey, Traced};
 use super::window::{Cells, MOST_CELLS, Window};
-use crate::checkout::{Checkout, View, Watch};
+use crate::Size;
+use crate::checkout::{Checkout, Move, View, Watch};
 
 /// Copying this many bytes is a step.
 const BYTES_PER_STEP: usize = 32;
+/// A reading grows by at most this many characters for the moves that it turns.
+const MOST_ADDED: u32 = 4_096;
 
 /// The copy, with the scope taken back. It is made when it is first needed.
 #[derive(Default)]
@@ -29,6 +33,48 @@ impl Survey<'_> {
         kept: Option<&Supposal>,
         rewrite: &Rewrite,
     ) -> Option<String> {
+        let (view, window) = (self.scene.view, self.window(passage));
+        let (at, len) = window.extent(cells);
+        self.on_copy(passage, cells, kept, |other| spell_between(view, other, (window, at..at + len), rewrite))
+    }
+
+    /// The same for a `keep`, with the stretch of the present text that it stands for. That is wider than the cells if a
+    /// move that comes back makes another apply, or be skipped, which reaches beyond them.
+    pub fn rehearse_keep(
+        &self,
+        passage: &Traced,
+        cells: &Cells,
+        kept: &Supposal,
+        rewrite: &Rewrite,
+    ) -> Option<(Range<Size>, String)> {
+        let (view, window) = (self.scene.view, self.window(passage));
+        let (at, len) = window.extent(cells);
+        self.on_copy(passage, cells, Some(kept), |other| {
+            let [now, then] = [view, other].map(View::skipped_moves);
+            let is_in = |all: &[Move], one: &Move| all.iter().any(|it| it.op == one.op);
+            let turned = now.iter().chain(&then).filter(|one| is_in(&now, one) != is_in(&then, one));
+            let mut span = at..at + len;
+            for one in turned {
+                let markers = one.parts.iter().flat_map(|&(opens, closes)| [opens, closes]).chain([one.to]);
+                let offsets: Vec<Size> = markers.map(|slot| view.offset_of(view.point_before(slot))).collect();
+                let wider = offsets.iter().fold(span.clone(), |span, &it| span.start.min(it)..span.end.max(it));
+                if offsets.iter().any(|it| (at..=at + len).contains(it))
+                    && (wider.end - wider.start - len).chars <= MOST_ADDED
+                {
+                    span = wider;
+                }
+            }
+            Some((span.clone(), spell_between(view, other, (window, span), rewrite)?))
+        })
+    }
+
+    fn on_copy<T>(
+        &self,
+        passage: &Traced,
+        cells: &Cells,
+        kept: Option<&Supposal>,
+        read: impl FnOnce(View) -> Option<T>,
+    ) -> Option<T> {
         let (scene, view, window) = (&self.scene, self.scene.view, self.window(passage));
         window.moves_in(&window.around(cells, 1, &window.all())).find(|&op| scene.scope.owns(op))?;
         let mut copy = self.rehearsal.0.borrow_mut();
@@ -41,16 +87,16 @@ impl Survey<'_> {
             kept.inspect(|it| copy.suppose_decided(view.history, &it.spared.ops, &it.released, holds))
         };
         suppose(copy, true);
-        let text = spell_between(view, copy.view(view.history), (window, cells), rewrite);
+        let text = read(copy.view(view.history));
         suppose(copy, false);
         text
     }
 }
 
-/// What lies in the `other` view between the characters that are now on the two sides of some cells, after a rewrite of
-/// those. `None` if the two have changed places.
-fn spell_between(view: View, other: View, (window, cells): (&Window, &Cells), rewrite: &Rewrite) -> Option<String> {
-    let (at, len) = window.extent(cells);
+/// What lies in the `other` view between the characters that are now on the two sides of some text, after a rewrite of
+/// it. `None` if the two have changed places.
+fn spell_between(view: View, other: View, (window, span): (&Window, Range<Size>), rewrite: &Rewrite) -> Option<String> {
+    let (at, len) = (span.start, span.end - span.start);
     let start = at.chars.checked_sub(1).map_or(0, |at| other.offset_of(other.point_after(view.slot_at(at).0)).chars);
     let next = Some((at + len).chars).filter(|&end| end < view.size().chars);
     let end = next.map_or(other.size(), |end| other.offset_of(other.point_before(view.slot_at(end).0))).chars;

@@ -188,9 +188,8 @@ impl Findings<'_> {
             if places.is_empty() {
                 stake = stake.min(self::stake(&passage.original)).min(self::stake(&passage.written));
             }
-            let (cells, all) = self.outcomes(traced, &places, left, cells);
-            let (at, len) = window.extent(&cells);
-            (start, end, outcomes) = (start.min(at), end.max(at + len), all);
+            let (span, all) = self.outcomes(traced, &places, left, cells);
+            (start, end, outcomes) = (start.min(span.start), end.max(span.end), all);
             actions.extend(outcomes.iter().map(|outcome| outcome.action));
             passage
         } else {
@@ -243,10 +242,20 @@ impl Findings<'_> {
 
     /// How some cells, which hold a short passage, would read after each settlement that changes them. They are widened
     /// over the spaces beside them that one of those changes.
-    fn outcomes(&self, traced: &Traced, places: &[&Named<Entry>], left: &OpSet, cells: Cells) -> (Cells, Vec<Outcome>) {
+    fn outcomes(
+        &self,
+        traced: &Traced,
+        places: &[&Named<Entry>],
+        left: &OpSet,
+        cells: Cells,
+    ) -> (Range<Size>, Vec<Outcome>) {
         let (survey, window) = (&self.survey, self.survey.window(traced));
+        let extent = |cells: &Cells| {
+            let (at, len) = window.extent(cells);
+            at..at + len
+        };
         if !survey.scene.taken {
-            return (cells, Vec::new());
+            return (extent(&cells), Vec::new());
         }
         let (sides, standing) = (survey.sides(traced), survey.scene.lens(When::Standing));
         let keeping = Supposal::of(survey.scene.view, &survey.scene.scope, &self.keeping(traced));
@@ -268,17 +277,26 @@ impl Findings<'_> {
         let rewrites = rewrites.map(|(action, it)| (action, it.over(window, &context, &standing)));
         let results: Vec<_> = rewrites.chain([(Action::Keep, kept)]).collect();
         let cells = results.iter().fold(cells, |cells, (_, it)| it.with_changes(&now, cells, |_| true));
-        let outcome = |(action, rewrite): &(Action, Rewrite)| Outcome {
-            action: *action,
-            text: (*action == Action::Keep)
-                .then(|| survey.rehearse(traced, &cells, Some(&keeping), rewrite))
-                .flatten()
-                .unwrap_or_else(|| rewrite.spell(&cells)),
-            removes: survey.removals(traced, rewrite),
-            spaces: rewrite.blanks_beside(window, &cells),
+        let own = extent(&cells);
+        let rehearsed = results.last().and_then(|(_, kept)| survey.rehearse_keep(traced, &cells, &keeping, kept));
+        let span = rehearsed.as_ref().map_or(own.clone(), |(span, _)| span.clone());
+        let slice = |start: Size, end: Size| survey.scene.view.slice(start.chars as usize..end.chars as usize);
+        let (before, after) = (slice(span.start, own.start), slice(own.end, span.end));
+        let outcome = |(action, rewrite): &(Action, Rewrite)| {
+            // Blanks that go beside the cells may lie within the wider stretch.
+            let blanks = rewrite.blanks_beside(window, &cells);
+            let inside = [blanks[0].min((own.start - span.start).chars), blanks[1].min((span.end - own.end).chars)];
+            let text = match &rehearsed {
+                Some((_, text)) if *action == Action::Keep => text.clone(),
+                _ => {
+                    let start = before.chars().take(((own.start - span.start).chars - inside[0]) as usize);
+                    start.chain(rewrite.spell(&cells).chars()).chain(after.chars().skip(inside[1] as usize)).collect()
+                }
+            };
+            let spaces = [blanks[0] - inside[0], blanks[1] - inside[1]];
+            Outcome { action: *action, text, removes: survey.removals(traced, rewrite), spaces }
         };
-        let present = now.spell(&cells);
-        let outcomes = results.iter().map(outcome).filter(|outcome| outcome.text != present).collect();
-        (cells, outcomes)
+        let present = [&before[..], &now.spell(&cells), &after].concat();
+        (span.clone(), results.iter().map(outcome).filter(|outcome| outcome.text != present).collect())
     }
 }

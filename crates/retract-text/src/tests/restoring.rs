@@ -599,9 +599,7 @@ fn restore_parts_no_word_in_which_a_letter_raced_a_deletion() {
     one_tangle(7449, require_true_outcomes_later);
 }
 
-/// Open.
 #[test]
-#[should_panic(expected = "Keep\nshows")]
 fn the_outcome_of_keep_is_true_where_typing_raced_a_deletion_and_the_sentence_moved() {
     one_tangle(5607, |tangle, run| tangle.moved_and_taken_back(run).require_true_outcomes(false));
 }
