@@ -1,6 +1,6 @@
 # An undo is not exact because of its repairs
 
-Faults of [the fix of revert-1](revert-1-formed-words.md), found before it was released. Two are fixed, and one is open.
+Faults of [the fix of revert-1](revert-1-formed-words.md), found before it was released. All three are fixed.
 
 They showed in short random histories of edits inside words on up to three replicas. Each revert and undo was also made by a second reviewer at once, and then undone.
 
@@ -24,10 +24,13 @@ They showed in short random histories of edits inside words on up to three repli
 
 **Test.** `formed::a_repair_of_an_undo_goes_with_it_where_only_an_earlier_repair_has_returned`.
 
-## Open: two at once write two spaces
+## Two at once wrote two spaces
 
 A run types ` Fees`, that edit is taken back, and the run types `Costs` at the same place. The two words are in one row of slots, where no soft space shows, so a repair parts them by a plain one.
-Two undos at once each write theirs, and neither can name the other. The edit would have to break the row, and it is on the fast path. That was not tried.
+Two undos at once each write theirs, and neither can name the other.
+
+**Fix.** The edit breaks the row: its text goes to the same place, but as a sibling of the reverted word's last letter. The repair is then a soft space, of which only one shows. Such an edit was never on the fast path.
+A soft space of the edit's own would show at once, and a row that heeds it would change the replicated rule. Text that is already stored stays in its row.
 
 **Test.** `formed::two_undos_at_once_part_two_words_that_were_typed_in_a_row_by_one_space`.
 

@@ -3,13 +3,14 @@
 use retract_prose::{VALUE_CONTEXT, is_line_end};
 
 use super::attempt::Wanted;
-use super::gaps::origins_after;
+use super::gaps::{origins_after, origins_of};
 use super::sight::{LONGEST_WORD, Sight, joined_len};
 use super::{judging, place};
 use crate::Splice;
 use crate::change::Role;
+use crate::checkout::{Standing, would_touch};
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, Operation, Slot};
+use crate::local::{Aside, Effect, Link, Operation, Origins, Slot, Slots};
 
 /// How far another run's text is followed, to see whether it ends a line.
 const LONGEST_PASSAGE: usize = 20_000;
@@ -162,9 +163,24 @@ pub(super) fn write_bare(draft: &mut Draft, splice: &Splice, aside: Option<Aside
     draft.holding_spaces(|draft| _ = draft.write(&operation));
 }
 
+/// For a word that would go on from its run's last, which stands taken back: the same place as its last letter's sibling. In
+/// one row no soft space could part the two when it returns, and each of two undos at once would write a plain one.
+fn out_of_row(draft: &Draft, operation: &Operation) -> Option<Origins> {
+    let (view, history) = (draft.view(), draft.view().history);
+    let left = operation.origins.left.filter(|_| operation.origins.right.is_none() && !operation.origins.replaces)?;
+    let last = draft.last();
+    let next = Slot { chain: last.chain, n: history.chain(last.chain).chars_before(last.seq + 1) };
+    let goes_on = history.follows(Slots::from(left), next.into())
+        && would_touch(history.char(left), operation.text.chars().next()?);
+    (goes_on && view.standing(history.writer(left)) == Standing::Reverted)
+        .then(|| origins_of(view, left))
+        .filter(|it| !it.replaces)
+}
+
 fn write_one(draft: &mut Draft, splice: &Splice, note: Option<Effect>) {
     let (mut operation, deleted) = operation(draft, splice);
     operation.effects.extend(note);
+    operation.origins = out_of_row(draft, &operation).unwrap_or(operation.origins);
     draft.holding_spaces(|draft| {
         let (edit, written) = draft.write(&operation);
         if !written.is_empty() || deleted.is_some() {

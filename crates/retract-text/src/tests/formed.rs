@@ -217,7 +217,6 @@ fn a_repair_of_an_undo_goes_with_it_where_only_an_earlier_repair_has_returned() 
 }
 
 #[test]
-#[should_panic(expected = "one space")]
 fn two_undos_at_once_part_two_words_that_were_typed_in_a_row_by_one_space() {
     let (mut here, lee, _) = story("Pay now.", &[], &[]);
     let edit = here.splice(lee, 8, 0, " Fees").id;
@@ -227,5 +226,5 @@ fn two_undos_at_once_part_two_words_that_were_typed_in_a_row_by_one_space() {
     here.bring_back(revert);
     there.bring_back(revert);
     here.pull(&there);
-    assert_eq!(here.text(), there.text(), "one space");
+    assert_eq!([here.text(), there.text()], ["Pay now. Fees Costs"; 2]);
 }
