@@ -14,3 +14,5 @@ Tests: `stories/companions.rs` in `retract-sync`, and `replica_author_revert_arr
 
 Cost: no change of format. One message carries all the lifts, so a request whose lifts take over 16 MiB is refused with 413. Stored ones that are larger still travel in pieces. So may one that an
 earlier release received with others' changes between its parts.
+
+Its dry run answered 200 where the revert gave 413. A dry run with lifts now drafts them with the request's reason, which doubles its work. Test: `review_dry_run_passes_too_many_lifts.py`.

@@ -38,7 +38,7 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
         replicas.into_iter().filter(|replica| !replica.in_touch).map(|replica| replica.peer).collect()
     };
     if request.dry_run {
-        let reply = preview(&handle, target(&handle, &request).await?, choices, unit, wait).await?;
+        let reply = preview(&handle, target(&handle, &request).await?, (choices, &request.reason), unit, wait).await?;
         return Reply::ok(RevertReply { unreachable: unreachable(), ..reply });
     }
     let content =
@@ -213,7 +213,13 @@ pub async fn select(handle: &Handle, target: RevertScope, choices: Choices, wait
     }
 }
 
-async fn preview(handle: &Handle, target: RevertScope, choices: Choices, unit: Unit, wait: u64) -> Result<RevertReply> {
+async fn preview(
+    handle: &Handle,
+    target: RevertScope,
+    (choices, reason): (Choices, &str),
+    unit: Unit,
+    wait: u64,
+) -> Result<RevertReply> {
     let Some(selection) = select(handle, target.clone(), choices.clone(), wait).await? else {
         return Ok(RevertReply { hunks: Some(Vec::new()), ..nothing_selected(handle).await? });
     };
@@ -222,10 +228,17 @@ async fn preview(handle: &Handle, target: RevertScope, choices: Choices, unit: U
         Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![*run],
     };
     let names: Vec<String> = runs.iter().map(RunId::to_string).collect();
-    let reviewer = handle.caller.author().to_owned();
+    let reviewer = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
     let preview = move |document: &mut Document| {
         let (Preview { hunks, kept, check, spots, contested }, lifts) = match &target {
-            RevertScope::Author(work) => (work.preview(document, &choices)?, work.lifts(document)),
+            RevertScope::Author(work) => {
+                let lifts = work.lifts(document);
+                if !lifts.is_empty() {
+                    // Only their bytes tell whether the lifts are too many.
+                    work.draft(&mut document.clone(), &choices, &reviewer, None)?;
+                }
+                (work.preview(document, &choices)?, lifts)
+            }
             _ => (document.preview_by(&reviewer, &selection, &choices)?, Vec::new()),
         };
         let reply = RevertReply {

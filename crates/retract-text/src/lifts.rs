@@ -3,6 +3,7 @@
 use rustc_hash::FxHashSet;
 
 use crate::change::Role;
+use crate::history::History;
 use crate::local::{Effect, Link, RunIx, Target};
 use crate::{Document, RunId};
 
@@ -65,15 +66,26 @@ impl Document {
     /// A lift and the undos that follow from it are no decisions of their own. They stand for the step that they
     /// put back. Any other step is itself.
     fn step_put_back(&self, step: RunId) -> RunId {
-        let is_lift = |&undo: &RunId| {
-            let effects = self.history.find_run(undo).map(|run| self.history.effects(self.history.opening(run)));
-            effects.is_ok_and(|effects| effects.iter().any(|effect| matches!(effect, Effect::Op(Link::Judges, _))))
-        };
-        let is_older = |one, other| self.history.find_run(one).ok() < self.history.find_run(other).ok();
-        let undone = |&step: &RunId| self.undone_by_undo(step).filter(|&earlier| is_older(earlier, step));
-        let line: Vec<RunId> = std::iter::successors(Some(step), undone).collect();
+        let is_lift = |&step: &RunId| self.history.is_lift(step);
+        let line: Vec<RunId> = self.history.line_of_undos(step).collect();
         // Every second step of a line does the same.
         let beyond_lifts = line.iter().rposition(is_lift).map_or(0, |oldest| (oldest + 1).next_multiple_of(2));
         line[beyond_lifts.min((line.len() - 1) / 2 * 2)]
+    }
+}
+
+impl History {
+    /// A step, the step that it undoes, and so on.
+    pub(crate) fn line_of_undos(&self, step: RunId) -> impl Iterator<Item = RunId> {
+        std::iter::successors(Some(step), |&step| {
+            let run = self.find_run(step).ok()?;
+            let Role::Undo(earlier) = self.run(run).opening.role else { return None };
+            (self.find_run(earlier).ok() < Some(run)).then_some(earlier)
+        })
+    }
+
+    pub(crate) fn is_lift(&self, step: RunId) -> bool {
+        let effects = self.find_run(step).map(|run| self.effects(self.opening(run)));
+        effects.is_ok_and(|effects| effects.iter().any(|effect| matches!(effect, Effect::Op(Link::Judges, _))))
     }
 }

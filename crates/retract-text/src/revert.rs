@@ -6,6 +6,7 @@ use crate::change::Role;
 use crate::checkout::{Standing, View, Watch};
 use crate::history::graph::Lvs;
 use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
+use crate::review::Decision;
 use crate::review::meter::affords;
 use crate::{
     Action, AuthorKind, Choices, Document, Error, Hunk, Key, Lift, Preview, Report, RevertInfo, RunId, Selection,
@@ -35,9 +36,11 @@ impl Document {
             let (targets, mut levels) = (document.select(selection)?, Operation::default());
             let lifted = document.lifted_by(selection, &targets);
             let mut repairs = document.repairs_for(&targets, &document.odd_ones(&lifted));
-            let decisions = document.decisions(&targets, (choices, Some(&signature.author)), &mut repairs)?;
+            let decisions = document.decisions(&targets, (choices, Some(signature)), &mut repairs)?;
             let is_of_author = matches!(selection, Selection::Author(_));
-            if !decisions.is_empty() && !targets.iter().any(|target| document.view().is_raised(target)) {
+            if !decisions.iter().all(Decision::only_keeps)
+                && !targets.iter().any(|target| document.view().is_raised(target))
+            {
                 return document.settle_anew(decisions, signature, key);
             }
             let links = decisions.iter().flat_map(|decision| &decision.links);
@@ -160,11 +163,16 @@ impl Document {
 
     /// The same with choices. Where there are any, or earlier ones to end, it is tried on a copy.
     pub fn preview_with(&mut self, selection: &Selection, choices: &Choices) -> Result<Preview, Error> {
-        self.preview_by(PREVIEWER, selection, choices)
+        self.preview_by(&previewer(PREVIEWER, AuthorKind::Person), selection, choices)
     }
 
-    /// The same for one reviewer, whose choices do not yield to their own earlier ones.
-    pub fn preview_by(&mut self, reviewer: &str, selection: &Selection, choices: &Choices) -> Result<Preview, Error> {
+    /// The same for one reviewer, whose choices do not yield to their own earlier ones, and who may be an agent.
+    pub fn preview_by(
+        &mut self,
+        reviewer: &Signature,
+        selection: &Selection,
+        choices: &Choices,
+    ) -> Result<Preview, Error> {
         let targets = self.select(selection)?;
         // Earlier choices stand or fall with a revert, which supposing one does not follow.
         let has_choices = targets
@@ -189,7 +197,7 @@ impl Document {
                 .revert_with(
                     selection,
                     choices,
-                    &previewer(choices.seen.as_ref().map_or(PREVIEWER, |_| reviewer)),
+                    &previewer(choices.seen.as_ref().map_or(PREVIEWER, |_| &reviewer.author), reviewer.kind),
                     None,
                 )?
                 .id
@@ -271,9 +279,9 @@ impl Document {
     }
 }
 
-fn previewer(author: &str) -> Signature {
+fn previewer(author: &str, kind: AuthorKind) -> Signature {
     let (author, label, origin) = (author.into(), String::new(), String::new());
-    Signature { author, kind: AuthorKind::Person, label, origin, time_ms: 0, nonce: 0, automatic: false, token: None }
+    Signature { author, kind, label, origin, time_ms: 0, nonce: 0, automatic: false, token: None }
 }
 
 /// Puts a preview's spots where they are in the text before its hunks.
@@ -483,13 +491,16 @@ impl View<'_> {
 
     /// The levels of the reverts that name the very same edits in another way or by another copy, or the same span.
     /// Passages are a part even when they are all, so they count only in a race. A later revert of a run that is still
-    /// open holds more. The revert of an author leaves those that it found standing.
+    /// open holds more. The revert of an author leaves those that it found standing, and so do the undos of its lifts.
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
         let (history, own) = (&self.history, self.history.opening(revert));
         let named = &history.targets[target as usize];
         let is_later = |other| history.lv(other) > history.lv(own);
         let span = self.noted_span(own);
         let first = history.opening(self.first_decision(revert));
+        let is_lift =
+            |step| history.is_lift(step) && history.find_run(step).is_ok_and(|run| history.opening(run) != first);
+        let follows_lift = std::cell::LazyCell::new(|| history.line_of_undos(history.run(revert).id).any(is_lift));
         let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.standing_edits_in(named)));
         let runs = [named.run].into_iter().chain(self.runs_with_copies_of(named.run));
         for &other in runs.flat_map(|run| &history.run(run).targets).filter(|&&other| other != target) {
@@ -501,7 +512,7 @@ impl View<'_> {
                 let writes = history.uses(other).levels.iter();
                 let is_span = |op| !span.is_empty() || !self.noted_span(op).is_empty();
                 let found_held = Effect::Op(Link::Judges, history.opening(others.run));
-                let is_left = |op| !is_later(op) && history.effects(first).contains(&found_held);
+                let is_left = |op| !is_later(op) && (history.effects(first).contains(&found_held) || *follows_lift);
                 let counts =
                     |op| history.are_concurrent(own, op) || (is_span(op) && !(is_open && is_later(op)) && !is_left(op));
                 let same = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && counts(op));

@@ -3,16 +3,18 @@
 use std::ops::Range;
 
 use super::lens::{When, holds};
+use super::meter::spend;
 use super::previewed::Previewed;
 use super::rewrite::Rewrite;
 use super::scene::{Scene, Zone};
 use super::survey::{Survey, Traced};
 use super::window::Cell;
+use crate::change::Role;
 use crate::checkout::{Form, OpSet, Standing, View};
 use crate::history::{History, cut_of};
 use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
-use crate::{Choice, Choices, Document, Error};
+use crate::{AuthorKind, Choice, Choices, Document, Error, Signature};
 
 /// One operation of a revert or a settlement, whose targets have no index yet.
 pub(crate) struct Decision {
@@ -26,6 +28,10 @@ impl Decision {
             .effects
             .extend(self.links.into_iter().map(|(link, target)| Effect::Target(link, history.intern(target))));
         self.operation
+    }
+
+    pub fn only_keeps(&self) -> bool {
+        self.links.iter().any(|(link, _)| *link == Link::Spares)
     }
 
     /// Ends earlier choices for as long as a target stands taken back.
@@ -68,7 +74,7 @@ impl Document {
     pub(crate) fn decisions(
         &mut self,
         targets: &[Target],
-        (choices, reviewer): (&Choices, Option<&str>),
+        (choices, reviewer): (&Choices, Option<&Signature>),
         repairs: &mut Vec<Operation>,
     ) -> Result<Vec<Decision>, Error> {
         let view = self.view();
@@ -108,7 +114,7 @@ impl View<'_> {
     fn choosing(
         self,
         open: Vec<Target>,
-        (choices, reviewer): (&Choices, Option<&str>),
+        (choices, reviewer): (&Choices, Option<&Signature>),
         (named, previewed): (&Named, Option<&Previewed>),
         repairs: &mut Vec<Operation>,
     ) -> Result<Vec<Decision>, Error> {
@@ -121,12 +127,20 @@ impl View<'_> {
         let mut decide = |survey: &Survey, passage: &Traced, choice, is_skimmed| {
             let kept = survey.edits_by_target(&passage.edits).into_iter().find(|(_, it)| !self.is_raised(it));
             if let Some((edits, _)) = kept {
-                // Another's `keep` that this reviewer had not seen beats their choice.
-                let is_others = |op: &Op| reviewer != Some(&history.run_of(op.chain).opening.signature.author);
-                if choice == Choice::Keep || self.sparers(&edits).into_iter().filter(is_others).any(is_unseen) {
+                let (sparers, signer) = (self.sparers(&edits), |op: &Op| &history.run_of(op.chain).opening.signature);
+                let is_others = |op: &Op| reviewer.is_none_or(|it| it.author != signer(op).author);
+                if choice == Choice::Keep {
+                    // A person's revert ends every `keep` of an agent, so it needs its own.
+                    let is_agent = |signature: &Signature| signature.kind == AuthorKind::Agent;
+                    if reviewer.is_some_and(is_agent) || !sparers.iter().map(signer).any(is_agent) {
+                        return;
+                    }
+                } else if sparers.into_iter().filter(is_others).any(is_unseen) {
+                    // Another's `keep` that this reviewer had not seen beats their choice.
                     return;
+                } else {
+                    reopened.extend(edits.edits);
                 }
-                reopened.extend(edits.edits);
             }
             let contested = !passage.rivals.iter().all(|&op| is_unseen(op));
             match choice {
@@ -183,6 +197,24 @@ impl View<'_> {
         self.ending_keeps(target, links.iter().copied().filter(|&op| !releases(op)).collect(), target)
     }
 
+    /// The choices of one kind about some edits that settlements made, and that an undo alone could bring back. A
+    /// settlement of the other kind ends them, since the two together would leave some words of each.
+    fn dormant(self, edits: &Target, kind: Link) -> Vec<Op> {
+        let history = self.history;
+        let is_lifted =
+            |effect: &Effect| matches!(*effect, Effect::Target(Link::While, it) if self.level(it).is_multiple_of(2));
+        let is_dormant = |&op: &Op| {
+            history.run_of(op.chain).opening.role == Role::Settle
+                && matches!(self.standing(op), Standing::Reverted | Standing::Withdrawn)
+                && !history.effects(op).iter().any(is_lifted)
+                && chosen_edits(history, op).is_some_and(|(link, it)| {
+                    link == kind && overlaps(&edits.edits, &history.targets[it as usize].edits)
+                })
+        };
+        spend(history.choices(edits.run).len());
+        history.choices(edits.run).iter().copied().filter(is_dormant).collect()
+    }
+
     /// Ends every `keep` of some edits, and some other `choices`, while a target stands taken back.
     fn ending_keeps(self, edits: &Target, mut choices: Vec<Op>, target: &Target) -> Vec<Decision> {
         let mut keeps = self.sparers(edits);
@@ -206,6 +238,14 @@ impl Survey<'_> {
         }
         let with_target = |edits: Target| holders.iter().find(|it| it.0 == edits.run).map(|it| (edits, it.1));
         view.history.by_run(edits, false).into_iter().filter_map(with_target).collect()
+    }
+
+    /// The dormant choices of one kind about a passage, in all its runs.
+    pub fn dormant(&self, passage: &Traced, kind: Link) -> Vec<Op> {
+        self.edits_by_target(&passage.edits)
+            .iter()
+            .flat_map(|(edits, _)| self.scene.view.dormant(edits, kind))
+            .collect()
     }
 
     /// Drops those of some repairs that would change a passage's letters.
@@ -287,6 +327,7 @@ impl Survey<'_> {
             .into_iter()
             .chain(spaces.map(|&cell| Operation::soft_space(after(cell))))
             .chain(values);
-        operations.map(|operation| Decision { operation, links: links.clone() }).collect()
+        let ending = Decision::releasing(view, self.dormant(passage, Link::Spares), target);
+        operations.map(|operation| Decision { operation, links: links.clone() }).chain(ending).collect()
     }
 }

@@ -48,4 +48,5 @@ pub use meter::Patience;
 pub use places::{Plan, Refusal};
 pub use reordering::Reordered;
 
+pub(crate) use choices::Decision;
 pub(crate) use scene::without;

@@ -352,6 +352,7 @@ impl Findings<'_> {
         // A value that was written again twice would come back as its twin.
         let twins = |&op: &Op| Some(view.history.twins_of(op, chosen_edits(view.history, op)?.1));
         standing.extend(Vec::from_iter(standing.iter().filter_map(twins).flatten()));
+        standing.extend(survey.dormant(passage, Link::Original));
         Decision::releasing(view, standing, target)
     }
 }

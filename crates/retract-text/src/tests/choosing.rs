@@ -266,3 +266,27 @@ fn a_choice_is_told_that_its_passage_was_taken_back_after_the_preview() {
         assert_eq!(lost, Vec::from_iter(is_after.then_some((chosen, Choice::Exact, other))));
     }
 }
+
+#[test]
+fn a_settlement_that_is_put_back_yields_to_a_later_one_of_the_other_kind() {
+    for (first, second) in
+        [(Action::Keep, Action::Restore), (Action::Restore, Action::Keep), (Action::Remove, Action::Keep)]
+    {
+        let by_agent = ["[the invoice date|receipt of a correct bill]"];
+        let (mut document, agent, _) =
+            story("Interest runs from the invoice date onwards.", &by_agent, &["[correct|valid]"]);
+        document.take_back(agent);
+        let settle = |document: &mut Document, action| {
+            let plan = document.plan(&document.places().spots[0].ids[0], action, true).unwrap();
+            document.settle(plan, &fresh("reviewer"), None).unwrap().id.run
+        };
+        let settlement = settle(&mut document, first);
+        let (as_first, undo) = (document.text(), document.bring_back(settlement));
+        let later = settle(&mut document, second);
+        let as_second = document.text();
+        document.bring_back(undo);
+        assert_eq!(document.text(), as_second);
+        document.bring_back(later);
+        assert_eq!(document.text(), as_first);
+    }
+}
