@@ -59,3 +59,7 @@ A laptop shows a revert that raced a paste without its scraps until it hears fro
 
 **Still open, in `pastes::open`.** That case: a line that is deleted while it moves shows, with its deleter's corrections, if the deletion reaches the mover between the cut and the paste. No fix is possible
 under the other rules. Up to that paste the history is the same as that of two cuts, where the paste must show, and it brings along what others changed.
+
+The proof in full. Take two histories. In one Lee deletes the line, in the other he cuts it and will paste later. In both Kim cuts it, receives Lee's change and pastes. A cut and a deletion are the same change, so her
+replica holds the same bytes in both and must write the same paste. If that paste hides the line, her edit shows nothing, and in the second history the line is in no text until Lee pastes, which he may never do.
+That breaks the rule that what a person types is theirs. Hiding it later, once Lee has not pasted, would make the text depend on time or on his unrelated keys, and would delete what Kim has since corrected.

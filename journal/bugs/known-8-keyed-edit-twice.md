@@ -63,3 +63,10 @@ from a laptop needs them to replay what it knew, and one wrong refusal would str
 Cost: one more small change for such a pair, unsaved until a server takes it. The owner then counts among the document's authors, as after setting its title.
 
 **Still open, in `copies::open`.** If other people have corrected both copies, a laptop cannot write their edits again. The corrections of the withdrawn copy stand adrift there until a server answers.
+
+**Two more ways for `copies::open`, worked out and not built.** A fix is possible, so this is no proof.
+
+| The laptop writes the corrections in its owner's run | Why not |
+| --- | --- |
+| As text that needs the original edit, and so goes when a server writes that again | What the owner meanwhile types in it or deletes from it is lost or stranded for good. Today that is written again, and the fault ends when a server answers. |
+| As a form of that edit, which a server then replaces | A form withdraws the edit for good, so a laptop could withdraw anyone's words under its owner's name. Servers would need a new check, and a new rule for a form in another run. |

@@ -19,3 +19,5 @@ Tests: `review_wider_revert_outvotes_original.py`, and `restoring::votes`, which
 **A third cause.** Undoing an earlier revert can bring back a `keep` that a later `original` never ended. Its own side then reads as `original`, but the `keep` beat the other side's.
 It took four decisions on each side, in 3 of 6,000 stories. Now a `keep` too has no vote while an `original` stands before or after it on its side, and gets it back when that is undone.
 Test: `a_keep_that_an_undo_revived_has_no_vote_while_its_own_side_has_chosen_original`. The random decisions no longer leave out any story. Choices of earlier releases count as they did.
+
+**The oracle's exception stays.** It is a model of the replicated rule, and compares every text exactly. Without the exception for an overruled `keep` it would demand the third cause back: both sides read `original`, and after the heal neither does.

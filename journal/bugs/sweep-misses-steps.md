@@ -16,3 +16,6 @@ a reviewer who redoes by hand. So a lift now bears a mark, and only its undo sta
 The lift of an undo stands for the step that it puts back in the same way. If two authors made the same revert, a sweep of each still leaves it, as the API's page says: a sweep that finds nothing to lift writes nothing.
 
 A second tester found the same after undo, redo and undo, so the whole line of undos is now followed: `revert_of_author_after_redo_lifts_nothing.py`.
+
+**Not a fault.** If a third person undoes a lift and the author is then taken back anew, the revert is lifted again. That was checked on a real peer. The dry run lists it in `lifts`, and a run that someone brought back goes again in the same way.
+A resumed sweep leaves both alone.
