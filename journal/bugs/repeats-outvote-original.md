@@ -20,4 +20,5 @@ Tests: `review_wider_revert_outvotes_original.py`, and `restoring::votes`, which
 It took four decisions on each side, in 3 of 6,000 stories. Now a `keep` too has no vote while an `original` stands before or after it on its side, and gets it back when that is undone.
 Test: `a_keep_that_an_undo_revived_has_no_vote_while_its_own_side_has_chosen_original`. The random decisions no longer leave out any story. Choices of earlier releases count as they did.
 
-**The oracle's exception stays.** It is a model of the replicated rule, and compares every text exactly. Without the exception for an overruled `keep` it would demand the third cause back: both sides read `original`, and after the heal neither does.
+**The third cause was also a mix.** A `keep` beside an `original` can leave some words of each, and now [each ends the other](two-settlements-mix.md). So new histories do not need the exception for a `keep`, and the oracle
+has dropped it, as in 099a588. With it taken out of the rule too, 12,000 of the random decisions passed. It stays there only so that stored histories read as they did.

@@ -9,7 +9,6 @@ use super::rewrite::Rewrite;
 use super::scene::{Scene, Zone};
 use super::survey::{Survey, Traced};
 use super::window::Cell;
-use crate::change::Role;
 use crate::checkout::{Form, OpSet, Standing, View};
 use crate::history::{History, cut_of};
 use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
@@ -125,7 +124,11 @@ impl View<'_> {
         let (scene, mut reopened, mut is_too_long) =
             (Scene::new(self, open, Some(Standing::InEffect)), Vec::new(), false);
         let mut decide = |survey: &Survey, passage: &Traced, choice, is_skimmed| {
-            let kept = survey.edits_by_target(&passage.edits).into_iter().find(|(_, it)| !self.is_raised(it));
+            let targets = survey.edits_by_target(&passage.edits);
+            let kept = targets.iter().find(|(_, it)| !self.is_raised(it)).cloned();
+            if let Some((_, target)) = targets.first().filter(|_| choice == Choice::Keep && kept.is_none()) {
+                decisions.extend(Decision::releasing(self, survey.dormant(passage, Link::Original), target));
+            }
             if let Some((edits, _)) = kept {
                 let (sparers, signer) = (self.sparers(&edits), |op: &Op| &history.run_of(op.chain).opening.signature);
                 let is_others = |op: &Op| reviewer.is_none_or(|it| it.author != signer(op).author);
@@ -197,24 +200,6 @@ impl View<'_> {
         self.ending_keeps(target, links.iter().copied().filter(|&op| !releases(op)).collect(), target)
     }
 
-    /// The choices of one kind about some edits that settlements made, and that an undo alone could bring back. A
-    /// settlement of the other kind ends them, since the two together would leave some words of each.
-    fn dormant(self, edits: &Target, kind: Link) -> Vec<Op> {
-        let history = self.history;
-        let is_lifted =
-            |effect: &Effect| matches!(*effect, Effect::Target(Link::While, it) if self.level(it).is_multiple_of(2));
-        let is_dormant = |&op: &Op| {
-            history.run_of(op.chain).opening.role == Role::Settle
-                && matches!(self.standing(op), Standing::Reverted | Standing::Withdrawn)
-                && !history.effects(op).iter().any(is_lifted)
-                && chosen_edits(history, op).is_some_and(|(link, it)| {
-                    link == kind && overlaps(&edits.edits, &history.targets[it as usize].edits)
-                })
-        };
-        spend(history.choices(edits.run).len());
-        history.choices(edits.run).iter().copied().filter(is_dormant).collect()
-    }
-
     /// Ends every `keep` of some edits, and some other `choices`, while a target stands taken back.
     fn ending_keeps(self, edits: &Target, mut choices: Vec<Op>, target: &Target) -> Vec<Decision> {
         let mut keeps = self.sparers(edits);
@@ -240,12 +225,25 @@ impl Survey<'_> {
         view.history.by_run(edits, false).into_iter().filter_map(with_target).collect()
     }
 
-    /// The dormant choices of one kind about a passage, in all its runs.
+    /// The choices of one kind about a passage that an undo could bring back. A choice of the other kind ends them, since
+    /// the two together would leave some words of each.
     pub fn dormant(&self, passage: &Traced, kind: Link) -> Vec<Op> {
-        self.edits_by_target(&passage.edits)
-            .iter()
-            .flat_map(|(edits, _)| self.scene.view.dormant(edits, kind))
-            .collect()
+        let (view, history, mut dormant) = (self.scene.view, self.scene.view.history, Vec::new());
+        for (edits, target) in self.edits_by_target(&passage.edits) {
+            // Raising a level ends all that came with it before.
+            let raised = history.find_target(target).filter(|_| view.is_raised(target));
+            let is_dormant = |&op: &Op| {
+                let is_about_it = |(link, it): (Link, u32)| {
+                    link == kind && overlaps(&edits.edits, &history.targets[it as usize].edits)
+                };
+                matches!(view.standing(op), Standing::Reverted | Standing::Withdrawn)
+                    && chosen_edits(history, op).is_some_and(is_about_it)
+                    && raised.is_none_or(|it| !history.effects(op).contains(&Effect::Target(Link::While, it)))
+            };
+            spend(history.choices(edits.run).len());
+            dormant.extend(history.choices(edits.run).iter().copied().filter(is_dormant));
+        }
+        dormant
     }
 
     /// Drops those of some repairs that would change a passage's letters.

@@ -313,7 +313,7 @@ impl Oracle {
                     && !ops().any(|other| self.effects[other].withdraws.contains(&op) && is_decided(other))
                     && !is_removal(op)
             };
-            (!its.spares.is_disjoint(edits) && self.standing(rival) == Standing::InEffect && !ops().any(overrules))
+            (!its.spares.is_disjoint(edits) && self.standing(rival) == Standing::InEffect)
                 || (its.levels.iter().any(reverts) && !agrees() && !is_removal(choice) && !ops().any(overrules))
         };
         let value = |op: usize| {
