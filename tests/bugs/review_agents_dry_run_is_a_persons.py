@@ -26,5 +26,11 @@ write(CY, doc, ("correct", "valid"))
 ok(P, CY if CONTROL else BOT, doc + "/reverts", {"run": run, "contested": "keep"})
 preview = ok(P, BOT, doc + "/reverts", {"run": run, "dry_run": True})
 reply = ok(P, BOT, doc + "/reverts", {"run": run, "previewed": preview["version"]})
-print("dry run:", [(it["removed"], it["inserted"]) for it in preview["hunks"]], "real:", reply["changed"], reply.get("moved"))
+print(
+    "dry run:",
+    [(it["removed"], it["inserted"]) for it in preview["hunks"]],
+    "real:",
+    reply["changed"],
+    reply.get("moved"),
+)
 verdict(bool(preview["hunks"]) != reply["changed"])

@@ -46,6 +46,12 @@ def is_mixed(text, *runs):
     return text not in (kept, restored)
 
 
-number = is_mixed("The fee is 100 or 30 days.", (BOT, ("100", "200")), (CY, ("200", "300"), ("30", "45")), (BOT, ("45", "60")))
-word = is_mixed("Interest runs from the invoice date onwards.", (BOT, ("the invoice date", "receipt of a correct bill")), (CY, ("correct", "valid")))
+number = is_mixed(
+    "The fee is 100 or 30 days.", (BOT, ("100", "200")), (CY, ("200", "300"), ("30", "45")), (BOT, ("45", "60"))
+)
+word = is_mixed(
+    "Interest runs from the invoice date onwards.",
+    (BOT, ("the invoice date", "receipt of a correct bill")),
+    (CY, ("correct", "valid")),
+)
 verdict(number or word)
