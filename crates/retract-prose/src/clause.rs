@@ -147,13 +147,16 @@ fn dropped_in_doubt(text: &str, clauses: &[Clause], clause: &Clause, new: &str, 
     let mut doubtful: Vec<_> = own.iter().filter(like_clause).map(place).collect();
     let is_item = clause.number.as_ref().is_some_and(|number| number.ends_with(')'));
     let is_last_item = is_last_of_list(text, clauses, clause);
+    let first_colon = own.iter().position(|line| line.text.trim_end_matches(['*', '_']).ends_with(':'));
+    // What follows the item's own colon is its own, unless that stands further left.
+    let may_close = |at: usize| first_colon.is_none_or(|colon| colon >= at) || own[at].indent < own[0].indent;
     let strays = |&at: &usize| {
         let (above, line) = (&own[at - 1], &own[at]);
         !is_clause(line)
             && (is_bare_heading(above, line, own.get(at + 1))
                 || hides_sibling(&own[0], line)
                 || is_item && ends_list(&own[0], above, line)
-                || is_last_item && goes_on_after_item(&own[0], above, line))
+                || is_last_item && may_close(at) && goes_on_after_item(&own[0], above, line))
     };
     doubtful.extend((1..own.len()).filter(strays).map(|at| place(&own[at])));
 

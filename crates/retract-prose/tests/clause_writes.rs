@@ -141,6 +141,18 @@ fn the_words_that_close_a_list_of_decimal_items_are_not_deleted_with_its_last() 
 }
 
 #[test]
+fn the_last_item_of_a_list_keeps_what_follows_its_own_colon() {
+    let text =
+        |item: &str| format!("1. General. The parties agree:\n\n1.1 Fee means money.\n\n{item}\n\n2. Law. Ohio.\n");
+    for item in [
+        "1.2 Loss means:\n\n- costs;\n\n- damages; and\n\n- fines.",
+        "1.2 Write to:\n\nAcme Ltd,\n\n1 High Street,\n\nLeeds.",
+    ] {
+        assert_eq!(rewritten(&text(item), "1.2", "1.2 Tax is extra."), Ok(text("1.2 Tax is extra.")));
+    }
+}
+
+#[test]
 fn clauses_that_an_open_fence_hides_are_not_deleted() {
     let text = "## 1. Form\n\n```\nfill in\n\n## 2. Law\n\nEnglish law applies.\n";
     assert!(matches!(rewritten(text, "1", "Any form."), Err(RewriteError::DropsDoubtful(_))));
