@@ -10,3 +10,5 @@ side in `scale_heal_kills_peer.py`, on a busy machine.
 
 **Third try.** At d05207f, on a machine at a load of 80, a million changes took 6.1 s with 5.8 s of processor time. A profile of a second run is flat: 60% is merging snapshots,
 31% the event loop, and no function has over 8%. The only large saving in sight is to take a snapshot without replaying it, which would give up the check of what a peer receives. That was not done.
+
+**Measured again** at 589c5b8f, at a load of about 100: 9.6 s, with 8.8 s of processor time. The load moves that figure by more than any small saving would, so none could be judged, and none was tried.

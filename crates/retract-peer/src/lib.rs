@@ -19,7 +19,7 @@ pub use clock::now_ms;
 pub use config::{Config, StartError, Transport};
 pub use peer::Peer;
 pub use retract_service::openapi;
-pub use retract_sync::{Node, Profile, Tuning};
+pub use retract_sync::{DocId, Node, Profile, Tuning};
 use shell::Shell;
 
 /// Makes every panic end the process, but for one in a request's work on a document. The runtime would otherwise drop

@@ -23,6 +23,9 @@ pub struct Copied {
     pub problems: Vec<String>,
     /// Damage in the folder that a restore has made good, as far as it can tell, or that a backup has lost nothing by.
     pub mended: Vec<String>,
+    /// Of a restore: documents that had left the backup's peer. One that moves while peers are backed up in turn can be in
+    /// no backup.
+    pub elsewhere: BTreeSet<DocKey>,
 }
 
 /// Writes at least all that was durable when the call began, or names what it lacks. Works on the folder of a running
@@ -59,6 +62,9 @@ pub fn backup_with_revocations(
     let missed = |doc| format!("document {}: it moved to other peers before it was read", files::hex(doc));
     copied.problems.extend(unseen.left.iter().map(missed).chain(unseen.damage.open));
     copied.mended = [unseen.damage.unmet, unseen.damage.mended].concat();
+    if !unseen.dropped.is_empty() {
+        out.put(Kind::Elsewhere, DocKey::default(), Vec::from_iter(unseen.dropped).as_flattened())?;
+    }
     out.end()?;
     Ok(copied)
 }
@@ -101,6 +107,10 @@ pub fn restore_with_summaries<D: Disk>(
     while let Some(entry) = reader.next()? {
         let restored = match entry.kind {
             Kind::Revocations => restore_revocations(store, &entry.body),
+            Kind::Elsewhere => {
+                copied.elsewhere.extend(entry.body.as_chunks::<{ size_of::<DocKey>() }>().0);
+                Ok(())
+            }
             _ => restore_document(store, entry, read_summary, &mut copied),
         };
         match restored {

@@ -19,6 +19,8 @@ pub(crate) enum Kind {
     /// Changes of a damaged document whose parents could not be read.
     Loose = 3,
     Revocations = 4,
+    /// The keys of documents that have moved to other peers.
+    Elsewhere = 5,
 }
 
 pub(crate) struct Entry {
@@ -105,7 +107,7 @@ impl<R: Read> Reader<R> {
         else {
             return Ok(None);
         };
-        let kinds = [Kind::Document, Kind::End, Kind::Loose, Kind::Revocations];
+        let kinds = [Kind::Document, Kind::End, Kind::Loose, Kind::Revocations, Kind::Elsewhere];
         let Some(kind) = kinds.into_iter().find(|known| *known as u8 == kind) else { return Ok(None) };
         let (head, body) = self.peek(ENTRY_HEADER_BYTES + len as usize)?.split_at(ENTRY_HEADER_BYTES);
         if body.len() as u64 != len || stored != checksum(&head[..ENTRY_HEADER_BYTES - 4], body) {

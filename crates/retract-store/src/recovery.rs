@@ -34,6 +34,8 @@ use crate::{DocKey, Error};
 /// What the segments that were read add up to.
 pub(crate) struct Replayed {
     pub index: Index,
+    /// The documents that the log shows leaving, and not coming back.
+    pub dropped: BTreeSet<DocKey>,
     pub end: End,
     pub torn_bytes: u64,
     pub damage: Findings,
@@ -70,6 +72,7 @@ enum Owner {
 #[derive(Default)]
 pub(crate) struct Replay {
     index: Index,
+    dropped: BTreeSet<DocKey>,
     /// All since the start of the newest commit. It is judged when another starts, or when the log ends.
     undecided: Vec<Found>,
     /// Where the last record that was applied ends, and whether anything was skipped since.
@@ -190,8 +193,9 @@ impl Replay {
         let last_gap = self.damage.untraced().0.pop_last();
         has_lost_log |= matches!((end, last_gap), (End::Commit(_, end), Some(gap)) if gap.segment > end.segment);
         self.find_damaged_documents(names, is_open);
-        let Self { index, damage, damaged_segments, unlisted, .. } = self;
-        Replayed { index, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted }
+        let Self { index, mut dropped, damage, damaged_segments, unlisted, .. } = self;
+        dropped.retain(|doc| !index.contains_key(doc));
+        Replayed { index, dropped, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted }
     }
 
     fn cut_torn_tail(&mut self) -> (End, u64) {
@@ -241,13 +245,18 @@ impl Replay {
                         let Witnessed { kind, doc, .. } = entries[0];
                         match kind {
                             Kind::Changes => self.count_lost_append(doc, entries),
-                            Kind::Drop => _ = self.index.remove(&doc),
+                            Kind::Drop => self.drop_document(doc),
                             Kind::Begin | Kind::Note => {}
                         }
                     }
                 }
             }
         }
+    }
+
+    fn drop_document(&mut self, doc: DocKey) {
+        self.index.remove(&doc);
+        self.dropped.insert(doc);
     }
 
     /// That leaves a gap, which lasts until a snapshot replaces it.
@@ -283,7 +292,7 @@ impl Replay {
         (self.end, self.skipped) = (Some(after(place, size)), false);
         match (kind, note) {
             (Kind::Begin, _) | (Kind::Note, None) => {}
-            (Kind::Drop, _) => _ = self.index.remove(&doc),
+            (Kind::Drop, _) => self.drop_document(doc),
             (_, note) => {
                 let entry = self.index.entry(doc).or_default();
                 let before = count.saturating_sub(u64::from(note.is_none()));

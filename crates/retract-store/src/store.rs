@@ -88,7 +88,7 @@ impl<D: Disk> Store<D> {
     pub fn open(disk: D, options: Options) -> Result<(Self, Recovered), Error> {
         let names = files::list(&disk)?;
         let has_lost_span = Span::is_missing(&disk, &names);
-        let Replayed { index, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted } =
+        let Replayed { index, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted, .. } =
             replay(&disk, &names, has_lost_span)?;
         let docs = index.iter().map(|(&doc, entry)| entry.listed(doc)).collect();
         let mut recovered = Recovered { docs, torn_bytes, damage: damage.in_words(), ..Recovered::default() };
@@ -178,6 +178,10 @@ impl<D: Disk> Store<D> {
         self.settle();
         self.check_unfailed()?;
         self.put_blob_now(Met::ACCEPTED_BLOB, &self.untraced.encode())
+    }
+
+    pub fn holds(&self, doc: &DocKey) -> bool {
+        self.index.contains_key(doc)
     }
 
     /// Does no I/O.

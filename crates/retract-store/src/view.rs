@@ -28,6 +28,8 @@ pub(crate) struct Unseen {
     pub damage: Damage,
     /// Documents that were dropped before they could be read.
     pub left: BTreeSet<DocKey>,
+    /// All that were dropped, as far back as the log goes.
+    pub dropped: BTreeSet<DocKey>,
 }
 
 /// Visits each document that stays in the folder once, with at least all that was durable when the call began. Returns
@@ -53,11 +55,12 @@ pub(crate) fn walk(
 ) -> Result<Unseen, Error> {
     // After the first attempt, only these are owed. Others that the peer is busy with by then are no damage.
     let (mut put_off, mut left) = (None::<BTreeSet<DocKey>>, BTreeSet::new());
-    let mut attempts_left = ATTEMPTS;
+    let (mut attempts_left, mut dropped) = (ATTEMPTS, BTreeSet::new());
     loop {
         attempts_left -= 1;
         let (names, mut replayed, mut open) = replay(disk)?;
         open_snapshots(disk, replayed.index.iter().filter_map(|(&doc, entry)| entry.snapshot(doc)), &mut open);
+        dropped.append(&mut replayed.dropped);
         let docs = put_off.take().unwrap_or_else(|| replayed.index.keys().copied().collect());
         // Those whose files may still go come first.
         let is_safe = |name: Option<Name>| name.is_none_or(|name| open.contains_key(&name));
@@ -87,7 +90,7 @@ pub(crate) fn walk(
             made_up.0.extend(Met::decode(recovered.blobs.remove(Met::ACCEPTED_BLOB)).0);
             let mut damage = replayed.damage.sort(&Met::decode(recovered.blobs.remove(Met::BLOB)), &made_up);
             damage.open.extend(recovered.damage);
-            return Ok(Unseen { damage, left });
+            return Ok(Unseen { damage, left, dropped });
         }
     }
 }

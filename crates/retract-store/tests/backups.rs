@@ -417,6 +417,16 @@ fn documents_that_come_and_go_just_after_the_log_was_read_are_no_damage() {
 }
 
 #[test]
+fn a_backup_names_the_documents_that_have_left_and_not_come_back() {
+    let disk = holding(0..4);
+    let mut store = store_on(&disk);
+    (1..4).for_each(|key| store.submit(Request::Drop { doc: [key; 16] }));
+    restore(&backed_up(&holding(3..4))[..], &mut store).unwrap();
+    let copied = restore(&backed_up(&disk)[..], &mut store_on(&MemoryDisk::default())).unwrap();
+    assert_eq!((copied.documents, Vec::from_iter(copied.elsewhere)), (2, vec![[1; 16], [2; 16]]));
+}
+
+#[test]
 fn the_revocations_of_several_backups_add_up() {
     let disk = MemoryDisk::default();
     for name in ["eve", "mal"] {

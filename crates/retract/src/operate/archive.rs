@@ -1,16 +1,20 @@
 //! `retract backup`, `restore` and `verify`. They work on a peer's folder, and need no token or key.
 
+use std::collections::BTreeSet;
 use std::fs::{File, Permissions};
 use std::io::BufWriter;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use retract_peer::Node;
-use retract_store::{Copied, Folder, Options, PastErrors, Store};
+use retract_peer::{DocId, Node};
+use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store};
 
 use crate::draft::write_whole;
 use crate::terminal::count;
+
+/// How many missing documents a restore names.
+const NAMED: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -55,9 +59,9 @@ impl Restore {
             path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
         }
         let mut store = open_store(&self.dir)?;
-        let mut failed = 0;
+        let (mut failed, mut elsewhere) = (0, BTreeSet::new());
         for (done, path) in self.files.iter().enumerate() {
-            if let Err(error) = restore_file(path, &mut store) {
+            if let Err(error) = restore_file(path, &mut store, &mut elsewhere) {
                 eprintln!("{}: {error:#}", path.display());
                 failed += 1;
             }
@@ -65,6 +69,8 @@ impl Restore {
             let stopped = || format!("{}, from {} on, could not be restored", left(), path.display());
             store.check_unfailed().with_context(|| cannot_use(&self.dir)).with_context(stopped)?;
         }
+        elsewhere.retain(|doc| !store.holds(doc));
+        report_missing(&elsewhere);
         ensure!(failed == 0, "{} could not be restored in full", count(failed, "backup"));
         println!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
         Ok(())
@@ -81,14 +87,27 @@ fn cannot_use(dir: &Path) -> String {
     format!("cannot use {}", dir.display())
 }
 
-fn restore_file(path: &Path, store: &mut Store<Folder>) -> Result<()> {
+/// No failure, since the other peers' backups may go into other folders.
+fn report_missing(docs: &BTreeSet<DocKey>) {
+    if !docs.is_empty() {
+        let named: Vec<String> = docs.iter().take(NAMED).map(|doc| DocId(*doc).to_string()).collect();
+        let (amount, more) = (count(docs.len(), "document"), if docs.len() > NAMED { ", ..." } else { "" });
+        eprintln!("warning: this folder lacks {amount} that had moved to other peers: {}{more}", named.join(", "));
+        eprintln!(
+            "If it now has every peer's backup, they moved while those were made. Restore an earlier or later set too."
+        );
+    }
+}
+
+fn restore_file(path: &Path, store: &mut Store<Folder>, moved: &mut BTreeSet<DocKey>) -> Result<()> {
     let file = File::open(path)?;
     let mut from = PastErrors::new(&file, file.metadata()?.len());
     let restored = retract_store::restore_with_summaries(&mut from, store, Node::stored_version);
     if let Some(cause) = from.unread {
         eprintln!("{}: a part of it cannot be read: {cause}", path.display());
     }
-    let Copied { documents, operations, problems, mended } = restored?;
+    let Copied { documents, operations, problems, mended, elsewhere } = restored?;
+    moved.extend(elsewhere);
     for damage in mended {
         eprintln!("{damage}; the backup has replaced it, and its old files are kept as damaged-*");
     }
