@@ -74,4 +74,8 @@ In the other its clock is a minute slow during that one process, and it does it 
 that is started offline and shut down again. So the date is believed, unless the clock was off before. An open run is marked.
 Test: `a_server_that_is_slow_between_two_restarts_while_it_is_cut_off_hides_no_closed_run`.
 
-**Still open.** A new document gets no mark if its peer reached all its neighbours, and they too had not heard, or if it had yet to notice a cut.
+**New documents.** One got no mark if its peer had yet to notice a cut, or reached only neighbours that had not heard either. A peer now remembers its last 4,096, and names the token afterwards
+in any that turns out to have come after a revocation (`creations.rs`). Test: `a_new_document_is_marked_although_its_peer_has_yet_to_notice_that_it_is_cut_off`.
+Cost: about 1 MB. A first form also did so when it noticed a cut. That would have changed the version of a saved document whenever a neighbour was slow.
+
+**Still open.** That memory does not outlast a restart: `a_new_document_is_marked_if_its_peer_restarts_before_it_hears`. Naming the token in every document would end it, for one more change in each. That was not tried.

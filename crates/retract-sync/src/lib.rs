@@ -12,7 +12,7 @@
 //! | --- | --- | --- |
 //! | Who is in the cluster, and where a document lives | | `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
-//! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
+//! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `creations`, `names` |
 //! | Which clocks are off | | `clocks` |
 //! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `runs` |
 //! | Finding what is missing | | `anti_entropy`, `lags`, `catch_up`, `handoff` |
@@ -35,6 +35,7 @@ mod companions;
 mod config;
 mod contacts;
 mod containment;
+mod creations;
 mod disk_health;
 mod drain;
 mod editing;

@@ -10,6 +10,7 @@ use crate::anti_entropy::Digests;
 use crate::bulk::Subject;
 use crate::clocks::Clocks;
 use crate::contacts::Contacts;
+use crate::creations::Creations;
 use crate::endings::Endings;
 use crate::gossip::Gossip;
 use crate::knowledge::{Knowledge, Order};
@@ -69,6 +70,7 @@ pub struct Node {
     pub(crate) keeping: Keeping,
     pub(crate) endings: Endings,
     pub(crate) clocks: Clocks,
+    pub(crate) creations: Creations,
 }
 
 impl Node {
@@ -105,6 +107,7 @@ impl Node {
             notary: None,
             endings: Endings::default(),
             clocks: Clocks::new(now, seed),
+            creations: Creations::default(),
             keeping: recovered.blobs.get(provenance::BLOB).and_then(|bytes| Keeping::decode(bytes)).unwrap_or_default(),
         };
         node.clock = Clock::starting_at(node.random() >> 9);
@@ -298,6 +301,7 @@ impl Node {
         self.follow_roster();
         self.review_briefing();
         self.review_clock();
+        self.review_creations();
         self.tick_links();
         self.announce_if_due();
         self.catch_up_some();

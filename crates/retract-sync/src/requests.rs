@@ -320,13 +320,11 @@ impl Node {
         let now = self.now;
         let closed = self.write(now, doc, |document| document.close_run(run, now.unix_ms))?;
         let is_record = new.access.iter().any(|name| name == attribute::RECORD);
-        let is_apart = poll.waiting || !poll.unreachable.is_empty() || self.may_lack_revocations();
-        let once = Key::new("", attribute::CREATED, &[]);
-        if fresh && is_apart && writer.token.is_some() && !is_record {
-            let (signature, created) = (self.sign(now, writer, ""), [(attribute::CREATED, "")]);
-            self.write_after(doc, |document| document.set_attributes(&created, &signature, Some(once)));
+        if fresh && writer.token.is_some() && !is_record {
+            let signature = self.sign(now, writer, "");
+            self.note_creation(doc, signature, poll.waiting || !poll.unreachable.is_empty());
         }
-        Ok(Outcome::Written(self.document(doc)?.written_with(once)?.unwrap_or(closed)))
+        Ok(Outcome::Written(self.document(doc)?.written_with(crate::creations::key())?.unwrap_or(closed)))
     }
 
     fn pin(&mut self, doc: DocId, pinned: bool) -> Result<Outcome, Error> {

@@ -323,10 +323,9 @@ fn a_slow_revoker_that_restarts_marks_no_earlier_run() {
     }
 }
 
-#[test]
-#[should_panic = "open: known-10"]
-fn a_new_document_is_marked_although_its_peer_has_yet_to_notice_that_it_is_cut_off() {
-    play(async |sim, ada| {
+/// A revoked token creates a document on a server that has just been cut off, and that may then restart.
+fn assert_that_a_new_document_is_marked(restarts: bool, why: &'static str) {
+    play(async move |sim, ada| {
         let eve = Client::new(sim, "eve", Kind::Person);
         cut_off(sim, &[2], 1);
         // It takes effect at once, and the reply waits for the silent server.
@@ -334,10 +333,37 @@ fn a_new_document_is_marked_although_its_peer_has_yet_to_notice_that_it_is_cut_o
         assert!(sim.within(100 * MS, async move { revoke(&there, 0, &bearer).await }).await.is_none());
         let create = Request::post("/v1/docs", json!({"title": "Deed", "text": "Void.", "wait_ms": 300}));
         let doc = name::<DocId>(&eve.require::<DocCreated>(2, &create).await.unwrap().id);
+        restarts.then(|| restart(sim, 2, 0));
         pass(sim, 5).await;
         cut_off(sim, &[2], -1);
         pass(sim, 15).await;
         assert!(eve.ask::<Value>(2, &Request::get_in(doc, "/places"), None).await.result.is_err());
-        assert_eq!(marks(ada, doc).await, [(Why::Created, String::new())], "open: known-10");
+        assert_eq!(marks(ada, doc).await, [(Why::Created, String::new())], "{why}");
+    });
+}
+
+#[test]
+fn a_new_document_is_marked_although_its_peer_has_yet_to_notice_that_it_is_cut_off() {
+    assert_that_a_new_document_is_marked(false, "");
+}
+
+#[test]
+#[should_panic = "open: known-10"]
+fn a_new_document_is_marked_if_its_peer_restarts_before_it_hears() {
+    assert_that_a_new_document_is_marked(true, "open: known-10");
+}
+
+#[test]
+fn a_new_document_is_not_marked_if_it_came_before_the_revocation_and_the_cut() {
+    play(async |sim, ada| {
+        let eve = Client::new(sim, "eve", Kind::Person);
+        let create = Request::post("/v1/docs", json!({"title": "Deed", "text": "Void."}));
+        let doc = name::<DocId>(&eve.require::<DocCreated>(2, &create).await.unwrap().id);
+        cut_off(sim, &[2], 1);
+        revoke(sim, 0, &eve).await;
+        pass(sim, 5).await;
+        cut_off(sim, &[2], -1);
+        pass(sim, 15).await;
+        assert_eq!(marks(ada, doc).await, []);
     });
 }
