@@ -15,5 +15,15 @@ two clauses' words. Also `review_reordered_clause_goes_back_in_part.py`. Its sec
 **Wrong guesses.** A line with any surviving word is not the same line, since the comparison keeps a few common words. Taking back a neighbour's move too saved 1 revert in 100 from refusal, and was dropped because it undoes another clause's passage.
 
 **What cannot be told.** A clause whose number changed, and whose first line shares under half of its words with the old, is a new clause beside a deleted one. So is one whose old line the comparison gave to another clause.
+A run that deletes clause 3 and writes an unrelated clause 1 makes the very same change, and there a revert of clause 1 must not restore 3. So no rule serves both: `review_renumbered_and_rewritten_clause_stays_away.py`.
 
 **Cost.** Such a revert reads the whole text up to four times, on a copy off the event loop.
+
+**The fix caused two false refusals,** which testers of the clients found.
+
+| Refused | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Every other clause, once a sub-clause had moved to another list | The result's heads were read in one way, and those that it was compared with in another | All three states are read alike | `review_moved_subclause_blocks_others.py` |
+| The name that the redline gives a moved clause, where the outline misses its number | That is the clause before it, in which nothing changed | Such a name selects the passages that are listed under it, as before the fix. The name itself is still the neighbour's. | `review_moved_clause_refused_by_its_label.py` |
+
+**Open: that name.** It comes from the outline in which the moved text also stands at its old place, so the doubled number is not believed. Naming a move by its other end was not tried. Test: `review_moved_clause_has_neighbours_label.py`.

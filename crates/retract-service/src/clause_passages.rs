@@ -11,6 +11,14 @@ use super::reading::find_clause_to_write;
 pub fn select_anywhere(document: &mut Document, run: RunId, clause: &str, unit: Unit) -> Result<Vec<String>> {
     let passages = document.redline(run)?;
     match document.reordered_clause(run, &passages, clause)? {
+        // A redline can list a clause whose number is out of order under the one before it.
+        Some(Reordered::Passages(chosen)) if chosen.is_empty() => {
+            let text = document.text();
+            let outline = retract_prose::outline(&text);
+            let clauses = Clauses::new(&text, &outline, &passages);
+            let is_listed = |&index: &usize| clauses.names(index).is_some_and(|[inner, _]| inner == clause);
+            some((0..passages.len()).filter(is_listed).map(|index| passages[index].id.clone()).collect())
+        }
         Some(Reordered::Passages(chosen)) => some(chosen.into_iter().map(|index| passages[index].id.clone()).collect()),
         Some(Reordered::Entangled) => Err(entangled()),
         None => {

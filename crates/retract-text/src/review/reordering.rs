@@ -129,6 +129,13 @@ struct Places {
     now: Range<usize>,
 }
 
+/// A line, by its numbers in the two states.
+struct Placed {
+    old: Option<usize>,
+    now: Option<usize>,
+    parent: Option<usize>,
+}
+
 /// How much of a passage is in a clause.
 enum Share {
     All,
@@ -323,12 +330,8 @@ impl States {
         }
     }
 
-    /// Whether each line of a `result` stands under the head that it has now or had before, and each of the clause's under
-    /// its old one, and no two are run together. Others' words in the run's own have no old place.
-    fn leaves_clauses_whole(&self, result: &Lines, clause: &Places, passages: &[Passage]) -> bool {
-        if self.now.is_run_in(result, &self.old) || self.old.is_run_in(result, &self.now) {
-            return false;
-        }
+    /// Where each line of a state comes from, and which head it stands under.
+    fn placed(&self, result: &Lines) -> Vec<Placed> {
         let sources: Vec<_> = (0..result.count())
             .map(|line| (result.line_in(line, &self.old), result.line_in(line, &self.now)))
             .collect();
@@ -350,18 +353,27 @@ impl States {
             as_old.filter(|_| has_label(&self.old, old)).or(as_now.filter(|_| has_label(&self.now, now)))
         };
         let heads: Vec<Head> = sources.iter().enumerate().filter_map(head).collect();
-        let (old_parents, parents) = (self.old.parents(&self.old_heads), self.now.parents(&self.heads));
+        let place =
+            |(parent, (old, now)): (Option<usize>, _)| Placed { old, now, parent: parent.and_then(|it| heads[it].old) };
+        result.parents(&heads).into_iter().zip(sources).map(place).collect()
+    }
+
+    /// Whether each line of a `result` stands under the head that it has now or had before, and each of the clause's under
+    /// its old one, and no two are run together. Others' words in the run's own have no old place.
+    fn leaves_clauses_whole(&self, result: &Lines, clause: &Places, passages: &[Passage]) -> bool {
+        if self.now.is_run_in(result, &self.old) || self.old.is_run_in(result, &self.now) {
+            return false;
+        }
+        let (old_lines, lines) = (self.placed(&self.old), self.placed(&self.now));
         let contested = passages.iter().filter(|it| it.contested).filter_map(|it| self.now.trim(extent(it)));
         let contested: FxHashSet<usize> =
             contested.flat_map(|it| self.now.line_at(it.start)..=self.now.line_at(it.end - 1)).collect();
-        result.parents(&heads).into_iter().zip(sources).all(|(parent, (old, now))| {
-            let parent = parent.and_then(|it| heads[it].old);
-            let is_own = old.is_some_and(|line| {
-                clause.old.contains(&self.old.span(line..line + 1).start)
-                    && self.old.span(line..line + 1).start > clause.old.start
-            });
-            old.is_some_and(|line| old_parents[line] == parent)
-                || now.is_some_and(|line| contested.contains(&line) || !is_own && parents[line].map(name) == parent)
+        let is_own = |line| (clause.old.start + 1..clause.old.end).contains(&self.old.span(line..line + 1).start);
+        self.placed(result).into_iter().all(|Placed { old, now, parent }| {
+            old.is_some_and(|line| old_lines[line].parent == parent)
+                || now.is_some_and(|line| {
+                    contested.contains(&line) || !old.is_some_and(is_own) && lines[line].parent == parent
+                })
                 || (old, now) == (None, None)
         })
     }
