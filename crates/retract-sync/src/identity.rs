@@ -183,7 +183,9 @@ impl Node {
     }
 
     fn take_id(&mut self, id: PeerId, entry: Member) {
-        for peer in self.links.open.keys().copied().collect::<Vec<_>>() {
+        // A link that is held back was made under the old ID too.
+        let held = self.gossip.revocations.take_held_links();
+        for peer in Vec::from_iter(self.links.open.keys().copied().chain(held)) {
             self.close_link(peer);
         }
         let entry = Member { profile: self.under(id, entry.profile.clone()), ..entry };

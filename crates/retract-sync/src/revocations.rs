@@ -49,6 +49,10 @@ impl Revocations {
         !self.news.is_empty() || !self.held.is_empty()
     }
 
+    pub fn take_held_links(&mut self) -> Vec<PeerId> {
+        std::mem::take(&mut self.held).into_keys().collect()
+    }
+
     pub fn begin_storing(&mut self) {
         self.storing.append(&mut self.unstored);
     }

@@ -247,6 +247,20 @@ fn a_guessed_identity_is_still_a_guess_after_a_restart() {
 }
 
 #[test]
+fn a_laptop_that_dials_a_new_disk_before_that_has_found_its_id_is_linked_under_that_id() {
+    let (mut cluster, _) = crate::laptops::office();
+    let cyd = cluster.id("cyd");
+    // As after a move, its first guess is another ID.
+    cluster.peer("cyd").config.me.id = PeerId(7);
+    cluster.peer("cyd").receives_late_ms = 20;
+    cluster.restart_with("cyd", MemoryDisk::default());
+    for ms in [500, 15_000] {
+        cluster.pass(ms);
+        assert_eq!((cluster.node("cyd").id(), cluster.node("laptop").status().unreachable), (cyd, vec![]));
+    }
+}
+
+#[test]
 fn an_empty_peer_that_guesses_the_id_of_one_that_has_moved_is_no_loss() {
     let mut cluster = Cluster::of(&THREE);
     let cyd = cluster.id("cyd");
