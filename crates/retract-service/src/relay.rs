@@ -32,7 +32,10 @@ pub(super) async fn pass_on(api: &Api, parts: &Parts, body: &Bytes) -> Result<Op
         return Ok(Some(StatusCode::MISDIRECTED_REQUEST.into_response()));
     }
     let request = Request::from_parts(parts.clone(), with_key(api, call, body).unwrap_or_else(|| body.clone()));
-    forward(api, &route.peers, request, repeat(&parts.method, call, body)).await
+    // A home asks only servers, so it denies what a laptop has made and has yet to hand on.
+    let is_on_laptop = api.core.profile().owner.is_some() && api.core.peek(|node| node.summary(doc).is_some());
+    let response = forward(api, &route.peers, request, repeat(&parts.method, call, body)).await?;
+    Ok(response.filter(|response| !(is_on_laptop && response.status() == StatusCode::NOT_FOUND)))
 }
 
 /// Whether this is a laptop, which learns of documents with its owner's rights, and the caller has others.
