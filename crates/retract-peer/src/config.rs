@@ -93,6 +93,8 @@ pub enum StartError {
     Credential(#[from] rustls::Error),
     #[error("cannot open {0}: {1}")]
     Store(PathBuf, retract_store::Error),
+    #[error("cannot read the roster in {0}; a later release may have written it, so start that one")]
+    Roster(PathBuf),
     #[error("the laptop's credential is unusable: {0}")]
     Laptop(#[from] Denied),
 }

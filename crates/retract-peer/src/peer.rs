@@ -142,6 +142,9 @@ async fn assemble(
     };
     let mut profile = profile(&config, &http, listener.as_ref())?;
     let (store, recovered) = Store::open(folder.clone(), retract_store::Options::default()).map_err(in_folder)?;
+    if !Node::can_read_roster(&recovered.blobs) {
+        return Err(StartError::Roster(config.dir));
+    }
     if let Some(token) = &laptop {
         let claims = Claims::unverified(token)?;
         (profile.id, profile.owner) = (PeerId::derive("laptop", &claims.id), Some(claims.author));

@@ -91,7 +91,8 @@ impl Node {
         if self.links.is_server(from) {
             self.with(doc, |replica, cx| replica.receive(cx, changes));
         } else if self.vet_slice(from, doc, stamp, changes, evidence.map(|it| *it)) == Verdict::Refused {
-            self.links.open.entry(from).and_modify(|link| _ = link.refused.insert(doc));
+            let end = if let Progress::Ended(end, _) = progress { Some(end) } else { None };
+            self.links.open.entry(from).and_modify(|link| _ = link.refused.insert(doc, end));
             // Requests that wait for the laptop's word must not wait for what will never be taken.
             self.with(doc, |replica, cx| replica.end_pull(cx, from, stamp, Some(Quality::Partial), None));
             return;

@@ -88,6 +88,11 @@ impl Gossip {
 }
 
 impl Node {
+    /// A folder must not be started or backed up otherwise: a new roster would replace its members and revocations.
+    pub fn can_read_roster(blobs: &BTreeMap<String, Vec<u8>>) -> bool {
+        blobs.get(roster::BLOB).is_none_or(|bytes| roster::Roster::decode(bytes).is_some())
+    }
+
     /// It has joined a cluster, or founded one.
     pub fn is_ready(&self) -> bool {
         self.gossip.joined

@@ -23,6 +23,7 @@ impl Node {
                 self.links.tell(peer, doc, DocMessage::Refused { stamp: *stamp });
                 false
             }
+            DocMessage::AskExcuse { .. } => !self.link_may_touch(peer, doc),
             // It may never take the answer, so asking again would keep its copy here for good.
             DocMessage::Slice(_) if self.docs.get(&doc).is_some_and(|replica| replica.role != CopyRole::Home) => {
                 self.with(doc, |replica, _| replica.forget_peer(peer));
@@ -45,7 +46,7 @@ impl Node {
     pub(crate) fn on_refused(&mut self, from: PeerId, doc: DocId, stamp: Stamp) {
         if self.links.is_server(from) && self.docs.contains_key(&doc) {
             self.knowledge.note_refusal(doc, from);
-            self.note_shown(doc, stamp);
+            self.ask_to_be_excused(from, doc);
             self.with(doc, |replica, cx| {
                 if replica.awaits(cx, from, stamp) {
                     replica.end_pull(cx, from, stamp, None, None);

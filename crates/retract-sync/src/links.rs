@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use retract_text::Head;
+use retract_text::{Head, Version};
 
 use crate::anti_entropy::Comparison;
 use crate::bulk::{Bulk, Subject};
@@ -36,8 +36,9 @@ pub(crate) struct Link {
     pub calls: Calls,
     /// The proofs of tokens that a laptop last sent, each with what it turned out to show.
     pub grants: BTreeMap<String, Option<Grant>>,
-    /// The documents in which the laptop's last answer had changes that this peer does not believe.
-    pub refused: BTreeSet<DocId>,
+    /// The documents in which the laptop's last answer had changes that this peer does not believe, each with the
+    /// laptop's version if the answer got that far.
+    pub refused: BTreeMap<DocId, Option<Version>>,
     /// The prompt frame that should arrive next. Any other shows that something may be lost.
     pub expected: u32,
     /// One past the greatest number that a prompt frame has had, and whether the last one's was lower.
@@ -64,7 +65,7 @@ impl Link {
             comparison: Comparison::default(),
             calls: Calls::default(),
             grants: BTreeMap::new(),
-            refused: BTreeSet::new(),
+            refused: BTreeMap::new(),
             expected: 0,
             newest: 0,
             is_overtaken: false,

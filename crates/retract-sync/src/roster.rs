@@ -4,18 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::ids::{hash_bytes, mix};
+use crate::member::Start;
 use crate::wire::Visitors;
-use crate::{DiskId, Life, Marks, Member, MemberState, PeerId, Profile, Search};
+use crate::{DiskId, DocId, Life, Marks, Member, MemberState, PastVisitors, PeerId, Profile, Search};
 
 pub(crate) const BLOB: &str = "roster";
 const MAX_BUCKETS: usize = 4096;
-/// Format 3 has an `UnmarkedMember` and lacks `is_founded`, `is_guess`, `visitors`, `own_visitors` and `unmet`. Formats 1 and 2 have an `EarlyMember` and lack
-/// `me` too, and format 1 also lacks `met_seeds`.
-const FORMAT: u8 = 4;
+/// Format 4 has a `SearchlessMember` and lacks `released`. Format 3 has an `UnmarkedMember` and lacks `is_founded`, `is_guess`,
+/// `visitors`, `own_visitors` and `unmet` too. Formats 1 and 2 have an `EarlyMember` and lack `me` too, and format 1 also
+/// lacks `met_seeds`.
+const FORMAT: u8 = 5;
 
 /// Incarnation, state, `down`, `joined_ms` and profile.
 type EarlyMember = (u64, MemberState, bool, u64, Profile);
 type UnmarkedMember = (EarlyMember, DiskId, Life, u64, Option<PeerId>, Vec<u8>);
+type SearchlessMarks = (u64, u64, u64, bool, bool, u64);
+type Doubts = (Vec<PeerId>, Vec<PeerId>, Vec<PastVisitors>);
+type SearchlessMember = (EarlyMember, DiskId, Life, Start, u64, Option<PeerId>, SearchlessMarks, Doubts, Vec<u8>);
 
 #[derive(Default)]
 pub(crate) struct Roster {
@@ -36,6 +41,8 @@ pub(crate) struct Roster {
     pub own_visitors: Option<Visitors>,
     /// The servers that may hold changes which this folder has forgotten. Likewise.
     pub unmet: BTreeSet<PeerId>,
+    /// The pins of laptops that are shut out, and hold no saved change that the homes lack. Likewise.
+    pub released: BTreeSet<(DocId, PeerId)>,
     /// Some server [is known](Marks::is_known).
     pub has_known: bool,
     /// Some server's search is [done](Search::Done).
@@ -180,7 +187,7 @@ impl Roster {
             &self.revoked,
             self.met_seeds,
             self.me,
-            (self.is_founded, self.is_guess, &self.visitors, &self.own_visitors, &self.unmet),
+            (self.is_founded, self.is_guess, &self.visitors, &self.own_visitors, &self.unmet, &self.released),
         );
         postcard::to_extend(&stored, vec![FORMAT]).expect("a vector takes any length")
     }
@@ -193,9 +200,40 @@ impl Roster {
             marks: Marks { is_known: true, ..Marks::default() },
             ..Member::new(profile, joined_ms)
         };
-        let early_own = || (true, false, BTreeMap::new(), None, BTreeSet::new());
+        let early_own = || (true, false, BTreeMap::new(), None, BTreeSet::new(), BTreeSet::new());
         let (members, revoked, met_seeds, me, own): (Vec<_>, Vec<&str>, _, _, _) = match bytes.split_first()? {
             (&FORMAT, bytes) => postcard::from_bytes(bytes).ok()?,
+            (4, bytes) => {
+                let (members, revoked, met_seeds, me, (is_founded, is_guess, visitors, own_visitors, unmet)): (
+                    Vec<SearchlessMember>,
+                    _,
+                    _,
+                    _,
+                    _,
+                ) = postcard::from_bytes(bytes).ok()?;
+                let member = |(first, disk, life, start, rival, twin_of, marks, doubts, more): SearchlessMember| {
+                    let ((lost, shown, silences, is_known, is_provisional, doubted), (awaits, asks, past_visitors)) =
+                        (marks, doubts);
+                    // Its servers have been saving, and must go on.
+                    let marks =
+                        Marks { lost, shown, silences, is_known, is_provisional, doubted, search: Search::Done };
+                    Member {
+                        disk,
+                        life,
+                        start,
+                        rival,
+                        twin_of,
+                        marks,
+                        awaits,
+                        asks,
+                        past_visitors,
+                        more,
+                        ..early(first)
+                    }
+                };
+                let own = (is_founded, is_guess, visitors, own_visitors, unmet, BTreeSet::new());
+                (members.into_iter().map(member).collect(), revoked, met_seeds, me, own)
+            }
             (3, bytes) => {
                 let (members, revoked, met_seeds, me): (Vec<UnmarkedMember>, _, _, _) =
                     postcard::from_bytes(bytes).ok()?;
@@ -216,8 +254,9 @@ impl Roster {
             }
             _ => return None,
         };
-        let (is_founded, is_guess, visitors, own_visitors, unmet) = own;
-        let mut roster = Self { met_seeds, me, is_founded, is_guess, visitors, own_visitors, unmet, ..Self::default() };
+        let (is_founded, is_guess, visitors, own_visitors, unmet, released) = own;
+        let mut roster =
+            Self { met_seeds, me, is_founded, is_guess, visitors, own_visitors, unmet, released, ..Self::default() };
         for member in members {
             roster.merge(Arc::new(member));
         }
@@ -242,6 +281,21 @@ mod tests {
         let roster = Roster::decode(stored).unwrap();
         assert_eq!(roster.get(PeerId(7)).unwrap().profile.address, "a:1");
         assert!(roster.revoked().contains("lost") && roster.met_seeds);
+        assert_eq!(Roster::decode(&roster.encode()).unwrap().digest(), roster.digest());
+    }
+
+    #[test]
+    fn so_does_one_in_the_fourth() {
+        let stored =
+            b"\x04\x01\x00\x00\x00\xeb\xa9\xd3\xd8\xae4\x83\xd8\xbc\x83\xf3\xf1\xea\xe7\x06m-e7ea\x01m\x00\x0f127.\
+            0.0.1:41693\x17http://127.91.7.1:17399\x00\x27\x18\xbf\x0e\x57\x28\xb0.\xeb\xa9\xd3\xd8\xae4\x09v\
+            \x3f\xd3\x92p\xee4\x01\x00\x00\x00\x00\x00\x01\x00\x00\x00\x00\x00\x08\xcd\x48qs\xd1\xc6\x9c\xab\x02\
+            5at:1799240343730/e7eaf1f383bcd883:id:abf3cf1c47257990\x13id:abf3cf1c47257990\x00\x01\x83\xd8\xbc\
+            \x83\xf3\xf1\xea\xe7\x01\x01\x00\x00\x00";
+        let roster = Roster::decode(stored).unwrap();
+        let own = roster.get(roster.me.unwrap()).unwrap();
+        assert!(own.marks.is_known && own.profile.name == "m-e7ea" && own.more.len() == 8);
+        assert!(roster.revoked().contains("id:abf3cf1c47257990") && roster.is_founded);
         assert_eq!(Roster::decode(&roster.encode()).unwrap().digest(), roster.digest());
     }
 }

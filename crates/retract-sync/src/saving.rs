@@ -107,13 +107,19 @@ impl Node {
         }
         if let Some(home) = self.confirmer(from) {
             self.with(doc, |replica, cx| replica.on_confirmed(cx, home, stamp));
-            // Or a server that is cut off could clear a laptop of the doubt about that very server.
-            let is_only_one = |replica: &Replica| home.is_unwitnessed && replica.other_homes > 2;
-            if home.is_elsewhere && !self.docs.get(&doc).is_some_and(is_only_one) {
-                self.note_shown(doc, stamp);
-            }
         }
+        self.on_shown(from, doc, stamp);
         self.on_handed_over(from, doc, stamp, epoch);
+    }
+
+    /// A home needs nothing more of what this peer held at `stamp`.
+    pub(crate) fn on_shown(&mut self, from: PeerId, doc: DocId, stamp: Stamp) {
+        let Some(home) = self.confirmer(from).filter(|_| self.clock.has_made(stamp)) else { return };
+        // Or a server that is cut off could clear a laptop of the doubt about that very server.
+        let is_only_one = |replica: &Replica| home.is_unwitnessed && replica.other_homes > 2;
+        if home.is_elsewhere && !self.docs.get(&doc).is_some_and(is_only_one) {
+            self.note_shown(doc, stamp);
+        }
     }
 
     pub(crate) fn on_confirm(&mut self, from: PeerId, doc: DocId, stamp: Stamp, version: Version) {

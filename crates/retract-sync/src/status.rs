@@ -1,5 +1,7 @@
 //! One peer's answer to "is everything safe?", and the cluster's.
 
+use retract_text::Version;
+
 use crate::catalog::CopyRole;
 use crate::knowledge::{Condition, Lack};
 use crate::replica::Replica;
@@ -99,11 +101,14 @@ impl Node {
 
     /// A laptop whose owner has lost access is not held up: its edits are never taken.
     fn refused_work(&self) -> Vec<(PeerId, DocId)> {
-        let refused = self.links.open.iter().flat_map(|(peer, link)| link.refused.iter().map(|doc| (*peer, *doc)));
-        let is_held_up = |(peer, doc): &(PeerId, DocId)| {
-            self.docs.get(doc).is_some_and(|it| it.role == CopyRole::Home) && self.link_may_touch(*peer, *doc)
+        let refused = self.links.open.iter().flat_map(|(peer, link)| link.refused.iter().map(|it| (*peer, it)));
+        // If even its first change is refused, there is no copy here. And another server may have taken the work since.
+        let is_held_up = |&(peer, (&doc, end)): &(PeerId, (&DocId, &Option<Version>))| {
+            self.placement(doc).iter().any(|home| home.peer == self.me)
+                && self.link_may_touch(peer, doc)
+                && end.as_ref().is_none_or(|end| !self.holds(doc, end))
         };
-        refused.filter(is_held_up).collect()
+        refused.filter(is_held_up).map(|(peer, (doc, _))| (peer, *doc)).collect()
     }
 
     /// It has joined its cluster, and can use its disk.

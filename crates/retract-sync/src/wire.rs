@@ -166,6 +166,20 @@ pub(crate) enum DocMessage<'a> {
     Refused {
         stamp: Stamp,
     },
+    /// From a laptop that is refused a copy which it has to show: all that it can have saved of that.
+    AskExcuse {
+        stamp: Stamp,
+        saved: Version,
+    },
+    /// The answer, if the homes lack none of that.
+    Excused {
+        stamp: Stamp,
+    },
+    /// Between homes: whether the sender has released the pin of a laptop that is shut out. If not, it is a question.
+    BarredPin {
+        laptop: PeerId,
+        is_released: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

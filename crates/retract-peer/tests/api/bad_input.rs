@@ -4,6 +4,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use retract_api::limits;
+use retract_peer::access::{ClusterKey, Credential};
+use retract_store::{Folder, Options, Request, Store};
 use serde_json::json;
 use tungstenite::Message;
 
@@ -255,4 +257,23 @@ fn the_room_that_frame_headers_claim_counts_against_their_author() {
     };
     let mut sockets: Vec<_> = (0..limits::BYTES_IN_FLIGHT / limits::REQUEST_BYTES).map(claim).collect();
     assert_eq!(sockets.last_mut().unwrap().expect("error")["code"], "rate_limited");
+}
+
+#[test]
+fn a_roster_that_cannot_be_read_stops_the_start_and_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, key_file, bytes) = (folder.path().join("peer"), folder.path().join("key"), b"\xff later".to_vec());
+    let open = || Store::open(Folder::lock(&dir).unwrap(), Options::default()).unwrap();
+    let disk = Folder::lock(&dir).unwrap();
+    let (mut store, _) = Store::open(disk.clone(), Options::default()).unwrap();
+    store.submit(Request::PutBlob { name: "roster".into(), bytes: bytes.clone() });
+    store.commit();
+    while let Some(job) = store.poll_job() {
+        store.finish(job.run(&disk));
+    }
+    drop((store, disk));
+    ClusterKey::create(&key_file).unwrap();
+    let config = retract_peer::Config::local(dir.clone(), Credential::load(&key_file).unwrap(), "m");
+    assert!(matches!(retract_peer::Peer::start(config, |_, api| api), Err(retract_peer::StartError::Roster(_))));
+    assert_eq!(open().1.blobs["roster"], bytes);
 }

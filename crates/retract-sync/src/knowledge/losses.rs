@@ -4,6 +4,7 @@
 //! a number in the roster. Every member then has a home confirm each of its copies, and notes the number in its own
 //! entry. Until it has, giving it up needs an explicit order, and if it is a laptop, its pinned documents are not safe.
 
+mod barred;
 mod newcomers;
 mod partners;
 mod restarts;
@@ -15,7 +16,6 @@ use retract_store::{LOST_LOG, Request};
 
 use crate::catalog::{CopyRole, pins_of};
 use crate::member::Start;
-use crate::replica::Replica;
 use crate::wire::Stamp;
 use crate::{Action, DocId, Member, MemberState, Node, PeerId, Summary};
 
@@ -35,6 +35,7 @@ pub(crate) struct Losses {
     /// The last loss that an earlier life has shown its copies for. `None` if none can have saved anything.
     pub shown_before: Option<u64>,
     showing: Option<Showing>,
+    barred: barred::Barred,
     newcomers: newcomers::Newcomers,
     restarts: restarts::Restarts,
     visits: visits::Visits,
@@ -133,6 +134,7 @@ impl Node {
         self.review_lost_log();
         self.review_visits();
         self.review_partners();
+        self.review_barred_pins();
         self.seek_known_servers();
         if !self.gossip.joined || !self.has_read_its_disk() {
             return;
@@ -163,7 +165,7 @@ impl Node {
         self.end_showing_if_done();
     }
 
-    /// A home on another machine has all that this peer held at `stamp`, or will never take it.
+    /// A home on another machine has all that this peer held at `stamp`, or has no need of it.
     pub(crate) fn note_shown(&mut self, doc: DocId, stamp: Stamp) {
         if let Some(showing) = self.knowledge.losses.showing.as_mut().filter(|showing| stamp > showing.began) {
             showing.docs.remove(&doc);
@@ -214,8 +216,13 @@ impl Node {
 
     /// The laptops that may have saved a change of one of these documents with a server that has lost it.
     pub(crate) fn awaited_laptops(&self, counts: impl Fn(DocId, &Summary) -> bool) -> Vec<PeerId> {
-        let is_counted = |(doc, it): &(&DocId, &Replica)| it.role != CopyRole::Pinned && counts(**doc, &it.summary);
-        let pins = self.docs.iter().filter(is_counted).flat_map(|(_, it)| pins_of(&self.roster, &it.summary));
-        pins.filter(|laptop| self.is_awaited(*laptop)).collect::<BTreeSet<_>>().into_iter().collect()
+        let mut awaited = BTreeSet::new();
+        for (&doc, replica) in
+            self.docs.iter().filter(|(_, it)| it.role != CopyRole::Pinned && !it.summary.pins.is_empty())
+        {
+            let pins = pins_of(&self.roster, &replica.summary).chain(self.unreleased_pins(doc));
+            awaited.extend(pins.filter(|laptop| self.is_awaited(*laptop) && counts(doc, &replica.summary)));
+        }
+        awaited.into_iter().collect()
     }
 }

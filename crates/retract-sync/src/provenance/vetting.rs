@@ -138,7 +138,9 @@ impl Node {
         let (mut refused, mut has_gap) = (BTreeSet::new(), false);
         for together in changes.chunk_by(Change::goes_with) {
             let mut lacking = parents(&together[0]);
-            lacking.retain(|parent| !self.holds(doc, &Version::from(vec![*parent])));
+            // A run's opening has no parents, so it is taken even where the document's first change is not.
+            lacking
+                .retain(|parent| !self.loaded(doc).is_some_and(|it| it.document.holds(&Version::from(vec![*parent]))));
             has_gap |= lacking.iter().any(|parent| !refused.contains(parent));
             let is_believed = |it: &Change| sealed.contains(&it.id().head()) || self.needs_no_seal(laptop, doc, it);
             if lacking.is_empty() && together.iter().all(is_believed) {

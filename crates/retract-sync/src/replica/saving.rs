@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use retract_text::Head;
+use retract_text::{Head, Version};
 use smallvec::{SmallVec, smallvec};
 
 use super::{Context, Replica};
@@ -60,6 +60,8 @@ pub(super) struct Pending {
     asked_ms: u64,
     /// This laptop's pin is among the changes.
     has_pin: bool,
+    /// On a laptop that has not crashed since: no change beyond this has been saved from here.
+    saved_at_most: Option<Version>,
 }
 
 impl Backlog {
@@ -88,6 +90,13 @@ impl Pending {
 
     fn position(&self, stamp: Stamp) -> Option<usize> {
         self.recent.binary_search_by_key(&stamp, |change| change.stamp).ok()
+    }
+
+    fn note_saved(&mut self, heads: &[Head]) {
+        if let Some(saved) = &mut self.saved_at_most {
+            let is_behind = |old: &&Head| heads.iter().any(|new| new.run == old.run && new.seq > old.seq);
+            *saved = saved.heads().iter().chain(heads).filter(|head| !is_behind(head)).copied().collect();
+        }
     }
 
     fn fold_abandoned(&mut self, now_ms: u64) {
@@ -128,6 +137,22 @@ impl Replica {
         Some((pending.since_ms()?, pending.count())).filter(|(_, count)| *count > 0)
     }
 
+    /// Has every change that this laptop has called saved, and as few others as it can tell.
+    pub fn saved_at_most(&self) -> &Version {
+        self.pending().and_then(|pending| pending.saved_at_most.as_ref()).unwrap_or(&self.summary.version)
+    }
+
+    /// The same for the disk, unless a client may be told of another save before anything is written again.
+    pub fn lasting_bound_of_saved(&self) -> Option<Version> {
+        self.pending().filter(|pending| pending.recent.is_empty())?.saved_at_most.clone()
+    }
+
+    pub fn recover_bound_of_saved(&mut self, bound: Option<Version>) {
+        if let Some(pending) = self.pending_mut() {
+            pending.saved_at_most = bound;
+        }
+    }
+
     /// Such a document must stay in memory: a reload could find its changes damaged, and a `Confirm` of what is
     /// left would then be taken to cover them.
     pub(super) fn has_recent_unsaved(&self) -> bool {
@@ -148,6 +173,7 @@ impl Replica {
     pub fn recover_unsaved(&mut self, cx: &mut Context, count: u64) {
         if count > 0 {
             let pending = self.ongoing().pending.get_or_insert_default();
+            pending.saved_at_most = None;
             let older = pending.older.get_or_insert(Backlog::since(cx.now.steady_ms));
             (older.count, older.newest) = (older.count + count, cx.clock.stamp());
         }
@@ -170,7 +196,14 @@ impl Replica {
         let (stamp, appended, since_ms) = (cx.clock.stamp(), self.appended, cx.now.steady_ms);
         let (heads, waits) = (smallvec![head], SmallVec::new());
         let change = Unsaved { stamp, heads, appended, since_ms, written, first_home: None, confirmed: false, waits };
-        self.ongoing().pending.get_or_insert_default().recent.push_back(change);
+        // A laptop's summary is brought up to date with each save.
+        let is_first = !self.is_saving() && cx.is_on_laptop() && self.is_sound();
+        let saved_at_most = is_first.then(|| self.summary.version.clone());
+        self.ongoing()
+            .pending
+            .get_or_insert_with(|| Pending { saved_at_most, ..Pending::default() })
+            .recent
+            .push_back(change);
         stamp
     }
 
@@ -234,6 +267,7 @@ impl Replica {
             older.newest < stamp && home.completes(first.map(|(first, _)| first), needs_two)
         };
         let had_backlog = pending.older.take_if(is_saved).is_some();
+        pending.saved_at_most.take_if(|_| had_backlog);
         let covered = pending.recent.iter().map(|change| change.stamp).take_while(|other| *other < stamp);
         for stamp in covered.collect::<Vec<_>>() {
             self.on_stored(cx, home, stamp);
@@ -263,7 +297,12 @@ impl Replica {
             }
             return;
         }
-        for wait in pending.recent.remove(at).into_iter().flat_map(|change| change.waits) {
+        let change = pending.recent.remove(at).expect("it was just found");
+        pending.note_saved(&change.heads);
+        if cx.is_on_laptop() {
+            self.refresh_summary(cx);
+        }
+        for wait in change.waits {
             cx.agenda.saving.waits.remove(&wait);
             cx.finish(wait.1, Ok(Outcome::Saved(true)));
         }

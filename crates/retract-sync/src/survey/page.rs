@@ -125,10 +125,20 @@ impl Filter {
     }
 
     /// Whether the asker may be told of the document.
-    pub(super) fn covers(&self, doc: DocId, summary: &Summary) -> bool {
+    fn covers(&self, doc: DocId, summary: &Summary) -> bool {
         self.only.as_ref().is_none_or(|only| only.contains(&doc))
             && self.reader.as_ref().is_none_or(|reader| summary.may_read(reader))
             && !summary.is_record()
+    }
+
+    /// Whether changes that this copy lacks could bring the document into the list, or an author's runs into a sweep.
+    pub(super) fn may_miss(&self, doc: DocId, summary: &Summary) -> bool {
+        let title = title_key(&self.title);
+        let is_listed = || self.matches(&Vec::from_iter(title.split_whitespace()), doc, summary);
+        self.only.as_ref().is_none_or(|only| only.contains(&doc))
+            && !summary.is_record()
+            && prints_with(doc, &self.id_prefix)
+            && if self.author.is_some() { self.covers(doc, summary) } else { !is_listed() }
     }
 
     fn author_ms(&self, summary: &Summary) -> Option<u64> {

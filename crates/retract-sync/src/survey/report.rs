@@ -181,8 +181,8 @@ impl Node {
             unreachable: self.neighbours().into_iter().filter(|peer| self.reach(*peer) == Reach::Unreachable).collect(),
             status: matches!(question, Question::Client(Query::Status)).then(|| self.status_as_of(Some(asked))),
             awaited: match question {
-                Question::List(Wanted { filter, .. }) if filter.author.is_some() => {
-                    self.awaited_laptops(|doc, summary| filter.covers(doc, summary))
+                Question::List(Wanted { filter, .. }) => {
+                    self.awaited_laptops(|doc, summary| filter.may_miss(doc, summary))
                 }
                 _ => Vec::new(),
             },

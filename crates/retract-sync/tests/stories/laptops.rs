@@ -217,6 +217,21 @@ fn status_names_a_laptop_whose_edits_are_refused_until_it_proves_their_author() 
 }
 
 #[test]
+fn also_if_that_is_the_whole_document() {
+    let (mut cluster, _) = office();
+    let doc = cluster.node("laptop").new_doc_id();
+    cluster.written("laptop", creation(doc, "The clerk's.", None), 1_000).unwrap();
+    let run = cluster.open_run("laptop", doc, "lou");
+    cluster.append("laptop", doc, "lou", Some(run), " Mine.");
+    cluster.pass(2_000);
+    assert!((0..40).all(|_| (cluster.pass(500), !cluster.survey("ben", Query::Status).is_safe()).1));
+    cluster.node("laptop").keep_proof("clerk".into(), "token of clerk".into());
+    cluster.pass(3_000);
+    assert!(cluster.survey("ben", Query::Status).is_safe());
+    assert_eq!(cluster.read("ben", doc).unwrap(), "The clerk's. Mine.");
+}
+
+#[test]
 fn a_laptop_forgets_the_servers_that_a_rebuilt_cluster_never_had() {
     // The larger roster is compared in parts.
     for rebuilt in [&["n1", "n2", "n3"][..], &["n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8", "n9"]] {

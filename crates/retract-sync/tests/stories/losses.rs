@@ -52,6 +52,26 @@ fn a_new_disk_is_not_safe_until_the_pins_have_been_online() {
 }
 
 #[test]
+fn a_list_names_an_awaited_laptop_if_a_rename_or_a_share_there_could_add_to_it() {
+    let (mut cluster, doc) = office();
+    crate::laptops::restrict(&mut cluster, doc, "lou");
+    strand(&mut cluster, doc);
+    cluster.restart_with("ada", MemoryDisk::default());
+    cluster.heal();
+    cluster.pass(6_000);
+    let cases = [("", None, false), ("terms", Some("lou"), false), ("merger", None, true), ("", Some("max"), true)];
+    for (title, reader, may_miss) in cases {
+        let filter = Filter { title: title.into(), reader: reader.map(String::from), limit: 9, ..Filter::default() };
+        let list = cluster.survey("ben", Query::Documents(filter));
+        assert_eq!(
+            (list.may_hide, list.silent.contains(&cluster.id("laptop"))),
+            (may_miss, may_miss),
+            "{title} {reader:?}"
+        );
+    }
+}
+
+#[test]
 fn nor_is_an_old_disk() {
     let (mut cluster, doc) = office();
     cluster.power_off("ada");

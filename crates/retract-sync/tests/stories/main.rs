@@ -1,5 +1,6 @@
 //! Short stories between named peers, each on the real node and the real store.
 
+mod barred;
 mod catching_up;
 mod claims;
 mod cluster;

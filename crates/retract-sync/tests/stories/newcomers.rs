@@ -87,13 +87,14 @@ fn two_of_three_that_name_each_other_save_while_the_third_has_yet_to_start() {
 fn lose_power_and_a_machine(dead: Name, mut is_due: impl FnMut(&mut Cluster) -> bool) -> (Cluster, Vec<Name>) {
     const ALL: [Name; 4] = ["ada", "ben", "cyd", "dot"];
     let mut cluster = Cluster::default();
-    for (name, store_ms) in ALL.into_iter().zip([10, 10, 300, 300]) {
+    for (name, store_ms) in ALL.into_iter().zip([1_500, 1_500, 1_000, 1_000]) {
         cluster.add(name, |_| {});
         cluster.peer(name).config.join = ALL.map(String::from).into();
         cluster.peer(name).files_every_ms = store_ms;
     }
     assert!((0..5_000).any(|_| is_due(&mut cluster)));
     cluster.power_off(dead);
+    ALL.into_iter().for_each(|name| cluster.peer(name).files_every_ms = 1);
     let rest = Vec::from_iter(ALL.into_iter().filter(|name| *name != dead));
     restart_all(&mut cluster, &rest);
     (cluster, rest)
@@ -112,7 +113,8 @@ fn a_new_cluster_that_has_said_safe_saves_after_it_loses_power_and_a_machine() {
 #[test]
 fn before_that_it_saves_once_the_dead_machine_is_given_up() {
     let mut waited = 0;
-    for (dead, after_ms) in ["ada", "ben"].into_iter().flat_map(|dead| [15, 25, 35, 60, 310, 700].map(|ms| (dead, ms)))
+    for (dead, after_ms) in
+        ["ada", "ben"].into_iter().flat_map(|dead| [1_200, 1_700, 2_200, 3_200, 4_700, 9_000].map(|ms| (dead, ms)))
     {
         let (mut cluster, rest) = lose_power_and_a_machine(dead, |cluster| (cluster.pass(after_ms), true).1);
         if rest.iter().any(|name| cluster.node(name).hindrance().is_some()) {

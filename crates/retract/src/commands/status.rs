@@ -156,6 +156,9 @@ fn advise_on_the_dead(peers: &[api::PeerStatus]) {
 fn advise_on_doubts(peers: &[api::PeerStatus]) {
     if peers.iter().any(|peer| peer.awaited) {
         say!("\nAn awaited laptop may hold the only copy of a saved edit. Bring it online for a moment.");
+        say!(
+            "If it stays awaited, its owner has lost access to a document that it pins. Share that again for a moment."
+        );
         say!("If it is gone for good, this gives such edits up: retract drain MACHINE --accept-loss");
     }
     if peers.iter().any(|peer| peer.refused > 0) {

@@ -31,7 +31,9 @@ impl Backup {
         ensure!(!self.file.exists(), "{path} already exists");
         let folder = Folder::read_only(&self.dir)?;
         super::peer::allow_many_open_files();
-        let revoked = Node::stored_revocations(&retract_store::read_blobs(&folder)?);
+        let blobs = retract_store::read_blobs(&folder)?;
+        ensure!(Node::can_read_roster(&blobs), retract_peer::StartError::Roster(self.dir));
+        let revoked = Node::stored_revocations(&blobs);
         let fill = |file: &File| {
             Ok(retract_store::backup_with_revocations(&folder, &revoked, Node::is_lacking, BufWriter::new(file))?)
         };

@@ -1,0 +1,19 @@
+# Taking a laptop's owner off a document ended the wait for that laptop, and dropped its saved edit
+
+Found by a tester of the cluster.
+
+**How it showed.** An edit was saved on a laptop and one home, which then lost its disk. `status` awaited the laptop until a colleague shared the document without its owner, and then said Safe.
+The laptop came back and was refused.
+
+**Cause.** Only the pins of those who may read counted, and a laptop took a refusal for a confirmation of its copy.
+
+**Fix.** `knowledge/losses/barred.rs`. Such a pin counts until the homes have been in touch for 5 s with the laptop not awaited, by when all that it saved is on each. A new home asks the others whether they have released it.
+Until then a laptop is excused only if a home holds all that it has called saved, which it now keeps a bound of. Servers still take nothing from it: they cannot tell its earlier edits from its later ones. A new share brings the edit back, and `--accept-loss` gives it up.
+
+**Tries.** At first the home had to hold the laptop's whole version. A removed owner's offline edit and one restart then kept the cluster from Safe, in an existing test and in 3 of 1,500 seeds.
+The bound alone would not do either: a removed owner's laptop that stays off would be awaited after each later loss.
+
+**Tests.** `barred::*` and `replica_removal_drops_awaited_edit.py`.
+
+**Costs.** A laptop that crashes just after an edit loses its bound. If that edit is unsaved, and a loss or a restart comes before the release, it stays awaited although nothing may be lost. The simulator's judge allows that wait
+for any removed owner's laptop with a change that no server has. Three messages, and a field in the stored roster and in a stored summary. A home that misses both a new share and a second removal keeps its first release.

@@ -1,0 +1,48 @@
+"""After a rebuild with a new key, servers refuse a laptop's document that the backup lacks. `status` must not say Safe.
+
+CONTROL=1: the backup has the document's start, and `status` names the laptop.
+"""
+
+# needs: time
+
+import collections
+import os
+import time
+
+from _operate import ADA, OPS, cli, cluster, edit, end, init, kill, laptop, mint, need, ready, run, safe, server, start, status, text
+from _peers import TMP, new
+
+P = cluster()
+L, LEE = laptop(9, "lee")
+start([L], P)
+ready(L)
+new(P[0], ADA, "An older document.")
+backup = lambda: need(run("backup", "--dir", P[0]["dir"], TMP + "/backup").returncode == 0, "no backup")
+os.environ.get("CONTROL") or backup()
+D, _ = new(P[0], ADA, "Pay in 30 days, by post.")
+safe(P[0], 3, OPS)
+os.environ.get("CONTROL") and backup()
+need(edit(P[0], ADA, D, "30", "60")[0] == 200, "no edit")
+need(cli(L, LEE, "pin", D[6:]).returncode == 0, "no pin")
+need(edit(L, LEE, D, "post", "fax")[0] == 200, "no edit on the laptop")
+kill(*P, L)
+
+key = init("new-key")
+admin = mint("ops", "admin", key=key)
+renewed, LEE = laptop(9, "lee", key=key)
+L["key"] = renewed["key"]
+Q = [server(i, key=key) for i in (11, 12, 13)]
+need(run("restore", "--dir", Q[0]["dir"], TMP + "/backup").returncode == 0, "no restore")
+start([*Q, L], Q)
+ready(*Q, L)
+time.sleep(5)
+print("Lee's next edit:", edit(L, LEE, D, "Pay", "Settle", "?stale=true")[0])
+verdicts = collections.Counter()
+for _ in range(60):
+    it = status(Q[0], admin)
+    verdicts[f"safe {it['safe']}, refused {sum(q['refused'] for q in it['peers'])}"] += 1
+    time.sleep(0.5)
+print(dict(verdicts), cli(Q[0], admin, "status").stdout, sep="\n")
+on_server, on_laptop = text(Q[0], D, admin), text(L, D, LEE, "?stale=true")
+print("server:", on_server, "\nlaptop:", on_laptop)
+end("Safe, while the laptop's edits are refused" if on_server != on_laptop and verdicts["safe True, refused 0"] > 10 else "")
