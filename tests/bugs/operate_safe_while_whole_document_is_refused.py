@@ -9,7 +9,26 @@ import collections
 import os
 import time
 
-from _operate import ADA, OPS, cli, cluster, edit, end, init, kill, laptop, mint, need, ready, run, safe, server, start, status, text
+from _operate import (
+    ADA,
+    OPS,
+    cli,
+    cluster,
+    edit,
+    end,
+    init,
+    kill,
+    laptop,
+    mint,
+    need,
+    ready,
+    run,
+    safe,
+    server,
+    start,
+    status,
+    text,
+)
 from _peers import TMP, new
 
 P = cluster()
@@ -45,4 +64,8 @@ for _ in range(60):
 print(dict(verdicts), cli(Q[0], admin, "status").stdout, sep="\n")
 on_server, on_laptop = text(Q[0], D, admin), text(L, D, LEE, "?stale=true")
 print("server:", on_server, "\nlaptop:", on_laptop)
-end("Safe, while the laptop's edits are refused" if on_server != on_laptop and verdicts["safe True, refused 0"] > 10 else "")
+end(
+    "Safe, while the laptop's edits are refused"
+    if on_server != on_laptop and verdicts["safe True, refused 0"] > 10
+    else ""
+)
