@@ -24,6 +24,6 @@ A run that deletes clause 3 and writes an unrelated clause 1 makes the very same
 | Refused | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | Every other clause, once a sub-clause had moved to another list | The result's heads were read in one way, and those that it was compared with in another | All three states are read alike | `review_moved_subclause_blocks_others.py` |
-| The name that the redline gives a moved clause, where the outline misses its number | That is the clause before it, in which nothing changed | Such a name selects the passages that are listed under it, as before the fix. The name itself is still the neighbour's. | `review_moved_clause_refused_by_its_label.py` |
+| The name that the redline gives a moved clause, where the outline misses its number | That is the clause before it, in which nothing changed | Such a name selects the passages that are listed under it, as before the fix. | `review_moved_clause_refused_by_its_label.py` |
 
-**Open: that name.** It comes from the outline in which the moved text also stands at its old place, so the doubled number is not believed. Naming a move by its other end was not tried. Test: `review_moved_clause_has_neighbours_label.py`.
+**That name** came from the outline in which the moved text also stands at its old place, so the doubled number was not believed. A move that begins with a clause of the present outline now has that one's name. Test: `review_moved_clause_has_neighbours_label.py`.

@@ -1,7 +1,5 @@
 """A redline lists a clause that was moved out of order under the number of the clause before it."""
 
-# open: reordered-clause-goes-back-in-part
-
 from _peers import ok
 from _user import Cases, Firm
 

@@ -116,7 +116,13 @@ impl<'a> Clauses<'a> {
 
     /// The names of the innermost and the outermost clause that hold a passage's start.
     pub fn names(&self, passage: usize) -> Option<[String; 2]> {
-        Some(Self::holding(self.outline(), self.spans[passage][0].start)?.map(|clause| {
+        let [here, there] = &self.spans[passage];
+        let next = self.present.get(self.present.partition_point(|it| self.in_full(it.span.chars.start) < here.start));
+        // The full text has a moved clause twice, and its outline may not believe the one that is out of order.
+        if let Some(moved) = next.filter(|it| here != there && self.in_full(it.span.chars.start) == here.start) {
+            return Some(Self::holding(self.present, moved.span.chars.start)?.map(|clause| clause.name.clone()));
+        }
+        Some(Self::holding(self.outline(), here.start)?.map(|clause| {
             let start = clause.span.chars.start;
             let same = self.present.get(self.present.partition_point(|it| self.in_full(it.span.chars.start) < start));
             match same.filter(|it| self.in_full(it.span.chars.start) == start) {
