@@ -8,4 +8,7 @@
 
 **Fix.** Marks that have no partner in the quote must stand in the match. Half of an emphasis still matches where the text has it.
 
+**It caused a stall,** which a tester of the fix found: each match was read again, so a long quote in a repetitive text took 6 to 14 s.
+The text's marks are now listed once (`a_long_quote_with_a_blank_is_not_looked_for_in_each_match`).
+
 **Tests.** `a_short_blank_in_a_quote_must_stand_in_the_text`, `user_quoted_blank_matches_number.py`.

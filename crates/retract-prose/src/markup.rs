@@ -93,6 +93,35 @@ pub(crate) fn lone_marks(text: &str) -> FxHashSet<&str> {
     signs.map(|at| &text[at..at + mark_len(text, at)]).filter(|mark| !mark.is_empty()).collect()
 }
 
+/// Where a text has a mark with no more of its signs beside it. It is read once, however many places are asked about.
+pub(crate) struct Rows<'a> {
+    mark: &'a str,
+    text: &'a str,
+    starts: Vec<usize>,
+}
+
+impl<'a> Rows<'a> {
+    pub fn of(mark: &'a str, text: &'a str) -> Self {
+        let mut rows = Self { mark, text, starts: Vec::new() };
+        let places = text.match_indices(mark).map(|(at, _)| at);
+        rows.starts = places.filter(|&at| rows.is_at(at, &(0..text.len()))).collect();
+        rows
+    }
+
+    /// A longer row counts if `part` has just that much of it.
+    pub fn has_one_in(&self, part: &Range<usize>) -> bool {
+        let next = self.starts.get(self.starts.partition_point(|&at| at < part.start)).copied();
+        let places = [next, Some(part.start), part.end.checked_sub(self.mark.len())];
+        places.into_iter().flatten().any(|at| self.is_at(at, part))
+    }
+
+    fn is_at(&self, at: usize, within: &Range<usize>) -> bool {
+        let is_sign = |at: usize| within.contains(&at) && self.text.as_bytes()[at] == self.mark.as_bytes()[0];
+        let end = at + self.mark.len();
+        (at..end).all(is_sign) && !is_sign(end) && !at.checked_sub(1).is_some_and(is_sign)
+    }
+}
+
 /// Three marks in a row can be two of different pairs, as in `***a** b*` and `*a **b***`. Parts such a row, whether it is
 /// the closing `mark` or the last that is `open`.
 fn parted(text: &str, mark: Range<usize>, open: &mut Vec<Range<usize>>) -> Vec<Range<usize>> {

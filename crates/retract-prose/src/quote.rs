@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::markup::lone_marks;
+use crate::markup::{Rows, lone_marks};
 use crate::matching::Haystack;
 use crate::search::similar;
 use crate::span::{CONTEXT, Ruler, with_context};
@@ -37,10 +37,8 @@ pub fn find_quote(text: &str, quote: &str, within: Option<&Span>) -> Result<Span
     let scope = within.map_or(0..text.len(), |span| span.bytes.clone());
     let part = &text[scope.clone()];
     let haystack = Haystack::for_quotes(part);
-    let lone = lone_marks(quote);
-    let has_lone_marks = |place: &Range<usize>| {
-        lone.iter().all(|mark| part[place.clone()].split(|c| !mark.contains(c)).any(|row| row == *mark))
-    };
+    let lone: Vec<Rows> = lone_marks(quote).into_iter().map(|mark| Rows::of(mark, part)).collect();
+    let has_lone_marks = |place: &Range<usize>| lone.iter().all(|rows| rows.has_one_in(place));
     let (mut count, mut places) = first_few(haystack.find(quote).filter(has_lone_marks));
     if count == 0 {
         (count, places) = first_few(haystack.find_literally(quote));

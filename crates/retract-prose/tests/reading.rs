@@ -181,6 +181,13 @@ fn a_short_blank_in_a_quote_must_stand_in_the_text() {
     );
 }
 
+/// Reading each of its half a million matches for the blank would take hours.
+#[test]
+fn a_long_quote_with_a_blank_is_not_looked_for_in_each_match() {
+    let (text, quote) = ("a ".repeat(600_000) + "a__", "a ".repeat(100_000) + "a__");
+    assert_eq!(find_quote(&text, &quote, None).unwrap().bytes, 1_000_000..text.len());
+}
+
 #[test]
 fn only_prose_takes_the_documents_quotation_marks() {
     let text = "The “Fee” is the Buyer’s. Send TBD today.\n";
