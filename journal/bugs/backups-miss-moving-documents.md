@@ -12,3 +12,6 @@ Found by a tester of the operator's tools. Six machines joined three, the new on
 
 **Cost.** A new kind of entry, of 16 bytes a document. Restoring only some peers' backups warns too, so the exit status stays 0.
 The set still lacks the documents. Nothing names one whose old peers have no backup in the set, or have since written a whole log, about 96 MiB.
+
+**Still open,** since naming the documents does not bring them back: `operate_staggered_backups_lack_documents.py`. A peer would have to keep what it has handed on
+until every new home has been backed up, which it cannot know, or `backup` would have to fetch such documents from the cluster. Neither was built.

@@ -1,41 +1,7 @@
 """Backups of every peer, made in turn while machines are replaced, together lack saved documents, and nothing says so."""
 
-import re
+from _operate import end, need
+from _staggered import lacking, said, whole
 
-from _operate import ADA, OPS, cli, cluster, end, need, ready, run, safe, server, start, stop, until
-from _peers import TMP, new
-
-N, OLD, NEW = 30, cluster(), [server(i) for i in range(4, 7)]
-[new(OLD[0], ADA, f"Document {i}.") for i in range(N)]
-safe(OLD[0], 3)
-
-
-def back_up(peers, name):
-    files = [f"{peer['dir']}.{name}" for peer in peers]
-    for peer, file in zip(peers, files, strict=True):
-        need(run("backup", "--dir", peer["dir"], file).returncode == 0, "no backup")
-    return files
-
-
-def restore(name, files):
-    """How many documents the folder lacks, and how many `restore` says."""
-    done = run("restore", "--dir", f"{TMP}/{name}", *files)
-    need(done.returncode == 0, done.stderr)
-    held = int(re.search(r"\d+", run("verify", "--dir", f"{TMP}/{name}").stdout)[0])
-    return N - held, int((re.findall(r"lacks (\d+) document", done.stderr) or [0])[0])
-
-
-# The old servers are off for now, so that nothing has moved when the new ones are backed up.
-stop(*OLD)
-start(NEW, OLD)
-need(until(lambda: all(run("verify", "--dir", peer["dir"]).returncode == 0 for peer in NEW), 60), "no folders")
-early = back_up(NEW, "early")
-start(OLD, OLD)
-ready(*OLD, *NEW)
-safe(OLD[0], 6)
-for peer in OLD:
-    need(cli(NEW[0], OPS, "drain", peer["machine"]).returncode == 0, "no drain")
-old = back_up(OLD, "late")
-(lacking, said), whole = restore("staggered", early + old), restore("whole", back_up(NEW, "late") + old)
 need(lacking, "no document has moved")
 end("" if (said, whole) == (lacking, (0, 0)) else f"{lacking} are missing and {said} named; a whole set gives {whole}")
