@@ -89,5 +89,8 @@ A sweep's name is about 35 characters longer, and each step carries a version. I
 process, and the run came after. Its disk and every message are the same. The same holds for a fast clock, unless the heal comes before the run's date, and for a sweep that is begun in such a process. Doubting every such date would keep a sweep from completing
 whenever a laptop with a right clock was started offline and shut down. Test: `a_sweep_leaves_a_later_run_that_a_slow_server_dated_between_two_restarts_while_it_was_cut_off`.
 
+**A lost disk.** A tester of that fix found that a server on a new or an old disk numbers its notes again before it hears of its former ones. Those then passed for later, and all that it dated for long past.
+A note now names the mark of the last one that its writer knew, and only that puts marks in order. Tests: `a_server_that_loses_its_disk_is_not_judged_by_the_notes_of_its_former_clocks` and `sweep_misjudges_clock_after_lost_disk.py`.
+
 **A run that was restored since.** Where a run stood reverted when the sweep began, the sweep wrote nothing, so nothing showed that a later undo came after it. A retry then took the run back again. Such an undo is now judged by its date.
 The author's own undo of their own later revert spares nothing. Tests: `a_retry_leaves_a_run_that_was_taken_back_before_the_sweep_and_restored_since` and `an_author_does_not_escape_a_resume_by_reverting_a_run_and_undoing_that`.

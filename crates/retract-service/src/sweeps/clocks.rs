@@ -61,7 +61,7 @@ impl Start {
     }
 
     pub fn look_back(&self, ledger: &Ledger, slow: &[(PeerId, u64)]) -> Clocks {
-        let is_known = ledger.last_number(self.date.peer) >= self.last_note;
+        let is_known = ledger.last_number(self.date) >= self.last_note;
         let own = if is_known { ledger.span(self.date) } else { self.lead.correct(self.date.ms) };
         Clocks { start: *self, own, slow: slow.to_vec() }
     }

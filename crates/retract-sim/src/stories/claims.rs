@@ -95,7 +95,7 @@ pub(super) fn cut_off(sim: &Sim, side: &[usize], change: i32) {
     sim.world().block(&directions, change);
 }
 
-fn replace_disk(sim: &Sim, peer: usize) {
+pub fn replace_disk(sim: &Sim, peer: usize) {
     let mut world = sim.world();
     world.note_destruction(peer);
     world.stop(peer, true);

@@ -7,7 +7,7 @@ use retract_store::Options;
 use retract_sync::Tuning;
 use serde_json::{Value, json};
 
-use super::claims::cut_off;
+use super::claims::{cut_off, replace_disk};
 use super::revoking::post_in;
 use super::{add_machine, pass, play, setup, terms, texts};
 use crate::calls::{Client, Request};
@@ -273,6 +273,28 @@ fn a_sweep_leaves_a_later_run_that_a_slow_server_dated_between_two_restarts_whil
         ada.require::<Sweep>(1, &Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}))).await.unwrap();
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3], "open: later work goes");
+    });
+}
+
+#[test]
+fn a_server_that_loses_its_disk_is_not_judged_by_the_notes_of_its_former_clocks() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        for _ in 0..3 {
+            restart_with(1_000)(sim);
+            pass(sim, 3).await;
+        }
+        replace_disk(sim, 0);
+        pass(sim, 15).await;
+        let start = Request::post("/v1/sweeps", json!({"author": "agent"}));
+        let name = ada.require::<Sweep>(1, &start).await.unwrap().sweep.unwrap();
+        pass(sim, 4).await;
+        let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": "30", "replace": "60"}]}));
+        agent.require::<EditReply>(0, &edit).await.unwrap();
+        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
+        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
     });
 }
 

@@ -75,6 +75,9 @@ pub(super) enum Basis {
 pub(super) struct Note {
     pub number: u64,
     pub mark: u32,
+    /// The mark of the last note that its writer knew, or its own. A peer that loses its disk gives numbers again, so
+    /// only this puts two marks in order.
+    pub after: u32,
     pub from_ms: u64,
     pub lead: Lead,
     pub basis: Basis,
@@ -84,8 +87,8 @@ pub(super) struct Note {
 
 impl Note {
     pub fn print(self, peer: PeerId) -> String {
-        let Self { number, mark, from_ms, lead: Lead(least_ms, most_ms), basis, written_ms } = self;
-        format!("{NOTE}{peer}:{number}:{mark}:{from_ms}:{least_ms}:{most_ms}:{}:{written_ms}", basis as u8)
+        let Self { number, mark, after, from_ms, lead: Lead(least_ms, most_ms), basis, written_ms } = self;
+        format!("{NOTE}{peer}:{number}:{mark}:{after}:{from_ms}:{least_ms}:{most_ms}:{}:{written_ms}", basis as u8)
     }
 
     /// Takes only the one printed form, so that an entry of the roster's is a note on every peer or on none.
@@ -94,10 +97,11 @@ impl Note {
             parts.next()?.parse().ok()
         }
         let parts = &mut text.strip_prefix(NOTE)?.split(':');
-        let (peer, number, mark, from_ms) = (next(parts)?, next(parts)?, next(parts)?, next(parts)?);
+        let (peer, number, mark, after, from_ms) =
+            (next(parts)?, next(parts)?, next(parts)?, next(parts)?, next(parts)?);
         let lead = Lead::between(next(parts)?, next(parts)?);
         let basis = *[Basis::Guess, Basis::Tie, Basis::Known].get(next::<usize>(parts)?)?;
-        let note = Self { number, mark, from_ms, lead, basis, written_ms: next(parts)? };
+        let note = Self { number, mark, after, from_ms, lead, basis, written_ms: next(parts)? };
         (note.print(peer) == text).then_some((peer, note))
     }
 
@@ -147,9 +151,9 @@ impl Ledger {
         self.notes.get(&peer).is_some_and(|notes| notes.len() >= MOST_NOTES_OF_A_PEER)
     }
 
-    /// Of a peer's last note, or zero.
-    pub fn last_number(&self, peer: PeerId) -> u64 {
-        self.notes_of(peer).next().map_or(0, |note| note.number)
+    /// Of the last note under a date's mark, or zero.
+    pub fn last_number(&self, date: Date) -> u64 {
+        self.notes_of(date.peer).find(|note| note.mark == date.mark).map_or(0, |note| note.number)
     }
 
     pub(super) fn note_for(&self, date: Date) -> Option<&Note> {
@@ -173,9 +177,12 @@ impl Ledger {
     /// The earliest and the latest that a date was by the cluster's time. A note that its peer wrote afterwards, at an
     /// earlier time, shows that a guess was wrong or that the cluster's time has gone back.
     pub fn span(&self, date: Date) -> [u64; 2] {
-        let (own, lead) = (self.note_for(date), self.lead(date));
-        let since = self.notes_of(date.peer).take_while(|note| !note.holds_for(date));
-        let since = since.filter(|note| own.is_some() || note.mark == date.mark);
+        let (lead, mut marks) = (self.lead(date), BTreeSet::from([date.mark]));
+        let since = Vec::from_iter(self.notes_of(date.peer).take_while(|note| !note.holds_for(date)));
+        let since = since.into_iter().rev().filter(|note| {
+            marks.extend(marks.contains(&note.after).then_some(note.mark));
+            marks.contains(&note.mark)
+        });
         let (written_ms, most_lead_ms) = since
             .fold((u64::MAX, lead.1), |(at_ms, lead_ms), note| (at_ms.min(note.written_ms), lead_ms.max(note.lead.1)));
         let (span, [least_ms, _]) = (lead.correct(date.ms), Lead(lead.0, most_lead_ms).correct(date.ms));

@@ -34,7 +34,7 @@ pub struct Reading {
     pub process: u64,
     /// As in a [`Date`].
     pub mark: u32,
-    /// By the peer's own notes, the last of which had this number.
+    /// By the peer's own notes, the last of which under that mark had this number.
     pub lead: Lead,
     pub last_note: u64,
 }
@@ -150,7 +150,7 @@ impl Node {
             self.note_clock(None);
         }
         let (date, Clocks { ledger, watch, .. }) = (self.clocks.date(self.me, self.now), &self.clocks);
-        let (lead, last_note) = (ledger.lead(date), ledger.last_number(self.me));
+        let (lead, last_note) = (ledger.lead(date), ledger.last_number(date));
         Reading { unix_ms: date.ms, process: watch.process, mark: date.mark, lead, last_note }
     }
 
@@ -255,8 +255,9 @@ impl Node {
                 let written_ms = settled.filter(|_| mark == present.mark);
                 let written_ms =
                     written_ms.map_or(u64::MAX, |offset_ms| self.now.steady_ms.saturating_add_signed(offset_ms));
-                let number = ledger.last_number(self.me).saturating_add(1);
-                notes.push(Note { number, mark, from_ms, lead, basis, written_ms }.print(self.me));
+                let (number, after) =
+                    ledger.notes_of(self.me).next().map_or((1, mark), |it| (it.number.saturating_add(1), it.mark));
+                notes.push(Note { number, mark, after, from_ms, lead, basis, written_ms }.print(self.me));
                 self.merge_revocations(notes[notes.len() - 1..].to_vec());
             }
         }
