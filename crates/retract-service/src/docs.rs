@@ -29,6 +29,12 @@ pub(super) async fn create(api: Api, caller: Caller, Body(request): Body<CreateD
         return Err(Failure::bad(format!("`replicas` must be from {MIN_REPLICAS} to {MAX_REPLICAS}")));
     }
     let access = sharing::listed(&caller, request.authors)?.unwrap_or_default();
+    // Servers would take nothing more of it from here.
+    if api.core.profile().owner.as_ref().is_some_and(|owner| !access.is_empty() && !access.contains(owner)) {
+        let message = "this laptop reaches no server, and can make only documents that its owner may open; \
+                       add the owner to `authors`, or send this to a server";
+        return Err(Failure::new(Code::Unavailable, message));
+    }
     let key = caller.key(request.key.as_deref(), &("create", &request.title, &request.text, replicas, &access))?;
     let content = NewDocument { title: request.title, text: request.text, replicas, access };
     let key_id = request.key.map(|key| DocId::for_key(caller.author(), &key));

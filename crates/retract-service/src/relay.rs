@@ -51,8 +51,18 @@ fn is_from_guest(api: &Api, parts: &Parts) -> bool {
     claims.is_some_and(|claims| api.core.peek(|node| is_guest(node, &Caller(claims))))
 }
 
+/// Whether the body of a create has a list that lacks this laptop's owner.
+fn leaves_owner_out(api: &Api, body: &Bytes) -> bool {
+    #[derive(Deserialize)]
+    struct Listed {
+        authors: Vec<String>,
+    }
+    let is_left_out = |owner| serde_json::from_slice(body).is_ok_and(|it: Listed| !it.authors.contains(owner));
+    api.core.profile().owner.as_ref().is_some_and(is_left_out)
+}
+
 /// A new document, or a sweep's record, stays for a while on the peer that handles it. A few would keep a drain going.
-/// And only a server can list the documents of a laptop's guest, or check a token's stub.
+/// And only a server can list the documents of a laptop's guest, make one that its owner may not read, or check a token's stub.
 async fn pass_to_stand_in(api: &Api, parts: &Parts, body: &Bytes) -> Result<Option<Response>> {
     #[derive(Deserialize)]
     struct Keyed {
@@ -62,8 +72,11 @@ async fn pass_to_stand_in(api: &Api, parts: &Parts, body: &Bytes) -> Result<Opti
     let leaves_a_copy = (path == "/v1/docs" && !is_read) || path.starts_with("/v1/sweeps");
     let lists = (path == "/v1/docs" && is_read) || path.starts_with("/v1/sweeps");
     let checks_stub = path == "/v1/tokens/check" && api.core.profile().owner.is_some();
+    let shuts_out = path == "/v1/docs" && !is_read && leaves_owner_out(api, body);
     let peers = match leaves_a_copy {
-        _ if checks_stub || (lists && is_from_guest(api, parts)) => api.core.peek(Node::servers_in_reach),
+        _ if checks_stub || ((lists || shuts_out) && is_from_guest(api, parts)) => {
+            api.core.peek(Node::servers_in_reach)
+        }
         true => api.core.peek(Node::stand_ins),
         false => Vec::new(),
     };
