@@ -92,5 +92,12 @@ whenever a laptop with a right clock was started offline and shut down. Test: `a
 **A lost disk.** A tester of that fix found that a server on a new or an old disk numbers its notes again before it hears of its former ones. Those then passed for later, and all that it dated for long past.
 A note now names the mark of the last one that its writer knew, and only that puts marks in order. Tests: `a_server_that_loses_its_disk_is_not_judged_by_the_notes_of_its_former_clocks` and `sweep_misjudges_clock_after_lost_disk.py`.
 
+**A suspended server.** The same tester found that a server which woke cut off told a laptop the time that its steady clock had kept, as if exact. The laptop noted its right clock as fast. A server now tells bounds,
+which count only where nobody has kept the time, and a laptop keeps its own as a server does. Such a server also dated a revocation at the earliest bound, and marked earlier work for good. It now leaves runs
+that had begun by then until it has learnt the time. Test: `sweep_misjudges_clock_of_suspended_server.py`, with both cases.
+
+**Two clocks and no witness.** Two servers that had restarted without the third took the faster clock for right, and a revocation seemed to lie ahead. They now go by what their earlier notes both allow.
+Failing that, the guess is widened so that the clock may be right. Test: `revoked_run_escapes_by_a_guessed_clock.py`, which showed it in 5 of 40 runs.
+
 **A run that was restored since.** Where a run stood reverted when the sweep began, the sweep wrote nothing, so nothing showed that a later undo came after it. A retry then took the run back again. Such an undo is now judged by its date.
 The author's own undo of their own later revert spares nothing. Tests: `a_retry_leaves_a_run_that_was_taken_back_before_the_sweep_and_restored_since` and `an_author_does_not_escape_a_resume_by_reverting_a_run_and_undoing_that`.

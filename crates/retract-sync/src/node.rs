@@ -381,7 +381,9 @@ impl Node {
                 Message::Revocations { stamp, revoked } => self.on_revocations(from, stamp, revoked),
                 Message::Visitors(visitors) => self.on_visitors(from, visitors),
                 Message::AskTime { asked_ms, unix_ms } => self.on_ask_time(from, asked_ms, unix_ms),
-                Message::Time { asked_ms, unix_ms, cluster_ms } => self.on_time(from, asked_ms, unix_ms, cluster_ms),
+                Message::Time { asked_ms, unix_ms, cluster_ms, is_kept } => {
+                    self.on_time(from, asked_ms, unix_ms, cluster_ms, is_kept)
+                }
                 Message::ClockNotes(notes) => self.on_clock_notes(from, notes),
                 Message::Survey { id, question } => self.on_survey(from, id, question),
                 Message::Report { id, number, report } => self.on_report(from, id, number, *report),

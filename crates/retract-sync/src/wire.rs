@@ -84,11 +84,13 @@ pub(crate) enum Message<'a> {
         asked_ms: u64,
         unix_ms: u64,
     },
-    /// A server's wall clock, and the cluster's time if it knows that.
+    /// A server's wall clock, and the least and the most that it takes the cluster's time to be.
     Time {
         asked_ms: u64,
         unix_ms: u64,
-        cluster_ms: Option<u64>,
+        cluster_ms: [u64; 2],
+        /// It has learnt that time, and has not slept or been set forward since.
+        is_kept: bool,
     },
     /// What a laptop has noted of its own clock.
     ClockNotes(Vec<String>),

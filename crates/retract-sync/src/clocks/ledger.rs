@@ -46,6 +46,11 @@ impl Lead {
         Self(one_ms.min(other_ms), one_ms.max(other_ms))
     }
 
+    /// Widened, so that the clock may be right.
+    pub(super) fn or_right(self) -> Self {
+        Self(self.0.min(0), self.1.max(0))
+    }
+
     /// The earliest and the latest that a date was by the cluster's time.
     pub fn correct(self, date_ms: u64) -> [u64; 2] {
         [self.1, self.0].map(|lead_ms| date_ms.saturating_add_signed(lead_ms.saturating_neg()))

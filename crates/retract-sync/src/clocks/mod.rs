@@ -55,8 +55,15 @@ struct Source {
     asked_ms: u64,
     /// An answer to a question before this says nothing.
     since_ms: u64,
-    /// Its wall clock, and the cluster's time if it knew that.
-    told: Option<(Bounds, Option<Bounds>)>,
+    /// Its wall clock, and what it takes the cluster's time to be.
+    told: Option<(Bounds, Belief)>,
+}
+
+#[derive(Clone, Copy)]
+struct Belief {
+    bounds: Bounds,
+    /// It was learnt, and has been kept by a steady clock that cannot have stood still.
+    is_kept: bool,
 }
 
 pub(crate) struct Clocks {
@@ -104,9 +111,20 @@ impl Clocks {
         }
     }
 
+    /// How far ahead the clock is taken to be after a restart, which may have put it right.
+    fn inherited(&self, me: PeerId) -> Lead {
+        self.ledger.notes_of(me).next().map_or_else(Lead::default, |last| last.lead.or_right())
+    }
+
+    fn belief(&self, me: PeerId) -> Belief {
+        let (learnt, Lead(least_ms, most_ms)) = (self.watch.offsets_ms(), self.inherited(me));
+        let guessed = [most_ms, least_ms].map(|lead_ms| self.watch.present().wall_ms.saturating_sub(lead_ms));
+        Belief { bounds: learnt.unwrap_or(guessed), is_kept: learnt.is_some_and(|[from_ms, to_ms]| from_ms == to_ms) }
+    }
+
     /// The cluster's time, less the steady clock. It goes on as it was for as long as `silent` servers could make that the
     /// median. Of two times that were kept apart the later counts, since a pause can only lose time.
-    fn vote(&self, silent: usize, is_laptop: bool) -> (i64, Basis) {
+    fn vote(&self, me: PeerId, silent: usize, is_laptop: bool) -> (i64, Basis) {
         let (own_ms, told) = (self.watch.present().wall_ms, || self.sources.values().filter_map(|source| source.told));
         let walls = Vec::from_iter(told().map(|(wall, _)| wall).chain((!is_laptop).then_some([own_ms; 2])));
         let [least, most] = [0, 1].map(|end| {
@@ -117,8 +135,13 @@ impl Clocks {
         let middle = (walls.len() + silent) / 2;
         let low_ms = walls.len().checked_sub(middle + 1).map_or(i64::MIN, |at| least[at]);
         let high_ms = most.get(middle).copied().unwrap_or(i64::MAX);
-        let own = self.watch.offset_ms.filter(|_| !is_laptop).map(|ms| [ms; 2]);
-        let kept = told().filter_map(|(_, kept)| kept).chain(own).reduce(|a, b| [a[0].max(b[0]), a[1].max(b[1])]);
+        let beliefs = || told().map(|(_, belief)| belief).chain([self.belief(me)]);
+        let kept =
+            beliefs().filter(|it| it.is_kept).map(|it| it.bounds).reduce(|a, b| [a[0].max(b[0]), a[1].max(b[1])]);
+        // Where none has kept it, it is what all hold possible.
+        let shared = beliefs().map(|it| it.bounds).reduce(|a, b| [a[0].max(b[0]), a[1].min(b[1])]);
+        let shared = shared.filter(|[from_ms, to_ms]| from_ms.saturating_sub_unsigned(CLOCK_SLACK_MS) <= *to_ms);
+        let kept = kept.or(shared.map(|[from_ms, to_ms]| [from_ms.min(to_ms), from_ms.max(to_ms)]));
         let [from_ms, to_ms] = kept.unwrap_or([least[walls.len() / 2], most[walls.len() / 2]]);
         // Within what a slow answer leaves open, nothing has changed, or else this peer's clock is right.
         let likely_ms = match self.watch.offset_ms {
@@ -126,8 +149,7 @@ impl Clocks {
             _ if (from_ms..=to_ms).contains(&own_ms) => own_ms,
             kept_ms => kept_ms.unwrap_or(from_ms.midpoint(to_ms)),
         };
-        let offset_ms = likely_ms.clamp(from_ms, to_ms);
-        let offset_ms = if is_laptop { offset_ms } else { offset_ms.clamp(low_ms, high_ms) };
+        let offset_ms = likely_ms.clamp(from_ms, to_ms).clamp(low_ms, high_ms);
         let agrees =
             |[from_ms, to_ms]: &&Bounds| offset_ms.abs_diff(offset_ms.clamp(*from_ms, *to_ms)) <= CLOCK_SLACK_MS;
         let basis = match 2 * walls.iter().filter(agrees).count() > walls.len() {
@@ -189,8 +211,9 @@ impl Node {
 
     pub(crate) fn on_ask_time(&mut self, from: PeerId, asked_ms: u64, unix_ms: u64) {
         let now = self.now;
-        let cluster_ms = self.clocks.watch.offset_ms.map(|offset_ms| now.steady_ms.saturating_add_signed(offset_ms));
-        self.links.send(from, &Message::Time { asked_ms, unix_ms: now.unix_ms, cluster_ms });
+        let Belief { bounds, is_kept } = self.clocks.belief(self.me);
+        let cluster_ms = bounds.map(|offset_ms| now.steady_ms.saturating_add_signed(offset_ms));
+        self.links.send(from, &Message::Time { asked_ms, unix_ms: now.unix_ms, cluster_ms, is_kept });
         // The median may have moved with the asker's clock.
         let (wall_ms, delay_ms) =
             (offset_of(unix_ms, now.steady_ms), self.links.open.get(&from).map_or(0, |it| it.delay_ms));
@@ -203,18 +226,20 @@ impl Node {
         }
     }
 
-    pub(crate) fn on_time(&mut self, from: PeerId, asked_ms: u64, unix_ms: u64, cluster_ms: Option<u64>) {
+    pub(crate) fn on_time(&mut self, from: PeerId, asked_ms: u64, unix_ms: u64, cluster_ms: [u64; 2], is_kept: bool) {
         let now_ms = self.now.steady_ms;
         let Some(source) = self.clocks.sources.get_mut(&from).filter(|it| (it.since_ms..=now_ms).contains(&asked_ms))
         else {
             return;
         };
         let bounds = |time_ms: u64| [now_ms, asked_ms].map(|steady_ms| offset_of(time_ms.min(1 << 60), steady_ms));
-        (source.told, source.since_ms) = (Some((bounds(unix_ms), cluster_ms.map(bounds))), asked_ms);
+        let belief =
+            Belief { bounds: [bounds(cluster_ms[0].min(cluster_ms[1]))[0], bounds(cluster_ms[1])[1]], is_kept };
+        (source.told, source.since_ms) = (Some((bounds(unix_ms), belief)), asked_ms);
         let is_silent = |peer: &&PeerId| self.clocks.sources.get(peer).is_none_or(|source| source.told.is_none());
         let is_laptop = self.own_entry().is_laptop();
-        let silent = if is_laptop { 0 } else { self.contacts.adjacent.iter().filter(is_silent).count() };
-        let (offset_ms, basis) = self.clocks.vote(silent, is_laptop);
+        let silent = self.contacts.adjacent.iter().filter(is_silent).count();
+        let (offset_ms, basis) = self.clocks.vote(self.me, silent, is_laptop);
         // A laptop has nobody's word for it but a server's, which may have none itself.
         self.note_clock(Some((offset_ms, if is_laptop { Basis::Known } else { basis })));
         self.release_dates();
@@ -226,16 +251,15 @@ impl Node {
         let (is_laptop, Clocks { ledger, watch, .. }) = (self.own_entry().is_laptop(), &self.clocks);
         let (present, last) = (watch.present(), ledger.notes_of(self.me).next().copied());
         let is_plain = |it: Note| it.lead.is_near(Lead::default()) && (it.basis == Basis::Known || is_laptop);
-        // A restart may have put the clock right.
-        let Lead(least_ms, most_ms) = last.map_or_else(Lead::default, |it| it.lead);
-        let guess = Lead(least_ms.min(0), most_ms.max(0));
+        let guess = self.clocks.inherited(self.me);
         let basis = match learnt {
             Some((_, basis)) => basis,
             None if watch.offset_ms.is_none() && !is_laptop && self.has_company() => Basis::Guess,
             None => Basis::Known,
         };
         let leads = watch.leads(learnt.map(|(offset_ms, _)| offset_ms), is_laptop);
-        let mut wanted = Vec::from_iter(leads.map(|(it, lead)| (it.mark, it.from_ms, lead.unwrap_or(guess))));
+        let allow = |lead: Lead| if basis == Basis::Guess { lead.or_right() } else { lead };
+        let mut wanted = Vec::from_iter(leads.map(|(it, lead)| (it.mark, it.from_ms, lead.map_or(guess, allow))));
         let settled = learnt.map(|(offset_ms, _)| offset_ms).filter(|_| basis != Basis::Guess);
         wanted.extend(
             settled

@@ -54,6 +54,11 @@ impl Watch {
         self.offset_ms.is_some() && self.stretches.len() == 1
     }
 
+    /// The least and the most that `offset_ms` can be by now.
+    pub fn offsets_ms(&self) -> Option<[i64; 2]> {
+        self.offset_ms.map(|ms| [ms, ms.saturating_add(self.present().skipped_ms - self.stretches[0].skipped_ms)])
+    }
+
     /// Says whether the clock has made a step.
     pub fn read(&mut self, now: Time) -> bool {
         let (last, wall_ms) =

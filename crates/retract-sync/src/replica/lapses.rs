@@ -9,7 +9,7 @@ use retract_text::{AuthorKind, ChangeId, Document, Lapse, Revoked, RunId, Seen, 
 
 use super::{Context, Loaded, Replica};
 use crate::Access;
-use crate::clocks::Date;
+use crate::clocks::{CLOCK_SLACK_MS, Date};
 use crate::endings::Ending;
 
 const LAPSES_PER_CHANGE: usize = 1_000;
@@ -167,12 +167,18 @@ impl Replica {
     ) -> Option<Lapse> {
         let (Loaded { document, vigil, activity, .. }, ledger) = (self.in_memory(), &cx.clocks.ledger);
         let ([at_ms, heard_ms], begun) = (ending.times_ms(ledger), Date::of(document.signature(run)?));
+        let (latest_ms, began_ms) = (ledger.latest_ms(ending.at), ledger.latest_ms(Date::of(&stint.by)));
+        let is_vague = latest_ms.saturating_sub(at_ms) > CLOCK_SLACK_MS && !ledger.is_guess(ending.at);
+        if is_vague && began_ms <= latest_ms && ending.at.shares_clock_with(cx.date()) && !cx.clocks.is_settled() {
+            // A mark is for good, and the next server that this peer meets will tell it when it took the revocation.
+            return None;
+        }
         let heard_ms = vigil.partial.map_or(heard_ms, |it| heard_ms.max(ledger.latest_ms(it)));
         // A run that was ended here before the clock's error was learnt has that error in its end's date.
         let is_own_end = stint.by.origin.parse() == Ok(cx.me) && !document.held_whole(stint, vigil.saved);
         let own_lead = (is_own_end && !begun.shares_clock_with(cx.date())).then(|| ledger.lead(cx.date()).0);
         let lead_ms = ledger.lead(begun).0.min(own_lead.unwrap_or(i64::MAX));
-        let revoked = Revoked { at_ms, heard_ms, began_ms: ledger.latest_ms(Date::of(&stint.by)), lead_ms };
+        let revoked = Revoked { at_ms, heard_ms, began_ms, lead_ms };
         if let Some(then) = self.held_at(cx, at_ms, ending.at).filter(|_| !revoked.is_prompt()) {
             // That is as good as having heard at once.
             return document.lapse_by_revocation(stint, Revoked { heard_ms: at_ms, ..revoked }, held.min(then), None);
