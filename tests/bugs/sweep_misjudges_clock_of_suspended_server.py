@@ -71,9 +71,8 @@ suspend(lambda: None, [L])
 sweep = ok(a, ADA, "/sweeps", {"author": "lee", "wait_ms": 500})
 time.sleep(5)
 ok(L, L.token, f"{doc}/runs/{edit(L, L.token, 'low', 'high')['run']}/close", {"wait_ms": 500})
-time.sleep(
-    int(os.environ.get("CUT_S", 32))
-)  # The laptop asks the time every 30 s. With 0 the run stays, but is in doubt for good.
+# The laptop asks the time every 30 s.
+time.sleep(int(os.environ.get("CUT_S", "32")))
 heal()
 settle(P)
 need(lambda: "high" in text(a, doc), 30, "the laptop stays away")
