@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::outline::Marker;
+use crate::outline::{Marker, lines};
 use crate::words::{is_blank, is_line_end};
 
 /// A line's number is looked for in this many of its characters.
@@ -22,6 +22,14 @@ pub fn same_but_for_number(a: &str, b: &str) -> bool {
 pub fn around_number(line: &str) -> (&str, Option<&str>) {
     let reach = line.char_indices().nth(NUMBER_REACH).map_or(line.len(), |(at, _)| at);
     number_in(&line[..reach]).map_or((line, None), |at| (&line[..at.start], Some(&line[at.end..])))
+}
+
+/// What a line says after a number that an outline would weigh and [`clause_number`] does not believe, as in `2.3.4 any
+/// loss`. Lines that share it are the same but for their numbers, unless one of them is still there as it was.
+pub fn after_doubtful_number(line: &str) -> Option<&str> {
+    let marker = lines(line).next()?.marker?;
+    let is_doubtful = !marker.has_word() && around_number(line).1.is_none();
+    Some(marker.rest.trim()).filter(|rest| is_doubtful && rest.contains(char::is_alphabetic))
 }
 
 /// Where the number is in a line that starts with one, with its brackets or stop: `14.`, `2.1`, `(a)`, `第2条`. It may

@@ -213,6 +213,23 @@ fn lines_that_are_put_elsewhere_are_moved() {
 }
 
 #[test]
+fn a_line_is_moved_although_only_an_outline_would_believe_its_number() {
+    let items = ["any loss of data;", "the cost of cover;", "each fine that is paid."];
+    for style in ["2.3.N ", "N.0\t", "**N**. ", "- N. ", "- (N) ", "(N)", "N\\. ", "## N "] {
+        let line = |(place, item): (usize, usize)| style.replace('N', &(place + 1).to_string()) + items[item] + "\n";
+        let [old, new] = [[0, 1, 2], [1, 2, 0]].map(|order| String::from_iter(order.into_iter().enumerate().map(line)));
+        let differences = compare(&old, &new, Styles::Keep);
+        assert_eq!(apply(&old, &differences), new);
+        let shown = redline(&old, &differences);
+        assert!(shown.starts_with(&format!("<{}>", line((0, 0)))), "{shown}");
+        assert!(items.iter().all(|item| shown.contains(&format!("{item}\n"))), "{shown}");
+    }
+    // A line that is still there is not taken for another.
+    let (old, new) = ("1.5 times\n2.5 times\n3.5 times\n", "2.5 times\n3.5 times\n1.5 times\n");
+    assert_eq!(redline(old, &compare(old, new, Styles::Keep)), format!("<1.5 times\n>{new}"));
+}
+
+#[test]
 fn the_head_that_tables_share_is_not_moved_from_one_that_goes_to_one_that_comes() {
     let table = |row: &str| format!("| Item | Fee |\n| --- | --- |\n| {row} |\n");
     let (setup, audit, visit) = (table("Setup | $1,000"), table("Audit | $2,000"), table("Visit | $300"));

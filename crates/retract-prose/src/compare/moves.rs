@@ -9,6 +9,7 @@ use super::align::{Point, align, longest_rising, pair};
 use super::style::line_ends;
 use super::tokens::Tokens;
 use crate::Grain;
+use crate::numbers::after_doubtful_number;
 use crate::tables::is_table_head;
 use crate::words::is_line_end;
 
@@ -32,7 +33,9 @@ pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2]) -> Vec<Move> 
         (lines.split_off(lines.len().min(is_open(0).into())), end)
     };
     let ((old_lines, end), (new_lines, _)) = (whole(old), whole(new));
-    let same = pair(&old.keys(&old_lines), &new.keys(&new_lines));
+    let mut same = pair(&old.keys(&old_lines), &new.keys(&new_lines));
+    same.extend(renumbered((old, &old_lines), (new, &new_lines), &same));
+    same.sort_by_key(|&(_, y)| y);
     let staying = staying(&same, &changed((old, &old_lines), (new, &new_lines), &same));
     let start = |line: usize| line_start(old, old_lines.get(line).map_or(end, |line| line.start));
     let blocks = blocks(&same, &staying, old_lines.len()).into_iter();
@@ -62,10 +65,31 @@ fn line_start(text: &Tokens, token: usize) -> usize {
 
 type Lines<'a> = (&'a Tokens<'a>, &'a [Range<usize>]);
 
+/// For each line of each side, whether it is in none of the pairs.
+fn free(old: Lines, new: Lines, pairs: &[Point]) -> (Vec<bool>, Vec<bool>) {
+    let (mut free_old, mut free_new) = (vec![true; old.1.len()], vec![true; new.1.len()]);
+    pairs.iter().for_each(|&(x, y)| (free_old[x], free_new[y]) = (false, false));
+    (free_old, free_new)
+}
+
+/// More pairs of lines that are the same, but for numbers that no line alone shows to be a clause's.
+fn renumbered(old: Lines, new: Lines, same: &[Point]) -> Vec<Point> {
+    let keyed = |(text, lines): Lines, free: Vec<bool>| -> (Vec<usize>, Vec<u64>) {
+        let key = |line: &Range<usize>| {
+            let bytes = line_start(text, line.start)..text.bytes(line.end - 1).end;
+            let words = Tokens::new(after_doubtful_number(&text.text[bytes])?);
+            Some(words.key(&words.all()))
+        };
+        (0..lines.len()).filter(|&line| free[line]).filter_map(|line| Some((line, key(&lines[line])?))).unzip()
+    };
+    let (free_old, free_new) = free(old, new, same);
+    let ((xs, old), (ys, new)) = (keyed(old, free_old), keyed(new, free_new));
+    pair(&old, &new).into_iter().map(|(x, y)| (xs[x], ys[y])).collect()
+}
+
 /// Pairs of changed lines that start or end alike and share most of their values.
 fn changed(old: Lines, new: Lines, same: &[Point]) -> Vec<Point> {
-    let (mut free_old, mut free_new) = (vec![true; old.1.len()], vec![true; new.1.len()]);
-    same.iter().for_each(|&(x, y)| (free_old[x], free_new[y]) = (false, false));
+    let (mut free_old, free_new) = free(old, new, same);
     let values = |(text, lines): Lines, free: &[bool]| -> Vec<(usize, Vec<u64>)> {
         let keys = |line: usize| text.values(lines[line].clone()).map(|token| text.tokens[token].key).collect();
         (0..lines.len()).filter(|&line| free[line]).map(|line| (line, keys(line))).collect()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use retract_prose::{around_number, holds_sentence, is_line_end, is_table_head};
+use retract_prose::{after_doubtful_number, around_number, holds_sentence, is_line_end, is_table_head};
 
 use super::copies::move_to_copy;
 use super::halves::{self, Half};
@@ -118,6 +118,7 @@ fn pair(view: View, earlier: &[(String, Half)], text: &str, starts_line: bool) -
     for (index, (line, _)) in earlier.iter().enumerate() {
         unused.entry(around_number(line.trim())).or_default().push(index);
     }
+    let take = |same: &mut Vec<usize>| std::iter::from_fn(|| same.pop()).find(|&it| earlier[it].1.stands(view));
     let (mut lines, mut heads, mut start) = (Vec::new(), Vec::new(), 0);
     for line in splice::lines(text, starts_line) {
         let bytes = start..start + line.len();
@@ -125,11 +126,20 @@ fn pair(view: View, earlier: &[(String, Half)], text: &str, starts_line: bool) -
         let is_head = is_table_head(text, bytes.clone());
         heads.extend(is_head.then_some(lines.len()));
         let same = unused.get_mut(&around_number(line.trim())).filter(|_| can_move(line) && !is_head);
-        let index = same.and_then(|same| std::iter::from_fn(|| same.pop()).find(|&it| earlier[it].1.stands(view)));
-        lines.push((bytes, index));
+        lines.push((bytes, same.and_then(take)));
+    }
+    let mut used: BTreeSet<usize> = lines.iter().filter_map(|&(_, index)| index).collect();
+    // Of the lines that are left, those that differ in what only an outline would take for a number.
+    let mut left = BTreeMap::<_, Vec<usize>>::new();
+    for (index, (line, _)) in earlier.iter().enumerate().filter(|(index, _)| !used.contains(index)) {
+        after_doubtful_number(line).into_iter().for_each(|words| left.entry(words).or_default().push(index));
+    }
+    for (bytes, index) in lines.iter_mut().filter(|(bytes, index)| index.is_none() && can_move(&text[bytes.clone()])) {
+        let same = after_doubtful_number(&text[bytes.clone()]).and_then(|words| left.get_mut(words));
+        *index = same.and_then(take);
+        used.extend(*index);
     }
     // A table's head goes only with a line that it stood beside: the row below it, or else the line above.
-    let mut used: BTreeSet<usize> = lines.iter().filter_map(|&(_, index)| index).collect();
     let by_row_below = heads.iter().rev().map(|&head| (head, head + 1, 1));
     for (head, beside, step) in by_row_below.chain(heads.iter().map(|&head| (head, head.wrapping_sub(1), -1))) {
         let (Some(&(_, Some(known))), (bytes, None)) = (lines.get(beside), lines[head].clone()) else { continue };
