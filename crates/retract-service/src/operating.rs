@@ -49,7 +49,7 @@ pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) 
         api.core.recheck(&caller.0)?;
         api.core.with(|node, now| node.drain(now, &request.machine, &statuses, request.accept_loss))?
     };
-    if members.is_empty() {
+    if members.is_empty() && api.core.peek(|node| node.former_members(&request.machine).is_empty()) {
         return Err(Failure::new(Code::NotFound, "no member is on a machine of that name"));
     }
     let given_up = members.iter().any(|member| member.is_given_up() && !member.is_laptop());

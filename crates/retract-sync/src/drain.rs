@@ -129,6 +129,12 @@ impl Node {
         !named.is_empty() && named.iter().all(|member| member.state == MemberState::Active)
     }
 
+    /// Those that went by this name and have left.
+    pub fn former_members(&self, name: &str) -> Vec<Member> {
+        let all = self.roster.iter().map(|member| &**member);
+        named(all.filter(|it| it.twin_of.is_none() && it.state == MemberState::Left), name)
+    }
+
     /// An order that this peer has not heard of cannot be called off here. `silent` is from a survey made just now.
     pub fn check_no_order_is_unheard(&self, name: &str, silent: &[PeerId]) -> Result<(), Error> {
         let is_unsure = |it: &Member| if it.is_laptop() { !silent.is_empty() } else { silent.contains(&it.id()) };
@@ -147,7 +153,7 @@ impl Node {
         self.check_may_give_orders()?;
         let mut staying = named(self.members(), name);
         if staying.is_empty() {
-            let left = named(self.roster.iter().map(|member| &**member).filter(|it| it.twin_of.is_none()), name);
+            let left = self.former_members(name);
             if left.iter().any(|member| !member.is_laptop()) {
                 return Err(Error::Refused("it has already left; to add it again, start it with an empty folder"));
             }

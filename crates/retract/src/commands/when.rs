@@ -24,9 +24,14 @@ fn parse(text: &str) -> Result<api::Time, &'static str> {
 fn resolve(text: &str, now: &ZonedDateTime) -> Option<Timestamp> {
     let local =
         |time: civil::DateTime| time.to_zoned_datetime(now.time_zone().clone()).ok().map(|zoned| zoned.timestamp());
-    let today = || text.parse().ok().filter(|_| text.get(2..3) == Some(":")).map(|time| now.date().to_datetime(time));
     let ago = || now.checked_sub(text.parse::<Span>().ok()?.abs()).ok().map(|zoned| zoned.timestamp());
-    text.parse().ok().or_else(|| local(text.parse().ok()?)).or_else(|| local(today()?)).or_else(ago)
+    match text.find(':') {
+        // A time of day, which `Span` would read as so many hours and minutes.
+        Some(digits @ 1..=2) if !text.ends_with("ago") => {
+            local(now.date().to_datetime(format!("{}{text}", "0".repeat(2 - digits)).parse().ok()?))
+        }
+        _ => text.parse().ok().or_else(|| local(text.parse().ok()?)).or_else(ago),
+    }
 }
 
 #[cfg(test)]
@@ -41,6 +46,10 @@ mod tests {
         assert_eq!(utc("2h").unwrap(), "2027-01-04T08:00:00Z");
         assert_eq!(utc("3 days ago").unwrap(), "2027-01-01T10:00:00Z");
         assert_eq!(utc("09:30").unwrap(), "2027-01-04T07:30:00Z");
+        assert_eq!(utc("9:30").unwrap(), "2027-01-04T07:30:00Z");
+        assert_eq!(utc("9:30:15").unwrap(), "2027-01-04T07:30:15Z");
+        assert_eq!(utc("1:30:00 ago").unwrap(), "2027-01-04T08:30:00Z");
+        assert_eq!(utc("25:30:00"), None);
         assert_eq!(utc("2027-01-02").unwrap(), "2027-01-01T22:00:00Z");
         assert_eq!(utc("2027-01-02 09:30").unwrap(), "2027-01-02T07:30:00Z");
         assert_eq!(utc("2027-01-02T09:30:00Z").unwrap(), "2027-01-02T09:30:00Z");

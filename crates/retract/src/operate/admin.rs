@@ -39,7 +39,10 @@ impl Drain {
             say!("{machine} stays in the cluster.");
             return Ok(());
         }
-        say!("Draining {} on {machine}.", count(draining.peers.len(), "peer"));
+        match draining.peers.len() {
+            0 => say!("{machine} was drained or given up before."),
+            peers => say!("Draining {} on {machine}.", count(peers, "peer")),
+        }
         if draining.given_up && self.accept_loss {
             render::warn(
                 "it does not answer, so it was given up; saved edits that only its disk holds are lost with it",

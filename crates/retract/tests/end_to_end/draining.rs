@@ -34,6 +34,8 @@ async fn a_drain_ends_while_its_machine_is_sent_new_documents_and_sweeps() {
     create().await;
     cluster.hindered(3, Some(NotReady::Left)).await;
     assert!(fail(&mut cluster.command(0, "admin", &["drain", "m3", "--cancel"]), 1).contains("already left"));
+    assert!(succeed(&mut cluster.command(0, "admin", &["drain", "m3"])).contains("has left the cluster"));
+    assert!(fail(&mut cluster.command(0, "admin", &["drain", "m9"]), 1).contains("no member"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

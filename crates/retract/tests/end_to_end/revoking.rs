@@ -49,6 +49,16 @@ async fn a_revocation_is_saved_on_two_machines_and_names_those_that_have_not_con
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_laptops_token_is_known_by_its_id_once_the_laptop_has_linked() {
+    let mut cluster = Cluster::start(2).await;
+    let (_, _, token) = cluster.start_laptop().await;
+    cluster.status_where(0, |status| status.peers.len() == 3).await;
+    let id = retract_peer::access::Claims::unverified(&token).unwrap().id;
+    let printed = succeed(&mut cluster.command(0, "admin", &["revoke", &id]));
+    assert_eq!(printed.trim(), format!("Revoked the token {id} of Lee."));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_returning_peer_lets_no_revoked_token_in() {
     let mut cluster = Cluster::start(3).await;
     let doc = cluster.import("Terms", "Pay within 30 days.").await;
