@@ -10,6 +10,8 @@ Of 50 ways to write a number, every one that the outline knew and `clause_number
 
 **Fix.** After lines that are equal have been paired, those left are paired by what follows such a number (`after_doubtful_number`). `clause_number` is unchanged, since sentences and replicated rules rest on it.
 
+Pairing them for moves alone was not enough, as the author of the fix found. `- 1.` passes for a sentence, so the comparison after the move lined up the numbers, and wrote the words anew. Such a pair is now compared alone.
+
 **Tests.** `a_line_is_moved_although_only_an_outline_would_believe_its_number`, `user_renumbered_item_strands_typing.py`.
 
 **Cost.** If an agent deletes the line `1.5 times the fee` and writes `2.5 times the fee` elsewhere, that is a move and a changed value. The text is the same either way.

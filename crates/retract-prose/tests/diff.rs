@@ -215,14 +215,23 @@ fn lines_that_are_put_elsewhere_are_moved() {
 #[test]
 fn a_line_is_moved_although_only_an_outline_would_believe_its_number() {
     let items = ["any loss of data;", "the cost of cover;", "each fine that is paid."];
+    let sentences = ["The Supplier ships on time.", "The Buyer pays in full.", "Either may end it."];
     for style in ["2.3.N ", "N.0\t", "**N**. ", "- N. ", "- (N) ", "(N)", "N\\. ", "## N "] {
-        let line = |(place, item): (usize, usize)| style.replace('N', &(place + 1).to_string()) + items[item] + "\n";
-        let [old, new] = [[0, 1, 2], [1, 2, 0]].map(|order| String::from_iter(order.into_iter().enumerate().map(line)));
-        let differences = compare(&old, &new, Styles::Keep);
-        assert_eq!(apply(&old, &differences), new);
-        let shown = redline(&old, &differences);
-        assert!(shown.starts_with(&format!("<{}>", line((0, 0)))), "{shown}");
-        assert!(items.iter().all(|item| shown.contains(&format!("{item}\n"))), "{shown}");
+        let orders: [(&[usize], usize); 3] = [(&[1, 2, 0], 1), (&[1, 0, 2], 1), (&[1, 2], 0)];
+        for (items, (order, moves)) in [items, sentences].into_iter().flat_map(|it| orders.map(|order| (it, order))) {
+            let line =
+                |(place, item): (usize, &usize)| style.replace('N', &(place + 1).to_string()) + items[*item] + "\n";
+            let [old, new] = [&[0, 1, 2], order].map(|order| String::from_iter(order.iter().enumerate().map(line)));
+            let differences = compare(&old, &new, Styles::Keep);
+            assert_eq!(apply(&old, &differences), new);
+            let shown = redline(&old, &differences);
+            assert_eq!(shown.matches('<').count(), moves, "{shown}");
+            let is_number = |insert: &str| !insert.contains(char::is_alphabetic);
+            assert!(
+                differences.iter().all(|it| !matches!(it, Difference::Splice(it) if !is_number(&it.insert))),
+                "{shown}"
+            );
+        }
     }
     // A line that is still there is not taken for another.
     let (old, new) = ("1.5 times\n2.5 times\n3.5 times\n", "2.5 times\n3.5 times\n1.5 times\n");

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use super::align::{Point, align, longest_rising, pair};
 use super::clauses;
+use super::moves::renumbered;
 use super::tokens::Tokens;
 use crate::Grain;
 
@@ -54,7 +55,7 @@ impl Matcher<'_> {
         if within.0.is_empty() || within.1.is_empty() {
             return;
         }
-        let finer = if grain == Grain::Line { Self::by_clause } else { Self::by_value };
+        let finer = if grain == Grain::Line { Self::by_item } else { Self::by_value };
         let (old, new) = (self.old.units(within.0.clone(), grain), self.new.units(within.1.clone(), grain));
         let mut from = (within.0.start, within.1.start);
         for (x, y) in longest_rising(&pair(&self.old.keys(&old), &self.new.keys(&new))) {
@@ -63,6 +64,18 @@ impl Matcher<'_> {
             from = (old[x].end, new[y].end);
         }
         finer(self, (from.0..within.0.end, from.1..within.1.end));
+    }
+
+    /// A line whose doubtful number changed is compared alone. Such a number can pass for a sentence, and line up the wrong ones.
+    fn by_item(&mut self, within: Ranges) {
+        let (old, new) = (self.old.units(within.0.clone(), Grain::Line), self.new.units(within.1.clone(), Grain::Line));
+        let mut from = (within.0.start, within.1.start);
+        for (x, y) in longest_rising(&renumbered((self.old, &old), (self.new, &new), &[])) {
+            self.by_clause((from.0..old[x].start, from.1..new[y].start));
+            self.by((old[x].clone(), new[y].clone()), Grain::Sentence);
+            from = (old[x].end, new[y].end);
+        }
+        self.by_clause((from.0..within.0.end, from.1..within.1.end));
     }
 
     fn by_clause(&mut self, within: Ranges) {

@@ -72,8 +72,8 @@ fn free(old: Lines, new: Lines, pairs: &[Point]) -> (Vec<bool>, Vec<bool>) {
     (free_old, free_new)
 }
 
-/// More pairs of lines that are the same, but for numbers that no line alone shows to be a clause's.
-fn renumbered(old: Lines, new: Lines, same: &[Point]) -> Vec<Point> {
+/// Of the lines that are not in `same`, the pairs that differ only in a doubtful number.
+pub(super) fn renumbered(old: Lines, new: Lines, same: &[Point]) -> Vec<Point> {
     let keyed = |(text, lines): Lines, free: Vec<bool>| -> (Vec<usize>, Vec<u64>) {
         let key = |line: &Range<usize>| {
             let bytes = line_start(text, line.start)..text.bytes(line.end - 1).end;
