@@ -70,3 +70,16 @@ Cost: one more small change for such a pair, unsaved until a server takes it. Th
 | --- | --- |
 | As text that needs the original edit, and so goes when a server writes that again | What the owner meanwhile types in it or deletes from it is lost or stranded for good. Today that is written again, and the fault ends when a server answers. |
 | As a form of that edit, which a server then replaces | A form withdraws the edit for good, so a laptop could withdraw anyone's words under its owner's name. Servers would need a new check, and a new rule for a form in another run. |
+
+**Fifth try: built, and not kept.** The laptop wrote each such correction in a run of its owner's, as an operation that needs the original and covers its text. It counted as a form of that edit but withdrew nothing,
+so servers needed no new check, and they ended it when they wrote the true form. That gave the right text on the laptop, after a heal, after typing in the stand-in, and in the 150 seeds of typing on laptops.
+At first a revert of the owner's run took the colleague's correction away for good. Leaving stand-ins out of ties cured that.
+
+What remained comes with the method. The laptop's redlines gave the colleague's word to the owner, and called the colleague's passage contested by the owner. The owner's history kept an empty run that they never began.
+So the words were in place and their authors wrong, and every server would have had to know a new kind of form for ever. Today's fault ends when a server answers.
+
+**The redline of a correction that was written again.** Found by the author of that try, and it needs no laptop. Kim changed `valid` to `signed` on the withdrawn copy. Her passage said that nothing had stood there,
+took in the agent's whole phrase, and was contested by the agent. Its choice `original` offered to delete that phrase. The text before a passage was what all its edits had seen, and her first form had not seen the copy that stands.
+A passage is now read from the last forms of its edits, and without their earlier ones. Test: `a_correction_that_was_written_again_keeps_its_redline`. Cost: only reports change.
+
+Still open, in `copies::open`: keys that replace words on both sides of the withdrawn copy's end. Only some of them are written again, so the passage is still too wide, and contested.

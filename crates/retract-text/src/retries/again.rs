@@ -105,6 +105,18 @@ impl History {
         all.chunk_by(|a, b| run(a) == run(b)).map(target).collect()
     }
 
+    /// Whether an operation was written again for the same one as `other`, or for `other` itself.
+    pub(crate) fn is_form_of(&self, op: Op, other: Op) -> bool {
+        self.reconciling.first.get(&op).is_some_and(|&root| root == self.root(other))
+    }
+
+    /// Those of some operations that were written again. Normalized.
+    pub(crate) fn earlier_forms_in(&self, edits: &[Ops]) -> Vec<Ops> {
+        let watched = edits.iter().filter(|ops| self.reconciling.chains.contains(&ops.chain));
+        let each = watched.flat_map(|&Ops { chain, start, end }| (start..end).map(move |seq| Op { chain, seq }));
+        Ops::normalize(each.filter(|&op| self.forms(self.root(op)).next_back() != Some(op)).map(Ops::from)).into_vec()
+    }
+
     /// The forms of an operation that were written after it.
     pub(crate) fn later_forms(&self, op: Op) -> impl Iterator<Item = Op> {
         let forms = self.reconciling.first.get(&op).into_iter().flat_map(|&root| self.forms(root));

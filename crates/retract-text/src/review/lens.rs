@@ -224,7 +224,9 @@ impl<'a> Lens<'a> {
 
     fn has(&self, op: Op) -> bool {
         match &self.when {
-            When::Before(edits) => edits.iter().all(|&edit| self.past.saw(edit, op)),
+            When::Before(edits) => {
+                edits.iter().all(|&edit| self.past.saw(edit, op) && !self.past.view.history.is_form_of(edit, op))
+            }
             When::After(edits) => edits.iter().any(|&edit| self.past.includes(edit, op)),
             When::Base(edits, scope) => !scope.named.holds(op) && edits.iter().all(|&edit| self.past.saw(edit, op)),
             When::Now | When::Standing | When::With(_) | When::Without(_) | When::Decided(_) => {

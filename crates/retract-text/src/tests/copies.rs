@@ -257,6 +257,39 @@ fn so_does_typing_on_laptops_that_merge_what_they_may() {
     (0..150).for_each(|seed| _ = typed_at_random(seed, &["ada", "bob"][..=seed as usize % 2]));
 }
 
+/// Kim corrects one copy and Lee the other, by one splice or by `keys`. Their redlines are as they are on one change.
+fn assert_redlines_as_on_one_change(corrections: [(&str, &str); 2], keys: bool) {
+    let correct = |sides: &mut [Document; 2]| {
+        let runs = [0, 1].map(|index| {
+            let (side, author, (find, insert)) = (&mut sides[index], ["kim", "lee"][index], corrections[index]);
+            if !keys {
+                return side.correct(author, find, insert).run;
+            }
+            let (run, at) = (side.begin(author), side.text().find(find).unwrap());
+            side.splice(run, at, find.len(), "");
+            (0..insert.len()).for_each(|key| _ = side.splice(run, at + key, 0, &insert[key..=key]));
+            run
+        });
+        heal(sides);
+        let passages = runs.into_iter().flat_map(|run| sides[0].redline(run).unwrap());
+        Vec::from_iter(passages.map(|it| (it.original, it.written, it.present, it.contested)))
+    };
+    many_times(|| {
+        let (mut sides, _) = took::<2>("days", "days of a valid invoice");
+        let mut single = [sides[0].clone(), sides[0].clone()];
+        assert_eq!(correct(&mut sides), correct(&mut single), "known-8: {corrections:?}");
+    });
+}
+
+#[test]
+fn a_correction_that_was_written_again_keeps_its_redline() {
+    for keys in [false, true] {
+        assert_redlines_as_on_one_change([("valid", "signed"), ("invoice", "bill")], keys);
+        assert_redlines_as_on_one_change([("valid ", ""), ("invoice", "invoice only")], keys);
+    }
+    assert_redlines_as_on_one_change([("of a", "of any"), ("valid invoice.", "bill;")], false);
+}
+
 #[test]
 fn a_laptop_shows_the_edit_once_with_no_server_in_reach() {
     for (side, way) in (0..10).map(|case| (case % 2, case / 2)) {
@@ -668,6 +701,12 @@ fn every_move_in_a_copy_holds_in_whatever_order_the_replicas_meet() {
 /// Faults that are known. Each test states what is right, and loses its mark with the fault.
 mod open {
     use super::*;
+
+    #[test]
+    #[should_panic = "known-8"]
+    fn typing_over_the_end_of_a_withdrawn_copy_keeps_its_redline() {
+        assert_redlines_as_on_one_change([("of a", "of any"), ("valid invoice.", "bill;")], true);
+    }
 
     #[test]
     #[should_panic = "known-8"]
