@@ -29,9 +29,17 @@ and each failed before these fixes. They were made in three batches, and not swi
 | A report listed `conve` and `y` | A letter of the typist's own word was typed again beyond a cut | `value::own_mending` |
 | A revert of a passage took a line that was typed by keys before it | The letters that a hop left behind tied the two. `is_claim` also missed every aside with a right origin. | `take_hopped_keys`, `History::is_claim` |
 | A passage's original lacked words until a settlement was undone (seed 100561 of the random histories) | Text was left out as old if the first edit had seen it go, though another branch of the run had not | `Scene::is_old` |
+| A drag took a stranded word along, and said `adjusted` | It lay inside a reverted replacement of the sentence's last character | `Hole::of` |
+| A repair hid a word that had returned | Its old reading joined the word to text beyond the part of a long gap that is left out | `Strip::read` |
+| An original stayed away after backspaces up to its replacement | The last erased letter bordered on what the window leaves out, so the claim on the joined word was never ended | `value::spots` |
+| A moved sentence touched its neighbour after a racing deletion | No soft space was written beside imported blanks | `guard_seam` |
+| `patent risk -based` after an undo | New words went before a hidden ending, unless that began with a letter | `Gap::after_a_word` |
+| A whole sentence stayed away for a word | It was looked for in the site's original, which lacks the run's own words and may have more | `cut_a_sentence` |
+| A letter returned alone when a revert of its passage raced the deletion of its word | Nothing covered it. A splice now does, and backspaces still do not. | `Spot::erased_earlier` |
+| `Fault able`, `referBurdened` after a racing undo | A pinned soft space counted as a blank, and a deleted word as part of a changed value | `Spot::scraps`, `are_one_value` |
 
 **Cost.** No format and no replicated rule changed, so stored edits mean what they did. The first key of a word after a whole own word was erased leaves the fast path.
-An erasure that reaches the start of a sentence reads up to 256 breaks of its gap. A passage with hopped keys can get another ID, and the old one still names what it did.
+An erasure that reaches the start of a sentence reads up to 256 breaks of its gap. A moved sentence has up to three more soft spaces. A passage with hopped keys can get another ID, and the old one still names what it did.
 Speed was not measured, but the bounds of `tests/work.rs` hold.
 
 **Failed try.** Putting a retyped last letter before the cut made the words after it go there too, so that keys and a splice differed (seed 36 of plain typing). The mend replaced that.

@@ -121,20 +121,6 @@ heal
 
 #[test]
 #[should_panic(expected = "! WordFormed")]
-fn a_moved_sentence_is_set_apart_from_a_cut_that_races_it() {
-    play(
-        r#"text "Injury. Person.\nRecord perform. Restore.\n"
-split
-agent1 quote "[|Proper. ]Person"
-lee1 move select " Proper. Person." "perform.[|]"
-kim1 select "[perform. |]"
-heal
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordFormed")]
 fn a_suffix_that_was_parted_from_its_word_does_not_stay_alone() {
     play(
         r#"text "Insurance. Include.\n"
@@ -182,21 +168,6 @@ revert bot1
 
 #[test]
 #[should_panic(expected = "! OriginalMissing")]
-fn a_sentence_that_a_run_wrote_over_twice_returns_with_the_words_of_others() {
-    play(
-        r#"text "Total. Feature.\n"
-agent1 quote "[Feature.|Trade estate attorney legal.]"
-bot1 send "[legal|price]"
-agent1 quote "[Trade estate attorney price.|Infringe.]"
-agent1 send "[Infringe|Hazard]"
-agent2 quote "[Hazard|Custody]"
-revert agent1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! OriginalMissing")]
 fn a_separate_cut_just_before_a_replacement_is_no_part_of_it() {
     play(
         r#"text "Apply. Undue 526.\n"
@@ -208,23 +179,6 @@ revert kim1 "526"
 undo kim1 "526"
 agent1 quote "[225|97.8%]"
 undo kim1 "526"
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! OriginalMissing")]
-fn a_revert_of_a_passage_does_not_hold_what_its_run_wrote_meanwhile() {
-    play(
-        r#"text "Renew. Trade notary represent recover.\n"
-agent1 send "[Trade notary represent recover|Indirect]"
-split
-agent1 send "Indirect[| market]"
-revert agent1 "Indirect"
-undo agent1 "Indirect"
-heal
-bot1 send "[Indirect|Service]"
-undo agent1 "Indirect"
 "#,
     );
 }

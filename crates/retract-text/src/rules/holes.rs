@@ -7,7 +7,7 @@ use retract_prose::is_line_end;
 use super::gaps::{origins_of, root_of, slot_before};
 use super::sight::{NOBODY, Sight};
 use super::{leans, parts};
-use crate::checkout::{Form, Marker, OpSet, View};
+use crate::checkout::{Form, MarkKind, Marker, OpSet, Stretch, View};
 use crate::local::{Op, Slot, Slots};
 
 /// The first and the last slot of some text.
@@ -38,7 +38,14 @@ impl Hole {
             .filter(|(root, origins)| origins.right == Some(first) && origins.lean == leans::STARTS && raced(*root));
         // A move may have taken that elsewhere since.
         let typed = typed.filter(|&(root, _)| view.owner(Some(root)) == view.owner(Some(first)));
-        let ends = [typed.map_or(first, |(root, _)| root), parts::with_replacement(view, last, |_| true)];
+        // What shows of a replacement that stands taken back was beside the cut, on its author's page.
+        let sight = Sight { view, run: history.chain(cut.chain).run };
+        let is_replaced =
+            sight.markers(sight.marks_of(last), last.n, MarkKind::Delete).any(|op| !sight.is_own(op.chain));
+        let is_news = |slot: Slot| sight.written_at(slot) > sight.clock(cut) || raced(slot);
+        let travels =
+            |one: &Stretch| is_replaced || !one.visible || one.form != Form::Text || is_news(one.slots.first());
+        let ends = [typed.map_or(first, |(root, _)| root), parts::with_replacement(view, last, travels)];
         let ends = [ends[0], rest_of_paragraph(view, ends, cut).unwrap_or(ends[1])];
         let (mut hole, mut shown) = (Self { ends, carried: Vec::new(), staying: Vec::new() }, Vec::new());
         view.each_visible(offsets(view, ends), |slots| shown.push(slots));

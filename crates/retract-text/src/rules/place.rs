@@ -505,7 +505,10 @@ impl<'a> Gap<'a> {
             return self.returnable(place..end).find(|&index| is_line_end(self.cells[index].char)).unwrap_or(end);
         }
         let belongs = |&first: &usize| {
-            is_letter(self.cells[first].char) || self.stands_for(self.range.start - 1, self.hider(first))
+            let hidden = self.returnable(first..end).take(VALUE_CONTEXT).map(|index| self.cells[index].char);
+            is_letter(self.cells[first].char)
+                || joins(&self.before, &hidden.collect::<Vec<_>>())
+                || self.stands_for(self.range.start - 1, self.hider(first))
         };
         while let Some(first) = self.returnable(place..end).next().filter(belongs) {
             let run = self.hider(first);

@@ -7,6 +7,7 @@ use retract_prose::{holds_sentence, is_letter, is_line_end, sentences, values};
 
 use super::bearing::{NEAR_BREAKS, SITE_BREAKS};
 use super::claim::{Claim, OpList, in_agreed_order};
+use super::halves::deleted;
 use super::sight::{LONGEST_WORD, NOBODY, State, in_order};
 use super::site::{Part, Reach, Site};
 use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch};
@@ -164,7 +165,7 @@ impl<'a> Site<'a> {
             let fills_one = before.is_none_or(is_stop) && chars.last().is_some_and(|&c| is_stop(c));
             chars.len() >= LONGEST_SENTENCE || holds_sentence(&chars) || (fills_one && values(&chars).nth(3).is_some())
         };
-        let stays_away = !self.is_short_now() || !is_sentence() || wrote_sentence();
+        let stays_away = !self.is_short_now() || !(is_sentence() || self.cut_a_sentence()) || wrote_sentence();
         // What the run cut after its word had gone was never replaced by that.
         let seen_at = self.changed_at(None).max(overwritten.map(|it| it.deleted_at));
         let is_replaced = |part: &&Part| part.is_rewritten || (part.is_old() && self.touched_at(part) < seen_at);
@@ -218,6 +219,28 @@ impl<'a> Site<'a> {
         }
         let earlier_deletion = overwritten.into_iter().flat_map(|it| self.deleters(it.letter));
         claim.needs = self.one_a_run(if short { earlier_deletion.collect() } else { self.helpers().collect() });
+    }
+
+    /// Whether one of the edits that deleted the original took a whole sentence as it then read, with the run's own words.
+    fn cut_a_sentence(&self) -> bool {
+        let (sight, view, history) = (self.sight, self.sight.view, self.sight.view.history);
+        let mut cuts: OpList =
+            self.old_parts().filter_map(|it| it.touch).filter(|it| !it.wrote).map(|it| it.op).collect();
+        in_agreed_order(sight, &mut cuts);
+        cuts.into_iter().filter(|&cut| !sight.is_erasure(cut)).any(|cut| {
+            let slots = || history.effects(cut).iter().filter_map(deleted);
+            let text: Vec<char> = slots().flat_map(|it| sight.chars(it)).take(LONGEST_SENTENCE).collect();
+            let beside = |from, forward| {
+                let near = sight.walk(from, forward).take_while(|&(_, breaks)| breaks <= SITE_BREAKS[0]);
+                let near = near.filter(|(it, _)| self.may_be_flank(it)).flat_map(|(it, _)| in_order(it.slots, forward));
+                let stood = near.take(LONGEST_SENTENCE).filter(|&slot| self.was_there(slot, sight.clock(cut)));
+                stood.map(|slot| history.char(slot)).find(|&c| is_stop(c) || is_letter(c))
+            };
+            let Some((first, last)) = slots().next().zip(slots().next_back()) else { return false };
+            values(&text).nth(3).is_some()
+                && beside(view.point_before(first.first()), false).is_none_or(is_stop)
+                && beside(view.point_after(last.last()), true).is_some_and(|c| is_stop(c) && !is_line_end(c))
+        })
     }
 
     /// The first words of the original, if the run wrote them again and the rest of it comes after those.
@@ -308,7 +331,9 @@ impl<'a> Site<'a> {
                 tried = Some((offset, word_time(true).max(word_time(false)).or_else(|| self.struck_word(letter))));
             }
             let deleted_at = self.deleters(letter).map(|op| sight.clock(op)).max().unwrap_or(0);
-            let time = tried?.1?.max(deleted_at);
+            // Words that stood beside it before the run touched it are not in its place.
+            let touched_at = sight.touch(letter, sight.marks_of(letter), self.run).map(|it| sight.clock(it.op));
+            let time = tried?.1.filter(|&time| Some(time) > touched_at)?.max(deleted_at);
             Some(Overwritten { letter, offset, deleted_at, time, first_time: time })
         });
         overwritten.reduce(|one, other| Overwritten {
@@ -423,7 +448,7 @@ impl<'a> Site<'a> {
         }
         let mut sides = [false, true].map(|forward| self.side(forward, since, true).peekable());
         // Each side from the original's last letter to the next one, and whether a sentence ends on the way.
-        let mut stop_stands = false;
+        let (mut stop_stands, mut edges, mut holds_edge) = (false, [None; 2], [false; 2]);
         let at_edge = [false, true].map(|forward| {
             let parts: Vec<&Part> = self.old_parts().collect();
             let parts = (0..parts.len()).map(|index| parts[if forward { parts.len() - 1 - index } else { index }]);
@@ -431,12 +456,15 @@ impl<'a> Site<'a> {
                 .flat_map(|part| in_order(part.stretch.slots, !forward))
                 .map(|slot| self.sight.view.history.char(slot));
             let side = &mut sides[usize::from(forward)];
-            let outside = std::iter::from_fn(|| side.next_if(|(c, ..)| !is_letter(*c))).map(|(c, _, stretch)| {
+            let outside = std::iter::from_fn(|| side.next_if(|(c, ..)| !is_letter(*c))).map(|(c, slot, stretch)| {
+                let edge = &mut edges[usize::from(forward)];
+                *edge = edge.or(is_stop(c).then_some(slot));
                 stop_stands |= !forward && stretch.visible && is_stop(c) && !is_line_end(c);
                 c
             });
-            let between = inside.take(LONGEST_SENTENCE).take_while(|&c| !is_letter(c)).chain(outside);
-            between.filter(|&c| is_stop(c)).count() > 0 || side.peek().is_none()
+            let is_inside = inside.take(LONGEST_SENTENCE).take_while(|&c| !is_letter(c)).any(is_stop);
+            holds_edge[usize::from(forward)] = is_inside;
+            outside.filter(|&c| is_stop(c)).count() > 0 || is_inside || side.peek().is_none()
         });
         let is_sentence = at_edge == [true; 2];
         // A whole sentence has its place while the one before it has its end, whichever words of that have changed.
@@ -460,7 +488,12 @@ impl<'a> Site<'a> {
                     return false;
                 }
             }
-            if whole_sentence && self.has_later_words(index == 1, end, &deleters[known..]) {
+            let ends = [(index == 1, end), (index == 0, edges[1 - index])];
+            // An original that holds the sentence's edge has no words of that sentence on its other side.
+            let ends = &ends[..if holds_edge[1 - index] { 1 } else { 2 }];
+            if whole_sentence
+                && ends.iter().any(|&(forward, end)| self.has_later_words(forward, end, &deleters[known..]))
+            {
                 return false;
             }
         }
@@ -474,7 +507,9 @@ impl<'a> Site<'a> {
             let edge = if forward { old.last().map(|it| it.last()) } else { old.next().map(|it| it.first()) };
             let next = self.beyond(forward).next().and_then(|it| in_order(it.slots, forward).next());
             edge.zip(next).is_some_and(|(edge, next)| {
-                self.sight.is_spelt_with(next, edge) && self.deleters(next).next().is_none()
+                [edge, next].iter().all(|&slot| !self.sight.view.history.char(slot).is_whitespace())
+                    && self.sight.is_spelt_with(next, edge)
+                    && self.deleters(next).next().is_none()
             })
         })
     }

@@ -286,7 +286,16 @@ impl View<'_> {
                 let sight = Sight { view: *self, run: history.chain(op.chain).run };
                 sight.kept(op).flat_map(Slots::each).any(|slot| !is_deleted(op, slot))
             };
-            values.any(|op| (wrote(op) && leaves_some(op)) || keeps(other).any(|one| one == op))
+            // Nor if another run had deleted the other by then.
+            let had_gone = |op: Op| {
+                let marks = self.fragment(self.point_before(other).at).marks();
+                self.marks().live_of_kind(marks, other.n, MarkKind::Delete).any(|one| {
+                    history.chain(one.chain).run != history.chain(op.chain).run
+                        && self.standing(one) == Standing::InEffect
+                        && history.clock(one) < history.clock(op)
+                })
+            };
+            values.any(|op| (wrote(op) && leaves_some(op) && !had_gone(op)) || keeps(other).any(|one| one == op))
         })
     }
 }

@@ -67,7 +67,9 @@ pub(super) fn spots<'a>(
         window.read(&edited, |cell| if cell.shows() { written.overlap(cell.slot.into()) == 0 } else { deleted(cell) });
     let (now, before, mut spots) = (now.values(), before.values(), Vec::<Spot>::new());
     let is_here = |value: &&&[usize]| meets(&extent(value), &edited);
-    if is_fresh && now.iter().filter(is_here).eq(before.iter().filter(is_here)) {
+    // A letter that borders on what the window leaves out reads as a blank, but may have been part of the next word.
+    let is_sure = || !window.cells.iter().any(|cell| cell.is_cut && is_letter(cell.char) && deleted(cell));
+    if is_fresh && now.iter().filter(is_here).eq(before.iter().filter(is_here)) && is_sure() {
         return None;
     }
     let mut seeds: SmallVec<[Extent; 8]> =
@@ -274,6 +276,9 @@ impl Spot<'_> {
             self.cover_inside(value, &mut claim);
         }
         self.scraps(&pieces).into_iter().for_each(|index| claim.cover(cells[index].slot.into()));
+        if changed.is_empty() {
+            self.erased_earlier(&pieces).for_each(|cell| claim.cover(cell.slot.into()));
+        }
         // The letters that this run deleted are kept too. That shows nothing, but the next backspace needs no new claim.
         if !changed.is_empty() || !claim.is_empty() {
             let needs_keeping = |cell: &&Cell| {
@@ -283,6 +288,17 @@ impl Spot<'_> {
             kept.into_iter().for_each(|cell| claim.keep(sight, cell.slot));
         }
         claim
+    }
+
+    /// The letters that this run took out of a value before one splice deleted the rest. A reviewer who has not seen that
+    /// splice may be taking the first change back.
+    fn erased_earlier<'b>(&'b self, pieces: &'b [usize]) -> impl Iterator<Item = &'b Cell> {
+        let (sight, history) = (self.sight, self.sight.view.history);
+        let deleter = move |cell: &Cell| self.recent_deleters(cell).max_by(|a, b| history.by_age(a, b));
+        let last = self.cells(pieces).filter_map(deleter).max_by(|a, b| history.by_age(a, b));
+        let is_splice = |&op: &Op| self.cells(pieces).filter(|cell| deleter(cell) == Some(op)).nth(1).is_some();
+        let last = last.filter(is_splice).map(|op| sight.clock(op));
+        self.cells(pieces).filter(move |cell| deleter(cell).is_some_and(|op| Some(sight.clock(op)) < last))
     }
 
     /// Nothing may come back between the letters of a changed value.
@@ -370,6 +386,7 @@ impl Spot<'_> {
                 State::Returnable => self.sole_hider(cell).is_some_and(|(hider, _)| hider == run),
                 _ if cell.is_soft() && sight.run_of(cell.slot.chain) == run => {
                     sight.view.standing(sight.view.history.writer(cell.slot)) == Standing::Reverted
+                        && !sight.marking(cell.slot, MarkKind::Cover).any(|op| sight.run_of(op.chain) == run)
                 }
                 _ if cell.is_soft() && is_deleted_by(cell, run) => true,
                 _ if cell.form == Form::Ready => sight.written_at(cell.slot) < time,
