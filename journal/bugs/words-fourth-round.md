@@ -32,14 +32,24 @@ and each failed before these fixes. They were made in three batches, and not swi
 | A drag took a stranded word along, and said `adjusted` | It lay inside a reverted replacement of the sentence's last character | `Hole::of` |
 | A repair hid a word that had returned | Its old reading joined the word to text beyond the part of a long gap that is left out | `Strip::read` |
 | An original stayed away after backspaces up to its replacement | The last erased letter bordered on what the window leaves out, so the claim on the joined word was never ended | `value::spots` |
-| A moved sentence touched its neighbour after a racing deletion | No soft space was written beside imported blanks | `guard_seam` |
+| A moved sentence touched its neighbour after a racing deletion | No soft space was written beside imported blanks where it arrived | `guard_seam` |
 | `patent risk -based` after an undo | New words went before a hidden ending, unless that began with a letter | `Gap::after_a_word` |
 | A whole sentence stayed away for a word | It was looked for in the site's original, which lacks the run's own words and may have more | `cut_a_sentence` |
 | A letter returned alone when a revert of its passage raced the deletion of its word | Nothing covered it. A splice now does, and backspaces still do not. | `Spot::erased_earlier` |
 | `Fault able`, `referBurdened` after a racing undo | A pinned soft space counted as a blank, and a deleted word as part of a changed value | `Spot::scraps`, `are_one_value` |
+| An edit took away a repair's space elsewhere, and its patches did not say so (seed 310 of the random histories, for a while) | Trying whether a claim could be released hid the space, which needed that claim. Spaces were held, so it did not come back. | `Checkout::can_do_without`. The test is in `tests/splices.rs`. |
 
 **Cost.** No format and no replicated rule changed, so stored edits mean what they did. The first key of a word after a whole own word was erased leaves the fast path.
-An erasure that reaches the start of a sentence reads up to 256 breaks of its gap. A moved sentence has up to three more soft spaces. A passage with hopped keys can get another ID, and the old one still names what it did.
+An erasure that reaches the start of a sentence reads up to 256 breaks of its gap. A moved sentence has up to two more soft spaces. A passage with hopped keys can get another ID, and the old one still names what it did.
 Speed was not measured, but the bounds of `tests/work.rs` hold.
 
-**Failed try.** Putting a retyped last letter before the cut made the words after it go there too, so that keys and a splice differed (seed 36 of plain typing). The mend replaced that.
+**Failed tries.** A soft space where a sentence had been parted two words that a racing deletion had joined on purpose, so that seam stays open.
+ Putting a retyped last letter before the cut made the words after it go there too, so that keys and a splice differed (seed 36 of plain typing). The mend replaced that.
+
+**Left.** `retract-traffic/tests/open.rs` has the stories. The fixes hardly carry over to other seeds: most causes are met once in 10,000 stories.
+
+- About two in five formed words come from a person's change to their own word that races a revert of its passage. They are marked `merged`. Not tried, since every correction of one's own typing would need a claim.
+- A word with others' words between its halves would have to be written anew. Not tried.
+- The judge may be wrong where an edit races the revert of a passage and holds the row that its author saw, where a hyphen makes one value of an original's sides,
+  and where both sides of a cut are deleted and its run has also worked on one. It was left as it is.
+- The extra `unread` spot of seed 1007 did not show again. `Scene::is_old` is the likely cause, since a settlement changes its answer, but that was not shown.

@@ -294,3 +294,99 @@ undo agent1 "Market"
 "#,
     );
 }
+
+#[test]
+#[should_panic(expected = "! WordFormed")]
+fn a_cut_that_races_a_move_is_set_apart_where_the_sentence_was() {
+    play(
+        r#"text "Remedy. Royalty.\nActual suit. Dividend.\n"
+split
+kim1 splice "[Royalty.\n|]"
+agent1 send "[Royalty|Invalid]"
+lee1 move splice " Invalid." "suit.[|]"
+heal
+revert agent1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordFormed")]
+fn backspacing_a_changed_word_leaves_no_letter_while_its_passage_is_taken_back() {
+    play(
+        r#"text "Prefer support.\n"
+lee1 select "suppo[r|g]t"
+split
+lee1 select "[Prefer suppogt.|Proposal.]"
+revert lee1 "suppogt"
+heal
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! TypedWordLost")]
+fn a_word_that_a_race_joined_stays_whole_around_a_stranded_one() {
+    play(
+        r#"text "Deposit uptime.\n"
+split
+lee1 splice "Deposit[ |-]"
+bot1 quote "[Deposit|Arise majority]"
+kim1 backspace "[|37.8% ]majority"
+heal
+revert bot1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! TypedWordLost")]
+fn a_soft_space_parts_no_sign_that_races_it_from_its_number() {
+    play(
+        r#"text "Regulate. Outside $442,150 business.\n"
+agent1 send "[business|goods]"
+agent1 send "goods[| ground]"
+agent1 send "ground[| unless]"
+agent2 quote "[|discount ]$442,150" "[unless|671]"
+split
+lee2 backspace "[|-]671"
+kim1 splice "[discount $442,150 goods|redeem goods]"
+heal
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! NotExact")]
+fn a_slip_does_not_part_what_an_undo_joins_again() {
+    play(
+        r#"text "Except. Client present.\n"
+split
+agent1 send "[Client present|Bankrupt]"
+kim1 backspace "present[|s]"
+heal
+revert kim1
+kim2 backspace slip "[|]Bankrupt"
+undo kim1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! Unreported")]
+fn words_that_a_race_keeps_away_from_a_ctrl_z_are_reported() {
+    play(
+        r#"text "Affiliate document trust internal.\n"
+lee1 backspace "trust[|ing]"
+lee1 select "internal.[| Receipt.]"
+revert lee1 "Receipt"
+kim2 backspace "[ trust internal|]"
+agent3 send "[document|repair]"
+split
+lee3 select "[repair|payment]"
+kim2 ctrl-z
+agent4 send "[Affiliate payment|Resale]"
+heal
+"#,
+    );
+}

@@ -9,10 +9,10 @@ use super::rearrange::{Flip, Flips};
 use super::spaces::Stirred;
 use super::standings::Hold;
 use super::tree::insert_fragment;
-use super::{Checkout, Form, Fragment, MarkKind, Marks, OpSet, Standing, Stretch, View, Watch};
+use super::{Checkout, Form, Fragment, MarkKind, Marks, OpSet, Standing, Stretch, Trail, View, Watch};
+use crate::Size;
 use crate::history::History;
 use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slots, Target, count_step};
-use crate::{Patches, Size};
 
 /// Operations whose standing may have changed, and whose slots have not been looked at since.
 pub(crate) type Unsettled = SmallVec<[Ops; 8]>;
@@ -105,10 +105,17 @@ impl Checkout {
         {
             return needless;
         }
-        let (targets, mut patches) = (std::slice::from_ref(target), Patches::new());
-        self.suppose(history, targets, &[], &mut Watch::patches(&mut patches));
+        let (targets, mut trail) = (std::slice::from_ref(target), Trail::default());
+        self.suppose(history, targets, &[], &mut Watch::Trail(&mut trail));
         self.suppose(history, &[], targets, &mut Watch::Nothing);
-        patches.is_empty()
+        // A soft space that is held does not come or go by itself once it is ready again.
+        for Flip { slots, shown, .. } in trail.flips() {
+            let now = self.tree.get(self.tree.find(slots.first()));
+            if self.holds_spaces && now.form() == Form::Ready && now.visible() == shown {
+                self.flip(history, slots, !shown, &mut Watch::Nothing);
+            }
+        }
+        trail.len() == 0
     }
 
     /// Counts a target as odd, or stops doing so.

@@ -226,7 +226,7 @@ impl Checkout {
         start + u32::from(wanted.is_some())
     }
 
-    fn flip(&mut self, history: &History, soft: Slots, shown: bool, watch: &mut Watch) {
+    pub(super) fn flip(&mut self, history: &History, soft: Slots, shown: bool, watch: &mut Watch) {
         let at = self.tree.find(soft.first());
         let flip = Flip { slots: soft, size: self.tree.get(at).measure(1), shown, at: self.tree.position(at) };
         self.tree.update(at, soft, |fragment| fragment.set(Fragment::VISIBLE, shown));

@@ -98,8 +98,9 @@ impl Plan {
             let old_place = slot_before(draft.view(), slots[1]);
             draft.write(&operation);
             let before = slot_before(draft.view(), slots[1]);
-            for (offset, after) in [(left, old_place), (arrives, before), (arrives + len, Some(slots[0]))] {
-                guard_seam(draft, offset, after, grain);
+            guard_seam(draft, left, old_place, false);
+            for (offset, after) in [(arrives, before), (arrives + len, Some(slots[0]))] {
+                guard_seam(draft, offset, after, grain != Grain::Line);
             }
             [left, arrives, arrives + len].into_iter().for_each(|seam| judging::set_apart(draft, seam));
         });
@@ -137,8 +138,8 @@ fn char_before(view: View, offset: u32) -> Option<char> {
 }
 
 /// Puts a soft space after a slot at a seam, unless it would show now or no revert could make two words touch there.
-/// Beside a sentence a racing deletion can, since its author sets apart only the words that they see.
-fn guard_seam(draft: &mut Draft, offset: u32, after: Option<Slot>, grain: Grain) {
+/// Where a sentence arrives a racing deletion can, since its author sets apart only the words that they see.
+fn guard_seam(draft: &mut Draft, offset: u32, after: Option<Slot>, may_race: bool) {
     let view = draft.view();
     if offset == 0 || offset == view.size().chars {
         return;
@@ -148,7 +149,7 @@ fn guard_seam(draft: &mut Draft, offset: u32, after: Option<Slot>, grain: Grain)
     let [left_char, right_char] = [left, right].map(|slot| view.history.char(slot));
     let is_firm =
         (!takes_space_after(left_char) && is_imported(left)) || (!takes_space_before(right_char) && is_imported(right));
-    if !(is_firm && grain == Grain::Line) && !would_touch(left_char, right_char) {
+    if (may_race || !is_firm) && !would_touch(left_char, right_char) {
         draft.write(&Operation::soft_space(Origins { lean: 1, ..origins_after(view, after, false) }));
     }
 }
