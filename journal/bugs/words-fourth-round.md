@@ -30,7 +30,6 @@ and each failed before these fixes. They were made in three batches, and not swi
 | A revert of a passage took a line that was typed by keys before it | The letters that a hop left behind tied the two. `is_claim` also missed every aside with a right origin. | `take_hopped_keys`, `History::is_claim` |
 | A passage's original lacked words until a settlement was undone (seed 100561 of the random histories) | Text was left out as old if the first edit had seen it go, though another branch of the run had not | `Scene::is_old` |
 | A drag took a stranded word along, and said `adjusted` | It lay inside a reverted replacement of the sentence's last character | `Hole::of` |
-| A repair hid a word that had returned | Its old reading joined the word to text beyond the part of a long gap that is left out | `Strip::read` |
 | An original stayed away after backspaces up to its replacement | The last erased letter bordered on what the window leaves out, so the claim on the joined word was never ended | `value::spots` |
 | A moved sentence touched its neighbour after a racing deletion | No soft space was written beside imported blanks where it arrived | `guard_seam` |
 | `patent risk -based` after an undo | New words went before a hidden ending, unless that began with a letter | `Gap::after_a_word` |
@@ -45,6 +44,10 @@ Speed was not measured, but the bounds of `tests/work.rs` hold.
 
 **Failed tries.** A soft space where a sentence had been parted two words that a racing deletion had joined on purpose, so that seam stays open.
  Putting a retyped last letter before the cut made the words after it go there too, so that keys and a splice differed (seed 36 of plain typing). The mend replaced that.
+
+A repair can hide a word that returns after a gap of over 192 slots, because `Strip::read` joins it to old text beyond the part that is left out. Breaking the
+reading there, if the gap's ends showed a blank, cured that. But it made a word known in one reading and cut off in another, and the repair then hid a typed word (seed 1660).
+It was taken out. Breaking wherever any text of the gap showed may do, and was not tried.
 
 **Left.** `retract-traffic/tests/open.rs` has the stories. The fixes hardly carry over to other seeds: most causes are met once in 10,000 stories.
 

@@ -390,3 +390,20 @@ heal
 "#,
     );
 }
+
+#[test]
+#[should_panic(expected = "! OriginalMissing")]
+fn a_repair_hides_no_word_that_returns_after_a_long_gap() {
+    play(
+        r#"text "Commit exist without duty available. Expert defend.\n"
+agent1 quote "[Expert defend|Declare]" "[exist|413 $268,900]"
+lee1 backspace "[413 $268,900|exist]"
+agent1 quote "[Commit|Federal]"
+lee1 backspace "[|Share solicit $599,600 provide ]Declare"
+lee1 splice "[provide Declare|dealer]"
+agent1 quote "[exist without|obtain 54.4% stock aggregate impose]"
+agent1 quote "[Federal obtain 54.4% stock aggregate impose duty available. |]"
+revert lee1
+"#,
+    );
+}

@@ -249,12 +249,6 @@ impl<'v> Strip<'v> {
                 (cut_before, cut_after) = (false, false);
             }
             shown.extend((cell.elides && how == Shows::Yes).then_some(CUT));
-            // If the ends of a long gap had words then, so had its middle.
-            let in_gap = |cell: &&Cell| cell.shows != Shows::Yes;
-            let (before, after) = self.cells.split_at(index);
-            let mut gap = before.iter().rev().take_while(in_gap).chain(after.iter().take_while(in_gap));
-            let is_blank = |cell: &Cell| cell.form == Form::Text && cell.char.is_whitespace();
-            shown.extend((cell.elides && gap.any(|it| is_blank(it) && shows(it) == Shows::Yes)).then_some(BREAK));
             after_elision = cell.elides;
         }
         shown.extend((self.goes_on[1] && cut_after).then_some(CUT));
