@@ -16,4 +16,4 @@ Found by the checker of the promises, through simulator seed 1700005294 at ff927
 **Cost.** A field in each entry, on the wire and on disk. Servers that name each other only in a circle save nothing until all have started once, unless one was told that the cluster is new.
 
 **No fix is possible** for two new servers that name *each other* as well as the cluster. Let the list be A, B, C, X and Y. In one history A, B and C are a cluster out of reach, and in the other they have
-yet to start. X and Y have the same inputs in both, and in the second they must form a cluster, as they did in 099a588. docs/guarantees.md has that limit.
+yet to start. X and Y have the same inputs in both, and in the second they must form a cluster, as they did in 099a588. That stays open: `nor_do_two_that_name_each_other_…` is expected to fail.

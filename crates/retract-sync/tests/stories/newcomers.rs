@@ -1,6 +1,6 @@
 //! New servers save nothing that their cluster could deny, and a first cluster still gets going.
 
-use retract_store::MemoryDisk;
+use retract_store::{MemoryDisk, Options, Store};
 use retract_sync::*;
 
 use crate::cluster::{Cluster, Name};
@@ -48,6 +48,41 @@ fn newcomers_that_meet_only_each_other_save_nothing_until_they_reach_the_cluster
         OLD.into_iter().for_each(|name| cluster.start(name));
         cluster.pass(8_000);
         assert!(new.iter().all(|name| saves(&mut cluster, name) == 8) && says_safe(&mut cluster, "ben"), "{shape:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open: newcomers-that-meet-only-each-other")]
+fn nor_do_two_that_name_each_other_as_well_as_the_cluster() {
+    const ALL: [Name; 5] = ["ada", "ben", "cyd", "x", "y"];
+    let mut cluster = Cluster::of(&ALL[..3]);
+    cluster.create("ada", "Pay.");
+    ALL[..3].iter().for_each(|name| cluster.power_off(name));
+    start_new(&mut cluster, &[("x", &ALL), ("y", &ALL)]);
+    cluster.pass(8_000);
+    assert!(saves(&mut cluster, "x") == 0, "open: newcomers-that-meet-only-each-other");
+}
+
+#[test]
+fn a_newcomer_that_stops_in_its_first_moments_voids_no_earlier_order() {
+    for after_ms in [0, 3, 20, 150, 900] {
+        let mut cluster = Cluster::of(&["ada", "ben", "cyd", "dot"]);
+        cluster.create("ada", "Pay.");
+        cluster.power_off("dot");
+        cluster.pass(3_000);
+        cluster.drain("ada", "dot").unwrap();
+        assert!((0..100).any(|_| says_safe(&mut cluster, "ada")));
+        // It has a copy before it is known, so its first offer of that does not count.
+        ["ada", "ben", "cyd"].into_iter().for_each(|name| cluster.peer(name).files_every_ms = 200);
+        cluster.add("eve", |_| {});
+        let (disk, mut backup) = (MemoryDisk::default(), Vec::new());
+        retract_store::backup(&cluster.peer("ada").disk, &mut backup).unwrap();
+        retract_store::restore(&backup[..], &mut Store::open(disk.clone(), Options::default()).unwrap().0).unwrap();
+        cluster.restart_with("eve", disk);
+        assert!((0..5_000).any(|_| (cluster.pass(1), cluster.node("eve").hindrance().is_none()).1));
+        cluster.pass(after_ms);
+        restart_all(&mut cluster, &["eve"]);
+        assert!(says_safe(&mut cluster, "ada"), "after {after_ms} ms");
     }
 }
 

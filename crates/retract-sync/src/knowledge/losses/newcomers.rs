@@ -74,6 +74,16 @@ impl Node {
         if self.is_newcomer() && self.are_enough(has_stored) {
             let mut own = self.own_entry().clone();
             own.marks.is_known = true;
+            // Nothing has been saved with it so far, unless that was in a life or on a disk that it has yet to hear of.
+            let losses = &self.knowledge.losses;
+            if self.roster.has_known
+                && !losses.is_roster_old
+                && own.marks.lost == 0
+                && self.roster.unmet.is_empty()
+                && !self.roster.is_guess
+            {
+                own.marks.shown = self.roster.latest_loss_of_any();
+            }
             self.adopt(own);
         }
         if !self.roster.has_known && self.gossip.joined && !self.own_entry().is_laptop() {
