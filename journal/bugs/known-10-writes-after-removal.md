@@ -69,6 +69,10 @@ Each peer now learns the cluster's time on every new link, and writes a note if 
 Tests: the four stories that were open, that script, and six more in `stories/revoking.rs`. One is for a lead that proved true: a slow revoker's restart marked closed runs.
 Cost: up to 256 bytes in a summary. A run that is ended on another peer shows its end by its first peer's clock.
 
+**A second look cleared a mark.** A tester's random run left two runs unmarked, about once in 15. A server that had just marked an edit did not count its own lapse as held. If a note or another revocation came next,
+it looked again, took the edit for held in time, and cleared it. Notes made that common. A lapse that only corrects a clock could clear too, and now trusts nothing.
+Test: `a_server_that_looks_again_just_after_it_has_marked_an_edit_does_not_clear_it`.
+
 **No fix is possible for one case.** Take a peer that is cut off, starts, takes a run and ends it, and starts again before it meets a server. In one history its clock is right, and it does that a minute before the revocation.
 In the other its clock is a minute slow during that one process, and it does it after. Its disk and every message are the same in both. Marking both would mark the earlier work of any laptop
 that is started offline and shut down again. So the date is believed, unless the clock was off before. An open run is marked.

@@ -357,8 +357,14 @@ impl Document {
             history.find_run(run).is_ok_and(|run| u64::from(history.lv(history.opening(run))) < held)
                 || heard_in(other) <= heard_ms && !(revoked.is_prompt() && clears_some())
         };
-        if !corrects && others().any(stands) {
-            return None;
+        let lead = if lead_ms == 0 { String::new() } else { format!(" {lead_ms:+}") };
+        let lapse = |heard_ms: u64, trusted: &[Op]| {
+            let value = lapse_value(history, at_ms, trusted) + &lead;
+            (format!("{prefix}{heard_ms:020}/{:08x}", short_digest(value.as_bytes())), value)
+        };
+        if others().any(stands) {
+            // As the last to hear, it says only how far the clock was off.
+            return corrects.then(|| lapse(u64::MAX, &[]));
         }
         // Edits have no time of their own. So where some came before this server heard, none of the stint is trusted.
         let ends = stint
@@ -369,8 +375,6 @@ impl Document {
         let changed_ms = changed_ms.filter(|_| stint.ops.iter().any(is_last));
         let went_on = began_ms > at_ms || ends.chain(changed_ms).any(|ms| at_ms < ms && ms <= heard_ms);
         let trusted = if went_on && !revoked.is_prompt() { Vec::new() } else { stint.last_where(was_held) };
-        let lead = if lead_ms == 0 { String::new() } else { format!(" {lead_ms:+}") };
-        let value = lapse_value(history, at_ms, &trusted) + &lead;
-        Some((format!("{prefix}{heard_ms:020}/{:08x}", short_digest(value.as_bytes())), value))
+        Some(lapse(heard_ms, &trusted))
     }
 }

@@ -121,6 +121,8 @@ impl Replica {
             let has_seen_all = vigil.revocations.replace(revision) == Some(revision);
             let found = self.find_lapses(cx, if has_seen_all { held } else { 0 }, held);
             found.chunks(LAPSES_PER_CHANGE).for_each(|lapses| self.write_lapses(cx, lapses));
+            // Or the next look would take the edits for held in time, and these lapses for another server's.
+            self.loaded_mut().into_iter().for_each(|loaded| loaded.vigil.operations = loaded.document.operations());
         }
         // Only now, since the link that brings a revocation also saves what has waited for it.
         if self.unsaved().is_none()

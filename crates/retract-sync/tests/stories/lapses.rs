@@ -511,3 +511,19 @@ fn an_unsaved_edit_from_before_the_revocation_is_not_marked() {
 fn an_unsaved_edit_from_before_the_revocation_is_not_marked_if_its_server_restarts() {
     assert_eq!(marks_of_unsaved_work(false, true), [""; 0]);
 }
+
+#[test]
+fn a_server_that_looks_again_just_after_it_has_marked_an_edit_does_not_clear_it() {
+    let mut story = Story::new();
+    story.cluster.isolate("cyd");
+    story.shut_out("token");
+    story.replace("cyd", &eve(), None, "100", "999");
+    story.cluster.heal();
+    for id in 2..1_500 {
+        // Each has every run looked at again.
+        let now = story.cluster.now();
+        story.cluster.node("ada").revoke(now, &Revocation::Id(format!("{id:016x}")).to_string()).unwrap();
+        story.cluster.pass(2);
+    }
+    assert_eq!(story.marks(), ["eve: 999"]);
+}
