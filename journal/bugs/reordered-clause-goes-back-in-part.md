@@ -27,3 +27,10 @@ A run that deletes clause 3 and writes an unrelated clause 1 makes the very same
 | The name that the redline gives a moved clause, where the outline misses its number | That is the clause before it, in which nothing changed | Such a name selects the passages that are listed under it, as before the fix. | `review_moved_clause_refused_by_its_label.py` |
 
 **That name** came from the outline in which the moved text also stands at its old place, so the doubled number was not believed. A move that begins with a clause of the present outline now has that one's name. Test: `review_moved_clause_has_neighbours_label.py`.
+
+**A tester of those fixes found two wrong texts.**
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A revert of an unchanged clause erased the reordered one that was listed under it | The name selected whatever was listed, also the new half of a rewritten clause | It selects only moves, and is otherwise refused | `review_unchanged_clause_erases_its_neighbour.py` |
+| An item that was changed and moved into another list went back with the changed word | Out of order and before a small letter, its number was not believed | An old head that still has its number stays a head | `review_moved_item_keeps_changed_word.py` |

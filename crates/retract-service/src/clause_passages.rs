@@ -17,7 +17,15 @@ pub fn select_anywhere(document: &mut Document, run: RunId, clause: &str, unit: 
             let outline = retract_prose::outline(&text);
             let clauses = Clauses::new(&text, &outline, &passages);
             let is_listed = |&index: &usize| clauses.names(index).is_some_and(|[inner, _]| inner == clause);
-            some((0..passages.len()).filter(is_listed).map(|index| passages[index].id.clone()).collect())
+            let listed: Vec<&Passage> = (0..passages.len()).filter(is_listed).map(|index| &passages[index]).collect();
+            // Anything but a move may have its other half elsewhere.
+            if listed.iter().any(|it| it.moved_from.is_none()) {
+                return Err(Failure::new(
+                    Code::NoMatch,
+                    "what is listed under that clause is another one, which the run put out of order; name that one",
+                ));
+            }
+            some(listed.into_iter().map(|it| it.id.clone()).collect())
         }
         Some(Reordered::Passages(chosen)) => some(chosen.into_iter().map(|index| passages[index].id.clone()).collect()),
         Some(Reordered::Entangled) => Err(entangled()),

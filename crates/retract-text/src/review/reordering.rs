@@ -149,7 +149,10 @@ impl States {
         let old_heads = old.heads(&old_outline);
         let mut heads: BTreeMap<usize, Head> = now.heads(&outline).into_iter().map(|it| (it.line, it)).collect();
         for (index, head) in old_heads.iter().enumerate() {
-            let is_head = |line: &usize| !head.opens || heads.contains_key(line) || !now.label(*line).is_empty();
+            // A number before a small letter is no label by itself, but the old outline has believed it.
+            let has_number =
+                |line| !now.label(line).is_empty() || first_word(&now, line) == first_word(&old, head.line);
+            let is_head = |line: &usize| !head.opens || heads.contains_key(line) || has_number(*line);
             if let Some(line) = old.line_in(head.line, &now).filter(is_head) {
                 let known = heads.entry(line).or_insert(Head { line, ..*head });
                 known.opens |= head.opens;
@@ -385,6 +388,10 @@ fn head_at(heads: &[Head], line: usize) -> Option<usize> {
 
 fn extent(passage: &Passage) -> Range<usize> {
     passage.at.chars as usize..(passage.at + passage.len).chars as usize
+}
+
+fn first_word(lines: &Lines, line: usize) -> Option<&[char]> {
+    lines.chars(line).split(|c| c.is_whitespace()).find(|word| !word.is_empty())
 }
 
 /// The words of a line after its label.
