@@ -139,6 +139,15 @@ pub fn out_of_touch(about: &api::Doc) -> Option<String> {
     (!silent.is_empty()).then(|| format!("out of touch with {}, so edits made there may be missing", silent.join(", ")))
 }
 
+/// Laptops can be awaited for weeks, and hold no document that the servers have never heard of.
+async fn are_several_servers(client: &Client, silent: &[String]) -> bool {
+    if silent.len() < 2 {
+        return false;
+    }
+    let peers = client.status().await.map(|status| status.peers).unwrap_or_default();
+    silent.iter().filter(|name| !peers.iter().any(|it| it.laptop && it.peer == **name)).count() > 1
+}
+
 /// The document with this ID, ID prefix or whole title, and all about it but its text.
 pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(Doc, api::Doc)> {
     if name.is_empty() {
@@ -170,7 +179,11 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
             listed(&entries(by_title.docs))
         )));
     }
-    if docs.iter().any(titled) && !by_title.whole && by_title.unreachable.len() > 1 && !read.stale {
+    if docs.iter().any(titled)
+        && !by_title.whole
+        && !read.stale
+        && are_several_servers(client, &by_title.unreachable).await
+    {
         let (silent, found) = (by_title.unreachable.join(", "), listed(&entries(docs)));
         let message =
             format!("{silent} did not answer, and may hold another {name:?}; name one of these by its ID:{found}");
