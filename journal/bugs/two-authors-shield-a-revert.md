@@ -1,12 +1,18 @@
-# Two authors who made the same revert shield it from each other's sweeps
+# Two authors who made the same revert shielded it from each other's sweeps
 
-Open. Found by the author of [the fix for sweeps' lifts](sweep-misses-steps.md), and confirmed on a real peer.
+Found by the author of [the fix for sweeps' lifts](sweep-misses-steps.md), and confirmed on a real peer.
 
-**How it shows.** Two agents each take back one run of a lawyer. Each is then taken back as an author, and the run stays away. One undo of either revert brings it back.
+**How it showed.** Two agents each took back one run of a lawyer. Each was then taken back as an author, and the run stayed away.
 
-**Cause.** A lift leaves a target that another's step holds. The first request thus writes nothing about that revert, and the second cannot tell that its other holder was taken back.
+**Cause.** A lift left a target that another's step holds. The first request thus wrote nothing about that revert, and the second could not tell that its other holder was taken back.
 
-**Not built.** The first request would have to store a mark, also where it has nothing else to write. An undo with no levels could be that, but listings, `lifts`, the rights of agents and a sweep's progress all read an undo by its levels,
-and undoing it would have to take the run back again. Lifting a shared revert at once would overrule an honest reviewer.
+**Fix.** The first request writes a *waiver* (`waivers.rs`): an undo with the step's level minus one. The greatest level counts, so no text changes, and no replicated rule or format does.
+Later lifts pass over a waived step. The undo of a waiver writes the step's level again, above any lifts of the other authors but not above a plain undo.
+Redoing a take-back waives too if another author holds the level by then. Before, it lifted that author's revert.
 
-**Test.** `review_two_swept_authors_keep_a_shared_revert.py`.
+**Not built.** An undo with no levels: listings, the rights of agents and a sweep's progress all find an undo by its levels. Lifting a shared revert at once would overrule an honest reviewer.
+
+**Tests.** `a_revert_that_several_authors_made_stands_until_each_is_taken_back`, `review_two_swept_authors_keep_a_shared_revert.py` and `review_racing_sweeps_keep_a_shared_revert.py`.
+
+**Cost.** `lifts` and History now list an undo that changed no text. Two take-backs that do not see each other both waive, so the revert stands until one is repeated or resumed.
+An agent that took itself back may not undo that while a person's revert shares the level. Shared undos of a settlement are not waived.

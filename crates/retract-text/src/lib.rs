@@ -63,6 +63,7 @@ mod stints;
 #[cfg(test)]
 mod tests;
 mod views;
+mod waivers;
 
 pub use anchor::{Anchor, AnchorRange, Side};
 pub use change::{Change, Label};
