@@ -163,7 +163,7 @@ impl World {
     pub fn audit_answer_since(&mut self, sent_us: u64, origin: usize, doc: DocId, change: Written, saved: bool) {
         if saved {
             // That server's confirmation can have been on its way when it lost its disk.
-            let is_stranded = self.peers[origin].is_laptop() && self.was_data_lost_since(0) && {
+            let is_stranded = self.peers[origin].is_laptop() && self.was_data_lost_since(sent_us) && {
                 let servers = self.holders_of_sound_copies(self.peers[origin].machine);
                 servers.machines(doc, |copy| change.is_in(copy)).is_empty()
             };
