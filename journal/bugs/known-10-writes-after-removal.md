@@ -83,3 +83,6 @@ in any that turns out to have come after a revocation (`creations.rs`). Test: `a
 Cost: about 1 MB. A first form also did so when it noticed a cut. That would have changed the version of a saved document whenever a neighbour was slow.
 
 **Still open.** That memory does not outlast a restart: `a_new_document_is_marked_if_its_peer_restarts_before_it_hears`. Naming the token in every document would end it, for one more change in each. That was not tried.
+
+**A tester of that fix** found one more way: with over three servers, the maker can hand the document on and drop its copy before it hears, and `review_creations`
+skips what it no longer holds. Open, and no fix was tried: `revoked_new_document_is_handed_on_unmarked.py`.

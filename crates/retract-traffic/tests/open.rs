@@ -407,3 +407,21 @@ revert lee1
 "#,
     );
 }
+
+#[test]
+#[should_panic(expected = "! OriginalMissing")]
+fn a_repair_hides_no_word_that_returns_after_a_long_gap_and_a_move() {
+    play(
+        r#"text "Name possess commit. Lapse hereby, inquiry violate urgent policy.\nOfficer interim.\n"
+agent1 quote "[Officer |]"
+lee1 splice "[policy|tender legal 158 $181,650 owner]"
+kim1 splice "[|Defect. Software continue.\n]Name"
+kim2 splice "[Name possess commit. Lapse hereby, inquiry violate urgent tender legal 158 $181,650 owner.\n|]"
+kim3 select "continue.[|\nTemporary party provide feature effect. Serve, thereof 20.8% local 316 837 charter.]"
+lee2 move backspace "interim.\n" "[|]Temporary"
+revert kim3
+revert lee2
+revert agent1
+"#,
+    );
+}
