@@ -17,3 +17,5 @@ The bound alone would not do either: a removed owner's laptop that stays off wou
 
 **Costs.** A laptop that crashes just after an edit loses its bound. If that edit is unsaved, and a loss or a restart comes before the release, it stays awaited although nothing may be lost. The simulator's judge allows that wait
 for any removed owner's laptop with a change that no server has. Three messages, and a field in the stored roster and in a stored summary. A home that misses both a new share and a second removal keeps its first release.
+
+A tester of the fix found that wait also after an upgrade, and after a clean stop while the edit waited. It is open, and no fix was tried: `operate_barred_laptop_is_awaited_in_vain.py`.
