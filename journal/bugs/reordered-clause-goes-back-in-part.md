@@ -34,3 +34,6 @@ A run that deletes clause 3 and writes an unrelated clause 1 makes the very same
 | --- | --- | --- | --- |
 | A revert of an unchanged clause erased the reordered one that was listed under it | The name selected whatever was listed, also the new half of a rewritten clause | It selects only moves, and is otherwise refused | `review_unchanged_clause_erases_its_neighbour.py` |
 | An item that was changed and moved into another list went back with the changed word | Out of order and before a small letter, its number was not believed | An old head that still has its number stays a head | `review_moved_item_keeps_changed_word.py` |
+
+**Still open,** found by a tester of the last fixes: a whole text that moves a short item and changes one word in it. The comparison pairs the two lines with neither a move nor each other, so a revert of the clause
+erases the item (40 of 120 such edits of five-word items). Where the items were also renumbered it can double it, which before beec0c8b was refused. No fix was tried: `review_moved_short_item_is_erased.py`.

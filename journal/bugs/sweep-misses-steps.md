@@ -13,7 +13,7 @@ Found by a tester of the core, at 223dd08.
 **Second try.** The fix's tester swept, undid the sweep and swept again: nothing was lifted, since the undo counted as another reviewer's wish. Counting every undo of an undo as the first step would overrule
 a reviewer who redoes by hand. So a lift now bears a mark, and only its undo stands for the step that it puts back. `sweep_again_lifts_nothing.py`.
 
-The lift of an undo stands for the step that it puts back in the same way. A revert that two authors made was [a bug of its own](two-authors-shield-a-revert.md).
+The lift of an undo stands for the step that it puts back in the same way. If two authors made the same revert, a sweep of each still leaves it, as the API's page says: a sweep that finds nothing to lift writes nothing.
 
 A second tester found the same after undo, redo and undo, so the whole line of undos is now followed: `revert_of_author_after_redo_lifts_nothing.py`.
 

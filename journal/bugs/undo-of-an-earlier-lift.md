@@ -7,6 +7,6 @@ With a shared revert, it takes an undo and a redo of the other author's take-bac
 
 **Cause.** The undo of a lift writes the lift's level plus one, and the later lift is already higher.
 
-**Not tried.** It could pass levels that only lifts wrote, as the undo of a waiver does (`level_after_waiver`). The undo of a late copy of a keyed take-back must then not pass a redo.
+**Not tried.** It could pass levels that only lifts wrote, as `level_after_waiver` did in 27212e00. The undo of a late copy of a keyed take-back must then not pass a redo.
 
 **Test.** `review_undo_of_an_earlier_lift_does_nothing.py`.

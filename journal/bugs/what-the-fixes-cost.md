@@ -60,3 +60,22 @@ All ranges overlap. Remote changes were two fifths slower in two runs of three, 
 
 In availability: after any restart while a machine is dead, lists are not `whole` and its drain needs `--accept-loss`. A peer that was off during a plain drain voids it on its return. A new server in a cluster of two
 machines saves nothing while one of those is dead and not drained. In protocol: the message `Clock`, within wire format 6, and a `span-` file and two blobs in a peer's folder.
+
+## From 826179d to b563be2b
+
+The same method, with the awkward histories at their first size. Each run was ended after 25 s.
+
+| Work | 826179d | b563be2b |
+| --- | --- | --- |
+| Local edits, thousands/s | 494 (486–565) | **441** (329–475) |
+| Remote changes, thousands/s | 2,075 (1,903–2,328) | 2,204 (1,624–2,289) |
+| Two authors overwrite one spot, ms | 2,405 (2,266–2,422) | 2,524 (2,255–2,605) |
+| Edits beside deleted characters, ms | 1,581 (1,520–1,586) | **1,890** (1,748–2,005) |
+| A 40,000-edit run, s | 22.5 (22.3–23.1) | 22.9 and 22.0, and one run did not end |
+| Reverts and undos of a short run, ms | 187 (179–319) | 224 (181–257) |
+| Three one-core peers at 24,000 keys/s: p50; p99, ms | 9.3 (8.7–10.2); 13.8 (12.3–46.4) | 9.3 (9.0–11.4); 14.0 (13.0–49.3) |
+
+Local edits are about a tenth slower, and edits beside deleted text a fifth. The long run's 22 s on both commits is far above the 1.4 s at 2d9c829, so an earlier fix has cost that. It is not traced.
+
+In availability: servers that name each other only in a circle save nothing until all have started. Lists are not `whole` while an awaited laptop pins a document that they leave out. In format: roster 5, notes of each clock's error
+that are kept for good, longer names of sweeps, and a backup entry for documents that have left. Messages changed within wire format 6, which no release has, so builds since 099a588 must not be mixed.

@@ -37,6 +37,7 @@ pub(super) fn twins(node: &Node, statuses: &[Status]) -> Vec<Twin> {
 
 pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) -> Result<Reply<Draining>> {
     caller.require_admin()?;
+    let mut all_answered = true;
     let members = if request.cancel {
         if api.core.peek(|node| node.is_staying(&request.machine)) {
             let silent = survey(&api, &caller, Query::Status).await?.silent;
@@ -45,11 +46,14 @@ pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) 
         }
         api.core.with(|node, now| node.call_off_drain(now, &request.machine))?
     } else {
-        let statuses = survey(&api, &caller, Query::Status).await?.statuses;
+        let found = survey(&api, &caller, Query::Status).await?;
+        all_answered = found.silent.is_empty();
         api.core.recheck(&caller.0)?;
-        api.core.with(|node, now| node.drain(now, &request.machine, &statuses, request.accept_loss))?
+        api.core.with(|node, now| node.drain(now, &request.machine, &found.statuses, request.accept_loss))?
     };
-    if members.is_empty() && api.core.peek(|node| node.former_members(&request.machine).is_empty()) {
+    // A machine that has left may have joined again by way of a silent server.
+    let has_left = || all_answered && api.core.peek(|node| !node.former_members(&request.machine).is_empty());
+    if members.is_empty() && !has_left() {
         return Err(Failure::new(Code::NotFound, "no member is on a machine of that name"));
     }
     let given_up = members.iter().any(|member| member.is_given_up() && !member.is_laptop());

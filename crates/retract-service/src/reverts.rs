@@ -61,14 +61,8 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
         Some(change) => receipt(&handle, change, (previewed, Some(choices)), unit, wait).await,
     }?;
     let revert = reply.revert.as_deref().filter(|_| by_author).map(parse_run).transpose()?;
-    let lifts = |document: &mut Document| {
-        let Some(revert) = revert else { return Ok((Vec::new(), false)) };
-        let mut parts =
-            companions(document, revert).into_iter().chain([revert]).filter_map(|it| document.revert_info(it));
-        Ok((lifted_by(document, revert), parts.any(|part| part.undoes.is_some() && !part.waives)))
-    };
-    let (lifts, has_lifted) = handle.read(lifts).await?;
-    let (changed, lifts) = (reply.changed || has_lifted, lifts.iter().map(RunId::to_string).collect());
+    let lifts = handle.read(|document| Ok(revert.map_or_else(Vec::new, |revert| lifted_by(document, revert)))).await?;
+    let (changed, lifts) = (reply.changed || !lifts.is_empty(), lifts.iter().map(RunId::to_string).collect());
     Ok(Reply(status, RevertReply { unreachable, lifts, changed, ..reply }))
 }
 

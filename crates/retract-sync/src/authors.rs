@@ -182,8 +182,7 @@ fn standing(document: &Document, all: impl Iterator<Item = Rc<RevertInfo>>) -> V
     let undone: BTreeSet<RunId> = lifted.iter().filter_map(|info| info.undoes).collect();
     standing.retain(|info| !undone.contains(&info.revert));
     // An undo also lifts the other reverts of the whole run that it had seen.
-    let whole_undos =
-        lifted.iter().filter(|info| info.whole && !info.waives && info.undoes.is_some() && info.undone_by.is_some());
+    let whole_undos = lifted.iter().filter(|info| info.whole && info.undoes.is_some() && info.undone_by.is_some());
     let seen: Version = whole_undos.map(|info| info.change.head()).collect();
     let was_seen =
         |info: &RevertInfo| !seen.heads().is_empty() && document.includes(&seen, &info.change.into()) == Ok(true);

@@ -63,7 +63,6 @@ mod stints;
 #[cfg(test)]
 mod tests;
 mod views;
-mod waivers;
 
 pub use anchor::{Anchor, AnchorRange, Side};
 pub use change::{Change, Label};

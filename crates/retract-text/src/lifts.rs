@@ -4,7 +4,7 @@ use rustc_hash::FxHashSet;
 
 use crate::change::Role;
 use crate::history::History;
-use crate::local::{Effect, Link, Op, RunIx, Target};
+use crate::local::{Effect, Link, RunIx, Target};
 use crate::{Document, RunId};
 
 /// An undo of a revert, a settlement or an undo, which may leave some of its targets as they are.
@@ -15,31 +15,29 @@ pub struct Lift {
     pub(crate) put_back_by: Option<RunId>,
     /// These hold only for the document that they were found in, and its copies. `None` for a plain undo.
     pub(crate) spared: Option<FxHashSet<u32>>,
-    /// The targets that others hold at the same level, which it only [waives](crate::waivers).
-    pub(crate) shared: FxHashSet<u32>,
 }
 
 impl From<RunId> for Lift {
     fn from(revert: RunId) -> Self {
-        Self { revert, put_back_by: None, spared: None, shared: FxHashSet::default() }
+        Self { revert, put_back_by: None, spared: None }
     }
 }
 
 impl Document {
     /// The lifts that cancel the reverts, settlements and undos for which `is_cancelled` holds. Each target is to stand
-    /// as the highest level of any other step left it, unless it is in a run of edits that `is_exempt`. Steps that
-    /// earlier lifts have waived do not count.
+    /// as the highest level of any other step left it, unless it is in a run of edits that `is_exempt`.
     pub fn lifts(&self, is_cancelled: impl Fn(RunId) -> bool, is_exempt: impl Fn(RunId) -> bool) -> Vec<Lift> {
         let (history, view) = (&self.history, self.view());
         let stands_for = |step: RunId| if is_cancelled(step) { step } else { self.step_put_back(step) };
         let is_cancelled = |step: RunId| is_cancelled(stands_for(step));
         let is_settlement = |run: RunIx| history.run(run).opening.role == Role::Settle;
-        let is_astray = |target: u32, highest: u32| {
+        let is_astray = |target: u32| {
             let run = history.targets[target as usize].run;
-            let counts = |&(op, level): &(Op, u32)| level <= highest && !is_cancelled(history.run_of(op.chain).id);
+            let others =
+                history.uses(target).levels.iter().filter(|(op, _)| !is_cancelled(history.run_of(op.chain).id));
             // A settlement stands by being there, and the first level on it lifts it.
             let unwritten = u32::from(is_settlement(run) && is_cancelled(history.run(run).id));
-            let wanted = history.holders(target).filter(counts).map(|(_, level)| level).max().unwrap_or(unwritten);
+            let wanted = others.map(|&(_, level)| level).max().unwrap_or(unwritten);
             wanted % 2 != view.level(target) % 2 && (is_settlement(run) || !is_exempt(history.run(run).id))
         };
         let mut turned = FxHashSet::default();
@@ -48,29 +46,18 @@ impl Document {
             let mut levels = view.levels_with_twins(run);
             if is_settlement(run) {
                 let Some(own) = history.find_target(&Target::whole(run)) else {
-                    return Some(Lift { spared: Some(FxHashSet::default()), ..revert.into() });
+                    return Some(Lift { revert, put_back_by: None, spared: Some(FxHashSet::default()) });
                 };
                 levels = vec![(own, 0)];
             }
-            let mut shared = FxHashSet::default();
             let (turns, stays): (Vec<_>, Vec<_>) = (levels.into_iter()).partition(|&(target, level)| {
-                if level != view.level(target) {
-                    return false;
-                }
-                if is_astray(target, level) {
-                    return turned.insert(target);
-                }
-                history.can_waive(run, target)
-                    && is_astray(target, level.saturating_sub(1))
-                    && history.holders(target).any(|write| write == (history.opening(run), level))
-                    && shared.insert(target)
+                level == view.level(target) && is_astray(target) && turned.insert(target)
             });
             let (named, spared) = (stands_for(revert), Some(stays.into_iter().map(|it| it.0).collect()));
             (!turns.is_empty()).then_some(Lift {
                 revert: named,
                 put_back_by: (named != revert).then_some(revert),
                 spared,
-                shared,
             })
         };
         self.reverts().filter(|&revert| is_cancelled(revert)).filter_map(lift).collect()
@@ -78,7 +65,7 @@ impl Document {
 
     /// A lift and the undos that follow from it are no decisions of their own. They stand for the step that they
     /// put back. Any other step is itself.
-    pub(crate) fn step_put_back(&self, step: RunId) -> RunId {
+    fn step_put_back(&self, step: RunId) -> RunId {
         let is_lift = |&step: &RunId| self.history.is_lift(step);
         let line: Vec<RunId> = self.history.line_of_undos(step).collect();
         // Every second step of a line does the same.

@@ -133,12 +133,7 @@ impl Document {
         if self.history.run(run).opening.role == Role::Settle {
             levels.push((self.history.intern(Target::whole(run)), 0));
         }
-        let mut only_waives = !levels.is_empty();
-        for (target, level) in &mut levels {
-            let is_shared = lift.spared.as_ref().map(|_| lift.shared.contains(target));
-            let next = self.level_undoing(run, (*target, *level), is_shared);
-            (only_waives, *level) = (only_waives && next < *level, next);
-        }
+        levels.iter_mut().for_each(|(_, level)| *level = level.saturating_add(1));
         let flipped = |to_odd: bool| {
             let flips = |&&(target, level): &&(u32, u32)| {
                 let now = self.present.level(target);
@@ -148,7 +143,7 @@ impl Document {
             targets.collect::<Vec<_>>()
         };
         let (held, lifted) = (flipped(true), flipped(false));
-        let needs_none = !repairs || only_waives || self.view().leads_back(run, &levels);
+        let needs_none = !repairs || self.view().leads_back(run, &levels);
         let undone = self.history.opening(run);
         let repairs = if needs_none { Vec::new() } else { self.repairs_at(undone, &levels, &held, &lifted) };
         let effects = levels.into_iter().map(|(target, level)| Effect::Level { target, level });
@@ -376,12 +371,8 @@ impl View<'_> {
         let (run, history) = (self.find_revert(revert).ok()?, &self.history);
         let levels = self.selected_levels(run);
         let targets = || levels.iter().map(|&(target, _)| &history.targets[target as usize]);
-        let is_waiver =
-            |&(target, level): &(u32, u32)| history.waived_by(target, (history.opening(run), level)).is_some();
-        let lifted = |&(target, level): &(u32, u32)| match is_waiver(&(target, level)) {
-            true => history.end_of_waiver(target, (history.opening(run), level)),
-            false => self.level_writer(target).filter(|_| self.level(target) % 2 != level % 2),
-        };
+        let lifted =
+            |&(target, level): &(u32, u32)| self.level_writer(target).filter(|_| self.level(target) % 2 != level % 2);
         let undone_by = levels.iter().find_map(lifted).map(|op| history.run_of(op.chain).id);
         let opening = &history.run(run).opening;
         let own = history.lv(history.opening(run));
@@ -401,7 +392,6 @@ impl View<'_> {
             redundant: levels.iter().all(done_before),
             reverted: levels.iter().all(|&(target, _)| self.stands_reverted(target)),
             undone_by,
-            waives: levels.iter().any(is_waiver),
             settlement: None,
         })
     }

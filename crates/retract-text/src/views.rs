@@ -39,8 +39,6 @@ pub struct RevertInfo {
     pub reverted: bool,
     /// The undo that lifted this one, also when this one lost a race to it.
     pub undone_by: Option<RunId>,
-    /// It cancels an author's step, but left edits as they were because others had done the same to them.
-    pub waives: bool,
     /// For a settlement and its undos. Such a one is `reverted` while it stands, and `takes_back` if it made it stand.
     pub settlement: Option<Action>,
 }

@@ -409,8 +409,8 @@ revert lee1
 }
 
 #[test]
-#[should_panic(expected = "! OriginalMissing")]
-fn a_repair_hides_no_word_that_returns_after_a_long_gap_and_a_move() {
+#[should_panic(expected = "! TypingMatters")]
+fn a_revert_after_a_long_gap_and_a_move_leaves_no_space_however_it_was_typed() {
     play(
         r#"text "Name possess commit. Lapse hereby, inquiry violate urgent policy.\nOfficer interim.\n"
 agent1 quote "[Officer |]"

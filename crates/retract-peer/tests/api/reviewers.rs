@@ -101,50 +101,6 @@ fn taking_back_an_author_lifts_the_reverts_that_only_they_made() {
 }
 
 #[test]
-fn a_revert_that_several_authors_made_stands_until_each_is_taken_back() {
-    let cluster = Cluster::start(3);
-    let (ada, ben) = (cluster.person(0, "ada"), cluster.person(0, "ben"));
-    // A letter's author reverts the run, its capital takes them back, and a digit undoes the step with that number.
-    // The second string says after each step whether the run shows.
-    let stories = [
-        ("xyXY", "---+"),
-        ("xyXXY", "----+"),
-        ("xyXY2X", "---+-+"),
-        ("xyXY3Y", "---+-+"),
-        ("xyXY23YX", "---+---+"),
-        ("xyXY3245", "---+---+"),
-        ("xyXY3254", "---+---+"),
-        ("xyX2YX", "-----+"),
-        ("xyX23Y", "-----+"),
-        ("xyXxY", "-----"),
-        ("xxyXY", "----+"),
-        ("xyzXY", "-----"),
-        ("xyXzY", "-----"),
-        ("xyzXY3456", "---------"),
-        ("xyzXYZ", "-----+"),
-        ("xyXY3z4", "---+---"),
-        ("xyX12", "---++"),
-    ];
-    for (steps, wanted) in stories {
-        let doc = cluster.document(CONTRACT);
-        let (run, mut replies) = (rewrite(&ada, &doc, "England", "Wales"), Vec::<Value>::new());
-        let mut shows = CONTRACT.replace("England", "Wales");
-        for (step, wanted) in steps.chars().zip(wanted.chars()) {
-            let author = step.to_lowercase().to_string();
-            let reply = match step.to_digit(10) {
-                Some(earlier) => undo(&ben, &doc, &replies[earlier as usize]).ok(),
-                None if step.is_uppercase() => ben.revert(&doc, json!({"author": author})).ok(),
-                None => cluster.person(0, &author).revert(&doc, json!({"run": run})).ok(),
-            };
-            let before = std::mem::replace(&mut shows, cluster.settled_text(&doc));
-            assert_eq!(shows.contains("Wales"), wanted == '+', "step {} of {steps}", replies.len());
-            assert_eq!(reply["changed"] == true, before != shows, "step {} of {steps}", replies.len());
-            replies.push(reply);
-        }
-    }
-}
-
-#[test]
 fn taking_back_an_author_names_the_replicas_that_could_not_be_asked() {
     let mut cluster = Cluster::start(3);
     let doc = cluster.document(CONTRACT);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{Code, SweepAction, SweepStep, SweptDoc, SweptState};
-use retract_sync::{AuthorWork, DocId, InForce, Ledger, Node, RevertScope, companions, lifted_by};
+use retract_sync::{AuthorWork, DocId, InForce, Ledger, Node, RevertScope, lifted_by};
 use retract_text::{ChangeId, Document, Preview, Report, RevertInfo, RunId, RunInfo, Unit};
 
 use super::clocks::Order;
@@ -270,10 +270,7 @@ pub fn missed_by(document: &Document, parts: &[ChangeId], work: &AuthorWork) -> 
             && (!named.contains(&info.run) || undos.iter().any(has_raced))
     };
     runs.retain(|&run| document.run(run).is_some_and(is_missed));
-    // What a part left to another author is due once that author's step is cancelled too.
-    let steps = parts.iter().flat_map(|part| companions(document, part.run).into_iter().chain([part.run]));
-    let undos = steps.filter_map(|step| document.revert_info(step)).filter(|it| !it.waives || it.undone_by.is_some());
-    let lifted: BTreeSet<RunId> = undos.filter_map(|undo| undo.undoes).collect();
+    let lifted: BTreeSet<RunId> = parts.iter().flat_map(|part| lifted_by(document, part.run)).collect();
     lifts.retain(|lift| !lifted.contains(lift) && document.revert_info(*lift).is_some_and(|it| !is_later(it.change)));
     runs.into_iter().chain(lifts).collect()
 }
