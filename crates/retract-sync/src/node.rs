@@ -424,7 +424,9 @@ impl Node {
             DocMessage::Slice(slice) => self.on_slice(from, doc, slice),
             DocMessage::Absent { stamp, homes, twin } => self.on_absent(from, doc, stamp, homes, twin),
             DocMessage::Refused { stamp } => self.on_refused(from, doc, stamp),
-            DocMessage::AskExcuse { stamp, saved } => self.on_ask_excuse(from, doc, stamp, &saved),
+            DocMessage::AskExcuse { stamp, saved, is_guess } => {
+                self.on_ask_excuse(from, doc, stamp, (&saved, is_guess))
+            }
             DocMessage::Excused { stamp } => self.on_shown(from, doc, stamp),
             DocMessage::BarredPin { laptop, is_released } => self.on_barred_pin(from, doc, laptop, is_released),
             DocMessage::Warm => _ = self.document(doc),

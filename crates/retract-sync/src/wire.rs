@@ -172,6 +172,8 @@ pub(crate) enum DocMessage<'a> {
     AskExcuse {
         stamp: Stamp,
         saved: Version,
+        /// It has crashed and cannot tell, so `saved` is all that it holds.
+        is_guess: bool,
     },
     /// The answer, if the homes lack none of that.
     Excused {

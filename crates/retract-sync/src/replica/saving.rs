@@ -142,7 +142,12 @@ impl Replica {
         self.pending().and_then(|pending| pending.saved_at_most.as_ref()).unwrap_or(&self.summary.version)
     }
 
-    /// The same for the disk, unless a client may be told of another save before anything is written again.
+    /// Whether it has unsaved changes, and no longer knows which.
+    pub fn has_lost_bound_of_saved(&self) -> bool {
+        self.pending().is_some_and(|pending| pending.saved_at_most.is_none())
+    }
+
+    /// The bound for the disk, unless a client may be told of another save before anything is written again.
     pub fn lasting_bound_of_saved(&self) -> Option<Version> {
         self.pending().filter(|pending| pending.recent.is_empty())?.saved_at_most.clone()
     }

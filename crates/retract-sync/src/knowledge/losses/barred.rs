@@ -97,14 +97,27 @@ impl Node {
                 replica.refresh_summary(cx);
                 let (stamp, saved) = (cx.clock.stamp(), replica.saved_at_most().clone());
                 if !replica.summary_is_old {
-                    cx.tell(server, DocMessage::AskExcuse { stamp, saved });
+                    cx.tell(
+                        server,
+                        DocMessage::AskExcuse { stamp, saved, is_guess: replica.has_lost_bound_of_saved() },
+                    );
                 }
             });
         }
     }
 
-    pub(crate) fn on_ask_excuse(&mut self, laptop: PeerId, doc: DocId, stamp: Stamp, saved: &Version) {
-        if self.holds(doc, saved) || self.unreleased_pins(doc).all(|it| it != laptop) {
+    pub(crate) fn on_ask_excuse(
+        &mut self,
+        laptop: PeerId,
+        doc: DocId,
+        stamp: Stamp,
+        (saved, is_guess): (&Version, bool),
+    ) {
+        // A guess takes in edits from after the removal, which no server will ever hold. So only a known loss makes it
+        // wait, and not the doubt that follows any restart.
+        let is_loss_known = self.knowledge.losses.is_unannounced
+            || self.member(laptop).is_some_and(|member| self.may_hold_only_copies(member));
+        if (is_guess && !is_loss_known) || self.holds(doc, saved) || self.unreleased_pins(doc).all(|it| it != laptop) {
             self.with(doc, |replica, cx| replica.confirm_when_durable(cx, laptop, DocMessage::Excused { stamp }));
         } else {
             // A summary knows only the latest changes.
