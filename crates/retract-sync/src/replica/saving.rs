@@ -339,11 +339,16 @@ impl Replica {
 
     pub fn chase_unsaved(&mut self, cx: &mut Context) {
         let (now_ms, Some(pending)) = (cx.now.steady_ms, self.pending_mut()) else { return };
+        let had_recent = !pending.recent.is_empty();
         pending.fold_abandoned(now_ms);
         let Some(since_ms) = pending.since_ms() else { return self.forget_if_saved() };
         if now_ms - since_ms.max(pending.asked_ms) >= CONFIRM_AFTER_MS {
             pending.asked_ms = now_ms;
             self.ask_to_confirm(cx, None);
+        }
+        // From here on the bound outlasts a crash.
+        if had_recent && self.lasting_bound_of_saved().is_some() {
+            self.store_summary(cx);
         }
     }
 

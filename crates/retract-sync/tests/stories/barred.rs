@@ -132,3 +132,53 @@ fn a_removed_owners_laptop_that_stays_off_is_not_awaited_after_a_later_loss() {
         assert!(says_safe(&mut cluster, "ben"), "{name}");
     }
 }
+
+#[test]
+fn nor_do_they_hold_up_a_restart_that_comes_before_the_release_if_the_laptop_crashes() {
+    let (mut cluster, doc) = office();
+    cluster.isolate("laptop");
+    let change = cluster.append("laptop", doc, "lou", None, " Late.");
+    assert!(!cluster.is_saved("laptop", doc, change));
+    cluster.power_off("laptop");
+    SERVERS.into_iter().for_each(|name| cluster.power_off(name));
+    cluster.heal();
+    SERVERS.into_iter().for_each(|name| cluster.start(name));
+    cluster.pass(4_000);
+    remove_lou_at_ben(&mut cluster, doc);
+    assert!(!says_safe(&mut cluster, "ben"), "the restart has not had the laptop awaited");
+    cluster.start("laptop");
+    cluster.pass(4_000);
+    assert!(says_safe(&mut cluster, "ben"));
+}
+
+#[test]
+fn nor_a_lost_disk_if_it_crashes_only_after_they_were_answered_as_unsaved() {
+    let (mut cluster, doc) = office();
+    cluster.isolate("laptop");
+    let change = cluster.append("laptop", doc, "lou", None, " Late.");
+    assert!(!cluster.is_saved("laptop", doc, change));
+    cluster.pass(1_000);
+    cluster.power_off("laptop");
+    lose_disk(&mut cluster, "ada");
+    cluster.heal();
+    cluster.pass(6_000);
+    remove_lou_at_ben(&mut cluster, doc);
+    cluster.start("laptop");
+    cluster.pass(4_000);
+    assert!(says_safe(&mut cluster, "ben"));
+}
+
+#[test]
+#[should_panic(expected = "open: removal-drops-awaited-edit")]
+fn a_saved_edit_on_a_removed_owners_crashed_laptop_is_awaited_if_a_disk_is_put_back_unnoticed() {
+    let (mut cluster, doc) = office();
+    let old = cluster.peer("ada").disk.durable_copy();
+    strand(&mut cluster, doc);
+    cluster.restart_with("ada", old);
+    cluster.heal();
+    cluster.pass(6_000);
+    remove_lou_at_ben(&mut cluster, doc);
+    cluster.start("laptop");
+    cluster.pass(10_000);
+    assert!(!says_safe(&mut cluster, "ben"), "open: removal-drops-awaited-edit");
+}
