@@ -19,3 +19,12 @@ The bound alone would not do either: a removed owner's laptop that stays off wou
 for any removed owner's laptop with a change that no server has. Three messages, and a field in the stored roster and in a stored summary. A home that misses both a new share and a second removal keeps its first release.
 
 A tester of the fix found that wait also after an upgrade, and after a clean stop while the edit waited. It is open, and no fix was tried: `operate_barred_laptop_is_awaited_in_vain.py`.
+
+**That wait was far wider than it looked.** The checker of the promises found that after this fix the cluster stopped being Safe for good in all five seeds that it ran. Its laptop makes a late edit and is killed, and then any
+server's restart or loss made it awaited for ever. Two changes narrow that:
+
+- A laptop stores its bound as soon as its last wait has ended, so only a crash during the wait loses it (`nor_a_lost_disk_if_it_crashes_only_after_they_were_answered_as_unsaved`).
+- One that has lost its bound waits only for an announced loss, and not for the doubt that follows a restart (`nor_do_they_hold_up_a_restart_that_comes_before_the_release_if_the_laptop_crashes`).
+
+The second gives a part of the old bug back: a disk that is put back to a copy from the same run looks like a restart. That is open, with a marked story. Excusing every laptop without a bound was tried, and
+brought the whole of the old bug back. To end both, a laptop would have to store its bound before it says `saved`, which costs a write for each save. That was not built.

@@ -37,3 +37,5 @@ A run that deletes clause 3 and writes an unrelated clause 1 makes the very same
 
 **Still open,** found by a tester of the last fixes: a whole text that moves a short item and changes one word in it. The comparison pairs the two lines with neither a move nor each other, so a revert of the clause
 erases the item (40 of 120 such edits of five-word items). Where the items were also renumbered it can double it, which before beec0c8b was refused. No fix was tried: `review_moved_short_item_is_erased.py`.
+Length turned out not to matter. With lines of 4 to 25 words, 212 of 222 moves into another section went wrong, as at 826179d, since `pair_rewritten` pairs heads only under one parent.
+Within a section 42 of 138 did, against 100: `review_clause_moved_to_another_section_is_erased.py`.

@@ -1,4 +1,4 @@
-"""A laptop crashes after an offline edit that was never saved. A server gets a new disk, and the laptop's owner is taken off
+"""A laptop crashes just after an offline edit that was never saved. A server gets a new disk, and the laptop's owner is taken off
 that document. The laptop comes online, and stays awaited.
 """
 
@@ -18,7 +18,7 @@ pin = [R, "pin", doc[6:], "--url", L["url"], "--token", L.token]
 need(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 60, "no pin")
 settle(P, 120)
 cut([L], P)
-if ok(L, L.token, doc + "/edits?stale=true", {"edits": [{"find": "30", "replace": "60"}], "wait_ms": 1000})["saved"]:
+if ok(L, L.token, doc + "/edits?stale=true", {"edits": [{"find": "30", "replace": "60"}], "wait_ms": 0})["saved"]:
     give_up("the edit was saved")
 L.stop()
 P[0].wipe()
