@@ -28,3 +28,6 @@ server's restart or loss made it awaited for ever. Two changes narrow that:
 
 The second gives a part of the old bug back: a disk that is put back to a copy from the same run looks like a restart. That is open, with a marked story. Excusing every laptop without a bound was tried, and
 brought the whole of the old bug back. To end both, a laptop would have to store its bound before it says `saved`, which costs a write for each save. That was not built.
+
+With both changes, three of nine seeds still end in that wait, after a damaged or lost disk. In one the last edit was answered 5 s before the laptop was killed, so a waiting pin or unpin may keep the bound off the disk too.
+Excusing every laptop without a bound passed all five seeds that it was given. It was not taken, since a silent loss is worse than a wait that an admin can end.

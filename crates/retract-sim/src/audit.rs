@@ -161,6 +161,15 @@ impl World {
 
     /// The same for a reply that was made at some time since `sent_us`. The peer can have handed its copy on meanwhile.
     pub fn audit_answer_since(&mut self, sent_us: u64, origin: usize, doc: DocId, change: Written, saved: bool) {
+        self.judge_answer([sent_us; 2], origin, doc, change, saved);
+    }
+
+    /// A live socket has just said that an edit is saved, which was sent at `sent_us`.
+    pub fn audit_live_save(&mut self, sent_us: u64, origin: usize, doc: DocId, change: Written) {
+        self.judge_answer([sent_us, self.now], origin, doc, change, true);
+    }
+
+    fn judge_answer(&mut self, [sent_us, made_us]: [u64; 2], origin: usize, doc: DocId, change: Written, saved: bool) {
         if saved {
             // That server's confirmation can have been on its way when it lost its disk.
             let is_stranded = self.peers[origin].is_laptop() && self.was_data_lost_since(sent_us) && {
@@ -176,7 +185,7 @@ impl World {
         }
         let machine = self.peers[origin].machine;
         let mut dropped = self.audit.dropped.iter().filter(|it| (it.0, it.1) == (origin, doc));
-        let was_held = dropped.any(|(.., at_us, copy)| *at_us >= sent_us && change.is_in(copy));
+        let was_held = dropped.any(|(.., at_us, copy)| *at_us >= made_us && change.is_in(copy));
         if !was_held && !self.is_held(doc, &change, 1, |peer| peer == origin) {
             self.fail(format!("p{origin} confirmed {change:?} of {doc}, which its own disk lacks"));
         } else if saved && !self.is_held(doc, &change, 1, |peer| self.peers[peer].machine != machine) {

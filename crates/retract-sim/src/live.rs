@@ -273,7 +273,7 @@ impl Editor {
                 while let Some(edit) = self.unsaved.pop_front_if(|first| first.n <= saved.n) {
                     let id = edit.id.expect("an edit is answered before it is saved");
                     let written = Written::Version(name::<ChangeId>(&id).into());
-                    self.client.sim.world().audit_answer(peer, self.doc, written, true);
+                    self.client.sim.world().audit_live_save(edit.sent_us, peer, self.doc, written);
                     self.client.sim.world().count("live edits saved", 1);
                     self.saved = Some(id.clone());
                     self.end(edit.n, edit.sent_us, peer, Outcome::Saved(id));
