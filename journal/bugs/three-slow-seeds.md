@@ -21,6 +21,8 @@ for a second, but counted that from the request, so it never tried again.
 
 **Fix.** The second counts from the first answer. The whole still has 4 s. No story: the usual queue is 64 MiB.
 
+**That was undone.** The judge was right: `write-refused-after-its-fetch.md`.
+
 ## 1700007182 at ff927d5: nothing is saved after a power cut and a death in the first second
 
 **Cause.** Two of four servers lost power before they had stored that they were known, and one of the other two died. That is the stated limit for new servers with one known machine in reach.

@@ -34,13 +34,6 @@ fn a_seed_replays_exactly() {
 
 /// An open bug that has no story yet. A change to the protocol may hide it from this seed.
 #[test]
-#[should_panic(expected = "is in a cluster whose copies never come to rest")]
-fn a_drained_server_that_had_a_twin_hands_on_its_last_copy() {
-    play(2_614_052_570);
-}
-
-/// Likewise.
-#[test]
 #[should_panic(expected = "answers POST /v1/sweeps")]
 fn a_removed_owners_laptop_that_lost_its_disk_is_not_awaited() {
     play(2_614_052_949);

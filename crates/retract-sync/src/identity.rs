@@ -5,6 +5,8 @@
 //! Each start writes a new [`Life`] into the member's entry, and a process that finds another life there puts its own
 //! back and names that one as its `rival`. After a restart nobody answers this. So a process that finds itself named by
 //! an earlier life has proof that both are running, which no delay or lost message can fake, and it steps aside.
+//!
+//! The life that a folder has stored is earlier than the one that starts on it. Any other two go by their clocks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +32,8 @@ pub(crate) struct Identity {
     is_named: bool,
     /// The last life that the folder knows of, until another has shown that it has lost something.
     last_life: Option<Life>,
+    /// The life that the folder had stored at this start.
+    parent: Option<Life>,
 }
 
 /// A process's case for its identity.
@@ -38,6 +42,7 @@ pub struct Claim {
     entry: Member,
     /// Its ID is only an empty folder's guess.
     is_unsettled: bool,
+    parent: Option<Life>,
 }
 
 /// The ID under which this folder has run, unless that was with another kind of key or for another owner.
@@ -90,9 +95,9 @@ impl Node {
     pub(crate) fn begin_life(&mut self, profile: Profile, key_mark: KeyMark, blobs: &BTreeMap<String, Vec<u8>>) {
         let stored = stored_id(&self.roster, blobs, &profile);
         let is_new = stored.is_none();
-        let last_life = Some(stored.and_then(|id| self.member(id)).map(|member| member.life).unwrap_or_default());
-        let is_named = !profile.name.is_empty();
-        self.gossip.identity = Identity { is_new, is_stored: !is_new, is_named, last_life };
+        let parent = stored.and_then(|id| self.member(id)).map(|member| member.life);
+        let (is_named, last_life) = (!profile.name.is_empty(), Some(parent.unwrap_or_default()));
+        self.gossip.identity = Identity { is_new, is_stored: !is_new, is_named, last_life, parent };
         self.roster.is_guess |= is_new;
         self.knowledge.losses.is_roster_old = !is_new;
         self.me = stored.unwrap_or(profile.id);
@@ -199,7 +204,9 @@ impl Node {
     /// Others hold this entry for this peer. It keeps an operator's order, and corrects the rest.
     pub(crate) fn merge_own_entry(&mut self, theirs: Arc<Member>) {
         let own = self.own_entry().clone();
-        if theirs.rival == own.life.nonce && theirs.life < own.life && theirs.profile.owner == own.profile.owner {
+        let is_parent = self.gossip.identity.parent == Some(theirs.life);
+        let is_earlier = is_parent || theirs.life < own.life;
+        if theirs.rival == own.life.nonce && is_earlier && theirs.profile.owner == own.profile.owner {
             return self.step_aside(theirs);
         }
         let is_other_disk = theirs.disk != own.disk;
@@ -235,7 +242,8 @@ impl Node {
             state: if is_order && !self.is_twin() { theirs.state } else { own.state },
             down: theirs.down && self.disk.failure.is_some(),
             joined_ms: theirs.joined_ms,
-            rival: if theirs.life == own.life { own.rival } else { theirs.life.nonce },
+            // A parent that is named would go by the clocks, and could step aside too.
+            rival: if theirs.life == own.life || is_parent { own.rival } else { theirs.life.nonce },
             marks: Marks {
                 lost: own.marks.lost.max(theirs.marks.lost),
                 silences: own.marks.silences.max(theirs.marks.silences.saturating_add(1) & !1),
@@ -251,11 +259,15 @@ impl Node {
 
     /// What to tell a server that turns out to have this peer's ID. The two can have no link, and may know no third peer.
     pub fn claim(&self) -> Claim {
-        Claim { entry: self.own_entry().clone(), is_unsettled: self.roster.is_guess }
+        Claim {
+            entry: self.own_entry().clone(),
+            is_unsettled: self.roster.is_guess,
+            parent: self.gossip.identity.parent,
+        }
     }
 
     /// A server with this peer's ID has just shaken hands with it, which proves that both are running.
-    pub fn handle_claim(&mut self, now: Time, Claim { entry, is_unsettled }: Claim) {
+    pub fn handle_claim(&mut self, now: Time, Claim { entry, is_unsettled, parent }: Claim) {
         self.enter(now);
         let (theirs, own) = (Arc::new(entry), self.own_entry().clone());
         let is_other_disk = theirs.disk != own.disk;
@@ -265,7 +277,8 @@ impl Node {
         if is_other_disk {
             self.settle_identity(std::slice::from_ref(&theirs), true);
         }
-        if self.me == own.id() && theirs.life < own.life {
+        let is_parent = self.gossip.identity.parent == Some(theirs.life);
+        if self.me == own.id() && (is_parent || (theirs.life < own.life && parent != Some(own.life))) {
             self.step_aside(theirs);
         }
         self.follow_roster();

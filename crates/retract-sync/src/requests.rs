@@ -29,6 +29,8 @@ pub(crate) struct Request {
     /// Only answers to questions asked after this count.
     pub asked: Stamp,
     opened: bool,
+    /// It has had to wait for the copy to catch up.
+    has_waited: bool,
     /// Everyone has already denied the document once.
     denied: bool,
 }
@@ -96,7 +98,16 @@ impl Node {
                 let opened = own_copy && need.doc().is_some_and(|doc| self.summary(doc).is_some());
                 self.advance(
                     ticket,
-                    Request { need, started_ms, progress_ms: started_ms, deadline, asked, opened, denied: false },
+                    Request {
+                        need,
+                        started_ms,
+                        progress_ms: started_ms,
+                        deadline,
+                        asked,
+                        opened,
+                        has_waited: false,
+                        denied: false,
+                    },
                 );
             }
         }
@@ -195,10 +206,17 @@ impl Node {
             return None;
         }
         if !request.opened && !enough {
-            if let Err(error) = self.step_open(doc, request)? {
+            let step = self.step_open(doc, request);
+            request.has_waited |= step.is_none();
+            if let Err(error) = step? {
                 return Some(Err(error));
             }
             request.opened = true;
+        }
+        // What it has fetched can fill the disk's queue, and the write that it was fetched for would be turned away.
+        let is_queued = || self.docs[&doc].appended > self.disk.durable && self.check_writable().is_err();
+        if request.has_waited && !stale && !self.is_overdue(request) && is_queued() {
+            return None;
         }
         self.with(doc, Replica::adopt_runs);
         match &request.need {

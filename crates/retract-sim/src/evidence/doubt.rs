@@ -130,8 +130,7 @@ async fn expect<T: DeserializeOwned>(
     let mut answer = client.ask::<Value>(peer, request, None).await;
     // Some seeds let so few bytes wait for the disk that a write is turned away for a moment.
     let is_cramped = sim.world().peers[peer].config.tuning.unsynced_bytes < Tuning::default().unsynced_bytes;
-    let answered = sim.now();
-    while is_cramped && request.method == Method::POST && answer.result.is_err() && sim.now() - answered < SECOND {
+    while is_cramped && request.method == Method::POST && answer.result.is_err() && sim.now() - began < SECOND {
         sim.sleep(50 * MS..100 * MS).await;
         answer = client.ask(peer, request, None).await;
     }

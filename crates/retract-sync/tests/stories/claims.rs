@@ -277,31 +277,37 @@ fn a_link_that_carries_only_old_news_is_out_of_touch() {
 
 #[test]
 fn with_a_machine_dead_every_document_works_and_names_it_only_if_it_was_a_home() {
-    let (mut cluster, docs) = filled(&FIVE, 20);
-    let was_home: Vec<bool> = docs.iter().map(|doc| cluster.holders(*doc).contains(&"eve")).collect();
-    cluster.power_off("eve");
-    // Within the grace period and after it, each time also after a power cut.
-    for wait_ms in [0, 20_000] {
-        cluster.pass(wait_ms);
-        FIVE[..4].iter().for_each(|name| cluster.power_off(name));
-        FIVE[..4].iter().for_each(|name| cluster.start(name));
-        cluster.pass(1_000);
-        for (doc, was_home) in docs.iter().zip(&was_home) {
-            for name in cluster.holders(*doc) {
-                let began_ms = cluster.now().steady_ms;
-                cluster.read(name, *doc).unwrap();
-                cluster.append_saved(name, *doc, ".");
-                assert!(cluster.now().steady_ms - began_ms < 25);
-                assert_eq!(out_of_touch(&mut cluster, name, *doc), &["eve"][..usize::from(*was_home)]);
+    for has_power_cuts in [false, true] {
+        let (mut cluster, docs) = filled(&FIVE, 20);
+        let was_home: Vec<bool> = docs.iter().map(|doc| cluster.holders(*doc).contains(&"eve")).collect();
+        cluster.power_off("eve");
+        // Within the grace period and after it.
+        for wait_ms in [0, 20_000] {
+            cluster.pass(wait_ms);
+            if has_power_cuts {
+                FIVE[..4].iter().for_each(|name| cluster.power_off(name));
+                FIVE[..4].iter().for_each(|name| cluster.start(name));
+            }
+            cluster.pass(if has_power_cuts { 1_000 } else { 2_100 });
+            for (doc, was_home) in docs.iter().zip(&was_home) {
+                for name in cluster.holders(*doc) {
+                    let began_ms = cluster.now().steady_ms;
+                    cluster.read(name, *doc).unwrap();
+                    cluster.append_saved(name, *doc, ".");
+                    assert!(cluster.now().steady_ms - began_ms < 25);
+                    assert_eq!(out_of_touch(&mut cluster, name, *doc), &["eve"][..usize::from(*was_home)]);
+                }
             }
         }
+        assert!(!says_safe(&mut cluster, "ada"));
+        // `look_alikes` has the history in which a plain order would lose an edit.
+        if has_power_cuts {
+            assert!(matches!(cluster.drain("ada", "eve"), Err(Error::Refused(_))));
+        }
+        cluster.order_drain("ada", "eve", has_power_cuts).unwrap();
+        cluster.pass(5_000);
+        assert_every_claim_is_positive(&mut cluster, &FIVE[..4], &docs);
     }
-    assert!(!says_safe(&mut cluster, "ada"));
-    // It died with the first power cut, after which any disk may have been put back.
-    assert!(matches!(cluster.drain("ada", "eve"), Err(Error::Refused(_))));
-    cluster.order_drain("ada", "eve", true).unwrap();
-    cluster.pass(5_000);
-    assert_every_claim_is_positive(&mut cluster, &FIVE[..4], &docs);
 }
 
 #[test]

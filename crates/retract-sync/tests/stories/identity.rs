@@ -71,6 +71,49 @@ fn of_several_copies_only_the_first_serves_and_the_others_keep_their_documents()
     assert!(cluster.node("ada").status().twins.is_empty());
 }
 
+/// A server whose clock has been set back since its start, and a copy of its folder that starts on that clock.
+fn with_a_copy_on_an_earlier_clock(is_draining: bool) -> (Cluster, Vec<DocId>) {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd", "eve"]);
+    let docs = (0..4).map(|_| cluster.create("ada", "Pay.")).collect();
+    cluster.pass(2_000);
+    cluster.clocks_back_ms = 3_600_000;
+    if is_draining {
+        cluster.drain("ada", "cyd").unwrap();
+    }
+    copy(&mut cluster, "cyd", "dot");
+    (cluster, docs)
+}
+
+#[test]
+fn a_copy_is_the_later_one_whatever_its_clock_says() {
+    for meet_directly in [false, true] {
+        let (mut cluster, _) = with_a_copy_on_an_earlier_clock(false);
+        if meet_directly {
+            let (now, claims) = (cluster.now(), ["dot", "cyd"].map(|name| cluster.node(name).claim()));
+            ["cyd", "dot"]
+                .into_iter()
+                .zip(claims)
+                .for_each(|(name, claim)| cluster.node(name).handle_claim(now, claim));
+        }
+        cluster.pass(5_000);
+        assert_eq!(["cyd", "dot"].map(|name| cluster.node(name).hindrance()), [None, Some(Hindrance::Twin)]);
+    }
+}
+
+/// The copy's last words can arrive after it has been thrown away, when nobody looks for a twin any more.
+#[test]
+fn a_drained_server_that_had_a_twin_hands_on_its_last_copy() {
+    for twin_ms in [1, 3, 5, 10, 30, 100, 300, 1_000, 3_000] {
+        let (mut cluster, docs) = with_a_copy_on_an_earlier_clock(true);
+        cluster.peer("cyd").receives_late_ms = 40;
+        cluster.pass(twin_ms);
+        cluster.power_off("dot");
+        cluster.pass(10_000);
+        assert!(!cluster.node("cyd").is_twin(), "after {twin_ms} ms");
+        assert!(docs.iter().all(|doc| cluster.holders(*doc) == ["ada", "ben", "eve"]), "after {twin_ms} ms");
+    }
+}
+
 #[test]
 fn a_copy_elsewhere_does_not_make_its_original_a_second_machine() {
     let mut cluster = Cluster::of(&["ada", "ben"]);

@@ -12,6 +12,7 @@ mod laptops;
 mod later_release;
 mod line;
 mod lists;
+mod look_alikes;
 mod losses;
 mod membership;
 mod memory;

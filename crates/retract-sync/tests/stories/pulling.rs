@@ -2,7 +2,7 @@
 
 use retract_sync::*;
 
-use crate::cluster::{Cluster, Name, creation};
+use crate::cluster::{Cluster, Name, creation, writer};
 
 const TRIO: [Name; 3] = ["ada", "ben", "cyd"];
 
@@ -99,4 +99,27 @@ fn a_pull_from_a_copy_that_is_far_behind_ends_without_a_snapshot() {
     cluster.ask("ada", Need::CaughtUp { doc }, 3_000).unwrap();
     assert_eq!(cluster.node("cyd").summary(doc).unwrap().chars, 100);
     assert_eq!((cluster.node("ada").unheard(doc, since), cluster.node("ada").counters().transfers), (vec![], 0));
+}
+
+#[test]
+fn a_write_is_not_turned_away_because_the_copy_that_it_waited_for_fills_the_disks_queue() {
+    let mut cluster =
+        Cluster::tuned(&["ada", "ben", "cyd", "dot"], Tuning { unsynced_bytes: 2_000, ..Tuning::default() });
+    let doc = cluster.create("ada", "Pay.");
+    cluster.pass(10_000);
+    let homes = cluster.holders(doc);
+    cluster.append_saved(homes[0], doc, &" And pay.".repeat(1_000));
+    let guest = cluster.names().into_iter().find(|name| !homes.contains(name)).unwrap();
+    let open = cluster.begin(guest, Need::Open { doc, stale: false }, 5_000);
+    // Its disk gets a turn every 20 ms.
+    for ms in 0.. {
+        cluster.peer(guest).disk_stalled = ms % 20 != 0;
+        cluster.pass(1);
+        if cluster.result(guest, open).is_some() {
+            break;
+        }
+        assert!(ms < 200);
+    }
+    let now = cluster.now();
+    cluster.node(guest).open_run(now, doc, &writer("lawyer"), "", None).unwrap();
 }
