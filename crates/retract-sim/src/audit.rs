@@ -172,7 +172,7 @@ impl World {
     fn judge_answer(&mut self, [sent_us, made_us]: [u64; 2], origin: usize, doc: DocId, change: Written, saved: bool) {
         if saved {
             // That server's confirmation can have been on its way when it lost its disk.
-            let is_stranded = self.peers[origin].is_laptop() && self.was_data_lost_since(sent_us) && {
+            let is_stranded = self.peers[origin].is_laptop() && self.was_destroyed_since(sent_us, doc, &change) && {
                 let servers = self.holders_of_sound_copies(self.peers[origin].machine);
                 servers.machines(doc, |copy| change.is_in(copy)).is_empty()
             };
@@ -257,6 +257,12 @@ impl World {
         self.destroyed(moment).any(|it| !self.peers[it.peer].is_laptop())
     }
 
+    /// Whether a server's disk had the write when it was destroyed, at `moment` or later.
+    fn was_destroyed_since(&self, moment: u64, doc: DocId, written: &Written) -> bool {
+        let mut servers = self.destroyed(moment).filter(|it| !self.peers[it.peer].is_laptop());
+        servers.any(|it| written.is_in(&self.peers[it.peer].copies.read(&it.disk, doc)))
+    }
+
     /// A crash alone must never look like damage.
     pub fn audit_start(&mut self, peer: usize, damage: &[String]) {
         if !damage.is_empty() && !self.audit.tampered.contains(&peer) {
@@ -275,6 +281,7 @@ impl World {
             self.audit.saved.iter().all(is_safe) && self.roster_is_safe(machine) && self.revocations_outlive(machine);
         if allowed {
             self.note_destruction(machine);
+            self.note_loss_beside_twins(machine);
         }
         allowed
     }

@@ -145,6 +145,7 @@ impl Scenario {
 
         while sim.now() < self.faults_until {
             sim.world().note_calm();
+            sim.world().note_meetings();
             sim.sleep_until(self.faults_until.min(sim.now() + 250 * MS)).await;
         }
         sim.wait_for(u64::MAX, 10 * MS, |_| Rc::strong_count(&nemesis) == 1).await;

@@ -1,17 +1,68 @@
 //! The two cases in which a cluster must wait for its operator to give a member up, although the faults have ended.
+//!
+//! Whether such a wait has a ground follows from the faults alone. What the peers say only shows whether they do wait.
 
 use std::collections::BTreeSet;
 
 use retract_api::Draining;
 use retract_service::access::Kind;
-use retract_sync::{Hindrance, Node};
+use retract_sync::{Hindrance, Member, Node};
 use serde_json::json;
 
 use super::doubt::SETTLING;
 use crate::calls::{Client, Request};
-use crate::peer::machine_name;
+use crate::peer::{Peer, machine_name};
 use crate::tasks::Sim;
-use crate::world::World;
+use crate::world::{SECOND, World};
+
+/// Servers that have been in each other's reach for so long have stored each other's entries.
+const MEETING: u64 = 2 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Meetings {
+    /// The servers of the first three machines have all met.
+    have_founders_met: bool,
+    /// Twins whose machine has met every server since their end.
+    outlived: BTreeSet<usize>,
+    /// Twins whose machine has lost data before that.
+    bereft: BTreeSet<usize>,
+}
+
+impl World {
+    pub fn note_meetings(&mut self) {
+        let Some(since) = self.now.checked_sub(MEETING) else { return };
+        let first = Vec::from_iter(self.evidence.founders.iter().filter(|&&it| self.peers[it].machine < 3));
+        let have_met = first.iter().all(|&&one| first.iter().all(|&&other| self.in_reach_since(one, other) <= since));
+        self.evidence.meetings.have_founders_met |= have_met;
+        let is_outlived = |twin: &Peer| {
+            let mut beside = self.peers.iter().enumerate().filter(|(_, it)| it.machine == twin.machine && !it.is_twin);
+            twin.stops_us.last().is_some_and(|&at| at <= since) && beside.all(|(it, _)| self.is_calm_since(it, since))
+        };
+        let outlived = Vec::from_iter(self.twins().filter(|&twin| is_outlived(&self.peers[twin])));
+        self.evidence.meetings.outlived.extend(outlived);
+    }
+
+    fn twins(&self) -> impl Iterator<Item = usize> {
+        (0..self.peers.len()).filter(|&peer| self.peers[peer].is_twin)
+    }
+
+    /// A fault is about to destroy data on the machine.
+    pub fn note_loss_beside_twins(&mut self, machine: usize) {
+        let bereft = Vec::from_iter(self.twins().filter(|&twin| self.peers[twin].machine == machine));
+        let Meetings { outlived, bereft: all, .. } = &mut self.evidence.meetings;
+        all.extend(bereft.into_iter().filter(|twin| !outlived.contains(twin)));
+    }
+
+    /// A twin has put its own place into the member's entry, and the original has lost its disk before it could put that
+    /// right. So the new disk has taken another ID, and nobody answers to this one.
+    pub fn is_left_by_a_twin(&self, member: &Member) -> bool {
+        let is_at = |twin: &Peer| twin.process.is_none() && twin.config.me.address == member.profile.address;
+        // A twin gets the damage of the folder that it copies, which the original can find at any later start.
+        let is_bereft = |twin| self.evidence.meetings.bereft.contains(&twin) || self.audit.tampered.contains(&twin);
+        self.twins().any(|twin| is_at(&self.peers[twin]) && is_bereft(twin))
+            && self.peers.iter().all(|peer| peer.is_twin || peer.id() != member.id())
+    }
+}
 
 async fn give_up(sim: &Sim, by: usize, name: &str) {
     let order = Request::post("/v1/cluster/drain", json!({"machine": name, "accept_loss": true}));
@@ -30,10 +81,11 @@ pub(crate) async fn give_up_what_a_twin_left(sim: &Sim) -> bool {
     true
 }
 
-/// A machine has died before its cluster was ever Safe, and left fewer than two that can let the others in.
+/// A machine has died before the first three had met, and left fewer than two that can let the others in.
 pub(crate) async fn give_up_dead_founder(sim: &Sim) {
     let find = |world: &World| {
-        let dead = world.audit.dead.filter(|_| !world.evidence.has_said_safe)?;
+        let is_new = !world.evidence.meetings.have_founders_met && !world.evidence.has_said_safe;
+        let dead = world.audit.dead.filter(|_| is_new)?;
         let is_joining = |peer: &usize| world.peers[*peer].peek(Node::hindrance) == Some(Some(Hindrance::Joining));
         let (joining, known): (Vec<_>, Vec<_>) = world.servers().into_iter().partition(is_joining);
         let machines = BTreeSet::from_iter(known.iter().map(|&peer| world.peers[peer].machine));

@@ -40,6 +40,7 @@ pub(crate) struct Evidence {
     /// The servers that formed the cluster.
     pub founders: Vec<usize>,
     has_said_safe: bool,
+    meetings: missing::Meetings,
     /// Is told of each peer that starts or wakes.
     pub doorbell: Option<mpsc::UnboundedSender<usize>>,
 }

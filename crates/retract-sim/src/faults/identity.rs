@@ -61,15 +61,7 @@ impl World {
         self.peers.iter().any(|peer| peer.is_twin && peer.process.is_some())
     }
 
-    /// A twin has put its own place into the member's entry, and the original has lost its disk before it could put that
-    /// right. So the new disk has taken another ID, and nobody answers to this one.
-    pub fn is_left_by_a_twin(&self, member: &retract_sync::Member) -> bool {
-        let is_at =
-            |twin: &Peer| twin.is_twin && twin.process.is_none() && twin.config.me.address == member.profile.address;
-        self.peers.iter().any(is_at) && self.peers.iter().all(|peer| peer.is_twin || peer.id() != member.id())
-    }
-
-    fn is_calm_since(&self, peer: usize, moment: u64) -> bool {
+    pub fn is_calm_since(&self, peer: usize, moment: u64) -> bool {
         let is_present = |other: &&Peer| other.is_lasting_server() && !self.audit.gone.contains(&other.machine);
         let mut others = self.peers.iter().enumerate().filter(|(_, other)| is_present(other));
         others.all(|(other, _)| self.in_reach_since(peer, other) <= moment)

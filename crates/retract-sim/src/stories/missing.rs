@@ -33,7 +33,7 @@ fn a_new_disk_beside_what_a_twin_left_is_a_new_server_and_ends_with_every_docume
             world.start(twin);
         }
         pass(sim, 3).await;
-        sim.world().note_destruction(0);
+        assert!(sim.world().may_destroy(0));
         sim.world().stop(3, true);
         [0, 3].into_iter().for_each(|peer| sim.world().peers[peer].disk = MemoryDisk::default());
         sim.world().start(0);
