@@ -75,7 +75,9 @@ The same method, with the awkward histories at their first size. Each run was en
 | Reverts and undos of a short run, ms | 187 (179–319) | 224 (181–257) |
 | Three one-core peers at 24,000 keys/s: p50; p99, ms | 9.3 (8.7–10.2); 13.8 (12.3–46.4) | 9.3 (9.0–11.4); 14.0 (13.0–49.3) |
 
-Local edits are about a tenth slower, and edits beside deleted text a fifth. The long run's 22 s on both commits is far above the 1.4 s at 2d9c829, so an earlier fix has cost that. It is not traced.
+Local edits are about a tenth slower, and edits beside deleted text a fifth. The long run's 22 s on both commits is far above the 1.4 s at 2d9c829, so an earlier fix has cost that.
+A profile puts 84% of it in `line_ends::starts_line`, from bb9fc067, which keeps a line's end for a word that was put into another run's line. An edit in lines that one run has written, and not imported, reads up to
+20,000 characters back to see where they began. That is bounded, at about half a millisecond an edit, and was left as it is.
 
 In availability: servers that name each other only in a circle save nothing until all have started. Lists are not `whole` while an awaited laptop pins a document that they leave out. In format: roster 5, notes of each clock's error
 that are kept for good, longer names of sweeps, and a backup entry for documents that have left. Messages changed within wire format 6, which no release has, so builds since 099a588 must not be mixed.
