@@ -55,6 +55,6 @@ export class Client {
   }
 
   undoSweep(sweep: string): Promise<Sweep> {
-    return this.#transport.post(["sweeps", sweep, "undo"], {});
+    return this.#transport.write(["sweeps", sweep, "undo"], {});
   }
 }

@@ -43,7 +43,7 @@
 //! | `POST /v1/sweeps` | [`SweepRequest`] | [`Sweep`] |
 //! | `GET /v1/sweeps/{sweep}` | | [`Sweep`] |
 //! | `POST /v1/sweeps/{sweep}/resume` | [`Wait`] | [`Sweep`] |
-//! | `POST /v1/sweeps/{sweep}/undo` | [`Wait`] | [`Sweep`] |
+//! | `POST /v1/sweeps/{sweep}/undo` | [`UndoSweep`] | [`Sweep`] |
 //! | `POST /v1/docs/{doc}/sweeps/{sweep}` | [`SweepStep`] | [`SweptDoc`] |
 //! | `GET /v1/pins` | | [`Pins`] |
 //! | `PUT /v1/pins/{doc}`, `DELETE /v1/pins/{doc}` | | [`Pins`] |

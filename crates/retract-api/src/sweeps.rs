@@ -34,6 +34,21 @@ pub struct Wait {
     pub wait_ms: Option<u64>,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UndoSweep {
+    /// A repeat with the same key leaves what someone has taken back again since the first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub key: Option<String>,
+    pub wait_ms: Option<u64>,
+}
+
+impl From<&Wait> for UndoSweep {
+    fn from(wait: &Wait) -> Self {
+        Self { key: None, wait_ms: wait.wait_ms }
+    }
+}
+
 /// The progress and the report of a sweep, over the documents that the caller may read.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Sweep {
@@ -102,6 +117,12 @@ pub struct SweepStep {
     /// Made by the peer that takes the sweep, where clocks disagree.
     #[serde(default, skip_serializing_if = "is_default")]
     pub cut: Option<String>,
+    /// The version in which the caller was found to have access. A replica that would refuse them catches up with it first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub seen: Option<String>,
+    /// An undo's key.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub key: Option<String>,
     pub wait_ms: Option<u64>,
 }
 

@@ -118,8 +118,10 @@ impl Client {
         self.0.call(Request::post(&["sweeps", sweep, "resume"], wait)).await
     }
 
-    pub async fn undo_sweep(&self, sweep: &str, wait: &api::Wait) -> Result<api::Sweep> {
-        self.0.call(Request::post(&["sweeps", sweep, "undo"], wait)).await
+    pub async fn undo_sweep(&self, sweep: &str, request: impl Into<api::UndoSweep>) -> Result<api::Sweep> {
+        let mut request = request.into();
+        ensure_key(&mut request.key);
+        self.0.call(Request::post(&["sweeps", sweep, "undo"], &request)).await
     }
 
     pub async fn pins(&self) -> Result<api::Pins> {

@@ -33,3 +33,4 @@ pub use client::Client;
 pub use doc::{Doc, Run};
 pub use error::{Error, Result};
 pub use retract_api as api;
+pub use transport::new_key;

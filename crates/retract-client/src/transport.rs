@@ -125,8 +125,13 @@ impl Request {
 
 /// Gives a write a random key, unless its caller chose one.
 pub(crate) fn ensure_key(key: &mut Option<String>) {
+    key.get_or_insert_with(new_key);
+}
+
+/// A key for a write that takes several calls.
+pub fn new_key() -> String {
     let random = || getrandom::u64().expect("the system has random numbers");
-    key.get_or_insert_with(|| format!("{:016x}{:016x}", random(), random()));
+    format!("{:016x}{:016x}", random(), random())
 }
 
 /// Half to one and a half times `pause`, so that clients that failed together do not try again together.

@@ -57,6 +57,21 @@ impl Handle {
         Ok(handle)
     }
 
+    /// The same for a caller who had access at `seen`, by a share that this replica may have yet to hear of.
+    pub(super) async fn open_as_of(api: &Api, caller: &Caller, doc: DocId, read: &Read, seen: &str) -> Result<Self> {
+        let open = || Self::open(api.clone(), caller.clone(), doc, read);
+        match open().await {
+            Err(refusal) if refusal.code() == Code::Forbidden && caller.covers(doc) => {
+                let need = Need::Version { doc, version: parse_version("seen", seen)? };
+                let why = "this replica lacks changes that may give you access; try again when it has caught up";
+                let caught_up = api.core.request_as(&caller.0, need, wait_ms(read.wait_ms), false).await?;
+                caught_up.map_err(|_| Failure::new(Code::Unavailable, why))?;
+                open().await
+            }
+            opened => opened,
+        }
+    }
+
     /// The caller has seen the version in `after`, and needs to know whether waiting can bring it back.
     fn explain_lack(&self, mut failure: Failure) -> Failure {
         if failure.code() == Code::MissingChanges {
@@ -296,9 +311,15 @@ pub fn written(outcome: Outcome) -> ChangeId {
     }
 }
 
+impl FromRequestParts for DocId {
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self> {
+        relay::split_path(parts.uri.path()).expect("the route is a document's").0
+    }
+}
+
 impl FromRequestParts for Handle {
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
-        let doc = relay::split_path(parts.uri.path()).expect("the route is a document's").0?;
+        let doc = DocId::from_request_parts(parts, api).await?;
         let caller = Caller::from_request_parts(parts, api).await?;
         let Params(read) = Params::from_request_parts(parts, api).await?;
         Self::open(api.clone(), caller, doc, &read).await

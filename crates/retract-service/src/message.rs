@@ -95,3 +95,4 @@ handler!(A, B);
 handler!(A, B, C);
 handler!(A, B, C, D);
 handler!(A, B, C, D, E);
+handler!(A, B, C, D, E, G);

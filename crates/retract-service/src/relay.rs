@@ -103,8 +103,12 @@ fn with_key(api: &Api, call: &str, body: &[u8]) -> Option<Bytes> {
     let body = Some(body).filter(|_| matches!(call, "reverts" | "share" | "rename"))?;
     let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body).ok()?;
     let key = Some(fields.entry("key").or_insert(serde_json::Value::Null)).filter(|key| key.is_null())?;
-    *key = format!("{:032x}", u128::from_le_bytes(api.core.random())).into();
+    *key = new_key(api).into();
     serde_json::to_vec(&fields).ok().map(Bytes::from)
+}
+
+pub(super) fn new_key(api: &Api) -> String {
+    format!("{:032x}", u128::from_le_bytes(api.core.random()))
 }
 
 /// Whether a second replica may get the request if the first dies with it. Reverts merge by level, attributes by

@@ -99,7 +99,7 @@ fn sweeping(table: &mut Table) {
     table.call("POST /v1/sweeps/{sweep}/resume", "resumeSweep", sweeps::resume)
         .about("Do what is left of a sweep").body::<Wait>().saves::<Sweep>(200);
     table.call("POST /v1/sweeps/{sweep}/undo", "undoSweep", sweeps::undo)
-        .about("Undo a sweep").body::<Wait>().saves::<Sweep>(200);
+        .about("Undo a sweep").body::<UndoSweep>().saves::<Sweep>(200);
     table.call("POST /v1/docs/{doc}/sweeps/{sweep}", "sweepDoc", sweeps::step)
         .about("One document's part of a sweep").body::<SweepStep>().saves::<SweptDoc>(200);
 }

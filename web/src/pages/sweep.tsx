@@ -193,7 +193,8 @@ export function SweepPage({ account }: { account: Account }) {
     // An undo does not wait for a resume.
     if (action === "undo" && last.value !== "undo") busy.value = false;
     if (!busy.value) last.value = action;
-    ask(() => client.post(path`/sweeps/${id!}/${action}`, action === "undo" ? { wait_ms: UNDO_MS } : {}));
+    const route = path`/sweeps/${id!}/${action}`;
+    ask(() => (action === "undo" ? client.write(route, { wait_ms: UNDO_MS }) : client.post(route, {})));
   };
   return (
     <Frame account={account} title="Take back an author">

@@ -90,4 +90,4 @@ class Client:
         return decode(Sweep, self._transport.post(["sweeps", sweep, "resume"]))
 
     def undo_sweep(self, sweep: str) -> Sweep:
-        return decode(Sweep, self._transport.post(["sweeps", sweep, "undo"]))
+        return decode(Sweep, self._transport.write(["sweeps", sweep, "undo"]))

@@ -2,20 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_api::{Code, SweepAction, SweepStep, SweptDoc, SweptState};
+use retract_api::{Code, Read, SweepAction, SweepStep, SweptDoc, SweptState};
 use retract_sync::{AuthorWork, DocId, InForce, Ledger, Node, RevertScope, lifted_by};
-use retract_text::{ChangeId, Document, Preview, Report, RevertInfo, RunId, RunInfo, Unit};
+use retract_text::{ChangeId, Document, Key, Preview, Report, RevertInfo, RunId, RunInfo, Unit};
 
 use super::clocks::Order;
 use super::plan::{Bound, Cut, Plan};
 use crate::docs::write_attributes;
-use crate::extract::{Body, Name, Reply, wait_ms};
+use crate::extract::{Body, Caller, Name, Params, Reply, check_name, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
-use crate::{reverts, rights, views};
+use crate::{Api, reverts, rights, views};
 
 /// Of the runs that are in doubt.
 const MOST_NAMED: usize = 20;
+
+/// What a step is to do, with an undo's key.
+type Deed<'a> = (SweepAction, Option<&'a str>);
 
 pub fn pending(doc: DocId, title: String) -> SweptDoc {
     let (runs, lifts, kept, spots) = Default::default();
@@ -27,8 +30,30 @@ pub fn failed(doc: SweptDoc, failure: Failure) -> SweptDoc {
     SweptDoc { state: SweptState::Failed, error: Some(*failure.0), ..doc }
 }
 
-pub async fn step(handle: Handle, name: Name, Body(request): Body<SweepStep>) -> Result<Reply<SweptDoc>> {
-    let plan = Plan::parse(&name.0)?;
+pub async fn step(
+    api: Api,
+    caller: Caller,
+    doc: DocId,
+    name: Name,
+    Params(read): Params<Read>,
+    Body(request): Body<SweepStep>,
+) -> Result<Reply<SweptDoc>> {
+    let swept = take_step(&api, &caller, (doc, &read), &Plan::parse(&name.0)?, request).await?;
+    Reply::written(swept.saved || swept.revert.is_none(), swept)
+}
+
+pub(super) async fn take_step(
+    api: &Api,
+    caller: &Caller,
+    (doc, read): (DocId, &Read),
+    plan: &Plan,
+    request: SweepStep,
+) -> Result<SweptDoc> {
+    request.key.iter().try_for_each(|key| check_name("key", key))?;
+    let handle = match &request.seen {
+        Some(seen) => Handle::open_as_of(api, caller, doc, read, seen).await?,
+        None => Handle::open(api.clone(), caller.clone(), doc, read).await?,
+    };
     let bound = match (request.cut, request.only, request.until_ms) {
         (Some(cut), ..) => Bound::Cut(Cut::parse(&cut)?),
         (None, Some(ids), Some(until_ms)) => Bound::UntilAnd(until_ms, ids),
@@ -40,12 +65,11 @@ pub async fn step(handle: Handle, name: Name, Body(request): Body<SweepStep>) ->
             scope.bound(handle.doc, &clocks).unwrap_or(Bound::Only(Vec::new()))
         }
     };
-    let swept = visit(&handle, &plan, &bound, request.action, wait_ms(request.wait_ms)).await?;
-    Reply::written(swept.saved || swept.revert.is_none(), swept)
+    visit(&handle, plan, &bound, (request.action, request.key.as_deref()), wait_ms(request.wait_ms)).await
 }
 
 /// A server that this replica could not ask may hold more of the author's work, and `error` then says so.
-pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAction, wait: u64) -> Result<SweptDoc> {
+async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, (action, key): Deed<'_>, wait: u64) -> Result<SweptDoc> {
     if action != SweepAction::Look {
         rights::require_taking_back(&handle.caller, &plan.author)?;
         if let Err(refusal) = plan.require_steering(&handle.caller) {
@@ -76,7 +100,7 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
         (work.until_ms, work.only) = handle.read(select).await?;
     }
     let may_go_on = action == SweepAction::Undo && !call_off(handle, plan, &work, wait).await?;
-    let mut swept = visit_this_copy(handle, plan, work.clone(), action, wait).await?;
+    let mut swept = visit_this_copy(handle, plan, work.clone(), (action, key), wait).await?;
     if let Bound::Cut(cut) = bound
         && action != SweepAction::Undo
         && let Some(doubt) = handle.read(|document| doubt(document, plan, (cut, &ledger), &widest)).await?
@@ -163,7 +187,7 @@ async fn visit_this_copy(
     handle: &Handle,
     plan: &Plan,
     work: AuthorWork,
-    action: SweepAction,
+    (action, key): Deed<'_>,
     wait: u64,
 ) -> Result<SweptDoc> {
     rights::require_good_token(&handle.api, &handle.caller)?;
@@ -192,7 +216,7 @@ async fn visit_this_copy(
     let mut whole: Option<SweptDoc> = None;
     for revert in done.into_iter().flatten() {
         let part = if action == SweepAction::Undo {
-            undo(handle, revert.run, wait).await?
+            undo(handle, revert.run, key, wait).await?
         } else {
             let saved = handle.saved(revert, wait).await?;
             swept(handle, revert.run, saved).await?
@@ -302,9 +326,17 @@ fn check_all_restored(document: &Document, plan: &Plan, whole: SweptDoc) -> Resu
     })
 }
 
-async fn undo(handle: &Handle, revert: RunId, wait: u64) -> Result<SweptDoc> {
-    let (latest, is_undone) = handle.read(|document| last_toggle(document, revert)).await?;
-    let change = if is_undone { Ok(latest) } else { reverts::write_undo(handle, latest.run, "", None, wait).await };
+async fn undo(handle: &Handle, revert: RunId, key: Option<&str>, wait: u64) -> Result<SweptDoc> {
+    let key = key.map(|key| Key::new(handle.caller.author(), &format!("sweep undo {revert} {key}"), &[]));
+    let look = |document: &mut Document| {
+        let (latest, is_undone) = last_toggle(document, revert)?;
+        let own = key.map_or(Vec::new(), |key| document.all_written_with(key));
+        // A redo that has seen this very undo is someone's decision. Any other was there first, unknown to that copy.
+        let is_overruled = own.iter().any(|&own| document.includes(&latest.into(), &own.into()) == Ok(true));
+        Ok((latest, is_undone || is_overruled, key.filter(|_| own.is_empty())))
+    };
+    let (latest, is_done, key) = handle.read(look).await?;
+    let change = if is_done { Ok(latest) } else { reverts::write_undo(handle, latest.run, "", key, wait).await };
     let saved = match &change {
         Ok(change) => handle.saved(*change, wait).await?,
         Err(_) => false,

@@ -15,9 +15,10 @@ use futures_util::future::OptionFuture;
 use http::{HeaderMap, Request, header};
 use http_body_util::BodyExt;
 use retract_api::{
-    Code, ErrorReply, Read, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, Wait, limits,
+    Code, ErrorReply, Read, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, UndoSweep, Wait, limits,
 };
 use retract_sync::{DocId, Filter, Listing, Node};
+use retract_text::Version;
 
 use self::document::{failed, pending};
 pub use self::document::{missed_by, step};
@@ -25,7 +26,7 @@ use self::plan::{Bound, Plan, Scope};
 use crate::docs::{Found, find_all};
 use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
 use crate::failure::{Failure, Result};
-use crate::handle::{Handle, saved};
+use crate::handle::saved;
 use crate::pace::Held;
 use crate::{Api, relay, rights, sharing};
 
@@ -105,9 +106,12 @@ pub(super) async fn undo(
     caller: Caller,
     headers: HeaderMap,
     name: Name,
-    Body(request): Body<Wait>,
+    Body(request): Body<UndoSweep>,
 ) -> Result<Reply<Sweep>> {
-    let sweeper = Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Undo)?;
+    request.key.iter().try_for_each(|key| check_name("key", key))?;
+    // A step that a silent replica got is sent to another as well.
+    let key = Some(request.key.unwrap_or_else(|| relay::new_key(&api)));
+    let sweeper = Sweeper { key, ..Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Undo)? };
     let reply = sweeper.run_again(request.wait_ms).await?;
     let refusal = |doc: &SweptDoc| doc.error.clone().filter(|error| error.code == Code::Forbidden);
     match reply.1.docs.iter().map(refusal).collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) {
@@ -120,6 +124,9 @@ async fn find(api: &Api, caller: &Caller, plan: &Plan) -> Result<Found> {
     find_all(api, caller, Filter { author: Some((plan.author.clone(), plan.since_ms)), ..Filter::default() }).await
 }
 
+/// A document, what the sweep selects there, and all that the copies which listed it held.
+type Step = (DocId, Bound, Version);
+
 /// One pass over the documents, on the peer that took the request.
 struct Sweeper {
     api: Api,
@@ -128,6 +135,8 @@ struct Sweeper {
     headers: HeaderMap,
     plan: Plan,
     action: SweepAction,
+    /// Of an undo.
+    key: Option<String>,
     _held: Held,
 }
 
@@ -139,7 +148,7 @@ impl Sweeper {
         }
         let mut held = api.pace.account(&caller).hold()?;
         held.grow(SWEEP_BYTES)?;
-        Ok(Self { api, caller, headers, plan, action, _held: held })
+        Ok(Self { api, caller, headers, plan, action, key: None, _held: held })
     }
 
     async fn run_again(self, wait: Option<u64>) -> Result<Reply<Sweep>> {
@@ -158,7 +167,7 @@ impl Sweeper {
         let Found { docs: mut found, unreachable, .. } = found;
         found.sort_by(|(a, first), (b, second)| (&first.title, a).cmp(&(&second.title, b)));
         let in_scope = |(doc, listing): (DocId, Listing)| {
-            Some(((doc, scope.bound(doc, &clocks)?), Some(pending(doc, listing.title))))
+            Some(((doc, scope.bound(doc, &clocks)?, listing.seen), Some(pending(doc, listing.title))))
         };
         let (steps, progress): (Vec<_>, Vec<_>) = found.into_iter().filter_map(in_scope).unzip();
         let progress = Arc::new(Mutex::new(progress));
@@ -182,10 +191,10 @@ impl Sweeper {
         )
     }
 
-    async fn visit_all(self, steps: Vec<(DocId, Bound)>, heard_all: bool, progress: Arc<Mutex<Vec<Option<SweptDoc>>>>) {
+    async fn visit_all(self, steps: Vec<Step>, heard_all: bool, progress: Arc<Mutex<Vec<Option<SweptDoc>>>>) {
         let (sweeper, progress) = (&self, &progress);
-        let visit = |(index, (doc, bound)): (usize, (DocId, Bound))| async move {
-            let result = sweeper.visit(doc, bound, sweeper.action).await;
+        let visit = |(index, step): (usize, Step)| async move {
+            let result = sweeper.visit(step).await;
             let entry = &mut progress.lock().expect("no holder of the lock panics")[index];
             *entry = match result {
                 Ok(mut swept) => {
@@ -193,7 +202,7 @@ impl Sweeper {
                     swept.error.take_if(|_| !heard_all && swept.state != SweptState::Failed);
                     Some(swept).filter(|it| !it.runs.is_empty() || !it.lifts.is_empty() || it.error.is_some())
                 }
-                // It was found through an old copy, from before it was restricted.
+                // The replica holds all that the copies which listed it did, so those are from before it was restricted.
                 Err(failure) if failure.code() == Code::Forbidden => None,
                 Err(failure) => entry.take().map(|doc| failed(doc, failure)),
             };
@@ -201,21 +210,21 @@ impl Sweeper {
         futures_util::stream::iter(steps.into_iter().enumerate()).for_each_concurrent(AT_ONCE, visit).await;
     }
 
-    async fn visit(&self, doc: DocId, bound: Bound, action: SweepAction) -> Result<SweptDoc> {
+    async fn visit(&self, (doc, bound, seen): Step) -> Result<SweptDoc> {
         rights::require_good_token(&self.api, &self.caller)?;
         let request = Request::post(format!("/v1/docs/{doc}/sweeps/{}", self.plan.name()));
         let request = request.header(header::AUTHORIZATION, &self.headers[header::AUTHORIZATION]).body(());
         let (parts, ()) = request.expect("names are URL-safe").into_parts();
-        let (until_ms, only, cut) = match bound.clone() {
+        let (until_ms, only, cut) = match bound {
             Bound::Until(time_ms) => (Some(time_ms), None, None),
             Bound::Only(ids) => (None, Some(ids), None),
             Bound::UntilAnd(time_ms, ids) => (Some(time_ms), Some(ids), None),
             Bound::Cut(cut) => (None, None, Some(cut.pack())),
         };
-        let body = to_json(&SweepStep { action, until_ms, only, cut, wait_ms: None }).into();
-        let Some(response) = relay::pass_on(&self.api, &parts, &body).await? else {
-            let handle = Handle::open(self.api.clone(), self.caller.clone(), doc, &Read::default()).await?;
-            return document::visit(&handle, &self.plan, &bound, action, wait_ms(None)).await;
+        let (action, seen, key) = (self.action, Some(seen.to_string()), self.key.clone());
+        let step = SweepStep { action, until_ms, only, cut, seen, key, wait_ms: None };
+        let Some(response) = relay::pass_on(&self.api, &parts, &to_json(&step).into()).await? else {
+            return document::take_step(&self.api, &self.caller, (doc, &Read::default()), &self.plan, step).await;
         };
         let succeeded = response.status().is_success();
         let broken = || Failure::new(Code::Unavailable, "the replica's answer broke off");

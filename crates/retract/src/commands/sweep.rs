@@ -100,7 +100,10 @@ pub struct Undo {
 
 impl Action for Undo {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let undo = async |wait| context.client.undo_sweep(&self.sweep, &wait).await;
+        let key = Some(retract_client::new_key());
+        let undo = async |api::Wait { wait_ms }| {
+            context.client.undo_sweep(&self.sweep, api::UndoSweep { key: key.clone(), wait_ms }).await
+        };
         follow(context, undo(WAIT).await?, SweptState::Restored, undo).await
     }
 }
