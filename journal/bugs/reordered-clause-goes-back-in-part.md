@@ -14,7 +14,7 @@ two clauses' words. Also `review_reordered_clause_goes_back_in_part.py`. Its sec
 
 **Wrong guesses.** A line with any surviving word is not the same line, since the comparison keeps a few common words. Taking back a neighbour's move too saved 1 revert in 100 from refusal, and was dropped because it undoes another clause's passage.
 
-**What cannot be told.** A clause whose number changed, and whose first line shares under half of its words with the old, is a new clause beside a deleted one. So is one whose old line the comparison gave to another clause.
+**What cannot be told.** A clause whose number changed, and whose first line keeps next to none of its wording, is a new clause beside a deleted one.
 A run that deletes clause 3 and writes an unrelated clause 1 makes the very same change, and there a revert of clause 1 must not restore 3. So no rule serves both: `review_renumbered_and_rewritten_clause_stays_away.py`.
 
 **Cost.** Such a revert reads the whole text up to four times, on a copy off the event loop.
@@ -35,7 +35,28 @@ A run that deletes clause 3 and writes an unrelated clause 1 makes the very same
 | A revert of an unchanged clause erased the reordered one that was listed under it | The name selected whatever was listed, also the new half of a rewritten clause | It selects only moves, and is otherwise refused | `review_unchanged_clause_erases_its_neighbour.py` |
 | An item that was changed and moved into another list went back with the changed word | Out of order and before a small letter, its number was not believed | An old head that still has its number stays a head | `review_moved_item_keeps_changed_word.py` |
 
-**Still open,** found by a tester of the last fixes: a whole text that moves a short item and changes one word in it. The comparison pairs the two lines with neither a move nor each other, so a revert of the clause
-erases the item (40 of 120 such edits of five-word items). Where the items were also renumbered it can double it, which before beec0c8b was refused. No fix was tried: `review_moved_short_item_is_erased.py`.
-Length turned out not to matter. With lines of 4 to 25 words, 212 of 222 moves into another section went wrong, as at 826179d, since `pair_rewritten` pairs heads only under one parent.
-Within a section 42 of 138 did, against 100: `review_clause_moved_to_another_section_is_erased.py`.
+## A clause that was moved and changed was erased
+
+Found by a tester of the last fixes. 099a588 has it too.
+
+**How it showed.** A whole text moved a clause into another section and changed one word. A revert of the clause erased it (212 of 222 random cases), and a revert of its old section doubled it.
+Within a section, 42 of 138 went wrong.
+
+**Cause.** Only unchanged lines are moves. A changed one is a deletion and an insertion, and those were paired only if both were heads under one parent.
+
+**Fix.** `review/likeness.rs` pairs deleted and written lines anywhere by their words and pairs of words. Wording that a third line also has counts for little.
+A sure pair is taken back from either end, as a move is. A doubtful one is refused as `ambiguous`, with both lines. The comparison is unchanged, so stored runs gain too.
+
+**Tests.** `clause_passages/tests/moved.rs` in `retract-service`, `review_clause_moved_to_another_section_is_erased.py` and `review_moved_short_item_is_erased.py`.
+Of 1,063 random moves with changes in public contracts, 855 lost the line. Now none does: 839 are right and 224 refused. No revert of 434 unrelated new clauses changed.
+
+**Failed tries.** Discounting all wording that a third line has lost 29 lines, since real contracts repeat whole clauses: twelve shared words now always raise doubt.
+Pairing the heads of tables refused `review_clause_loses_table_head.py`. Taking back a line that the comparison had made out of a third one undid that one's change, and is refused.
+
+**Cost.** More reverts by clause read the whole text on a copy: those of any run that writes a word in one passage and deletes it in another.
+Items such as `2.3.2 the price` are no clauses to the comparison, so its edits can span two of them, and those reverts are refused.
+
+## A paragraph that moved with its item stayed
+
+A lead from a tester. A run added a paragraph to item (b), and moved both to the end of the list. There the outline reads the paragraph as the close of the list, so a revert of (b) took back only the move.
+New paragraphs that a clause's move carried now count as part of it: `review_moved_item_keeps_new_paragraph.py`.

@@ -1,7 +1,5 @@
 """A whole text moves a sub-clause into another section, renumbers it and changes one word. A revert of that clause erases it."""
 
-# open: reordered-clause-goes-back-in-part
-
 from _user import Cases, Firm
 
 firm, cases = Firm(), Cases()

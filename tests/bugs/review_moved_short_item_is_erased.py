@@ -1,7 +1,5 @@
 """A whole text reorders a short item and changes one word in it. A revert of the clause erases the item, or leaves it twice."""
 
-# open: reordered-clause-goes-back-in-part
-
 from _user import Cases, Firm
 
 firm, cases = Firm(), Cases()

@@ -1,6 +1,6 @@
 //! Which of a run's passages a revert by clause takes back.
 
-use retract_api::Code;
+use retract_api::{Code, Excerpt};
 use retract_prose::Clause;
 use retract_text::{Clauses, Document, Passage, Reordered, RunId, Unit};
 
@@ -10,35 +10,44 @@ use super::reading::find_clause_to_write;
 /// The names of a run's passages in a clause, also if it has reordered clauses. That reads the whole text several times.
 pub fn select_anywhere(document: &mut Document, run: RunId, clause: &str, unit: Unit) -> Result<Vec<String>> {
     let passages = document.redline(run)?;
-    match document.reordered_clause(run, &passages, clause)? {
+    let reordering = document.reordering(run, &passages)?;
+    let found = match reordering.clause(document, clause)? {
         // A redline can list a clause whose number is out of order under the one before it.
         Some(Reordered::Passages(chosen)) if chosen.is_empty() => {
             let text = document.text();
             let outline = retract_prose::outline(&text);
             let clauses = Clauses::new(&text, &outline, &passages);
             let is_listed = |&index: &usize| clauses.names(index).is_some_and(|[inner, _]| inner == clause);
-            let listed: Vec<&Passage> = (0..passages.len()).filter(is_listed).map(|index| &passages[index]).collect();
+            let listed: Vec<usize> = (0..passages.len()).filter(is_listed).collect();
             // Anything but a move may have its other half elsewhere.
-            if listed.iter().any(|it| it.moved_from.is_none()) {
+            if listed.iter().any(|&index| passages[index].moved_from.is_none()) {
                 return Err(Failure::new(
                     Code::NoMatch,
                     "what is listed under that clause is another one, which the run put out of order; name that one",
                 ));
             }
-            some(listed.into_iter().map(|it| it.id.clone()).collect())
+            Reordered::Passages(listed)
         }
-        Some(Reordered::Passages(chosen)) => some(chosen.into_iter().map(|index| passages[index].id.clone()).collect()),
-        Some(Reordered::Entangled) => Err(entangled()),
+        Some(found) => found,
         None => {
             let text = document.text();
-            select(&text, &retract_prose::outline(&text), passages, clause, unit)
+            reordering.complete(document, &inside(&text, &retract_prose::outline(&text), &passages, clause, unit)?)?
         }
+    };
+    match found {
+        Reordered::Passages(chosen) => names(&passages, chosen),
+        Reordered::Entangled => Err(entangled()),
+        Reordered::Unsure(candidates) => Err(unsure(&document.text(), &passages, candidates, unit)),
     }
 }
 
 /// The names of the passages of a redline that are in a clause, where the clauses are in their old order.
 pub fn select(text: &str, outline: &[Clause], passages: Vec<Passage>, clause: &str, unit: Unit) -> Result<Vec<String>> {
-    let clauses = Clauses::new(text, outline, &passages);
+    names(&passages, inside(text, outline, &passages, clause, unit)?)
+}
+
+fn inside(text: &str, outline: &[Clause], passages: &[Passage], clause: &str, unit: Unit) -> Result<Vec<usize>> {
+    let clauses = Clauses::new(text, outline, passages);
     let (span, present) = match find_clause_to_write(text, outline, clause, unit) {
         Ok(found) => (clauses.widen(found), Some(&found.span.chars)),
         // One that the run deleted goes by its old number.
@@ -58,8 +67,7 @@ pub fn select(text: &str, outline: &[Clause], passages: Vec<Passage>, clause: &s
     if (0..passages.len()).any(|index| clauses.is_in(index, &span) && sticks_out(index)) {
         return Err(entangled());
     }
-    let inside = passages.into_iter().enumerate().filter(|(at, _)| clauses.is_in(*at, &span));
-    some(inside.map(|(_, passage)| passage.id).collect())
+    Ok((0..passages.len()).filter(|&index| clauses.is_in(index, &span)).collect())
 }
 
 fn entangled() -> Failure {
@@ -68,12 +76,29 @@ fn entangled() -> Failure {
     Failure::new(Code::Conflict, message)
 }
 
-fn some(ids: Vec<String>) -> Result<Vec<String>> {
+/// Shows what each candidate wrote, or else what it deleted.
+fn unsure(text: &str, passages: &[Passage], candidates: Vec<usize>, unit: Unit) -> Failure {
+    let outline = retract_prose::outline(text);
+    let clauses = Clauses::new(text, &outline, passages);
+    let excerpt = |index: usize| {
+        let Passage { at, original, written, .. } = &passages[index];
+        let text = if written.trim().is_empty() { original } else { written }.trim().to_owned();
+        let clause = clauses.names(index).map(|[inner, _]| inner);
+        Excerpt { at: at.get(unit), text, before: String::new(), after: String::new(), clause }
+    };
+    let message = "the run deleted a line and wrote one like it elsewhere, and only one of the two is in this clause; \
+            it may have moved that line, so choose among the run's passages instead";
+    Failure::new(Code::Ambiguous, message).with(|error| error.passages = candidates.into_iter().map(excerpt).collect())
+}
+
+fn names(passages: &[Passage], chosen: Vec<usize>) -> Result<Vec<String>> {
+    let ids: Vec<String> = chosen.into_iter().map(|index| passages[index].id.clone()).collect();
     if ids.is_empty() { Err(Failure::new(Code::NoMatch, "the run changed nothing in that clause")) } else { Ok(ids) }
 }
 
 #[cfg(test)]
 mod tests {
+    mod moved;
     use retract_api::{Edit, Rewrite};
     use retract_text::{AuthorKind, Selection, Signature};
 

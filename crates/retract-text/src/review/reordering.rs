@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use retract_prose::{Clause, clause_number, find_clause_to_write, is_line_end, outline};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::likeness::{self, Likeness, is_spaced, is_unspaced};
 use super::sections::{Head, Lines};
 use crate::checkout::Watch;
 use crate::local::{Effect, Target};
@@ -17,17 +18,21 @@ use crate::{Document, Error, Passage, RunId};
 /// Heads that the run deleted are compared with those that it wrote, if that makes no more pairs than this.
 const MOST_PAIRS: usize = 100_000;
 
-/// What [`Document::reordered_clause`] finds.
+/// Which passages take back a clause.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Reordered {
     /// The clause's passages, as indexes into the redline.
     Passages(Vec<usize>),
     /// No choice of passages takes back the clause and leaves the others whole.
     Entangled,
+    /// These passages deleted a line and wrote one like it elsewhere, and only one of the two is in the clause. They may be
+    /// one line that was moved, or two.
+    Unsure(Vec<usize>),
 }
 
 impl Reordered {
-    /// Whether a redline holds a move, or deletes a numbered line in one passage and writes one or changes a number in another.
+    /// Whether a redline holds a move, or deletes a numbered line in one passage and writes one or changes a number in another,
+    /// or writes a word in one passage that it deletes in another.
     pub fn may_be(passages: &[Passage]) -> bool {
         let is_head = |line: &str| {
             let chars: Vec<char> = line.chars().collect();
@@ -41,32 +46,42 @@ impl Reordered {
         let is_number =
             |text: &str| text.chars().any(char::is_numeric) && text.chars().all(|c| c.is_numeric() || c == '.');
         let renumbers = !deleted.is_empty() && standing().any(|it| is_number(&it.original) && is_number(&it.written));
+        fn words(text: &str) -> impl Iterator<Item = &str> {
+            text.split(|c: char| !is_spaced(c)).filter(|it| !it.is_empty()).chain(text.matches(is_unspaced))
+        }
+        let mut deleters = FxHashMap::<&str, Option<&String>>::default();
+        for (id, word) in standing().flat_map(|it| words(&it.original).map(|word| (&it.id, word))) {
+            deleters.entry(word).and_modify(|only| *only = only.filter(|&it| it == id)).or_insert(Some(id));
+        }
         renumbers
+            || standing()
+                .any(|it| words(&it.written).any(|word| deleters.get(word).is_some_and(|&by| by != Some(&it.id))))
             || standing().any(|it| it.moved_from.is_some())
             || deleted.iter().any(|one| written.iter().any(|it| it != one))
     }
 }
 
-impl Document {
-    /// `passages` is the run's redline. `None` if the run has left all in order, or neither text has such a clause.
-    pub fn reordered_clause(
-        &mut self,
-        run: RunId,
-        passages: &[Passage],
-        name: &str,
-    ) -> Result<Option<Reordered>, Error> {
-        let run = self.find_edit_run(run)?;
-        let old = self.lines_without(Target::whole(run));
-        let deleted = passages.iter().map(|it| self.deleted_by(it, &old)).collect::<Result<Vec<_>, _>>()?;
-        let mut states = States::new(old, Lines::new(self.view()));
-        states.pair_rewritten();
-        let mut gone = states.gone().into_iter().collect();
-        passages.iter().zip(&deleted).for_each(|(passage, deleted)| states.pair_replaced(passage, deleted, &mut gone));
+/// A run's redline, with the text as it is and as it would be without the run.
+pub struct Reordering<'a> {
+    run: u32,
+    pub(super) passages: &'a [Passage],
+    /// For each passage, where the text is that it deleted.
+    pub(super) deleted: Vec<Vec<Range<usize>>>,
+    pub(super) states: States,
+}
+
+impl Reordering<'_> {
+    /// `None` if the run has left all in order, or neither text has such a clause.
+    pub fn clause(&self, document: &mut Document, name: &str) -> Result<Option<Reordered>, Error> {
+        let Self { passages, deleted, states, .. } = self;
         let is_move = |index: &usize| passages[*index].moved_from.is_some();
         let has_moves = (0..passages.len()).any(|index| is_move(&index) && !passages[index].reverted);
         let is_reordered =
             has_moves || states.has_shifted() || !states.heads.iter().filter_map(|head| head.old).is_sorted();
-        let Some(clause) = states.find(name).filter(|_| is_reordered) else { return Ok(None) };
+        let Some(mut clause) = states.find(name).filter(|_| is_reordered) else { return Ok(None) };
+        for moved in passages.iter().filter(|it| it.moved_from.is_some() && !it.reverted) {
+            states.add_carried(&mut clause, extent(moved));
+        }
         let (mut own, mut shared) = (Vec::new(), Vec::new());
         for (index, passage) in passages.iter().enumerate() {
             match states.share(&clause, passage, &deleted[index]) {
@@ -83,12 +98,48 @@ impl Document {
         let mut tries = vec![[&own[..], &shared].concat(), own];
         tries.dedup();
         for chosen in tries.into_iter().filter(|it| !it.is_empty()) {
-            let edits = self.history.passage_edits(chosen.iter().map(|&index| &passages[index].id))?;
-            if states.leaves_clauses_whole(&self.lines_without(Target { run, edits, own: false }), &clause, passages) {
-                return Ok(Some(Reordered::Passages(chosen)));
+            match self.with_other_halves(&chosen) {
+                Ok(all) if self.is_whole(document, &all, &clause)? => return Ok(Some(Reordered::Passages(all))),
+                Err(unsure @ Reordered::Unsure(_)) => return Ok(Some(unsure)),
+                _ => {}
             }
         }
         Ok(Some(Reordered::Entangled))
+    }
+
+    /// Adds to the passages at one place of a clause those at the other place of each line that was moved and changed.
+    pub fn complete(&self, document: &mut Document, chosen: &[usize]) -> Result<Reordered, Error> {
+        let nowhere = Places { old: 0..0, now: 0..0 };
+        Ok(match self.with_other_halves(chosen) {
+            Ok(all) if all.len() == chosen.len() || self.is_whole(document, &all, &nowhere)? => {
+                Reordered::Passages(all)
+            }
+            Ok(_) => Reordered::Entangled,
+            Err(refusal) => refusal,
+        })
+    }
+
+    fn is_whole(&self, document: &mut Document, chosen: &[usize], clause: &Places) -> Result<bool, Error> {
+        let edits = document.history.passage_edits(chosen.iter().map(|&index| &self.passages[index].id))?;
+        let result = document.lines_without(Target { run: self.run, edits, own: false });
+        Ok(self.states.leaves_clauses_whole(&result, clause, self.passages))
+    }
+}
+
+impl Document {
+    /// `passages` is the run's redline.
+    pub fn reordering<'a>(&mut self, run: RunId, passages: &'a [Passage]) -> Result<Reordering<'a>, Error> {
+        let run = self.find_edit_run(run)?;
+        let old = self.lines_without(Target::whole(run));
+        let deleted = passages.iter().map(|it| self.deleted_by(it, &old)).collect::<Result<Vec<_>, _>>()?;
+        let mut states = States::new(old, Lines::new(self.view()));
+        let has_shifted = states.has_shifted();
+        states.pair_alike(has_shifted);
+        states.pair_rewritten(has_shifted);
+        let mut gone = states.gone().into_iter().collect();
+        passages.iter().zip(&deleted).for_each(|(passage, deleted)| states.pair_replaced(passage, deleted, &mut gone));
+        states.pair_headings();
+        Ok(Reordering { run, passages, deleted, states })
     }
 
     fn lines_without(&mut self, target: Target) -> Lines {
@@ -114,17 +165,18 @@ impl Document {
 }
 
 /// The text without the run and the present one, each with its outline and heads.
-struct States {
-    old: Lines,
+pub(super) struct States {
+    pub old: Lines,
     old_outline: Vec<Clause>,
     old_heads: Vec<Head>,
-    now: Lines,
+    pub now: Lines,
     outline: Vec<Clause>,
     heads: Vec<Head>,
+    pub alike: Vec<Likeness>,
 }
 
 /// A clause's characters in the two states. It may be missing in one.
-struct Places {
+pub(super) struct Places {
     old: Range<usize>,
     now: Range<usize>,
 }
@@ -137,7 +189,7 @@ struct Placed {
 }
 
 /// How much of a passage is in a clause.
-enum Share {
+pub(super) enum Share {
     All,
     Some,
     None,
@@ -169,7 +221,8 @@ impl States {
                 heads.entry(line).or_insert(Head { line, ..alike }).opens = true;
             }
         }
-        let mut states = Self { old, old_outline, old_heads, now, outline, heads: heads.into_values().collect() };
+        let heads = heads.into_values().collect();
+        let mut states = Self { old, old_outline, old_heads, now, outline, heads, alike: Vec::new() };
         states.mend_depths();
         states
     }
@@ -212,16 +265,42 @@ impl States {
         }
     }
 
+    /// Two heads that read alike are one, wherever they stand, and whichever line had their place.
+    fn pair_alike(&mut self, has_shifted: bool) {
+        let (old, now) = (&self.old, &self.now);
+        // Where numbers have shifted, a new one is no sign of a new clause.
+        let is_suspect = |x, y| {
+            let is_alone = || old.line_in(x, now).is_none() && now.line_in(y, old).is_none();
+            !old.number(x).is_empty()
+                && !now.number(y).is_empty()
+                && (has_shifted || old.number(x) == now.number(y))
+                && is_alone()
+        };
+        self.alike = likeness::find(old, now, is_suspect);
+        let mut heads: BTreeMap<usize, Head> = self.heads.iter().map(|it| (it.line, *it)).collect();
+        let opening = |line| head_at(&self.old_heads, line).filter(|&it| self.old_heads[it].opens);
+        let pairs: BTreeMap<usize, usize> = (self.alike.iter().filter(|it| it.is_sure))
+            .filter(|it| !now.number(it.now).is_empty() || heads.get(&it.now).is_some_and(|head| head.opens))
+            .filter_map(|it| Some((opening(it.old)?, it.now)))
+            .collect();
+        heads.values_mut().for_each(|head| head.old = head.old.filter(|it| !pairs.contains_key(it)));
+        for (&index, &line) in &pairs {
+            let head = heads.entry(line).or_insert(Head { line, ..self.old_heads[index] });
+            (head.opens, head.old) = (true, Some(index));
+        }
+        self.heads = heads.into_values().collect();
+        self.mend_depths();
+    }
+
     /// Finds the heads that are gone among those that the run wrote under the same parent. Two are one if they have one
     /// label, or share most words and the old label has passed to another. Where labels have shifted, it takes both.
-    fn pair_rewritten(&mut self) {
+    fn pair_rewritten(&mut self, has_shifted: bool) {
         let mut gone = self.gone();
         let written: Vec<usize> =
             (0..self.heads.len()).filter(|&it| self.heads[it].opens && self.heads[it].old.is_none()).collect();
         if gone.len() * written.len() > MOST_PAIRS {
             return;
         }
-        let has_shifted = self.has_shifted();
         let labels: FxHashSet<&[char]> = self.heads.iter().map(|head| self.now.label(head.line)).collect();
         let (old_parents, parents) = (self.old.parents(&self.old_heads), self.now.parents(&self.heads));
         let old_words: BTreeMap<_, _> =
@@ -265,6 +344,34 @@ impl States {
         }
     }
 
+    /// Failing that too, a head stands for the one that stood over the first line under it.
+    fn pair_headings(&mut self) {
+        let mut gone: FxHashSet<usize> = self.gone().into_iter().collect();
+        let alike: FxHashMap<usize, usize> =
+            self.alike.iter().filter(|it| it.is_sure).map(|it| (it.now, it.old)).collect();
+        let (old_parents, parents) = (self.old.parents(&self.old_heads), self.now.parents(&self.heads));
+        let next =
+            |lines: &Lines, line| (line + 1..lines.count()).find(|&it| lines.trim(lines.span(it..it + 1)).is_some());
+        for (index, head) in self.heads.iter_mut().enumerate().rev().filter(|it| it.1.opens && it.1.old.is_none()) {
+            let Some(line) = next(&self.now, head.line).filter(|&line| parents[line] == Some(index)) else { continue };
+            let stays = || self.now.line_in(line, &self.old).filter(|_| self.now.stays_mostly(line, &self.old));
+            let Some(source) = alike.get(&line).copied().or_else(stays) else { continue };
+            let is_above = |old: &usize| next(&self.old, self.old_heads[*old].line) == Some(source) && gone.remove(old);
+            head.old = old_parents[source].filter(is_above);
+        }
+    }
+
+    /// Two lines that are one, with their clauses if they are heads.
+    pub fn places_of(&self, Likeness { old, now, .. }: Likeness) -> Places {
+        let heads = head_at(&self.old_heads, old).zip(head_at(&self.heads, now));
+        match heads.filter(|&(old, now)| self.heads[now].opens && self.heads[now].old == Some(old)) {
+            Some((old, now)) => {
+                Places { old: self.old.section(&self.old_heads, old), now: self.now.section(&self.heads, now) }
+            }
+            None => Places { old: self.old.span(old..old + 1), now: self.now.span(now..now + 1) },
+        }
+    }
+
     /// A name that the present outline lacks is looked up in the old one.
     fn find(&self, name: &str) -> Option<Places> {
         let head = |lines: &Lines, outline, heads: &[Head]| {
@@ -293,9 +400,21 @@ impl States {
         })
     }
 
+    /// New paragraphs that were `moved` with a clause are part of it, also where they now read as the close of its list.
+    fn add_carried(&self, clause: &mut Places, moved: Range<usize>) {
+        let Some(rest) = self.now.trim(clause.now.end..moved.end).filter(|_| clause.now.contains(&moved.start)) else {
+            return;
+        };
+        let lines = self.now.line_at(rest.start)..=self.now.line_at(rest.end - 1);
+        let is_new = self.now.find_in(rest, &self.old).all(|it| self.old.trim(it).is_none());
+        if is_new && !self.heads.iter().any(|it| it.opens && lines.contains(&it.line)) {
+            clause.now.end = moved.end;
+        }
+    }
+
     /// What a passage wrote counts where it is, and so does what it `deleted` from a line that is still there. A line that
     /// is mostly gone, or whose label is, counts where it was, and moved text at both places.
-    fn share(&self, clause: &Places, passage: &Passage, deleted: &[Range<usize>]) -> Share {
+    pub fn share(&self, clause: &Places, passage: &Passage, deleted: &[Range<usize>]) -> Share {
         let (mut inside, mut outside) = (false, false);
         let mut count = |range: &Range<usize>, clause: &Range<usize>| {
             inside |= range.start < clause.end && clause.start < range.end;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use retract_prose::{Clause, clause_number, is_line_end};
+use retract_prose::{Clause, clause_number, is_line_end, is_table_head};
 
 use crate::checkout::View;
 use crate::local::Slots;
@@ -68,11 +68,27 @@ impl Lines {
         &self.chars[self.span(line..line + 1)]
     }
 
+    pub fn is_table_head(&self, line: usize) -> bool {
+        let [own, next] = [line..line + 1, line + 1..self.count().min(line + 3)].map(|it| &self.chars[self.span(it)]);
+        let len = own.iter().map(|c| c.len_utf8()).sum();
+        own.contains(&'|') && is_table_head(&String::from_iter(own.iter().chain(next)), 0..len)
+    }
+
     /// A line up to the end of its number, or else its heading marks.
     pub fn label(&self, line: usize) -> &[char] {
         let chars = self.chars(line);
         let marks = || chars.iter().take(NUMBER_REACH).take_while(|&&c| c == '#').count();
         &chars[..clause_number(chars).map_or_else(marks, |number| number.end)]
+    }
+
+    /// A line's label, or a number such as `1.1.2` that is none because a small letter follows.
+    pub fn number(&self, line: usize) -> &[char] {
+        let chars = self.chars(line);
+        let blanks = chars.iter().take_while(|c| c.is_whitespace()).count();
+        let len = chars[blanks..].iter().take_while(|&&c| c.is_ascii_digit() || c == '.').count();
+        let is_number =
+            chars[blanks..][..len].contains(&'.') && chars.get(blanks + len).is_some_and(|c| c.is_whitespace());
+        &chars[..self.label(line).len().max(if is_number { blanks + len } else { 0 })]
     }
 
     /// What the labels of one list have in common.
