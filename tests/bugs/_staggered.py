@@ -1,4 +1,4 @@
-"""Backs up every peer in turn while machines are replaced, and restores that set and a whole one."""
+"""Backs up every peer in turn while machines are replaced, and restores sets of them."""
 
 import re
 
@@ -36,4 +36,3 @@ safe(OLD[0], 6)
 for peer in OLD:
     need(cli(NEW[0], OPS, "drain", peer["machine"]).returncode == 0, "no drain")
 old = back_up(OLD, "late")
-(lacking, said), whole = restore("staggered", early + old), restore("whole", back_up(NEW, "late") + old)

@@ -1,8 +1,7 @@
 """Backups of every peer, made in turn while machines are replaced, together lack saved documents."""
 
-# open: staggered-backups
-
 from _operate import end
-from _staggered import lacking
+from _staggered import early, old, restore
 
-end(f"{lacking} documents are in no backup" if lacking else "")
+lacking, said = restore("staggered", early + old)
+end(f"{lacking} documents are in no backup, and restore says {said}" if lacking or said else "")

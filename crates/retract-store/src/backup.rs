@@ -8,7 +8,8 @@ use retract_text::{Change, Document, Version};
 use crate::backup_file::{Entry, Kind, Reader, Writer};
 use crate::files::Name;
 use crate::history::{LacksSome, Salvage};
-use crate::{Appends, Completion, Disk, DocKey, Error, Problem, Request, Store, Stored, files, index, record, view};
+use crate::record::{self, pack};
+use crate::{Appends, Completion, Disk, DocKey, Error, Problem, Request, Store, Stored, files, index, moved, view};
 
 /// The blob in which a restore leaves a backup's revocations for the peer.
 const REVOKED: &str = "revoked";
@@ -19,12 +20,13 @@ const APPEND_BYTES: usize = 1 << 20;
 pub struct Copied {
     pub documents: u64,
     pub operations: u64,
+    /// Copies that the peer had handed on. The two counts above leave them out.
+    pub moved: u64,
     /// Damage that was met in the folder, and documents that left it too soon. What could be read was copied.
     pub problems: Vec<String>,
     /// Damage in the folder that a restore has made good, as far as it can tell, or that a backup has lost nothing by.
     pub mended: Vec<String>,
-    /// Of a restore: documents that had left the backup's peer. One that moves while peers are backed up in turn can be in
-    /// no backup.
+    /// Of a restore: documents that had left the backup's peer. Each should be in it as a moved copy, or in another peer's.
     pub elsewhere: BTreeSet<DocKey>,
 }
 
@@ -45,7 +47,7 @@ pub fn backup_with_revocations(
     if !revoked.is_empty() {
         out.put(Kind::Revocations, DocKey::default(), &pack(revoked))?;
     }
-    let unseen = view::walk(disk, |doc, stored, summary| {
+    let mut unseen = view::walk(disk, |doc, stored, summary| {
         let (Salvage { document, loose }, problem) = stored.salvage();
         let problem = problem.or_else(|| lacks_some(summary, &document).then_some(Problem::Lost));
         copied.problems.extend(problem.map(|problem| format!("document {}: {problem}", files::hex(&doc))));
@@ -59,6 +61,22 @@ pub fn backup_with_revocations(
         }
         Ok(())
     })?;
+    // A copy is kept before it is dropped, so this later list has all that the walk came too late for.
+    for name in files::list(disk)? {
+        let Name::Moved { doc, .. } = name else { continue };
+        match moved::read(disk, &name) {
+            Ok(stored) => {
+                if let Some((document, _)) = stored.map(|it| it.rebuild()).filter(|(it, _)| it.operations() > 0) {
+                    copied.moved += 1;
+                    unseen.left.remove(&doc);
+                    out.put(Kind::Moved, doc, &document.save())?;
+                }
+            }
+            Err(cause) => copied.problems.push(format!(
+                "{name} cannot be read: {cause}. Other peers have that document now, so remove the file and back up every peer again"
+            )),
+        }
+    }
     let missed = |doc| format!("document {}: it moved to other peers before it was read", files::hex(doc));
     copied.problems.extend(unseen.left.iter().map(missed).chain(unseen.damage.open));
     copied.mended = [unseen.damage.unmet, unseen.damage.mended].concat();
@@ -72,12 +90,6 @@ pub fn backup_with_revocations(
 /// The revocations that restores have brought into a folder with these blobs.
 pub fn restored_revocations(blobs: &BTreeMap<String, Vec<u8>>) -> BTreeSet<String> {
     blobs.get(REVOKED).and_then(|bytes| unpack_names(bytes)).unwrap_or_default()
-}
-
-fn pack(items: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
-    let mut body = Vec::new();
-    items.into_iter().for_each(|item| record::put_change(&mut body, item.as_ref()));
-    body
 }
 
 fn unpack_names(bytes: &[u8]) -> Option<BTreeSet<String>> {
@@ -139,7 +151,7 @@ fn restore_revocations<D: Disk>(store: &mut Store<D>, bytes: &[u8]) -> Result<()
 }
 
 fn parse(kind: Kind, bytes: &[u8]) -> Result<Salvage, retract_text::Error> {
-    if kind == Kind::Document {
+    if kind != Kind::Loose {
         let document = Document::load(bytes)?;
         return document.verify().map(|()| Salvage { document, loose: Vec::new() });
     }
@@ -197,7 +209,8 @@ fn restore_document<D: Disk>(
         copied.problems.extend(damage);
     }
     copied.documents += u64::from(kind == Kind::Document);
-    copied.operations += operations;
+    copied.moved += u64::from(kind == Kind::Moved);
+    copied.operations += if kind == Kind::Moved { 0 } else { operations };
     Ok(())
 }
 

@@ -21,6 +21,8 @@ pub(crate) enum Kind {
     Revocations = 4,
     /// The keys of documents that have moved to other peers.
     Elsewhere = 5,
+    /// A document as it was when the peer handed it on.
+    Moved = 6,
 }
 
 pub(crate) struct Entry {
@@ -107,7 +109,7 @@ impl<R: Read> Reader<R> {
         else {
             return Ok(None);
         };
-        let kinds = [Kind::Document, Kind::End, Kind::Loose, Kind::Revocations, Kind::Elsewhere];
+        let kinds = [Kind::Document, Kind::End, Kind::Loose, Kind::Revocations, Kind::Elsewhere, Kind::Moved];
         let Some(kind) = kinds.into_iter().find(|known| *known as u8 == kind) else { return Ok(None) };
         let (head, body) = self.peek(ENTRY_HEADER_BYTES + len as usize)?.split_at(ENTRY_HEADER_BYTES);
         if body.len() as u64 != len || stored != checksum(&head[..ENTRY_HEADER_BYTES - 4], body) {

@@ -31,6 +31,11 @@ pub(crate) enum Name {
         doc: DocKey,
         generation: u64,
     },
+    /// A copy that was handed on, on that day since 1970.
+    Moved {
+        doc: DocKey,
+        day: u64,
+    },
     Blob(String),
     Span(Span),
     /// The one file that is being written. Jobs run one at a time.
@@ -57,6 +62,10 @@ impl Name {
                 let doc = u128::from_str_radix(doc, 16).ok()?.to_be_bytes();
                 Name::Snapshot { doc, generation: generation.parse().ok().filter(|it| (1..MAX_COUNT).contains(it))? }
             }
+            Some(("moved", rest)) => {
+                let (doc, day) = rest.split_once('-')?;
+                Name::Moved { doc: u128::from_str_radix(doc, 16).ok()?.to_be_bytes(), day: day.parse().ok()? }
+            }
             _ => Name::Unfinished,
         };
         (name.to_string() == text).then_some(name)
@@ -69,6 +78,7 @@ impl fmt::Display for Name {
             Name::Segment(number) => write!(f, "log-{number:010}"),
             Name::Witness(number) => write!(f, "witness-{number:010}"),
             Name::Snapshot { doc, generation } => write!(f, "doc-{}-{generation}", hex(doc)),
+            Name::Moved { doc, day } => write!(f, "moved-{}-{day}", hex(doc)),
             Name::Blob(name) => write!(f, "blob-{name}"),
             Name::Span(Span { first, last }) => write!(f, "span-{first}-{last}"),
             Name::Unfinished => f.write_str("unfinished"),
@@ -149,7 +159,7 @@ fn write_atomically<D: Disk>(
     disk.sync_names()
 }
 
-/// Writes a snapshot or a blob.
+/// Writes a snapshot, a moved copy or a blob.
 pub(crate) fn write_sealed(disk: &impl Disk, name: &Name, body: &[u8]) -> io::Result<()> {
     write_atomically(disk, name, |file| {
         write_gently(file, HEADER_BYTES as u64, body.chunks(FLUSH_BYTES))?;
@@ -201,7 +211,7 @@ pub(crate) fn move_aside(disk: &impl Disk, blob: &Name) -> io::Result<()> {
     disk.rename(&blob.to_string(), &free.expect("a folder has finitely many files"))
 }
 
-fn unseal(name: &Name, mut bytes: Vec<u8>) -> Option<Vec<u8>> {
+pub(crate) fn unseal(name: &Name, mut bytes: Vec<u8>) -> Option<Vec<u8>> {
     check_header(name, &bytes).ok().filter(|&whole| whole)?;
     let (body, stored) = bytes[HEADER_BYTES..].split_last_chunk()?;
     if *stored != checksum(name, body) {

@@ -15,7 +15,7 @@ use crate::index::{Appended, Entry, Note};
 use crate::reading::patiently;
 use crate::record::{self, Place};
 use crate::span::Shift;
-use crate::{Completion, Disk, DiskFile, DocKey, Stored, Ticket};
+use crate::{Completion, Disk, DiskFile, DocKey, Stored, Ticket, moved};
 
 #[derive(Debug)]
 pub struct Job {
@@ -52,6 +52,13 @@ pub(crate) enum Work {
     Retire {
         number: u64,
         shift: Shift,
+    },
+    Keep {
+        load: Load,
+        day: u64,
+    },
+    Expire {
+        before_day: u64,
     },
     SetAside(Vec<Name>),
     Remove(Name),
@@ -151,6 +158,11 @@ impl Job {
                 shift.store(disk)?;
                 remove(disk, &Name::Segment(*number)).map(|()| Outcome::Nothing)?
             }
+            Work::Keep { load, day } => {
+                moved::keep(disk, load.doc, *day, &load.run(disk)?.0)?;
+                Outcome::Answer(Completion::Kept { doc: load.doc })
+            }
+            Work::Expire { before_day } => moved::expire(disk, *before_day).map(|()| Outcome::Nothing)?,
             Work::SetAside(names) => files::set_aside(disk, names).map(|()| Outcome::Nothing)?,
             Work::Remove(name) => remove(disk, name).map(|()| Outcome::Nothing)?,
         })

@@ -18,6 +18,7 @@ mod job;
 mod log;
 mod memory;
 mod messages;
+mod moved;
 mod reading;
 mod record;
 mod recovery;

@@ -106,6 +106,12 @@ pub(crate) fn put_change(out: &mut Vec<u8>, change: &[u8]) {
     out.extend_from_slice(change);
 }
 
+pub(crate) fn pack(items: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
+    let mut body = Vec::new();
+    items.into_iter().for_each(|item| put_change(&mut body, item.as_ref()));
+    body
+}
+
 pub(crate) fn parse_changes(body: &[u8]) -> Option<Vec<Vec<u8>>> {
     let mut fields = Fields(body);
     let mut changes = Vec::new();

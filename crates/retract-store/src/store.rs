@@ -209,6 +209,11 @@ impl<D: Disk> Store<D> {
             Request::SetAside { doc } => {
                 self.staged_jobs.extend(self.index.get(&doc).map(|entry| Work::SetAside(entry.files(doc))))
             }
+            Request::Keep { doc, day } => {
+                let load = Load::new(doc, self.index.get(&doc).unwrap_or(&Entry::default()));
+                self.staged_jobs.push(Work::Keep { load, day });
+            }
+            Request::Expire { before_day } => self.staged_jobs.push(Work::Expire { before_day }),
             Request::Drop { doc } => {
                 if let Some(entry) = self.index.remove(&doc) {
                     self.log.put(Kind::Drop, doc, 0, |_| {});
@@ -414,7 +419,7 @@ fn replay(disk: &impl Disk, names: &[Name], has_lost_span: bool) -> Result<Repla
 fn is_litter(name: &Name, index: &Index) -> bool {
     match name {
         Name::Snapshot { doc, generation } => index.get(doc).is_none_or(|entry| entry.note.generation != *generation),
-        Name::Segment(_) | Name::Witness(_) | Name::Blob(_) | Name::Span(_) => false,
+        Name::Segment(_) | Name::Witness(_) | Name::Moved { .. } | Name::Blob(_) | Name::Span(_) => false,
         Name::Unfinished => true,
     }
 }

@@ -427,6 +427,23 @@ fn a_backup_names_the_documents_that_have_left_and_not_come_back() {
 }
 
 #[test]
+fn a_backup_holds_a_kept_copy_with_its_later_changes_and_names_one_that_is_damaged() {
+    let disk = MemoryDisk::default();
+    let mut replica = Replica::create(&disk);
+    replica.snapshot();
+    replica.run("agent", 7, 2, "60");
+    replica.store.submit(Request::Keep { doc: DOC, day: 5 });
+    replica.store.submit(Request::Drop { doc: DOC });
+    assert!(replica.store.settle().contains(&Completion::Kept { doc: DOC }));
+    drop(store_on(&disk));
+    assert_eq!(restored(&[&backed_up(&disk)]).unwrap().version(), replica.document.version());
+
+    let name = format!("moved-{}-5", "07".repeat(16));
+    disk.tamper(&name, |bytes| bytes[30] ^= 1);
+    assert!(backup(&disk, Vec::new()).unwrap().problems[0].starts_with(&name));
+}
+
+#[test]
 fn the_revocations_of_several_backups_add_up() {
     let disk = MemoryDisk::default();
     for name in ["eve", "mal"] {

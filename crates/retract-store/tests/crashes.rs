@@ -130,7 +130,7 @@ fn work(store: &mut Store<MemoryDisk>, disk: &MemoryDisk, model: &mut Model, rng
                         }
                         Completion::SnapshotWanted { doc } => store.submit(model.snapshot(doc)),
                         Completion::SnapshotStored { .. } => model.snapshots_stored += 1,
-                        Completion::BlobStored { .. } => unreachable!(),
+                        Completion::BlobStored { .. } | Completion::Kept { .. } => unreachable!(),
                         Completion::Blocked { .. } | Completion::Unblocked => {}
                         Completion::Failed { .. } => return,
                     }

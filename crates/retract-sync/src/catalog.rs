@@ -86,6 +86,7 @@ impl Replica {
         others.retain(|peer| *peer != cx.me);
         let other_homes = others.len();
         if role == CopyRole::Home {
+            self.has_stayed = true;
             others.extend(pins_of(cx.roster, &self.summary));
         }
         if role == CopyRole::Guest {
@@ -274,7 +275,7 @@ impl Node {
         let Note { summary, unsaved_changes, open_runs } = note.unwrap_or_default();
         let mut replica = Replica::empty();
         (replica.summary, replica.summary_is_old) = (summary.into_owned(), summary_is_old);
-        replica.summary.earlier = earlier;
+        (replica.summary.earlier, replica.has_stayed) = (earlier, true);
         replica.state = CopyState::new(match partial {
             true if listed.damaged => Condition::Damaged,
             true => Condition::Arriving,

@@ -1,20 +1,36 @@
 //! Giving up a copy. A guest offers its version to every home, and drops its copy only when each has said, since
 //! the copy and its placement last changed, that it is a home on the same ring and has that version on disk.
+//! A server first has its store keep the copy for backups.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use retract_store::Request;
 
 use crate::catalog::CopyRole;
 use crate::knowledge::Condition;
 use crate::placement::{Epoch, Peers};
 use crate::replica::{Context, DiskState, HOLD_MS, Replica};
 use crate::wire::Stamp;
-use crate::{DocId, Node, PeerId};
+use crate::{Action, DocId, Node, PeerId};
 
 /// An offer that is not met by then makes room for another, and comes round again.
 const OFFER_MS: u64 = 1_000;
 
 /// Most offers need no pull, and the homes limit those that do.
 const OFFERS_PER_PULL: usize = 4;
+
+/// For how many whole days backups hold a copy that was handed on. A set of backups must take no longer.
+const KEPT_DAYS: u64 = 7;
+const DAY_MS: u64 = 86_400_000;
+const EXPIRE_EVERY_MS: u64 = 3_600_000;
+
+/// A copy that the store has been asked to keep.
+struct Kept {
+    /// The replica's at that time.
+    altered: Stamp,
+    /// The last home's answer, which is taken up again when the store is done.
+    waiting: Option<(PeerId, Stamp, Epoch)>,
+}
 
 pub(crate) struct Offer {
     stamp: Stamp,
@@ -28,6 +44,10 @@ pub(crate) struct Handoffs {
     queue: VecDeque<DocId>,
     /// When each was made.
     offers: BTreeMap<DocId, u64>,
+    kept: BTreeMap<DocId, Kept>,
+    /// How many of those the store has yet to write.
+    keeping: usize,
+    expired_ms: u64,
 }
 
 impl Handoffs {
@@ -47,12 +67,18 @@ impl Node {
             self.agenda.handoffs.queue.push_back(doc);
         }
         self.make_offers(self.agenda.handoffs.queue.len());
+        if now_ms - self.agenda.handoffs.expired_ms.max(self.started_ms) >= EXPIRE_EVERY_MS {
+            self.agenda.handoffs.expired_ms = now_ms;
+            let before_day = (self.now.unix_ms / DAY_MS).saturating_sub(KEPT_DAYS);
+            self.actions.push_back(Action::Disk(Request::Expire { before_day }));
+        }
     }
 
     /// Looks at up to `limit` guests, and offers those that are ready while there is room.
     fn make_offers(&mut self, limit: usize) {
         for _ in 0..limit {
-            if self.agenda.handoffs.offers.len() >= OFFERS_PER_PULL * self.tuning.background_pulls
+            let keeping = if self.disk.failure.is_none() { self.agenda.handoffs.keeping } else { 0 };
+            if self.agenda.handoffs.offers.len().max(keeping) >= OFFERS_PER_PULL * self.tuning.background_pulls
                 || !self.gossip.joined
             {
                 return;
@@ -72,13 +98,44 @@ impl Node {
     /// A peer that takes itself for a home has on disk all that this one held at `stamp`.
     pub(crate) fn on_handed_over(&mut self, from: PeerId, doc: DocId, stamp: Stamp, epoch: Epoch) {
         // On a later ring, it may have told the homes there that it has nothing more for them.
-        if epoch == self.ring.epoch() && self.with(doc, |it, cx| it.on_offer_taken(cx, from, stamp)) == Some(true) {
+        if epoch == self.ring.epoch()
+            && self.with(doc, |it, cx| it.on_offer_taken(cx, from, stamp)) == Some(true)
+            && self.keep_for_backups(doc, (from, stamp, epoch))
+        {
             self.surveys.answering.remember_handed_on(self.now.steady_ms, doc, self.docs[&doc].summary.clone());
             self.agenda.handoffs.offers.remove(&doc);
             self.agenda.handoffs.known.remove(&doc);
+            self.agenda.handoffs.kept.remove(&doc);
             self.counters.handoffs += 1;
             self.drop_copy(doc);
             self.make_offers(1);
+        }
+    }
+
+    /// Says whether the copy can go now. A disk that does not work holds up no drain.
+    fn keep_for_backups(&mut self, doc: DocId, answer: (PeerId, Stamp, Epoch)) -> bool {
+        let Replica { has_stayed, altered, .. } = self.docs[&doc];
+        if !has_stayed || self.own_entry().is_laptop() {
+            return true;
+        }
+        let handoffs = &mut self.agenda.handoffs;
+        match handoffs.kept.get_mut(&doc) {
+            Some(Kept { waiting: Some(waiting), .. }) => *waiting = answer,
+            Some(kept) if kept.altered == altered => return true,
+            _ => {
+                handoffs.kept.insert(doc, Kept { altered, waiting: Some(answer) });
+                handoffs.keeping += 1;
+                self.actions.push_back(Action::Disk(Request::Keep { doc: doc.0, day: self.now.unix_ms / DAY_MS }));
+            }
+        }
+        self.disk.failure.is_some()
+    }
+
+    pub(crate) fn on_kept(&mut self, doc: DocId) {
+        let handoffs = &mut self.agenda.handoffs;
+        handoffs.keeping -= 1;
+        if let Some((from, stamp, epoch)) = handoffs.kept.get_mut(&doc).and_then(|kept| kept.waiting.take()) {
+            self.on_handed_over(from, doc, stamp, epoch);
         }
     }
 }

@@ -322,6 +322,7 @@ impl Node {
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
             Completion::BlobStored { name } if name == provenance::BLOB => self.on_evidence_stored(),
             Completion::BlobStored { .. } => {}
+            Completion::Kept { doc } => self.on_kept(DocId(doc)),
             Completion::SnapshotStored { doc, through } => self.on_snapshot_stored(DocId(doc), through),
             Completion::Failed { reason } => {
                 self.disk.is_broken = true;

@@ -47,6 +47,8 @@ pub(crate) struct Replica {
     pub summary_is_old: bool,
     pub state: CopyState,
     pub role: CopyRole,
+    /// It has been a home's copy, or is from before the start. Any other is only passing through to its homes.
+    pub has_stayed: bool,
     /// The other homes, then the pins.
     pub others: Peers,
     pub other_homes: usize,
@@ -127,6 +129,7 @@ impl Replica {
             summary_is_old: false,
             state: CopyState::new(Condition::Arriving),
             role: CopyRole::Guest,
+            has_stayed: false,
             others: Peers::new(),
             other_homes: 0,
             part: Part::Nothing,

@@ -1,5 +1,7 @@
 //! Placement, repair, joining and draining.
 
+mod backups;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_store::MemoryDisk;

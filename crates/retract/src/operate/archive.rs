@@ -40,6 +40,7 @@ impl Backup {
         let copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
             .with_context(|| format!("cannot back up to {path}"))?;
         println!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
+        report_moved(copied.moved);
         report_unneeded(&copied.mended);
         report(&copied.problems, "the backup holds only what could be read")
     }
@@ -96,25 +97,26 @@ fn report_missing(docs: &BTreeSet<DocKey>) {
         let (amount, more) = (count(docs.len(), "document"), if docs.len() > NAMED { ", ..." } else { "" });
         eprintln!("warning: this folder lacks {amount} that had moved to other peers: {}{more}", named.join(", "));
         eprintln!(
-            "If it now has every peer's backup, they moved while those were made. Restore an earlier or later set too."
+            "If it now has every peer's backup, those were made too far apart. Restore an earlier or later set too."
         );
     }
 }
 
-fn restore_file(path: &Path, store: &mut Store<Folder>, moved: &mut BTreeSet<DocKey>) -> Result<()> {
+fn restore_file(path: &Path, store: &mut Store<Folder>, named: &mut BTreeSet<DocKey>) -> Result<()> {
     let file = File::open(path)?;
     let mut from = PastErrors::new(&file, file.metadata()?.len());
     let restored = retract_store::restore_with_summaries(&mut from, store, Node::stored_version);
     if let Some(cause) = from.unread {
         eprintln!("{}: a part of it cannot be read: {cause}", path.display());
     }
-    let Copied { documents, operations, problems, mended, elsewhere } = restored?;
-    moved.extend(elsewhere);
+    let Copied { documents, operations, moved, problems, mended, elsewhere } = restored?;
+    named.extend(elsewhere);
     for damage in mended {
         eprintln!("{damage}; the backup has replaced it, and its old files are kept as damaged-*");
     }
     report(&problems, "the backup was added, but does not make up for the damage in the folder")?;
     println!("Restored {} from {}.", amount(documents, operations), path.display());
+    report_moved(moved);
     Ok(())
 }
 
@@ -146,6 +148,12 @@ impl Verify {
 
 fn amount(documents: u64, operations: u64) -> String {
     format!("{} with {}", count(documents, "document"), count(operations, "operation"))
+}
+
+fn report_moved(moved: u64) {
+    if moved > 0 {
+        println!("It also holds {} that the peer had lately handed on to others.", count(moved, "document"));
+    }
 }
 
 fn report_unneeded(damage: &[String]) {
