@@ -4,14 +4,26 @@ Found by a tester of the operator's tools. Six machines joined three, the new on
 
 **Cause.** A backup knows only its own folder. A document can arrive after one peer's backup and leave before another's.
 
-**Fix.** A backup names the documents whose drop is in the log, and `restore` warns of those that the folder lacks at its end. The manual says when to take a set, and how to check one.
+**First try.** A backup names the documents whose drop is in the log, and `restore` warns of those that the folder lacks at its end. That brought none back.
+It stays, for sets that take longer than the fix allows.
 
-**Ruled out.** Comparing the rings of the backups. All nine can have the same ring while the documents are still on their way.
+**Fix.** Before a server drops a copy, its store writes that to a `moved-` file, and only then is the drop logged. Backups hold those files, and the peer removes them after seven days.
+Every saved change is on a server that has been a home. So whichever held it when a set began has it at its own turn, in its log or in such a file.
+A new document that only passes through on its way to its homes is not kept, so plain load writes none.
 
-**Tests.** `a_backup_names_the_documents_that_have_left_and_not_come_back`, `operate_backups_miss_moving_documents.py`.
+**Ruled out.**
 
-**Cost.** A new kind of entry, of 16 bytes a document. Restoring only some peers' backups warns too, so the exit status stays 0.
-The set still lacks the documents. Nothing names one whose old peers have no backup in the set, or have since written a whole log, about 96 MiB.
+| Idea | Why not |
+| --- | --- |
+| Comparing the rings of the backups | All nine can have the same ring while the documents are still on their way. |
+| Failing a backup while its peer's ring is not settled | A whole drain fits between two backups, and both peers are then settled. |
+| Failing it if the peer has dropped a copy lately | It cannot know when its set began, so each join would stop all backups for as long as a set may take. |
+| Keeping a copy until the peer's next backup | `backup` only reads the folder, and a peer that is never backed up would keep all for ever. |
 
-**Still open,** since naming the documents does not bring them back: `operate_staggered_backups_lack_documents.py`. A peer would have to keep what it has handed on
-until every new home has been backed up, which it cannot know, or `backup` would have to fetch such documents from the cluster. Neither was built.
+**Tests.** `membership::backups` among the stories of retract-sync, with a random judge of joins, drains and restarts between backups.
+`a_backup_holds_a_kept_copy_with_its_later_changes_and_names_one_that_is_damaged`, `operate_staggered_backups_lack_documents.py`.
+`operate_backups_miss_moving_documents.py` now removes the `moved-` files first, and checks the warning as before.
+
+**Cost.** Two fsyncs for each copy that moves. A join frees the old servers' disks a week later, and their backups stay as large until then.
+A document that moves back and forth leaves a file for each day. A new kind of entry in a backup.
+A server whose disk has failed or hangs does not wait for the file, so that its drain still ends.

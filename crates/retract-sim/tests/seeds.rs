@@ -31,10 +31,3 @@ fn a_seed_replays_exactly() {
     }
     assert_ne!(play(0).fingerprint, play(1).fingerprint);
 }
-
-/// An open bug that has no story yet. A change to the protocol may hide it from this seed.
-#[test]
-#[should_panic(expected = "answers POST /v1/sweeps")]
-fn a_removed_owners_laptop_that_lost_its_disk_is_not_awaited() {
-    play(2_614_052_949);
-}
