@@ -2,7 +2,6 @@
 that document. The laptop comes online, and stays awaited.
 """
 
-# open, shows sometimes: removal-drops-awaited-edit
 # needs: time
 
 import subprocess

@@ -36,7 +36,7 @@ struct Note<'a> {
     open_runs: bool,
 }
 
-/// Follows the [`Note`], unless an earlier release wrote that. [`Replica::lasting_bound_of_saved`] may follow it.
+/// Follows the [`Note`], unless an earlier release wrote that.
 #[derive(Default, Serialize, Deserialize)]
 struct Postscript {
     /// What the document takes in memory.
@@ -163,8 +163,7 @@ impl Replica {
         let note = Note { summary: Cow::Borrowed(summary), unsaved_changes, open_runs };
         let earlier = summary.earlier.clone();
         let postscript = Postscript { weight: self.weight(cx), has_unsaved_pin: self.is_saving_its_pin(), earlier };
-        let stored = (note, postscript, self.lasting_bound_of_saved());
-        postcard::to_extend(&stored, vec![NOTE_FORMAT]).expect("a vector takes any length")
+        postcard::to_extend(&(note, postscript), vec![NOTE_FORMAT]).expect("a vector takes any length")
     }
 
     pub fn store_summary(&mut self, cx: &mut Context) {
@@ -264,8 +263,7 @@ impl Node {
     pub(crate) fn recover_entry(&mut self, listed: Listed) {
         let (doc, listed) = (DocId(listed.doc), self.recover_damage(listed));
         let (note, rest) = listed.summary.as_deref().and_then(take_note).unzip();
-        let (postscript, rest) = rest.and_then(|bytes| postcard::take_from_bytes(bytes).ok()).unzip();
-        let saved_at_most: Option<Version> = rest.and_then(|bytes| postcard::from_bytes(bytes).ok()?);
+        let postscript = rest.and_then(|bytes| postcard::from_bytes(bytes).ok());
         // An earlier release merged changes of access by other rules.
         let is_of_this_release = postscript.is_some();
         let Postscript { weight, has_unsaved_pin, earlier } = postscript.unwrap_or_default();
@@ -284,8 +282,7 @@ impl Node {
         self.knowledge.unread.extend(summary_is_old.then_some(doc));
         self.docs.insert(doc, replica);
         self.twins.insert(doc);
-        self.with(doc, |replica, cx| replica.recover_unsaved(cx, unsaved_changes));
-        self.with(doc, |replica, _| replica.recover_bound_of_saved(saved_at_most.filter(|_| !summary_is_old)));
+        self.with(doc, |replica, cx| replica.recover_unsaved(cx, unsaved_changes, &replica.summary.version.clone()));
         if has_unsaved_pin {
             self.with(doc, |replica, _| replica.note_unsaved_pin());
         }

@@ -14,7 +14,7 @@
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `creations`, `names` |
 //! | Which clocks are off | | `clocks` |
-//! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `runs` |
+//! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `bounds`, `runs` |
 //! | Finding what is missing | | `anti_entropy`, `lags`, `catch_up`, `handoff` |
 //! | Fetching it | `pull`, `transfer`, `merge`, `serve` | `exchanges` |
 //! | What a copy is known to have, and so what may be claimed | `knowledge` |
@@ -27,6 +27,7 @@ mod actions;
 mod agenda;
 mod anti_entropy;
 mod authors;
+mod bounds;
 mod bulk;
 mod catalog;
 mod catch_up;

@@ -7,6 +7,7 @@ use retract_store::{Completion, Recovered, Request};
 use crate::actions::Actions;
 use crate::agenda::{Agenda, Index};
 use crate::anti_entropy::Digests;
+use crate::bounds;
 use crate::bulk::Subject;
 use crate::clocks::Clocks;
 use crate::contacts::Contacts;
@@ -112,6 +113,9 @@ impl Node {
         };
         node.clock = Clock::starting_at(node.random() >> 9);
         recovered.docs.into_iter().for_each(|listed| node.recover_entry(listed));
+        if me.owner.is_some() {
+            node.recover_bounds(&recovered.blobs);
+        }
         retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
         node.roster.is_founded |= founds;
         node.recover_doubts(&recovered.blobs);
@@ -229,6 +233,7 @@ impl Node {
     /// Does what replicas have asked for that concerns more than themselves.
     fn follow_agenda(&mut self) {
         self.advance_woken();
+        self.store_bounds();
         self.start_waiting_loads();
         if self.agenda.lags.due {
             self.start_background_pulls();
@@ -321,6 +326,7 @@ impl Node {
             Completion::SnapshotWanted { doc } => _ = self.with(DocId(doc), Replica::want_snapshot),
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
             Completion::BlobStored { name } if name == provenance::BLOB => self.on_evidence_stored(),
+            Completion::BlobStored { name } if name == bounds::BLOB => self.on_bounds_stored(),
             Completion::BlobStored { .. } => {}
             Completion::Kept { doc } => self.on_kept(DocId(doc)),
             Completion::SnapshotStored { doc, through } => self.on_snapshot_stored(DocId(doc), through),
@@ -425,9 +431,7 @@ impl Node {
             DocMessage::Slice(slice) => self.on_slice(from, doc, slice),
             DocMessage::Absent { stamp, homes, twin } => self.on_absent(from, doc, stamp, homes, twin),
             DocMessage::Refused { stamp } => self.on_refused(from, doc, stamp),
-            DocMessage::AskExcuse { stamp, saved, is_guess } => {
-                self.on_ask_excuse(from, doc, stamp, (&saved, is_guess))
-            }
+            DocMessage::AskExcuse { stamp, saved, held } => self.on_ask_excuse(from, doc, stamp, [&saved, &held]),
             DocMessage::Excused { stamp } => self.on_shown(from, doc, stamp),
             DocMessage::BarredPin { laptop, is_released } => self.on_barred_pin(from, doc, laptop, is_released),
             DocMessage::Warm => _ = self.document(doc),

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use retract_text::Version;
 use smallvec::SmallVec;
 
+use crate::bounds::Bounds;
 use crate::placement::Epoch;
 use crate::replica::{Replica, Wait};
 use crate::wire::{DocMessage, Stamp};
@@ -31,6 +32,7 @@ pub(crate) struct Saving {
     pub owed: VecDeque<(u64, PeerId, DocId, DocMessage<'static>)>,
     /// `Confirm`s that name changes which have yet to arrive, perhaps of a document that has no replica here.
     pub unmet: BTreeMap<(DocId, PeerId), (Stamp, Version)>,
+    pub bounds: Bounds,
 }
 
 impl Saving {

@@ -172,8 +172,8 @@ pub(crate) enum DocMessage<'a> {
     AskExcuse {
         stamp: Stamp,
         saved: Version,
-        /// It has crashed and cannot tell, so `saved` is all that it holds.
-        is_guess: bool,
+        /// All that it holds. After damage, that can be less.
+        held: Version,
     },
     /// The answer, if the homes lack none of that.
     Excused {

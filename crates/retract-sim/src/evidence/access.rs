@@ -43,15 +43,6 @@ impl World {
         self.evidence.access.removals.insert((doc, author.to_owned()), version);
     }
 
-    /// The laptop has a change that no server has, in a document that its owner is out of. After a crash it cannot tell if that was saved.
-    pub(super) fn has_barred_changes(&self, laptop: &Peer) -> bool {
-        let is_owner = |author: &String| laptop.config.me.owner.as_ref() == Some(author);
-        self.evidence.access.removals.keys().filter(|(_, author)| is_owner(author)).any(|&(doc, _)| {
-            let version = laptop.durable(doc).version();
-            self.peers.iter().filter(|it| it.is_lasting_server()).all(|server| !server.durable(doc).holds(&version))
-        })
-    }
-
     pub(super) fn judge_revocation(&mut self, exchange: &Exchange) {
         // Only a whole token tells the judge what to watch for.
         let Some(token) = exchange.request.body["token"].as_str().filter(|token| token.contains('.')) else { return };

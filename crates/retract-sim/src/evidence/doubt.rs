@@ -71,8 +71,7 @@ impl World {
     }
 
     /// Notes each laptop that has had time to show its copies after every stop of a server so far: it has been in reach of
-    /// all that run, and the one machine that may not has been off for so long that its visitors were released. One with
-    /// barred changes cannot show that copy.
+    /// all that run, and the one machine that may not has been off for so long that its visitors were released.
     pub fn note_calm(&mut self) {
         let servers = (0..self.peers.len()).filter(|&it| !self.peers[it].is_laptop());
         let (running, off): (Vec<_>, Vec<_>) = servers.partition(|&it| self.peers[it].process.is_some());
@@ -84,7 +83,7 @@ impl World {
             let since = pairs.map(|(one, other)| self.in_reach_since(one, other)).max().unwrap_or(u64::MAX);
             let wait = SETTLING + if off.is_empty() { 0 } else { RELEASE };
             let is_due = since.saturating_add(wait).max(released_us + SETTLING) <= self.now;
-            if off_machines.len() < 2 && is_due && !self.has_barred_changes(&self.peers[laptop]) {
+            if off_machines.len() < 2 && is_due {
                 self.peers[laptop].calm_us = self.now - SETTLING;
             }
         }

@@ -6,10 +6,11 @@
 
 use std::collections::VecDeque;
 
-use retract_text::{Head, Version};
+use retract_text::{Document, Head, Version};
 use smallvec::{SmallVec, smallvec};
 
 use super::{Context, Replica};
+use crate::bounds::{Confirmed, joined};
 use crate::catalog::CopyRole;
 use crate::ids::all_peers_of;
 use crate::saving::Confirmer;
@@ -47,6 +48,8 @@ struct Unsaved {
 struct Backlog {
     count: u64,
     newest: Stamp,
+    /// On a laptop: has them all, and nothing that came after `newest`.
+    heads: Version,
     /// With the time of what it has confirmed.
     first_home: Option<(Confirmer, Stamp)>,
     since_ms: u64,
@@ -60,13 +63,11 @@ pub(super) struct Pending {
     asked_ms: u64,
     /// This laptop's pin is among the changes.
     has_pin: bool,
-    /// On a laptop that has not crashed since: no change beyond this has been saved from here.
-    saved_at_most: Option<Version>,
 }
 
 impl Backlog {
     fn since(since_ms: u64) -> Self {
-        Self { count: 0, newest: 0, first_home: None, since_ms }
+        Self { count: 0, newest: 0, heads: Version::default(), first_home: None, since_ms }
     }
 }
 
@@ -92,26 +93,23 @@ impl Pending {
         self.recent.binary_search_by_key(&stamp, |change| change.stamp).ok()
     }
 
-    fn note_saved(&mut self, heads: &[Head]) {
-        if let Some(saved) = &mut self.saved_at_most {
-            let is_behind = |old: &&Head| heads.iter().any(|new| new.run == old.run && new.seq > old.seq);
-            *saved = saved.heads().iter().chain(heads).filter(|head| !is_behind(head)).copied().collect();
-        }
-    }
-
-    fn fold_abandoned(&mut self, now_ms: u64) {
+    fn fold_abandoned(&mut self, now_ms: u64, bounded: Option<&Document>) {
         let abandoned = |change: &mut Unsaved| {
             change.waits.is_empty() && !change.confirmed && now_ms - change.since_ms >= CONFIRM_AFTER_MS
         };
         while let Some(change) = self.recent.pop_front_if(abandoned) {
-            self.fold(&change);
+            self.fold(&change, bounded);
         }
     }
 
-    fn fold(&mut self, change: &Unsaved) {
+    /// `bounded` is the document, if this peer keeps a bound of what it has saved of it.
+    fn fold(&mut self, change: &Unsaved, bounded: Option<&Document>) {
         if change.written {
             let older = self.older.get_or_insert(Backlog::since(change.since_ms));
             (older.count, older.newest) = (older.count + change.heads.len() as u64, change.stamp);
+            if bounded.is_some() {
+                older.heads = joined(&older.heads, &change.heads, bounded);
+            }
         }
     }
 }
@@ -137,27 +135,6 @@ impl Replica {
         Some((pending.since_ms()?, pending.count())).filter(|(_, count)| *count > 0)
     }
 
-    /// Has every change that this laptop has called saved, and as few others as it can tell.
-    pub fn saved_at_most(&self) -> &Version {
-        self.pending().and_then(|pending| pending.saved_at_most.as_ref()).unwrap_or(&self.summary.version)
-    }
-
-    /// Whether it has unsaved changes, and no longer knows which.
-    pub fn has_lost_bound_of_saved(&self) -> bool {
-        self.pending().is_some_and(|pending| pending.saved_at_most.is_none())
-    }
-
-    /// The bound for the disk, unless a client may be told of another save before anything is written again.
-    pub fn lasting_bound_of_saved(&self) -> Option<Version> {
-        self.pending().filter(|pending| pending.recent.is_empty())?.saved_at_most.clone()
-    }
-
-    pub fn recover_bound_of_saved(&mut self, bound: Option<Version>) {
-        if let Some(pending) = self.pending_mut() {
-            pending.saved_at_most = bound;
-        }
-    }
-
     /// Such a document must stay in memory: a reload could find its changes damaged, and a `Confirm` of what is
     /// left would then be taken to cover them.
     pub(super) fn has_recent_unsaved(&self) -> bool {
@@ -174,21 +151,23 @@ impl Replica {
         true
     }
 
-    /// After a start: so many more changes on this disk are not known to be saved.
-    pub fn recover_unsaved(&mut self, cx: &mut Context, count: u64) {
+    /// After a start or a load: so many more changes on this disk are not known to be saved. `held` is all that it has.
+    pub fn recover_unsaved(&mut self, cx: &mut Context, count: u64, held: &Version) {
         if count > 0 {
-            let pending = self.ongoing().pending.get_or_insert_default();
-            pending.saved_at_most = None;
-            let older = pending.older.get_or_insert(Backlog::since(cx.now.steady_ms));
+            let older =
+                self.ongoing().pending.get_or_insert_default().older.get_or_insert(Backlog::since(cx.now.steady_ms));
             (older.count, older.newest) = (older.count + count, cx.clock.stamp());
+        }
+        if let Some(older) = self.pending_mut().and_then(|pending| pending.older.as_mut()) {
+            older.heads = held.clone();
         }
     }
 
-    /// Ends every wait without an answer. The changes still count as unsaved.
+    /// Ends every wait without an answer. The changes still count as unsaved, and the next load names them.
     pub(super) fn abandon_saves(&mut self, cx: &mut Context) {
         let Some(pending) = self.pending_mut() else { return };
         while let Some(change) = pending.recent.pop_front() {
-            pending.fold(&change);
+            pending.fold(&change, None);
             for wait in change.waits {
                 cx.agenda.saving.waits.remove(&wait);
                 cx.finish(wait.1, Err(Error::Busy("it is reading the document again")));
@@ -201,14 +180,7 @@ impl Replica {
         let (stamp, appended, since_ms) = (cx.clock.stamp(), self.appended, cx.now.steady_ms);
         let (heads, waits) = (smallvec![head], SmallVec::new());
         let change = Unsaved { stamp, heads, appended, since_ms, written, first_home: None, confirmed: false, waits };
-        // A laptop's summary is brought up to date with each save.
-        let is_first = !self.is_saving() && cx.is_on_laptop() && self.is_sound();
-        let saved_at_most = is_first.then(|| self.summary.version.clone());
-        self.ongoing()
-            .pending
-            .get_or_insert_with(|| Pending { saved_at_most, ..Pending::default() })
-            .recent
-            .push_back(change);
+        self.ongoing().pending.get_or_insert_default().recent.push_back(change);
         stamp
     }
 
@@ -271,15 +243,13 @@ impl Replica {
             let first = older.first_home.replace((home, stamp)).filter(|(_, stamp)| older.newest < *stamp);
             older.newest < stamp && home.completes(first.map(|(first, _)| first), needs_two)
         };
-        let had_backlog = pending.older.take_if(is_saved).is_some();
-        pending.saved_at_most.take_if(|_| had_backlog);
+        let backlog = pending.older.as_mut().and_then(|it| is_saved(it).then(|| (it.newest, it.heads.clone())));
         let covered = pending.recent.iter().map(|change| change.stamp).take_while(|other| *other < stamp);
         for stamp in covered.collect::<Vec<_>>() {
             self.on_stored(cx, home, stamp);
         }
-        self.forget_if_saved();
-        if had_backlog {
-            self.store_summary(cx);
+        if let Some((newest, heads)) = backlog {
+            self.bound_and_call_saved(cx, Confirmed::Backlog(newest), heads.heads());
         }
     }
 
@@ -293,25 +263,43 @@ impl Replica {
 
     /// Enough homes have the push with this stamp, so it is saved once it is durable here.
     pub fn end_saving(&mut self, cx: &mut Context, stamp: Stamp) {
-        let Some(pending) = self.pending_mut() else { return };
-        let Some(at) = pending.position(stamp) else { return };
-        let change = &mut pending.recent[at];
-        if change.appended > cx.disk.durable {
-            if !std::mem::replace(&mut change.confirmed, true) {
-                cx.agenda.saving.awaiting_disk.push((change.appended, cx.doc, stamp));
-            }
-            return;
+        let Some(change) = self.tracked(stamp) else { return };
+        let was_confirmed = std::mem::replace(&mut change.confirmed, true);
+        if change.appended <= cx.disk.durable {
+            let heads = change.heads.clone();
+            self.bound_and_call_saved(cx, Confirmed::Push(stamp), &heads);
+        } else if !was_confirmed {
+            cx.agenda.saving.awaiting_disk.push((change.appended, cx.doc, stamp));
         }
-        let change = pending.recent.remove(at).expect("it was just found");
-        pending.note_saved(&change.heads);
+    }
+
+    fn bound_and_call_saved(&mut self, cx: &mut Context, confirmed: Confirmed, heads: &[Head]) {
         if cx.is_on_laptop() {
-            self.refresh_summary(cx);
+            cx.raise_bound(confirmed, heads, self.loaded().map(|loaded| &loaded.document));
+        } else {
+            self.call_saved(cx, confirmed);
         }
-        for wait in change.waits {
-            cx.agenda.saving.waits.remove(&wait);
-            cx.finish(wait.1, Ok(Outcome::Saved(true)));
+    }
+
+    /// The only way in which a change stops counting as unsaved.
+    pub fn call_saved(&mut self, cx: &mut Context, confirmed: Confirmed) {
+        let Some(pending) = self.pending_mut() else { return };
+        match confirmed {
+            Confirmed::Push(stamp) => {
+                let change = pending.position(stamp).and_then(|at| pending.recent.remove(at));
+                for wait in change.into_iter().flat_map(|change| change.waits) {
+                    cx.agenda.saving.waits.remove(&wait);
+                    cx.finish(wait.1, Ok(Outcome::Saved(true)));
+                }
+                self.forget_if_saved();
+            }
+            Confirmed::Backlog(newest) => {
+                if pending.older.take_if(|older| older.newest == newest).is_some() {
+                    self.forget_if_saved();
+                    self.store_summary(cx);
+                }
+            }
         }
-        self.forget_if_saved();
     }
 
     fn forget_if_saved(&mut self) {
@@ -338,17 +326,13 @@ impl Replica {
     }
 
     pub fn chase_unsaved(&mut self, cx: &mut Context) {
-        let (now_ms, Some(pending)) = (cx.now.steady_ms, self.pending_mut()) else { return };
-        let had_recent = !pending.recent.is_empty();
-        pending.fold_abandoned(now_ms);
+        let Some(pending) = self.ongoing.as_mut().and_then(|ongoing| ongoing.pending.as_mut()) else { return };
+        let now_ms = cx.now.steady_ms;
+        pending.fold_abandoned(now_ms, self.loaded.as_ref().filter(|_| cx.is_on_laptop()).map(|it| &it.document));
         let Some(since_ms) = pending.since_ms() else { return self.forget_if_saved() };
         if now_ms - since_ms.max(pending.asked_ms) >= CONFIRM_AFTER_MS {
             pending.asked_ms = now_ms;
             self.ask_to_confirm(cx, None);
-        }
-        // From here on the bound outlasts a crash.
-        if had_recent && self.lasting_bound_of_saved().is_some() {
-            self.store_summary(cx);
         }
     }
 

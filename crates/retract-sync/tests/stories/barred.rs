@@ -169,7 +169,6 @@ fn nor_a_lost_disk_if_it_crashes_only_after_they_were_answered_as_unsaved() {
 }
 
 #[test]
-#[should_panic(expected = "open: removal-drops-awaited-edit")]
 fn a_saved_edit_on_a_removed_owners_crashed_laptop_is_awaited_if_a_disk_is_put_back_unnoticed() {
     let (mut cluster, doc) = office();
     let old = cluster.peer("ada").disk.durable_copy();
@@ -180,5 +179,5 @@ fn a_saved_edit_on_a_removed_owners_crashed_laptop_is_awaited_if_a_disk_is_put_b
     remove_lou_at_ben(&mut cluster, doc);
     cluster.start("laptop");
     cluster.pass(10_000);
-    assert!(!says_safe(&mut cluster, "ben"), "open: removal-drops-awaited-edit");
+    assert!(!says_safe(&mut cluster, "ben"));
 }

@@ -93,31 +93,22 @@ impl Node {
     /// On a laptop that the server has refused.
     pub(crate) fn ask_to_be_excused(&mut self, server: PeerId, doc: DocId) {
         if self.knowledge.losses.showing.as_ref().is_some_and(|showing| showing.docs.contains(&doc)) {
+            // The doubt that follows a restart is about a visit, and a laptop has kept its bound in every visit.
+            let is_after_loss = self.may_hold_only_copies(self.own_entry());
             self.with(doc, |replica, cx| {
                 replica.refresh_summary(cx);
-                let (stamp, saved) = (cx.clock.stamp(), replica.saved_at_most().clone());
+                let (stamp, held) = (cx.clock.stamp(), replica.summary.version.clone());
+                let saved = cx.agenda.saving.bounds.of(doc, &held, is_after_loss);
                 if !replica.summary_is_old {
-                    cx.tell(
-                        server,
-                        DocMessage::AskExcuse { stamp, saved, is_guess: replica.has_lost_bound_of_saved() },
-                    );
+                    cx.tell(server, DocMessage::AskExcuse { stamp, saved, held });
                 }
             });
         }
     }
 
-    pub(crate) fn on_ask_excuse(
-        &mut self,
-        laptop: PeerId,
-        doc: DocId,
-        stamp: Stamp,
-        (saved, is_guess): (&Version, bool),
-    ) {
-        // A guess takes in edits from after the removal, which no server will ever hold. So only a known loss makes it
-        // wait, and not the doubt that follows any restart.
-        let is_loss_known = self.knowledge.losses.is_unannounced
-            || self.member(laptop).is_some_and(|member| self.may_hold_only_copies(member));
-        if (is_guess && !is_loss_known) || self.holds(doc, saved) || self.unreleased_pins(doc).all(|it| it != laptop) {
+    /// Each of the `bounds` has all that the laptop has saved and could give back.
+    pub(crate) fn on_ask_excuse(&mut self, laptop: PeerId, doc: DocId, stamp: Stamp, bounds: [&Version; 2]) {
+        if bounds.iter().any(|bound| self.holds(doc, bound)) || self.unreleased_pins(doc).all(|it| it != laptop) {
             self.with(doc, |replica, cx| replica.confirm_when_durable(cx, laptop, DocMessage::Excused { stamp }));
         } else {
             // A summary knows only the latest changes.
