@@ -15,19 +15,32 @@ The bound alone would not do either: a removed owner's laptop that stays off wou
 
 **Tests.** `barred::*` and `replica_removal_drops_awaited_edit.py`.
 
-**Costs.** A laptop that crashes just after an edit loses its bound. If that edit is unsaved, and a loss or a restart comes before the release, it stays awaited although nothing may be lost. The simulator's judge allows that wait
-for any removed owner's laptop with a change that no server has. Three messages, and a field in the stored roster and in a stored summary. A home that misses both a new share and a second removal keeps its first release.
+**Costs.** Three messages, and a field in the stored roster. A home that misses both a new share and a second removal keeps its first release.
 
-A tester of the fix found that wait also after an upgrade, and after a clean stop while the edit waited. It is open, and no fix was tried: `operate_barred_laptop_is_awaited_in_vain.py`.
+## A laptop that had lost its bound was awaited for ever
 
-**That wait was far wider than it looked.** The checker of the promises found that after this fix the cluster stopped being Safe for good in all five seeds that it ran. Its laptop makes a late edit and is killed, and then any
-server's restart or loss made it awaited for ever. Two changes narrow that:
+Found by a tester of the fix, and by the checker of the promises.
 
-- A laptop stores its bound as soon as its last wait has ended, so only a crash during the wait loses it (`nor_a_lost_disk_if_it_crashes_only_after_they_were_answered_as_unsaved`).
-- One that has lost its bound waits only for an announced loss, and not for the doubt that follows a restart (`nor_do_they_hold_up_a_restart_that_comes_before_the_release_if_the_laptop_crashes`).
+**How it showed.** After a damaged or lost disk, a removed owner's laptop stayed awaited while it was online, and nothing saved was missing. The black-box check failed Y6 in all five seeds that it first ran.
 
-The second gives a part of the old bug back: a disk that is put back to a copy from the same run looks like a restart. That is open, with a marked story. Excusing every laptop without a bound was tried, and
-brought the whole of the old bug back. To end both, a laptop would have to store its bound before it says `saved`, which costs a write for each save. That was not built.
+**Cause.** The bound was in memory, and reached the disk only with a summary while nothing waited to be saved. After a crash, a stop during a wait, or an upgrade, the laptop answered with all that it held.
+That takes in edits from after the removal, which no server will ever hold.
 
-With both changes, three of nine seeds still end in that wait, after a damaged or lost disk. In one the last edit was answered 5 s before the laptop was killed, so a waiting pin or unpin may keep the bound off the disk too.
-Excusing every laptop without a bound passed all five seeds that it was given. It was not taken, since a silent loss is worse than a wait that an admin can end.
+**Tries.** Storing the summary as soon as the last wait ended left three of nine seeds failing. Excusing a laptop without a bound after a mere restart hid a disk that was put back. Excusing it always brought the whole of the first bug back.
+The summary is no place for the bound: the store drops one that comes while a snapshot is written, and gives no answer for it.
+
+**Fix.** `bounds.rs`. A laptop keeps the heads that it has called saved in a blob of its own, and stores that before a reply says `saved` or its count of unsaved changes falls. Both tries are gone.
+The bound no longer takes in unsaved changes that the laptop only received. The laptop also names all that it holds, in case damage has left it less than its bound.
+
+A folder of an earlier release has no bound, and its count of unsaved changes cannot stand in: after a crash that includes saved ones. So all that it holds at the upgrade counts as saved, and nothing later does.
+That part is asked about only after a loss. The doubt after a restart is about a visit, and visits began with this release.
+
+The first try had also refreshed a summary that still called a saved pin unsaved, so that a restarted laptop needed two homes. The summary is now stored when the pin is saved.
+
+**Tests.** `whenever_it_stops_it_is_awaited_for_what_it_called_saved_…` is a seeded judge of both sides. Also `a_saved_edit_on_a_removed_owners_crashed_laptop_…`, `nor_a_lost_disk_if_it_crashes_while_they_wait`,
+`edits_from_an_offline_spell_…`, `a_folder_without_a_bound_…` and `operate_barred_laptop_is_awaited_in_vain.py`. The simulator's judge no longer excuses this wait.
+
+**Costs.** A save on a laptop takes one more file write and two more fsyncs, in turn with its loads and snapshots. Saves that come meanwhile share the next write. The file has about 50 bytes for each document saved from there.
+A laptop that cannot write that file says `saved: false`. Servers are not affected. `AskExcuse` has changed.
+
+**Left.** An unsaved edit from before the upgrade, or from before damage to that file, looks like a saved one. It holds the laptop up if its owner is removed before it reaches a server, and a disk is lost before the pin is released.

@@ -284,6 +284,7 @@ impl Replica {
     /// The only way in which a change stops counting as unsaved.
     pub fn call_saved(&mut self, cx: &mut Context, confirmed: Confirmed) {
         let Some(pending) = self.pending_mut() else { return };
+        let (has_pin, mut had_backlog) = (pending.has_pin, false);
         match confirmed {
             Confirmed::Push(stamp) => {
                 let change = pending.position(stamp).and_then(|at| pending.recent.remove(at));
@@ -291,14 +292,13 @@ impl Replica {
                     cx.agenda.saving.waits.remove(&wait);
                     cx.finish(wait.1, Ok(Outcome::Saved(true)));
                 }
-                self.forget_if_saved();
             }
-            Confirmed::Backlog(newest) => {
-                if pending.older.take_if(|older| older.newest == newest).is_some() {
-                    self.forget_if_saved();
-                    self.store_summary(cx);
-                }
-            }
+            Confirmed::Backlog(newest) => had_backlog = pending.older.take_if(|it| it.newest == newest).is_some(),
+        }
+        self.forget_if_saved();
+        // The stored summary counts those as unsaved.
+        if had_backlog || (has_pin && !self.is_saving()) {
+            self.store_summary(cx);
         }
     }
 

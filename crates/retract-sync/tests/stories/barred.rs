@@ -1,6 +1,6 @@
 //! Taking a laptop's owner off a document drops no edit that was saved before, and leaves no wait without ground.
 
-use retract_store::MemoryDisk;
+use retract_store::{Disk, MemoryDisk};
 use retract_sync::*;
 
 use crate::cluster::{Cluster, Name};
@@ -135,29 +135,34 @@ fn a_removed_owners_laptop_that_stays_off_is_not_awaited_after_a_later_loss() {
 
 #[test]
 fn nor_do_they_hold_up_a_restart_that_comes_before_the_release_if_the_laptop_crashes() {
-    let (mut cluster, doc) = office();
-    cluster.isolate("laptop");
-    let change = cluster.append("laptop", doc, "lou", None, " Late.");
-    assert!(!cluster.is_saved("laptop", doc, change));
-    cluster.power_off("laptop");
-    SERVERS.into_iter().for_each(|name| cluster.power_off(name));
-    cluster.heal();
-    SERVERS.into_iter().for_each(|name| cluster.start(name));
-    cluster.pass(4_000);
-    remove_lou_at_ben(&mut cluster, doc);
-    assert!(!says_safe(&mut cluster, "ben"), "the restart has not had the laptop awaited");
-    cluster.start("laptop");
-    cluster.pass(4_000);
-    assert!(says_safe(&mut cluster, "ben"));
+    for has_bound in [true, false] {
+        let (mut cluster, doc) = office();
+        cluster.isolate("laptop");
+        let change = cluster.append("laptop", doc, "lou", None, " Late.");
+        assert!(!cluster.is_saved("laptop", doc, change));
+        cluster.power_off("laptop");
+        if !has_bound {
+            cluster.peer("laptop").disk.remove("blob-saved").unwrap();
+        }
+        SERVERS.into_iter().for_each(|name| cluster.power_off(name));
+        cluster.heal();
+        SERVERS.into_iter().for_each(|name| cluster.start(name));
+        cluster.pass(4_000);
+        remove_lou_at_ben(&mut cluster, doc);
+        assert!(!says_safe(&mut cluster, "ben"), "the restart has not had the laptop awaited");
+        cluster.start("laptop");
+        cluster.pass(4_000);
+        assert!(says_safe(&mut cluster, "ben"));
+    }
 }
 
 #[test]
-fn nor_a_lost_disk_if_it_crashes_only_after_they_were_answered_as_unsaved() {
+fn nor_a_lost_disk_if_it_crashes_while_they_wait() {
     let (mut cluster, doc) = office();
     cluster.isolate("laptop");
     let change = cluster.append("laptop", doc, "lou", None, " Late.");
-    assert!(!cluster.is_saved("laptop", doc, change));
-    cluster.pass(1_000);
+    cluster.begin("laptop", Need::Saved { doc, change }, 1_000);
+    cluster.pass(100);
     cluster.power_off("laptop");
     lose_disk(&mut cluster, "ada");
     cluster.heal();
@@ -180,4 +185,127 @@ fn a_saved_edit_on_a_removed_owners_crashed_laptop_is_awaited_if_a_disk_is_put_b
     cluster.start("laptop");
     cluster.pass(10_000);
     assert!(!says_safe(&mut cluster, "ben"));
+}
+
+/// The words that the laptop has written, and how many of them it has called saved: in a reply, or by counting none as unsaved.
+fn work_and_crash(cluster: &mut Cluster, doc: DocId, dice: &mut fastrand::Rng, words: &mut Vec<String>) -> usize {
+    let (mut waits, mut saved) = (Vec::new(), 0);
+    for _ in 0..dice.usize(1..5) {
+        let word = format!(" w{}.", dice.u32(..));
+        let change = cluster.append("laptop", doc, "lou", None, &word);
+        words.push(word);
+        if dice.bool() {
+            waits.push((cluster.begin("laptop", Need::Saved { doc, change }, dice.u64(0..600)), words.len()));
+        }
+        if dice.u8(0..8) == 0 {
+            cluster.begin("laptop", Need::Pin { doc, pinned: true }, 500);
+        }
+        cluster.pass(dice.choice([0, 1, 2, 3, 5, 8, 300, 700]).unwrap());
+        let now = cluster.now();
+        if cluster.node("laptop").unsaved_ms(now, doc) == 0 {
+            saved = words.len();
+        }
+    }
+    waits.retain(|(ticket, _)| cluster.result("laptop", *ticket) == Some(Ok(Outcome::Saved(true))));
+    if dice.u8(0..4) == 0 {
+        let now = cluster.now();
+        cluster.node("laptop").prepare_to_stop(now);
+        cluster.pass(2);
+    }
+    cluster.power_off("laptop");
+    waits.into_iter().map(|(_, count)| count).fold(saved, usize::max)
+}
+
+#[test]
+fn whenever_it_stops_it_is_awaited_for_what_it_called_saved_and_not_for_what_no_server_had() {
+    let mut verdicts = [0, 0];
+    for seed in 0..40 {
+        let (dice, (mut cluster, doc)) = (&mut fastrand::Rng::with_seed(seed), office());
+        let old = if dice.bool() { cluster.peer("ada").disk.durable_copy() } else { MemoryDisk::default() };
+        cluster.peer("laptop").files_every_ms = dice.choice([1, 7, 100]).unwrap();
+        let (mut words, mut saved) = (Vec::new(), Vec::new());
+        for life in 0..dice.usize(1..4) {
+            if life > 0 {
+                cluster.start("laptop");
+                cluster.pass(dice.choice([0, 1_500]).unwrap());
+            }
+            match dice.u8(0..3) {
+                0 => cluster.isolate("laptop"),
+                1 => ["ben", "cyd"]
+                    .into_iter()
+                    .for_each(|far| ["laptop", "ada"].into_iter().for_each(|near| cluster.cut(near, far))),
+                _ => {}
+            }
+            let before = words.len();
+            let count = work_and_crash(&mut cluster, doc, dice, &mut words);
+            saved.extend(words[before..count.max(before)].iter().cloned());
+            cluster.pass(5);
+        }
+        let had = cluster.own_text("ada", doc);
+        cluster.peer("ada").config.join = SERVERS.map(String::from).into();
+        cluster.restart_with("ada", old);
+        cluster.heal();
+        cluster.pass(6_000);
+        remove_lou_at_ben(&mut cluster, doc);
+        cluster.start("laptop");
+        cluster.pass(4_000);
+        let text = cluster.read("ben", doc).unwrap();
+        if saved.iter().any(|word| !text.contains(word)) {
+            assert!(!says_safe(&mut cluster, "ben"), "seed {seed}: {saved:?} {text}");
+            verdicts[0] += 1;
+        } else if words.iter().all(|word| text.contains(word) || !had.contains(word)) {
+            assert!(says_safe(&mut cluster, "ben"), "seed {seed}: {words:?} {text}");
+            verdicts[1] += 1;
+        }
+    }
+    assert!(verdicts.iter().all(|count| *count >= 4), "{verdicts:?}");
+}
+
+#[test]
+fn edits_from_an_offline_spell_count_as_unsaved_until_the_bound_is_stored() {
+    for is_restarted in [false, true] {
+        let (mut cluster, doc) = office();
+        cluster.isolate("laptop");
+        cluster.append("laptop", doc, "lou", None, " Mine.");
+        cluster.pass(300);
+        if is_restarted {
+            cluster.power_off("laptop");
+            cluster.start("laptop");
+            cluster.pass(100);
+        }
+        cluster.peer("laptop").files_stalled = true;
+        cluster.mend("laptop", "ada");
+        cluster.pass(3_000);
+        let now = cluster.now();
+        assert_eq!(cluster.own_text("ada", doc), "Pay. Mine.");
+        assert!(cluster.node("laptop").unsaved_ms(now, doc) > 0, "the bound is not stored");
+        cluster.peer("laptop").files_stalled = false;
+        cluster.pass(10);
+        let now = cluster.now();
+        assert_eq!(cluster.node("laptop").unsaved_ms(now, doc), 0, "{is_restarted}");
+    }
+}
+
+#[test]
+fn a_folder_without_a_bound_answers_for_all_that_it_held_and_for_nothing_later() {
+    for is_stranded in [false, true] {
+        let (mut cluster, doc) = office();
+        if is_stranded {
+            strand(&mut cluster, doc);
+        }
+        cluster.power_off("laptop");
+        cluster.peer("laptop").disk.remove("blob-saved").unwrap();
+        cluster.isolate("laptop");
+        cluster.start("laptop");
+        cluster.append("laptop", doc, "lou", None, " Late.");
+        cluster.pass(10);
+        cluster.power_off("laptop");
+        lose_disk(&mut cluster, "ada");
+        cluster.heal();
+        cluster.pass(6_000);
+        remove_lou_at_ben(&mut cluster, doc);
+        cluster.start("laptop");
+        cluster.pass(4_000);
+        assert_eq!(says_safe(&mut cluster, "ben"), !is_stranded);
+    }
 }

@@ -1,6 +1,6 @@
 //! The waits that guard against a loss all end: clusters form, and restarts leave no laptop awaited without ground.
 
-use retract_store::MemoryDisk;
+use retract_store::{Disk, DiskFile, MemoryDisk};
 use retract_sync::*;
 
 use crate::cluster::{Cluster, Name};
@@ -302,6 +302,34 @@ fn in_a_large_cluster_restarts_await_no_laptop_that_has_left_and_hinder_no_later
     cluster.power_off(names[9]);
     cluster.pass(3_000);
     cluster.drain(names[0], names[9]).unwrap();
+}
+
+/// So a laptop that goes off just as a server stops must be awaited, also if nothing was lost.
+#[test]
+fn a_power_cut_leaves_the_servers_the_same_bytes_as_a_disk_that_has_forgotten_a_laptops_saved_edit() {
+    let [after_power_cut, after_loss] = [false, true].map(|is_lost| {
+        let (mut cluster, doc) = office();
+        let (disk, end_ms) = (cluster.peer("ada").disk.durable_copy(), cluster.now().steady_ms + 100);
+        if is_lost {
+            strand(&mut cluster, doc);
+        } else {
+            ["ben", "cyd"]
+                .into_iter()
+                .for_each(|far| ["ada", "laptop"].into_iter().for_each(|it| cluster.cut(it, far)));
+            ["ada", "laptop"].into_iter().for_each(|name| cluster.power_off(name));
+        }
+        cluster.pass(end_ms - cluster.now().steady_ms);
+        cluster.restart_with("ada", disk);
+        cluster.heal();
+        cluster.pass(10_000);
+        assert!(!says_safe(&mut cluster, "ben"));
+        ["ada", "ben", "cyd"].map(|name| {
+            let disk = &cluster.peer(name).disk;
+            let read = |file: String| (disk.open(&file).unwrap().read_all().unwrap(), file);
+            Vec::from_iter(disk.list().unwrap().into_iter().map(read))
+        })
+    });
+    assert!(after_power_cut == after_loss);
 }
 
 #[test]
