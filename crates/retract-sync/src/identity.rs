@@ -59,6 +59,10 @@ fn stored_id(roster: &Roster, blobs: &BTreeMap<String, Vec<u8>>, profile: &Profi
     }
 }
 
+fn is_in_first_life(member: &Member) -> bool {
+    member.joined_ms == member.life.started_ms
+}
+
 impl Node {
     /// As it is now. The ID, and a name that follows from it, can change while the peer runs.
     pub fn profile(&self) -> &Profile {
@@ -143,7 +147,9 @@ impl Node {
         }
         // A laptop's ID comes from its credential.
         let is_own = |member: &Member| own.is_laptop() || self.has_own_place(member);
-        if holder.is_some_and(|holder| is_own(holder) && holder.state != MemberState::Left) {
+        // The holder may be this laptop's own guess, from a life that ended before it had stored its old ID.
+        let may_be_guess = |member: &Member| own.is_laptop() && is_in_first_life(member);
+        if holder.is_some_and(|holder| is_own(holder) && holder.state != MemberState::Left && !may_be_guess(holder)) {
             return;
         }
         let is_taken = holder.is_some_and(|holder| !is_own(holder));
@@ -308,9 +314,8 @@ impl Node {
     /// first release left behind at each renewal. Their pins would count as copies for good.
     pub(crate) fn retire_former_ids(&mut self, laptop: PeerId) {
         // The link under its credential's ID, which joined in this life, can outlast the news of the old one.
-        let is_guess = |member: &Member| member.joined_ms == member.life.started_ms;
         self.retire_others_at(laptop, |other, present| {
-            other.life == Life::default() || (other.life == present.life && !is_guess(present))
+            other.life == Life::default() || (other.life == present.life && !is_in_first_life(present))
         });
     }
 

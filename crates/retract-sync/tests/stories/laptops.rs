@@ -308,3 +308,29 @@ fn an_offline_laptop_gives_the_passages_of_a_closed_run_only_if_it_has_every_edi
     assert_eq!(cluster.own_text("laptop", doc), "Pay. One. Two. Three.");
     assert_eq!(passages(&mut cluster, partial), Ok(Outcome::Ready));
 }
+
+#[test]
+fn a_renewed_laptops_new_disk_finds_its_old_id_whenever_it_crashes() {
+    for (ms, is_stalled) in (0..12).flat_map(|ms| [(ms, false), (ms, true)]) {
+        let (mut cluster, doc) = office();
+        let old = cluster.id("laptop");
+        cluster.power_off("laptop");
+        cluster.peer("laptop").config.me.id = PeerId(99);
+        cluster.restart_with("laptop", Default::default());
+        cluster.peer("laptop").disk_stalled = is_stalled;
+        while cluster.node("ada").member(PeerId(99)).is_none() {
+            cluster.pass(1);
+        }
+        cluster.pass(ms);
+        cluster.power_off("laptop");
+        cluster.pass(100);
+        // A server that has just started misses the laptop's first word about itself.
+        cluster.names().into_iter().for_each(|name| cluster.power_off(name));
+        cluster.names().into_iter().for_each(|name| cluster.start(name));
+        cluster.pass(4_000);
+        let laptops = cluster.node("ada").members().filter(|it| it.is_laptop()).map(Member::id);
+        assert_eq!(Vec::from_iter(laptops), [old], "{ms} {is_stalled}");
+        assert_eq!(cluster.own_text("laptop", doc), "Pay.");
+        assert!(cluster.survey("ada", Query::Status).is_safe(), "{ms} {is_stalled}");
+    }
+}
