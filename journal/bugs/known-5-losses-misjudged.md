@@ -95,3 +95,18 @@ The rest cannot be met without a false claim, for the reasons above: the flag in
 
 **The laptop that worked on while two servers were off** stays open. A third server's release cannot stand for theirs: it cannot tell that they were off, and the laptop may have gone on saving with one while the other
 was its witness. Only the laptop could say that a visit has ended and was shown, and a returning server would have to hear that before it awaits anyone. That was not built. The wait ends when the laptop is online.
+
+## Why the judge of 099a588 cannot be met
+
+That judge switches a laptop off as the faults end, and then demands Safe. `a_power_cut_leaves_the_servers_the_same_bytes_…` plays two histories, with a laptop and Ada cut off from the other two servers.
+
+1. Ada loses power, and the laptop goes off. Nothing is lost, and that judge demands Safe.
+2. The laptop saves an edit with Ada, and goes off. Ada's disk is put back to just before the edit. Safe would be false.
+
+Ten seconds after the heal, every file of every server is the same in both. So any system in which a laptop saves with one server has to give one answer to both.
+
+That shows that some excuse is needed, and not that today's is the narrowest. After a loss, the servers await every laptop with pins, where the lists of visitors might allow fewer.
+
+For the laptop that worked on while two servers were off, a fix looks possible, and was designed but not tried. With each showing, the laptop's entry would name the life and the stamp of each visit that had ended before it.
+A returning server would hold its old lists back until it had that entry, and name those laptops meanwhile. It needs a field in the heartbeat, and delays every doubt after a restart.
+It would still wait in vain if another laptop had changed the list. A mistake there hides a loss, while today's wait ends when the laptop is online.
