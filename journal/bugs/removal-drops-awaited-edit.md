@@ -43,4 +43,5 @@ The first try had also refreshed a summary that still called a saved pin unsaved
 **Costs.** A save on a laptop takes one more file write and two more fsyncs, in turn with its loads and snapshots. Saves that come meanwhile share the next write. The file has about 50 bytes for each document saved from there.
 A laptop that cannot write that file says `saved: false`. Servers are not affected. `AskExcuse` has changed.
 
-**Left.** An unsaved edit from before the upgrade, or from before damage to that file, looks like a saved one. It holds the laptop up if its owner is removed before it reaches a server, and a disk is lost before the pin is released.
+**Left.** An unsaved edit from before the upgrade, or from before damage to that file, looks like a saved one. It holds the laptop up if its owner is removed before it reaches a server, and a disk is lost before the pin is released:
+`an_unsaved_edit_from_before_an_upgrade_holds_up_no_loss` is expected to fail.

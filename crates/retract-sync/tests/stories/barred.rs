@@ -309,3 +309,22 @@ fn a_folder_without_a_bound_answers_for_all_that_it_held_and_for_nothing_later()
         assert_eq!(says_safe(&mut cluster, "ben"), !is_stranded);
     }
 }
+
+/// The folder does not say whether the edit was called saved before a crash.
+#[test]
+#[should_panic(expected = "open: removal-drops-awaited-edit")]
+fn an_unsaved_edit_from_before_an_upgrade_holds_up_no_loss() {
+    let (mut cluster, doc) = office();
+    cluster.isolate("laptop");
+    let change = cluster.append("laptop", doc, "lou", None, " Late.");
+    assert!(!cluster.is_saved("laptop", doc, change));
+    cluster.power_off("laptop");
+    cluster.peer("laptop").disk.remove("blob-saved").unwrap();
+    lose_disk(&mut cluster, "ada");
+    cluster.heal();
+    cluster.pass(6_000);
+    remove_lou_at_ben(&mut cluster, doc);
+    cluster.start("laptop");
+    cluster.pass(4_000);
+    assert!(says_safe(&mut cluster, "ben"), "open: removal-drops-awaited-edit");
+}
