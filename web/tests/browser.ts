@@ -24,6 +24,7 @@ export class Network {
   /** What the tab has sent. */
   readonly edits: { splices: Edit[] }[] = [];
   private down = false;
+  private held?: (() => unknown)[];
   private readonly sockets = new Set<WebSocketRoute>();
 
   constructor(private readonly page: Page) {}
@@ -39,12 +40,20 @@ export class Network {
         from.onMessage((message) => {
           const sent = from === socket && (JSON.parse(String(message)) as ClientMessage);
           if (sent && "edit" in sent) this.edits.push(sent.edit);
-          setTimeout(() => this.sockets.has(to) && to.send(message), this.delayMs);
+          const deliver = () => setTimeout(() => this.sockets.has(to) && to.send(message), this.delayMs);
+          if (this.held && !sent) this.held.push(deliver);
+          else deliver();
         });
       };
       relay(socket, server);
       relay(server, socket);
     });
+  }
+
+  /** Keeps back what the peer sends, or lets it all through. */
+  hold(holding: boolean): void {
+    for (const deliver of this.held ?? []) deliver();
+    this.held = holding ? [] : undefined;
   }
 
   /** Closes the sockets, and loses what was on its way in either direction. */

@@ -12,6 +12,7 @@ import { carry, cuts, endOf, type Follow, fromPatches, hasMoves, type Place } fr
 
 /** How many versions back an offset from an HTTP reply can be mapped: a few seconds of the busiest document. */
 const TRAIL = 4000;
+const LONGEST_WORD = 64;
 
 interface Step {
   /** Of the version that it led to. */
@@ -106,6 +107,19 @@ export class Mirror {
       place = through([step], place);
     }
     return cut;
+  }
+
+  /** What the screen has yet to show touches a word that these changes to `sent` touch. */
+  meets(unsent: ChangeSet): boolean {
+    if (unsent.empty || this.behind.every((step) => step.predicted)) return false;
+    const [unseen, { sent }] = [this.correction(), this];
+    let meets = false;
+    unsent.iterChangedRanges((from, to) => {
+      const before = /\S*$/.exec(sent.sliceString(Math.max(0, from - LONGEST_WORD), from))![0];
+      const after = /^\S*/.exec(sent.sliceString(to, to + LONGEST_WORD))![0];
+      meets ||= unseen.touchesRange(from - before.length, to + after.length) !== false;
+    });
+    return meets;
   }
 
   /** The way for places in `sent` to the peer's text, if text has moved. Ask just before catching up. */

@@ -30,8 +30,9 @@ export interface Keys {
 }
 
 /** `stored` says that the disk may hold it, in a form that would go out as a new edit. */
-export type Draft = Keys &
-  ({ changes: ChangeSet; step?: UndoStep; stored?: boolean } | { undo: UndoStep; redo: boolean; done: number });
+export type Draft = Keys & { stored?: boolean } & (
+    { changes: ChangeSet; step?: UndoStep } | { undo: UndoStep; redo: boolean; done: number }
+  );
 
 export interface Request extends Keys {
   run: string;
@@ -67,8 +68,18 @@ interface Stored {
   confirmed?: string;
   misfit?: Misfit;
   epoch: number;
-  requests: (Omit<Request, "inverse" | "later" | "time"> & { inverse?: unknown; later?: unknown; time?: number })[];
-  drafts: { changes: unknown; count: number; time?: number }[];
+  undone?: string;
+  /** Those that a waiting Ctrl-Z or redo is about. The entries name them by their index. */
+  steps?: UndoStep[];
+  requests: (Omit<Request, "inverse" | "later" | "time" | "step"> &
+    StoredEntry & { inverse?: unknown; later?: unknown })[];
+  drafts: (StoredEntry & ({ changes: unknown } | { redo: boolean; done: number }))[];
+}
+
+interface StoredEntry {
+  count: number;
+  time?: number;
+  step?: number;
 }
 
 export function isEdit({ body }: Request): boolean {
@@ -149,9 +160,13 @@ export class Outbox {
     if ("undo" in draft) {
       const { undo, redo } = draft;
       const span = undo.spans.at(redo ? draft.done : -1 - draft.done);
-      const base = this.undone ?? common.base;
+      const [base, withheld] = [this.undone ?? common.base, draft.stored];
       if (++draft.done >= undo.spans.length) this.drafts.shift();
-      return span && { request: this.push({ ...common, base, body: { first: span.first, last: span.last, redo } }) };
+      return (
+        span && {
+          request: this.push({ ...common, base, withheld, body: { first: span.first, last: span.last, redo } }),
+        }
+      );
     }
     this.drafts.shift();
     const { changes, step, stored: withheld } = draft;
@@ -246,32 +261,37 @@ export class Outbox {
 
   /** As plain data, without the words that it deleted. From now on the drafts count as stored. */
   toStore(): Stored {
-    const { base, run, confirmed, misfit, epoch } = this;
-    const requests = this.requests.map(({ later, ...request }) => ({
+    const { base, run, confirmed, misfit, epoch, undone } = this;
+    const steps = [...new Set(this.drafts.flatMap((draft) => ("undo" in draft ? [draft.undo] : [])))];
+    const indexOf = (step?: UndoStep) => (step && steps.includes(step) ? steps.indexOf(step) : undefined);
+    const requests = this.requests.map(({ later, step, ...request }) => ({
       ...request,
-      ...{ n: undefined, sentAt: undefined, step: undefined, withheld: undefined, inverse: undefined },
+      ...{ n: undefined, sentAt: undefined, step: indexOf(step), withheld: undefined, inverse: undefined },
       later: later?.toJSON(),
     }));
-    for (const draft of this.typing) draft.stored = true;
-    const drafts = this.typing.map(({ changes, count, time }) => ({
-      changes: changes.toJSON() as unknown,
-      count,
-      time,
-    }));
-    return { base, run, confirmed, misfit, epoch, requests, drafts };
+    for (const draft of this.drafts) draft.stored = true;
+    const drafts = this.drafts.map(({ count, time, ...draft }) =>
+      "undo" in draft
+        ? { count, time, step: indexOf(draft.undo), redo: draft.redo, done: draft.done }
+        : { count, time, step: indexOf(draft.step), changes: draft.changes.toJSON() as unknown },
+    );
+    return { base, run, confirmed, misfit, epoch, undone, steps: structuredClone(steps), requests, drafts };
   }
 
   static fromJSON(json: unknown): Outbox {
-    const stored = json as Stored;
+    const { steps = [], ...stored } = json as Stored;
     return Object.assign(new Outbox(), stored, {
-      requests: stored.requests.map(({ inverse, later, time = 0, ...request }) => ({
+      requests: stored.requests.map(({ inverse, later, time = 0, step = -1, ...request }) => ({
         ...request,
         time,
+        step: steps[step],
         inverse: inverse ? ChangeSet.fromJSON(inverse) : undefined,
         later: later ? ChangeDesc.fromJSON(later) : undefined,
       })),
-      drafts: stored.drafts.map(({ changes, count, time = 0 }) => ({
-        changes: ChangeSet.fromJSON(changes),
+      drafts: stored.drafts.map(({ count, time = 0, step = -1, ...draft }) => ({
+        ...("changes" in draft
+          ? { changes: ChangeSet.fromJSON(draft.changes), step: steps[step] }
+          : { ...draft, undo: steps[step] }),
         count,
         time,
         stored: true,

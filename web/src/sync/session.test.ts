@@ -17,6 +17,8 @@ class Script {
   readonly session: Session;
   readonly wire;
   follow?: Follow;
+  /** Just after what was typed last. */
+  caret = 0;
   readonly kept: [text: string, version: string][] = [];
   /** What the peer gives for a past version. */
   texts: Record<string, string> = {};
@@ -39,6 +41,7 @@ class Script {
       changed: (changes, _own, follow) => {
         this.screen = changes.apply(this.screen);
         this.follow = follow;
+        this.caret = changes.mapPos(this.caret, -1);
       },
       textAt: (version) => Promise.resolve(this.texts[version]!),
       heard: nothing,
@@ -96,27 +99,36 @@ class Script {
   async change(spec: ChangeSpec, alone: boolean): Promise<void> {
     const changes = changeSet(spec, this.screen.length);
     this.screen = changes.apply(this.screen);
+    changes.iterChangedRanges((_from, _to, _start, end) => (this.caret = end));
     this.session.type(changes, alone);
     await Promise.resolve();
   }
 }
 
 test.for([
-  ["after", 1, "[abX]", 2],
-  ["before", 2, "[Xab]", 3],
-] as const)(
-  "a word goes on where the peer put it, with a colleague's letter %s it",
-  async ([, landed, screen, next]) => {
-    const script = new Script().welcome("[]", "v0");
-    await script.type(1, "a");
-    await script.type(2, "b");
-    script.other("v1", { at: 1, insert: "X" });
-    expect(script.screen.toString()).toBe("[ab]");
-    script.answer("c1", "v2", { at: landed, insert: "a" });
-    expect(script.screen.toString()).toBe(screen);
-    expect(script.edit).toMatchObject({ base: "v2", splices: [{ at: next, insert: "b" }] });
-  },
-);
+  ["after", 1, "[aX]"],
+  ["before", 2, "[Xa]"],
+] as const)("a word goes on where the peer put it, with a colleague's letter %s it", async ([, landed, screen]) => {
+  const script = new Script().welcome("[]", "v0");
+  await script.type(1, "a");
+  script.other("v1", { at: 1, insert: "X" });
+  expect(script.screen.toString()).toBe("[a]");
+  script.answer("c1", "v2", { at: landed, insert: "a" });
+  expect([script.screen.toString(), script.caret]).toEqual([screen, landed + 1]);
+});
+
+test.for([
+  ["in her word", 7, "c1", 8, "one to ab"],
+  ["elsewhere", 0, "v2", 9, "Xone to ab"],
+] as const)("a waiting key keeps its base only for an unseen change %s", async ([, theirs, base, at, screen]) => {
+  const script = new Script().welcome("one to ", "v0");
+  await script.type(7, "a");
+  await script.type(8, "b");
+  script.other("v1", { at: theirs, insert: "X" }).answer("c1", "v2", { at: 8, insert: "a" });
+  expect(script.screen.toString()).toBe(screen);
+  expect(script.edit).toMatchObject({ base, splices: [{ at, insert: "b" }] });
+  expect(script.answer("c2", "v3", { at: 9, insert: "b" }).screen.toString()).toContain("X");
+});
 
 test("while one types, others' edits show after the next key or at a pause, and a revert shows at once", async () => {
   const script = new Script().welcome("[]", "v0");
@@ -136,13 +148,13 @@ test("while one types, others' edits show after the next key or at a pause, and 
 });
 
 test("in a very busy document a key goes at the newest version", async () => {
-  const script = new Script().welcome("", "v0");
-  await script.type(0, "a");
-  script.answer("c1", "v1", { at: 0, insert: "a" });
+  const script = new Script().welcome(" ", "v0");
+  await script.type(1, "a");
+  script.answer("c1", "v1", { at: 1, insert: "a" });
   for (let edit = 1; edit <= 60; edit++) script.other(`w${edit}`, { at: 0, insert: "X" });
-  await script.type(1, "b");
+  await script.type(2, "b");
   vi.advanceTimersByTime(1);
-  expect(script.edit).toMatchObject({ base: "w60", splices: [{ at: 61, insert: "b" }] });
+  expect(script.edit).toMatchObject({ base: "w60", splices: [{ at: 62, insert: "b" }] });
 });
 
 test("a peer's result that no prediction matches replaces the prediction, and unsent typing stays", async () => {
@@ -280,8 +292,8 @@ test("typing that its peer lost in a crash is sent afresh, once that peer has as
 test("a colleague's word that starts with the same letter is not mistaken for one's own", async () => {
   const script = new Script().welcome("[]", "v0");
   await script.type(1, "a");
-  await script.type(2, "nd");
   script.other("v1", { at: 1, insert: "as " }).answer("c1", "v2", { at: 4, insert: "a" });
+  await script.type(script.caret, "nd");
   expect(script.screen.toString()).toBe("[as and]");
 });
 
@@ -379,8 +391,8 @@ test("a drag that follows an adjusted paste leaves behind the words that the pas
 test.for([1, 2])("a word goes on after one's own space, when that and a colleague's land at %i", async (landed) => {
   const script = new Script().welcome("[]", "v0");
   await script.type(1, " ");
-  await script.type(2, "a");
   script.other("v1", { at: 1, insert: " " }).answer("c1", "v2", { at: landed, insert: " " });
+  await script.type(script.caret, "a");
   expect(script.edit.splices).toMatchObject([{ at: landed + 1, insert: "a" }]);
 });
 

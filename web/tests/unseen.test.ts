@@ -1,0 +1,80 @@
+// Keys that wait behind the request in flight, while a change that their author has not seen is on its way.
+
+import { expect, test } from "vitest";
+import type { RevertReply } from "../src/api/types";
+import { type Tab, World } from "./browser";
+
+const world = World.forEachTest();
+const TEXT = "Pay within 30 days.\nThe cap is $250,000 in all.\nSeller is liable for loss.\n";
+
+/** Ana types on a slow line, just after an agent's edit has been taken back, or a colleague has made theirs. */
+async function race(agent: [string, string], keys: (ana: Tab) => Promise<void>, colleague?: [string, string]) {
+  const rae = world.cluster.author("Rae");
+  const doc = await rae.create("Terms", TEXT);
+  const run = await world.cluster.author("bot", "agent").rewrite(doc, "Rewrite", [agent]);
+  const ana = await world.open("Ana", 0, { doc }, true);
+  await ana.place("loss.");
+  await ana.type(" Yes.");
+  await ana.saved();
+  const seen = await ana.text();
+  ana.network.hold(true);
+  const { revert } = colleague
+    ? { revert: await rae.rewrite(doc, "Correct", [colleague]) }
+    : await rae.client.write<RevertReply>(`/docs/${doc}/reverts`, { run });
+  expect(await ana.text()).toBe(seen);
+  await keys(ana);
+  ana.network.hold(false);
+  await ana.saved();
+  const text = async () => (await world.cluster.texts(doc, [0]))[0];
+  await expect.poll(async () => (await ana.text()) === (await text())).toBe(true);
+  return { doc, rae, revert, text };
+}
+
+test("digits that are added to a number do not join the one that a revert brings back", async () => {
+  const { text } = await race(["$250,000", "$1,000"], (ana) => ana.place("$1,000").then(() => ana.type(",000")));
+  expect(await text()).toContain("The cap is $1,000,000 in all.");
+});
+
+test("a word that is erased as it is taken back stays away after an undo", async () => {
+  const { doc, rae, revert, text } = await race(["is liable", "is never liable"], async (ana) => {
+    await ana.place("loss");
+    await ana.type("es");
+    await ana.place("never ", "select");
+    await ana.press("Backspace");
+  });
+  await rae.client.write(`/docs/${doc}/reverts/${revert}/undo`, {});
+  expect(await text()).toContain("Seller is liable for losses.");
+});
+
+test("a number that two people retype at once is marked", async () => {
+  const retype = async (ana: Tab) => {
+    await ana.place("30");
+    await ana.press("Backspace");
+    await ana.press("Backspace");
+    await ana.type("45");
+  };
+  const { doc, rae } = await race(["Seller", "Vendor"], retype, ["30", "90"]);
+  const { check } = await rae.client.get<{ check: { why: string }[] }>(`/docs/${doc}/places`);
+  expect(check.map(({ why }) => why)).toContain("merged");
+});
+
+test("a Ctrl-Z that waits behind another outlives a reload", async () => {
+  const doc = await world.cluster.author("Ines").create("Terms", TEXT);
+  const ana = await world.open("Ana", 0, { doc }, true);
+  await ana.cached();
+  for (const words of ["The cap is $250,000 in all.", "Seller is liable for loss."]) {
+    await ana.place(words, "select");
+    await ana.press("Backspace");
+    await ana.saved();
+  }
+  ana.network.hold(true);
+  await ana.press("Control+z");
+  await ana.press("Control+z");
+  await ana.network.setDown(true);
+  await ana.shows("Offline, 2 edits waiting", ".save-state");
+  await ana.page.reload();
+  ana.network.hold(false);
+  await ana.network.setDown(false);
+  await ana.saved();
+  await expect.poll(() => world.cluster.texts(doc, [1])).toEqual([TEXT]);
+});
