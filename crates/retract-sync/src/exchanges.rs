@@ -82,6 +82,7 @@ impl Node {
             return;
         }
         self.knowledge.end_refusal(doc, from);
+        let is_last = end.is_some();
         let progress = match end {
             Some(end) => Progress::Ended(end, quality),
             None if changes.is_empty() => Progress::Offered,
@@ -90,7 +91,7 @@ impl Node {
         let changes = changes.iter().filter_map(|bytes| Change::decode(bytes).ok());
         if self.links.is_server(from) {
             self.with(doc, |replica, cx| replica.receive(cx, changes));
-        } else if self.vet_slice(from, doc, stamp, changes, evidence.map(|it| *it)) == Verdict::Refused {
+        } else if self.vet_slice(from, doc, (stamp, is_last), changes, evidence.map(|it| *it)) == Verdict::Refused {
             let end = if let Progress::Ended(end, _) = progress { Some(end) } else { None };
             self.links.open.entry(from).and_modify(|link| _ = link.refused.insert(doc, end));
             // Requests that wait for the laptop's word must not wait for what will never be taken.

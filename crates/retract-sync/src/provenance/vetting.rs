@@ -10,12 +10,19 @@ use crate::replica::Context;
 use crate::wire::{self, DocMessage, Message, Stamp};
 use crate::{AccessChange, DocId, Node, PeerId, attribute};
 
-/// The rest of a laptop's answer, from its first change that needs evidence. That comes at the end.
+/// The rest of a laptop's answer, from its first change that needs a seal. The sealed one may come later.
 #[derive(Default)]
 pub(crate) struct Suspects {
     stamp: Stamp,
     changes: Vec<Change>,
     bytes: usize,
+    sealed: BTreeSet<Head>,
+    /// One of those has come since the changes were last judged.
+    has_new_seal: bool,
+}
+
+fn size(changes: &[Change]) -> usize {
+    changes.iter().map(|change| change.bytes().len()).sum()
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,45 +97,53 @@ impl Node {
         row.is_empty()
     }
 
-    /// Takes what it can of one slice from a laptop. `evidence` comes with the last.
+    /// Takes what it can of one slice from a laptop. `evidence` comes with the first and the last.
     pub(crate) fn vet_slice(
         &mut self,
         laptop: PeerId,
         doc: DocId,
-        stamp: Stamp,
+        (stamp, is_last): (Stamp, bool),
         changes: impl Iterator<Item = Change>,
         evidence: Option<Evidence>,
     ) -> Verdict {
         let kept = self.suspects(doc, laptop).map(std::mem::take);
         let mut suspects = kept.filter(|kept| kept.stamp == stamp).unwrap_or(Suspects { stamp, ..Suspects::default() });
+        let (has_evidence, mut unweighed) = (evidence.is_some(), evidence);
+        if let Some(evidence) = unweighed.take_if(|_| !is_last) {
+            suspects.sealed = self.weigh(laptop, doc, evidence);
+        }
         for together in Vec::from_iter(changes).chunk_by(Change::goes_with) {
             if suspects.changes.is_empty() && together.iter().all(|change| self.needs_no_seal(laptop, doc, change)) {
                 self.with(doc, |replica, cx| replica.receive(cx, together.iter().cloned()));
             } else {
-                suspects.bytes += together.iter().map(|change| change.bytes().len()).sum::<usize>();
+                suspects.bytes += size(together);
                 suspects.changes.extend_from_slice(together);
+                suspects.has_new_seal |= together.iter().any(|change| suspects.sealed.contains(&change.id().head()));
             }
         }
-        match evidence {
-            Some(evidence) => self.judge(laptop, doc, suspects.changes, evidence),
-            // What only a laptop holds of others' work is short. Other servers have the rest.
-            None if suspects.bytes > self.tuning.unsynced_bytes => Verdict::Refused,
-            None => {
-                self.suspects(doc, laptop).into_iter().for_each(|kept| *kept = std::mem::take(&mut suspects));
-                Verdict::Open
-            }
+        if is_last && has_evidence {
+            let evidence = unweighed.filter(|_| !suspects.changes.is_empty());
+            suspects.sealed.extend(evidence.into_iter().flat_map(|evidence| self.weigh(laptop, doc, evidence)));
+            return self.judge(laptop, doc, &mut suspects);
         }
+        if std::mem::take(&mut suspects.has_new_seal) {
+            self.judge(laptop, doc, &mut suspects);
+        }
+        // What waits for a seal is short. Other servers have the rest of it.
+        if suspects.bytes > self.tuning.unsynced_bytes {
+            return Verdict::Refused;
+        }
+        self.suspects(doc, laptop).into_iter().for_each(|kept| *kept = std::mem::take(&mut suspects));
+        Verdict::Open
     }
 
     fn suspects(&mut self, doc: DocId, laptop: PeerId) -> Option<&mut Suspects> {
         self.docs.get_mut(&doc)?.suspects(laptop)
     }
 
-    fn judge(&mut self, laptop: PeerId, doc: DocId, changes: Vec<Change>, evidence: Evidence) -> Verdict {
-        if changes.is_empty() {
-            return Verdict::Open;
-        }
-        let mut sealed = self.weigh(laptop, doc, evidence);
+    /// Takes those that it believes, and leaves the rest. The verdict holds if no more are to come.
+    fn judge(&mut self, laptop: PeerId, doc: DocId, suspects: &mut Suspects) -> Verdict {
+        let (changes, mut sealed) = (std::mem::take(&mut suspects.changes), suspects.sealed.clone());
         let parents = |change: &Change| change.label().map(|label| label.parents).unwrap_or_default();
         for change in changes.iter().rev() {
             if sealed.contains(&change.id().head()) {
@@ -147,8 +162,10 @@ impl Node {
                 self.with(doc, |replica, cx| replica.receive(cx, together.iter().cloned()));
             } else {
                 refused.extend(together.iter().map(|change| change.id().head()));
+                suspects.changes.extend_from_slice(together);
             }
         }
+        suspects.bytes = size(&suspects.changes);
         // A lost slice can have held the link to a seal, so the pull is repeated.
         if refused.is_empty() || has_gap { Verdict::Open } else { Verdict::Refused }
     }

@@ -152,7 +152,8 @@ impl Replica {
         let next = std::mem::take(&mut cursor.next);
         let changes = next.iter().map(|change| ByteBuf::from(change.bytes())).collect();
         let end = cursor.backlog.is_empty().then(|| cursor.end.clone());
-        let has_evidence = end.is_some() && !next.is_empty() && cx.is_on_laptop();
+        // It goes ahead as well, so that an answer which breaks off is taken as far as it came. An offer counts as taken.
+        let has_evidence = (end.is_some() || cursor.taken <= 1) && !next.is_empty() && cx.is_on_laptop();
         let evidence = has_evidence.then(|| Box::new(cx.keeping.evidence(cx.doc)));
         let (quality, homes) = (self.quality(cx), cx.ring.homes_digest(cx.doc));
         let slice = Slice { stamp: cursor.stamp, changes, end, quality, homes, evidence };

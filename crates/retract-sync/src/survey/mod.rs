@@ -292,9 +292,11 @@ impl Node {
                 return;
             }
         };
-        let (mut documents, mut resume) = (Vec::new(), None);
+        let (mut documents, mut resume, mut is_disputed) = (Vec::new(), None, false);
         if let Question::List(wanted) = &mut inquiry.question {
             (documents, resume) = inquiry.documents.into_page(wanted);
+            is_disputed = !wanted.disputed_by.is_empty();
+            inquiry.unheard.extend(&wanted.disputed_by);
         }
         let mut clocks = Vec::from_iter(inquiry.clocks.into_iter().map(|(peer, (lead, read))| (lead, peer, read)));
         clocks.sort_unstable_by_key(|(lead_ms, peer, _)| (*lead_ms, *peer));
@@ -306,7 +308,7 @@ impl Node {
         }));
         inquiry.unheard.extend(doubts.keys());
         inquiry.unheard.extend(inquiry.laptops);
-        let is_sure = doubts.is_empty() && inquiry.loss == self.roster.latest_asked();
+        let is_sure = doubts.is_empty() && !is_disputed && inquiry.loss == self.roster.latest_asked();
         let is_covered = is_sure
             && inquiry.found.silent.is_empty()
             && inquiry.unmet.is_disjoint(&inquiry.unheard)

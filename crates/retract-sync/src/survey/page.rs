@@ -45,6 +45,9 @@ pub(crate) struct Wanted {
     doubted: BTreeSet<DocId>,
     /// A newer copy has objected.
     barred: BTreeSet<DocId>,
+    /// The peers that have overruled a replica which lags. Either may lack the other's share or title, so a page may be short.
+    #[serde(skip)]
+    pub disputed_by: BTreeSet<PeerId>,
 }
 
 /// How far a copy can be believed.
@@ -60,6 +63,9 @@ pub(crate) enum Standing {
 /// A copy's `changed_ms`, and its standing.
 type Recency = (u64, Standing);
 
+/// However old a copy is, this is its objection to a document that it has put on an earlier page.
+const LISTED_EARLIER: Recency = (u64::MAX, Standing::Current);
+
 /// Clocks can be wrong, so times decide only between copies that may each have the latest change.
 fn overrules(objection: Recency, listed: Recency) -> bool {
     objection > listed || (objection.1, listed.1) == (Standing::Current, Standing::Stray)
@@ -69,7 +75,7 @@ fn overrules(objection: Recency, listed: Recency) -> bool {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Offer {
     listed: Vec<(DocId, Listing, Standing)>,
-    objections: Vec<(DocId, Recency)>,
+    objections: Vec<(DocId, Recency, PeerId)>,
 }
 
 /// A document's place in a list. The greatest come first.
@@ -177,7 +183,7 @@ fn prints_with(doc: DocId, prefix: &str) -> bool {
 
 impl Wanted {
     pub fn new(filter: Filter) -> Self {
-        Self { filter, doubted: BTreeSet::new(), barred: BTreeSet::new() }
+        Self { filter, doubted: BTreeSet::new(), barred: BTreeSet::new(), disputed_by: BTreeSet::new() }
     }
 
     /// `restarted_ms` is from [`FirstPages::note`].
@@ -200,10 +206,9 @@ impl Wanted {
             if !self.filter.is_past((rank_ms, doc)) && matches() {
                 found.push((doc, (summary, rank_ms)));
             } else if self.doubted.contains(&doc) && !matches() {
-                objections.push((doc, (summary.changed_ms, standing(doc))));
+                objections.push((doc, (summary.changed_ms, standing(doc)), me));
             } else if self.doubted.contains(&doc) && !was_missed {
-                // However old this copy is, it has put the document on an earlier page.
-                objections.push((doc, (u64::MAX, Standing::Current)));
+                objections.push((doc, LISTED_EARLIER, me));
             }
         }
         cut(&mut found, self.filter.page_size(), |(_, rank_ms)| *rank_ms);
@@ -254,7 +259,7 @@ impl Sieve {
 #[derive(Default)]
 pub(super) struct Gathered {
     listed: BTreeMap<DocId, (Listing, Standing)>,
-    objections: BTreeMap<DocId, Vec<Recency>>,
+    objections: BTreeMap<DocId, Vec<(Recency, PeerId)>>,
 }
 
 impl Gathered {
@@ -269,8 +274,8 @@ impl Gathered {
             }
             (known.author_ms, known.rank_ms, known.seen, *best) = (author_ms, rank_ms, seen, standing.max(*best));
         }
-        for (doc, recency) in offer.objections {
-            self.objections.entry(doc).or_default().push(recency);
+        for (doc, recency, peer) in offer.objections {
+            self.objections.entry(doc).or_default().push((recency, peer));
         }
     }
 
@@ -284,9 +289,13 @@ impl Gathered {
         for (doc, (listing, standing)) in listed {
             // A search by author must miss nothing, and its caller opens each result.
             let is_sure = standing == Standing::Current || wanted.filter.author.is_some();
-            let mut objections = self.objections.get(&doc).into_iter().flatten();
-            if !is_sure && objections.any(|objection| overrules(*objection, (listing.changed_ms, standing))) {
+            let objections = self.objections.get(&doc).into_iter().flatten();
+            let strongest = objections.filter(|(it, _)| overrules(*it, (listing.changed_ms, standing))).max();
+            if let Some(&(objection, peer)) = strongest.filter(|_| !is_sure) {
                 wanted.barred.insert(doc);
+                wanted
+                    .disputed_by
+                    .extend((standing == Standing::Behind && objection != LISTED_EARLIER).then_some(peer));
             } else if !is_sure && wanted.doubted.insert(doc) {
                 first_doubted.get_or_insert((listing.rank_ms, doc));
             } else if first_doubted.is_none() {

@@ -129,6 +129,40 @@ fn the_owners_work_is_taken_when_it_builds_on_changes_that_every_server_lost() {
 }
 
 #[test]
+fn a_long_backlog_is_taken_after_a_change_that_needs_a_proof_or_a_seal() {
+    for needs_seal in [false, true] {
+        let tuning = Tuning { slice_bytes: 500, unsynced_bytes: 4_000, ..Tuning::default() };
+        let mut cluster = Cluster::tuned(&SERVERS, tuning);
+        cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
+        cluster.pass(1_000);
+        let doc = cluster.create("ada", "Pay.");
+        cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap();
+        cluster.pass(1_000);
+        for other in ["ben", "cyd"] {
+            cluster.cut("ada", other);
+            cluster.cut("laptop", other);
+        }
+        if needs_seal {
+            cluster.append("ada", doc, "kim", None, " Drafted.");
+            cluster.pass(50);
+            cluster.isolate("laptop");
+            cluster.restart_with("ada", MemoryDisk::default());
+        } else {
+            cluster.isolate("laptop");
+            cluster.node("laptop").keep_proof("agent".into(), "token of agent".into());
+            cluster.append("laptop", doc, "agent", None, " Drafted.");
+        }
+        let words = " Checked.".repeat(20);
+        for _ in 0..100 {
+            cluster.append("laptop", doc, "lou", None, &words);
+            cluster.pass(10);
+        }
+        cluster.heal();
+        assert_servers_have(&mut cluster, doc, &format!("Pay. Drafted.{}", words.repeat(100)));
+    }
+}
+
+#[test]
 fn changes_that_wait_for_their_seals_do_not_compete_with_orphans_for_room() {
     let mut cluster = Cluster::tuned(&SERVERS, Tuning { orphan_bytes: 0, ..Tuning::default() });
     cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
