@@ -1,12 +1,13 @@
-# The undo of a take-back does nothing after a later lift of the same edits
+# The undo of a take-back did nothing after a later lift of the same edits
 
-Open. Found by the author of [the fix for shared reverts](two-authors-shield-a-revert.md), with random steps against a model: 5 of 120 stories of 12 steps. It is older than that fix.
+Found by the author of [the first try for shared reverts](two-authors-shield-a-revert.md), with random steps against a model: 5 of 120 stories of 12 steps. It was older than that try.
 
-**How it shows.** An agent reverts a run and is taken back. A second does the same and is taken back too. Undoing the first take-back leaves the run showing.
-With a shared revert, it takes an undo and a redo of the other author's take-back in between.
+**How it showed.** An agent reverts a run and is taken back. A second does the same and is taken back too. Undoing the first take-back left the run showing.
+Likewise a reviewer's undo of their own revert did nothing, if someone had undone it before and had been taken back.
 
-**Cause.** The undo of a lift writes the lift's level plus one, and the later lift is already higher.
+**Cause.** An undo wrote its step's level plus one, and a lift was already higher.
 
-**Not tried.** It could pass levels that only lifts wrote, as `level_after_waiver` did in 27212e00. The undo of a late copy of a keyed take-back must then not pass a redo.
+**Fix.** The same as for [shared reverts](two-authors-shield-a-revert.md). The undo of a lift makes its step count again, and turns the targets that then stand otherwise.
+A plain undo passes levels that only lifts and cancelled steps wrote. The undo of a late copy has the count of the first undo, so it passes no redo.
 
-**Test.** `review_undo_of_an_earlier_lift_does_nothing.py`.
+**Tests.** `review_undo_of_an_earlier_lift_does_nothing.py`, and `retract-sync/tests/take_backs.rs`.

@@ -1,7 +1,5 @@
 """One agent reverts a lawyer's run and undoes that, and another undoes the undo. With both taken back, the edit is gone."""
 
-# open: two-authors-shield-a-revert
-
 from _peers import new, ok, token, up, verdict
 
 P = up()[0]

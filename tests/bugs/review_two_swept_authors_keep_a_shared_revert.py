@@ -1,7 +1,5 @@
 """Two agents each take back the same run of a lawyer. Both are taken back as authors, and the lawyer's edit stays away."""
 
-# open: two-authors-shield-a-revert
-
 from _known import give_up
 from _peers import new, ok, token, up, verdict
 

@@ -1,7 +1,5 @@
 """The undo of an author's take-back leaves their revert lifted, if the same revert was since made and lifted again."""
 
-# open: undo-of-an-earlier-lift
-
 from _known import give_up
 from _peers import new, ok, token, up, verdict
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use retract_api::{Choice, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
-use retract_sync::{AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by, undone_with};
+use retract_sync::{AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by};
 use retract_text::{
     ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
 };
@@ -62,8 +62,7 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     }?;
     let revert = reply.revert.as_deref().filter(|_| by_author).map(parse_run).transpose()?;
     let lifts = handle.read(|document| Ok(revert.map_or_else(Vec::new, |revert| lifted_by(document, revert)))).await?;
-    let (changed, lifts) = (reply.changed || !lifts.is_empty(), lifts.iter().map(RunId::to_string).collect());
-    Ok(Reply(status, RevertReply { unreachable, lifts, changed, ..reply }))
+    Ok(Reply(status, RevertReply { unreachable, lifts: lifts.iter().map(RunId::to_string).collect(), ..reply }))
 }
 
 /// The peers that have turned out to hold work which a revert of its author lacked. They may be in reach by now.
@@ -124,8 +123,8 @@ pub async fn write_if_slow(
 ) -> Result<Option<ChangeId>> {
     let work = if let RevertScope::Author(work) = target { Some(work.clone()) } else { None };
     let plan = |document: &mut Document| {
-        let lifts = work.as_ref().map(|work| work.lifts(document)).unwrap_or_default();
-        lifts.into_iter().try_for_each(|lift| document.try_undoing(lift))?;
+        let lifts = work.as_ref().map(|work| work.planned_lifts(document)).unwrap_or_default();
+        lifts.iter().try_for_each(|lift| document.try_undoing(lift))?;
         document.try_planning(selection, choices)
     };
     if !handle.is_slow(plan).await? {
@@ -375,7 +374,8 @@ pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Optio
         if is_retry { Ok(()) } else { rights::require_undoing(&handle.caller, document, revert) }
     };
     let plan = |document: &mut Document| {
-        undone_with(document, revert).into_iter().chain([revert]).try_for_each(|it| document.try_undoing(it))
+        let (others, own) = Node::plan_undo(document, revert);
+        others.iter().chain([&own]).try_for_each(|it| document.try_undoing(it))
     };
     let mut drafted = None;
     if handle.is_slow(plan).await? {

@@ -5,9 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use retract_text::{
-    ChangeId, Choices, Document, Key, Lift, Preview, RevertInfo, RunId, Selection, Signature, Version, Written,
-};
+use retract_text::{ChangeId, Choices, Document, Key, Lift, Preview, RevertInfo, RunId, Selection, Signature, Written};
 
 use crate::companions::draft_with_companions;
 use crate::{DocId, Error, Node, Time};
@@ -24,16 +22,10 @@ pub struct AuthorWork {
 
 impl AuthorWork {
     fn holds(&self, run: RunId, begun: &Signature) -> bool {
-        self.is_in_time(begun) && self.is_listed(run)
-    }
-
-    fn is_in_time(&self, begun: &Signature) -> bool {
         // The import has no time.
-        begun.author == self.author && (self.since_ms.max(1)..=self.until_ms).contains(&begun.time_ms)
-    }
-
-    fn is_listed(&self, run: RunId) -> bool {
-        self.only.as_ref().is_none_or(|only| only.contains(&run))
+        begun.author == self.author
+            && (self.since_ms.max(1)..=self.until_ms).contains(&begun.time_ms)
+            && self.only.as_ref().is_none_or(|only| only.contains(&run))
     }
 
     /// With those that are already taken back.
@@ -41,17 +33,14 @@ impl AuthorWork {
         document.runs().filter(|(run, begun)| self.holds(*run, begun)).map(|(run, _)| run).collect()
     }
 
-    /// Their settlements, and their reverts and undos of someone else's work, that would not stand without them.
+    /// Their settlements, and their reverts and undos of someone else's work, that still count.
     pub fn lifts(&self, document: &Document) -> Vec<RunId> {
         self.planned_lifts(document).into_iter().map(|lift| lift.revert).collect()
     }
 
-    fn planned_lifts(&self, document: &Document) -> Vec<Lift> {
+    pub fn planned_lifts(&self, document: &Document) -> Vec<Lift> {
         let is_theirs = |run: RunId| document.signature(run).is_some_and(|begun| begun.author == self.author);
-        let is_in_time = |step: RunId| document.signature(step).is_some_and(|begun| self.is_in_time(begun));
-        let mut lifts = document.lifts(is_in_time, is_theirs);
-        lifts.retain(|lift| self.is_listed(lift.revert));
-        lifts
+        document.lifts(|step| document.signature(step).is_some_and(|begun| self.holds(step, begun)), is_theirs)
     }
 
     /// The runs to revert: those that are not taken back already.
@@ -74,6 +63,8 @@ impl AuthorWork {
         key: Option<Key>,
     ) -> (Vec<Lift>, impl FnOnce(&mut Document) -> Result<Written, retract_text::Error> + use<'a>) {
         let (runs, mut lifts) = (self.selection(document), self.planned_lifts(document));
+        // The reply describes the last.
+        lifts.sort_by_key(|lift| !lift.is_inert());
         let last = lifts.pop_if(|_| runs == Selection::Author(Vec::new()));
         (lifts, move |document: &mut Document| match last {
             Some(last) => document.lift(&last, signature, key),
@@ -148,46 +139,38 @@ impl<'a> Trial<'a> {
 /// the same edits back again. Describing a revert costs in proportion to its runs, so each is described once.
 pub struct InForce<'a> {
     document: &'a Document,
-    described: BTreeMap<RunId, Option<Rc<RevertInfo>>>,
-    /// By the reverts and undos that name a run, which many runs share.
-    found: BTreeMap<Vec<RunId>, Rc<[Rc<RevertInfo>]>>,
+    described: BTreeMap<RunId, Option<Holder>>,
 }
+
+/// A revert, and the runs that it holds.
+type Holder = (Rc<RevertInfo>, BTreeSet<RunId>);
 
 impl<'a> InForce<'a> {
     pub fn new(document: &'a Document) -> Self {
-        Self { document, described: BTreeMap::new(), found: BTreeMap::new() }
+        Self { document, described: BTreeMap::new() }
     }
 
-    pub fn on(&mut self, run: RunId) -> Rc<[Rc<RevertInfo>]> {
-        let Self { document, described, found } = self;
-        let mut describe = |&revert: &RunId| {
-            described.entry(revert).or_insert_with(|| document.revert_info(revert).map(Rc::new)).clone()
+    pub fn on(&mut self, run: RunId) -> Vec<Rc<RevertInfo>> {
+        let Self { document, described } = self;
+        let holding = |revert: RunId| {
+            let describe = || {
+                let info = document.revert_info(revert).filter(|it| it.is_standing() && it.cancelled_by.is_none())?;
+                Some((Rc::new(info), document.runs_not_lifted(revert).into_iter().collect()))
+            };
+            let (info, runs) = described.entry(revert).or_insert_with(describe).as_ref()?;
+            runs.contains(&run).then(|| info.clone())
         };
-        let find = |named: &Vec<RunId>| standing(document, named.iter().filter_map(&mut describe)).into();
-        found.entry(document.reverts_of(run)).or_insert_with_key(find).clone()
+        document.reverts_of(run).into_iter().filter_map(holding).collect()
     }
 
     /// Those on any of the runs, each once.
     pub fn on_any(&mut self, runs: &[RunId]) -> Vec<Rc<RevertInfo>> {
         let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
         for &run in runs {
-            all.extend(self.on(run).iter().filter(|info| seen.insert(info.revert)).cloned());
+            all.extend(self.on(run).into_iter().filter(|info| seen.insert(info.revert)));
         }
         all
     }
-}
-
-fn standing(document: &Document, all: impl Iterator<Item = Rc<RevertInfo>>) -> Vec<Rc<RevertInfo>> {
-    let (mut standing, lifted): (Vec<_>, Vec<_>) = all.partition(|info| info.is_standing());
-    let undone: BTreeSet<RunId> = lifted.iter().filter_map(|info| info.undoes).collect();
-    standing.retain(|info| !undone.contains(&info.revert));
-    // An undo also lifts the other reverts of the whole run that it had seen.
-    let whole_undos = lifted.iter().filter(|info| info.whole && info.undoes.is_some() && info.undone_by.is_some());
-    let seen: Version = whole_undos.map(|info| info.change.head()).collect();
-    let was_seen =
-        |info: &RevertInfo| !seen.heads().is_empty() && document.includes(&seen, &info.change.into()) == Ok(true);
-    standing.retain(|info| !(info.whole && was_seen(info)));
-    standing
 }
 
 impl Node {

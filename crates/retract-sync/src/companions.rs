@@ -54,10 +54,6 @@ pub fn undone_with(document: &Document, revert: RunId) -> Vec<RunId> {
     parts_beyond(document, revert, &[revert])
 }
 
-fn lifts_with(document: &Document, revert: RunId) -> Vec<Lift> {
-    undone_with(document, revert).into_iter().map(Lift::from).collect()
-}
-
 /// Whether a companion only does to a second copy of a request what another change does to the first.
 fn is_for_copy(document: &Document, companion: RunId) -> bool {
     let mut line = std::iter::successors(Some(companion), |&undo| document.undone_by_undo(undo));
@@ -171,6 +167,14 @@ fn late_part(document: &Document, undo: RunId) -> Option<RunId> {
 }
 
 impl Node {
+    /// The undos of all else that a revert's request became, and its own.
+    pub fn plan_undo(document: &Document, revert: RunId) -> (Vec<Lift>, Lift) {
+        // Of equal parts, the first writes the levels.
+        let mut others = document.undos(&[vec![revert], undone_with(document, revert)].concat());
+        let own = others.remove(0);
+        (others, own)
+    }
+
     /// Undoes a revert, a settlement or an undo, with all that its request became.
     pub fn undo(
         &mut self,
@@ -180,10 +184,8 @@ impl Node {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<ChangeId, Error> {
-        let others = self.read(now, doc, |document| lifts_with(document, revert))?;
-        self.write_with_companions(now, doc, &others, (signature, key), |document| {
-            document.undo(revert, signature, key)
-        })
+        let (others, own) = self.read(now, doc, |document| Self::plan_undo(document, revert))?;
+        self.write_with_companions(now, doc, &others, (signature, key), |document| document.lift(&own, signature, key))
     }
 
     /// Writes an undo of each of `lifts` and then the change that stands for them, or on an error nothing.
@@ -211,7 +213,8 @@ impl Node {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<Vec<Written>, retract_text::Error> {
-        draft_with_companions(copy, &lifts_with(copy, revert), (signature, key), |it| it.undo(revert, signature, key))
+        let (others, own) = Self::plan_undo(copy, revert);
+        draft_with_companions(copy, &others, (signature, key), |it| it.lift(&own, signature, key))
     }
 
     /// Writes a revert or an undo that a copy has made, after its companions. It is then as if made on another peer.

@@ -1,91 +1,224 @@
-//! Which undos put every target back to where it would stand without one reviewer's steps.
+//! What the take-back of an author, and its undo, do to that author's reverts, settlements and undos.
+//!
+//! A target is to stand as the highest level says that a decision wrote which is not [cancelled](crate::history::Tally).
+//! Each step gets a lift of its own. That writes a level only where a target stands otherwise, so it may write none.
 
-use rustc_hash::FxHashSet;
+use std::cmp::Reverse;
+
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::change::Role;
-use crate::history::History;
-use crate::local::{Effect, Link, RunIx, Target};
+use crate::checkout::View;
+use crate::history::{History, Tally};
+use crate::local::{RunIx, Target};
 use crate::{Document, RunId};
 
-/// An undo of a revert, a settlement or an undo, which may leave some of its targets as they are.
+/// An undo of a revert, a settlement or an undo. It holds only for the document that it was found in, and its copies.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lift {
     pub revert: RunId,
-    /// If the revert was lifted before and put back: the undo that did so, whose levels it now has.
-    pub(crate) put_back_by: Option<RunId>,
-    /// These hold only for the document that they were found in, and its copies. `None` for a plain undo.
-    pub(crate) spared: Option<FxHashSet<u32>>,
+    /// The step is cancelled already, but take-backs that raced have left a target as it had it.
+    pub is_repeat: bool,
+    /// For a lift: the step's deciding toggle, or the step itself.
+    pub(crate) after: Option<RunIx>,
+    /// All the levels that a toggle writes. `None` for the undo of a decision.
+    pub(crate) turns: Option<Vec<(Target, u32)>>,
 }
 
-impl From<RunId> for Lift {
-    fn from(revert: RunId) -> Self {
-        Self { revert, put_back_by: None, spared: None }
+impl Lift {
+    fn plain(revert: RunId) -> Self {
+        Self { revert, is_repeat: false, after: None, turns: None }
+    }
+
+    /// Whether it only notes that a step is cancelled, or is put back.
+    pub fn is_inert(&self) -> bool {
+        self.turns.as_ref().is_some_and(Vec::is_empty)
     }
 }
 
 impl Document {
-    /// The lifts that cancel the reverts, settlements and undos for which `is_cancelled` holds. Each target is to stand
-    /// as the highest level of any other step left it, unless it is in a run of edits that `is_exempt`.
-    pub fn lifts(&self, is_cancelled: impl Fn(RunId) -> bool, is_exempt: impl Fn(RunId) -> bool) -> Vec<Lift> {
+    /// The lifts that cancel the reverts, settlements and undos for which `is_meant` holds, by time. They leave alone
+    /// the runs of edits for which `is_exempt` holds.
+    pub fn lifts(&self, is_meant: impl Fn(RunId) -> bool, is_exempt: impl Fn(RunId) -> bool) -> Vec<Lift> {
         let (history, view) = (&self.history, self.view());
-        let stands_for = |step: RunId| if is_cancelled(step) { step } else { self.step_put_back(step) };
-        let is_cancelled = |step: RunId| is_cancelled(stands_for(step));
-        let is_settlement = |run: RunIx| history.run(run).opening.role == Role::Settle;
-        let is_astray = |target: u32| {
-            let run = history.targets[target as usize].run;
-            let others =
-                history.uses(target).levels.iter().filter(|(op, _)| !is_cancelled(history.run_of(op.chain).id));
-            // A settlement stands by being there, and the first level on it lifts it.
-            let unwritten = u32::from(is_settlement(run) && is_cancelled(history.run(run).id));
-            let wanted = others.map(|&(_, level)| level).max().unwrap_or(unwritten);
-            wanted % 2 != view.level(target) % 2 && (is_settlement(run) || !is_exempt(history.run(run).id))
-        };
-        let mut turned = FxHashSet::default();
-        let lift = |revert: RunId| {
-            let run = view.find_revert(revert).ok()?;
-            let mut levels = view.levels_with_twins(run);
-            if is_settlement(run) {
-                let Some(own) = history.find_target(&Target::whole(run)) else {
-                    return Some(Lift { revert, put_back_by: None, spared: Some(FxHashSet::default()) });
-                };
-                levels = vec![(own, 0)];
-            }
-            let (turns, stays): (Vec<_>, Vec<_>) = (levels.into_iter()).partition(|&(target, level)| {
-                level == view.level(target) && is_astray(target) && turned.insert(target)
+        let steps = Vec::from_iter(self.reverts().filter_map(|step| history.find_run(step).ok()));
+        let mut meant = FxHashMap::default();
+        let tally = Tally::supposing(history, steps.iter().copied(), |step, (count, deciding)| {
+            let revert = Some(history.run(step).id).filter(|&revert| is_meant(revert))?;
+            (!history.works_against(step, &is_meant)).then_some(())?;
+            let (is_repeat, after) = (count % 2 == 1, deciding.or(Some(step)));
+            meant.insert(step, Lift { revert, is_repeat, after, turns: Some(Vec::new()) });
+            Some(count | 1)
+        });
+        let (mut wishes, mut lifts, mut named) = (Wishes::new(history, tally), Vec::new(), Vec::new());
+        for (step, lift) in steps.into_iter().filter_map(|step| Some((step, meant.remove(&step)?))) {
+            let mut targets = view.targets_decided(step);
+            targets.retain(|(target, level)| {
+                let is_left = !history.is_settlement(target.run) && is_exempt(history.run(target.run).id);
+                // A repeat is only for what still stands as the step left it.
+                let has_gone = lift.is_repeat && level % 2 != view.level_of(target) % 2;
+                !is_left && !has_gone && !wishes.of(target).passes_over(history, step, *level)
             });
-            let (named, spared) = (stands_for(revert), Some(stays.into_iter().map(|it| it.0).collect()));
-            (!turns.is_empty()).then_some(Lift {
-                revert: named,
-                put_back_by: (named != revert).then_some(revert),
-                spared,
-            })
-        };
-        self.reverts().filter(|&revert| is_cancelled(revert)).filter_map(lift).collect()
+            if !targets.is_empty() {
+                named.extend(targets.into_iter().map(|target| (lifts.len(), target)));
+                lifts.push(lift);
+            }
+        }
+        view.share_out(&mut lifts, named, &mut wishes);
+        lifts.retain(|lift| !(lift.is_repeat && lift.is_inert()));
+        lifts
     }
 
-    /// A lift and the undos that follow from it are no decisions of their own. They stand for the step that they
-    /// put back. Any other step is itself.
-    fn step_put_back(&self, step: RunId) -> RunId {
-        let is_lift = |&step: &RunId| self.history.is_lift(step);
-        let line: Vec<RunId> = self.history.line_of_undos(step).collect();
-        // Every second step of a line does the same.
-        let beyond_lifts = line.iter().rposition(is_lift).map_or(0, |oldest| (oldest + 1).next_multiple_of(2));
-        line[beyond_lifts.min((line.len() - 1) / 2 * 2)]
+    /// The undos of some steps, to be written together.
+    pub fn undos(&self, steps: &[RunId]) -> Vec<Lift> {
+        let (history, view) = (&self.history, self.view());
+        let mut lifts = Vec::from_iter(steps.iter().copied().map(Lift::plain));
+        let (mut counts, mut named) = (FxHashMap::<RunIx, u32>::default(), Vec::new());
+        for (index, lift) in lifts.iter_mut().enumerate() {
+            let Some(toggle) = history.find_run(lift.revert).ok().and_then(|run| history.toggle(run)) else { continue };
+            let count = counts.entry(toggle.step).or_default();
+            (*count, lift.turns) = ((toggle.count + 1).max(*count), Some(Vec::new()));
+            named.extend(view.targets_decided(toggle.step).into_iter().map(|target| (index, target)));
+        }
+        let targets = FxHashSet::from_iter(named.iter().map(|(_, (target, _))| target));
+        let steps = targets.into_iter().flat_map(|target| history.steps_on(target));
+        let tally = Tally::supposing(history, steps, |step, _| counts.get(&step).copied());
+        view.share_out(&mut lifts, named, &mut Wishes::new(history, tally));
+        lifts
+    }
+
+    /// The runs of a revert in which no undo that counts has gone past its level. For a toggle, any level does.
+    pub fn runs_not_lifted(&self, revert: RunId) -> Vec<RunId> {
+        let (history, Ok(run)) = (&self.history, self.history.find_run(revert)) else { return Vec::new() };
+        let counts = |step: RunIx| history.toggle(step).is_none() && !Tally::of(history, [step]).is_cancelled(step);
+        let not_lifted = |(target, own): (u32, u32)| {
+            let target = &history.targets[target as usize];
+            let mut undos = history.writes_on(target).filter(|&(_, level)| level > own && level % 2 == 0);
+            (!undos.any(|(undo, _)| history.toggle(run).is_some() || counts(undo))).then(|| history.run(target.run).id)
+        };
+        self.view().levels_written(run).into_iter().filter_map(not_lifted).collect()
+    }
+
+    /// What the undo of a decision writes for one of its levels: the next, or one above all if only toggles and cancelled
+    /// steps have gone further.
+    pub(crate) fn level_undoing(&self, target: u32, level: u32) -> u32 {
+        let (history, next, now) = (&self.history, level.saturating_add(1), self.present.level(target));
+        let is_highest = || {
+            let target = &history.targets[target as usize];
+            Wish::new(history, &Tally::of(history, history.steps_on(target)), target).level < next
+        };
+        if next < now && next % 2 != now % 2 && is_highest() { now.saturating_add(1) } else { next }
+    }
+}
+
+impl View<'_> {
+    /// The targets of a step's decision, each with the level that the step gave it.
+    pub(crate) fn targets_decided(&self, step: RunIx) -> Vec<(Target, u32)> {
+        let (history, decision) = (self.history, self.history.decision_of(step));
+        let own = FxHashMap::from_iter(self.levels_written(step));
+        let given =
+            |(target, _): (u32, u32)| (history.targets[target as usize].clone(), own.get(&target).map_or(0, |it| *it));
+        // A settlement stands by being there, and the first level on it lifts it.
+        let itself = history.is_settlement(decision).then(|| (Target::whole(decision), 0));
+        self.levels_written(decision).into_iter().map(given).chain(itself).collect()
+    }
+
+    fn level_of(&self, target: &Target) -> u32 {
+        self.history.find_target(target).map_or(0, |target| self.level(target))
+    }
+
+    /// Has each target that stands against its wish turned by one of the toggles that name it, which are given by index.
+    fn share_out(&self, lifts: &mut [Lift], named: Vec<(usize, (Target, u32))>, wishes: &mut Wishes) {
+        let mut turners = FxHashMap::default();
+        for (index, (target, level)) in &named {
+            let rank = (!lifts[*index].is_repeat, *level, Reverse(*index));
+            turners.entry(target).and_modify(|best| *best = rank.max(*best)).or_insert(rank);
+        }
+        for (index, (target, _)) in &named {
+            let now = self.level_of(target);
+            if turners[target].2.0 == *index && wishes.of(target).level % 2 != now % 2 {
+                lifts[*index].turns.get_or_insert_default().push((target.clone(), now.saturating_add(1)));
+            }
+        }
     }
 }
 
 impl History {
-    /// A step, the step that it undoes, and so on.
-    pub(crate) fn line_of_undos(&self, step: RunId) -> impl Iterator<Item = RunId> {
-        std::iter::successors(Some(step), |&step| {
-            let run = self.find_run(step).ok()?;
-            let Role::Undo(earlier) = self.run(run).opening.role else { return None };
-            (self.find_run(earlier).ok() < Some(run)).then_some(earlier)
-        })
+    fn is_settlement(&self, run: RunIx) -> bool {
+        self.run(run).opening.role == Role::Settle
     }
 
-    pub(crate) fn is_lift(&self, step: RunId) -> bool {
-        let effects = self.find_run(step).map(|run| self.effects(self.opening(run)));
-        effects.is_ok_and(|effects| effects.iter().any(|effect| matches!(effect, Effect::Op(Link::Judges, _))))
+    /// Whether a toggle tends to cancel the oldest step beneath it that `is_meant`. It then does what the take-back is to
+    /// do, and stays: were a lift to take its place, the undo of that lift would undo both.
+    fn works_against(&self, toggle: RunIx, is_meant: impl Fn(RunId) -> bool) -> bool {
+        let (mut cancels, mut verdict) = (false, false);
+        for toggle in std::iter::successors(self.toggle(toggle), |it| self.toggle(it.step)) {
+            cancels ^= toggle.count % 2 == 1;
+            verdict = if is_meant(self.run(toggle.step).id) { cancels } else { verdict };
+        }
+        verdict
+    }
+
+    fn writes_on(&self, target: &Target) -> impl Iterator<Item = (RunIx, u32)> + use<'_> {
+        let writes = self.find_target(target).into_iter().flat_map(|target| &self.uses(target).levels);
+        writes.map(|&(op, level)| (self.chain(op.chain).run, level))
+    }
+
+    /// The steps that a [`Wish`] for a target depends on.
+    fn steps_on(&self, target: &Target) -> impl Iterator<Item = RunIx> + use<'_> {
+        self.writes_on(target).map(|(step, _)| step).chain([target.run])
+    }
+
+    fn author_of(&self, step: RunIx) -> &str {
+        &self.run(step).opening.signature.author
+    }
+}
+
+/// How a target is to stand.
+struct Wish<'a> {
+    level: u32,
+    /// The lifts of steps that are still cancelled, by the step's author and the level that they wrote.
+    lifted: FxHashMap<(&'a str, u32), RunIx>,
+}
+
+impl<'a> Wish<'a> {
+    fn new(history: &'a History, tally: &Tally, target: &Target) -> Self {
+        let lifted = |(run, level): (RunIx, u32)| {
+            let toggle = history.toggle(run).filter(|it| it.count % 2 == 1 && tally.is_cancelled(it.step))?;
+            Some(((history.author_of(toggle.step), level), run))
+        };
+        let unwritten = u32::from(history.is_settlement(target.run) && tally.is_cancelled(target.run));
+        let wish = Self { level: unwritten, lifted: history.writes_on(target).filter_map(lifted).collect() };
+        let counts = |&(step, level): &(RunIx, u32)| {
+            history.toggle(step).is_none() && !tally.is_cancelled(step) && !wish.passes_over(history, step, level)
+        };
+        let level = history.writes_on(target).filter(counts).map(|(_, level)| level).max().unwrap_or(unwritten);
+        Self { level, ..wish }
+    }
+
+    /// Whether a decision with no lift of its own goes with an equal one of its author, whose lift it had not seen.
+    fn passes_over(&self, history: &History, step: RunIx, level: u32) -> bool {
+        let change = |run: RunIx| history.lv(history.opening(run));
+        history.toggle(step).is_none()
+            && history.toggles_of(step).is_empty()
+            && (self.lifted.get(&(history.author_of(step), level.saturating_add(1))))
+                .is_some_and(|&lift| !history.graph.reaches(&[change(step)], change(lift)))
+    }
+}
+
+/// Works out each target's wish once.
+struct Wishes<'a> {
+    history: &'a History,
+    tally: Tally,
+    known: FxHashMap<Target, Wish<'a>>,
+}
+
+impl<'a> Wishes<'a> {
+    fn new(history: &'a History, tally: Tally) -> Self {
+        Self { history, tally, known: FxHashMap::default() }
+    }
+
+    fn of(&mut self, target: &Target) -> &Wish<'a> {
+        self.known.entry(target.clone()).or_insert_with(|| Wish::new(self.history, &self.tally, target))
     }
 }

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use crate::change::Role;
 use crate::checkout::{Standing, View, Watch};
+use crate::history::Tally;
 use crate::history::graph::Lvs;
 use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
 use crate::review::Decision;
@@ -86,12 +87,12 @@ impl Document {
             .then(|| Operation::with(releases.chain([Effect::Target(Link::While, target)])))
     }
 
-    /// Undoes a revert, a settlement or an undo, by writing its levels plus one.
+    /// Undoes a revert, a settlement or an undo.
     pub fn undo(&mut self, revert: RunId, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
-        self.lift(&revert.into(), signature, key)
+        self.lift(&self.undos(&[revert])[0], signature, key)
     }
 
-    /// The same, for the targets that the lift does not spare.
+    /// The same for one of several that were planned together.
     pub fn lift(&mut self, lift: &Lift, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
         self.once(key, |document| {
             let operations = document.undoing(lift, true)?;
@@ -100,10 +101,11 @@ impl Document {
     }
 
     /// As [`Self::try_planning`], for an undo.
-    pub fn try_undoing(&mut self, revert: RunId) -> Result<(), Error> {
-        let levels = self.view().selected_levels(self.view().find_revert(revert)?);
+    pub fn try_undoing(&mut self, lift: &Lift) -> Result<(), Error> {
+        let run = self.view().find_revert(lift.revert)?;
+        let levels = self.turned_by(lift).unwrap_or_else(|| self.view().selected_levels(run));
         if self.affords_supposing(levels.iter().map(|&(target, _)| target)) {
-            self.undoing(&revert.into(), true)?;
+            self.undoing(lift, true)?;
         }
         Ok(())
     }
@@ -120,20 +122,37 @@ impl Document {
 
     /// An undo with no repairs, for a copy on which only what it lifts matters.
     pub fn undo_on_trial(&mut self, revert: RunId, signature: &Signature) -> Result<Written, Error> {
-        let operations = self.undoing(&revert.into(), false)?;
+        let operations = self.undoing(&self.undos(&[revert])[0], false)?;
         self.open(Role::Undo(revert), signature, &operations, None)
     }
 
-    fn undoing(&mut self, lift: &Lift, repairs: bool) -> Result<Vec<Operation<'static>>, Error> {
-        let run = self.view().find_revert(lift.put_back_by.unwrap_or(lift.revert))?;
+    fn turned_by(&mut self, lift: &Lift) -> Option<Vec<(u32, u32)>> {
+        let turns = lift.turns.as_ref()?.iter();
+        Some(turns.map(|(target, level)| (self.history.intern(target.clone()), *level)).collect())
+    }
+
+    /// What the undo of a decision writes.
+    fn levels_undoing(&mut self, run: RunIx) -> Vec<(u32, u32)> {
         let mut levels = self.view().levels_with_twins(run);
-        levels.retain(|(target, _)| lift.spared.as_ref().is_none_or(|spared| !spared.contains(target)));
         let is_lifted = |(target, _): &(u32, u32)| self.history.targets[*target as usize].own;
         levels.extend(self.view().levels_written(run).into_iter().filter(is_lifted));
         if self.history.run(run).opening.role == Role::Settle {
             levels.push((self.history.intern(Target::whole(run)), 0));
         }
-        levels.iter_mut().for_each(|(_, level)| *level = level.saturating_add(1));
+        levels.into_iter().map(|(target, level)| (target, self.level_undoing(target, level))).collect()
+    }
+
+    fn undoing(&mut self, lift: &Lift, repairs: bool) -> Result<Vec<Operation<'static>>, Error> {
+        let named = self.view().find_revert(lift.revert)?;
+        let (levels, run) = match self.turned_by(lift) {
+            None => (self.levels_undoing(named), named),
+            // What a toggle reverses is the step that gave its targets their present level.
+            Some(levels) => {
+                let writer = levels.first().and_then(|&(target, _)| self.view().level_writer(target));
+                let writer = writer.and_then(|op| self.view().find_revert(self.history.run_of(op.chain).id).ok());
+                (levels, writer.unwrap_or(named))
+            }
+        };
         let flipped = |to_odd: bool| {
             let flips = |&&(target, level): &&(u32, u32)| {
                 let now = self.present.level(target);
@@ -143,11 +162,11 @@ impl Document {
             targets.collect::<Vec<_>>()
         };
         let (held, lifted) = (flipped(true), flipped(false));
-        let needs_none = !repairs || self.view().leads_back(run, &levels);
+        let needs_none = !repairs || lift.is_inert() || self.view().leads_back(run, &levels);
         let undone = self.history.opening(run);
         let repairs = if needs_none { Vec::new() } else { self.repairs_at(undone, &levels, &held, &lifted) };
         let effects = levels.into_iter().map(|(target, level)| Effect::Level { target, level });
-        let mark = lift.spared.as_ref().map(|_| Effect::Op(Link::Judges, undone));
+        let mark = lift.after.map(|after| Effect::Op(Link::Judges, self.history.opening(after)));
         Ok([Operation::with(effects.chain(mark))].into_iter().chain(repairs).collect())
     }
 
@@ -358,7 +377,7 @@ impl View<'_> {
         Some(RevertInfo {
             runs,
             whole: false,
-            takes_back: !info.takes_back,
+            takes_back: !info.takes_back && !info.is_inert,
             redundant: info.redundant && run != first,
             reverted: self.standing(history.opening(first)) == Standing::InEffect,
             undone_by: if run == first { undo.map(|op| history.run_of(op.chain).id) } else { info.undone_by },
@@ -370,10 +389,22 @@ impl View<'_> {
     fn levels_info(&self, revert: RunId) -> Option<RevertInfo> {
         let (run, history) = (self.find_revert(revert).ok()?, &self.history);
         let levels = self.selected_levels(run);
-        let targets = || levels.iter().map(|&(target, _)| &history.targets[target as usize]);
+        let toggle = history.toggle(run);
+        let is_inert = toggle.is_some() && levels.is_empty();
+        let named = if is_inert { self.selected_levels(history.decision_of(run)) } else { levels.clone() };
+        let targets = || named.iter().map(|&(target, _)| &history.targets[target as usize]);
         let lifted =
             |&(target, level): &(u32, u32)| self.level_writer(target).filter(|_| self.level(target) % 2 != level % 2);
-        let undone_by = levels.iter().find_map(lifted).map(|op| history.run_of(op.chain).id);
+        let takes_back = levels.iter().any(|&(_, level)| level % 2 == 1);
+        let tally = Tally::of(history, [toggle.map_or(run, |toggle| toggle.step)]);
+        let cancelled_by = tally.deciding(run).filter(|_| tally.is_cancelled(run));
+        let toggled_by = toggle.and_then(|own| {
+            let is_reverse = |&other: &RunIx| history.toggle(other).is_some_and(|it| it.count % 2 != own.count % 2);
+            cancelled_by.or(tally.deciding(own.step).filter(is_reverse))
+        });
+        // A later revert does not undo the lift of an earlier one.
+        let by_level = levels.iter().find_map(lifted).filter(|_| takes_back || toggle.is_none());
+        let undone_by = by_level.map(|op| history.chain(op.chain).run).or(toggled_by).map(|it| history.run(it).id);
         let opening = &history.run(run).opening;
         let own = history.lv(history.opening(run));
         let done_before = |&(target, level): &(u32, u32)| {
@@ -388,10 +419,12 @@ impl View<'_> {
             undoes: if let Role::Undo(undone) = opening.role { Some(undone) } else { None },
             runs: targets().map(|target| history.run(target.run).id).collect(),
             whole: targets().all(|target| target.edits.is_empty()),
-            takes_back: levels.iter().any(|&(_, level)| level % 2 == 1),
+            takes_back,
             redundant: levels.iter().all(done_before),
-            reverted: levels.iter().all(|&(target, _)| self.stands_reverted(target)),
+            reverted: named.iter().all(|&(target, _)| self.stands_reverted(target)),
             undone_by,
+            cancelled_by: cancelled_by.map(|lift| history.run(lift).id),
+            is_inert,
             settlement: None,
         })
     }
@@ -491,16 +524,13 @@ impl View<'_> {
 
     /// The levels of the reverts that name the very same edits in another way or by another copy, or the same span.
     /// Passages are a part even when they are all, so they count only in a race. A later revert of a run that is still
-    /// open holds more. The revert of an author leaves those that it found standing, and so do the undos of its lifts.
+    /// open holds more. The revert of an author leaves those that it found standing.
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
         let (history, own) = (&self.history, self.history.opening(revert));
         let named = &history.targets[target as usize];
         let is_later = |other| history.lv(other) > history.lv(own);
         let span = self.noted_span(own);
         let first = history.opening(self.first_decision(revert));
-        let is_lift =
-            |step| history.is_lift(step) && history.find_run(step).is_ok_and(|run| history.opening(run) != first);
-        let follows_lift = std::cell::LazyCell::new(|| history.line_of_undos(history.run(revert).id).any(is_lift));
         let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.standing_edits_in(named)));
         let runs = [named.run].into_iter().chain(self.runs_with_copies_of(named.run));
         for &other in runs.flat_map(|run| &history.run(run).targets).filter(|&&other| other != target) {
@@ -512,7 +542,7 @@ impl View<'_> {
                 let writes = history.uses(other).levels.iter();
                 let is_span = |op| !span.is_empty() || !self.noted_span(op).is_empty();
                 let found_held = Effect::Op(Link::Judges, history.opening(others.run));
-                let is_left = |op| !is_later(op) && (history.effects(first).contains(&found_held) || *follows_lift);
+                let is_left = |op| !is_later(op) && history.effects(first).contains(&found_held);
                 let counts =
                     |op| history.are_concurrent(own, op) || (is_span(op) && !(is_open && is_later(op)) && !is_left(op));
                 let same = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && counts(op));

@@ -39,6 +39,10 @@ pub struct RevertInfo {
     pub reverted: bool,
     /// The undo that lifted this one, also when this one lost a race to it.
     pub undone_by: Option<RunId>,
+    /// The lift by which it no longer counts, since its author was taken back. Others may hold its edits as it left them.
+    pub cancelled_by: Option<RunId>,
+    /// It cancelled a step or put one back, and left all edits as they stood. `runs` are then that step's.
+    pub is_inert: bool,
     /// For a settlement and its undos. Such a one is `reverted` while it stands, and `takes_back` if it made it stand.
     pub settlement: Option<Action>,
 }

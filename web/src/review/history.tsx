@@ -21,12 +21,14 @@ export function subjectOf(revert: Revert): string {
 }
 
 function deedOf(revert: Revert): string {
+  // Taking back an author also cancels those of their steps that others had repeated or overruled.
+  if (revert.redundant && revert.undoes && !revert.takes_back)
+    return `undid a step on ${subjectOf(revert)}, which changed no text`;
   if (revert.settlement) return `${revert.takes_back ? "" : "undid a settlement that "}${SETTLED[revert.settlement]}`;
   const subject = subjectOf(revert);
   // Other reverts may hold the same edits, so an undo need not have restored them.
   if (!revert.redundant) return `${revert.takes_back ? "took back" : "undid the revert of"} ${subject}`;
-  if (revert.takes_back) return `changed nothing: ${subject} was already taken back`;
-  return `changed nothing: the revert of ${subject} was already undone`;
+  return revert.takes_back ? `changed nothing: ${subject} was already taken back` : "found nothing to take back";
 }
 
 function Effect({ space: { doc }, revert }: { space: Workspace; revert: Revert }) {

@@ -101,6 +101,80 @@ fn taking_back_an_author_lifts_the_reverts_that_only_they_made() {
 }
 
 #[test]
+fn a_revert_that_several_authors_made_stands_until_each_is_taken_back() {
+    let cluster = Cluster::start(3);
+    let (ada, ben) = (cluster.person(0, "ada"), cluster.person(0, "ben"));
+    // A letter's author reverts the run, its capital takes them back, and a digit undoes the step with that number.
+    // The second string says after each step whether the run shows.
+    let stories = [
+        ("xyXY", "---+"),
+        ("xyXXY", "----+"),
+        ("xyXY2X", "---+-+"),
+        ("xyXY3245", "---+---+"),
+        ("xyX2YX", "-----+"),
+        ("xyXxY", "-----"),
+        ("xyzXY3456", "---------"),
+        ("xXyY1", "-+-+-"),
+        ("xXy13", "-+---"),
+    ];
+    for (steps, wanted) in stories {
+        let doc = cluster.document(CONTRACT);
+        let (run, mut replies) = (rewrite(&ada, &doc, "England", "Wales"), Vec::<Value>::new());
+        let mut shows = CONTRACT.replace("England", "Wales");
+        for (step, wanted) in steps.chars().zip(wanted.chars()) {
+            let author = step.to_lowercase().to_string();
+            let reply = match step.to_digit(10) {
+                Some(earlier) => undo(&ben, &doc, &replies[earlier as usize]).ok(),
+                None if step.is_uppercase() => ben.revert(&doc, json!({"author": author})).ok(),
+                None => cluster.person(0, &author).revert(&doc, json!({"run": run})).ok(),
+            };
+            let before = std::mem::replace(&mut shows, cluster.settled_text(&doc));
+            assert_eq!(shows.contains("Wales"), wanted == '+', "step {} of {steps}", replies.len());
+            assert_eq!(reply["changed"] == true, before != shows, "step {} of {steps}", replies.len());
+            replies.push(reply);
+        }
+    }
+}
+
+#[test]
+fn a_sweep_that_changes_no_text_is_listed_and_undone_like_any_other() {
+    let cluster = Cluster::start(3);
+    let (agent, ada, doc) = (cluster.agent(0), cluster.person(0, "ada"), cluster.document(CONTRACT));
+    let run = rewrite(&ada, &doc, "England", "Wales");
+    let shared = agent.revert(&doc, json!({"run": run})).ok();
+    cluster.person(0, "ben").revert(&doc, json!({"run": run})).ok();
+    let previewed = ada.post("/v1/sweeps", json!({"author": "drafter", "dry_run": true})).ok()["preview"].take();
+    let sweep = ada.post("/v1/sweeps", json!({"author": "drafter", "previewed": previewed})).ok();
+    let (path, swept) = (format!("/v1/sweeps/{}", string(&sweep["sweep"])), &sweep["docs"][0]);
+    assert_eq!((&swept["state"], &swept["lifts"]), (&json!("reverted"), &json!([shared["revert"]])));
+    let listed = ada.get(&format!("{doc}/reverts/{}", string(&swept["revert"]))).ok();
+    let fields = ["undoes", "runs", "redundant", "takes_back", "state"].map(|field| listed[field].clone());
+    assert_eq!(json!(fields), json!([shared["revert"], [run], true, false, "reverted"]));
+    undo(&agent, &doc, swept).refused(403, "forbidden");
+
+    ada.revert(&doc, json!({"author": "ben"})).ok();
+    assert!(cluster.settled_text(&doc).contains("Wales"));
+    for _ in 0..2 {
+        assert_eq!(column(&ada.post(&format!("{path}/undo"), json!({})).ok()["docs"], "state"), json!(["restored"]));
+        assert_eq!(cluster.settled_text(&doc), CONTRACT);
+    }
+    assert_eq!(ada.get(&path).ok()["complete"], true);
+    assert_eq!(column(&ada.get(&format!("{doc}/reverts")).ok()["reverts"], "author").as_array().unwrap().len(), 5);
+}
+
+#[test]
+fn a_repeated_undo_of_an_earlier_revert_does_not_let_an_agent_lift_a_persons() {
+    let cluster = Cluster::start(3);
+    let (agent, ada, doc) = (cluster.agent(0), cluster.person(0, "ada"), cluster.document(CONTRACT));
+    let run = json!({"run": rewrite(&agent, &doc, "30", "60")});
+    let earlier = ada.revert(&doc, run.clone()).ok();
+    undo(&ada, &doc, &earlier).ok();
+    ada.revert(&doc, run.clone()).ok();
+    undo(&ada, &doc, &earlier).ok();
+    undo(&agent, &doc, &agent.revert(&doc, run).ok()).refused(403, "forbidden");
+}
+
+#[test]
 fn taking_back_an_author_names_the_replicas_that_could_not_be_asked() {
     let mut cluster = Cluster::start(3);
     let doc = cluster.document(CONTRACT);
@@ -164,7 +238,7 @@ fn taking_back_an_author_leaves_a_revert_as_it_stood_before_they_toggled_it() {
     let before = texts();
     let sweep = ada.post("/v1/sweeps", json!({"author": "checker"})).ok();
     assert_eq!(texts(), stories.map(|(_, wanted)| wanted));
-    assert_eq!(column(&sweep["docs"], "state"), json!(vec!["reverted"; 3]));
+    assert_eq!(column(&sweep["docs"], "state"), json!(vec!["reverted"; 6]));
     ada.post(&format!("/v1/sweeps/{}/undo", string(&sweep["sweep"])), json!({})).ok();
     assert_eq!(texts(), before);
 }

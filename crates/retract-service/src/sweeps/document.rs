@@ -174,7 +174,8 @@ async fn others_are_saved(handle: &Handle, plan: &Plan, work: &AuthorWork, wait:
     let relied_on = |document: &mut Document| {
         let own: BTreeSet<RunId> = plan.keys().parts(document).iter().flatten().map(|change| change.run).collect();
         let is_theirs = |revert: &RunId| document.signature(*revert).is_some_and(|it| it.author == work.author);
-        let lifts = document.reverts().filter(is_theirs).filter_map(|it| document.revert_info(it)?.undone_by);
+        let lifts = document.reverts().filter(is_theirs).filter_map(|it| document.revert_info(it));
+        let lifts = lifts.flat_map(|it| [it.undone_by, it.cancelled_by]).flatten();
         let reverts: BTreeSet<RunId> =
             work.runs(document).into_iter().flat_map(|run| document.reverts_of(run)).chain(lifts).collect();
         Ok(reverts.difference(&own).filter_map(|it| Some(document.revert_info(*it)?.change)).collect::<Vec<_>>())
@@ -278,7 +279,7 @@ fn progress(document: &Document, plan: &Plan, work: &AuthorWork) -> Result<(Vec<
 
 /// Of the runs that are in effect and the reverts that could be lifted, those that these reverts have not dealt with.
 pub fn missed_by(document: &Document, parts: &[ChangeId], work: &AuthorWork) -> BTreeSet<RunId> {
-    let (mut runs, mut lifts) = (runs_in_effect(document, work), work.lifts(document));
+    let (mut runs, mut lifts) = (runs_in_effect(document, work), work.planned_lifts(document));
     let has_seen = |one: ChangeId, other: ChangeId| document.includes(&one.into(), &other.into()) == Ok(true);
     // Whatever its date says.
     let is_later = |change: ChangeId| parts.iter().any(|&part| has_seen(change, part));
@@ -295,8 +296,11 @@ pub fn missed_by(document: &Document, parts: &[ChangeId], work: &AuthorWork) -> 
     };
     runs.retain(|&run| document.run(run).is_some_and(is_missed));
     let lifted: BTreeSet<RunId> = parts.iter().flat_map(|part| lifted_by(document, part.run)).collect();
-    lifts.retain(|lift| !lifted.contains(lift) && document.revert_info(*lift).is_some_and(|it| !is_later(it.change)));
-    runs.into_iter().chain(lifts).collect()
+    lifts.retain(|lift| {
+        (lift.is_repeat || !lifted.contains(&lift.revert))
+            && document.revert_info(lift.revert).is_some_and(|it| !is_later(it.change))
+    });
+    runs.into_iter().chain(lifts.into_iter().map(|lift| lift.revert)).collect()
 }
 
 /// Reverts that were made at once on two replicas name many of the same runs.
@@ -354,18 +358,16 @@ fn info(document: &Document, revert: RunId) -> Result<RevertInfo> {
 
 /// The end of the line of undos that starts at a revert, and whether that leaves the revert undone.
 fn last_toggle(document: &Document, revert: RunId) -> Result<(ChangeId, bool)> {
-    let first = info(document, revert)?;
-    let mut undos: BTreeMap<RunId, Vec<ChangeId>> = BTreeMap::new();
-    let related = first.runs.first().into_iter().flat_map(|&run| document.reverts_of(run));
-    for undo in related.filter_map(|other| document.revert_info(other)) {
-        undo.undoes.into_iter().for_each(|undone| undos.entry(undone).or_default().push(undo.change));
+    let mut undos: BTreeMap<RunId, Vec<RunId>> = BTreeMap::new();
+    for undo in document.reverts() {
+        document.undone_by_undo(undo).into_iter().for_each(|undone| undos.entry(undone).or_default().push(undo));
     }
     // Undos of one revert that were made at once are the same step, and any of them can have been undone in turn.
-    let (mut step, mut is_undone) = (vec![first.change], false);
+    let (mut step, mut is_undone) = (vec![revert], false);
     loop {
-        let next: Vec<ChangeId> = step.iter().filter_map(|change| undos.remove(&change.run)).flatten().collect();
+        let next: Vec<RunId> = step.iter().filter_map(|it| undos.remove(it)).flatten().collect();
         if next.is_empty() {
-            return Ok((step[0], is_undone));
+            return Ok((info(document, step[0])?.change, is_undone));
         }
         (step, is_undone) = (next, !is_undone);
     }

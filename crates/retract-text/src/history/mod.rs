@@ -10,6 +10,7 @@ mod lanes;
 mod naming;
 mod outlook;
 pub(crate) mod strokes;
+mod toggles;
 mod walk;
 mod way;
 
@@ -28,6 +29,7 @@ pub(crate) use index::TargetUses;
 pub(crate) use lanes::Lanes;
 pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
+pub(crate) use toggles::Tally;
 pub(crate) use way::Way;
 
 use crate::change::{Opening, Role};
@@ -58,6 +60,7 @@ pub(crate) struct History {
     /// Runs of edits, and reverts, by the time at which they began.
     pub edit_runs: BTreeSet<(u64, RunId)>,
     pub revert_runs: BTreeSet<(u64, RunId)>,
+    toggles: toggles::Toggles,
     pub created: bool,
     /// How many characters all chains hold.
     pub chars: usize,

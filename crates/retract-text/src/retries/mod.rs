@@ -75,7 +75,10 @@ impl Document {
     /// undone by a level of its own.
     pub fn levels_of(&self, revert: RunId) -> Option<Vec<(u32, u32)>> {
         let run = self.view().find_revert(revert).ok();
-        Some(self.view().levels_written(run.filter(|&run| self.history.run(run).opening.role != Role::Settle)?))
+        let run = run.filter(|&run| self.history.run(run).opening.role != Role::Settle)?;
+        // No target has so high a number.
+        let toggled = self.history.toggle(run).map(|toggle| (u32::MAX - toggle.step, toggle.count));
+        Some(self.view().levels_written(run).into_iter().chain(toggled).collect())
     }
 
     /// The run whose write of an attribute has the highest Lamport time.
