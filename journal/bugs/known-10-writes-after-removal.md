@@ -86,3 +86,10 @@ Cost: about 1 MB. A first form also did so when it noticed a cut. That would hav
 
 **A tester of that fix** found one more way: with over three servers, the maker can hand the document on and drop its copy before it hears, and `review_creations`
 skips what it no longer holds. Open, and no fix was tried: `revoked_new_document_is_handed_on_unmarked.py`.
+
+**Every document now names its token.** That closes both, and the peer's memory of its new documents is gone. The import keeps its bytes, so a keyed create is one document as before.
+The name is written by whichever peer ends the import's run, so a retry that finishes a half-made document writes it too, and a retry of an older document writes nothing.
+Tests: those two, and `of_a_tokens_new_documents_only_the_later_are_marked_whoever_restarts`. Cost: one more change in each new document.
+
+**Revocations from before the upgrade** had no date, so they marked nothing. A tester of the operator's tools found that. Those releases named no token in any change, so every change that
+names one came later, and reading their roster gives each revocation the date 0. Test: `revoked_before_upgrade_is_unmarked.py`.

@@ -2,7 +2,6 @@
 and drop their copies before they hear. Those get no `created` mark.
 """
 
-# open, shows sometimes: known-10-writes-after-removal
 # needs: time
 
 from _known import ADMIN, cluster, cut, heal, need, settle, status, until

@@ -95,6 +95,8 @@ pub(crate) struct Endings {
     by_id: BTreeMap<u64, Vec<Ending>>,
     /// By the digest of a name, and then by the date of the last token that is covered.
     by_name: BTreeMap<String, BTreeMap<u64, Vec<Ending>>>,
+    /// The same by the exact name.
+    by_author: BTreeMap<String, BTreeMap<u64, Vec<Ending>>>,
 }
 
 impl Endings {
@@ -119,7 +121,9 @@ impl Endings {
             Revocation::Name { digest, until_ms } => {
                 self.by_name.entry(digest).or_default().entry(until_ms).or_default()
             }
-            Revocation::Author { .. } => return None,
+            Revocation::Author { author, until_ms } => {
+                self.by_author.entry(author).or_default().entry(until_ms).or_default()
+            }
         };
         known.push(Ending { at, heard: known.first().map_or(heard, |first| first.heard) });
         self.count += 1;
@@ -128,8 +132,10 @@ impl Endings {
 
     /// The revocations of the token that something was signed with.
     pub fn of(&self, by: &Signature) -> impl Iterator<Item = Ending> {
-        let by_name = by.token.filter(|_| !self.by_name.is_empty()).and_then(|token| {
-            Some(self.by_name.get(&name_digest(&by.author))?.range(token.issued_ms..).map(|(_, endings)| endings))
+        let by_name = by.token.map(|token| {
+            let folded = if self.by_name.is_empty() { None } else { self.by_name.get(&name_digest(&by.author)) };
+            let all = folded.into_iter().chain(self.by_author.get(&by.author));
+            all.flat_map(move |dated| dated.range(token.issued_ms..).map(|(_, endings)| endings))
         });
         by_name.into_iter().flatten().chain(by.token.and_then(|token| self.by_id.get(&token.id))).flatten().copied()
     }

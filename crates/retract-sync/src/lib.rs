@@ -12,7 +12,7 @@
 //! | --- | --- | --- |
 //! | Who is in the cluster, and where a document lives | | `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
-//! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `creations`, `names` |
+//! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
 //! | Which clocks are off | | `clocks` |
 //! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `bounds`, `runs` |
 //! | Finding what is missing | | `anti_entropy`, `lags`, `catch_up`, `handoff` |
@@ -36,7 +36,6 @@ mod companions;
 mod config;
 mod contacts;
 mod containment;
-mod creations;
 mod disk_health;
 mod drain;
 mod editing;

@@ -11,7 +11,6 @@ use crate::bounds;
 use crate::bulk::Subject;
 use crate::clocks::Clocks;
 use crate::contacts::Contacts;
-use crate::creations::Creations;
 use crate::endings::Endings;
 use crate::gossip::Gossip;
 use crate::knowledge::{Knowledge, Order};
@@ -71,7 +70,6 @@ pub struct Node {
     pub(crate) keeping: Keeping,
     pub(crate) endings: Endings,
     pub(crate) clocks: Clocks,
-    pub(crate) creations: Creations,
 }
 
 impl Node {
@@ -108,7 +106,6 @@ impl Node {
             notary: None,
             endings: Endings::default(),
             clocks: Clocks::new(now, seed),
-            creations: Creations::default(),
             keeping: recovered.blobs.get(provenance::BLOB).and_then(|bytes| Keeping::decode(bytes)).unwrap_or_default(),
         };
         node.clock = Clock::starting_at(node.random() >> 9);
@@ -306,7 +303,6 @@ impl Node {
         self.follow_roster();
         self.review_briefing();
         self.review_clock();
-        self.review_creations();
         self.tick_links();
         self.announce_if_due();
         self.catch_up_some();

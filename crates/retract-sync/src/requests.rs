@@ -336,13 +336,16 @@ impl Node {
             }
         });
         let now = self.now;
+        let was_open = self.document(doc)?.run(run).is_some_and(|run| run.closed_ms.is_none());
         let closed = self.write(now, doc, |document| document.close_run(run, now.unix_ms))?;
         let is_record = new.access.iter().any(|name| name == attribute::RECORD);
-        if fresh && writer.token.is_some() && !is_record {
+        // No peer can be sure that the token is not revoked already, so every document names it.
+        let naming = Key::new("", attribute::CREATED, &[]);
+        if was_open && writer.token.is_some() && !is_record {
             let signature = self.sign(now, writer, "");
-            self.note_creation(doc, signature, poll.waiting || !poll.unreachable.is_empty());
+            self.write(now, doc, |it| it.set_attributes(&[(attribute::CREATED, "")], &signature, Some(naming)))?;
         }
-        Ok(Outcome::Written(self.document(doc)?.written_with(crate::creations::key())?.unwrap_or(closed)))
+        Ok(Outcome::Written(self.document(doc)?.written_with(naming)?.unwrap_or(closed)))
     }
 
     fn pin(&mut self, doc: DocId, pinned: bool) -> Result<Outcome, Error> {

@@ -138,14 +138,6 @@ impl Node {
         returning.is_none() && !questions.iter().any(|(peer, it)| it.has_more && self.reach(*peer) == Reach::InTouch)
     }
 
-    /// Whether a neighbour that could have one is out of reach.
-    pub(crate) fn may_lack_revocations(&self) -> bool {
-        let is_out = |peer: PeerId| {
-            self.reach(peer) == Reach::Unreachable && self.member(peer).is_some_and(|it| !it.is_laptop())
-        };
-        self.neighbours().into_iter().any(is_out)
-    }
-
     fn has_heard(&self, since_ms: u64, heard: &BTreeSet<PeerId>) -> bool {
         let Revocations { is_relinking, questions, .. } = &self.gossip.revocations;
         let is_early = self.now.steady_ms - since_ms < self.tuning.patience_ms;

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::clocks::Date;
+use crate::endings::Endings;
 use crate::ids::{hash_bytes, mix};
 use crate::member::Start;
 use crate::wire::Visitors;
@@ -262,6 +264,12 @@ impl Roster {
         }
         for credential in revoked {
             roster.revoke(credential);
+            // Those releases gave no dates, and named no token in a change. So every change that names one came later.
+            if let Some(date) =
+                Endings::date(credential, Date { peer: PeerId(0), mark: 0, ms: 0 }).filter(|_| bytes[0] <= 3)
+            {
+                roster.revoke(&date);
+            }
         }
         Some(roster)
     }

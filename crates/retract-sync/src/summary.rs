@@ -17,8 +17,7 @@ pub mod attribute {
     pub const ACCESS_CHANGE: &str = "access/";
     /// In the `ACCESS` of a [record](super::Summary::is_record). No caller can set this name.
     pub const RECORD: &str = " ";
-    /// Empty. Its signature names the token that made the document, which the import cannot. Only a peer that may
-    /// have missed a revocation writes it.
+    /// Empty. Its signature names the token that made the document, which the import cannot. Earlier releases wrote none.
     pub const CREATED: &str = "created";
     /// Followed by a sweep's name. See [`crate::SweepKeys::order_to_undo`].
     pub const CALLED_OFF: &str = "called-off/";

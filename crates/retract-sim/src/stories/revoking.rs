@@ -324,7 +324,7 @@ fn a_slow_revoker_that_restarts_marks_no_earlier_run() {
 }
 
 /// A revoked token creates a document on a server that has just been cut off, and that may then restart.
-fn assert_that_a_new_document_is_marked(restarts: bool, why: &'static str) {
+fn assert_that_a_new_document_is_marked(restarts: bool) {
     play(async move |sim, ada| {
         let eve = Client::new(sim, "eve", Kind::Person);
         cut_off(sim, &[2], 1);
@@ -338,19 +338,51 @@ fn assert_that_a_new_document_is_marked(restarts: bool, why: &'static str) {
         cut_off(sim, &[2], -1);
         pass(sim, 15).await;
         assert!(eve.ask::<Value>(2, &Request::get_in(doc, "/places"), None).await.result.is_err());
-        assert_eq!(marks(ada, doc).await, [(Why::Created, String::new())], "{why}");
+        assert_eq!(marks(ada, doc).await, [(Why::Created, String::new())]);
     });
 }
 
 #[test]
 fn a_new_document_is_marked_although_its_peer_has_yet_to_notice_that_it_is_cut_off() {
-    assert_that_a_new_document_is_marked(false, "");
+    assert_that_a_new_document_is_marked(false);
 }
 
 #[test]
-#[should_panic = "open: known-10"]
 fn a_new_document_is_marked_if_its_peer_restarts_before_it_hears() {
-    assert_that_a_new_document_is_marked(true, "open: known-10");
+    assert_that_a_new_document_is_marked(true);
+}
+
+#[test]
+fn of_a_tokens_new_documents_only_the_later_are_marked_whoever_restarts() {
+    for (case, gap_ms) in (0..8).flat_map(|case| [0, 3_000].map(|gap_ms| (case, gap_ms))) {
+        play(async move |sim, ada| {
+            let eve = Client::new(sim, "eve", Kind::Person);
+            let create = async |peer, key: String| {
+                let create =
+                    Request::post("/v1/docs", json!({"title": "Deed", "text": "Void.", "key": key, "wait_ms": 300}));
+                name::<DocId>(&eve.require::<DocCreated>(peer, &create).await.unwrap().id)
+            };
+            let mut honest = Vec::new();
+            for peer in 0..3 {
+                honest.push(create(peer, format!("early {peer}")).await);
+            }
+            cut_off(sim, &[2], 1);
+            honest.push(create(2, "apart".into()).await);
+            sim.sleep(gap_ms * MS..gap_ms * MS + 1).await;
+            revoke(sim, 0, &eve).await;
+            pass(sim, 2).await;
+            assert_eq!(create(2, "early 2".into()).await, honest[2]);
+            let late = create(2, "late".into()).await;
+            (0..3).filter(|peer| case >> peer & 1 == 1).for_each(|peer| restart(sim, peer, 0));
+            pass(sim, 5).await;
+            cut_off(sim, &[2], -1);
+            pass(sim, 15).await;
+            for doc in honest {
+                assert_eq!(marks(ada, doc).await, [], "case {case}");
+            }
+            assert_eq!(marks(ada, late).await, [(Why::Created, String::new())], "case {case}");
+        });
+    }
 }
 
 #[test]
