@@ -102,17 +102,23 @@ fn unpack_names(bytes: &[u8]) -> Option<BTreeSet<String>> {
 ///
 /// Damage in the backup is an error, but only after all that is whole in it has been restored.
 pub fn restore<D: Disk>(from: impl Read, store: &mut Store<D>) -> Result<Copied, Error> {
-    restore_with_summaries(from, store, |summary| (!summary.is_empty()).then(Version::default))
+    let version = |summary: &[u8]| (!summary.is_empty()).then(Version::default);
+    restore_with_summaries(from, store, Summaries { version, without_order: <[u8]>::to_vec })
 }
 
-/// Gives the version that a summary describes, if it has one.
-type ReadSummary = fn(&[u8]) -> Option<Version>;
+/// The store cannot read a summary, so its caller does that for the damaged documents in a folder.
+#[derive(Clone, Copy)]
+pub struct Summaries {
+    /// Gives the version that one describes, if it has one.
+    pub version: fn(&[u8]) -> Option<Version>,
+    /// Leaves out all that rests on the order in which its copy got its operations.
+    pub without_order: fn(&[u8]) -> Vec<u8>,
+}
 
-/// The store cannot read a summary, so its caller says what a damaged document in the folder once held.
 pub fn restore_with_summaries<D: Disk>(
     from: impl Read,
     store: &mut Store<D>,
-    read_summary: ReadSummary,
+    summaries: Summaries,
 ) -> Result<Copied, Error> {
     store.check_unfailed()?;
     let (mut copied, mut reader, mut refusals) = (Copied::default(), Reader::new(from), Vec::new());
@@ -123,7 +129,7 @@ pub fn restore_with_summaries<D: Disk>(
                 copied.elsewhere.extend(entry.body.as_chunks::<{ size_of::<DocKey>() }>().0);
                 Ok(())
             }
-            _ => restore_document(store, entry, read_summary, &mut copied),
+            _ => restore_document(store, entry, summaries, &mut copied),
         };
         match restored {
             Err(Error::Invalid(cause)) => refusals.push(cause),
@@ -163,7 +169,7 @@ fn parse(kind: Kind, bytes: &[u8]) -> Result<Salvage, retract_text::Error> {
 fn restore_document<D: Disk>(
     store: &mut Store<D>,
     entry: Entry,
-    read_summary: ReadSummary,
+    summaries: Summaries,
     copied: &mut Copied,
 ) -> Result<(), Error> {
     let Entry { kind, doc, body } = entry;
@@ -182,9 +188,11 @@ fn restore_document<D: Disk>(
         Some(problem) => ask(store, Request::SetAside { doc }).map(|_| Some(in_folder(problem)))?,
     };
     let (known, held_operations) = (held.document.landmarks(), held.operations());
-    all.absorb(held).map_err(invalid)?;
+    // The folder's operations stay first and in their order, since its summary says how many it had at which time.
+    let rest = if held.document.operations() > 0 { std::mem::replace(&mut all, held) } else { held };
+    all.absorb(rest).map_err(invalid)?;
     let is_made_good = !stored.damaged || {
-        let had = store.index.get(&doc).and_then(|entry| what_it_had(entry, &stored, read_summary));
+        let had = store.index.get(&doc).and_then(|entry| what_it_had(entry, &stored, summaries));
         !stored.unreadable
             && all.operations() >= held_operations + u64::from(stored.unnamed)
             && had.is_some_and(|had| all.document.holds(&had))
@@ -200,6 +208,9 @@ fn restore_document<D: Disk>(
         }
         copied.problems.extend(damage);
     } else if all.document.operations() > 0 {
+        if let Some(entry) = store.index.get_mut(&doc).filter(|_| damage.is_some()) {
+            entry.note.summary = (summaries.without_order)(&entry.note.summary);
+        }
         store.start_restored_snapshot(doc, through, &all.document);
         if !settle(store)?.contains(&Completion::SnapshotStored { doc, through }) {
             return Err(io::Error::other("a snapshot was not stored").into());
@@ -215,8 +226,8 @@ fn restore_document<D: Disk>(
 }
 
 /// `None` if a snapshot is lost, and nothing says what it held.
-fn what_it_had(entry: &index::Entry, stored: &Stored, read_summary: ReadSummary) -> Option<Version> {
-    let summarized = read_summary(&entry.note.summary);
+fn what_it_had(entry: &index::Entry, stored: &Stored, summaries: Summaries) -> Option<Version> {
+    let summarized = (summaries.version)(&entry.note.summary);
     let has_lost_snapshot = entry.note.generation != 0 && stored.snapshot.is_none();
     if has_lost_snapshot && summarized.is_none() && entry.note.restored.is_none() {
         return None;

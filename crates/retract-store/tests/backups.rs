@@ -6,8 +6,8 @@ use std::io::{Cursor, Read, Seek, SeekFrom};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use retract_store::{
-    Appends, Completion, Disk, DocKey, Folder, LOST_LOG, MemoryDisk, Options, PastErrors, Request, Store, backup,
-    backup_with_revocations, for_each_document, read_blobs, restore, restored_revocations, verify,
+    Appends, Completion, Disk, DocKey, Folder, LOST_LOG, MemoryDisk, Options, PastErrors, Request, Store, Summaries,
+    backup, backup_with_revocations, for_each_document, read_blobs, restore, restored_revocations, verify,
 };
 use retract_text::{AuthorKind, Document, Edit, RunId, Selection, Signature, Splice, Unit, Written};
 
@@ -310,8 +310,9 @@ fn a_rotten_snapshot_is_replaced_only_by_a_backup_that_is_known_to_have_all_that
         replica.store.settle();
         let file = if is_newest { backed_up(&disk) } else { older };
         disk.tamper(&format!("doc-{}-1", "07".repeat(16)), |bytes| bytes[30] ^= 1);
-        let read_summary = |summary: &[u8]| str::from_utf8(summary).ok()?.parse().ok();
-        let copied = retract_store::restore_with_summaries(&file[..], &mut store_on(&disk), read_summary).unwrap();
+        let version = |summary: &[u8]| str::from_utf8(summary).ok()?.parse().ok();
+        let summaries = Summaries { version, without_order: <[u8]>::to_vec };
+        let copied = retract_store::restore_with_summaries(&file[..], &mut store_on(&disk), summaries).unwrap();
         let is_whole = has_summary && is_newest;
         assert_eq!([copied.problems.is_empty(), verify(&disk).unwrap().problems.is_empty()], [is_whole; 2]);
     }
@@ -441,6 +442,30 @@ fn a_backup_holds_a_kept_copy_with_its_later_changes_and_names_one_that_is_damag
     let name = format!("moved-{}-5", "07".repeat(16));
     disk.tamper(&name, |bytes| bytes[30] ^= 1);
     assert!(backup(&disk, Vec::new()).unwrap().problems[0].starts_with(&name));
+}
+
+#[test]
+fn a_restore_keeps_the_order_of_a_folders_operations_or_else_has_the_summary_forget_it() {
+    for is_rotten in [false, true] {
+        let (here, there) = (MemoryDisk::default(), MemoryDisk::default());
+        let mut replicas = [&here, &there].map(Replica::create);
+        let own = replicas[0].run("ann", 7, 2, "60");
+        let foreign = replicas[1].run("eve", 0, 3, "Settle");
+        replicas[0].snapshot();
+        let mut both = store_on(&there);
+        restore(&backed_up(&here)[..], &mut both).unwrap();
+        if is_rotten {
+            here.tamper(&format!("doc-{}-1", "07".repeat(16)), |bytes| bytes[30] ^= 1);
+        }
+        let summaries = Summaries { version: |_| Some(Default::default()), without_order: |_| vec![2] };
+        retract_store::restore_with_summaries(&backed_up(&there)[..], &mut store_on(&here), summaries).unwrap();
+        let summary = Store::open(here.clone(), Options::default()).unwrap().1.docs.remove(0).summary;
+        assert_eq!(summary, Some(vec![if is_rotten { 2 } else { 1 }]));
+        let mut later = Vec::new();
+        let held = replicas[0].document.operations();
+        for_each_document(&here, |_, it| Ok(later.extend(it.rebuild().0.stints_since(held, |_| true)))).unwrap();
+        assert_eq!(Vec::from_iter(later.iter().map(|it| it.0)), [if is_rotten { own } else { foreign }]);
+    }
 }
 
 #[test]

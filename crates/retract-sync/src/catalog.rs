@@ -294,6 +294,17 @@ impl Node {
         }
     }
 
+    /// A stored summary, for when a restore makes its copy anew. It no longer says when that grew.
+    pub fn stored_without_order(stored: &[u8]) -> Vec<u8> {
+        let rewrite = || {
+            let (note, rest) = take_note(stored)?;
+            let (postscript, rest): (Postscript, _) = postcard::take_from_bytes(rest).ok()?;
+            let start = postcard::to_extend(&(note, Postscript { earlier: None, ..postscript }), vec![NOTE_FORMAT]);
+            Some([&start.ok()?, rest].concat())
+        };
+        rewrite().unwrap_or_else(|| stored.to_vec())
+    }
+
     pub(crate) fn needs_upgrade(&self, doc: DocId) -> bool {
         self.docs.get(&doc).is_some_and(Replica::needs_upgrade)
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use retract_peer::{DocId, Node};
-use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store};
+use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store, Summaries};
 
 use crate::draft::write_whole;
 use crate::terminal::count;
@@ -105,7 +105,8 @@ fn report_missing(docs: &BTreeSet<DocKey>) {
 fn restore_file(path: &Path, store: &mut Store<Folder>, named: &mut BTreeSet<DocKey>) -> Result<()> {
     let file = File::open(path)?;
     let mut from = PastErrors::new(&file, file.metadata()?.len());
-    let restored = retract_store::restore_with_summaries(&mut from, store, Node::stored_version);
+    let summaries = Summaries { version: Node::stored_version, without_order: Node::stored_without_order };
+    let restored = retract_store::restore_with_summaries(&mut from, store, summaries);
     if let Some(cause) = from.unread {
         eprintln!("{}: a part of it cannot be read: {cause}", path.display());
     }
