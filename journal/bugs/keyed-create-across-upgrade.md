@@ -22,3 +22,15 @@ whole documents. The upgraded server could only know by refusing keyed creates w
 | Drop one of the two when the server returns | Both IDs have been given to a client, and either may have edits by then |
 
 The upgrade's first step, to wait for Safe, rules the case out for any create from before it. None of the three was built.
+
+**No fix is possible.** Servers B and C are upgraded, A is away, and B gets a keyed create. B and C have the same disks and messages in these three histories.
+
+| While it was cut off, A | Its client was told the ID |
+| --- | --- |
+| Took this create under ab9a881 | Of the key alone |
+| Was upgraded, to 099a588 or later, and then took it | Of the key and the content |
+| Died, and took nothing | None |
+
+The third makes B answer, since one dead machine must not stop new documents. B's answer is one ID, and the first two need different ones. So in one of them the client holds two IDs for one key,
+and may have edited under both before any server can know. An edit names its document's own first change, so the two histories cannot be joined afterwards without dropping saved edits.
+Choosing the key alone would move the fault from ab9a881 to 099a588 and to this release.

@@ -111,14 +111,14 @@ fn peer_status(member: &Member, status: Option<&Status>, doubt: Option<Doubt>) -
             Doubt::ReadingDisk => Some(PeerDoubt::ReadingDisk),
             Doubt::CountingCopies => Some(PeerDoubt::CountingCopies),
             Doubt::OtherRoster => Some(PeerDoubt::OtherRoster),
-            Doubt::DiskFailed => None,
+            Doubt::DiskFailed | Doubt::LostChanges => None,
         }),
         ..PeerStatus::default()
     }
 }
 
 /// Those with lost or unsaved changes come first. Only a copy here tells a document's title and who may read it, so an admin is shown
-/// the others by ID.
+/// the others by ID, and a laptop's owner those that it has lost.
 fn at_risk(node: &Node, caller: &Caller, answered: &HashMap<PeerId, &Status>) -> Vec<DocAtRisk> {
     let unsaved = answered.values().flat_map(|status| &status.unsaved_examples);
     let stuck: BTreeSet<DocId> = unsaved.filter(|it| it.1 >= Status::UNSAVED_TOO_LONG_MS).map(|it| it.0).collect();
@@ -131,7 +131,8 @@ fn at_risk(node: &Node, caller: &Caller, answered: &HashMap<PeerId, &Status>) ->
         let can_read = |status: &&Status| !status.unreadable_examples.contains(&doc);
         let in_reach = node.placement(doc).iter().filter(|it| answered.get(&it.peer).is_some_and(can_read)).count();
         let proven = counted.clone().filter(|(other, _)| *other == doc).map(|(_, copies)| u32::from(*copies)).max();
-        summary.map_or(caller.is_admin(), |summary| caller.may_read(doc, summary)).then(|| DocAtRisk {
+        let is_own = node.profile().owner.as_deref() == Some(caller.author()) && node.has_lost_changes(doc);
+        summary.map_or(caller.is_admin() || is_own, |summary| caller.may_read(doc, summary)).then(|| DocAtRisk {
             id: doc.to_string(),
             title: summary.map_or_else(String::new, |summary| summary.title.clone()),
             copies: proven.unwrap_or(in_reach as u32),

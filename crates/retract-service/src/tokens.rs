@@ -78,13 +78,12 @@ async fn revoke_author(
 }
 
 /// Takes effect here at once, and elsewhere as gossip arrives. Gives whether two machines have stored it, and the
-/// machines that have not confirmed. As with an edit, one that is not saved is at least on this disk.
+/// machines that have not confirmed. As with an edit, one that is not saved is at least on one disk.
 async fn save(api: &Api, caller: &Caller, revocation: Revocation, wait: Duration) -> Result<(bool, Vec<String>)> {
     let (core, credential) = (&api.core, revocation.to_string());
     core.with(|node, now| node.revoke(now, &credential))?;
     let (mut deadline, mut pause) = (core.clock().elapsed() + wait, FIRST_PAUSE);
-    let stored = core.until(STORE_WITHIN, |node, _| node.has_stored_revocation(&credential)).await;
-    stored.ok_or(Error::Busy("the revocation is not yet on its disk"))?;
+    core.until(STORE_WITHIN, |node, _| node.has_stored_revocation(&credential) || !node.can_serve()).await;
     let mut holders = BTreeSet::new();
     loop {
         let answers = survey(api, caller, Query::Revocation(credential.clone())).await?;
@@ -100,6 +99,11 @@ async fn save(api: &Api, caller: &Caller, revocation: Revocation, wait: Duration
             deadline = deadline.min(now + STRAGGLERS);
         }
         if (saved && !is_spreading) || now >= deadline {
+            if holders.is_empty() && !core.peek(|node| node.has_stored_revocation(&credential)) {
+                return Err(
+                    Error::Busy("the revocation is in force here, but on no disk, so a restart would undo it").into()
+                );
+            }
             return Ok((saved, unconfirmed.into_iter().collect()));
         }
         core.clock().sleep(pause.min(deadline - now)).await;

@@ -54,10 +54,11 @@ impl Node {
         linked.filter_map(|peer| self.member(*peer)).filter(|member| member.state != MemberState::Left)
     }
 
-    /// Where a server that is on its way out sends the calls that would leave it a new document. Empty for any other.
+    /// Where a server that is on its way out, or a peer that cannot write, sends the calls that would leave it a new document. Empty
+    /// for any other.
     pub fn stand_ins(&self) -> Vec<PeerId> {
         let own = self.own_entry();
-        if own.state == MemberState::Active || own.is_laptop() {
+        if (own.state == MemberState::Active || own.is_laptop()) && self.disk.failure.is_none() {
             return Vec::new();
         }
         self.servers_in_reach()

@@ -285,6 +285,8 @@ pub enum Doubt {
     /// It may know of servers that were not asked.
     OtherRoster,
     DiskFailed,
+    /// What a list asks for may be among the changes that it has lost, or those that wait for them.
+    LostChanges,
 }
 
 /// One peer's answer to "is everything safe?".

@@ -39,14 +39,16 @@ enum Command {
 fn main() -> ExitCode {
     retract_peer::abort_on_panic();
     let done = |()| ExitCode::SUCCESS;
-    let result = match Cli::parse().command {
+    let command = Cli::parse().command;
+    let takes_stale = matches!(command, Command::Client(_));
+    let result = match command {
         Command::Demo(demo) => demo::run(demo).map(done),
         Command::Client(command) => block_on(commands::run(*command)),
         Command::Mcp(serve) => block_on(serve.run()).map(done),
         Command::Operate(command) => operate::run(command),
     };
     result.unwrap_or_else(|error| {
-        commands::render::error(&as_api_error(&error));
+        commands::render::error(&as_api_error(&error), takes_stale);
         ExitCode::FAILURE
     })
 }

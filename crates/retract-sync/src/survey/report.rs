@@ -164,6 +164,7 @@ impl Node {
             _ if !self.is_ready() => Some(Doubt::Joining),
             // It has taken no change since, so any of its documents may have been restricted.
             Question::List(_) if self.disk.failure.is_some() => Some(Doubt::DiskFailed),
+            Question::List(wanted) => delay.or(self.may_have_lost(wanted).then_some(Doubt::LostChanges)),
             _ => delay,
         };
         let had_loss = matches!(question, Question::Client(Query::AcceptLoss(doc)) if self.accept_loss(*doc));
@@ -210,6 +211,12 @@ impl Node {
             is_founder: self.contacts.is_founder,
             roster_trust: self.roster_trust(),
         }
+    }
+
+    /// A summary has only what could be applied. So it may lack any author, and without the import there is none.
+    fn may_have_lost(&self, wanted: &Wanted) -> bool {
+        let mut lost = self.knowledge.damage.keys().filter(|doc| self.has_lost_changes(**doc));
+        !self.own_entry().is_laptop() && lost.any(|doc| wanted.filter.author.is_some() || self.summary(*doc).is_none())
     }
 
     fn offer(&self, wanted: &Wanted, restarted_ms: Option<u64>) -> Offer {

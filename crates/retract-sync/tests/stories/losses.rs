@@ -125,6 +125,22 @@ fn restarts_and_newcomers_do_not_wait_for_an_offline_laptop() {
 }
 
 #[test]
+fn a_machine_that_dies_just_after_a_restarted_cluster_is_safe_needs_no_explicit_order() {
+    const NAMES: [Name; 6] = ["ada", "ben", "cyd", "dot", "eve", "fay"];
+    for dead in &NAMES[1..] {
+        let mut cluster = Cluster::of(&NAMES);
+        cluster.create("ada", "Pay.");
+        cluster.pass(5_000);
+        NAMES.iter().for_each(|name| cluster.power_off(name));
+        NAMES.iter().for_each(|name| cluster.start(name));
+        assert!((0..100).any(|_| says_safe(&mut cluster, "ada")));
+        cluster.power_off(dead);
+        cluster.pass(3_000);
+        cluster.drain("ada", dead).unwrap();
+    }
+}
+
+#[test]
 fn an_awaited_laptop_can_be_given_up() {
     let (mut cluster, doc) = office();
     strand(&mut cluster, doc);

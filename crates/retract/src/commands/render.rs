@@ -10,10 +10,10 @@ pub fn warn(message: &str) {
     anstream::eprintln!("{} {}", paint(NOTICE, "warning:"), line(message));
 }
 
-pub fn error(error: &api::Error) {
+pub fn error(error: &api::Error, takes_stale: bool) {
     anstream::eprintln!("{} {}", paint(terminal::BAD, "error:"), terminal::block(&error.message));
     error.passages.iter().for_each(|passage| anstream::eprintln!("{}", excerpt(passage)));
-    if error.code == api::Code::CatchingUp {
+    if takes_stale && error.code == api::Code::CatchingUp {
         anstream::eprintln!("To work on this peer's own copy, which may be old, pass --stale.");
     }
 }

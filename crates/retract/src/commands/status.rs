@@ -27,7 +27,8 @@ impl Action for Status {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (began, mut shown) = (Instant::now(), String::new());
         let mut status = context.client.status().await?;
-        while is_unfinished(&status) && self.wait.is_some_and(|wait| began.elapsed().as_secs() < wait) {
+        while is_unfinished(&status, began.elapsed()) && self.wait.is_some_and(|wait| began.elapsed().as_secs() < wait)
+        {
             if shown != verdict(&status) {
                 shown = verdict(&status);
                 anstream::eprintln!("{shown}");
@@ -48,8 +49,11 @@ impl Action for Status {
 }
 
 /// A dead machine is not waited for once others have made its copies, though it keeps the cluster from being safe.
-fn is_unfinished(status: &api::ClusterStatus) -> bool {
+/// One that is silent may only be restarting, though, also if it has no documents.
+fn is_unfinished(status: &api::ClusterStatus, waited: Duration) -> bool {
+    const RESTART: Duration = Duration::from_secs(10);
     status.short_of_copies > 0
+        || (waited < RESTART && status.peers.iter().any(|peer| !peer.up && !peer.laptop))
         || status.at_risk.iter().any(|doc| doc.unsaved)
         || status.peers.iter().any(|peer| peer.doubt.is_some() || peer.awaited)
 }

@@ -123,8 +123,8 @@ fn what_was_revoked(author: Option<String>, revoked: &api::Revoked) -> Result<St
     let (Some(author), Some(until_ms)) = (author, revoked.until_ms) else {
         ensure!(
             !revoked.authors.is_empty(),
-            "no running peer has seen a token {id}, so check the ID, or give the whole token; \
-             if it is an unused one's, that is now revoked"
+            "no running server has seen a token {id}, so check the ID, or give the whole token; \
+             if that is unused, or was used only on laptops, it is now revoked"
         );
         return Ok(format!("Revoked the token {id} of {authors}."));
     };
@@ -148,7 +148,7 @@ impl Pin {
     pub async fn run(self, pinned: bool) -> Result<()> {
         // A pin belongs to one laptop, so the request must not fail over to another peer.
         let client = self.connection.client(Kind::Person)?.fixed();
-        let (_, about) = find_doc(&client, &self.doc, api::Read::default()).await?;
+        let (_, about) = find_doc(&client, &self.doc, api::Read { stale: !pinned, ..Default::default() }).await?;
         client.pin(&about.id, pinned).await?;
         let state = if pinned { "is kept on this laptop, for working offline" } else { "is no longer pinned" };
         say!("{} ({}) {state}.", line(&about.title), short(&about.id));

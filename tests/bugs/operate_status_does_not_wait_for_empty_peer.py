@@ -1,0 +1,11 @@
+"""`status --wait` does not wait for a server that is restarting, if that has no documents."""
+
+import time
+
+from _operate import OPS, cli, cluster, end, stop
+
+P = cluster()
+stop(P[2])
+began = time.monotonic()
+done = cli(P[0], OPS, "status", "--wait", "6")
+end("" if time.monotonic() - began >= 6 and done.returncode == 3 else "it gave up at once")
