@@ -461,10 +461,10 @@ fn a_restore_keeps_the_order_of_a_folders_operations_or_else_has_the_summary_for
         retract_store::restore_with_summaries(&backed_up(&there)[..], &mut store_on(&here), summaries).unwrap();
         let summary = Store::open(here.clone(), Options::default()).unwrap().1.docs.remove(0).summary;
         assert_eq!(summary, Some(vec![if is_rotten { 2 } else { 1 }]));
-        let mut later = Vec::new();
+        let mut later = None;
         let held = replicas[0].document.operations();
-        for_each_document(&here, |_, it| Ok(later.extend(it.rebuild().0.stints_since(held, |_| true)))).unwrap();
-        assert_eq!(Vec::from_iter(later.iter().map(|it| it.0)), [if is_rotten { own } else { foreign }]);
+        for_each_document(&here, |_, it| Ok(_ = later.replace(it.rebuild().0.stints_since(held, |_| true)))).unwrap();
+        assert_eq!(Vec::from_iter(later.iter().flatten().map(|it| it.0)), [if is_rotten { own } else { foreign }]);
     }
 }
 
