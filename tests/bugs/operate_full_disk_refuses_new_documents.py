@@ -19,6 +19,8 @@ if os.environ.get("FULL") != "0":
     resource.prlimit(proc.pid, resource.RLIMIT_FSIZE, (1, 1))
     need(until(lambda: new(P[0], ADA, "x") and health(X).get("reason") == "disk_failed", 20), "the disk has not failed")
 need(edit(X, ADA, D, "Start", "Begin")[0] == 200, "an edit is not passed on")
-replies = [call(X, ADA, "/docs", {"title": "t", "text": "x", **key}) for i in range(5) for key in ({}, {"key": f"k{i}"})]
+replies = [
+    call(X, ADA, "/docs", {"title": "t", "text": "x", **key}) for i in range(5) for key in ({}, {"key": f"k{i}"})
+]
 failed = [reply for code, reply in replies if code != 201]
 end(f"{len(failed)} of {len(replies)} new documents failed: {failed[0]}" if failed else "")

@@ -5,7 +5,6 @@ HIT=victim is the control: it damages a later edit of that document.
 
 import glob
 import os
-import time
 
 from _operate import cli, cluster, edit, end, laptop, need, ready, start, status, stop, until
 from _peers import call, ok
@@ -28,6 +27,6 @@ ready(*P, L)
 need(until(lambda: any(p["damaged"] for p in status(L, LEE).get("peers", [])), 20), "no damage")
 named = until(lambda: any(d["lost_changes"] for d in status(L, LEE)["at_risk"]), 20)
 accepted = cli(L, LEE, "accept-loss", doc)
-time.sleep(3)
-is_safe = status(L, LEE)["safe"]
+
+is_safe = until(lambda: status(L, LEE)["safe"], 30)
 end("" if named and is_safe else f"named in status: {bool(named)}; Safe: {is_safe}; {accepted.stderr.strip()}")

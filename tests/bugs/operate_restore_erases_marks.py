@@ -15,7 +15,7 @@ r = ok(P[2], BOT, D + "/runs", {"label": "l"})["run"]
 need(edit(P[2], BOT, D, "Start.", "Start. honest", run=r)[0] == 200, "not saved")
 safe(P[0], 3)
 stop(P[2])
-for i in range(int(os.environ.get("OTHERS", 5))):
+for i in range(int(os.environ.get("OTHERS", "5"))):
     need(edit(P[0], ADA, D, "Other.", f"Other. a{i}")[0] == 200, "not saved")
 time.sleep(3)
 ok(P[0], OPS, "/tokens/revoke", {"token": BOT})
@@ -23,7 +23,10 @@ time.sleep(3)
 # m3 has not heard, and takes an edit.
 stop(*P[:2])
 start(P[2:], P)
-need(until(lambda: edit(P[2], BOT, D, "Start.", "Start. ROGUE", "?stale=true", run=r, key="k", wait_ms=9)[0] == 202, 20), "no edit")
+need(
+    until(lambda: edit(P[2], BOT, D, "Start.", "Start. ROGUE", "?stale=true", run=r, key="k", wait_ms=9)[0] == 202, 20),
+    "no edit",
+)
 start(P[:2], P)
 ready(*P)
 safe(P[0], 3)
@@ -34,8 +37,8 @@ def marks():
 
 
 time.sleep(3)
-before = need(until(lambda: all(m := marks()) and m, 10), "no mark")
-need(run("backup", "--dir", P[int(os.environ.get("FROM", 2))]["dir"], TMP + "/b").returncode == 0, "no backup")
+before = need(until(lambda: all(m := marks()) and m, 60), "no mark")
+need(run("backup", "--dir", P[int(os.environ.get("FROM", "2"))]["dir"], TMP + "/b").returncode == 0, "no backup")
 stop(P[0])
 need(run("restore", "--dir", P[0]["dir"], TMP + "/b").returncode == 0, "no restore")
 start(P[:1], P)

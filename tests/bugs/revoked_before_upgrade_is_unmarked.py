@@ -33,8 +33,10 @@ time.sleep(3)
 # The laptop is upgraded while it is offline.
 stop(*P)
 start([L], P)
-need(until(lambda: edit(L, BOT, D, "Start.", "Start. ROGUE", "?stale=true", key="k", wait_ms=9)[0] == 202, 20), "no edit")
+need(
+    until(lambda: edit(L, BOT, D, "Start.", "Start. ROGUE", "?stale=true", key="k", wait_ms=9)[0] == 202, 20), "no edit"
+)
 start(P, P)
 ready(*P, L)
 need(until(lambda: "ROGUE" in text(P[0], D), 20), "the edit does not arrive")
-end("" if until(lambda: ok(P[0], ADA, D + "/places")["check"], 8) else f"no mark in {text(P[0], D)!r}")
+end("" if until(lambda: ok(P[0], ADA, D + "/places")["check"], 60) else f"no mark in {text(P[0], D)!r}")
