@@ -68,7 +68,7 @@ pub(super) async fn start(
     let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
     let found = find(&sweeper.api, &sweeper.caller, &sweeper.plan).await?;
     let Sweeper { api, caller, plan, .. } = &sweeper;
-    if found.docs.is_empty() {
+    if found.docs.iter().all(|(_, listing)| listing.author_ms == 0) {
         // Otherwise a name in the wrong case would give a complete sweep of nothing.
         sharing::check_names(api, caller, std::slice::from_ref(&plan.author)).await?;
     }

@@ -193,6 +193,7 @@ impl Wanted {
         restarted_ms: Option<u64>,
         copies: impl Iterator<Item = (DocId, &'a Summary)>,
         standing: impl Fn(DocId) -> Standing,
+        lags: impl Fn(DocId) -> bool,
     ) -> Offer {
         let title = title_key(&self.filter.title);
         let words: Vec<&str> = title.split_whitespace().collect();
@@ -201,7 +202,9 @@ impl Wanted {
         let was_missed = self.filter.missed & Filter::bit_of(me) != 0;
         let learnt_by_ms = restarted_ms.filter(|_| !was_missed).map_or(u64::MAX, |it| it.saturating_sub(1));
         for (doc, summary) in copies.filter(|(doc, _)| !self.barred.contains(doc)) {
-            let matches = || self.filter.matches(&words, doc, summary);
+            // The copies that have the author's work may be those that lack the reader's share.
+            let may_lack_work = || self.filter.author.is_some() && lags(doc) && self.filter.may_miss(doc, summary);
+            let matches = || self.filter.matches(&words, doc, summary) || may_lack_work();
             let rank_ms = self.filter.rank_ms(summary, learnt_by_ms);
             if !self.filter.is_past((rank_ms, doc)) && matches() {
                 found.push((doc, (summary, rank_ms)));

@@ -228,7 +228,7 @@ impl Node {
         };
         // A document that came twice would take two places on the page.
         let gone: BTreeMap<DocId, &Summary> = handed_on.filter(|(doc, _)| self.summary(*doc).is_none()).collect();
-        wanted.offer(self.me, restarted_ms, self.summaries().chain(gone), standing)
+        wanted.offer(self.me, restarted_ms, self.summaries().chain(gone), standing, |doc| self.is_known_to_lag(doc))
     }
 
     pub(crate) fn on_report(&mut self, from: PeerId, id: u64, number: Option<u32>, report: Report) {
