@@ -76,8 +76,11 @@ pub(super) fn find(old: &Lines, now: &Lines, is_suspect: impl Fn(usize, usize) -
         if !is_in_place {
             let shared = shared(x, y);
             let (counts, common) = count(&shared);
-            let others = counts.into_iter().filter(|&(line, _)| line != x && line != y).map(|it| it.1);
-            let usual = common + others.max().unwrap_or(0);
+            let (like_old, too_common) = count(&signs[x]);
+            let is_twin = |line: &usize| like_old[line] + too_common + WORD >= signs[x].len();
+            let others = || counts.iter().filter(|&(&line, _)| line != x && line != y);
+            let usual = [others().map(|it| *it.1).max(), others().filter(|it| !is_twin(it.0)).map(|it| *it.1).max()];
+            let usual = usual.map(|most| common + most.unwrap_or(0));
             let lens = [signs[x].len(), signs[y].len()];
             let Some(is_sure) = judge(lens, shared.len(), usual, is_suspect(x, y - first)) else { continue };
             found.push(Likeness { old: x, now: y - first, is_sure });
@@ -88,12 +91,14 @@ pub(super) fn find(old: &Lines, now: &Lines, is_suspect: impl Fn(usize, usize) -
 }
 
 /// Whether two lines surely are one, if they may be. Of the signs that they share, a third line has the `usual` ones too.
-fn judge(lens: [usize; 2], shared: usize, usual: usize, is_suspect: bool) -> Option<bool> {
+/// Those that it has as a `pattern`, and not as a twin of the old line, raise no doubt.
+fn judge(lens: [usize; 2], shared: usize, [usual, pattern]: [usize; 2], is_suspect: bool) -> Option<bool> {
     let (shorter, longer, own) = (lens[0].min(lens[1]), lens[0].max(lens[1]), shared - usual);
     let is_near = (longer - shared <= WORD && shared > WORD) || 5 * shared >= 4 * longer;
     if (is_near || 5 * shared >= 3 * longer) && 3 * own >= longer - usual && own > 0 {
         return Some(true);
     }
+    let own = shared - pattern;
     let is_long = shared >= LONG && 3 * shared >= longer;
     let is_alike = own > 1 && shared * if is_suspect { 3 } else { 2 } >= longer;
     // One was extended, or cut down to the other.
