@@ -25,3 +25,6 @@ Tests: `the_word_goes_with_its_sentence_and_comes_along_if_that_is_pasted` and `
 Only pairs from two runs were followed. Now any concurrent pair is. Test: `a_deletion_follows_a_hop_of_its_own_run`. Cost: a server also checks the pairs within a run.
 
 Seed 60 lost a letter after a Ctrl-Z of an earlier edit, with no hop. That is the repair of a word that nobody wrote, where a letter that is left over goes. A redo brings it back.
+
+**A word that outlasted its edit.** Found by `phrases.rs`, once in 40,000 stories. One edit typed a word, and the next edit of that run made it hop. A revert of the first edit alone left the new letters, and did not list them.
+They are now `not_removed`. Test: `a_word_that_a_hop_wrote_again_is_reported_when_it_outlasts_its_edit`. The word still stays: the hop is part of an edit that stands.

@@ -244,9 +244,7 @@ fn a_repair_takes_no_word_away_that_its_run_had_only_added_to() {
     play([14_565, 18_277, 24_756].into_iter());
 }
 
-/// Open.
 #[test]
-#[should_panic(expected = "no report says so")]
 fn a_word_that_a_hop_wrote_again_is_reported_when_it_outlasts_its_edit() {
     play([13_396].into_iter());
 }

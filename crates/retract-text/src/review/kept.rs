@@ -8,7 +8,7 @@ use super::meter::{is_spent, spend};
 use super::scene::{Scene, Touched};
 use super::survey::{Survey, Traced};
 use super::window::{Cell, Cells, Window};
-use crate::checkout::{MarkKind, Standing};
+use crate::checkout::{MarkKind, OpSet, Standing, Stretch};
 use crate::local::{Aside, Op, Slots};
 use crate::{KeptKind, Size};
 
@@ -65,17 +65,37 @@ impl Scene<'_> {
     pub fn departures(&self) -> Vec<Entry> {
         let (mut entries, mut blame) = (Vec::<Entry>::new(), Blame::new(self.view));
         for (part, one) in self.touched.iter().enumerate().take_while(|_| !is_spent()) {
-            let Some((kind, by)) = self.departure(one, &mut blame) else { continue };
-            match entries.last_mut() {
-                Some(last) if last.kind == kind && last.at + last.len == one.at => {
-                    last.slots.push(one.stretch.slots);
+            let mut add = |(kind, by): (KeptKind, Vec<Op>), slots, at, len| match entries.last_mut() {
+                Some(last) if last.kind == kind && last.at + last.len == at => {
+                    last.slots.push(slots);
                     last.by.extend(by);
-                    last.len = last.len + one.len;
+                    last.len = last.len + len;
                 }
-                _ => entries.push(Entry { kind, slots: vec![one.stretch.slots], at: one.at, len: one.len, by, part }),
+                _ => entries.push(Entry { kind, slots: vec![slots], at, len, by, part }),
+            };
+            let (view, hopped) = (self.view, self.hopped(one));
+            for new in &hopped {
+                let (by, len) =
+                    (view.history.writer(new.slots.first()), view.fragment(new.at).measure(new.slots.len()));
+                add((KeptKind::NotRemoved, vec![by]), new.slots, view.offset_of(new.start()), len);
+            }
+            if let Some(departure) = hopped.is_empty().then(|| self.departure(one, &mut blame)).flatten() {
+                add(departure, one.stretch.slots, one.at, one.len);
             }
         }
         entries
+    }
+
+    /// What shows of the letters that a later edit's hop wrote for a stretch that should go.
+    fn hopped(&self, one: &Touched) -> Vec<Stretch> {
+        let (view, slots, nobody) = (self.view, one.stretch.slots, OpSet::EMPTY);
+        let is_left = self.taken && one.wrote && !one.deleted && !one.stretch.visible;
+        let mut deleters = view.marks().of_kind(one.stretch.marks, slots.start, MarkKind::Delete);
+        if !is_left || !deleters.any(|op| view.history.is_claim(op, Aside::Upkeep)) {
+            return Vec::new();
+        }
+        let new = Slots::normalize(slots.each().map(|slot| view.after_hops(slot).into()));
+        new.into_iter().flat_map(|new| view.stretches_in(new, &nobody)).filter(|it| it.visible).collect()
     }
 
     fn departure(&self, one: &Touched, blame: &mut Blame) -> Option<(KeptKind, Vec<Op>)> {
