@@ -82,4 +82,7 @@ So the words were in place and their authors wrong, and every server would have 
 took in the agent's whole phrase, and was contested by the agent. Its choice `original` offered to delete that phrase. The text before a passage was what all its edits had seen, and her first form had not seen the copy that stands.
 A passage is now read from the last forms of its edits, and without their earlier ones. Test: `a_correction_that_was_written_again_keeps_its_redline`. Cost: only reports change.
 
-Still open, in `copies::open`: keys that replace words on both sides of the withdrawn copy's end. Only some of them are written again, so the passage is still too wide, and contested.
+**Edits beside a withdrawn copy that need not be written again** had never seen the copy that stands, so their passage took it in and was contested. That showed for keys typed over the copy's end,
+and for a deletion against its start. In a review, whoever saw one copy has now seen the one that stands, the decision for it, and the later forms of what they saw (`replaces_seen`).
+A first try did that only in passages with a later form, and left 56 of 702 pairs of corrections wrong. Now none is.
+Tests: `typing_over_the_end_of_a_withdrawn_copy_keeps_its_redline`, `so_does_a_deletion_against_its_start`. Cost: redlines, reports and what `original` drafts change only in documents with copies.

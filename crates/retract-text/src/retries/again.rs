@@ -110,6 +110,11 @@ impl History {
         self.reconciling.first.get(&op).is_some_and(|&root| root == self.root(other))
     }
 
+    /// Whether an operation was written for an earlier one.
+    pub(crate) fn is_form(&self, op: Op) -> bool {
+        self.reconciling.first.contains_key(&op)
+    }
+
     /// Those of some operations that were written again. Normalized.
     pub(crate) fn earlier_forms_in(&self, edits: &[Ops]) -> Vec<Ops> {
         let watched = edits.iter().filter(|ops| self.reconciling.chains.contains(&ops.chain));
@@ -134,6 +139,27 @@ pub(super) enum Fate {
 }
 
 impl View<'_> {
+    /// Whether an operation only puts in its place what a writer `saw`: it is a form of that, the copy that stands for
+    /// the one they had, or the decision between those.
+    pub(crate) fn replaces_seen(&self, op: Op, saw: impl Fn(Op) -> bool) -> bool {
+        let history = self.history;
+        if history.reconciling.chains.is_empty() {
+            return false;
+        }
+        let had_other = |key| {
+            let saw = |copy| saw(history.graph.op(copy));
+            self.standing_edit(key).filter(|&standing| !saw(standing) && history.carriers(key).any(saw))
+        };
+        let withdrawn = || history.copy_at(history.restated(history.effects(op).last()?)?);
+        match history.copy_at(op) {
+            _ if history.is_form(op) => saw(history.root(op)),
+            Some((copy, key)) => had_other(key) == Some(copy),
+            None => {
+                withdrawn().is_some_and(|(copy, key)| self.retirers(copy).contains(&op) && had_other(key).is_some())
+            }
+        }
+    }
+
     pub(super) fn fate(&self, op: Op) -> Fate {
         let (history, root) = (self.history, self.history.root(op));
         let retired = history.copy_at(root).filter(|&(copy, _)| !self.retirers(copy).is_empty());

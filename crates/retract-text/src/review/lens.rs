@@ -95,6 +95,13 @@ impl<'v> Past<'v> {
         saw
     }
 
+    /// Whether all of a passage's first edits saw an operation. One that was made beside a withdrawn copy, and did not have
+    /// to be written again, is read beside the copy that stands.
+    pub fn all_saw(&self, edits: &[Op], op: Op) -> bool {
+        let saw_alike = |edit| !self.view.history.is_form(edit) && self.view.replaces_seen(op, |it| self.saw(edit, it));
+        edits.iter().all(|&edit| self.saw(edit, op) || saw_alike(edit))
+    }
+
     /// The same, or they are in one change.
     pub fn includes(&self, op: Op, other: Op) -> bool {
         let history = self.view.history;
@@ -225,10 +232,10 @@ impl<'a> Lens<'a> {
     fn has(&self, op: Op) -> bool {
         match &self.when {
             When::Before(edits) => {
-                edits.iter().all(|&edit| self.past.saw(edit, op) && !self.past.view.history.is_form_of(edit, op))
+                self.past.all_saw(edits, op) && !edits.iter().any(|&edit| self.past.view.history.is_form_of(edit, op))
             }
             When::After(edits) => edits.iter().any(|&edit| self.past.includes(edit, op)),
-            When::Base(edits, scope) => !scope.named.holds(op) && edits.iter().all(|&edit| self.past.saw(edit, op)),
+            When::Base(edits, scope) => !scope.named.holds(op) && self.past.all_saw(edits, op),
             When::Now | When::Standing | When::With(_) | When::Without(_) | When::Decided(_) => {
                 op.seq < self.past.view.cut(op.chain)
             }

@@ -291,6 +291,18 @@ fn a_correction_that_was_written_again_keeps_its_redline() {
 }
 
 #[test]
+fn typing_over_the_end_of_a_withdrawn_copy_keeps_its_redline() {
+    assert_redlines_as_on_one_change([("of a", "of any"), ("valid invoice.", "bill;")], true);
+}
+
+#[test]
+fn so_does_a_deletion_against_its_start() {
+    for keys in [false, true] {
+        assert_redlines_as_on_one_change([("thirty days", ""), ("valid", "signed")], keys);
+    }
+}
+
+#[test]
 fn a_laptop_shows_the_edit_once_with_no_server_in_reach() {
     for (side, way) in (0..10).map(|case| (case % 2, case / 2)) {
         many_times(|| {
@@ -701,12 +713,6 @@ fn every_move_in_a_copy_holds_in_whatever_order_the_replicas_meet() {
 /// Faults that are known. Each test states what is right, and loses its mark with the fault.
 mod open {
     use super::*;
-
-    #[test]
-    #[should_panic = "known-8"]
-    fn typing_over_the_end_of_a_withdrawn_copy_keeps_its_redline() {
-        assert_redlines_as_on_one_change([("of a", "of any"), ("valid invoice.", "bill;")], true);
-    }
 
     #[test]
     #[should_panic = "known-8"]

@@ -239,7 +239,7 @@ impl<'v> Survey<'v> {
 
     /// Whether someone else wrote an operation that a passage's first edit had not seen.
     pub fn is_later(&self, passage: &Traced, op: Op) -> bool {
-        !self.scene.scope.owns(op) && !passage.first.iter().all(|&first| self.scene.past.saw(first, op))
+        !self.scene.scope.owns(op) && !self.scene.past.all_saw(&passage.first, op)
     }
 
     /// Whether an operation on a passage's text contests it.
