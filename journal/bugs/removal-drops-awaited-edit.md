@@ -41,6 +41,7 @@ The first try had also refreshed a summary that still called a saved pin unsaved
 `edits_from_an_offline_spell_…`, `a_folder_without_a_bound_…` and `operate_barred_laptop_is_awaited_in_vain.py`. The simulator's judge no longer excuses this wait.
 
 **Costs.** A save on a laptop takes one more file write and two more fsyncs, in turn with its loads and snapshots. Saves that come meanwhile share the next write. The file has about 50 bytes for each document saved from there.
+On a busy machine with a real disk, the median of 300 saves in a row went from 3 to 4.5 ms to 8 to 12 ms, in three runs of each.
 A laptop that cannot write that file says `saved: false`. Servers are not affected. `AskExcuse` has changed.
 
 **Left.** An unsaved edit from before the upgrade, or from before damage to that file, looks like a saved one. It holds the laptop up if its owner is removed before it reaches a server, and a disk is lost before the pin is released:
