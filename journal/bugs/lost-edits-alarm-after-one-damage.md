@@ -29,3 +29,6 @@ The cluster then holds the same bytes as in the first test. With the roster gone
 A third would remain. An edit is saved with a second server, which is put back to an older disk. This peer hears of that restart and stores its roster, and is damaged before it has sent the edit again.
 No server has restarted since that roster, so the loss would be silent. Closing it takes each possible holder's word about a time before the edit, in a new message, and the second test has no roster to name those holders.
 It was not built: each hole that is missed hides a saved edit's loss, while today's alarm is about an edit that really is gone, and one command ends it.
+
+**Seen again** by the black-box checker in seed 3715 at f703c2fd. A machine was killed while a revert sent to it had no answer, and one of its peers lost its log. That peer then said `lost_changes` for that revert's document, with the same text and version
+as the other homes. No saved edit was missing. That fails Y6, and also C2, which compares the whole reply. That the missing change is this revert is likely, but not shown.
