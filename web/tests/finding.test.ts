@@ -41,6 +41,23 @@ test("find and replace reads across a link's markup, and leaves the link whole",
   await world.agreeOn("See [our Rules of Use](https://example.com/a_b).", doc, [ana]);
 });
 
+test.for([false, true])("whole words are those that a reader sees, in a pattern: %s", async (pattern) => {
+  const text = "The % pays. The **%** signs. The _%_ is liable. _Notice to the %_ is due. Buyers, **Buyer**s.\n";
+  const doc = await world.cluster.author("Ines").create("Sale", text.replaceAll("%", "Buyer"));
+  const ana = await world.open("Ana", 0, { doc });
+  const field = (name: string) => ana.page.getByRole("textbox", { name, exact: true });
+  await ana.press("Control+f");
+  await ana.page.getByLabel("whole words").check();
+  await ana.press("Escape");
+  await ana.place("Buyer", "select");
+  await ana.press("Control+f");
+  await ana.page.getByLabel("pattern").setChecked(pattern);
+  await ana.shows("4 matches", ".cm-count");
+  await field("Replace").fill("Purchaser");
+  await ana.button(/^replace all$/i).click();
+  await world.agreeOn(text.replaceAll("%", "Purchaser"), doc, [ana]);
+});
+
 test("a blank to fill in is found, and the tab goes on", async () => {
   const [date, share] = ["_".repeat(44), "_".repeat(12)];
   const text = `“Date” means *${date}.*\n\n“Share” means *${share}*%.\n`;

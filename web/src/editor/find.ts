@@ -11,9 +11,10 @@ import {
   SearchQuery,
   setSearchQuery,
 } from "@codemirror/search";
+import type { EditorState } from "@codemirror/state";
 import { type EditorView, type Panel, runScopeHandlers, type ViewUpdate } from "@codemirror/view";
 import { count } from "../ui/format";
-import { readerPattern, replacementFor } from "./reading";
+import { isInsideWord, readerPattern, replacementFor } from "./reading";
 
 /** How far beside a match the other halves of its marks are looked for. A link's address can be long. */
 const REACH = 2048;
@@ -26,6 +27,18 @@ export const UNDO_SCOPE = "undo";
 
 /** What was typed for each query that this panel made. Any other query came from the selection. */
 const typedFor = new WeakMap<SearchQuery, { words: string; pattern: boolean }>();
+/** The pages on which "whole words" is ticked. A query that came from the selection does not say. */
+const findsWholeWords = new WeakMap<EditorView, boolean>();
+
+/** CodeMirror's own test takes the underscores of italics for letters, and other marks for the end of a word. */
+function isWhole(found: string, { doc }: EditorState, ...ends: [number, number]): boolean {
+  const splitsWord = (at: number) => {
+    const line = doc.lineAt(at);
+    const from = Math.max(line.from, at - REACH);
+    return isInsideWord(doc.sliceString(from, Math.min(line.to, at + REACH)), at - from);
+  };
+  return !found || !ends.some(splitsWord);
+}
 
 function element<K extends keyof HTMLElementTagNameMap>(
   tag: K,
@@ -107,7 +120,7 @@ export class FindPanel implements Panel {
     this.words.value = typed?.words ?? query.search.replaceAll("\\n", " ");
     this.pattern.checked = typed?.pattern ?? false;
     this.replacement.value ||= query.replace;
-    [this.matchCase.checked, this.wholeWords.checked] = [query.caseSensitive, query.wholeWord];
+    [this.matchCase.checked, this.wholeWords.checked] = [query.caseSensitive, findsWholeWords.get(this.view) ?? false];
     // A view cannot be changed while it updates.
     queueMicrotask(() => this.commit());
   }
@@ -118,10 +131,11 @@ export class FindPanel implements Panel {
       search: typed.pattern ? typed.words : readerPattern(typed.words),
       regexp: true,
       caseSensitive: this.matchCase.checked,
-      wholeWord: this.wholeWords.checked,
+      test: this.wholeWords.checked ? isWhole : undefined,
       replace: this.replacement.value,
     });
     typedFor.set(query, typed);
+    findsWholeWords.set(this.view, this.wholeWords.checked);
     this.view.dispatch({ effects: setSearchQuery.of(query) });
     this.recount();
   }

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { readerPattern, replacementFor } from "./reading";
+import { isInsideWord, readerPattern, replacementFor } from "./reading";
 
 const finds = (text: string, words: string) => new RegExp(readerPattern(words), "iu").test(text);
 
@@ -28,6 +28,30 @@ test.for([
   ["a share of ______% each", "of % each"],
   ["Date: ____", "Date: _____"],
 ])("%j is not found by %j", ([text, words]) => expect(finds(text!, words!)).toBe(false));
+
+test("emphasis and links neither make nor hide the end of a word", () => {
+  const styles = ["%", "_%_", "*%*", "**%**", "__%__", "**_%_**", "___%___", "`%`", "[%](a_b)", "_[%](a)_"];
+  const pairs = styles.flatMap((style) => ["%", "**%**", "[%](a)"].map((other) => [style, other] as const));
+  for (const [style, other] of pairs)
+    for (const beside of ["s", "é", "7", "𝐚", " s", "’s", "-s", "."]) {
+      const isLetter = /^[\p{L}\p{N}]/u.test(beside);
+      const suffixed = style.replace("%", "Buyer") + other.replace("%", beside);
+      expect(isInsideWord(suffixed, suffixed.indexOf("Buyer") + 5), suffixed).toBe(isLetter);
+      const prefixed = other.replace("%", [...beside].reverse().join("")) + style.replace("%", "Buyer");
+      expect(isInsideWord(prefixed, prefixed.indexOf("Buyer")), prefixed).toBe(isLetter);
+    }
+});
+
+test.for([
+  ["buyer|_name", true],
+  ["Buy|\xADer", true],
+  ["Buyer|____Date", false],
+  ["Date____|Buyer", false],
+  ["**Fee:** 12*|30", false],
+  ["Buyer|[1]", false],
+] as const)("in %j the bar is inside a word: %s", ([text, inside]) =>
+  expect(isInsideWord(text.replace("|", ""), text.indexOf("|"))).toBe(inside),
+);
 
 test("a whole page is found by itself", () => {
   const page = "The Hirer shall pay the fee. ".repeat(70);

@@ -17,6 +17,9 @@ const BLANK = String.raw`[^\S\r\n]`;
 const WRAP = String.raw`${BLANK}*\r?\n(?:>|${BLANK})*`;
 const UNSPACED = /[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}-]/u;
 const LIGATURES: Record<string, string> = { ffi: "ﬃ", ffl: "ﬄ", ff: "ﬀ", fi: "ﬁ", fl: "ﬂ", "...": "…" };
+const LETTER = String.raw`[\p{Alphabetic}\p{N}\p{M}]`;
+const IN_WORD = String.raw`(?:${EMPHASIS}|\xAD|${LINK_OPENS}|${LINK_CLOSES})*`;
+const INSIDE_WORD = new RegExp(`(?<=${LETTER}(${IN_WORD}))(${IN_WORD})${LETTER}`, "uy");
 
 const escaped = (text: string) => text.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&");
 
@@ -42,6 +45,14 @@ export function readerPattern(words: string): string {
   };
   const parts = pieces.map((piece, at) => (at ? joint(pieces[at - 1]!, piece) : "") + patternOf(piece));
   return parts.length ? `${parts.join("")}(?!\\p{M})` : "";
+}
+
+/** Whether a reader sees a letter or a digit on both sides of an offset in a line. */
+export function isInsideWord(line: string, at: number): boolean {
+  INSIDE_WORD.lastIndex = at;
+  const marks = INSIDE_WORD.exec(line)?.slice(1).join("");
+  // A star without a partner is seen, as in 12*30.
+  return marks !== undefined && (marks !== "*" || line.replaceAll("**", "").split("*").length % 2 === 1);
 }
 
 /** The length of what closes `mark` at the start of `text`, or 0. */
