@@ -199,3 +199,44 @@ test("text that two people move at once shows once, and is marked", async () => 
   expect([moved(), NOTICE + PAY + LAW + END]).toContain(await ana.text());
   await world.agreeOn(await ana.text(), doc, [ben]);
 });
+
+const AGAIN = { "the next line": [0, LAW + PAY + NOTICE], "the same line": [2, PAY + NOTICE + LAW] } as const;
+const agains = Object.keys(AGAIN).flatMap((line) =>
+  [true, false].map((early) => [line as keyof typeof AGAIN, early] as const),
+);
+
+test.for(agains)("%s is cut before a raced paste is answered, and pasted before that: %s", async ([line, early]) => {
+  const { doc, ana, ben } = await opened();
+  const edits: [string, string][] = [
+    ["30", "60"],
+    ["writing", "writing and signed"],
+  ];
+  const run = await world.cluster.author("drafter", "agent").rewrite(doc, "Longer", edits);
+  const drafted = (text: string) => edits.reduce((text, edit) => text.replace(...edit), text);
+  await world.agreeOn(drafted(TEXT), doc, [ana, ben]);
+  await ben.place("will ");
+  ben.network.hold(true);
+  await cutFirstLine(ana);
+  await ana.saved();
+  await ben.pressAndType([], "not ");
+  ben.network.hold(false);
+  await world.agreeOn(drafted("not " + NOTICE + LAW + END), doc, [ana, ben]);
+
+  ana.network.hold(true);
+  await pasteAtEnd(ana);
+  const [index, result] = AGAIN[line];
+  await ana.place((await ana.text()).split("\n")[index] + "\n", "select");
+  await ana.press("Control+x");
+  const paste = async () => {
+    await ana.press("Control+Home");
+    await (index ? ana.press("Control+v") : pasteAtEnd(ana));
+  };
+  if (early) await paste();
+  ana.network.hold(false);
+  await ana.saved();
+  if (!early) await paste();
+  const final = result.replace("will", "will not") + END;
+  await world.agreeOn(drafted(final), doc, [ana, ben]);
+  await world.cluster.author("Ines").client.write(`/docs/${doc}/reverts`, { run });
+  await world.agreeOn(final, doc, [ana, ben]);
+});

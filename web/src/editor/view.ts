@@ -108,7 +108,7 @@ function sendTyping(doc: LiveDocument, update: ViewUpdate): void {
     if (!tr.docChanged || tr.annotation(fromPeer)) continue;
     const isCut = tr.isUserEvent("delete.selection") && tr.changes.length - tr.changes.newLength >= LEAST_CUT;
     const alone = isCut || ALONE.some((kind) => tr.isUserEvent(kind));
-    doc.session.type(tr.changes, alone);
+    doc.session.type(tr.changes, alone, tr.isUserEvent("delete.cut"));
   }
 }
 

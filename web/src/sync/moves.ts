@@ -103,6 +103,32 @@ export function redragged(drag: ChangeSet, text: Text, changes: ChangeSet): Chan
   return fromPatches([{ at: from, len: Math.max(0, end - from), to: changes.mapPos(to, to > at ? 1 : -1) }], after);
 }
 
+/** What a change takes out of `text`, if it does nothing but delete one stretch. */
+export function takenBy(changes: ChangeSet, text: Text): string | undefined {
+  const [only, ...others] = toSplices(changes);
+  return only && !only.insert && !others.length ? text.sliceString(only.at, only.at + only.delete!) : undefined;
+}
+
+/** Deletes what has been left between the parts of a cut. The peer takes only one stretch for the half of a move. */
+export function restOf(cut: ChangeSet): ChangeSet {
+  const parts = toSplices(cut);
+  return changeSet({ from: parts[0]?.at ?? 0, to: parts.at(-1)?.at ?? 0 }, cut.newLength);
+}
+
+/** A cut that took other words in the end than the screen showed, and the clipboard holds. */
+export interface Recut {
+  shown: string;
+  taken: string;
+}
+
+/** If a change pastes what was shown, the way from its result to that of pasting what was taken. */
+export function repasted(paste: ChangeSet, text: Text, { shown, taken }: Recut): ChangeSet | undefined {
+  const [only, ...others] = toSplices(paste);
+  if (!only?.insert?.includes(shown) || others.length || only.insert.replace(shown, "").trim()) return undefined;
+  const from = only.at + only.insert.indexOf(shown);
+  return narrowed(changeSet({ from, to: from + shown.length, insert: taken }, paste.newLength), paste.apply(text));
+}
+
 /** A paste that the peer `adjusted`: the text at `id` is not the text at `base` with these edits. */
 export interface Misfit {
   base: string;

@@ -7,7 +7,7 @@
 import { ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import type { Edit, Span } from "../api/live";
 import { composeAll, narrowed, replacement, toSplices } from "./changes";
-import { type Misfit, redragged, toEdits } from "./moves";
+import { type Misfit, type Recut, redragged, repasted, restOf, takenBy, toEdits } from "./moves";
 
 /** A peer that is alone never saves. Past this many, the oldest requests are left to that peer's disk. */
 const MOST_REQUESTS = 500;
@@ -21,6 +21,8 @@ export interface UndoStep {
   at: number;
   /** A cut, a paste, a drag or the like. */
   alone?: boolean;
+  /** It went to the clipboard. */
+  cut?: boolean;
 }
 
 export interface Keys {
@@ -29,9 +31,12 @@ export interface Keys {
   time: number;
 }
 
-/** `stored` says that the disk may hold it, in a form that would go out as a new edit. */
+/**
+ * `stored` says that the disk may hold it, in a form that would go out as a new edit. `shown` is what a cut took
+ * before it was first rebased.
+ */
 export type Draft = Keys & { stored?: boolean } & (
-    { changes: ChangeSet; step?: UndoStep } | { undo: UndoStep; redo: boolean; done: number }
+    { changes: ChangeSet; step?: UndoStep; shown?: string } | { undo: UndoStep; redo: boolean; done: number }
   );
 
 export interface Request extends Keys {
@@ -105,6 +110,8 @@ export class Outbox {
   epoch = 0;
   /** The last Ctrl-Z or redo, while `base` lacks it. The next one builds on it, or a redo would find nothing undone. */
   private undone?: string;
+  /** The last cut that was sent, until its paste. Like all deleted words, it is not stored. */
+  private recut?: Recut;
 
   get isEmpty(): boolean {
     return !this.requests.length && !this.drafts.length;
@@ -153,6 +160,19 @@ export class Outbox {
     return composeAll(sets, length);
   }
 
+  /**
+   * If the first draft pastes an altered cut, has it paste what that took, or it would be no move. `text` is what it
+   * applies to. Returns the change to the screen.
+   */
+  fitPaste(text: Text): ChangeSet | undefined {
+    const paste = this.drafts[0]!;
+    if (!this.recut || !("changes" in paste) || !paste.step?.alone) return undefined;
+    const [fit, pasted] = [repasted(paste.changes, text, this.recut), paste.changes.apply(text)];
+    if (!fit) return undefined;
+    [paste.changes, this.recut] = [paste.changes.compose(fit), undefined];
+    return this.mapDrafts(1, fit, pasted);
+  }
+
   /** Turns the first draft into a request, unless it adds up to nothing. `text` is what it applies to, if known. */
   freeze(run: string, text?: Text): { request: Request; changes?: ChangeSet } | undefined {
     const draft = this.drafts[0]!;
@@ -169,7 +189,10 @@ export class Outbox {
       );
     }
     this.drafts.shift();
-    const { changes, step, stored: withheld } = draft;
+    const { changes, step, shown, stored: withheld } = draft;
+    const taken = shown && text && takenBy(changes, text);
+    if (shown && taken?.trim() && taken !== shown) this.recut = { shown, taken };
+    else if (step?.cut) this.recut = undefined;
     if (changes.empty) return undefined;
     if (step) step.sent = true;
     this.epoch++;
@@ -204,7 +227,7 @@ export class Outbox {
 
   /**
    * Moves the drafts past a change to the text under them. Returns that change as it applies on top of them.
-   * Given that `text`, a drag stays a move of whatever it now covers. `earlier` says that the user asked for the
+   * Given that `text`, a drag or a cut takes whatever it now covers. `earlier` says that the user asked for the
    * change before typing the drafts, so they go on after it.
    */
   rebase(changes: ChangeSet, base: string, text?: Text, earlier = false): ChangeSet {
@@ -213,12 +236,21 @@ export class Outbox {
     this.epoch++;
     const last = this.requests.at(-1);
     if (last) last.later = last.later?.composeDesc(changes) ?? changes.desc;
-    for (const draft of this.typing) {
+    return this.mapDrafts(0, changes, text, earlier);
+  }
+
+  private mapDrafts(first: number, changes: ChangeSet, text?: Text, earlier = false): ChangeSet {
+    for (const draft of this.typing.slice(first)) {
+      if (text && draft.step?.alone) draft.shown ??= takenBy(draft.changes, text);
       const [drag, shown] = text ? [redragged(draft.changes, text, changes), draft.changes.apply(text)] : [];
       if (drag)
         [draft.changes, changes] = [drag, narrowed(replacement(shown!, drag.apply(changes.apply(text!))), shown!)];
       // Otherwise own typing goes first at a tie, so that it continues the word that it belongs to.
       else [draft.changes, changes] = [draft.changes.map(changes, !earlier), changes.map(draft.changes, earlier)];
+      if (text && draft.step?.cut && draft.shown) {
+        const rest = restOf(draft.changes);
+        [draft.changes, changes] = [draft.changes.compose(rest), changes.compose(rest)];
+      }
       text = shown;
     }
     return changes;

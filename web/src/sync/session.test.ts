@@ -4,7 +4,7 @@ import { type ChangeSpec, Text } from "@codemirror/state";
 import { expect, test, vi } from "vitest";
 import type { ClientMessage, Patch, PeerMessage } from "../api/live";
 import type { Code, Splice } from "../api/types";
-import { changeSet } from "./changes";
+import { changeSet, fromSplices, textOf } from "./changes";
 import type { Follow } from "./moves";
 import { Outbox } from "./outbox";
 import { Session } from "./session";
@@ -96,11 +96,11 @@ class Script {
     return this.change({ from, insert }, alone);
   }
 
-  async change(spec: ChangeSpec, alone: boolean): Promise<void> {
+  async change(spec: ChangeSpec, alone: boolean, cut = false): Promise<void> {
     const changes = changeSet(spec, this.screen.length);
     this.screen = changes.apply(this.screen);
     changes.iterChangedRanges((_from, _to, _start, end) => (this.caret = end));
-    this.session.type(changes, alone);
+    this.session.type(changes, alone, cut);
     await Promise.resolve();
   }
 }
@@ -386,6 +386,52 @@ test("a drag that follows an adjusted paste leaves behind the words that the pas
   await vi.advanceTimersByTimeAsync(1);
   expect(script.edit).toMatchObject({ base: "c1", splices: [{ move: { at: 0, len: 13, to: 32 } }] });
   expect(script.screen.toString()).toBe("End.\nPay late now.\nGive notice.\n");
+});
+
+/** A paste of "abc" is in flight, and will take X along. Then a stretch of the screen is removed. */
+async function removeDuringPaste(from: number, to: number, cut: boolean) {
+  const script = new Script().welcome("[Xdefghi]", "v0");
+  await script.type(8, "abc", true);
+  const clipboard = script.screen.sliceString(from, to);
+  await script.change({ from, to }, true, cut);
+  script.texts = { v0: "[Xdefghi]", c1: "[defghiaXbc]" };
+  /** Answers every request, and gives the peer's text. */
+  let text = script.texts.c1!;
+  const settle = async () => {
+    const patches = [
+      { at: 1, delete: 1 },
+      { at: 7, insert: "aXbc" },
+    ];
+    if (script.edit.n === 1)
+      script.hear({ change: { n: 1, id: "c1", version: "v1", patches, adjusted: true, run: "r", author: "Ana" } });
+    for (await vi.advanceTimersByTimeAsync(1); script.outbox.flight;) {
+      const splices = script.edit.splices as Splice[];
+      text = fromSplices(splices, text.length).apply(textOf(text)).toString();
+      script.answer(`c${script.edit.n}`, `v${script.edit.n}`, ...splices);
+    }
+    expect(script.screen.toString()).toBe(text);
+    return text;
+  };
+  return { script, clipboard, settle };
+}
+
+test.for([true, false])("any cut during an adjusted paste is pasted as it was taken (at once: %s)", async (early) => {
+  for (let from = 1; from < 10; from++)
+    for (let to = from + 2; to <= 11; to++) {
+      const { script, clipboard, settle } = await removeDuringPaste(from, to, true);
+      if (!early) await settle();
+      await script.type(0, clipboard, true);
+      await script.type(script.caret, "!");
+      const text = await settle();
+      const taken = clipboard.replace("X", "").replace("ab", "aXb");
+      expect(text).toBe(`${taken}!${"[defghiaXbc]".replace(taken, "")}`);
+      await script.type(0, clipboard, true);
+      expect(await settle(), "a second paste is the clipboard's").toBe(clipboard + text);
+    }
+});
+
+test("a deletion during an adjusted paste spares the words that the paste brought along", async () => {
+  expect(await (await removeDuringPaste(8, 11, false)).settle()).toBe("[defghiX]");
 });
 
 test.for([1, 2])("a word goes on after one's own space, when that and a colleague's land at %i", async (landed) => {

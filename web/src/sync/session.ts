@@ -140,8 +140,8 @@ export class Session implements LinkEvents {
     this.wire.drop();
   }
 
-  type(changes: ChangeSet, alone = false): void {
-    this.outbox.add(changes, this.history.stepFor(changes, Date.now(), alone));
+  type(changes: ChangeSet, alone = false, cut = false): void {
+    this.outbox.add(changes, Object.assign(this.history.stepFor(changes, Date.now(), alone), { cut }));
     this.awaitLulls(LULLS);
     // Later, since the editor is in the middle of an update. Catching up takes a timer, so that the key shows first.
     if (this.mirror && this.mirror.lag > MOST_UNSEEN) setTimeout(() => this.advance());
@@ -420,8 +420,10 @@ export class Session implements LinkEvents {
   }
 
   private sendDraft(run: string): void {
+    const fit = this.sent && this.outbox.fitPaste(this.sent);
     const frozen = this.outbox.freeze(run, this.sent);
     if (frozen?.changes && this.showing) this.mirror!.predict(frozen.changes);
+    if (fit) this.correct(fit);
     if (frozen) this.sendFirst(frozen.request);
   }
 
@@ -436,10 +438,14 @@ export class Session implements LinkEvents {
     const changes = this.outbox.rebase(step, this.outbox.base!, this.sent);
     if (this.showing) {
       this.mirror!.predict(step);
-      this.history.map(changes);
-      this.events.changed(changes, false);
+      this.correct(changes);
     }
     this.advance();
+  }
+
+  private correct(changes: ChangeSet): void {
+    this.history.map(changes);
+    this.events.changed(changes, false);
   }
 
   /** Whether the next edit must build on the last, which keeps others' changes off the screen. */
