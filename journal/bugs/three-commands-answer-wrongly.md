@@ -11,3 +11,12 @@
 **Cost.** The repeated call gets 200 in place of 404.
 
 **No bug.** A `#` with a no-break space after it starts no heading, in the outline and in the editor. CommonMark asks for a space or a tab there, so other programs show no heading either.
+
+## Later: offsets in times
+
+A tester of the clients found that `--since 9:30-05:00` and `2027-01-04 09:30[Europe/London]` were read as local times, since the library's parsers of
+civil times accept an offset or a zone and ignore it. Both now count in every form, and one digit of an hour will do after a date too
+(`an_offset_or_a_zone_counts_in_every_form`, `client_time_offset_is_dropped.py`). The commands say on standard error what they understood, and warn of a `--since` in the future.
+
+`--until 15:16` leaves out a run that `runs` shows as begun at 15:16. That stays: reading it as the end of that minute, or a date as the end of that day, would have
+existing scripts take back more than they did. The help and the manual now define it.

@@ -72,7 +72,7 @@ impl Action for Revert {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (doc, _) = context.find(&self.doc).await?;
         let Self { clause, through, include_unseen, first, last, author, dry_run, previewed, reason, .. } = self;
-        let Period { since, until } = self.period;
+        let [since, until] = self.period.announce();
         let mut request = api::RevertRequest { first, last, author, since, until, ..Default::default() };
         if let Some(run) = &self.run {
             let run = find_run(&doc, run).await?;

@@ -56,7 +56,8 @@ pub struct Start {
 
 impl Action for Start {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let Self { author, period: Period { since, until }, dry_run, previewed, reason } = self;
+        let Self { author, period, dry_run, previewed, reason } = self;
+        let [since, until] = period.announce();
         let wait_ms = if dry_run { Some(api::limits::WAIT_MS) } else { WAIT.wait_ms };
         let request = api::SweepRequest { author, since, until, dry_run, previewed, reason, wait_ms, key: None };
         let started = context.client.start_sweep(request).await?;

@@ -1,41 +1,67 @@
 //! Reads a moment from the command line.
 
-use jiff::{Span, Timestamp, ZonedDateTime, civil};
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::TimeZone;
+use jiff::{Span, Timestamp, ZonedDateTime};
 use retract_client::api;
+
+use super::render;
 
 /// The stretch of time in which an author's runs began.
 #[derive(clap::Args)]
 pub struct Period {
     /// Only runs begun from then on: `2h` or `3 days` ago, `09:30` today, `2027-01-04 09:30`, or RFC 3339
     #[arg(long, value_name = "TIME", value_parser = parse, requires = "author")]
-    pub since: Option<api::Time>,
-    /// Only runs begun up to then
+    since: Option<Timestamp>,
+    /// Only runs begun up to that instant: `09:30` is 09:30:00, and a date alone is the start of that day
     #[arg(long, value_name = "TIME", value_parser = parse, requires = "author")]
-    pub until: Option<api::Time>,
+    until: Option<Timestamp>,
 }
 
-fn parse(text: &str) -> Result<api::Time, &'static str> {
-    let moment =
-        resolve(text, &ZonedDateTime::now()).ok_or("give a time such as 2h, 09:30, 2027-01-04 or 2027-01-04T09:30Z")?;
-    Ok(api::Time::Millis(moment.as_millisecond().max(0) as u64))
-}
-
-/// A time without an offset is in the zone of `now`.
-fn resolve(text: &str, now: &ZonedDateTime) -> Option<Timestamp> {
-    let local =
-        |time: civil::DateTime| time.to_zoned_datetime(now.time_zone().clone()).ok().map(|zoned| zoned.timestamp());
-    let ago = || now.checked_sub(text.parse::<Span>().ok()?.abs()).ok().map(|zoned| zoned.timestamp());
-    match text.find(':') {
-        // A time of day, which `Span` would read as so many hours and minutes.
-        Some(digits @ 1..=2) if !text.ends_with("ago") => {
-            local(now.date().to_datetime(format!("{}{text}", "0".repeat(2 - digits)).parse().ok()?))
+impl Period {
+    /// Says on standard error how the two were understood, and gives them for a request.
+    pub fn announce(&self) -> [Option<api::Time>; 2] {
+        let say = |word, moment: Timestamp| {
+            format!(" {word} {}", moment.to_zoned_datetime(TimeZone::system()).strftime("%Y-%m-%d %H:%M:%S%:z"))
+        };
+        let bounds = [("from", self.since), ("up to", self.until)];
+        let said: String = bounds.into_iter().filter_map(|(word, moment)| Some(say(word, moment?))).collect();
+        if !said.is_empty() {
+            anstream::eprintln!("Runs begun{said}.");
         }
-        _ => text.parse().ok().or_else(|| local(text.parse().ok()?)).or_else(ago),
+        if self.since.is_some_and(|since| since > Timestamp::now()) {
+            render::warn("--since is in the future; for an earlier day, give the date too");
+        }
+        bounds.map(|(_, moment)| Some(api::Time::Millis(moment?.as_millisecond().max(0) as u64)))
     }
+}
+
+fn parse(text: &str) -> Result<Timestamp, &'static str> {
+    resolve(text, &ZonedDateTime::now()).ok_or("give a time such as 2h, 09:30, 2027-01-04 or 2027-01-04T09:30Z")
+}
+
+/// A time without an offset or a zone is in the zone of `now`. One without a date is today's, where its zone is.
+fn resolve(text: &str, now: &ZonedDateTime) -> Option<Timestamp> {
+    let ago = || now.checked_sub(text.parse::<Span>().ok()?.abs()).ok().map(|zoned| zoned.timestamp());
+    // `Span` would read a time of day as so many hours and minutes.
+    let is_today = matches!(text.find(':'), Some(1..=2)) && !text.ends_with("ago");
+    let mut dated = if is_today { format!("{}T{text}", now.date()) } else { text.to_owned() };
+    if dated.find(':') == Some("2027-01-04T9".len()) && dated.get(10..11).is_some_and(|it| "Tt ".contains(it)) {
+        dated.insert(11, '0');
+    }
+    let Ok(pieces) = Pieces::parse(&dated) else { return ago().filter(|_| !is_today) };
+    let zone = match pieces.to_numeric_offset() {
+        Some(offset) => TimeZone::fixed(offset),
+        None => pieces.to_time_zone().ok()?.unwrap_or_else(|| now.time_zone().clone()),
+    };
+    let date = if is_today { zone.to_datetime(now.timestamp()).date() } else { pieces.date() };
+    zone.to_timestamp(date.to_datetime(pieces.time().unwrap_or_default())).ok()
 }
 
 #[cfg(test)]
 mod tests {
+    use jiff::civil;
+
     use super::*;
 
     #[test]
@@ -54,5 +80,23 @@ mod tests {
         assert_eq!(utc("2027-01-02 09:30").unwrap(), "2027-01-02T07:30:00Z");
         assert_eq!(utc("2027-01-02T09:30:00Z").unwrap(), "2027-01-02T09:30:00Z");
         assert_eq!([utc("01/02/2027"), utc("12"), utc("")], [None, None, None]);
+    }
+
+    #[test]
+    fn an_offset_or_a_zone_counts_in_every_form() {
+        let now = civil::datetime(2027, 1, 4, 12, 0, 0, 0).to_zoned_datetime(TimeZone::fixed(jiff::tz::offset(2)));
+        let utc = |text: &str| resolve(text, now.as_ref().unwrap()).map(|moment| moment.to_string());
+        for date in ["", "2027-01-04 ", "2027-01-04T"] {
+            for time in ["9:30", "09:30", "9:30:00"] {
+                for (zone, hour) in [("", 7), ("Z", 9), ("-05:00", 14), ("+0100", 8), ("[UTC]", 9), ("[-03:00]", 12)] {
+                    let text = format!("{date}{time}{zone}");
+                    assert_eq!(utc(&text), Some(format!("2027-01-04T{hour:02}:30:00Z")), "{text}");
+                }
+                assert_eq!(utc(&format!("{date}{time}[No/Such_Place]")), None);
+            }
+        }
+        // There it is still the third.
+        assert_eq!(utc("22:00-11:00").unwrap(), "2027-01-04T09:00:00Z");
+        assert_eq!(utc("2 days, 1:30:00 ago").unwrap(), "2027-01-02T08:30:00Z");
     }
 }
