@@ -16,4 +16,4 @@ and the screen follows, as for any `adjusted` paste (`Outbox.fitPaste`). A plain
 
 **Cost.** If such a second cut is never pasted, a word that arrived inside it is deleted with it, unseen. Ctrl-Z brings it back.
 
-**Limit.** The stored outbox holds no deleted words, so a reload between that second cut and its paste forgets the difference, and the paste is a copy.
+**Limit.** The stored outbox holds no deleted words, so a reload between that second cut and its paste forgets the difference, and the paste is a copy. A test in `session.test.ts` is marked open for it.

@@ -2,6 +2,7 @@
 
 import { type ChangeSpec, Text } from "@codemirror/state";
 import { expect, test, vi } from "vitest";
+import { stillFails } from "../../tests/browser";
 import type { ClientMessage, Patch, PeerMessage } from "../api/live";
 import type { Code, Splice } from "../api/types";
 import { changeSet, fromSplices, textOf } from "./changes";
@@ -428,6 +429,17 @@ test.for([true, false])("any cut during an adjusted paste is pasted as it was ta
       await script.type(0, clipboard, true);
       expect(await settle(), "a second paste is the clipboard's").toBe(clipboard + text);
     }
+});
+
+test("open: a cut during an adjusted paste is pasted as it was taken, also after a reload", async () => {
+  const { script, clipboard, settle } = await removeDuringPaste(1, 5, true);
+  const text = await settle();
+  script.hear({ saved: { n: script.edit.n } });
+  const reloaded = new Script(Outbox.fromJSON(JSON.parse(JSON.stringify(script.outbox.toStore())))).welcome(text, "v2");
+  await reloaded.type(0, clipboard, true);
+  const { splices } = reloaded.edit;
+  expect(splices).toMatchObject([{ at: 0 }]);
+  stillFails(() => expect(splices).toMatchObject([{ insert: "def" }]));
 });
 
 test("a deletion during an adjusted paste spares the words that the paste brought along", async () => {
