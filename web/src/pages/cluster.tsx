@@ -35,7 +35,7 @@ function verdict({ safe, unsaved, short_of_copies, peers, twins, uncounted }: Cl
   if (safe) return "Everything is safe. Every edit is on two machines, and every document has all its copies.";
   const down = peers.filter((peer) => !peer.up && !peer.laptop).length;
   const failed = peers.filter((peer) => peer.disk_failure || peer.damaged).length;
-  const unsure = peers.filter((peer) => peer.doubt && !peer.laptop).length;
+  const unsure = peers.filter((peer) => peer.doubt).length;
   const outdated = peers.filter((peer) => peer.unreadable).length;
   const awaited = peers.filter((peer) => peer.awaited).length;
   const refused = peers.filter((peer) => peer.refused).length;
@@ -51,7 +51,7 @@ function verdict({ safe, unsaved, short_of_copies, peers, twins, uncounted }: Cl
     unsaved && `${count(unsaved, "change is", "changes are")} on one machine only`,
   ].filter((reason) => reason !== 0);
   const others = uncounted ? " Some documents may have no copy in reach, and are in none of these counts." : "";
-  return `Needs attention${reasons.length ? `: ${list(reasons)}` : ""}.${others}`;
+  return `Needs attention: ${reasons.length ? list(reasons) : "not every peer has answered"}.${others}`;
 }
 
 function Peers({ peers }: { peers: PeerStatus[] }) {

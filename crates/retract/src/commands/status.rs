@@ -70,11 +70,11 @@ fn verdict(status: &api::ClusterStatus) -> String {
     }
     let troubles = [
         (servers().filter(|peer| !peer.up).count() as u64, "peer", "down"),
-        (servers().filter(|peer| peer.disk_failure.is_some()).count() as u64, "peer", "unable to write"),
+        (status.peers.iter().filter(|peer| peer.disk_failure.is_some()).count() as u64, "peer", "unable to write"),
         (status.peers.iter().map(|peer| peer.damaged).sum(), "document", "with a damaged copy"),
         (status.peers.iter().filter(|peer| peer.unreadable > 0).count() as u64, "peer", "in need of an upgrade"),
         (status.twins.len() as u64, "peer", "under another's identity"),
-        (servers().filter(|peer| peer.doubt.is_some()).count() as u64, "peer", "unable to tell"),
+        (status.peers.iter().filter(|peer| peer.doubt.is_some()).count() as u64, "peer", "unable to tell"),
         (status.peers.iter().filter(|peer| peer.awaited).count() as u64, "laptop", "awaited after a loss or a restart"),
         (status.peers.iter().map(|peer| peer.refused).sum(), "document", "with a laptop's edits refused"),
         (status.unsaved, "change", "on one machine only"),
@@ -82,8 +82,11 @@ fn verdict(status: &api::ClusterStatus) -> String {
     ];
     let troubles =
         troubles.iter().filter(|(n, ..)| *n > 0).map(|(n, noun, what)| format!("{} {what}", count(*n, noun)));
+    // The survey may also have waited for a peer that this one's roster lacks.
+    let troubles = troubles.reduce(|all, next| format!("{all}, {next}"));
+    let troubles = troubles.as_deref().unwrap_or("not every peer has answered");
     let uncounted = if status.uncounted { " Other documents may have no copy in reach." } else { "" };
-    format!("{} {}.{uncounted}", paint(BAD, "Needs attention:"), troubles.collect::<Vec<_>>().join(", "))
+    format!("{} {troubles}.{uncounted}", paint(BAD, "Needs attention:"))
 }
 
 fn explain(doubt: api::PeerDoubt) -> &'static str {
