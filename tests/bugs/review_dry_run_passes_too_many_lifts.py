@@ -12,9 +12,7 @@ for _ in range(17_000):
     run = ok(P, ADA, doc + "/runs", {"label": "work", "wait_ms": 0})["run"]
     ok(P, BOT, doc + "/reverts", {"run": run, "wait_ms": 0})
 request = {"author": "bot", "reason": "x" * 1000}
-dry, real = (
-    call(P, ADA, doc + "/reverts", {**request, "dry_run": is_dry}, timeout=None)[0] for is_dry in (True, False)
-)
+dry, real = call(P, ADA, doc + "/reverts", {**request, "dry_run": True})[0], call(P, ADA, doc + "/reverts", request)[0]
 print("dry run:", dry, "revert:", real)
 real == 413 or give_up("the revert was not refused")
 verdict(dry != real)

@@ -344,6 +344,12 @@ impl View<'_> {
     /// Whether writing some levels gives the very state that there was before a revert.
     fn leads_back(&self, revert: RunIx, levels: &[(u32, u32)]) -> bool {
         let (history, since) = (self.history, self.history.lv(self.history.opening(revert)));
+        // The count below visits every revert, and a request with many lifts asks this for each.
+        let is_later_work =
+            |run: RunIx| history.run(run).opening.role.edits_text() && history.lv(history.opening(run)) >= since;
+        if (revert..history.runs.len() as RunIx).any(is_later_work) {
+            return false;
+        }
         let runs = history.revert_runs.iter().filter_map(|&(_, run)| history.find_run(run).ok());
         let later = runs.map(|run| history.opening(run)).filter(|&opening| history.lv(opening) >= since);
         let is_as_before = |target: u32| {
