@@ -36,3 +36,6 @@ Tests: the two scripts, `a_run_of_very_many_lines_has_its_redline` and `original
 
 **Left of those.** 413 stays for over a million clauses in separate edits, each of which would be a passage, and for `original` where others' own text in the passage, with 256 characters of each kind around each edit, passes 4 million.
 Release 099a588 had no such bounds, and could run out of memory.
+
+**One of those is a bug, and one a limit.** A reviewer of the docs tried both on 099a588, on a peer of 2 GiB. It serves `original` among 4.5 million characters of a lawyer's, so that refusal is an open regression:
+`review_original_refused_among_much_of_others_text.py`. No fix was tried, since a higher bound only moves it. Asked for the redline of 1.1 million clauses, written in 550 edits, it dropped the connection without an answer.

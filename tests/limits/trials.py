@@ -2,8 +2,8 @@
 
     python3 tests/limits/trials.py target/release/retract [TRIAL...]
 
-It fails if a peer dies, answers wrongly, or leaves a health call unanswered for a second. Time spent waiting for a core
-does not count, so a busy machine raises no alarm. It needs Linux.
+It fails if a peer dies, leaves a health call unanswered for a second, or answers wrongly. On a machine that has more work
+than cores before the trials begin, time spent waiting for a core does not count. It needs Linux.
 """
 
 from __future__ import annotations
@@ -294,7 +294,7 @@ def give_up(*_: object) -> None:
     raise TimeoutError(f"it took over {PATIENCE_S} s")
 
 
-def attempt(binary: str, each: Callable[[Cluster], None]) -> bool:
+def attempt(binary: str, each: Callable[[Cluster], None], is_machine_busy: bool) -> bool:
     with tempfile.TemporaryDirectory() as folder:
         cluster, problem = Cluster(binary, Path(folder)), ""
         cluster.watch()
@@ -311,14 +311,17 @@ def attempt(binary: str, each: Callable[[Cluster], None]) -> bool:
     memory = "a peer died" if peak_bytes is None else f"{peak_bytes >> 20} MiB"
     held = f"waited {wait_s:5.2f} s, loop held {held_s:5.2f} s, at work {work_s:5.2f} s"
     print(f"{each.__name__:28}{time.monotonic() - began:6.1f} s, {held}, {memory:>11} {problem}", flush=True)
-    return held_s < 1 and peak_bytes is not None and not problem
+    return (held_s if is_machine_busy else wait_s) < 1 and peak_bytes is not None and not problem
 
 
 if __name__ == "__main__":
     chosen = [each for each in TRIALS if each.__name__ in sys.argv[2:] or len(sys.argv) == 2]
     if unknown := set(sys.argv[2:]) - {each.__name__ for each in TRIALS}:
         sys.exit(f"There is no trial named {', '.join(unknown)}.")
+    is_busy = os.getloadavg()[0] > (os.cpu_count() or 1)
+    if is_busy:
+        print("The machine is busy, so time spent waiting for a core does not count.", flush=True)
     with ProcessPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 8), max_tasks_per_child=1) as trials:
-        results = list(trials.map(attempt, [sys.argv[1]] * len(chosen), chosen))
+        results = list(trials.map(attempt, [sys.argv[1]] * len(chosen), chosen, [is_busy] * len(chosen)))
     print(f"{results.count(True)} passed, {results.count(False)} failed")
     sys.exit(not all(results))
