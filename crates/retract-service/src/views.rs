@@ -63,8 +63,8 @@ pub fn readers(node: &Node, doc: DocId) -> Option<Vec<String>> {
     Some(listed.iter().filter(|name| !name.is_empty()).cloned().collect())
 }
 
-/// Which reverts have been found to stand. Finding that out costs in proportion to the runs that a revert names.
-type Standing = rustc_hash::FxHashMap<RunId, bool>;
+/// The runs that reverts have been found to hold. Finding that out costs in proportion to the runs that a revert names.
+type Standing = rustc_hash::FxHashMap<RunId, rustc_hash::FxHashSet<RunId>>;
 
 pub fn run(document: &Document, run: RunId) -> Result<api::Run> {
     describe_run(document, run, &mut Standing::default())
@@ -89,7 +89,7 @@ fn describe_run(document: &Document, run: RunId, known: &mut Standing) -> Result
         deleted: info.deleted,
         open: info.closed_ms.is_none(),
         reverted: info.reverted,
-        reverted_by: standing(document, &info.reverts, known),
+        reverted_by: standing(document, run, &info.reverts, known),
         automatic: info.signature.automatic,
         // The run that creates a document has no time of its own, so that a retry builds the same change.
         started_ms: if info.signature.time_ms == 0 { info.closed_ms.unwrap_or(0) } else { info.signature.time_ms },
@@ -99,12 +99,13 @@ fn describe_run(document: &Document, run: RunId, known: &mut Standing) -> Result
 
 /// The reverts that hold some or all of a run now.
 pub fn reverted_by(document: &Document, run: RunId) -> Vec<api::Signed> {
-    standing(document, &document.reverts_of(run), &mut Standing::default())
+    standing(document, run, &document.reverts_of(run), &mut Standing::default())
 }
 
-fn standing(document: &Document, reverts: &[RunId], known: &mut Standing) -> Vec<api::Signed> {
+fn standing(document: &Document, run: RunId, reverts: &[RunId], known: &mut Standing) -> Vec<api::Signed> {
     let stands = |&&revert: &&RunId| {
-        *known.entry(revert).or_insert_with(|| document.revert_info(revert).is_some_and(|info| info.is_standing()))
+        let held = || document.revert_info(revert).into_iter().flat_map(|info| info.holds).collect();
+        known.entry(revert).or_insert_with(held).contains(&run)
     };
     retract_sync::without_copies(document, reverts[reverts.len().saturating_sub(LATEST_REVERTS)..].to_vec())
         .iter()

@@ -125,7 +125,7 @@ impl<'a> Trial<'a> {
     fn try_undo<'b>(&mut self, revert: &RevertInfo, others: &[&'b RevertInfo]) -> Option<&'b RevertInfo> {
         let copy = self.copy.get_or_insert_with(|| self.document.clone());
         let is_lifted = |copy: &Document, other: &RevertInfo| {
-            copy.revert_info(other.revert).is_none_or(|it| it.undone_by.is_some())
+            copy.revert_info(other.revert).is_none_or(|it| it.holds.len() < other.holds.len())
         };
         let made = copy.undo_on_trial(revert.revert, &revert.signature).is_ok();
         let lifted = others.iter().copied().find(|other| !made || is_lifted(copy, other));
@@ -154,8 +154,10 @@ impl<'a> InForce<'a> {
         let Self { document, described } = self;
         let holding = |revert: RunId| {
             let describe = || {
-                let info = document.revert_info(revert).filter(|it| it.is_standing() && it.cancelled_by.is_none())?;
-                Some((Rc::new(info), document.runs_not_lifted(revert).into_iter().collect()))
+                let info = document.revert_info(revert).filter(|it| !it.holds.is_empty())?;
+                let runs =
+                    &BTreeSet::from_iter(document.runs_not_lifted(revert)) & &info.holds.iter().copied().collect();
+                Some((Rc::new(info), runs))
             };
             let (info, runs) = described.entry(revert).or_insert_with(describe).as_ref()?;
             runs.contains(&run).then(|| info.clone())

@@ -6,6 +6,7 @@ use retract_sync::{AuthorWork, InForce, Node};
 use retract_text::{AuthorKind, Choices, Document, Edit, RunId, Selection, Signature, Splice, Step, Unit};
 
 const HONEST: char = 'h';
+const WRITER: char = 'a';
 const OTHERS: [char; 2] = ['x', 'y'];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -101,15 +102,16 @@ struct Story {
 }
 
 fn signed(author: char, peer: &str, time_ms: u64) -> Signature {
+    let kind = if author == HONEST { AuthorKind::Person } else { AuthorKind::Agent };
     let (author, origin, label) = (author.to_string(), peer.to_owned(), String::new());
-    Signature { author, kind: AuthorKind::Person, label, origin, time_ms, nonce: 0, automatic: false, token: None }
+    Signature { author, kind, label, origin, time_ms, nonce: 0, automatic: false, token: None }
 }
 
 impl Story {
     fn new() -> Self {
         let mut document = Document::new();
-        document.create(&signed('a', "", 0), "Pay within 30 days.", &[], None).unwrap();
-        let run = document.open_run(&signed('a', "", 1), None).unwrap().id.run;
+        document.create(&signed(WRITER, "", 0), "Pay within 30 days.", &[], None).unwrap();
+        let run = document.open_run(&signed(WRITER, "", 1), None).unwrap().id.run;
         let steps = &[Step::Typed(Splice { at: 11, delete: 2, insert: "60" })];
         document.edit(&Edit { run, base: None, steps, unit: Unit::Scalar, key: None }).unwrap();
         document.close_run(run, 1).unwrap();
@@ -124,7 +126,8 @@ impl Story {
             Deed::Undo(request) => Node::draft_undo(document, self.names[request].unwrap(), &signature, None),
             Deed::TakeBack(author) => {
                 let work = AuthorWork { author: author.to_string(), since_ms: 0, until_ms: u64::MAX, only: None };
-                let is_due = !work.lifts(document).is_empty();
+                let is_due =
+                    !work.lifts(document).is_empty() || work.selection(document) != Selection::Author(Vec::new());
                 if is_due { work.draft(document, &Choices::default(), &signature, None) } else { Ok(Vec::new()) }
             }
         };
@@ -236,6 +239,21 @@ fn so_it_is_after_any_two_steps_that_raced() {
             if ![here, there].contains(&(HONEST, Deed::Revert)) {
                 story.then(here).merged_with(&elsewhere.then(there)).judge_without_others();
             }
+        }
+    });
+}
+
+#[test]
+fn a_run_whose_writer_is_taken_back_stays_away_when_the_agents_who_reverted_it_are() {
+    Story::new().each(longer(4), false, &mut |_, story| {
+        let (take_back, last) =
+            (|story: &Story, author| story.then((HONEST, Deed::TakeBack(author))), story.told.len());
+        let taken = take_back(story, WRITER);
+        assert!(taken.is_reverted() && take_back(&taken, WRITER).names[last + 1].is_none(), "{:?}", taken.told);
+        let end = OTHERS.iter().fold(taken.clone(), |story, &author| take_back(&story, author));
+        assert!(end.is_reverted(), "{:?}", end.told);
+        if taken.names[last].is_some() {
+            assert_eq!(taken.then((HONEST, Deed::Undo(last))).is_reverted(), story.is_reverted(), "{:?}", taken.told);
         }
     });
 }

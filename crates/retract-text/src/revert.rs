@@ -382,6 +382,7 @@ impl View<'_> {
         }
         Some(RevertInfo {
             runs,
+            holds: Vec::new(),
             whole: false,
             takes_back: !info.takes_back && !info.is_inert,
             redundant: info.redundant && run != first,
@@ -409,7 +410,11 @@ impl View<'_> {
             cancelled_by.or(tally.deciding(own.step).filter(is_reverse))
         });
         // A later revert does not undo the lift of an earlier one.
-        let by_level = levels.iter().find_map(lifted).filter(|_| takes_back || toggle.is_none());
+        let is_lifted = levels.iter().all(|it| lifted(it).is_some()) && (takes_back || toggle.is_none());
+        let by_level = levels.first().and_then(lifted).filter(|_| is_lifted);
+        let counts = cancelled_by.or(toggled_by).is_none();
+        let held = levels.iter().filter(|&&(target, level)| counts && level % 2 == 1 && self.level(target) % 2 == 1);
+        let holds = Vec::from_iter(held.map(|&(target, _)| history.run(history.targets[target as usize].run).id));
         let undone_by = by_level.map(|op| history.chain(op.chain).run).or(toggled_by).map(|it| history.run(it).id);
         let opening = &history.run(run).opening;
         let own = history.lv(history.opening(run));
@@ -427,9 +432,11 @@ impl View<'_> {
             whole: targets().all(|target| target.edits.is_empty()),
             takes_back,
             redundant: levels.iter().all(done_before),
-            reverted: named.iter().all(|&(target, _)| self.stands_reverted(target)),
+            reverted: !holds.is_empty() || named.iter().all(|&(target, _)| self.stands_reverted(target)),
+            holds,
             undone_by,
             cancelled_by: cancelled_by.map(|lift| history.run(lift).id),
+            is_toggle: toggle.is_some(),
             is_inert,
             settlement: None,
         })

@@ -287,7 +287,9 @@ pub fn missed_by(document: &Document, parts: &[ChangeId], work: &AuthorWork) -> 
         parts.iter().filter_map(|it| document.revert_info(it.run)).flat_map(|it| it.runs).collect();
     let is_missed = |info: RunInfo| {
         let undos = info.reverts.iter().filter_map(|&step| document.revert_info(step)).filter(|it| !it.takes_back);
-        let undos: Vec<ChangeId> = undos.map(|it| it.change).collect();
+        // The lift of another author's revert is no decision to restore the run.
+        let undos: Vec<ChangeId> =
+            undos.filter(|it| !(it.is_toggle && is_later(it.change))).map(|it| it.change).collect();
         let has_raced = |undo: &ChangeId| !parts.iter().any(|&part| has_seen(part, *undo));
         // A later undo is someone's decision, which stands.
         info.first.is_some_and(|first| !is_later(first))

@@ -107,7 +107,7 @@ impl Cut {
         };
         let is_decision = |undo: &RevertInfo| {
             let is_own_doing = undo.signature.author == author && undo.undoes.is_none_or(is_later);
-            undo.whole && !undo.takes_back && !undo.is_inert && !is_own_doing
+            undo.whole && !undo.takes_back && !undo.is_toggle && !is_own_doing
         };
         let undos = document.reverts().filter(|&step| document.undone_by_undo(step).is_some() && is_later(step));
         let runs = undos.filter_map(|undo| document.revert_info(undo)).filter(is_decision).flat_map(|undo| undo.runs);
@@ -365,4 +365,45 @@ fn recorded(record: &Document) -> Result<(Scope, bool)> {
 
 fn unrecorded() -> Failure {
     Failure::new(Code::NotFound, "this peer finds no record of what that sweep selects; ask a server, or start another")
+}
+
+#[cfg(test)]
+mod tests {
+    use retract_text::AuthorKind;
+
+    use super::*;
+
+    /// A peer gave this name, before names said who began the sweep.
+    const EARLY: &str = "s1c-2gIv9YYi45xMTs0DYecwNib3QA____________AavJ_N2uNAN3aHk";
+
+    #[test]
+    fn an_early_name_selects_the_same_and_finds_its_reverts() {
+        let plain = Plan::parse(EARLY).ok().unwrap();
+        let witness = (PeerId(7), plain.began_ms, 9u64, -5i64, true, 100u64);
+        for plan in [&plain, &Plan::parse(&pack("s2", &(&plain, witness))).ok().unwrap()] {
+            assert_eq!((&plan.author[..], &plan.reason[..], plan.since_ms, plan.until_ms), ("bot", "why", 0, u64::MAX));
+            assert_eq!((plan.began_ms, plan.is_reviewers, plan.name()), (1_799_251_502_251, false, EARLY.to_owned()));
+            let content = format!("[\"bot\",0,{}]", u64::MAX);
+            assert_eq!(plan.keys().of(0), Key::new("", "sweep revert c-2gIv9YYi45xMTs0DYecw", content.as_bytes()));
+        }
+    }
+
+    #[test]
+    fn an_early_record_gives_its_bounds() {
+        let (mut record, [cut, other]) = (Document::new(), ["cut", "other"].map(|key| DocId::for_key("", key)));
+        let (author, kind, label, origin) = ("ada".to_owned(), AuthorKind::Person, String::new(), String::new());
+        let signature = Signature { author, kind, label, origin, time_ms: 1, nonce: 0, automatic: false, token: None };
+        record.create(&signature, "", &[], None).unwrap();
+        let version = record.version();
+        // The fourth kind of bound, with clocks that say nothing.
+        let scope = (BTreeMap::from([(cut, (3u32, [0u8; 4], &version, 900u64))]), Some(500u64));
+        for stored in [pack("r1", &scope), pack("r2", &(&scope, vec![(PeerId(7), 400u64)], None::<()>))] {
+            record.set_attributes(&[(RECORDED_SCOPE, &stored)], &signature, None).unwrap();
+            let (scope, is_reviewers) = recorded(&record).ok().unwrap();
+            assert!(
+                matches!(scope.bound(cut, &None), Some(Bound::Cut(it)) if it.seen == version && it.latest_ms == 900)
+            );
+            assert!(matches!(scope.bound(other, &None), Some(Bound::Until(500))) && !is_reviewers);
+        }
+    }
 }
