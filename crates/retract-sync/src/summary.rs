@@ -21,6 +21,8 @@ pub mod attribute {
     pub const CREATED: &str = "created";
     /// Followed by a sweep's name. See [`crate::SweepKeys::order_to_undo`].
     pub const CALLED_OFF: &str = "called-off/";
+    /// Followed by a version that damage has taken from every copy. Not empty until an admin accepts that.
+    pub const LOST: &str = "lost/";
     /// Followed by a laptop's ID. Not empty while that laptop keeps a copy.
     pub const PIN: &str = "pin/";
 }

@@ -197,7 +197,7 @@ impl Replica {
 
     /// In the name of a writer of the document, and with a time that it has already, so that no list changes.
     #[cold]
-    fn write_lapses(&mut self, cx: &mut Context, lapses: &[(RunId, Lapse)]) {
+    pub(super) fn write_lapses(&mut self, cx: &mut Context, lapses: &[(RunId, Lapse)]) {
         let Some(document) = self.loaded_mut().map(|loaded| &mut loaded.document) else { return };
         let Some(Signature { author, kind, time_ms, .. }) = document.signature(lapses[0].0).cloned() else { return };
         let (label, origin) = Default::default();

@@ -5,6 +5,8 @@
 //! | Lacks something, and a possible holder has yet to say that it does too | No | Stay as they are |
 //! | Lacks something that no holder has: a *loss* | Yes, with an alarm | Stay until the log needs the room, and are set aside |
 //! | Has it all again, by whatever way and however late | Yes | Are replaced by a snapshot |
+//!
+//! A server also writes its loss into the document, so that the alarm reaches new holders and outlasts the damaged disks.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +20,7 @@ use crate::catch_up::CatchUp;
 use crate::jobs::Built;
 use crate::knowledge::Condition;
 use crate::wire::Quality;
-use crate::{Access, AccessAction, AccessChange, DocId, Node, PeerId, Writer};
+use crate::{Access, AccessAction, AccessChange, DocId, Node, PeerId, Writer, attribute};
 
 /// Starts a stored summary that has a [`Damage`] before it.
 const DAMAGE_FORMAT: u8 = 0xd1;
@@ -80,6 +82,16 @@ impl Damage {
     pub fn put_before(&self, summary: &[u8]) -> Vec<u8> {
         [&postcard::to_extend(self, vec![DAMAGE_FORMAT]).expect("a vector takes any length"), summary].concat()
     }
+}
+
+/// The versions that servers have lost, which nobody has given up and the document still lacks.
+fn standing_losses(document: &Document) -> impl Iterator<Item = Version> {
+    let unaccepted = document.attributes(attribute::LOST).filter(|(_, value)| !value.is_empty());
+    unaccepted.filter_map(|(name, _)| name[attribute::LOST.len()..].parse().ok()).filter(|lost| !document.holds(lost))
+}
+
+fn name_of_loss(lost: &Version) -> String {
+    format!("{}{lost}", attribute::LOST)
 }
 
 impl Loaded {
@@ -193,9 +205,41 @@ impl Replica {
         }
     }
 
+    /// Keeps a server's alarm and the document's in step: either raises the other, and an acceptance ends both.
+    pub(super) fn share_loss(&mut self, cx: &mut Context) {
+        let Some(Loaded { document, .. }) = self.loaded().filter(|_| self.is_sound() && !cx.is_on_laptop()) else {
+            return;
+        };
+        let Some(damage) = cx.knowledge.damage.get_mut(&cx.doc) else {
+            let Some(expected) = standing_losses(document).next() else { return };
+            cx.knowledge
+                .damage
+                .insert(cx.doc, Damage { expected, was_whole: true, is_loss: true, ..Damage::default() });
+            return self.store_summary(cx);
+        };
+        if damage.is_loss && !document.holds(&damage.expected) {
+            let lost = damage.expected.clone();
+            match document.attribute(&name_of_loss(&lost)) {
+                None => self.write_losses(cx, &[lost], "1"),
+                Some(value) => damage.is_accepted |= value.is_empty(),
+            }
+        }
+        self.review_damage(cx);
+    }
+
+    fn write_losses(&mut self, cx: &mut Context, losses: &[Version], value: &str) {
+        let import = self.loaded().and_then(|loaded| loaded.document.runs().next()).map(|(run, _)| run);
+        if let Some(import) = import.filter(|_| !losses.is_empty() && cx.is_writable() && !cx.is_on_laptop()) {
+            let attributes = losses.iter().map(|lost| (import, (name_of_loss(lost), value.to_owned())));
+            self.write_lapses(cx, &Vec::from_iter(attributes));
+        }
+    }
+
     fn end_damage(&mut self, cx: &mut Context) {
         let was_accepted = cx.knowledge.damage.remove(&cx.doc).is_some_and(|damage| damage.is_accepted);
         if was_accepted {
+            let losses = Vec::from_iter(self.loaded().into_iter().flat_map(|it| standing_losses(&it.document)));
+            self.write_losses(cx, &losses, "");
             cx.ask_disk(Request::SetAside { doc: cx.doc.0 });
         }
         self.loaded_mut().into_iter().for_each(|loaded| loaded.salvage = None);
@@ -345,10 +389,11 @@ impl Node {
         self.knowledge.damage.get(&doc).is_some_and(|damage| damage.is_loss)
     }
 
-    /// The same, also while other holders have yet to answer. A client that takes a stale copy is served then too.
+    /// The same, also on a laptop, and while other holders have yet to answer. A client that takes a stale copy is served then too.
     pub fn lacks_stored_changes(&self, doc: DocId) -> bool {
         let damage = self.knowledge.damage.get(&doc).zip(self.docs.get(&doc));
         damage.is_some_and(|(damage, replica)| damage.is_loss || !replica.is_made_good(damage))
+            || self.loaded(doc).is_some_and(|loaded| standing_losses(&loaded.document).next().is_some())
     }
 
     /// Ends the alarm of a copy with a loss, and says whether there was one.

@@ -91,6 +91,51 @@ fn a_change_that_is_lost_everywhere_is_an_alarm_until_it_is_accepted() {
 }
 
 #[test]
+fn an_alarm_outlasts_the_damaged_disks_until_it_is_accepted_or_the_change_is_restored() {
+    for (is_accepted, pause_ms) in [(true, 0), (true, 3_000), (false, 0), (false, 3_000)] {
+        let (mut cluster, mut backup) = (Cluster::of(&TRIO), Vec::new());
+        let doc = cluster.create("ada", "Pay");
+        cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
+        cluster.pass(1_000);
+        cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap();
+        cluster.pass(1_000);
+        cluster.power_off("laptop");
+        cluster.pass(3_000);
+        save(&mut cluster, doc, &[" first", " second"]);
+        cluster.pass(pause_ms);
+        retract_store::backup(&cluster.peer("ada").disk, &mut backup).unwrap();
+        TRIO.into_iter().for_each(|name| spoil(&mut cluster, name, "first"));
+        restart_all(&mut cluster);
+        cluster.start("laptop");
+        for name in TRIO {
+            cluster.restart_with(name, MemoryDisk::default());
+            cluster.pass(5_000);
+        }
+        restart_all(&mut cluster);
+        let alarms = |cluster: &mut Cluster| {
+            let read = |name| (cluster.read(name, doc).unwrap(), cluster.node(name).lacks_stored_changes(doc));
+            (["ada", "ben", "cyd", "laptop"].map(read), is_safe(cluster))
+        };
+        assert_eq!(alarms(&mut cluster), ([0; 4].map(|_| ("Pay".to_owned(), true)), false));
+
+        cluster.power_off("cyd");
+        if is_accepted {
+            cluster.survey("ada", Query::AcceptLoss(doc));
+        } else {
+            let (mut store, _) = Store::open(cluster.peer("cyd").disk.clone(), Default::default()).unwrap();
+            retract_store::restore(&backup[..], &mut store).unwrap();
+        }
+        cluster.start("cyd");
+        let text = if is_accepted { "Pay" } else { "Pay first second" };
+        for _ in 0..2 {
+            cluster.pass(5_000);
+            assert_eq!(alarms(&mut cluster), ([0; 4].map(|_| (text.to_owned(), false)), true));
+            restart_all(&mut cluster);
+        }
+    }
+}
+
+#[test]
 fn a_loss_ends_by_itself_when_a_machine_that_was_down_brings_the_change() {
     let tuning = Tuning { grace_ms: 5_000, idle_ms: 1_000, snapshot_after_bytes: 600, ..Tuning::default() };
     let mut cluster = Cluster::tuned(&TRIO, tuning);
