@@ -66,10 +66,21 @@ pub async fn gives_as_current(client: &Client, doc: &str, text: &str) -> bool {
 
 /// Whether the peer calls its list whole, which it then has to be.
 pub async fn lists_all(client: &Client, docs: &[String]) -> bool {
-    let list = answer(client.docs(&api::ListDocs { limit: Some(1_000), ..Default::default() }).await);
-    let whole = list.filter(|list| list.unreachable.is_empty());
-    let missing = |list: &api::DocList| docs.iter().filter(|id| !list.docs.iter().any(|doc| doc.id == **id)).count();
-    whole.inspect(|list| assert_eq!(missing(list), 0, "of {} documents, with none unreachable", docs.len())).is_some()
+    let (mut listed, mut cursor) = (Vec::new(), None);
+    // While documents move, a page can end early.
+    loop {
+        let page = answer(client.docs(&api::ListDocs { limit: Some(1_000), cursor, ..Default::default() }).await);
+        let Some(page) = page.filter(|page| page.unreachable.is_empty()) else { return false };
+        listed.extend(page.docs.into_iter().map(|doc| doc.id));
+        cursor = page.next;
+        if cursor.is_none() {
+            break;
+        }
+        eprintln!("a page ended after {} documents", listed.len());
+    }
+    let missing = docs.iter().filter(|id| !listed.contains(id)).count();
+    assert_eq!(missing, 0, "of {} documents, with none unreachable", docs.len());
+    true
 }
 
 /// Whether the peer calls a sweep of the agent complete.
