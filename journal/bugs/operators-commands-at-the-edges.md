@@ -7,10 +7,17 @@ Found by testers of the operator's tools. Each was reproduced on daf5e708 first.
 | `revoke` through a server with a full disk failed as "overloaded", though every peer then refused the token | It waited for its own disk before it asked the others | It goes by whichever disks have it, and fails only if none has. The message then says that it is in force until a restart. | `operate_revoke_on_full_disk.py` |
 | That server refused every new document | Only a draining server passed creates on | So does any peer that cannot write | `operate_full_disk_refuses_new_documents.py` |
 | `status --wait` gave up at once on a restarting server without documents | It waited only for missing copies | It gives a silent server 10 s in any case | `operate_status_does_not_wait_for_empty_peer.py` |
-| After a power cut and Safe, a machine died at once, and `drain` asked for `--accept-loss` | A restarted server meets another by giving it a receipt, and only those that share a document asked for one | Up to 12 servers, a status asks every linked server for a receipt | `a_machine_that_dies_just_after_a_restarted_cluster_is_safe_needs_no_explicit_order` |
 | A laptop's owner could not `accept-loss` a document that had lost its import | Only an admin was shown a document without a summary | So is the owner, for the laptop's own losses | `operate_laptop_cannot_accept_lost_import.py` |
 | `pin` and `unpin` said to pass `--stale`, which they do not take | One hint served all commands, and `unpin` looked its document up without it | `unpin` takes the laptop's own copy, and the operator's commands give no such hint | `operate_unpin_asks_for_stale.py` |
 | `revoke ID` said that no peer had seen a token that was in use on a laptop | Only servers are asked | The message says so. The token was revoked either way. | None |
 
-**Cost.** With a machine that is dead for good, `status --wait` takes up to 10 s longer. Above 12 servers, the `drain` can still ask for the flag
-if the machine dies within a heartbeat of Safe.
+**Cost.** With a machine that is dead for good, `status --wait` takes up to 10 s longer.
+
+## Still open: `drain` asks for the flag just after Safe
+
+After a power cut `status` said Safe, a machine died at once, and `drain` asked for `--accept-loss`. A restarted server counts each other as unmet until they have compared.
+Safe does not wait for that between two that share no document, and those may not have linked yet. The flag loses nothing then.
+Test: `a_machine_that_dies_just_after_a_restarted_cluster_is_safe_needs_no_explicit_order`.
+
+**Tried.** Asking every linked server for a receipt. A story with all links up passed without that too, and it cannot help two that have no link, so it was taken out again.
+**Not tried.** Withholding Safe while any server is unmet. Two servers that cannot dial each other would then keep a cluster from being Safe although every copy is in place.

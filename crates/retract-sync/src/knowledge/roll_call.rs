@@ -51,11 +51,6 @@ impl Node {
     pub(crate) fn call_roll(&mut self, after: Stamp) -> bool {
         let (after, mut waiting) = (after.max(self.knowledge.epoch_stamp), false);
         let mut homes: Vec<PeerId> = self.digests.peers().collect();
-        if self.ring.is_small() {
-            // With its receipt, one that has restarted also meets this server, so a drain just after Safe needs no flag.
-            let others = self.ring.servers().map(|(peer, _)| peer);
-            homes.extend(Vec::from_iter(others.filter(|peer| self.links.is_server(*peer) && !homes.contains(peer))));
-        }
         homes.retain(|peer| self.member(*peer).is_some_and(|member| !member.is_laptop()));
         for peer in homes {
             if self.receipt_since(peer, after).is_some() {

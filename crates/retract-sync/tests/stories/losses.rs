@@ -125,19 +125,22 @@ fn restarts_and_newcomers_do_not_wait_for_an_offline_laptop() {
 }
 
 #[test]
+#[should_panic = "open: drain-after-safe"]
 fn a_machine_that_dies_just_after_a_restarted_cluster_is_safe_needs_no_explicit_order() {
-    const NAMES: [Name; 6] = ["ada", "ben", "cyd", "dot", "eve", "fay"];
-    for dead in &NAMES[1..] {
-        let mut cluster = Cluster::of(&NAMES);
-        cluster.create("ada", "Pay.");
-        cluster.pass(5_000);
-        NAMES.iter().for_each(|name| cluster.power_off(name));
-        NAMES.iter().for_each(|name| cluster.start(name));
-        assert!((0..100).any(|_| says_safe(&mut cluster, "ada")));
-        cluster.power_off(dead);
-        cluster.pass(3_000);
-        cluster.drain("ada", dead).unwrap();
-    }
+    let mut cluster = Cluster::of(&FIVE);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.pass(5_000);
+    let homes = cluster.holders(doc);
+    let rest = Vec::from_iter(FIVE.into_iter().filter(|name| !homes.contains(name)));
+    FIVE.iter().for_each(|name| cluster.power_off(name));
+    // These two share no document, and their first dials fail.
+    cluster.cut(rest[0], rest[1]);
+    FIVE.iter().for_each(|name| cluster.start(name));
+    assert!((0..100).any(|_| says_safe(&mut cluster, homes[0])));
+    cluster.power_off(rest[0]);
+    cluster.heal();
+    cluster.pass(3_000);
+    cluster.drain(homes[0], rest[0]).expect("open: drain-after-safe");
 }
 
 #[test]
