@@ -198,7 +198,13 @@ impl Survey<'_> {
             }
         };
         let entry = |row: Cells| {
-            let gaps = [self.gap(window.cells[..row.start].iter().rev()), self.gap(window.cells[row.end..].iter())];
+            // Others' white space gives their words no place.
+            let is_passed = |index: usize| later[index] && window.cells[index].char.is_whitespace();
+            let cell = |index: usize| Some(&window.cells[index]).filter(|it| !(it.visible && is_passed(index)));
+            let gaps = [
+                self.gap((0..row.start).rev().filter_map(cell)),
+                self.gap((row.end..window.cells.len()).filter_map(cell)),
+            ];
             let within = window.cells[row.clone()].iter().flat_map(|cell| self.deleting_choices(cell));
             let choices: Edits = gaps.iter().flat_map(|gap| gap.choices.iter().copied()).chain(within).collect();
             let raced = |op: Op| choices.iter().any(|&it| !self.scene.past.saw(op, it) && !self.scene.past.saw(it, op));

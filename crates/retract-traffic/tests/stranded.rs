@@ -1,0 +1,35 @@
+//! Others' words that a revert strands among the work of several runs.
+
+fn play(story: &str) {
+    retract_traffic::trial(&story.parse().unwrap()).unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+#[test]
+fn a_restored_space_does_not_keep_a_stranded_word_out_of_the_report() {
+    play(
+        r#"text "Void.\n"
+agent2 quote "[|Annual court.\n]Void"
+bot1 quote "[|76.4% scope ]court"
+lee2 paste "[scope|regulate]"
+agent2 quote "[regulate |]"
+revert lee2
+revert agent2
+"#,
+    );
+}
+
+/// Open.
+#[test]
+#[should_panic(expected = "! Unreported")]
+fn a_stranded_word_beside_a_kept_one_is_reported() {
+    play(
+        r#"text "Milestone within.\n"
+agent1 quote "[within|property 799]"
+lee1 backspace "[799|request furnish 857]"
+bot1 quote "furnish[| implied detail expert]"
+lee1 select "[detail|outage 62.5%]"
+agent2 quote "[outage|force]"
+revert lee1
+"#,
+    );
+}
