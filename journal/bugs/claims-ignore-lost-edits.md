@@ -23,4 +23,5 @@ The same tester. After a join or a new disk, reads gave the short text without `
 **Tests.** `an_alarm_outlasts_the_damaged_disks_until_it_is_accepted_or_the_change_is_restored`, `operate_new_disks_end_the_alarm.py`.
 
 **Cost.** One change for a loss and one for its acceptance. An alarm over an edit that was never saved now shows on every home, and in a cluster that is rebuilt from their backups.
-A loss that only a count shows, because the witness is damaged too, has no version to name and stays local. So does a lost import. The changes that wait for a lost one are not passed on.
+A loss that only a count shows, because the witness is damaged too, has no version to name and stays local. So does a lost import, which leaves no document to write in:
+`operate_new_disks_end_the_alarm_of_an_import.py` is open. The changes that wait for a lost one are not passed on.

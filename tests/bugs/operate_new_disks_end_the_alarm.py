@@ -23,6 +23,7 @@ for p in P:
         log.write(b"#")
 start(P, P)
 need(until(lambda: all(call(p, ADA, D)[1].get("lost_changes") for p in P), 20), "no alarm")
+need(until(lambda: any(doc["lost_changes"] for doc in status(P[0]).get("at_risk", [])), 30), "no loss")
 
 wrong = []
 
