@@ -38,13 +38,13 @@ impl History {
         matches!(self.run_of(write.chain).opening.role, Role::Undo(_)) || self.uses(target).levels.iter().any(is_first)
     }
 
-    /// Whether a choice was written under rules that count each decision once, however often it was sent or repeated.
-    fn counts_once(&self, choice: Op) -> bool {
-        self.run_of(choice.chain).opening.rules >= 3
+    /// Whether an operation was written under rules that count each decision once, however often it was sent or repeated.
+    pub(crate) fn counts_once(&self, op: Op) -> bool {
+        self.run_of(op.chain).opening.rules >= 3
     }
 
-    /// The last operations of the other changes that carry the key of a reviewer's change.
-    fn other_copies(&self, of: Op) -> impl Iterator<Item = Op> {
+    /// The last operations of the other changes that carry the key of an operation's change.
+    pub(crate) fn other_copies(&self, of: Op) -> impl Iterator<Item = Op> {
         let key = self.key_of(self.graph.change_of(self.lv(of)).end - 1);
         let all = key.into_iter().flat_map(|key| self.carriers(key)).map(|change| self.graph.op(change));
         all.filter(move |last| last.chain != of.chain)

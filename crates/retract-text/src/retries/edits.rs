@@ -19,6 +19,7 @@ use crate::change::Role;
 use crate::checkout::{Standing, View};
 use crate::history::History;
 use crate::history::graph::Lvs;
+use crate::history::strokes::NO_SLOT;
 use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, RunIx, Slots, Target};
 use crate::{AuthorKind, ChangeId, Document, Key, Signature, Written};
 
@@ -167,6 +168,36 @@ impl History {
         self.withdrawers(self.change_ops(copy)).any(|it| self.graph.reaches(&[self.change_at(op)], self.change_at(it)))
     }
 
+    /// Whether a copy edits text that was gone when another was written, which found its quote elsewhere.
+    fn lost_its_place(&self, copy: Lv, other: Lv) -> bool {
+        let sites = |change: Lv| {
+            let chain = self.graph.op(change).chain;
+            BTreeSet::from_iter(self.edits_in(change).iter().map(|&seq| self.site(Op { chain, seq })))
+        };
+        let mut own = &sites(copy) - &sites(other);
+        own.retain(|&site| site != NO_SLOT && self.graph.reaches(&[other], self.change_at(self.writer(site))));
+        if own.is_empty() || !self.counts_once(self.graph.op(copy)) {
+            return false;
+        }
+        let removes = |effect: Effect| match effect {
+            Effect::Delete(slots) => own.range(slots.first()..=slots.last()).next().is_some(),
+            Effect::Level { level, .. } if level % 2 == 0 => false,
+            Effect::Level { target, .. } | Effect::Target(Link::Withdraw, target) => {
+                let all = self.target_ops(&self.targets[target as usize]);
+                own.iter().any(|&site| all.iter().any(|ops| ops.covers(self.writer(site).into())))
+            }
+            _ => false,
+        };
+        let saw_twin = |op: Op| self.other_copies(op).any(|it| self.graph.reaches(&[copy], self.change_at(it)));
+        let (mut is_gone, mut looks) = (false, usize::MAX);
+        self.graph.difference(&self.graph.parents(other), &[copy], &mut looks, |Op { chain, seq }, range| {
+            self.chain(chain).each_effect(seq..seq + range.len() as u32, |seq, effect| {
+                is_gone = is_gone || (removes(effect) && !saw_twin(Op { chain, seq }));
+            });
+        });
+        is_gone
+    }
+
     /// Whether this replica may add to the run of an operation.
     pub(super) fn may_continue(&self, op: Op) -> bool {
         self.reconciling.owner.as_ref().is_none_or(|owner| *owner == self.run_of(op.chain).opening.signature.author)
@@ -245,10 +276,12 @@ impl View<'_> {
     }
 
     /// The least is to stand. The first release let all stand, and what it stored must go on reading the same. Of equals
-    /// the later is the retry, whose answer its client has.
-    fn rank<T>(&self, copy: Lv, merit: T) -> (bool, Reverse<T>, Reverse<u64>, ChangeId) {
-        let opening = &self.history.run_of(self.history.graph.op(copy).chain).opening;
-        (opening.format > 1, Reverse(merit), Reverse(opening.signature.time_ms), self.history.id(copy))
+    /// the later is the retry, whose answer its client has. Within one run, only Lamport time tells which that is.
+    fn rank<T>(&self, copy: Lv, merit: T) -> (bool, Reverse<T>, Reverse<(u64, Option<u32>)>, ChangeId) {
+        let (history, first) = (self.history, self.history.graph.op(self.history.graph.change_of(copy).start));
+        let opening = &history.run_of(first.chain).opening;
+        let time = (opening.signature.time_ms, history.counts_once(first).then(|| history.clock(first)));
+        (opening.format > 1, Reverse(merit), Reverse(time), history.id(copy))
     }
 
     /// The copy of a keyed edit that stands.
@@ -380,7 +413,10 @@ impl Document {
     /// Withdraws the copies that are not to stand, with what was written again of them, and brings back the one that is.
     fn choose_copy(&mut self, key: Key) -> Option<Written> {
         let (history, copies) = (&self.history, self.history.edit_copies(key));
-        let merit = |copy| [&history.reconciling.built_on, &history.reconciling.relied_on].map(|it| it.contains(&copy));
+        let merit = |copy| {
+            let has_place = !copies.iter().any(|&other| other != copy && history.lost_its_place(copy, other));
+            (has_place, [&history.reconciling.built_on, &history.reconciling.relied_on].map(|it| it.contains(&copy)))
+        };
         let mut ranked: Vec<_> = copies.iter().map(|&copy| (self.view().rank(copy, merit(copy)), copy)).collect();
         ranked.sort_unstable();
         let all_stand = history.reconciling.import == Some(key) && history.reconciling.is_left_doubled;

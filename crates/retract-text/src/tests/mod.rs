@@ -21,6 +21,7 @@ mod repairs;
 mod replica;
 mod reporting;
 mod restoring;
+mod retried;
 mod review;
 mod rules;
 mod spans;
