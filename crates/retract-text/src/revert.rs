@@ -448,6 +448,7 @@ impl View<'_> {
         if is_revert { Ok(run) } else { Err(Error::UnknownRun(revert)) }
     }
 
+    /// Without those that only an outdated copy of its request wrote.
     pub(crate) fn levels_written(&self, revert: RunIx) -> Vec<(u32, u32)> {
         let mut levels = Vec::new();
         self.history.chain(self.history.opening(revert).chain).each_effect(0..1, |_, effect| {
@@ -455,6 +456,7 @@ impl View<'_> {
                 levels.push((target, level));
             }
         });
+        levels.retain(|&(target, level)| !self.is_left_to_others(self.history.opening(revert), target, level));
         levels
     }
 
@@ -556,8 +558,10 @@ impl View<'_> {
                 let is_span = |op| !span.is_empty() || !self.noted_span(op).is_empty();
                 let found_held = Effect::Op(Link::Judges, history.opening(others.run));
                 let is_left = |op| !is_later(op) && history.effects(first).contains(&found_held);
-                let counts =
-                    |op| history.are_concurrent(own, op) || (is_span(op) && !(is_open && is_later(op)) && !is_left(op));
+                let counts = |op| {
+                    history.levels_race((own, target), (op, other))
+                        || (is_span(op) && !(is_open && is_later(op)) && !is_left(op))
+                };
                 let same = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && counts(op));
                 twins.extend(same.map(|&(_, level)| (other, level)).max());
             }

@@ -102,7 +102,12 @@ impl Document {
         let history = &self.history;
         let opening = Box::new(Opening::new(role, signature));
         let is_old = !role.edits_text() && parents != history.graph.heads;
-        let cuts = if is_old { history.cuts(&parents) } else { Default::default() };
+        // They only tell the forks of a run apart.
+        let cuts = if is_old && history.chains.len() > history.runs.len() {
+            history.cuts(&parents)
+        } else {
+            Default::default()
+        };
         let (path, mut bytes) = (Path::opening(history), Bytes::new());
         let place = Place::Opens(opening.clone());
         history.header_at(&place, parents.iter().copied(), key, |lv| history.hash(lv), &mut bytes);

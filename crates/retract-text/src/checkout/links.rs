@@ -7,7 +7,7 @@ use crate::history::History;
 use crate::local::{Effect, Link, Op, Ops, Target};
 use crate::review::meter::spend;
 
-fn overlap(a: &Target, b: &Target) -> bool {
+pub(crate) fn overlap(a: &Target, b: &Target) -> bool {
     let shared = |ops: &Ops| b.edits.iter().any(|other| other.overlap(*ops) > 0);
     a.run == b.run && (a.edits.is_empty() || b.edits.is_empty() || a.edits.iter().any(shared))
 }
@@ -27,12 +27,12 @@ pub(super) fn holds_others(effect: &Effect) -> bool {
 
 impl History {
     /// Whether one reviewer's operation was written with another in view, or with it.
-    fn builds_on(&self, op: Op, other: Op) -> bool {
+    pub(crate) fn builds_on(&self, op: Op, other: Op) -> bool {
         op.chain == other.chain || (self.lv(other) < self.lv(op) && !self.are_concurrent(other, op))
     }
 
     /// Whether a write of a level decides nothing about passages: it is an undo, or repeats a revert that it saw.
-    fn repeats(&self, write: Op, target: u32, level: u32) -> bool {
+    pub(crate) fn repeats(&self, write: Op, target: u32, level: u32) -> bool {
         let is_first =
             |&(other, its): &(Op, u32)| its == level && other.chain != write.chain && self.builds_on(write, other);
         matches!(self.run_of(write.chain).opening.role, Role::Undo(_)) || self.uses(target).levels.iter().any(is_first)

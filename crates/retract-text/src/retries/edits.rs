@@ -17,9 +17,9 @@ use smallvec::SmallVec;
 
 use crate::change::Role;
 use crate::checkout::{Standing, View};
-use crate::history::History;
 use crate::history::graph::Lvs;
 use crate::history::strokes::NO_SLOT;
+use crate::history::{History, cut_of};
 use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, RunIx, Slots, Target};
 use crate::{AuthorKind, ChangeId, Document, Key, Signature, Written};
 
@@ -44,6 +44,8 @@ pub(crate) struct Reconciling {
     surveyed: BTreeSet<Key>,
     undecided: BTreeSet<Key>,
     pub(super) ties_due: bool,
+    /// The keys of reverts and settlements that have a new copy.
+    pub(super) reverts_due: BTreeSet<Key>,
     /// Each operation that was written again, with the new ones by age, and the other way round. The last stands.
     pub(super) again: BTreeMap<Op, Vec<Op>>,
     pub(super) first: BTreeMap<Op, Op>,
@@ -160,8 +162,16 @@ impl History {
         let copies = keys.flat_map(|&key| self.carriers(key).map(move |copy| (copy, key)));
         let is_new =
             |copy: &Lv| self.reconciling.copies.contains_key(copy) && !self.reconciling.relied_on.contains(copy);
-        let saw = |copy: Lv| !self.saw_withdrawn(op, copy) && self.graph.reaches(&[self.change_at(op)], copy);
-        copies.filter(|(copy, _)| is_new(copy) && saw(*copy)).collect()
+        let mut copies = Vec::from_iter(copies.filter(|(copy, _)| is_new(copy)));
+        // Among many, one walk over all that it had not seen is shorter than a walk to each.
+        const FEW: usize = 16;
+        let unseen = (copies.len() > FEW).then(|| self.cuts(&[self.change_at(op)]));
+        let saw = |other: Op| match &unseen {
+            Some(cuts) => other.seq < cut_of(cuts, other.chain),
+            None => self.graph.reaches(&[self.change_at(op)], self.change_at(other)),
+        };
+        copies.retain(|&(copy, _)| saw(self.graph.op(copy)) && !self.withdrawers(self.change_ops(copy)).any(saw));
+        copies
     }
 
     fn saw_withdrawn(&self, op: Op, copy: Lv) -> bool {
@@ -271,7 +281,7 @@ impl View<'_> {
         self.acting_withdrawers(self.history.change_ops(copy))
     }
 
-    fn acting_withdrawers(&self, ops: Ops) -> Vec<Op> {
+    pub(super) fn acting_withdrawers(&self, ops: Ops) -> Vec<Op> {
         self.history.withdrawers(ops).filter(|&op| self.standing(op) == Standing::InEffect).collect()
     }
 
@@ -294,7 +304,10 @@ impl Document {
     /// The next change that it takes for every keyed edit to show once, with all that was done to any copy of it, and for
     /// a deletion to follow a hop. Call it after each new change until it gives `None`.
     pub fn reconcile(&mut self) -> Option<Written> {
-        self.merge_copies().or_else(|| self.follow_hops()).or_else(|| self.tie_scraps())
+        self.merge_copies()
+            .or_else(|| self.merge_reverts())
+            .or_else(|| self.follow_hops())
+            .or_else(|| self.tie_scraps())
     }
 
     /// The same for copies, on a replica that may write only as `owner`. What takes a change in another author's run is
@@ -343,6 +356,10 @@ impl Document {
                     self.history.copy_at(first).into_iter().for_each(|(_, key)| self.reopen(key));
                 }
                 continue;
+            }
+            let is_reviewers = |copy| self.history.is_of_reviewer(self.history.graph.op(copy));
+            if is_new && self.history.carriers(key).nth(1).is_some() && self.history.carriers(key).any(is_reviewers) {
+                self.history.reconciling.reverts_due.insert(key);
             }
             let copies = self.history.copies.contains_key(&key.name).then(|| self.history.edit_copies(key));
             if let Some(copies) = copies.filter(|copies| copies.len() > 1) {
@@ -450,13 +467,22 @@ impl Document {
     /// Writes operations in a run of their own, which nothing can take back, in the name of the writer of `about` or
     /// of the laptop's owner. Servers that write the same on the same `basis` make one change.
     pub(super) fn write_apart(&mut self, about: Op, operations: &[Operation], basis: Vec<Lv>) -> Option<Written> {
+        self.write_or_find_apart(about, operations, basis).filter(|written| written.change.is_some())
+    }
+
+    /// The same, also if that change is held already.
+    pub(super) fn write_or_find_apart(
+        &mut self,
+        about: Op,
+        operations: &[Operation],
+        basis: Vec<Lv>,
+    ) -> Option<Written> {
         let parents = (!operations.is_empty()).then(|| self.history.latest(basis))?;
         let Signature { author, kind, time_ms, .. } = self.history.run_of(about.chain).opening.signature.clone();
         let (author, kind) =
             self.history.reconciling.owner.clone().map_or((author, kind), |it| (it, AuthorKind::Person));
         let (label, origin) = Default::default();
         let signature = Signature { author, kind, label, origin, time_ms, nonce: 0, automatic: false, token: None };
-        let written = self.open_on(Role::Attributes, &signature, operations, None, parents);
-        written.ok().filter(|written| written.change.is_some())
+        self.open_on(Role::Attributes, &signature, operations, None, parents).ok()
     }
 }

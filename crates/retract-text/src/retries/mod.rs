@@ -3,6 +3,7 @@
 mod again;
 mod edits;
 mod hops;
+mod reverts;
 mod ties;
 
 pub(crate) use edits::Reconciling;

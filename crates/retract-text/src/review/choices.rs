@@ -43,7 +43,7 @@ impl Decision {
 }
 
 /// The edits that a choice is about.
-pub(super) fn chosen_edits(history: &History, choice: Op) -> Option<(Link, u32)> {
+pub(crate) fn chosen_edits(history: &History, choice: Op) -> Option<(Link, u32)> {
     history.effects(choice).iter().find_map(|effect| match *effect {
         Effect::Target(link @ (Link::Spares | Link::Original), edits) => Some((link, edits)),
         _ => None,

@@ -50,5 +50,5 @@ pub use meter::Patience;
 pub use places::{Plan, Refusal};
 pub use reordering::Reordered;
 
-pub(crate) use choices::Decision;
+pub(crate) use choices::{Decision, chosen_edits};
 pub(crate) use scene::without;

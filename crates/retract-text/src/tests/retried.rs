@@ -1,7 +1,10 @@
 //! A request that a peer took while it was cut off must not change what its retry on another peer did.
 
-use super::replica::{created, typed};
-use crate::{Document, Edit, Key, OwnUndo, RunId, Splice, Unit};
+use fastrand::Rng;
+
+use super::replica::{created, signed, typed};
+use super::steps;
+use crate::{Choice, Choices, Document, Edit, Key, OwnUndo, RunId, Selection, Signature, Splice, Unit};
 
 fn key() -> Option<Key> {
     Some(Key::new("sam", "k", b""))
@@ -81,4 +84,169 @@ fn of_copies_in_one_run_the_one_that_had_seen_more_stands() {
     healthy.change(kim, "[|Object within thirty days. ]Pay");
     healthy.quote(agent, "thirty", 6, "sixty", key());
     assert_eq!(healed([stranded, healthy]).text(), "Object within sixty days. Pay within thirty days.");
+}
+
+/// Two runs of an agent, a correction in three of their passages, and what has been decided since.
+#[derive(Clone)]
+struct Review {
+    document: Document,
+    runs: [RunId; 3],
+    /// Each step is later than the last.
+    time_ms: u64,
+}
+
+impl Review {
+    fn new() -> Self {
+        let mut document =
+            created("Pay on the invoice date. Notice is 30 days. Ohio law applies. The cap is $500 a year.");
+        let runs = [("agent", 1), ("agent", 2), ("lee", 3)];
+        let runs = runs.map(|(author, nonce)| document.open_run(&signed(author, nonce), None).unwrap().id.run);
+        let edits = [
+            &["[the invoice date|receipt of a correct invoice]", "[30 days|2 months]", "[Ohio|Utah]"][..],
+            &["[$500|$9,000]"],
+            &["[correct|valid]", "[2|3] months", "9,000[|,000]"],
+        ];
+        for (run, edits) in runs.into_iter().zip(edits) {
+            edits.iter().for_each(|edit| _ = document.change(run, edit));
+        }
+        Self { document, runs, time_ms: 0 }
+    }
+
+    fn sign(&mut self, author: &str) -> Signature {
+        self.time_ms += 1;
+        Signature { time_ms: self.time_ms, ..signed(author, self.time_ms) }
+    }
+
+    fn any_revert(&self, rng: &mut Rng) -> (Selection, Choices) {
+        let (run, contested) =
+            (self.runs[rng.usize(..2)], [Choice::Exact, Choice::Keep, Choice::Original][rng.usize(..3)]);
+        let ids = Vec::from_iter(rng.choice(self.document.redline(run).unwrap()).map(|passage| passage.id));
+        let selection = match rng.u8(..5) {
+            0 => Selection::Author(self.runs[..2].to_vec()),
+            1 if !ids.is_empty() => Selection::Passages { run, ids },
+            _ => Selection::Runs(vec![run]),
+        };
+        (selection, Choices { contested, ..Choices::default() })
+    }
+
+    fn decide_anything(&mut self, rng: &mut Rng) {
+        let (signature, (selection, choices)) = (self.sign("rae"), self.any_revert(rng));
+        let (document, way) = (&mut self.document, rng.u8(..8));
+        if let Some(step) = rng.choice(Vec::from_iter(document.reverts())).filter(|_| way < 2) {
+            document.undo(step, &signature, None).unwrap();
+        } else if let Some(spot) =
+            rng.choice(document.places().spots).filter(|spot| way < 5 && !spot.actions.is_empty())
+        {
+            let plan = document.plan(&spot.ids[0], *rng.choice(&spot.actions).unwrap(), true).unwrap();
+            document.settle(plan, &signature, None).unwrap();
+        } else if way == 7 {
+            document.revert(&Selection::Runs(vec![self.runs[2]]), &signature, None).unwrap();
+        } else {
+            self.revert(&selection, &choices, "rae", None);
+        }
+    }
+
+    /// As a peer does it, which stores only the key if an author has nothing left.
+    fn revert(&mut self, selection: &Selection, choices: &Choices, author: &str, key: Option<Key>) -> Option<RunId> {
+        let (signature, document) = (self.sign(author), &mut self.document);
+        if matches!(selection, Selection::Author(runs) if runs.iter().all(|&run| document.is_taken_back(run))) {
+            document.set_attributes(&[], &signature, key).unwrap();
+            return None;
+        }
+        Some(document.revert_with(selection, choices, &signature, key).unwrap().id.run)
+    }
+}
+
+/// The text after the heal, after further decisions, and after an undo of all copies is what it is without the first copy.
+fn judge_abandoned_revert(seed: u64) -> Result<(), String> {
+    let (mut healthy, rng) = (Review::new(), &mut Rng::with_seed(seed));
+    (0..rng.u8(..4)).for_each(|_| healthy.decide_anything(rng));
+    let mut stranded = healthy.clone();
+    (0..rng.u8(1..5)).for_each(|_| healthy.decide_anything(rng));
+    let (selection, choices) = stranded.any_revert(rng);
+    stranded.time_ms = healthy.time_ms;
+    let first = stranded.revert(&selection, &choices, "sam", key());
+    healthy.time_ms += 1;
+    let retry = healthy.revert(&selection, &choices, "sam", key());
+    let mut both = Review { document: healed([stranded.document, healthy.document.clone()]), ..healthy.clone() };
+    let compare = |when: &str, both: &Review, alone: &Review| {
+        let [text, wanted] = [both, alone].map(|it| it.document.text());
+        if text == wanted { Ok(()) } else { Err(format!("seed {seed}, {when}:\n{text}\n{wanted}")) }
+    };
+    compare("healed", &both, &healthy)?;
+    let [mut later, mut alone] = [&both, &healthy].map(Review::clone);
+    for _ in 0..3 {
+        let is_raes = |step: &RunId| alone.document.signature(*step).unwrap().author == "rae";
+        let (step, (selection, choices)) =
+            (rng.choice(Vec::from_iter(alone.document.reverts().filter(is_raes))), alone.any_revert(rng));
+        let step = step.filter(|_| rng.bool());
+        for side in [&mut later, &mut alone] {
+            let signature = side.sign("kim");
+            match step {
+                Some(step) => _ = side.document.undo(step, &signature, None).unwrap(),
+                None => _ = side.revert(&selection, &choices, "kim", None),
+            }
+        }
+        compare("decided on", &later, &alone)?;
+    }
+    later.document.verify().unwrap();
+    let Some(retry) = retry else { return Ok(()) };
+    let signature = both.sign("sam");
+    for copy in first.into_iter().chain([retry]) {
+        both.document.undo(copy, &signature, None).unwrap();
+    }
+    healthy.document.undo(retry, &signature, None).unwrap();
+    both.document.verify().unwrap();
+    compare("undone", &both, &healthy)
+}
+
+#[test]
+fn an_abandoned_copy_of_a_revert_changes_nothing() {
+    let wrong = Vec::from_iter((0..4000).filter_map(|seed| judge_abandoned_revert(seed).err()));
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn replicas_agree_whatever_each_side_decides_around_its_copy() {
+    for seed in 0..300 {
+        let (mut start, rng) = (Review::new(), &mut Rng::with_seed(seed));
+        (0..rng.u8(..3)).for_each(|_| start.decide_anything(rng));
+        let (selection, choices) = start.any_revert(rng);
+        let [one, other, third] = [100, 200, 300].map(|time_ms| {
+            let mut side = Review { time_ms, ..start.clone() };
+            (0..rng.u8(..3)).for_each(|_| side.decide_anything(rng));
+            side.revert(&selection, &choices, "sam", key());
+            (0..rng.u8(..3)).for_each(|_| side.decide_anything(rng));
+            side.document
+        });
+        healed([healed([one, other.clone()]), healed([other, third])]);
+    }
+}
+
+/// The steps of the longest turn in which a replica merges a job of keyed edits with its stranded, reverted first try.
+fn longest_turn(edits: usize) -> u64 {
+    let text = String::from_iter((0..edits).map(|n| format!("Clause a{n} says b{n} here.\n")));
+    let [(mut stranded, first), (mut healthy, _)] = [1, 2].map(|time_ms| {
+        let mut side = created(&text);
+        let run = side.open_run(&Signature { time_ms, ..signed("agent", 0) }, None).unwrap().id.run;
+        for old in (0..edits).map(|n| format!("b{n}")) {
+            side.quote(run, &old, old.len(), "new words", Some(Key::new("agent", &old, b"")));
+        }
+        (side, run)
+    });
+    stranded.revert(&Selection::Runs(vec![first]), &signed("ada", 0), None).unwrap();
+    let changes = stranded.changes_for(&healthy);
+    let turn = |change| {
+        healthy.receive(change).unwrap();
+        steps(|| while healthy.reconcile().is_some() {})
+    };
+    let longest = changes.iter().map(turn).max().unwrap();
+    assert_eq!(healthy.text(), text);
+    longest
+}
+
+#[test]
+fn a_revert_among_many_copies_costs_in_proportion_to_them() {
+    let (few, many) = (longest_turn(100), longest_turn(800));
+    assert!(many <= 12 * few, "{few} steps for 100 edits, and {many} for 800");
 }

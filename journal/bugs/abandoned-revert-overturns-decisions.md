@@ -1,0 +1,28 @@
+# The abandoned first copy of a revert overturned saved decisions
+
+Fixed. A tester of the clients found it.
+
+**How it showed.** `retract revert` got 202 from a server that was cut off, sent the same key to a healthy one, and printed that saved receipt. At the heal the first copy outvoted a colleague's earlier `original`
+or `restore`, or its `keep` brought the agent's words back. The undo of an author's revert lifted a colleague's revert that only the first copy had named.
+
+**Cause.** Both copies stayed in force, and the first was concurrent with all that the retry had seen.
+
+**Fix.** The rule from changes to text stays as it was. `retries/reverts.rs` has what servers write, and what an undo leaves out.
+
+| The first copy | Now |
+| --- | --- |
+| Chose, or released a choice | That is withdrawn by `Restates`. A `Release` would end the retry's like choice too. |
+| Votes `exact` against an `original` that the retry saw | An empty `original` is written on that copy alone, which by the rule ends its vote. It is then withdrawn, so that no report shows it. |
+| Named a run that the retry found taken back | That level is no part of its undo or its report, and makes no twin of the colleague's revert |
+
+Writing the outvoted choice again would not do: nothing could make the repeat go with an undo of its settlement.
+
+**Tests.** `retried::an_abandoned_copy_of_a_revert_changes_nothing` compares random reviews with and without the first copy. Of 4,000, 590 differed at the heal before, and none does now.
+Also `replicas_agree_whatever_each_side_decides_around_its_copy` and `user_abandoned_revert_overturns_decisions.py`.
+
+**Failed try.** Withdrawing only the choices left 25, of which 3 had been right: the copy's release of a `keep` stayed.
+
+**Left.** No change says whether it was saved, so the retry is the copy that knew more, or else the later by the clocks. A level cannot be withdrawn, so a run that only the first copy took back stays so until an undo.
+A first copy whose retry was refused has no twin, and races as any decision does. A laptop shows the old outcome until a server has written.
+
+**Cost.** Up to three small changes for such a pair, and key look-ups in an undo or a report of a document with copies. No format changes.
