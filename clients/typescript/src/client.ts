@@ -43,18 +43,21 @@ export class Client {
    * Takes back the runs that an author began in that time, in every document. With a dry run's `preview` as
    * `previewed`, it takes back nothing that the dry run did not list.
    */
-  sweep(
+  async sweep(
     author: string,
     options: { since?: Date; until?: Date; reason?: string; dry_run?: boolean; previewed?: string } = {},
   ): Promise<Sweep> {
+    await this.#transport.leaveCutOffPeer();
     return this.#transport.write(["sweeps"], { author, ...options });
   }
 
-  resumeSweep(sweep: string): Promise<Sweep> {
+  async resumeSweep(sweep: string): Promise<Sweep> {
+    await this.#transport.leaveCutOffPeer();
     return this.#transport.post(["sweeps", sweep, "resume"], {});
   }
 
-  undoSweep(sweep: string): Promise<Sweep> {
+  async undoSweep(sweep: string): Promise<Sweep> {
+    await this.#transport.leaveCutOffPeer();
     return this.#transport.write(["sweeps", sweep, "undo"], {});
   }
 }

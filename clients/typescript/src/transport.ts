@@ -134,6 +134,20 @@ export class Transport {
     this.#reorder([...this.#usable(urls), ...this.#urls]);
   }
 
+  /** Moves to a peer that can save, if the one in use says that it cannot. */
+  async leaveCutOffPeer(): Promise<void> {
+    const [first, ...others] = this.#urls;
+    if (!others.length || (await this.#isReady(first!)) !== false) return;
+    const ready = await Promise.all(others.map((url) => this.#isReady(url)));
+    this.prefer(others.filter((_, index) => ready[index]));
+  }
+
+  async #isReady(url: string): Promise<boolean | undefined> {
+    const signal = AbortSignal.timeout(Math.ceil(2 * PULSE_MS + ROUND_TRIPS * this.#line.roundTripMs));
+    const health = fetch(`${url}/v1/health`, { signal }).then((reply) => reply.json() as Promise<{ ready?: boolean }>);
+    return health.then(({ ready }) => ready).catch(() => undefined);
+  }
+
   async get<T>(path: string[], query: Query = {}): Promise<T> {
     return (await this.#call(route(path, query), waitOf(query))) as T;
   }

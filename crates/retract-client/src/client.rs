@@ -107,21 +107,27 @@ impl Client {
     /// Takes back what one author did, across documents.
     pub async fn start_sweep(&self, mut request: api::SweepRequest) -> Result<api::Sweep> {
         ensure_key(&mut request.key);
-        self.0.call(Request::post(&["sweeps"], &request)).await
+        self.call_sweep(Request::post(&["sweeps"], &request)).await
     }
 
     pub async fn sweep(&self, sweep: &str) -> Result<api::Sweep> {
-        self.0.call(Request::get(&["sweeps", sweep])).await
+        self.call_sweep(Request::get(&["sweeps", sweep])).await
     }
 
     pub async fn resume_sweep(&self, sweep: &str, wait: &api::Wait) -> Result<api::Sweep> {
-        self.0.call(Request::post(&["sweeps", sweep, "resume"], wait)).await
+        self.call_sweep(Request::post(&["sweeps", sweep, "resume"], wait)).await
     }
 
     pub async fn undo_sweep(&self, sweep: &str, request: impl Into<api::UndoSweep>) -> Result<api::Sweep> {
         let mut request = request.into();
         ensure_key(&mut request.key);
-        self.0.call(Request::post(&["sweeps", sweep, "undo"], &request)).await
+        self.call_sweep(Request::post(&["sweeps", sweep, "undo"], &request)).await
+    }
+
+    /// A peer that is cut off would sweep only its own copies, and save none.
+    async fn call_sweep(&self, request: Request) -> Result<api::Sweep> {
+        self.0.leave_cut_off_peer().await;
+        self.0.call(request).await
     }
 
     pub async fn pins(&self) -> Result<api::Pins> {

@@ -54,8 +54,7 @@ impl Doc {
 
     /// Moves to a peer that can save, if the one in use says that it cannot. Says whether it did.
     pub async fn leave_cut_off_peer(&self) -> bool {
-        let url = self.transport.urls()[0].clone();
-        self.transport.better_than(&url, false).await.inspect(|other| self.transport.prefer(other)).is_some()
+        self.transport.leave_cut_off_peer().await
     }
 
     /// Everything but the text.

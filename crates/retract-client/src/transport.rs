@@ -252,6 +252,12 @@ impl Transport {
         }
     }
 
+    /// Moves to a peer that can save, if the one in use says that it cannot. Says whether it did.
+    pub async fn leave_cut_off_peer(&self) -> bool {
+        let url = self.urls()[0].clone();
+        self.better_than(&url, false).await.inspect(|other| self.prefer(other)).is_some()
+    }
+
     /// Another peer that says that it can save, if this one `has_failed` to, or says that it cannot.
     pub async fn better_than(&self, url: &str, has_failed: bool) -> Option<String> {
         let others: Vec<String> = self.urls().iter().filter(|other| *other != url).take(MOST_SEEDS).cloned().collect();

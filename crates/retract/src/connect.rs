@@ -224,6 +224,15 @@ where
     if here.is_empty() && doc.leave_cut_off_peer().await { list().await } else { Ok(here) }
 }
 
+/// Nor would it find a saved place or quote.
+pub async fn found_anywhere<T, F>(doc: &Doc, look_up: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let here = look_up().await;
+    if here.is_err() && doc.leave_cut_off_peer().await { look_up().await } else { here }
+}
+
 fn starting_with(prefix: &str) -> Result<api::Page> {
     ensure!(!prefix.is_empty(), "the ID is empty");
     Ok(api::Page { prefix: Some(prefix.into()), limit: Some(LISTED as u32), ..Default::default() })

@@ -165,6 +165,8 @@ export class Client {
   private async call<Reply>(route: string, send: (parts: string[], extra: Query) => Promise<Reply>): Promise<Reply> {
     const parts = route.split("/").slice(1).map(decodeURIComponent);
     const doc = parts[0] === "docs" ? parts[1] : undefined;
+    // A peer that is cut off would sweep only its own copies, and save none.
+    if (parts[0] === "sweeps") await this.transport.leaveCutOffPeer();
     const stale = doc !== undefined && this.stale.get(doc) === this.peers[0];
     try {
       return await send(parts, stale ? { stale } : {}).catch(async (error: unknown) => {

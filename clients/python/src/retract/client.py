@@ -81,13 +81,16 @@ class Client:
 
         With a dry run's `preview` as `previewed`, it takes back nothing that the dry run did not list.
         """
+        self._transport.leave_cut_off_peer()
         reply = self._transport.write(
             ["sweeps"], author=author, since=since, until=until, reason=reason, dry_run=dry_run, previewed=previewed
         )
         return decode(Sweep, reply)
 
     def resume_sweep(self, sweep: str) -> Sweep:
+        self._transport.leave_cut_off_peer()
         return decode(Sweep, self._transport.post(["sweeps", sweep, "resume"]))
 
     def undo_sweep(self, sweep: str) -> Sweep:
+        self._transport.leave_cut_off_peer()
         return decode(Sweep, self._transport.write(["sweeps", sweep, "undo"]))

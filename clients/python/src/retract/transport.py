@@ -10,7 +10,7 @@ import ssl
 import threading
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import Future, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from datetime import datetime
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -88,6 +88,23 @@ class Transport:
 
     def write(self, path: Sequence[str], key: str | None = None, **body: Any) -> Json:
         return self.post(path, key=key or secrets.token_hex(16), **body)
+
+    def leave_cut_off_peer(self) -> None:
+        """Moves to a peer that can save, if the one in use says that it cannot."""
+        first, *others = self._urls
+        if not others or self._is_ready(first) is not False:
+            return
+        with ThreadPoolExecutor() as threads:
+            ready = dict(zip(others, threads.map(self._is_ready, others), strict=True))
+        with self._lock:
+            self._urls = sorted(self._urls, key=lambda each: not ready.get(each))
+
+    def _is_ready(self, url: str) -> bool | None:
+        try:
+            reply = self._pool.request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=2 * PULSE))
+            return bool(json.loads(reply.data)["ready"])
+        except (HTTPError, ValueError, LookupError, TypeError):
+            return None
 
     def _call(self, method: str, route: str, body: bytes | None) -> Json:
         deadline, pause, tried = time.monotonic() + self._patience, 0.02, 0

@@ -6,7 +6,7 @@ use anyhow::Result;
 use retract_client::api;
 
 use super::{Action, Context, DocName, render};
-use crate::connect::short;
+use crate::connect::{found_anywhere, short};
 use crate::terminal::say;
 
 #[derive(clap::Args)]
@@ -87,8 +87,12 @@ async fn write(context: &Context, name: &DocName, label: String, edit: api::Edit
         _ => ("Edited", "the text already says that"),
     };
     // A refusal must not leave an empty run behind.
-    let (read, edits) = (doc.read().await?, vec![edit]);
-    retract_service::check_edits(read.text, &edits).map_err(|refusal| retract_client::Error::Peer(refusal.0))?;
+    let edits = vec![edit];
+    let check = || async {
+        let checked = retract_service::check_edits(doc.read().await?.text, &edits);
+        Ok(checked.map_err(|refusal| retract_client::Error::Peer(refusal.0))?)
+    };
+    found_anywhere(&doc, check).await?;
     // Only the edit waits in full to be saved. On a peer that is alone, each wait runs to its end.
     let wait_ms = Some(250);
     let opened = doc.open_run(api::OpenRun { label, wait_ms, ..Default::default() }).await?;

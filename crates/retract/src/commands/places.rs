@@ -9,7 +9,7 @@ use retract_client::api;
 use super::marks::{self, Marks};
 use super::{Action, Context, DocName, render};
 use crate::choice::Settlement;
-use crate::connect::{only, short};
+use crate::connect::{found_anywhere, only, short};
 use crate::terminal::{count, say};
 
 #[derive(clap::Args)]
@@ -52,14 +52,18 @@ pub struct Settle {
 impl Action for Settle {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (doc, _) = context.find(&self.doc).await?;
-        let before = doc.places().await?;
-        let named = before.spots.iter().filter(|spot| marks::short_name(spot) == self.place);
-        let entry = before.spots.iter().flat_map(|spot| &spot.ids).filter(|id| **id == self.place);
-        let found = named.filter_map(|spot| spot.ids.first()).chain(entry).map(|id| (id.clone(), String::new()));
-        let place = only("unsettled place", &self.place, found.collect())
-            .context("a place gets a new name when it is edited, so read `retract places` again")?;
+        let look_up = || async {
+            let before = doc.places().await?;
+            let named = before.spots.iter().filter(|spot| marks::short_name(spot) == self.place);
+            let entry = before.spots.iter().flat_map(|spot| &spot.ids).filter(|id| **id == self.place);
+            let found = named.filter_map(|spot| spot.ids.first()).chain(entry).map(|id| (id.clone(), String::new()));
+            let place = only("unsettled place", &self.place, found.collect())
+                .context("a place gets a new name when it is edited, so read `retract places` again")?;
+            Ok((place, before.version))
+        };
+        let (place, version) = found_anywhere(&doc, look_up).await?;
         let action = self.choice.into();
-        let previewed = self.previewed.or(Some(before.version));
+        let previewed = self.previewed.or(Some(version));
         let request = api::Settle { action, whole_spot: place != self.place, previewed, ..Default::default() };
         let receipt = doc.settle(&place, request).await?;
         // The settlement stands whatever happens from here on, so a later failure must not hide its receipt.
