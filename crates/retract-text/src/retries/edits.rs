@@ -287,11 +287,11 @@ impl View<'_> {
 
     /// The least is to stand. The first release let all stand, and what it stored must go on reading the same. Of equals
     /// the later is the retry, whose answer its client has. Within one run, only Lamport time tells which that is.
-    fn rank<T>(&self, copy: Lv, merit: T) -> (bool, Reverse<T>, Reverse<(u64, Option<u32>)>, ChangeId) {
+    fn rank<T: Ord>(&self, copy: Lv, merit: T) -> (bool, impl Ord + use<T>, ChangeId) {
         let (history, first) = (self.history, self.history.graph.op(self.history.graph.change_of(copy).start));
         let opening = &history.run_of(first.chain).opening;
-        let time = (opening.signature.time_ms, history.counts_once(first).then(|| history.clock(first)));
-        (opening.format > 1, Reverse(merit), Reverse(time), history.id(copy))
+        let clock = history.counts_once(first).then(|| history.clock(first));
+        (opening.format > 1, Reverse((merit, opening.signature.time_ms, clock)), history.id(copy))
     }
 
     /// The copy of a keyed edit that stands.

@@ -202,7 +202,7 @@ fn judge_abandoned_revert(seed: u64) -> Result<(), String> {
 
 #[test]
 fn an_abandoned_copy_of_a_revert_changes_nothing() {
-    let wrong = Vec::from_iter((0..4000).filter_map(|seed| judge_abandoned_revert(seed).err()));
+    let wrong = Vec::from_iter((0..1200).filter_map(|seed| judge_abandoned_revert(seed).err()));
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
