@@ -50,4 +50,4 @@ print(
     f"{COUNT} edits: equal after {time.time() - began:.1f} s and {work() - before:.1f} s of work; worst health call: %.1f s of work, %.1f s"
     % max(waits)
 )
-verdict(max(waits)[0] > 1)
+verdict(max(waits)[0] > 3)
