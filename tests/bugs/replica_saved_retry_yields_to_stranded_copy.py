@@ -20,7 +20,7 @@ for doc in docs:
     ok(P[0], ada, doc)
 cut(P[:1], P[1:])
 time.sleep(3)
-for doc, run in zip(docs, runs):
+for doc, run in zip(docs, runs, strict=True):
     edit = {"key": "k", "run": run, "edits": [{"find": "30 days", "replace": "60 days"}]}
     if not os.environ.get("CONTROL"):
         assert not ok(P[0], bot, doc + "/edits", {**edit, "wait_ms": 0})["saved"]

@@ -10,7 +10,7 @@ import time
 from _known import cluster, cut, heal, settle, until
 from _peers import call, new, ok, token, verdict
 
-COUNT = int(os.environ.get("COUNT", 3000))
+COUNT = int(os.environ.get("COUNT", "3000"))
 P = cluster(3)
 ada, bot = token("ada"), token("bot", "agent")
 doc, _ = new(P[1], ada, "".join(f"Clause a{i} says b{i} here.\n" for i in range(COUNT)))
