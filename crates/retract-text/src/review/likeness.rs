@@ -28,8 +28,8 @@ pub(super) struct Likeness {
     pub is_sure: bool,
 }
 
-/// Each line is in one pair at most. Less is asked of the pairs of which `is_suspect` holds.
-pub(super) fn find(old: &Lines, now: &Lines, is_suspect: impl Fn(usize, usize) -> bool) -> Vec<Likeness> {
+/// Each line is in one pair at most. `least` is the percentage of two lines that raises doubt if they share it.
+pub(super) fn find(old: &Lines, now: &Lines, least: impl Fn(usize, usize) -> usize) -> Vec<Likeness> {
     // The present lines are numbered after the old ones.
     let first = old.count();
     let signs: Vec<Vec<u64>> = [old, now].iter().flat_map(|it| (0..it.count()).map(|line| signs(it, line))).collect();
@@ -82,7 +82,7 @@ pub(super) fn find(old: &Lines, now: &Lines, is_suspect: impl Fn(usize, usize) -
             let usual = [others().map(|it| *it.1).max(), others().filter(|it| !is_twin(it.0)).map(|it| *it.1).max()];
             let usual = usual.map(|most| common + most.unwrap_or(0));
             let lens = [signs[x].len(), signs[y].len()];
-            let Some(is_sure) = judge(lens, shared.len(), usual, is_suspect(x, y - first)) else { continue };
+            let Some(is_sure) = judge(lens, shared.len(), usual, least(x, y - first)) else { continue };
             found.push(Likeness { old: x, now: y - first, is_sure });
         }
         (is_free[x], is_free[y]) = (false, false);
@@ -92,7 +92,7 @@ pub(super) fn find(old: &Lines, now: &Lines, is_suspect: impl Fn(usize, usize) -
 
 /// Whether two lines surely are one, if they may be. Of the signs that they share, a third line has the `usual` ones too.
 /// Those that it has as a `pattern`, and not as a twin of the old line, raise no doubt.
-fn judge(lens: [usize; 2], shared: usize, [usual, pattern]: [usize; 2], is_suspect: bool) -> Option<bool> {
+fn judge(lens: [usize; 2], shared: usize, [usual, pattern]: [usize; 2], least: usize) -> Option<bool> {
     let (shorter, longer, own) = (lens[0].min(lens[1]), lens[0].max(lens[1]), shared - usual);
     let is_near = (longer - shared <= WORD && shared > WORD) || 5 * shared >= 4 * longer;
     if (is_near || 5 * shared >= 3 * longer) && 3 * own >= longer - usual && own > 0 {
@@ -100,7 +100,7 @@ fn judge(lens: [usize; 2], shared: usize, [usual, pattern]: [usize; 2], is_suspe
     }
     let own = shared - pattern;
     let is_long = shared >= LONG && 3 * shared >= longer;
-    let is_alike = own > 1 && shared * if is_suspect { 3 } else { 2 } >= longer;
+    let is_alike = own > 1 && 100 * shared >= least * longer;
     // One was extended, or cut down to the other.
     let is_held = own >= WORD && 4 * shared >= 3 * shorter || shared > 2 * WORD && shorter - shared <= 1;
     (is_near || is_long || is_alike || is_held).then_some(false)

@@ -268,15 +268,22 @@ impl States {
     /// Two heads that read alike are one, wherever they stand, and whichever line had their place.
     fn pair_alike(&mut self, has_shifted: bool) {
         let (old, now) = (&self.old, &self.now);
-        // Where numbers have shifted, a new one is no sign of a new clause.
-        let is_suspect = |x, y| {
-            let is_alone = || old.line_in(x, now).is_none() && now.line_in(y, old).is_none();
-            !old.number(x).is_empty()
-                && !now.number(y).is_empty()
-                && (has_shifted || old.number(x) == now.number(y))
-                && is_alone()
+        let ends_inner_list = |heads: &[Head], line| {
+            head_at(heads, line).is_some_and(|at| {
+                let next = heads[at + 1..].iter().find(|it| it.depth <= heads[at].depth);
+                next.map_or(0, |it| it.depth) < heads[at].depth
+            })
         };
-        self.alike = likeness::find(old, now, is_suspect);
+        // A new number is no sign of a new clause where numbers have shifted, or where a move would shift none.
+        let least = |x, y| {
+            let is_alone = old.line_in(x, now).is_none() && now.line_in(y, old).is_none();
+            match is_alone && !old.number(x).is_empty() && !now.number(y).is_empty() {
+                true if has_shifted || old.number(x) == now.number(y) => 33,
+                true if ends_inner_list(&self.old_heads, x) && ends_inner_list(&self.heads, y) => 40,
+                _ => 50,
+            }
+        };
+        self.alike = likeness::find(old, now, least);
         let mut heads: BTreeMap<usize, Head> = self.heads.iter().map(|it| (it.line, *it)).collect();
         let opening = |line| head_at(&self.old_heads, line).filter(|&it| self.old_heads[it].opens);
         let pairs: BTreeMap<usize, usize> = (self.alike.iter().filter(|it| it.is_sure))

@@ -84,11 +84,14 @@ fn a_new_clause_goes_alone_beside_a_deleted_one_of_the_same_pattern() {
 #[test]
 fn a_clause_that_may_have_been_moved_is_refused_with_both_lines() {
     let other = "The Buyer must settle the price of the goods promptly upon each invoice.";
-    let old = contract(&[vec![PAY, SHIP, "Audits are free."], vec![POST, "Ohio law applies."]]);
     let new = contract(&[vec![SHIP, "Audits are free."], vec![POST, "Ohio law applies.", other]]);
-    for name in ["1", "2.3"] {
-        let failure = taken_back(&old, &new, name).unwrap_err();
-        let candidates = Vec::from_iter(failure.0.passages.iter().map(|it| &it.text[4..]));
-        assert_eq!((failure.code(), candidates), (Code::Ambiguous, vec![PAY, other]));
+    // From the end of a list, it leaves all other numbers as they were.
+    for first in [vec![PAY, SHIP, "Audits are free."], vec![SHIP, "Audits are free.", PAY]] {
+        let old = contract(&[first, vec![POST, "Ohio law applies."]]);
+        for name in ["1", "2.3"] {
+            let failure = taken_back(&old, &new, name).unwrap_err();
+            let candidates = Vec::from_iter(failure.0.passages.iter().map(|it| &it.text[4..]));
+            assert_eq!((failure.code(), candidates), (Code::Ambiguous, vec![PAY, other]));
+        }
     }
 }
