@@ -9,11 +9,12 @@ The word ended in both lines, and a revert no longer found an agent's words in t
 equals one cut exactly. The author of the fix found the mirror image: if the line just pasted is cut again, the word that arrives in it split the cut in two,
 stayed behind, and again the paste was a copy.
 
-**Fix.** A rebased cut takes all that it now covers, as a drag does. If that differs from what the screen showed, the first paste of the old text is sent as the new,
+**Fix.** A rebased cut whose paste is waiting takes all that it now covers, as a drag does. If that differs from what the screen showed, the first paste of the old text is sent as the new,
 and the screen follows, as for any `adjusted` paste (`Outbox.fitPaste`). A plain deletion is not widened, so it spares the colleague's word.
 
 **Tests.** "is cut before a raced paste is answered" in `web/tests/moves.test.ts`, and every range of a cut in `session.test.ts`.
 
-**Cost.** If such a second cut is never pasted, a word that arrived inside it is deleted with it, unseen. Ctrl-Z brings it back.
+**Narrowed.** At first every rebased cut was widened. A cut that was never pasted then deleted a colleague's word that had arrived inside it, unseen. Now it is widened only if its paste is waiting too.
+Otherwise that word stays behind, and the paste is a copy. A test is marked open for that, in place of the browser's case that the wider fix passed.
 
 **Limit.** The stored outbox holds no deleted words, so a reload between that second cut and its paste forgets the difference, and the paste is a copy. A test in `session.test.ts` is marked open for it.

@@ -201,9 +201,11 @@ test("text that two people move at once shows once, and is marked", async () => 
 });
 
 const AGAIN = { "the next line": [0, LAW + PAY + NOTICE], "the same line": [2, PAY + NOTICE + LAW] } as const;
-const agains = Object.keys(AGAIN).flatMap((line) =>
-  [true, false].map((early) => [line as keyof typeof AGAIN, early] as const),
-);
+const agains = [
+  ["the next line", true],
+  ["the next line", false],
+  ["the same line", true],
+] as const;
 
 test.for(agains)("%s is cut before a raced paste is answered, and pasted before that: %s", async ([line, early]) => {
   const { doc, ana, ben } = await opened();

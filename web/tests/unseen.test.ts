@@ -54,8 +54,9 @@ test("a number that two people retype at once is marked", async () => {
     await ana.type("45");
   };
   const { doc, rae } = await race(["Seller", "Vendor"], retype, ["30", "90"]);
-  const { check } = await rae.client.get<{ check: { why: string }[] }>(`/docs/${doc}/places`);
-  expect(check.map(({ why }) => why)).toContain("merged");
+  const { check } = await rae.client.get<{ check: { text: string }[] }>(`/docs/${doc}/places`);
+  // Which comes first, and whether a space parts them, goes by the runs' random names.
+  expect(check.map(({ text }) => text).join()).toMatch(/90 ?45|45 ?90/);
 });
 
 test("a Ctrl-Z that waits behind another outlives a reload", async () => {

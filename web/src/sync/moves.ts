@@ -103,10 +103,11 @@ export function redragged(drag: ChangeSet, text: Text, changes: ChangeSet): Chan
   return fromPatches([{ at: from, len: Math.max(0, end - from), to: changes.mapPos(to, to > at ? 1 : -1) }], after);
 }
 
-/** What a change takes out of `text`, if it does nothing but delete one stretch. */
+/** What a change takes out of `text`, if it does nothing but delete. */
 export function takenBy(changes: ChangeSet, text: Text): string | undefined {
-  const [only, ...others] = toSplices(changes);
-  return only && !only.insert && !others.length ? text.sliceString(only.at, only.at + only.delete!) : undefined;
+  let taken = "";
+  changes.iterChangedRanges((from, to) => (taken += text.sliceString(from, to)));
+  return taken && changes.length - changes.newLength === taken.length ? taken : undefined;
 }
 
 /** Deletes what has been left between the parts of a cut. The peer takes only one stretch for the half of a move. */

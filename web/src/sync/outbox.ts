@@ -227,7 +227,7 @@ export class Outbox {
 
   /**
    * Moves the drafts past a change to the text under them. Returns that change as it applies on top of them.
-   * Given that `text`, a drag or a cut takes whatever it now covers. `earlier` says that the user asked for the
+   * Given that `text`, a drag, or a cut whose paste waits, takes whatever it now covers. `earlier` says that the user asked for the
    * change before typing the drafts, so they go on after it.
    */
   rebase(changes: ChangeSet, base: string, text?: Text, earlier = false): ChangeSet {
@@ -239,6 +239,12 @@ export class Outbox {
     return this.mapDrafts(0, changes, text, earlier);
   }
 
+  private pastesAfter(cut: Draft, words: string): boolean {
+    const later = this.drafts.slice(this.drafts.indexOf(cut) + 1);
+    const pastes = later.flatMap((it) => ("changes" in it && it.step?.alone ? toSplices(it.changes) : []));
+    return pastes.some(({ insert }) => insert?.trim() === words.trim());
+  }
+
   private mapDrafts(first: number, changes: ChangeSet, text?: Text, earlier = false): ChangeSet {
     for (const draft of this.typing.slice(first)) {
       if (text && draft.step?.alone) draft.shown ??= takenBy(draft.changes, text);
@@ -247,7 +253,8 @@ export class Outbox {
         [draft.changes, changes] = [drag, narrowed(replacement(shown!, drag.apply(changes.apply(text!))), shown!)];
       // Otherwise own typing goes first at a tie, so that it continues the word that it belongs to.
       else [draft.changes, changes] = [draft.changes.map(changes, !earlier), changes.map(draft.changes, earlier)];
-      if (text && draft.step?.cut && draft.shown) {
+      // A cut that is never pasted must not delete words that its author has not seen.
+      if (text && draft.step?.cut && draft.shown && this.pastesAfter(draft, draft.shown)) {
         const rest = restOf(draft.changes);
         [draft.changes, changes] = [draft.changes.compose(rest), changes.compose(rest)];
       }

@@ -424,8 +424,9 @@ test.for([true, false])("any cut during an adjusted paste is pasted as it was ta
       await script.type(0, clipboard, true);
       await script.type(script.caret, "!");
       const text = await settle();
-      const taken = clipboard.replace("X", "").replace("ab", "aXb");
-      expect(text).toBe(`${taken}!${"[defghiaXbc]".replace(taken, "")}`);
+      const covered = clipboard.replace("X", "").replace("ab", "aXb");
+      const [taken, left] = early || !covered.includes("X") ? [covered, ""] : [covered.replace("X", ""), "X"];
+      expect(text).toBe(`${taken}!${"[defghiaXbc]".replace(covered, left)}`);
       await script.type(0, clipboard, true);
       expect(await settle(), "a second paste is the clipboard's").toBe(clipboard + text);
     }
@@ -442,8 +443,17 @@ test("open: a cut during an adjusted paste is pasted as it was taken, also after
   stillFails(() => expect(splices).toMatchObject([{ insert: "def" }]));
 });
 
-test("a deletion during an adjusted paste spares the words that the paste brought along", async () => {
-  expect(await (await removeDuringPaste(8, 11, false)).settle()).toBe("[defghiX]");
+test("open: a cut that is pasted only after an adjusted paste's answer takes along what that brought", async () => {
+  const { script, clipboard, settle } = await removeDuringPaste(8, 11, true);
+  await settle();
+  await script.type(0, clipboard, true);
+  const text = await settle();
+  expect([...text].sort().join("")).toBe("X[]abcdefghi");
+  stillFails(() => expect(text).toBe("aXbc[defghi]"));
+});
+
+test.for([false, true])("a deletion, or a cut (%s), spares the words that a paste brought along", async (cut) => {
+  expect(await (await removeDuringPaste(8, 11, cut)).settle()).toBe("[defghiX]");
 });
 
 test.for([1, 2])("a word goes on after one's own space, when that and a colleague's land at %i", async (landed) => {
