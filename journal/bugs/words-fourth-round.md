@@ -47,7 +47,7 @@ Speed was not measured, but the bounds of `tests/work.rs` hold.
 
 A repair can hide a word that returns after a gap of over 192 slots, because `Strip::read` joins it to old text beyond the part that is left out. Breaking the
 reading there, if the gap's ends showed a blank, cured that. But it made a word known in one reading and cut off in another, and the repair then hid a typed word (seed 1660).
-It was taken out. Breaking wherever any text of the gap showed may do, and was not tried.
+It was taken out. [A closer look](repair-hides-word-after-long-gap.md) mended it later.
 
 **Left.** `retract-traffic/tests/open.rs` has the stories. The fixes hardly carry over to other seeds: most causes are met once in 10,000 stories.
 

@@ -244,6 +244,16 @@ fn so_it_is_after_any_two_steps_that_raced() {
 }
 
 #[test]
+#[should_panic(expected = "racing-take-backs")]
+fn two_take_backs_that_race_lift_a_revert_that_their_authors_share() {
+    let shared = Story::new().then(('x', Deed::Revert)).then(('y', Deed::Revert));
+    let elsewhere = Story { peer: "two", ..shared.clone() }.then((HONEST, Deed::TakeBack('y')));
+    let merged = shared.then((HONEST, Deed::TakeBack('x'))).merged_with(&elsewhere);
+    assert!(!merged.then((HONEST, Deed::TakeBack('x'))).is_reverted());
+    assert!(!merged.is_reverted(), "racing-take-backs");
+}
+
+#[test]
 fn a_run_whose_writer_is_taken_back_stays_away_when_the_agents_who_reverted_it_are() {
     Story::new().each(longer(4), false, &mut |_, story| {
         let (take_back, last) =

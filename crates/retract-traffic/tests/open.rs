@@ -392,36 +392,32 @@ heal
 }
 
 #[test]
-#[should_panic(expected = "! OriginalMissing")]
-fn a_repair_hides_no_word_that_returns_after_a_long_gap() {
+#[should_panic(expected = "! WordFormed")]
+fn the_choice_original_parts_a_sentence_from_the_one_that_was_typed_over_it() {
     play(
-        r#"text "Commit exist without duty available. Expert defend.\n"
-agent1 quote "[Expert defend|Declare]" "[exist|413 $268,900]"
-lee1 backspace "[413 $268,900|exist]"
-agent1 quote "[Commit|Federal]"
-lee1 backspace "[|Share solicit $599,600 provide ]Declare"
-lee1 splice "[provide Declare|dealer]"
-agent1 quote "[exist without|obtain 54.4% stock aggregate impose]"
-agent1 quote "[Federal obtain 54.4% stock aggregate impose duty available. |]"
-revert lee1
+        r#"text "Content renew.\n"
+try choices
+lee1 select "[renew|actual]"
+lee1 select "[Content actual.|Patent 455.]"
+kim2 backspace "4[|8]55"
+lee1 backspace "[Patent 4855.|Change incur.]"
+revert kim2
 "#,
     );
 }
 
 #[test]
-#[should_panic(expected = "! TypingMatters")]
-fn a_revert_after_a_long_gap_and_a_move_leaves_no_space_however_it_was_typed() {
+#[should_panic(expected = "! WordFormed")]
+fn the_settlement_keep_leaves_no_hyphen_apart_from_its_word() {
     play(
-        r#"text "Name possess commit. Lapse hereby, inquiry violate urgent policy.\nOfficer interim.\n"
-agent1 quote "[Officer |]"
-lee1 splice "[policy|tender legal 158 $181,650 owner]"
-kim1 splice "[|Defect. Software continue.\n]Name"
-kim2 splice "[Name possess commit. Lapse hereby, inquiry violate urgent tender legal 158 $181,650 owner.\n|]"
-kim3 select "continue.[|\nTemporary party provide feature effect. Serve, thereof 20.8% local 316 837 charter.]"
-lee2 move backspace "interim.\n" "[|]Temporary"
-revert kim3
+        r#"text "Safety continue exchange.\n"
+try settling
+bot3 quote "[continue exchange|eligible except]"
+lee2 splice "[eligible|proper]"
+lee2 backspace "Safet[y proper |y ]"
+lee2 select "Safety[ |-]"
+revert bot3
 revert lee2
-revert agent1
 "#,
     );
 }

@@ -17,7 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::guards::Guard;
 use self::lives::{lives, read};
 use self::quiet::Calm;
-use self::strip::{Shows, Strip, Unit, is_wordless, words_at, words_edge};
+use self::strip::{CLOSE_LOOK, GLANCE, Shows, Strip, Unit, is_wordless, words_at, words_edge};
 use self::tiling::Repair;
 use super::blame::Blame;
 use super::choices::Decision;
@@ -209,10 +209,14 @@ impl View<'_> {
             if is_quiet && !needs_guards {
                 continue;
             }
-            let mut strip = Strip::around(self, words);
-            if !is_quiet {
-                repairer.judge(&mut strip);
+            let mut strip = Strip::around(self, words.clone(), GLANCE);
+            let mut repair = if is_quiet { None } else { repairer.judge(&mut strip) };
+            // What is left out can have parted the letters that seem to have been one word.
+            if repair.is_some() && strip.cells.iter().any(|cell| cell.elides) {
+                strip = Strip::around(self, words, CLOSE_LOOK);
+                repair = repairer.judge(&mut strip);
             }
+            repair.into_iter().for_each(|repair| repairer.write(&strip, repair));
             if needs_guards {
                 repairer.guard(&mut strip);
             }
@@ -275,7 +279,7 @@ impl Repairer<'_> {
         }
     }
 
-    fn judge(&mut self, strip: &mut Strip) {
+    fn judge(&self, strip: &mut Strip) -> Option<Repair> {
         self.update(strip);
         let (view, strip) = (self.view, &*strip);
         let now = strip.now();
@@ -294,12 +298,12 @@ impl Repairer<'_> {
         // An undo gives back the words that its revert found, also those that nobody wrote.
         let witnesses = witnesses.into_iter().chain([(self.turn.undone, false)]);
         for (op, after) in witnesses.filter_map(|(op, after)| Some((op?, after))) {
-            let then = if formed.is_empty() { return } else { read(strip, &self.past, op, after) };
+            let then = if formed.is_empty() { return None } else { read(strip, &self.past, op, after) };
             formed.retain(|unit| !then.contains(unit));
         }
         formed.retain(|unit| !self.is_raced(strip, strip.with_gaps(unit.span())));
         if formed.is_empty() || !affords(strip.cells.len() + edits.len()) {
-            return;
+            return None;
         }
         let lives = lives(strip, &self.past);
         formed.retain(|unit| !lives.get(unit).is_some_and(|life| life.is_written(view)));
@@ -308,9 +312,7 @@ impl Repairer<'_> {
         formed.retain(|unit| {
             !lives.keys().any(|word| is_part(unit, word) && self.is_raced(strip, word.cells().iter().copied()))
         });
-        if !formed.is_empty() {
-            self.write(strip, tiling::repair(strip, &lives, &now, &formed));
-        }
+        (!formed.is_empty()).then(|| tiling::repair(strip, &lives, &now, &formed))
     }
 
     /// Whether edits that had not seen each other met at some cells. What they formed stays, and is marked.

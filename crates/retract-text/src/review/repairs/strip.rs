@@ -17,8 +17,9 @@ pub(super) const LONGEST_TOKEN: usize = 64;
 const WORDLESS: usize = 8;
 /// How many blanks a strip passes beyond the words at its place.
 const CONTEXT_BLANKS: usize = 3;
-/// Of a longer gap than twice this, the middle is left out.
-const HIDDEN: usize = 96;
+/// Of a longer gap than twice this, the middle is left out: at a first look, and before a repair is written.
+pub(super) const GLANCE: usize = 96;
+pub(super) const CLOSE_LOOK: usize = 4_096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Shows {
@@ -118,7 +119,7 @@ fn cells_from(view: View<'_>, point: Option<Point>, forward: bool) -> impl Itera
 }
 
 impl<'v> Strip<'v> {
-    pub fn around(view: View<'v>, words: Range<u32>) -> Self {
+    pub fn around(view: View<'v>, words: Range<u32>, hidden: usize) -> Self {
         let context = |offset, forward| {
             let mut blanks = 0;
             let is_near = |c: &char| {
@@ -137,13 +138,13 @@ impl<'v> Strip<'v> {
                 focus.start = cells.len();
             }
             let (mut gap, first) = (cells_from(view, gap_start(view, offset), true), cells.len());
-            cells.extend(gap.by_ref().take_while(|cell| Some(cell.slot) != shown).take(2 * HIDDEN + 1));
+            cells.extend(gap.by_ref().take_while(|cell| Some(cell.slot) != shown).take(2 * hidden + 1));
             let end = || shown.map(|slot| view.point_before(slot)).or_else(|| view.end());
-            if cells.len() - first > 2 * HIDDEN {
-                cells.truncate(first + HIDDEN);
-                cells[first + HIDDEN - 1].elides = true;
-                cells.extend(cells_from(view, end(), false).take(HIDDEN));
-                cells[first + HIDDEN..].reverse();
+            if cells.len() - first > 2 * hidden {
+                cells.truncate(first + hidden);
+                cells[first + hidden - 1].elides = true;
+                cells.extend(cells_from(view, end(), false).take(hidden));
+                cells[first + hidden..].reverse();
             }
             if offset == words.end {
                 focus.end = cells.len();
