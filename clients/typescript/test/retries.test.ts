@@ -47,6 +47,8 @@ function outcomeOf(error: Error): { outcome: string; code?: string } {
 test.for(table.cases)("$peers: $outcome", async ({ peers: scripts, sent, ...expected }) => {
   const peers = await Promise.all(scripts.map(scripted));
   const urls = peers.map(({ url }) => url);
+  // Node loads its HTTP client at the first call, which on a busy machine takes long enough to pass for a silent peer.
+  await fetch(urls[0]!);
   const client = new Client(urls, "token", { patienceMs: sent ? 15_000 : 100 });
   const renamed = client.document("d").rename("Terms");
   expect(
