@@ -1,6 +1,6 @@
 # The abandoned first copy of a revert overturned saved decisions
 
-Fixed. A tester of the clients found it.
+Fixed, but for some marks. A tester of the clients found it.
 
 **How it showed.** `retract revert` got 202 from a server that was cut off, sent the same key to a healthy one, and printed that saved receipt. At the heal the first copy outvoted a colleague's earlier `original`
 or `restore`, or its `keep` brought the agent's words back. The undo of an author's revert lifted a colleague's revert that only the first copy had named.
@@ -21,6 +21,9 @@ Writing the outvoted choice again would not do: nothing could make the repeat go
 Also `replicas_agree_whatever_each_side_decides_around_its_copy` and `user_abandoned_revert_overturns_decisions.py`.
 
 **Failed try.** Withdrawing only the choices left 25, of which 3 had been right: the copy's release of a `keep` stayed.
+
+**Still open, in `retried::open`.** If a colleague took back a correction before the retry, their revert still races the first copy, and its report marks that place after the heal. The text is right.
+That was so in 4 of 600 histories of the tester's fuzzer, where 10 had differed before. Listing the retry's marks in place of the first copy's changed nothing, since these are the colleague's.
 
 **Left.** No change says whether it was saved, so the retry is the copy that knew more, or else the later by the clocks. A level cannot be withdrawn, so a run that only the first copy took back stays so until an undo.
 A first copy whose retry was refused has no twin, and races as any decision does. A laptop shows the old outcome until a server has written.

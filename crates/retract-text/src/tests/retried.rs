@@ -250,3 +250,33 @@ fn a_revert_among_many_copies_costs_in_proportion_to_them() {
     let (few, many) = (longest_turn(100), longest_turn(800));
     assert!(many <= 12 * few, "{few} steps for 100 edits, and {many} for 800");
 }
+
+/// Each shows a bug that docs/known-issues.md lists.
+mod open {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the stranded copy stands")]
+    fn a_retry_stands_that_found_an_earlier_match_although_the_cut_off_side_was_busier() {
+        let mut healthy = created("Pay within thirty days.");
+        let [agent, kim, lee] = ["agent", "kim", "lee"].map(|author| healthy.start(author));
+        let mut stranded = healthy.clone();
+        (0..9).for_each(|_| _ = stranded.change(lee, ".[|!]"));
+        stranded.quote(agent, "thirty", 6, "sixty", key());
+        healthy.change(kim, "[|Object within thirty days. ]Pay");
+        healthy.quote(agent, "thirty", 6, "sixty", key());
+        assert!(healed([stranded, healthy]).text().starts_with("Object within sixty"), "the stranded copy stands");
+    }
+
+    #[test]
+    #[should_panic(expected = "marks appear at the heal")]
+    fn an_abandoned_copy_marks_no_correction_that_was_gone_before_its_retry() {
+        let mut healthy = Review::new();
+        let (mut stranded, [agent, _, lee]) = (healthy.clone(), healthy.runs.map(|run| Selection::Runs(vec![run])));
+        stranded.revert(&agent, &Choices::default(), "sam", key());
+        healthy.revert(&lee, &Choices::default(), "rae", None);
+        healthy.revert(&agent, &Choices::default(), "sam", key());
+        let wanted = healthy.document.places().spots;
+        assert_eq!(healed([stranded.document, healthy.document]).places().spots, wanted, "marks appear at the heal");
+    }
+}
