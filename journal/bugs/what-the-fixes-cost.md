@@ -81,3 +81,22 @@ A profile puts 84% of it in `line_ends::starts_line`, from bb9fc067, which keeps
 
 In availability: servers that name each other only in a circle save nothing until all have started. Lists are not `whole` while an awaited laptop pins a document that they leave out. In format: roster 5, notes of each clock's error
 that are kept for good, longer names of sweeps, and a backup entry for documents that have left. Messages changed within wire format 6, which no release has, so builds since 099a588 must not be mixed.
+
+## From daf5e708 to 9d5eb9e8
+
+The same method. The last three rows are medians of 200 calls in turn, to three servers and a laptop on one machine.
+
+| Work | daf5e708 | 9d5eb9e8 |
+| --- | --- | --- |
+| Local edits, thousands/s | 443 (439–452) | 423 (402–450) |
+| Remote changes, thousands/s | 2,302 (2,261–2,317) | 2,269 (2,213–2,412) |
+| Two authors overwrite one spot, ms | 2,047 (2,014–2,441) | 2,403 (2,324–2,409) |
+| Reverts and undos of a short run, ms | 188 (187–221) | 231 (193–238) |
+| A saved edit on a laptop, ms | 1.2 (1.1–1.4) | **3.0** (2.2–3.0) |
+| A saved edit on a server, ms | 1.1 (1.1–1.2) | 1.1 (0.9–1.6) |
+| A new document, ms | 1.9 (1.8–2.3) | 2.7 (2.0–3.2) |
+
+Only a laptop's save is clearly slower, since it first stores its bound. A new document has one more change, and may be too.
+
+In disk: a server keeps each copy that it hands on for seven days. In availability: no sweep is `complete` during an alarm of lost edits, a list is not `whole` while lagging replicas dispute it, and a doubtful revert of a moved clause is refused.
+In protocol, within wire format 6: a field each in a claim of identity and an objection, the question about a laptop's excuse, and `seen` and `key` in a sweep's step.
