@@ -24,6 +24,12 @@ A new document that only passes through on its way to its homes is not kept, so 
 `a_backup_holds_a_kept_copy_with_its_later_changes_and_names_one_that_is_damaged`, `operate_staggered_backups_lack_documents.py`.
 `operate_backups_miss_moving_documents.py` now removes the `moved-` files first, and checks the warning as before.
 
+**The fix hid an incomplete set.** Found by a tester of the cluster's fixes. A set without the new homes' backups used to lack the documents, with a warning.
+Now it had them as of the move, with none: later edits were missing, and a user who had been removed since could read them.
+`restore` now warns of each document that a moved copy brought into the folder and that no backup of the same command held as current.
+It cannot tell a forgotten backup from a move between two backups, so it warns of both. A second `restore` into that folder does not warn again.
+Test: `operate_restore_of_moved_copies_is_silent.py`.
+
 **Cost.** Two fsyncs for each copy that moves. A join frees the old servers' disks a week later, and their backups stay as large until then.
 A document that moves back and forth leaves a file for each day. A new kind of entry in a backup.
 A server whose disk has failed or hangs does not wait for the file, so that its drain still ends.

@@ -28,6 +28,10 @@ pub struct Copied {
     pub mended: Vec<String>,
     /// Of a restore: documents that had left the backup's peer. Each should be in it as a moved copy, or in another peer's.
     pub elsewhere: BTreeSet<DocKey>,
+    /// Of a restore: documents that the backup's peer still held.
+    pub current: BTreeSet<DocKey>,
+    /// Of a restore: documents that a moved copy was the first to bring. They are as they were when they moved.
+    pub as_moved: BTreeSet<DocKey>,
 }
 
 /// Writes at least all that was durable when the call began, or names what it lacks. Works on the folder of a running
@@ -188,8 +192,9 @@ fn restore_document<D: Disk>(
         Some(problem) => ask(store, Request::SetAside { doc }).map(|_| Some(in_folder(problem)))?,
     };
     let (known, held_operations) = (held.document.landmarks(), held.operations());
+    let is_new = held.document.operations() == 0;
     // The folder's operations stay first and in their order, since its summary says how many it had at which time.
-    let rest = if held.document.operations() > 0 { std::mem::replace(&mut all, held) } else { held };
+    let rest = if is_new { held } else { std::mem::replace(&mut all, held) };
     all.absorb(rest).map_err(invalid)?;
     let is_made_good = !stored.damaged || {
         let had = store.index.get(&doc).and_then(|entry| what_it_had(entry, &stored, summaries));
@@ -219,6 +224,8 @@ fn restore_document<D: Disk>(
     } else {
         copied.problems.extend(damage);
     }
+    copied.current.extend((kind == Kind::Document).then_some(doc));
+    copied.as_moved.extend((kind == Kind::Moved && is_new).then_some(doc));
     copied.documents += u64::from(kind == Kind::Document);
     copied.moved += u64::from(kind == Kind::Moved);
     copied.operations += if kind == Kind::Moved { 0 } else { operations };

@@ -13,7 +13,7 @@ use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store, Summarie
 use crate::draft::write_whole;
 use crate::terminal::count;
 
-/// How many missing documents a restore names.
+/// How many documents a restore's warning names.
 const NAMED: usize = 10;
 
 #[derive(clap::Args)]
@@ -62,9 +62,9 @@ impl Restore {
             path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
         }
         let mut store = open_store(&self.dir)?;
-        let (mut failed, mut elsewhere) = (0, BTreeSet::new());
+        let (mut failed, mut seen) = (0, Whereabouts::default());
         for (done, path) in self.files.iter().enumerate() {
-            if let Err(error) = restore_file(path, &mut store, &mut elsewhere) {
+            if let Err(error) = restore_file(path, &mut store, &mut seen) {
                 eprintln!("{}: {error:#}", path.display());
                 failed += 1;
             }
@@ -72,8 +72,7 @@ impl Restore {
             let stopped = || format!("{}, from {} on, could not be restored", left(), path.display());
             store.check_unfailed().with_context(|| cannot_use(&self.dir)).with_context(stopped)?;
         }
-        elsewhere.retain(|doc| !store.holds(doc));
-        report_missing(&elsewhere);
+        seen.warn_of_gaps(&store);
         ensure!(failed == 0, "{} could not be restored in full", count(failed, "backup"));
         println!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
         Ok(())
@@ -90,19 +89,42 @@ fn cannot_use(dir: &Path) -> String {
     format!("cannot use {}", dir.display())
 }
 
-/// No failure, since the other peers' backups may go into other folders.
-fn report_missing(docs: &BTreeSet<DocKey>) {
-    if !docs.is_empty() {
-        let named: Vec<String> = docs.iter().take(NAMED).map(|doc| DocId(*doc).to_string()).collect();
-        let (amount, more) = (count(docs.len(), "document"), if docs.len() > NAMED { ", ..." } else { "" });
-        eprintln!("warning: this folder lacks {amount} that had moved to other peers: {}{more}", named.join(", "));
-        eprintln!(
-            "If it now has every peer's backup, those were made too far apart. Restore an earlier or later set too."
-        );
+/// What the backups so far say of where documents were. See [`Copied`].
+#[derive(Default)]
+struct Whereabouts {
+    elsewhere: BTreeSet<DocKey>,
+    current: BTreeSet<DocKey>,
+    as_moved: BTreeSet<DocKey>,
+}
+
+impl Whereabouts {
+    /// No failure, since the other peers' backups may go into other folders.
+    fn warn_of_gaps(mut self, store: &Store<Folder>) {
+        self.elsewhere.retain(|doc| !store.holds(doc));
+        if !self.elsewhere.is_empty() {
+            let (amount, named) = (count(self.elsewhere.len(), "document"), name_some(&self.elsewhere));
+            eprintln!("warning: this folder lacks {amount} that had moved to other peers: {named}");
+            eprintln!(
+                "If it now has every peer's backup, those were made too far apart. Restore an earlier or later set too."
+            );
+        }
+        let old = &self.as_moved - &self.current;
+        if !old.is_empty() {
+            let (amount, named) = (count(old.len(), "document"), name_some(&old));
+            eprintln!("warning: this folder has {amount} only as of a move to other peers: {named}");
+            eprintln!(
+                "Later edits and changes of access are in those peers' backups. Restore any that you have left out."
+            );
+        }
     }
 }
 
-fn restore_file(path: &Path, store: &mut Store<Folder>, named: &mut BTreeSet<DocKey>) -> Result<()> {
+fn name_some(docs: &BTreeSet<DocKey>) -> String {
+    let named: Vec<String> = docs.iter().take(NAMED).map(|doc| DocId(*doc).to_string()).collect();
+    named.join(", ") + if docs.len() > NAMED { ", ..." } else { "" }
+}
+
+fn restore_file(path: &Path, store: &mut Store<Folder>, seen: &mut Whereabouts) -> Result<()> {
     let file = File::open(path)?;
     let mut from = PastErrors::new(&file, file.metadata()?.len());
     let summaries = Summaries { version: Node::stored_version, without_order: Node::stored_without_order };
@@ -110,8 +132,10 @@ fn restore_file(path: &Path, store: &mut Store<Folder>, named: &mut BTreeSet<Doc
     if let Some(cause) = from.unread {
         eprintln!("{}: a part of it cannot be read: {cause}", path.display());
     }
-    let Copied { documents, operations, moved, problems, mended, elsewhere } = restored?;
-    named.extend(elsewhere);
+    let Copied { documents, operations, moved, problems, mended, elsewhere, current, as_moved } = restored?;
+    seen.elsewhere.extend(elsewhere);
+    seen.current.extend(current);
+    seen.as_moved.extend(as_moved);
     for damage in mended {
         eprintln!("{damage}; the backup has replaced it, and its old files are kept as damaged-*");
     }
