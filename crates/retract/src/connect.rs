@@ -172,7 +172,9 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
     let entries = |docs: Vec<api::DocSummary>| docs.into_iter().map(|doc| (doc.id, doc.title)).collect::<Vec<_>>();
     if docs.is_empty() && !by_title.unreachable.is_empty() {
         let silent = by_title.unreachable.join(", ");
-        return Err(unknown(format!("no peer that answered has a document {name:?}; these did not answer: {silent}")));
+        return Err(unknown(format!(
+            "no peer that answered has a document {name:?}; these did not answer in full (see `retract status`): {silent}"
+        )));
     } else if docs.is_empty() && !by_title.docs.is_empty() {
         return Err(unknown(format!(
             "no document has that ID or whole title; these come close:{}",
@@ -185,8 +187,9 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
         && are_several_servers(client, &by_title.unreachable).await
     {
         let (silent, found) = (by_title.unreachable.join(", "), listed(&entries(docs)));
-        let message =
-            format!("{silent} did not answer, and may hold another {name:?}; name one of these by its ID:{found}");
+        let message = format!(
+            "{silent} did not answer in full (see `retract status`), and may hold another {name:?}; name one of these by its ID:{found}"
+        );
         return Err(retract_client::Error::from(api::Error::new(Code::Ambiguous, message)).into());
     }
     let doc = client.doc(only("document", name, entries(docs))?);

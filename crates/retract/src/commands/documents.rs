@@ -121,7 +121,7 @@ impl Action for List {
         let query = api::ListDocs { q, ..Default::default() };
         let list = all_docs(&context.client, query, self.limit as usize).await?;
         if !list.whole && !list.unreachable.is_empty() {
-            render::warn(&format!("no answer from {}, so the list may be short", list.unreachable.join(", ")));
+            render::warn(&format!("no full answer from {}, so the list may be short", list.unreachable.join(", ")));
         }
         context.print(&list, |list| {
             if list.docs.is_empty() {

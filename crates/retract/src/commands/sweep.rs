@@ -137,7 +137,7 @@ async fn follow(
 /// `again` is the subcommand that finishes an incomplete sweep.
 fn report(sweep: &api::Sweep, again: &str) {
     if !sweep.unreachable.is_empty() {
-        render::warn(&format!("no answer from {}, so documents may be missing", sweep.unreachable.join(", ")));
+        render::warn(&format!("no full answer from {}, so documents may be missing", sweep.unreachable.join(", ")));
     }
     if sweep.docs.is_empty() && sweep.unreachable.is_empty() {
         return say!("That author has no runs to take back in that time.");

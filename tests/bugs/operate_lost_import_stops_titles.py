@@ -1,0 +1,28 @@
+"""One document whose import is lost stops everybody from naming any other by its title.
+
+CONTROL=1 damages a later change instead.
+"""
+
+# open, shows sometimes: lost-import-stops-titles
+# needs: time
+
+import os
+
+from _operate import ADA, cli, cluster, edit, end, mint, need, ready, safe, start, status, stop, until
+from _peers import new, ok
+from _replica import flip
+
+P, BOB = cluster(), mint("bob")
+ok(P[0], BOB, "/docs", {"title": "Lease", "text": "One two."})
+D, _ = new(P[0], ADA, "Original terms: pay in 30 days.", authors=["ada"])
+need(edit(P[0], ADA, D, "30", "sixty")[0] == 200, "no edit")
+safe(P[0], 3)
+stop(*P)
+[flip(p, "sixty" if os.environ.get("CONTROL") else "Original terms") for p in P]
+start(P, P)
+ready(*P)
+need(until(lambda: any(doc["lost_changes"] for doc in status(P[0]).get("at_risk", [])), 60), "no alarm")
+failure = until(lambda: (done := cli(P[0], BOB, "cat", "Lease")).returncode and done.stderr, 30)
+lasts = failure and not until(lambda: cli(P[0], BOB, "cat", "Lease").returncode == 0, 10)
+need(until(lambda: cli(P[0], BOB, "cat", "Lease", "--stale").returncode == 0, 60), "--stale does not help")
+end(failure if lasts else "")

@@ -1,0 +1,40 @@
+"""One bad byte on one server, in an edit that was never saved, stops the drain of a healthy server and fails every backup.
+
+CONTROL=1 leaves the damage out.
+"""
+
+# open: shared-alarm-stops-drains
+# needs: time
+
+import os
+import subprocess
+
+from _operate import ADA, OPS, cli, cluster, edit, end, need, ready, run, safe, server, start, status, stop, until
+from _peers import new
+from _replica import flip
+
+CONTROL = os.environ.get("CONTROL")
+P = cluster()
+D, _ = new(P[0], ADA, "Pay in 30 days.")
+safe(P[0], 3)
+stop(*P[1:])
+for find, replace in ("30", "ninetynine"), ("Pay", "Settle"):
+    need(until(lambda: edit(P[0], ADA, D, find, replace, "?stale=true", wait_ms=10)[0] == 202, 60), "no edit")
+stop(P[0])
+CONTROL or flip(P[0], "ninetynine")
+start(P, P)
+ready(*P)
+need(CONTROL or until(lambda: any(it["lost_changes"] for it in status(P[0]).get("at_risk", [])), 90), "no alarm")
+# The alarm reaches m2, if it ever does.
+CONTROL or until(lambda: run("verify", "--dir", P[1]["dir"]).returncode, 60)
+N = [server(4), server(5)]
+start(N, P)
+ready(*N)
+wrong = []
+if run("backup", "--dir", P[1]["dir"], P[1]["dir"] + ".backup").returncode:
+    wrong.append("the backup of the healthy m2 fails")
+try:
+    print(cli(P[2], OPS, "drain", "m2", timeout=30).stdout)
+except subprocess.TimeoutExpired as late:
+    wrong.append(f"the drain of the healthy m2 does not end: {late.stdout} {late.stderr}")
+end("; ".join(wrong))
