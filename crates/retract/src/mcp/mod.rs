@@ -161,6 +161,16 @@ fn failure(error: &api::Error) -> Value {
     })
 }
 
+/// Gives a failure that lists passages the tool's own `advice` for that error, if it has any.
+fn with_advice(result: CallToolResult, advice: fn(&str) -> Option<&'static str>) -> CallToolResult {
+    let Some(mut body) = result.structured_content.clone().filter(|body| body["passages"].is_array()) else {
+        return result;
+    };
+    let Some(next) = body["error"].as_str().and_then(advice) else { return result };
+    body["next"] = next.into();
+    CallToolResult::structured_error(body)
+}
+
 /// `quote` is a literal piece of the text, and long enough to match once.
 fn excerpt(excerpt: &api::Excerpt) -> Value {
     let quote = format!("{}{}{}", excerpt.before, excerpt.text, excerpt.after);

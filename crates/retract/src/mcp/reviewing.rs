@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::paging::{Start, page, page_in, share_warning};
 use super::repeats::Decision;
-use super::{BUDGET, Tools, arguments, clipped, hunk, settling};
+use super::{BUDGET, Tools, arguments, clipped, hunk, settling, with_advice};
 use crate::connect::{find_revert, find_run};
 
 #[tool_router(router = reviewing, vis = "pub(super)")]
@@ -39,13 +39,13 @@ impl Tools {
     /// Changes nothing.
     #[tool(annotations(read_only_hint = true))]
     async fn preview_revert(&self, Parameters(call): Parameters<arguments::Revert>) -> CallToolResult {
-        self.take_back(call, true).await
+        with_advice(self.take_back(call, true).await, revert_advice)
     }
 
     /// Take back a run, or a part of it. Other authors' text stays. `places` lists what someone should read now.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn revert(&self, Parameters(call): Parameters<arguments::Revert>) -> CallToolResult {
-        self.take_back(call, false).await
+        with_advice(self.take_back(call, false).await, revert_advice)
     }
 
     /// Undo a revert, which brings the run's edits back, or a settlement.
@@ -94,6 +94,14 @@ impl Tools {
         })
         .await
     }
+}
+
+/// The usual advice is about quotes, and a revert has none.
+fn revert_advice(error: &str) -> Option<&'static str> {
+    (error == "ambiguous").then_some(
+        "Nothing was changed. Find the changes that you mean with show_run, and send their `id`s as `changes` in place of `clause`. \
+         If several clauses have that name, you can also give the `clause` of one of these passages.",
+    )
 }
 
 fn run(run: &api::Run) -> Value {

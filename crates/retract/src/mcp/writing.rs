@@ -7,7 +7,7 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{Tools, arguments, page, repeats, reviewing};
+use super::{Tools, arguments, page, repeats, reviewing, with_advice};
 use crate::connect::find_run;
 
 #[tool_router(router = writing, vis = "pub(super)")]
@@ -42,7 +42,7 @@ impl Tools {
             let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause) })];
             self.write(&doc, &call.run, edits, call.version, call.key).await
         });
-        with_rewrite_advice(result.await)
+        with_advice(result.await, rewrite_advice)
     }
 
     /// Move a clause, or quoted words, keeping their authors and whatever others are typing in them.
@@ -120,15 +120,12 @@ impl Tools {
 }
 
 /// The usual advice for these errors is about quotes, and a rewrite has none.
-fn with_rewrite_advice(result: CallToolResult) -> CallToolResult {
-    let Some(mut body) = result.structured_content.clone().filter(|body| body["passages"].is_array()) else {
-        return result;
-    };
-    body["next"] = match body["error"].as_str() {
-        Some("no_match") => "Nothing was changed. This is the clause as it is now. Keep what has changed in it, and send it again with this reply's `version`.",
-        Some("ambiguous") => "Nothing was changed. Do as the message says, and send it again.",
-        _ => return result,
+fn rewrite_advice(error: &str) -> Option<&'static str> {
+    match error {
+        "no_match" => Some(
+            "Nothing was changed. This is the clause as it is now. Keep what has changed in it, and send it again with this reply's `version`.",
+        ),
+        "ambiguous" => Some("Nothing was changed. Do as the message says, and send it again."),
+        _ => None,
     }
-    .into();
-    CallToolResult::structured_error(body)
 }
