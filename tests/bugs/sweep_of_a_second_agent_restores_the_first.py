@@ -1,6 +1,6 @@
-"""Two authors are swept, and both sweeps are `complete`. The first one's text shows again, because the second had reverted it.
-Where the second is a person, a resumed first sweep says `complete` and leaves it.
-"""
+"""Two authors are swept, and both sweeps are `complete`. The first one's text shows again, because the second had reverted it."""
+
+# open: second-sweep-restores-the-first
 
 import time
 
@@ -28,4 +28,5 @@ def fees(kind):
 
 
 by_agent, by_person = fees("agent"), fees("person")
-verdict(by_agent != ["100", "100", "900"] or by_person[1:] != ["100", "900"])
+assert by_agent[1:] == by_person[1:] == ["100", "900"], "the resume or the undo is wrong"
+verdict(by_agent[0] != "100")

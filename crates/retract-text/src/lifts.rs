@@ -10,8 +10,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::change::Role;
 use crate::checkout::View;
 use crate::history::{History, Tally};
-use crate::local::{Effect, Link, RunIx, Target};
-use crate::{AuthorKind, Document, RunId};
+use crate::local::{RunIx, Target};
+use crate::{Document, RunId};
 
 /// An undo of a revert, a settlement or an undo. It holds only for the document that it was found in, and its copies.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -97,24 +97,6 @@ impl Document {
             (!undos.any(|(undo, _)| history.toggle(run).is_some() || counts(undo))).then(|| history.run(target.run).id)
         };
         self.view().levels_written(run).into_iter().filter_map(not_lifted).collect()
-    }
-
-    /// Whether a target that stands taken back would stay so if every agent but its own author were taken back. An agent's
-    /// take-back of that author is enough too, or there would be no end to it.
-    pub(crate) fn is_held_firmly(&self, target: &Target) -> bool {
-        let history = &self.history;
-        let tally = Tally::of(history, history.steps_on(target));
-        let highest = Wish::new(history, &tally, target).level;
-        let is_firm = |step: RunIx| {
-            history.run(step).opening.signature.kind != AuthorKind::Agent
-                || history.author_of(step) == history.author_of(target.run)
-                || history
-                    .effects(history.opening(step))
-                    .contains(&Effect::Op(Link::Judges, history.opening(target.run)))
-        };
-        let counts = |step: RunIx| history.toggle(step).is_none() && !tally.is_cancelled(step);
-        highest % 2 == 1
-            && history.writes_on(target).any(|(step, level)| level == highest && counts(step) && is_firm(step))
     }
 
     /// What the undo of a decision writes for one of its levels: the next, or one above all if only toggles and cancelled

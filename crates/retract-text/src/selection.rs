@@ -56,25 +56,24 @@ impl Document {
         self.find_edit_run(run).is_ok_and(|run| self.left_of(run).is_none())
     }
 
-    /// What there is still to take back of a run. Of one that stands reverted, that is what agents chose to keep. If only
-    /// other agents hold it, it is all its edits, which as a target of their own outlast the lift of those reverts.
+    /// What there is still to take back of a run. Of one that stands reverted, that is what agents chose to keep.
     fn left_of(&self, run: RunIx) -> Option<Target> {
         let (history, whole) = (&self.history, Target::whole(run));
-        let (kept, is_reverted) = (self.kept_by_agents(&whole), self.is_reverted(run));
-        if is_reverted && self.is_held_firmly(&whole) {
+        let kept = self.kept_by_agents(&whole);
+        if self.is_reverted(run) {
             let edits = Ops::normalize(kept.iter().flat_map(|(_, edits)| edits.iter().copied()));
             return (!edits.is_empty()).then_some(Target { edits, ..whole });
         }
-        let firm = self.held_parts(run).filter(|part| self.is_held_firmly(part));
-        let held = Ops::normalize(firm.flat_map(|part| part.edits.iter().copied()));
+        let held = Ops::normalize(self.held_parts(run).flat_map(|part| part.edits.iter().copied()));
         let is_held = |op: Op| {
             let next = held.get(held.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq)));
             next.is_some_and(|ops| ops.covers(op.into())) || matches!(history.effects(op), [Effect::Close { .. }])
         };
         let all_held = |ops: &Ops| (ops.start.max(1)..ops.end).all(|seq| is_held(Op { chain: ops.chain, seq }));
-        let (has_ended, all) = (is_reverted || history.run(run).closed_ms.is_some(), history.target_ops(&whole));
-        let is_done = has_ended && !held.is_empty() && kept.is_empty() && all.iter().all(all_held);
-        (!is_done).then(|| if is_reverted { Target { edits: Ops::normalize(all), ..whole } } else { whole })
+        let has_ended = history.run(run).closed_ms.is_some();
+        let is_done =
+            has_ended && !held.is_empty() && kept.is_empty() && history.target_ops(&whole).iter().all(all_held);
+        (!is_done).then_some(whole)
     }
 
     /// The targets in a run that stand taken back.
