@@ -60,3 +60,24 @@ Items such as `2.3.2 the price` are no clauses to the comparison, so its edits c
 
 A lead from a tester. A run added a paragraph to item (b), and moved both to the end of the list. There the outline reads the paragraph as the close of the list, so a revert of (b) took back only the move.
 New paragraphs that a clause's move carried now count as part of it: `review_moved_item_keeps_new_paragraph.py`.
+
+## What the pairing of lines broke
+
+| Found by | How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- | --- |
+| A tester of the last fixes | A run amended a clause in place and added its mirror for the other party. A revert of either got 409. | The old line was more like the mirror than like its own new wording, so the two were tied | A line that mostly stays is not paired, unless its other wording is paired with a third line | `review_amended_clause_is_tied_to_its_mirror.py` |
+| The author of the fix | MCP answered the new `ambiguous` with advice to use `find` | All tools but `rewrite_clause` shared one hint | A revert advises `changes` | `mcp_doubtful_revert_advises_a_quote.py` |
+
+A clause that is moved and changed while a new one in mostly the same words takes its place is the same change as the first row, and is read so.
+
+## Still open
+
+The author of the fix saw these in about 25 of 4,000 synthetic reverts, and in a move by quote. 099a588 gives the same texts. A revert of the whole run is right in each.
+No fix was tried, since each would change how lines are paired or assigned, and no tester was left to check that.
+
+| How it shows | Cause | Test |
+| --- | --- | --- |
+| A short moved item is erased | It shares too little with its old wording to raise doubt | `review_moved_clause_in_common_words_is_erased.py` |
+| A moved item that kept its number shows in both wordings | The same. Its number is out of order, so the name finds only the deleted line. | `review_rewritten_clause_out_of_order_is_doubled.py` |
+| A clause that was put above its heading returns to its section with the change and the new number | The comparison moves the heading, which is shorter. The section's revert takes back that move, and the change counts under the section before. | `review_clause_moved_past_a_heading_keeps_its_change.py` |
+| A new paragraph stays after a revert of the item that was moved away from it | Written words count where they are, which is now under another item | `review_paragraph_left_by_a_move_stays.py` |

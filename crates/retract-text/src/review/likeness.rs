@@ -87,6 +87,12 @@ pub(super) fn find(old: &Lines, now: &Lines, least: impl Fn(usize, usize) -> usi
         }
         (is_free[x], is_free[y]) = (false, false);
     }
+    // A line was amended where it stands if most of it stays, and its other wording is like no third line.
+    found.retain(|it| {
+        let became = old.line_in(it.old, now).is_some_and(|y| is_free[first + y]) && old.stays_mostly(it.old, now);
+        let came = sources[it.now].is_some_and(|x| is_free[x]) && now.stays_mostly(it.now, old);
+        !became && !came
+    });
     found
 }
 

@@ -95,3 +95,20 @@ fn a_clause_that_may_have_been_moved_is_refused_with_both_lines() {
         }
     }
 }
+
+#[test]
+fn a_clause_that_is_amended_in_place_goes_back_alone_beside_its_mirror() {
+    let keep = "The Supplier shall keep accurate records of all deliveries for five years after this Agreement ends.";
+    let amended = keep.replace("five years", "eighteen months").replace("accurate", "complete");
+    let mirror = keep.replace("Supplier", "Customer");
+    let text = |line: &str, more: &[&str]| contract(&[vec![SHIP, line], [&[POST], more].concat()]);
+    let (plain, mirrored) = (text(keep, &[]), text(&amended, &[&mirror]));
+    for name in ["1", "1.2"] {
+        assert_eq!(taken_back(&plain, &mirrored, name).unwrap(), text(keep, &[&mirror]));
+        assert_eq!(taken_back(&mirrored, &plain, name).unwrap(), text(&amended, &[]));
+    }
+    for name in ["2", "2.2"] {
+        assert_eq!(taken_back(&plain, &mirrored, name).unwrap(), text(&amended, &[]));
+        assert_eq!(taken_back(&mirrored, &plain, name).unwrap(), text(keep, &[&mirror]));
+    }
+}
