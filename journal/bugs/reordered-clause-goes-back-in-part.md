@@ -69,10 +69,14 @@ New paragraphs that a clause's move carried now count as part of it: `review_mov
 | The author of the fix | MCP answered the new `ambiguous` with advice to use `find` | All tools but `rewrite_clause` shared one hint | A revert advises `changes` | `mcp_doubtful_revert_advises_a_quote.py` |
 
 A clause that is moved and changed while a new one in mostly the same words takes its place is the same change as the first row, and is read so.
+A run that deletes a clause and amends its mirror was worse: a revert of either took back both. The same fix covers it.
+
+Of 631 synthetic reverts beside a mirror, 84 were right before this fix and 501 are now. None of 869 reverts of moved clauses changed. Before lines were paired, 52 more were right, of which 43 are now refused and 9 read as a move.
+In those that were looked at, the amended line is short and keeps under half its letters. Another 71 were wrong then too. In those that were looked at, only a heading parts the two lines, and the comparison makes one out of the other.
 
 ## Still open
 
-The author of the fix saw these in about 25 of 4,000 synthetic reverts, and in a move by quote. 099a588 gives the same texts. A revert of the whole run is right in each.
+The author of the fix saw most of these in about 25 of 4,000 synthetic reverts, and in a move by quote. 099a588 gives the same texts, except for the mirror, which the pairing caused. A revert of the whole run is right in each.
 No fix was tried, since each would change how lines are paired or assigned, and no tester was left to check that.
 
 | How it shows | Cause | Test |
@@ -80,4 +84,5 @@ No fix was tried, since each would change how lines are paired or assigned, and 
 | A short moved item is erased | It shares too little with its old wording to raise doubt | `review_moved_clause_in_common_words_is_erased.py` |
 | A moved item that kept its number shows in both wordings | The same. Its number is out of order, so the name finds only the deleted line. | `review_rewritten_clause_out_of_order_is_doubled.py` |
 | A clause that was put above its heading returns to its section with the change and the new number | The comparison moves the heading, which is shorter. The section's revert takes back that move, and the change counts under the section before. | `review_clause_moved_past_a_heading_keeps_its_change.py` |
+| A clause that was mostly rewritten in place is taken for a new one, and its mirror elsewhere for the old one | Nothing tells that from a move and a new clause in its place | `review_rewritten_clause_is_taken_for_its_mirror.py` |
 | A new paragraph stays after a revert of the item that was moved away from it | Written words count where they are, which is now under another item | `review_paragraph_left_by_a_move_stays.py` |
