@@ -3,9 +3,11 @@ At the heal, every replica's event loop is held for a time that grows faster tha
 """
 # needs: release, time
 
+import contextlib
 import os
 import threading
 import time
+from pathlib import Path
 
 from _known import cluster, cut, heal, settle, until
 from _peers import call, new, ok, token, verdict
@@ -26,10 +28,17 @@ for peer in P[:2]:
         ok(peer, ada, doc + "/reverts", {"run": run, "wait_ms": 0})
 
 
+def read(task, name):
+    with contextlib.suppress(OSError):  # The thread may have ended.
+        return (task / name).read_text()
+
+
+LOOP = next(task for task in Path(f"/proc/{P[1].process.pid}/task").iterdir() if read(task, "comm") == "peer\n")
+
+
 def work():
-    """Processor seconds of the healthy server's busiest thread, so that a busy machine does not count."""
-    tasks = f"/proc/{P[1].process.pid}/task"
-    return max(int(open(f"{tasks}/{task}/schedstat").read().split()[0]) for task in os.listdir(tasks)) / 1e9
+    """Processor seconds of the healthy server's event loop, so that a busy machine does not count."""
+    return int((LOOP / "schedstat").read_text().split()[0]) / 1e9
 
 
 def probe():
