@@ -19,7 +19,7 @@ const WORDLESS: usize = 8;
 const CONTEXT_BLANKS: usize = 3;
 /// Of a longer gap than twice this, the middle is left out: at a first look, and before a repair is written.
 pub(super) const GLANCE: usize = 96;
-pub(super) const CLOSE_LOOK: usize = 4_096;
+pub(super) const CLOSE_LOOK: usize = 384;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Shows {
