@@ -16,6 +16,8 @@ With 300 they did not agree after 30 s, and a run at daf5e708 did not finish eit
 
 **Wrong guess.** The slow links and the power cut, or a pull that repeats.
 
-**Not tried.** A copy's rank could leave out what the next copy of the same row built on it, so that a row is chosen as one.
+**Tried, and failed.** A copy's rank left out what its own run's later keyed edits had built on it, so that a row would be chosen as one. Heard one at a time, 16 keystrokes still took 1,355 changes.
+Breaking ties by the name of the run's branch, and not of the change, made no difference either, alone or with that. With whole backlogs and either try, 32 keystrokes took 157 changes and 64 took 622. So the growth
+does not come from turning choices alone, and the cause above is at best a part. Neither change was kept.
 
 **Test.** `merging_resent_keystrokes_takes_changes_in_proportion_to_them` in `retract-text`. It uses no network and no clock.
