@@ -196,6 +196,28 @@ fn two_peers_of_one_machine_save_nothing() {
 }
 
 #[test]
+fn one_home_saves_a_new_document_although_the_server_that_took_it_is_none() {
+    play(4, 0, async |sim, admin, _| {
+        cut_off(sim, &[0, 1], 1);
+        let mut created = Vec::new();
+        for key in 0..16 {
+            let terms = json!({"title": "Terms", "text": TERMS, "key": key.to_string(), "wait_ms": 300});
+            created.push(admin.require::<DocCreated>(0, &Request::post("/v1/docs", terms)).await.unwrap());
+        }
+        cut_off(sim, &[0, 1], -1);
+        pass(sim, 5).await;
+        let mut taken_by_a_guest = 0;
+        for DocCreated { id, saved, .. } in created {
+            let doc: Doc = admin.require(1, &Request::get(&format!("/v1/docs/{id}"))).await.unwrap();
+            let is_home = |name: &str| doc.replicas.iter().any(|replica| replica.peer == name);
+            assert_eq!(saved, is_home("p1"), "{id}");
+            taken_by_a_guest += usize::from(!is_home("p0"));
+        }
+        assert!(taken_by_a_guest > 0);
+    });
+}
+
+#[test]
 fn a_sweep_after_a_power_cut_finds_the_latest_work() {
     play(3, 40, async |sim, admin, docs| {
         edit(sim, 0, docs).await;

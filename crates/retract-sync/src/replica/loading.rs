@@ -11,6 +11,7 @@ use crate::anti_entropy::Part;
 use crate::catalog::CopyRole;
 use crate::jobs::Built;
 use crate::knowledge::Condition;
+use crate::summary::attribute;
 
 /// A document stays this long after any use, so that a caller whose request ended finds it open.
 pub(crate) const HOLD_MS: u64 = 2_000;
@@ -45,9 +46,14 @@ pub(crate) struct Eviction {
 }
 
 impl Loaded {
-    /// An import is two operations: the text, and the end of its run.
+    /// An import is the text, the end of its run and, if a token made it, the attribute that names the token.
+    pub(super) fn is_only_its_import(&self) -> bool {
+        self.document.operations() <= 2 + u64::from(self.document.attribute(attribute::CREATED).is_some())
+    }
+
     fn is_passing(&self) -> bool {
-        self.unasked_for && self.document.operations() <= if self.used_ms.is_some() { 2 } else { SHORT_HISTORY }
+        let is_short = self.used_ms.is_none() && self.document.operations() <= SHORT_HISTORY;
+        self.unasked_for && (is_short || self.is_only_its_import())
     }
 }
 

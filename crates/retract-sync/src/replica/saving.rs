@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use retract_text::{Document, Head, Version};
 use smallvec::{SmallVec, smallvec};
 
-use super::{Context, Replica};
+use super::{Context, Loaded, Replica};
 use crate::bounds::{Confirmed, joined};
 use crate::catalog::CopyRole;
 use crate::ids::all_peers_of;
@@ -230,7 +230,7 @@ impl Replica {
 
     /// A server's import needs only one, since every search asks that server, and no older text can pass for it.
     fn needs_two_homes(&self, cx: &Context, home: Confirmer) -> bool {
-        let is_import = || !cx.is_on_laptop() && self.loaded().is_some_and(|it| it.document.operations() <= 2);
+        let is_import = || !cx.is_on_laptop() && self.loaded().is_some_and(Loaded::is_only_its_import);
         self.other_homes >= 2
             && (home.is_unwitnessed || self.is_saving_its_pin() || (self.role == CopyRole::Guest && !is_import()))
     }
