@@ -3,7 +3,6 @@
 CONTROL=1 damages a later change instead.
 """
 
-# open, shows sometimes: lost-import-stops-titles
 # needs: time
 
 import os

@@ -3,7 +3,6 @@
 CONTROL=1 leaves the damage out.
 """
 
-# open: shared-alarm-stops-drains
 # needs: time
 
 import os

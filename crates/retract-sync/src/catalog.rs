@@ -22,6 +22,8 @@ use crate::{DocId, Holder, MIN_REPLICAS, MemberState, Node, PeerId, Route, Summa
 const PARTIAL_SUMMARY: &[u8] = &[0];
 
 const NOTE_FORMAT: u8 = 2;
+/// Follows the [`Postscript`] of a summary that [has a loss](Summary::has_loss).
+const HAS_LOSS: u8 = 1;
 
 /// How often replicas are told of changed versions. Every other time, a heartbeat does it.
 const ANNOUNCE_MS: u64 = 400;
@@ -163,7 +165,9 @@ impl Replica {
         let note = Note { summary: Cow::Borrowed(summary), unsaved_changes, open_runs };
         let earlier = summary.earlier.clone();
         let postscript = Postscript { weight: self.weight(cx), has_unsaved_pin: self.is_saving_its_pin(), earlier };
-        postcard::to_extend(&(note, postscript), vec![NOTE_FORMAT]).expect("a vector takes any length")
+        let mut bytes = postcard::to_extend(&(note, postscript), vec![NOTE_FORMAT]).expect("a vector takes any length");
+        bytes.extend(summary.has_loss.then_some(HAS_LOSS));
+        bytes
     }
 
     pub fn store_summary(&mut self, cx: &mut Context) {
@@ -263,7 +267,7 @@ impl Node {
     pub(crate) fn recover_entry(&mut self, listed: Listed) {
         let (doc, listed) = (DocId(listed.doc), self.recover_damage(listed));
         let (note, rest) = listed.summary.as_deref().and_then(take_note).unzip();
-        let postscript = rest.and_then(|bytes| postcard::from_bytes(bytes).ok());
+        let (postscript, rest) = rest.and_then(|bytes| postcard::take_from_bytes(bytes).ok()).unzip();
         // An earlier release merged changes of access by other rules.
         let is_of_this_release = postscript.is_some();
         let Postscript { weight, has_unsaved_pin, earlier } = postscript.unwrap_or_default();
@@ -274,6 +278,7 @@ impl Node {
         let mut replica = Replica::empty();
         (replica.summary, replica.summary_is_old) = (summary.into_owned(), summary_is_old);
         (replica.summary.earlier, replica.has_stayed) = (earlier, true);
+        replica.summary.has_loss = rest.and_then(<[u8]>::first) == Some(&HAS_LOSS);
         replica.state = CopyState::new(match partial {
             true if listed.damaged => Condition::Damaged,
             true => Condition::Arriving,

@@ -292,14 +292,15 @@ impl Node {
     pub(crate) fn mend_some(&mut self) {
         // Nobody pushes to a guest, so only asking shows it that the homes have got back what it has lost.
         let is_guest_with_loss = |node: &Node, doc| {
-            node.has_lost_changes(doc) && node.docs.get(&doc).is_some_and(|it| it.role == CopyRole::Guest)
+            node.has_own_loss(doc) && node.docs.get(&doc).is_some_and(|it| it.role == CopyRole::Guest)
         };
         let guests: Vec<DocId> =
             self.knowledge.damage.keys().copied().filter(|doc| is_guest_with_loss(self, *doc)).collect();
         if !guests.is_empty() && self.now.steady_ms - self.agenda.mending.asked.1 >= GUEST_ASKING_MS {
             self.agenda.mending.asked = (self.stamp(), self.now.steady_ms);
-            self.agenda.mending.docs.extend(guests);
         }
+        // A load takes them out.
+        self.agenda.mending.docs.extend(guests);
         for doc in self.agenda.mending.next_turn() {
             let damaged = self.loaded(doc).is_none_or(|live| live.salvage.is_some());
             let worthwhile = damaged || self.summary(doc).is_some();

@@ -136,6 +136,7 @@ impl Node {
         self.links.open.insert(peer, Link::new(credential, self.now.steady_ms));
         self.contacts.absences.remove(&peer);
         self.introduce_to(peer);
+        self.tell_of_alarms(peer);
         self.begin_visit(peer);
         // In this order, so that it knows how far its clock is off when it hears of a revocation.
         self.ask_the_time(peer);

@@ -173,7 +173,7 @@ impl Replica {
         });
         // A broken disk will log neither a change nor a run's end. The homes have the changes, and end the runs.
         let is_saving = if cx.disk.is_broken { self.save_waits() > 0 } else { self.is_saving() };
-        // The alarm of a loss would go with the copy.
+        // A damaged copy may be the only one of the changes that wait for a lost one. A sound copy's alarm is in its changes.
         let is_needed =
             in_use || self.is_watched() || is_saving || self.is_loading() || cx.knowledge.damage.contains_key(&cx.doc);
         let may_go = self.role == CopyRole::Guest && self.can_be_handed_on(cx.disk) && enough && !is_needed;

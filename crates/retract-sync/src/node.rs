@@ -300,6 +300,7 @@ impl Node {
             self.review_handoffs();
         }
         self.review_losses();
+        self.review_alarms();
         self.follow_roster();
         self.review_briefing();
         self.review_clock();
@@ -388,6 +389,8 @@ impl Node {
                     self.on_time(from, asked_ms, unix_ms, cluster_ms, is_kept)
                 }
                 Message::ClockNotes(notes) => self.on_clock_notes(from, notes),
+                Message::Alarms(notices) => self.on_alarms(from, notices),
+                Message::CompareAlarms { digest } => self.on_compare_alarms(from, digest),
                 Message::Survey { id, question } => self.on_survey(from, id, question),
                 Message::Report { id, number, report } => self.on_report(from, id, number, *report),
             }

@@ -107,6 +107,7 @@ impl Node {
     pub(crate) fn after_load(&mut self, doc: DocId, inbox: Inbox) {
         inbox.into_iter().for_each(|(from, bytes)| self.dispatch_all(from, &bytes));
         self.with(doc, Replica::send_pulls);
+        self.with(doc, Replica::write_acceptance);
         self.advance_requests_for(doc);
         self.examine_some();
     }

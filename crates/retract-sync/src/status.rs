@@ -50,9 +50,9 @@ impl Node {
         unsaved.sort_unstable();
         let held = || self.docs.iter().filter(|(_, replica)| replica.is_created());
         let that_are = |condition| self.docs.iter().filter(move |(_, it)| it.state.condition() == condition);
-        let is_damaged = |(doc, replica): &(&DocId, &Replica)| {
-            replica.state.condition() == Condition::Damaged || self.knowledge.damage.contains_key(doc)
-        };
+        let lost = self.documents_with_lost_changes();
+        let mut damaged = lost.clone();
+        damaged.extend(that_are(Condition::Damaged).map(|(doc, _)| doc).chain(self.knowledge.damage.keys()));
         let filling = held().filter(|(doc, replica)| !replica.state.is_whole() && !self.is_known_to_lag(**doc));
         let (tally, (lagging, lag_ms)) = (self.tally(roll_call), self.known_lag());
         let failing = |peer: &PeerId| !self.is_healthy(*peer) && self.member(*peer).is_some_and(|it| !it.is_laptop());
@@ -77,15 +77,8 @@ impl Node {
             seen_short: tally.seen_short,
             short_examples: tally.examples,
             handing_off: held().filter(|(_, replica)| replica.role == CopyRole::Guest).count() as u64,
-            damaged: self.docs.iter().filter(is_damaged).count() as u64,
-            lost: self
-                .knowledge
-                .damage
-                .keys()
-                .copied()
-                .filter(|doc| self.has_lost_changes(*doc))
-                .take(EXAMPLES)
-                .collect(),
+            damaged: damaged.len() as u64,
+            lost: lost.into_iter().take(EXAMPLES).collect(),
             unreadable: that_are(Condition::Unreadable).count() as u64,
             unreadable_examples: that_are(Condition::Unreadable).map(|(doc, _)| *doc).take(EXAMPLES).collect(),
             links: self.links.open.len() as u64,

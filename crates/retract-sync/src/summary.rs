@@ -55,6 +55,15 @@ pub struct Summary {
     /// Stored apart from the rest.
     #[serde(skip)]
     pub(crate) earlier: Option<Box<Earlier>>,
+    /// The document has [standing losses](standing_losses). Likewise.
+    #[serde(skip)]
+    pub(crate) has_loss: bool,
+}
+
+/// The versions that servers have lost, which nobody has given up and the document still lacks.
+pub(crate) fn standing_losses(document: &Document) -> impl Iterator<Item = Version> {
+    let unaccepted = document.attributes(attribute::LOST).filter(|(_, value)| !value.is_empty());
+    unaccepted.filter_map(|(name, _)| name[attribute::LOST.len()..].parse().ok()).filter(|lost| !document.holds(lost))
 }
 
 /// The past of this copy: for a list's later pages, to tell where its first had the document, and for marking lapses.
@@ -130,6 +139,7 @@ impl Summary {
 
     pub(crate) fn read_state(&mut self, document: &Document) {
         (self.version, self.chars) = (document.version(), document.size().chars);
+        self.has_loss = standing_losses(document).next().is_some();
         // The import has no time of its own, so it sorts first, and its end says when it was made.
         if self.created_ms == 0
             && let Some((import, signature)) = document.runs().next().filter(|(_, first)| first.time_ms == 0)

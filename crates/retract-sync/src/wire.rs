@@ -8,7 +8,7 @@ use retract_text::{Change, Head, Version};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
-use crate::knowledge::Lack;
+use crate::knowledge::{Lack, Notices};
 use crate::placement::Epoch;
 use crate::provenance::{Evidence, Seal};
 use crate::survey::{Offer, Wanted};
@@ -94,6 +94,12 @@ pub(crate) enum Message<'a> {
     },
     /// What a laptop has noted of its own clock.
     ClockNotes(Vec<String>),
+    /// Between servers: all the sender's notices of lost edits.
+    Alarms(Notices),
+    /// Their digest. Answered by `Alarms`, if the receiver's differs.
+    CompareAlarms {
+        digest: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

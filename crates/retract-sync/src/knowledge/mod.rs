@@ -8,11 +8,13 @@
 //! | `copy` | Whether a copy is whole, and has caught up | Per copy |
 //! | `returning` | Whether it has heard the others since a sleep or a partition | Per copy in memory |
 //! | `losses` | Who may hold the only copy of what a server has lost | In the roster |
+//! | `alarms` | The lost edits that no copy of their document can tell of | On every server's disk |
 //! | `ends` | On a laptop, which closed runs it has all of | On disk, as a version of each document |
 //! | `roll_call` | The same from the holder's side, at once and on disk | Per link |
 //!
 //! journal/evidence.md has the argument.
 
+mod alarms;
 mod copy;
 mod dues;
 mod ends;
@@ -25,6 +27,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use retract_text::Version;
 
+use self::alarms::Alarms;
+pub(crate) use self::alarms::Notices;
 pub(crate) use self::copy::{Condition, CopyState};
 pub(crate) use self::dues::Order;
 use self::dues::{Due, Ledger};
@@ -81,6 +85,7 @@ pub(crate) struct Knowledge {
     /// Documents that the disk may hold more of than their summaries say.
     pub unread: Vec<DocId>,
     pub damage: BTreeMap<DocId, Damage>,
+    pub alarms: Alarms,
     /// Copies that may have caught up unasked, and whether anything was heard since they were gathered.
     pub unchecked: VecDeque<DocId>,
     pub has_news: bool,
@@ -95,6 +100,7 @@ impl Knowledge {
             settling,
             ends: Ends::recover(blobs.get(ends::BLOB)),
             losses: losses::Losses::recover(blobs),
+            alarms: Alarms::recover(blobs),
             ..Self::default()
         }
     }

@@ -7,6 +7,8 @@
 //! | Has it all again, by whatever way and however late | Yes | Are replaced by a snapshot |
 //!
 //! A server also writes its loss into the document, so that the alarm reaches new holders and outlasts the damaged disks.
+//! Those holders have no [`Damage`]: their summaries carry the alarm. A loss that cannot be written there gets a notice
+//! in `knowledge::alarms`.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +21,7 @@ use crate::catalog::noted_version;
 use crate::catch_up::CatchUp;
 use crate::jobs::Built;
 use crate::knowledge::Condition;
+use crate::summary::standing_losses;
 use crate::wire::Quality;
 use crate::{Access, AccessAction, AccessChange, DocId, Node, PeerId, Writer, attribute};
 
@@ -46,11 +49,21 @@ pub(crate) struct Damage {
     pub may_be_intact: bool,
     #[serde(skip)]
     is_accepted: bool,
+    #[serde(skip)]
+    has_given_notice: bool,
     /// The changes of access that could still be read, if `access` is from a later moment than all that could.
     #[serde(skip)]
     access_read: Option<BTreeSet<String>>,
     #[serde(skip)]
     standstill: Option<Standstill>,
+}
+
+/// What a document must have for a [`Damage`] to be made good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shortfall {
+    expected: Version,
+    /// `None` if no number would show that.
+    operations: Option<u64>,
 }
 
 /// Every holder has answered, and no partial copy can have given this one more since.
@@ -69,10 +82,22 @@ pub(crate) struct Salvage {
     wanted: Option<Vec<Head>>,
 }
 
-impl Damage {
-    fn is_made_good_by(&self, document: &Document) -> bool {
-        let has_as_much = !self.is_nameless && document.operations() >= self.operations;
+impl Shortfall {
+    pub fn is_made_good_by(&self, document: &Document) -> bool {
+        let has_as_much = self.operations.is_some_and(|operations| document.operations() >= operations);
         document.is_created() && document.holds(&self.expected) && has_as_much
+    }
+}
+
+impl Damage {
+    /// `waiting` are stored changes that the document must hold as well.
+    fn shortfall(&self, waiting: impl IntoIterator<Item = Head>) -> Shortfall {
+        let expected = self.expected.heads().iter().copied().chain(waiting).collect();
+        Shortfall { expected, operations: (!self.is_nameless).then_some(self.operations) }
+    }
+
+    fn is_made_good_by(&self, document: &Document) -> bool {
+        self.shortfall([]).is_made_good_by(document)
     }
 
     fn take_from(stored: &[u8]) -> Option<(Damage, &[u8])> {
@@ -84,10 +109,13 @@ impl Damage {
     }
 }
 
-/// The versions that servers have lost, which nobody has given up and the document still lacks.
-fn standing_losses(document: &Document) -> impl Iterator<Item = Version> {
-    let unaccepted = document.attributes(attribute::LOST).filter(|(_, value)| !value.is_empty());
-    unaccepted.filter_map(|(name, _)| name[attribute::LOST.len()..].parse().ok()).filter(|lost| !document.holds(lost))
+impl Salvage {
+    /// The changes that no other builds on. A document that holds these holds all, and their lost parents.
+    fn heads(&self) -> impl Iterator<Item = Head> {
+        let labels = self.changes.iter().filter_map(|change| change.label().ok());
+        let parents: BTreeSet<Head> = labels.flat_map(|label| label.parents).collect();
+        self.changes.iter().map(|change| change.id().head()).filter(move |head| !parents.contains(head))
+    }
 }
 
 fn name_of_loss(lost: &Version) -> String {
@@ -142,11 +170,23 @@ impl Replica {
             self.fall_to(cx, Condition::Damaged);
             cx.agenda.mending.insert(cx.doc);
         }
+        if !built.document.is_created() && !(summary_was_old && self.is_renamed_or_shared_by(built)) {
+            built.summary.title.clone_from(&self.summary.title);
+        }
         // Whatever comes in their place cannot be shown to be the same.
         if missing > 0 || built.has_refused_some {
             cx.ask_disk(Request::SetAside { doc: cx.doc.0 });
         }
         Some(Salvage { changes: std::mem::take(&mut built.salvage), wanted: None })
+    }
+
+    /// Whether a change that was stored after the last whole summary may have changed which lists have the document.
+    fn is_renamed_or_shared_by(&self, built: &Built) -> bool {
+        let later = built.tail.iter().rev().take_while(|head| !self.summary.version.heads().contains(head));
+        let later: BTreeSet<&Head> = later.collect();
+        let changes = built.salvage.iter().filter(|change| self.is_created() && later.contains(&change.id().head()));
+        let mut attributes = changes.filter_map(|change| change.label().ok()).flat_map(|label| label.attributes);
+        attributes.any(|(name, _)| name == attribute::TITLE || name.starts_with(attribute::ACCESS))
     }
 
     fn is_made_good(&self, damage: &Damage) -> bool {
@@ -205,19 +245,21 @@ impl Replica {
         }
     }
 
-    /// Keeps a server's alarm and the document's in step: either raises the other, and an acceptance ends both.
+    /// Tells the other servers of a loss here, and ends the alarms that have been accepted or made good.
     pub(super) fn share_loss(&mut self, cx: &mut Context) {
-        let Some(Loaded { document, .. }) = self.loaded().filter(|_| self.is_sound() && !cx.is_on_laptop()) else {
+        let Some(Loaded { document, salvage, .. }) = self.loaded().filter(|_| !cx.is_on_laptop()) else { return };
+        cx.knowledge.alarms.end_made_good(cx.doc, document);
+        let Some(damage) = cx.knowledge.damage.get_mut(&cx.doc).filter(|it| it.is_loss && !it.is_accepted) else {
             return;
         };
-        let Some(damage) = cx.knowledge.damage.get_mut(&cx.doc) else {
-            let Some(expected) = standing_losses(document).next() else { return };
-            cx.knowledge
-                .damage
-                .insert(cx.doc, Damage { expected, was_whole: true, is_loss: true, ..Damage::default() });
-            return self.store_summary(cx);
-        };
-        if damage.is_loss && !document.holds(&damage.expected) {
+        let is_named = document.is_created() && !document.holds(&damage.expected);
+        // Only this disk can show that it has given nameless bytes back, which a restart may bring about.
+        let can_tell = !(damage.is_nameless && damage.may_be_intact);
+        if !is_named && can_tell && !std::mem::replace(&mut damage.has_given_notice, true) {
+            let shortfall = damage.shortfall(salvage.iter().flat_map(Salvage::heads));
+            cx.knowledge.alarms.raise(cx.doc, cx.clock.stamp(), shortfall);
+        }
+        if is_named && self.is_sound() {
             let lost = damage.expected.clone();
             match document.attribute(&name_of_loss(&lost)) {
                 None => self.write_losses(cx, &[lost], "1"),
@@ -225,6 +267,13 @@ impl Replica {
             }
         }
         self.review_damage(cx);
+    }
+
+    /// Gives up the losses that are written in the document, if an admin has asked for that and it is in memory.
+    pub fn write_acceptance(&mut self, cx: &mut Context) {
+        if let Some(loaded) = self.loaded().filter(|_| cx.knowledge.alarms.accepted.remove(&cx.doc)) {
+            self.write_losses(cx, &Vec::from_iter(standing_losses(&loaded.document)), "");
+        }
     }
 
     fn write_losses(&mut self, cx: &mut Context, losses: &[Version], value: &str) {
@@ -238,8 +287,6 @@ impl Replica {
     fn end_damage(&mut self, cx: &mut Context) {
         let was_accepted = cx.knowledge.damage.remove(&cx.doc).is_some_and(|damage| damage.is_accepted);
         if was_accepted {
-            let losses = Vec::from_iter(self.loaded().into_iter().flat_map(|it| standing_losses(&it.document)));
-            self.write_losses(cx, &losses, "");
             cx.ask_disk(Request::SetAside { doc: cx.doc.0 });
         }
         self.loaded_mut().into_iter().for_each(|loaded| loaded.salvage = None);
@@ -275,7 +322,7 @@ impl Replica {
             loaded.answers.clear();
             return true;
         }
-        (damage.is_loss, damage.standstill) = (true, None);
+        (damage.is_loss, damage.has_given_notice, damage.standstill) = (true, false, None);
         damage.is_nameless |= loaded.document.is_created()
             && loaded.document.holds(&damage.expected)
             && loaded.salvage.as_ref().is_none_or(|salvage| salvage.changes.is_empty());
@@ -336,6 +383,8 @@ impl Node {
             self.rescue_access_changes(doc);
             self.restate_restriction(doc);
         }
+        self.with(doc, Replica::share_loss);
+        self.review_alarms();
         None
     }
 
@@ -385,25 +434,45 @@ impl Node {
     }
 
     /// The copy here lacks changes that it once stored, and no other holder had them.
-    pub fn has_lost_changes(&self, doc: DocId) -> bool {
+    pub(crate) fn has_own_loss(&self, doc: DocId) -> bool {
         self.knowledge.damage.get(&doc).is_some_and(|damage| damage.is_loss)
+    }
+
+    /// That, or this is a server that has heard the same of another's copy.
+    pub fn has_lost_changes(&self, doc: DocId) -> bool {
+        let is_written = self.docs.get(&doc).is_some_and(|replica| replica.summary.has_loss && replica.is_sound());
+        self.has_own_loss(doc) || ((is_written || self.has_notice_of_loss(doc)) && !self.own_entry().is_laptop())
+    }
+
+    pub(crate) fn documents_with_lost_changes(&self) -> BTreeSet<DocId> {
+        let written = self.docs.iter().filter(|(_, replica)| replica.summary.has_loss).map(|(doc, _)| doc);
+        let troubled = written.chain(self.knowledge.damage.keys()).copied().chain(self.knowledge.alarms.documents());
+        troubled.filter(|doc| self.has_lost_changes(*doc)).collect()
     }
 
     /// The same, also on a laptop, and while other holders have yet to answer. A client that takes a stale copy is served then too.
     pub fn lacks_stored_changes(&self, doc: DocId) -> bool {
         let damage = self.knowledge.damage.get(&doc).zip(self.docs.get(&doc));
-        damage.is_some_and(|(damage, replica)| damage.is_loss || !replica.is_made_good(damage))
+        damage.is_some_and(|(damage, replica)| !replica.is_made_good(damage))
+            || self.has_lost_changes(doc)
             || self.loaded(doc).is_some_and(|loaded| standing_losses(&loaded.document).next().is_some())
     }
 
     /// Ends the alarm of a copy with a loss, and says whether there was one.
     pub fn accept_loss(&mut self, doc: DocId) -> bool {
-        let Some(damage) = self.knowledge.damage.get_mut(&doc).filter(|damage| damage.is_loss) else { return false };
-        damage.is_accepted = true;
+        self.refresh_summaries();
+        if !self.has_lost_changes(doc) {
+            return false;
+        }
+        self.knowledge.damage.entry(doc).and_modify(|damage| damage.is_accepted |= damage.is_loss);
+        self.knowledge.alarms.accept(doc);
         self.with(doc, |replica, cx| {
+            cx.knowledge.alarms.accepted.insert(doc);
             replica.ensure_loaded(cx);
+            replica.write_acceptance(cx);
             replica.review_damage(cx);
         });
+        self.review_alarms();
         true
     }
 }

@@ -27,7 +27,7 @@ use retract_text::{ChangeId, Document, Version};
 pub(crate) use self::apply::Pushed;
 pub(crate) use self::context::{Clock, Context, DiskState};
 pub(crate) use self::loading::{Eviction, HOLD_MS, Inbox};
-pub(crate) use self::mending::Damage;
+pub(crate) use self::mending::{Damage, Shortfall};
 pub(crate) use self::merge::{MergePlan, Merged, merge};
 pub(crate) use self::pull::{Answer, Progress};
 pub(crate) use self::saving::Wait;

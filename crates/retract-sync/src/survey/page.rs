@@ -139,12 +139,17 @@ impl Filter {
 
     /// Whether changes that this copy lacks could bring the document into the list, or an author's runs into a sweep.
     pub(super) fn may_miss(&self, doc: DocId, summary: &Summary) -> bool {
-        let title = title_key(&self.title);
-        let is_listed = || self.matches(&Vec::from_iter(title.split_whitespace()), doc, summary);
-        self.only.as_ref().is_none_or(|only| only.contains(&doc))
+        self.takes_id(doc)
             && !summary.is_record()
-            && prints_with(doc, &self.id_prefix)
-            && if self.author.is_some() { self.covers(doc, summary) } else { !is_listed() }
+            && if self.author.is_some() { self.covers(doc, summary) } else { !self.lists(doc, summary) }
+    }
+
+    pub(super) fn takes_id(&self, doc: DocId) -> bool {
+        self.only.as_ref().is_none_or(|only| only.contains(&doc)) && prints_with(doc, &self.id_prefix)
+    }
+
+    pub(super) fn lists(&self, doc: DocId, summary: &Summary) -> bool {
+        self.matches(&Vec::from_iter(title_key(&self.title).split_whitespace()), doc, summary)
     }
 
     fn author_ms(&self, summary: &Summary) -> Option<u64> {

@@ -6,8 +6,9 @@ use super::Asker;
 use super::page::{FirstPages, Offer, Sieve, Standing, Wanted};
 use crate::catalog::CopyRole;
 use crate::contacts::Reach;
+use crate::replica::Replica;
 use crate::wire::{Message, Question, Report, Stamp};
-use crate::{DocId, Doubt, Names, Node, PeerId, Query, Summary, Time};
+use crate::{DocId, Doubt, Filter, Names, Node, PeerId, Query, Summary, Time};
 
 const MAX_RELAYS: usize = 10_000;
 /// How long a survey can be under way, on slow links too.
@@ -164,7 +165,7 @@ impl Node {
             _ if !self.is_ready() => Some(Doubt::Joining),
             // It has taken no change since, so any of its documents may have been restricted.
             Question::List(_) if self.disk.failure.is_some() => Some(Doubt::DiskFailed),
-            Question::List(wanted) => delay.or(self.may_have_lost(wanted).then_some(Doubt::LostChanges)),
+            Question::List(wanted) => delay.or(self.may_have_lost(&wanted.filter).then_some(Doubt::LostChanges)),
             _ => delay,
         };
         let had_loss = matches!(question, Question::Client(Query::AcceptLoss(doc)) if self.accept_loss(*doc));
@@ -213,10 +214,23 @@ impl Node {
         }
     }
 
-    /// A summary has only what could be applied. So it may lack any author, and without the import there is none.
-    fn may_have_lost(&self, wanted: &Wanted) -> bool {
-        let mut lost = self.knowledge.damage.keys().filter(|doc| self.has_lost_changes(**doc));
-        !self.own_entry().is_laptop() && lost.any(|doc| wanted.filter.author.is_some() || self.summary(*doc).is_none())
+    /// A summary has only what could be applied. So it may lack any author. Without the import it has at most the last
+    /// title and readers.
+    fn may_have_lost(&self, filter: &Filter) -> bool {
+        if self.own_entry().is_laptop() {
+            return false;
+        }
+        if filter.author.is_some() {
+            return !self.documents_with_lost_changes().is_empty();
+        }
+        let may_be_listed = |doc: DocId| match self.docs.get(&doc).filter(|_| self.has_own_loss(doc)) {
+            Some(Replica { summary, .. }) if !summary.title.is_empty() => filter.lists(doc, summary),
+            Some(_) => filter.takes_id(doc),
+            // Every home has the notice, so one damaged disk would otherwise stop all lookups by title.
+            None => filter.takes_id(doc) && filter.title.is_empty(),
+        };
+        let troubled = self.knowledge.damage.keys().copied().chain(self.knowledge.alarms.documents());
+        troubled.filter(|doc| self.summary(*doc).is_none() && self.has_lost_changes(*doc)).any(may_be_listed)
     }
 
     fn offer(&self, wanted: &Wanted, restarted_ms: Option<u64>) -> Offer {

@@ -1,5 +1,7 @@
 //! Stored bytes that rot, on one disk or on several.
 
+use std::collections::BTreeSet;
+
 use retract_store::{Disk, DiskFile, MemoryDisk, Store};
 use retract_sync::*;
 
@@ -189,7 +191,8 @@ fn the_loss_of_a_whole_document_can_be_accepted() {
     cluster.heal();
     restart_all(&mut cluster);
     assert_eq!(cluster.node("ada").status().lost, [doc]);
-    assert_eq!(cluster.survey("ben", Query::AcceptLoss(doc)).holders, [cluster.id("ada")]);
+    let accepted = BTreeSet::from_iter(cluster.survey("ben", Query::AcceptLoss(doc)).holders);
+    assert_eq!(accepted, TRIO.map(|name| cluster.id(name)).into());
     cluster.pass(10_000);
     assert!(is_safe(&mut cluster) && has_set_aside(&mut cluster, "ada", "nly here"));
 }
@@ -442,4 +445,212 @@ fn damage_to_an_unsaved_edit_and_to_the_roster_is_no_alarm() {
     let (mut cluster, doc) =
         lose_last_edit(false, |cluster, _| cluster.peer("ada").disk.remove("blob-roster").unwrap());
     assert!(!cluster.node("ada").has_lost_changes(doc), "open: lost-edits-alarm");
+}
+
+/// Says whether `verify` and `backup` pass on the peer's folder.
+fn is_sound(cluster: &mut Cluster, name: Name) -> [bool; 2] {
+    let disk = &cluster.peer(name).disk;
+    let verified = retract_store::verify_with_summaries(disk, Node::is_lacking).unwrap();
+    let copied = retract_store::backup_with_revocations(disk, &[].into(), Node::is_lacking, Vec::new()).unwrap();
+    [verified.problems.is_empty(), copied.problems.is_empty()]
+}
+
+fn has_left(cluster: &mut Cluster, name: Name) -> bool {
+    let id = cluster.id(name);
+    cluster.node(name).member(id).unwrap().state == MemberState::Left
+}
+
+/// Ada has lost " first", and she alone has " second", which waits for it. Gives a backup that has only the former.
+fn lose_an_edit_on_one_disk() -> (Cluster, DocId, Vec<u8>) {
+    let (mut cluster, mut backup) = (Cluster::of(&TRIO), Vec::new());
+    let doc = cluster.create("ada", "Pay");
+    cluster.pass(3_000);
+    cluster.isolate("ada");
+    cluster.append("ada", doc, "amy", None, " first");
+    cluster.pass(50);
+    retract_store::backup(&cluster.peer("ada").disk, &mut backup).unwrap();
+    cluster.append("ada", doc, "amy", None, " second");
+    cluster.pass(50);
+    cluster.power_off("ada");
+    spoil(&mut cluster, "ada", "first");
+    cluster.heal();
+    restart_all(&mut cluster);
+    (cluster, doc, backup)
+}
+
+fn restore(cluster: &mut Cluster, name: Name, backup: &[u8]) {
+    cluster.power_off(name);
+    let (mut store, _) = Store::open(cluster.peer(name).disk.clone(), Default::default()).unwrap();
+    retract_store::restore(backup, &mut store).unwrap();
+    cluster.start(name);
+}
+
+#[test]
+fn a_sound_server_hands_an_alarm_on_and_leaves_but_the_damaged_one_stays() {
+    const NEW: [Name; 3] = ["dan", "eve", "fay"];
+    for is_accepted in [false, true] {
+        let (mut cluster, doc, backup) = lose_an_edit_on_one_disk();
+        restart_all(&mut cluster);
+        assert!(TRIO.iter().all(|name| cluster.node(name).has_lost_changes(doc)));
+        assert_eq!(TRIO.map(|name| is_sound(&mut cluster, name)), [[false; 2], [true; 2], [true; 2]]);
+        NEW.into_iter().for_each(|name| cluster.add(name, |_| {}));
+        cluster.pass(3_000);
+        TRIO.into_iter().for_each(|name| _ = cluster.drain("dan", name).unwrap());
+        cluster.pass(20_000);
+        assert_eq!(TRIO.map(|name| has_left(&mut cluster, name)), [false, true, true]);
+        NEW.into_iter().for_each(|name| cluster.power_off(name));
+        NEW.into_iter().for_each(|name| cluster.start(name));
+        cluster.pass(5_000);
+        assert!(NEW.iter().all(|name| cluster.node(name).status().lost == [doc]));
+
+        if is_accepted {
+            cluster.survey("dan", Query::AcceptLoss(doc));
+        } else {
+            restore(&mut cluster, "eve", &backup);
+        }
+        cluster.pass(20_000);
+        assert_eq!(cluster.read("fay", doc).unwrap(), if is_accepted { "Pay" } else { "Pay first second" });
+        assert!(has_left(&mut cluster, "ada") && cluster.survey("dan", Query::Status).is_safe());
+    }
+}
+
+#[test]
+fn a_server_with_anothers_alarm_stays_once_it_has_a_loss_of_its_own() {
+    let (mut cluster, doc, _) = lose_an_edit_on_one_disk();
+    cluster.isolate("ben");
+    [" third", " fourth"].into_iter().for_each(|word| _ = cluster.append("ben", doc, "bea", None, word));
+    cluster.pass(50);
+    cluster.power_off("ben");
+    spoil(&mut cluster, "ben", "third");
+    cluster.heal();
+    restart_all(&mut cluster);
+    cluster.add("dan", |_| {});
+    cluster.pass(3_000);
+    cluster.drain("dan", "ben").unwrap();
+    cluster.pass(20_000);
+    assert!(!has_left(&mut cluster, "ben") && is_sound(&mut cluster, "ben") == [false; 2]);
+}
+
+#[test]
+fn a_server_that_was_away_for_an_acceptance_does_not_accept_a_later_loss() {
+    let (mut cluster, doc, _) = lose_an_edit_on_one_disk();
+    cluster.add("dan", |_| {});
+    cluster.pass(10_000);
+    cluster.power_off("ada");
+    cluster.survey("ben", Query::AcceptLoss(doc));
+    cluster.pass(3_000);
+    let others = ["ben", "cyd", "dan"];
+    let home = others.into_iter().find(|name| cluster.holders(doc).contains(name)).unwrap();
+    cluster.isolate(home);
+    cluster.append(home, doc, "bea", None, " third");
+    cluster.pass(50);
+    cluster.power_off(home);
+    spoil(&mut cluster, home, "third");
+    cluster.heal();
+    cluster.start(home);
+    cluster.pass(Tuning::default().grace_ms + 20_000);
+    assert!(cluster.node(home).has_lost_changes(doc));
+    cluster.start("ada");
+    cluster.pass(20_000);
+    assert!(cluster.node(home).has_lost_changes(doc) && !is_safe(&mut cluster));
+}
+
+fn is_whole(cluster: &mut Cluster, title: &str, reader: Option<&str>) -> bool {
+    let filter = Filter { limit: 10, title: title.into(), reader: reader.map(Into::into), ..Filter::default() };
+    cluster.survey("ada", Query::Documents(filter)).silent.is_empty()
+}
+
+#[test]
+fn a_lost_import_puts_in_doubt_only_the_lists_that_had_its_document() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Original");
+    crate::laptops::restrict(&mut cluster, doc, "lawyer");
+    cluster.pass(3_000);
+    TRIO.into_iter().for_each(|name| spoil(&mut cluster, name, "Original"));
+    for _ in 0..2 {
+        restart_all(&mut cluster);
+        let lists = [("", None), ("terms", Some("lawyer")), ("lease", Some("lawyer")), ("terms", Some("other"))];
+        assert_eq!(lists.map(|(title, reader)| is_whole(&mut cluster, title, reader)), [false, false, true, true]);
+    }
+}
+
+#[test]
+fn but_all_if_its_title_or_readers_changed_after_its_last_summary() {
+    for attribute in [attribute::TITLE, attribute::ACCESS] {
+        let mut cluster = Cluster::of(&TRIO);
+        let doc = cluster.create("ada", "Original");
+        cluster.pass(3_000);
+        cluster.read("ada", doc).unwrap();
+        let now = cluster.now();
+        let signature = cluster.node("ada").sign(now, &crate::cluster::writer("clerk"), "");
+        let set =
+            |document: &mut retract_text::Document| document.set_attributes(&[(attribute, "lease")], &signature, None);
+        cluster.node("ada").write(now, doc, set).unwrap();
+        cluster.pass(50);
+        TRIO.into_iter().for_each(|name| spoil(&mut cluster, name, "Original"));
+        for _ in 0..2 {
+            restart_all(&mut cluster);
+            assert!(!is_whole(&mut cluster, "lease", None), "{attribute}");
+        }
+    }
+}
+
+fn replace_disks(cluster: &mut Cluster) {
+    for name in TRIO {
+        cluster.restart_with(name, MemoryDisk::default());
+        cluster.pass(3_000);
+    }
+}
+
+#[test]
+fn the_alarm_of_an_import_outlasts_the_damaged_disks_until_it_is_accepted_or_restored() {
+    for (is_accepted, pause_ms) in [(true, 0), (true, 3_000), (false, 0), (false, 3_000)] {
+        let (mut cluster, mut backup) = (Cluster::of(&TRIO), Vec::new());
+        let doc = cluster.create("ada", "Original");
+        save(&mut cluster, doc, &[" first"]);
+        cluster.pass(pause_ms);
+        retract_store::backup(&cluster.peer("ada").disk, &mut backup).unwrap();
+        TRIO.into_iter().for_each(|name| spoil(&mut cluster, name, "Original"));
+        restart_all(&mut cluster);
+        replace_disks(&mut cluster);
+        restart_all(&mut cluster);
+        assert!(TRIO.iter().all(|name| cluster.node(name).status().lost == [doc]) && !is_safe(&mut cluster));
+        assert_eq!(["", "lease"].map(|title| is_whole(&mut cluster, title, None)), [false, true]);
+
+        if is_accepted {
+            cluster.power_off("cyd");
+            assert!(!cluster.survey("ada", Query::AcceptLoss(doc)).holders.is_empty());
+            cluster.start("cyd");
+        } else {
+            restore(&mut cluster, "cyd", &backup);
+        }
+        for _ in 0..2 {
+            cluster.pass(10_000);
+            assert!(is_safe(&mut cluster) && is_whole(&mut cluster, "", None));
+            assert_eq!(cluster.read("ada", doc).ok().as_deref(), (!is_accepted).then_some("Original first"));
+            restart_all(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn so_does_that_of_a_change_whose_witness_is_gone_too() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay");
+    save(&mut cluster, doc, &[" first", " second"]);
+    for name in TRIO {
+        cluster.power_off(name);
+        spoil(&mut cluster, name, "first");
+        let disk = cluster.peer(name).disk.clone();
+        let witnesses = disk.list().unwrap().into_iter().filter(|file| file.starts_with("witness-"));
+        assert!(witnesses.map(|file| disk.remove(&file).unwrap()).count() > 0);
+    }
+    restart_all(&mut cluster);
+    replace_disks(&mut cluster);
+    (0..20).for_each(|_| cluster.append_saved("ben", doc, " anew"));
+    restart_all(&mut cluster);
+    assert!(TRIO.iter().all(|name| cluster.node(name).lacks_stored_changes(doc)) && !is_safe(&mut cluster));
+    cluster.survey("ben", Query::AcceptLoss(doc));
+    cluster.pass(3_000);
+    assert!(is_safe(&mut cluster));
 }
