@@ -23,5 +23,21 @@ The same tester. After a join or a new disk, reads gave the short text without `
 **Tests.** `an_alarm_outlasts_the_damaged_disks_until_it_is_accepted_or_the_change_is_restored`, `operate_new_disks_end_the_alarm.py`.
 
 **Cost.** One change for a loss and one for its acceptance. An alarm over an edit that was never saved now shows on every home, and in a cluster that is rebuilt from their backups.
-A loss that only a count shows, because the witness is damaged too, has no version to name and stays local. So does a lost import, which leaves no document to write in:
-`operate_new_disks_end_the_alarm_of_an_import.py` is open. The changes that wait for a lost one are not passed on.
+The changes that wait for a lost one are not passed on.
+
+## New disks ended the alarm of an import
+
+A lost import leaves no document to write in, and a loss whose witness is damaged too has no version to name. Both alarms stayed local, and ended unasked with the last damaged disk.
+
+**Fix.** Such a loss gets a notice, which says what a copy must have to make it good. Every server stores all notices in the blob `alarms`, and the document's homes raise the alarm.
+A copy that makes it good ends the notice, and so does `accept-loss`. A notice never ends a damaged copy's own alarm.
+
+**Not chosen.** The roster's set of revocations, which spreads by itself, but to laptops too. Nor a message from the damaged server to the homes: with no record of an ending, two servers raise each other's alarm again after an acceptance.
+
+**Tests.** `operate_new_disks_end_the_alarm_of_an_import.py`, `the_alarm_of_an_import_outlasts_the_damaged_disks_until_it_is_accepted_or_restored`, `so_does_that_of_a_change_whose_witness_is_gone_too`,
+and `whatever_is_lost_and_whatever_follows_the_alarm_lasts_until_it_is_ended_and_no_longer`, which passed 300 seeds once. The simulator's operator accepts no loss in its first 1,000 seeds, so those say little about this.
+`the_loss_of_a_whole_document_can_be_accepted` now expects all three homes to have had the alarm.
+
+**Cost.** Two new messages between servers, and about 25 bytes for good for each ended notice. A false alarm of this kind now outlasts its disk too.
+A home that has only the notice knows no title. It vouches for no list of all documents, but does for a search by title, or one damaged disk would [stop every lookup](lost-import-stops-titles.md). It answers 404 for the document.
+Notices are in no backup.

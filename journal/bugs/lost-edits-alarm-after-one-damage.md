@@ -32,3 +32,6 @@ It was not built: each hole that is missed hides a saved edit's loss, while toda
 
 **Seen again** by the black-box checker in seed 3715 at f703c2fd. A machine was killed while a revert sent to it had no answer, and one of its peers lost its log. That peer then said `lost_changes` for that revert's document, with the same text and version
 as the other homes. No saved edit was missing. That fails Y6, and also C2, which compares the whole reply. That the missing change is this revert is likely, but not shown.
+
+**Looked at once more,** by reading, and left open for the reasons above. The alarm now costs less: it [holds up only the damaged server's drain and backup](shared-alarm-stops-drains.md).
+Every home says `lost_changes` once it has heard of the loss, [whether or not a version names it](claims-ignore-lost-edits.md#new-disks-ended-the-alarm-of-an-import), so their replies no longer differ for good.

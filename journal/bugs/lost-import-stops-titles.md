@@ -1,13 +1,18 @@
-# One lost import stops every lookup by title
+# One lost import stopped every lookup by title
 
-**Open.** Found by a tester of the cluster's fixes. With one document's import damaged on all its holders, `retract cat TITLE` was refused for every other document,
-and the error said that servers which were up "did not answer".
+Found by a tester of the cluster's fixes. With one document's import damaged on all its holders, `retract cat TITLE` was refused for every other document.
 
-**Cause.** The fix in [claims-ignore-lost-edits.md](claims-ignore-lost-edits.md). Such a server vouches for no list, and a title is taken only from a whole list.
+**Cause.** The fix in [claims-ignore-lost-edits.md](claims-ignore-lost-edits.md). Such a server vouched for no list, and a title is taken only from a whole list.
+The server did know the title, from the stored summary, but the load replaced that summary with an empty one.
 
-**Done.** The messages now say that the answer was not full, and a refused title points to `retract status`. An ID or `--stale` works, and `accept-loss` ends it.
+**Fix.** The copy keeps its last title, as it kept its readers, and puts in doubt only the lists that would have had it. The readers count too, or the doubt would tell a stranger
+which words a restricted title has.
 
-**Why it stays.** The lost document may have that title. Undoing the fix would call a list `whole` that lacks a document, which is a wrong answer where this is a refusal.
-A reply does not say why a server is named, so a command cannot treat the two reasons differently.
+**What is still refused.** With no summary left, or a change of title or access that was stored after the last one, the document may be in any list.
+An ID or `--stale` works then, and `accept-loss` ends it.
 
-**Test.** `operate_lost_import_stops_titles.py`.
+**Not chosen.** Letting the command go on whenever the named servers are up. If the lost document has that title, an edit would go to its namesake.
+
+**Tests.** `operate_lost_import_stops_titles.py`, `a_lost_import_puts_in_doubt_only_the_lists_that_had_its_document`, `but_all_if_its_title_or_readers_changed_after_its_last_summary`.
+
+**Cost.** If a later rename is lost along with the import, and no summary had it, a list by the new title is `whole` without the document. So it is when only a rename is lost.

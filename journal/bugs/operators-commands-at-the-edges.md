@@ -21,3 +21,7 @@ Test: `a_machine_that_dies_just_after_a_restarted_cluster_is_safe_needs_no_expli
 
 **Tried.** Asking every linked server for a receipt. A story with all links up passed without that too, and it cannot help two that have no link, so it was taken out again.
 **Not tried.** Withholding Safe while any server is unmet. Two servers that cannot dial each other would then keep a cluster from being Safe although every copy is in place.
+
+**A later look,** by reading only. Safe does show that the machine holds nothing alone, but only the server that was asked learns that. Letting its `drain` go by that would pass the test and mend nothing:
+the restarted server still counts the machine as unmet, so `may_have_failed` voids the order. That server must hear of a Safe that began after its own start, which takes a second round of the survey,
+a third to tell it, and a time on each unmet entry, since a laptop's restart adds entries too. It was not built: a mistake there gives up the only copy of a saved edit, to spare a flag that loses nothing.

@@ -1,6 +1,5 @@
 """A document's import is damaged on every disk. Once those have been replaced, `status` says Safe, though nobody accepted the loss."""
 
-
 import glob
 import shutil
 

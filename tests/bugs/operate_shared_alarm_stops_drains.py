@@ -24,8 +24,8 @@ CONTROL or flip(P[0], "ninetynine")
 start(P, P)
 ready(*P)
 need(CONTROL or until(lambda: any(it["lost_changes"] for it in status(P[0]).get("at_risk", [])), 90), "no alarm")
-# The alarm reaches m2, if it ever does.
-CONTROL or until(lambda: run("verify", "--dir", P[1]["dir"]).returncode, 60)
+shared = CONTROL or until(lambda: [it["damaged"] for it in status(P[0]).get("peers", [])] == [1, 1, 1], 60)
+need(shared, "the alarm does not reach m2")
 N = [server(4), server(5)]
 start(N, P)
 ready(*N)

@@ -316,7 +316,7 @@ pub struct Status {
     pub short_examples: Vec<(DocId, u8)>,
     /// Copies that this peer keeps only until their homes have them.
     pub handing_off: u64,
-    /// Damaged copies, and some of those among them which lack changes that no holder has.
+    /// Documents with a damaged copy here or an alarm of lost edits, and some of those with that alarm.
     pub damaged: u64,
     pub lost: Vec<DocId>,
     /// Copies that a later release has written to, and some of them.

@@ -633,19 +633,25 @@ fn the_alarm_of_an_import_outlasts_the_damaged_disks_until_it_is_accepted_or_res
     }
 }
 
+/// Zeroes the word and the head of its record, and removes the witness, after a power loss.
+fn erase_without_trace(cluster: &mut Cluster, name: Name, word: &str) {
+    cluster.power_off(name);
+    let disk = &cluster.peer(name).disk;
+    disk.remove("witness-0000000001").unwrap();
+    disk.tamper("log-0000000001", |bytes| {
+        let at = bytes.windows(word.len()).position(|window| window == word.as_bytes()).unwrap();
+        bytes[at - 100..at + word.len()].fill(0);
+    });
+}
+
 #[test]
 fn so_does_that_of_a_change_whose_witness_is_gone_too() {
     let mut cluster = Cluster::of(&TRIO);
     let doc = cluster.create("ada", "Pay");
-    save(&mut cluster, doc, &[" first", " second"]);
-    for name in TRIO {
-        cluster.power_off(name);
-        spoil(&mut cluster, name, "first");
-        let disk = cluster.peer(name).disk.clone();
-        let witnesses = disk.list().unwrap().into_iter().filter(|file| file.starts_with("witness-"));
-        assert!(witnesses.map(|file| disk.remove(&file).unwrap()).count() > 0);
-    }
+    save(&mut cluster, doc, &[" early", " first", " second"]);
+    TRIO.into_iter().for_each(|name| erase_without_trace(&mut cluster, name, "first"));
     restart_all(&mut cluster);
+    assert!(cluster.read("ada", doc).is_ok_and(|text| text.starts_with("Pay") && !text.contains("first")));
     replace_disks(&mut cluster);
     (0..20).for_each(|_| cluster.append_saved("ben", doc, " anew"));
     restart_all(&mut cluster);
@@ -653,4 +659,72 @@ fn so_does_that_of_a_change_whose_witness_is_gone_too() {
     cluster.survey("ben", Query::AcceptLoss(doc));
     cluster.pass(3_000);
     assert!(is_safe(&mut cluster));
+}
+
+/// One change of the cluster that loses nothing more than damaged disks hold.
+fn upset(cluster: &mut Cluster, rng: &mut fastrand::Rng, staying: &mut Vec<Name>, spare: &mut Vec<Name>) {
+    let name = staying[rng.usize(..staying.len())];
+    match rng.u8(..5) {
+        0 => cluster.restart_with(name, MemoryDisk::default()),
+        1 => {
+            staying.iter().for_each(|name| cluster.power_off(name));
+            staying.iter().for_each(|name| cluster.start(name));
+        }
+        2 => {
+            cluster.isolate(name);
+            cluster.pass(rng.u64(..4_000));
+            cluster.heal();
+        }
+        3 if name != "ada" && staying.len() > 3 && cluster.drain("ada", name).is_ok() => {
+            staying.retain(|it| *it != name)
+        }
+        _ => spare.pop().into_iter().for_each(|new| {
+            cluster.add(new, |_| {});
+            staying.push(new);
+        }),
+    }
+}
+
+#[test]
+fn whatever_is_lost_and_whatever_follows_the_alarm_lasts_until_it_is_ended_and_no_longer() {
+    for seed in 0..24 {
+        let (mut cluster, mut rng, mut backup) = (Cluster::of(&TRIO), fastrand::Rng::with_seed(seed), Vec::new());
+        let doc = cluster.create("ada", "Original");
+        save(&mut cluster, doc, &[" early", " first", " second"]);
+        cluster.pass(3_000 * rng.u64(..2));
+        retract_store::backup(&cluster.peer("ada").disk, &mut backup).unwrap();
+        let kind = rng.usize(..4);
+        for name in TRIO {
+            match ["Original", "first", "second"].get(kind) {
+                Some(word) => spoil(&mut cluster, name, word),
+                None => erase_without_trace(&mut cluster, name, "first"),
+            }
+        }
+        restart_all(&mut cluster);
+        let (mut staying, mut spare) = (TRIO.to_vec(), vec!["dan", "eve", "fay", "gus"]);
+        for _ in 0..10 {
+            upset(&mut cluster, &mut rng, &mut staying, &mut spare);
+            for _ in 0..10 {
+                cluster.pass(rng.u64(100..600));
+                assert!(!is_safe(&mut cluster), "seed {seed}");
+            }
+        }
+        cluster.pass(10_000);
+        let statuses = cluster.survey("ada", Query::Status).statuses;
+        assert!(statuses.iter().filter(|it| it.lost == [doc]).count() >= 3, "seed {seed}");
+
+        let (name, is_accepted) = (staying[rng.usize(..staying.len())], rng.bool());
+        if is_accepted {
+            assert!(!cluster.survey(name, Query::AcceptLoss(doc)).holders.is_empty(), "seed {seed}");
+        } else {
+            restore(&mut cluster, name, &backup);
+        }
+        cluster.pass(20_000);
+        assert!(is_accepted || cluster.read("ada", doc).unwrap() == "Original early first second", "seed {seed}");
+        for _ in 0..2 {
+            assert!(is_safe(&mut cluster), "seed {seed}, kind {kind}, accepted {is_accepted}");
+            upset(&mut cluster, &mut rng, &mut staying, &mut spare);
+            cluster.pass(15_000);
+        }
+    }
 }
