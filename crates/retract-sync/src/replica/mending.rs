@@ -170,7 +170,9 @@ impl Replica {
             self.fall_to(cx, Condition::Damaged);
             cx.agenda.mending.insert(cx.doc);
         }
-        if !built.document.is_created() && !(summary_was_old && self.is_renamed_or_shared_by(built)) {
+        let is_outdated = summary_was_old && self.is_renamed_or_shared_by(built);
+        if !built.document.is_created() && !is_outdated {
+            // Lists go by it while the import is lost.
             built.summary.title.clone_from(&self.summary.title);
         }
         // Whatever comes in their place cannot be shown to be the same.
