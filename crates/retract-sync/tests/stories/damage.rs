@@ -633,11 +633,11 @@ fn the_alarm_of_an_import_outlasts_the_damaged_disks_until_it_is_accepted_or_res
     }
 }
 
-/// Zeroes the word and the head of its record, and removes the witness, after a power loss.
+/// Zeroes the word, the head of its record and the witness, after a power loss.
 fn erase_without_trace(cluster: &mut Cluster, name: Name, word: &str) {
     cluster.power_off(name);
     let disk = &cluster.peer(name).disk;
-    disk.remove("witness-0000000001").unwrap();
+    disk.tamper("witness-0000000001", |bytes| bytes.fill(0));
     disk.tamper("log-0000000001", |bytes| {
         let at = bytes.windows(word.len()).position(|window| window == word.as_bytes()).unwrap();
         bytes[at - 100..at + word.len()].fill(0);
