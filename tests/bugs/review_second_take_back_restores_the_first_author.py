@@ -1,7 +1,5 @@
 """A person reverts an agent's run. The agent is taken back, and then the person. The agent's text shows again."""
 
-# open: second-sweep-restores-the-first
-
 from _peers import new, ok, token, up, verdict
 
 P = up()[0]

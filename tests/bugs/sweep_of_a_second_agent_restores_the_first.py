@@ -1,7 +1,5 @@
 """Two authors are swept, and both sweeps are `complete`. The first one's text shows again, because the second had reverted it."""
 
-# open: second-sweep-restores-the-first
-
 import time
 
 from _peers import new, ok, token, up, verdict

@@ -79,6 +79,10 @@ pub struct SweptDoc {
     #[serde(default)]
     #[schema(required = true)]
     pub lifts: Vec<String>,
+    /// Between peers, for a dry run: others' reverts that hold more of the author's runs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(ignore)]
+    pub relies_on: Vec<String>,
     /// How many edits `runs` hold.
     pub edits: u32,
     pub kept: Vec<Kept>,

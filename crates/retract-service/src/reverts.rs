@@ -415,7 +415,7 @@ fn report_on(document: &Document, revert: RunId, unit: Unit) -> Result<Report> {
 pub async fn list(handle: Handle, Params(query): Params<Page>) -> Result<Reply<RevertList>> {
     let list = handle.read(|document| {
         // A client may have been told either copy's name, and must find it.
-        let all = document.reverts().collect();
+        let all = document.reverts().filter(|&it| query.prefix.is_some() || !document.is_idle_join(it)).collect();
         let all = if query.prefix.is_some() { all } else { retract_sync::without_copies(document, all) };
         let (reverts, next) = runs::page(document, all.into_iter().rev(), &query)?;
         let reverts = reverts.into_iter().map(|revert| views::revert(document, revert)).collect::<Result<_>>()?;

@@ -43,7 +43,8 @@ fn require_lifting(caller: &Caller, document: &Document, undone: &RevertInfo, in
     let outranks = |other: &RevertInfo| {
         other.signature.kind != AuthorKind::Agent || (!is_own(&other.revert) && other.runs.iter().any(is_own))
     };
-    let alongside = in_force.on_any(&undone.runs);
+    // The undo of a join lifts no other revert.
+    let alongside = in_force.on_any(if document.is_join(undone.revert) { &[] } else { &undone.runs });
     let alongside: Vec<&RevertInfo> = alongside.iter().map(AsRef::as_ref).filter(|other| outranks(other)).collect();
     // A revert of a whole run and one of a part of it decide about the same edits.
     let overlapping = alongside.iter().copied().find(|other| other.whole || undone.whole);

@@ -1,6 +1,7 @@
 //! Taking back an author: their runs are reverted, and their settlements, reverts and undos of other people's work are lifted.
 //!
-//! Each lift is an undo, and one of the [`crate::companions`] of the last change.
+//! Each lift is an undo, and one of the [`crate::companions`] of the last change. So is the join of the reverts that
+//! others have made of their runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -16,16 +17,30 @@ pub struct AuthorWork {
     pub author: String,
     pub since_ms: u64,
     pub until_ms: u64,
-    /// Only these runs and reverts, as a preview listed them.
+    /// Only these runs and reverts, as a preview listed them. Another's revert stands for the runs that it holds.
     pub only: Option<BTreeSet<RunId>>,
 }
 
 impl AuthorWork {
-    fn holds(&self, run: RunId, begun: &Signature) -> bool {
+    fn spans(&self, begun: &Signature) -> bool {
         // The import has no time.
-        begun.author == self.author
-            && (self.since_ms.max(1)..=self.until_ms).contains(&begun.time_ms)
-            && self.only.as_ref().is_none_or(|only| only.contains(&run))
+        begun.author == self.author && (self.since_ms.max(1)..=self.until_ms).contains(&begun.time_ms)
+    }
+
+    fn lists(&self, run: RunId) -> bool {
+        self.only.as_ref().is_none_or(|only| only.contains(&run))
+    }
+
+    fn holds(&self, run: RunId, begun: &Signature) -> bool {
+        self.spans(begun) && self.lists(run)
+    }
+
+    /// The runs whose reverts a take-back by `requester` joins, so that they stay away if those are cancelled.
+    pub fn joined(&self, document: &Document, requester: Option<&str>) -> Vec<RunId> {
+        let is_due = |&run: &RunId| {
+            document.relied_on(run, requester).into_iter().any(|revert| self.lists(run) || self.lists(revert))
+        };
+        document.runs().filter(|(_, begun)| self.spans(begun)).map(|(run, _)| run).filter(is_due).collect()
     }
 
     /// With those that are already taken back.
@@ -54,19 +69,19 @@ impl AuthorWork {
         any.then(|| self.selection(document))
     }
 
-    /// The reverts to lift, and what writes the change that stands for all.
+    /// The reverts to lift, the runs to join, and what writes the change that stands for all.
     fn steps<'a>(
         &self,
         document: &Document,
         choices: &'a Choices,
         signature: &'a Signature,
         key: Option<Key>,
-    ) -> (Vec<Lift>, impl FnOnce(&mut Document) -> Result<Written, retract_text::Error> + use<'a>) {
+    ) -> (Vec<Lift>, Vec<RunId>, impl FnOnce(&mut Document) -> Result<Written, retract_text::Error> + use<'a>) {
         let (runs, mut lifts) = (self.selection(document), self.planned_lifts(document));
         // The reply describes the last.
         lifts.sort_by_key(|lift| !lift.is_inert());
         let last = lifts.pop_if(|_| runs == Selection::Author(Vec::new()));
-        (lifts, move |document: &mut Document| match last {
+        (lifts, self.joined(document, Some(&signature.author)), move |document: &mut Document| match last {
             Some(last) => document.lift(&last, signature, key),
             None => document.revert_with(&runs, choices, signature, key),
         })
@@ -80,8 +95,8 @@ impl AuthorWork {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<Vec<Written>, retract_text::Error> {
-        let (lifts, last) = self.steps(copy, choices, signature, key);
-        draft_with_companions(copy, &lifts, (signature, key), last)
+        let (lifts, joined, last) = self.steps(copy, choices, signature, key);
+        draft_with_companions(copy, (&lifts, &joined), (signature, key), last)
     }
 
     /// What taking the author back would do now. With reverts to lift, it is tried on a copy.
@@ -185,7 +200,7 @@ impl Node {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<ChangeId, Error> {
-        let (lifts, last) = self.read(now, doc, |document| work.steps(document, choices, signature, key))?;
-        self.write_with_companions(now, doc, &lifts, (signature, key), last)
+        let (lifts, joined, last) = self.read(now, doc, |document| work.steps(document, choices, signature, key))?;
+        self.write_with_companions(now, doc, (&lifts, &joined), (signature, key), last)
     }
 }

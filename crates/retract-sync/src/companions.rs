@@ -1,7 +1,7 @@
 //! Reverts and undos that take several changes, and those that several peers took.
 //!
-//! The last change of a request stands for all. The others, its *companions*, are undos that bear its signature with
-//! the next nonce. Saving it saves them, as its ancestors. An undo lifts all that the request which it names became: each
+//! The last change of a request stands for all. The others, its *companions*, are undos and a join, which bear its
+//! signature with the next nonce. Saving it saves them, as its ancestors. An undo lifts all that the request which it names became: each
 //! copy of it, and the companions of each.
 //!
 //! They lie in a row in every replica's history, and are never parted: not by the end of a push, a slice or a log record,
@@ -18,7 +18,7 @@ fn signed_with<'a>(document: &'a Document, signature: &'a Signature) -> impl Ite
     document.reverts_at(signature.time_ms).filter(move |&other| document.signature(other) == Some(signature))
 }
 
-/// The undos that were written with a revert or an undo, and that it stands for.
+/// The undos and the join that were written with a revert or an undo, and that it stands for.
 pub fn companions(document: &Document, revert: RunId) -> Vec<RunId> {
     let signature = document.signature(revert).map(Signature::for_companions);
     signature.iter().flat_map(|signature| signed_with(document, signature)).collect()
@@ -147,6 +147,9 @@ fn called_off_part(document: &Document) -> Option<(RunId, Signature)> {
 
 /// Whether undoing one of a request's `own` parts would lift another reviewer's revert.
 fn overrules(document: &Document, part: &RevertInfo, own: &[RunId]) -> bool {
+    if document.is_join(part.revert) {
+        return false;
+    }
     let alongside = InForce::new(document).on_any(&part.runs);
     let others = alongside.iter().map(Rc::as_ref).filter(|other| !own.contains(&other.revert));
     part.takes_back && Trial::new(document).first_lifted(part, others).is_some()
@@ -185,24 +188,26 @@ impl Node {
         key: Option<Key>,
     ) -> Result<ChangeId, Error> {
         let (others, own) = self.read(now, doc, |document| Self::plan_undo(document, revert))?;
-        self.write_with_companions(now, doc, &others, (signature, key), |document| document.lift(&own, signature, key))
+        let last = |document: &mut Document| document.lift(&own, signature, key);
+        self.write_with_companions(now, doc, (&others, &[]), (signature, key), last)
     }
 
-    /// Writes an undo of each of `lifts` and then the change that stands for them, or on an error nothing.
+    /// Writes the companions and then the change that stands for them, or on an error nothing.
     pub(crate) fn write_with_companions(
         &mut self,
         now: Time,
         doc: DocId,
-        lifts: &[Lift],
+        (lifts, joined): Companions,
         (signature, key): (&Signature, Option<Key>),
         last: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
     ) -> Result<ChangeId, Error> {
         let document = self.document(doc)?;
-        if lifts.is_empty() || key.map(|key| document.written_with(key)).transpose()?.flatten().is_some() {
+        let is_alone = lifts.is_empty() && joined.is_empty();
+        if is_alone || key.map(|key| document.written_with(key)).transpose()?.flatten().is_some() {
             return self.write_revert(now, doc, last);
         }
         let mut copy = document.clone();
-        let drafted = crate::contain(|| draft_with_companions(&mut copy, lifts, (signature, key), last))??;
+        let drafted = crate::contain(|| draft_with_companions(&mut copy, (lifts, joined), (signature, key), last))??;
         self.take_over(now, doc, drafted, key)
     }
 
@@ -214,7 +219,7 @@ impl Node {
         key: Option<Key>,
     ) -> Result<Vec<Written>, retract_text::Error> {
         let (others, own) = Self::plan_undo(copy, revert);
-        draft_with_companions(copy, &others, (signature, key), |it| it.lift(&own, signature, key))
+        draft_with_companions(copy, (&others, &[]), (signature, key), |it| it.lift(&own, signature, key))
     }
 
     /// Writes a revert or an undo that a copy has made, after its companions. It is then as if made on another peer.
@@ -241,16 +246,20 @@ impl Node {
     }
 }
 
-/// An undo of each of `lifts`, unless the key has been used, and then the change that stands for them.
+/// The steps to undo, and the runs whose reverts to join.
+type Companions<'a> = (&'a [Lift], &'a [RunId]);
+
+/// The companions, unless the key has been used, and then the change that stands for them.
 pub(crate) fn draft_with_companions(
     copy: &mut Document,
-    lifts: &[Lift],
+    (lifts, joined): Companions,
     (signature, key): (&Signature, Option<Key>),
     last: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
 ) -> Result<Vec<Written>, retract_text::Error> {
     let is_new = key.map(|key| copy.written_with(key)).transpose()?.flatten().is_none();
+    let join = (is_new && !joined.is_empty()).then(|| copy.join(joined, &signature.for_companions()));
     let undos = lifts.iter().filter(|_| is_new).map(|lift| copy.lift(lift, &signature.for_companions(), None));
-    let mut drafted = undos.collect::<Result<Vec<_>, _>>()?;
+    let mut drafted = join.into_iter().chain(undos).collect::<Result<Vec<_>, _>>()?;
     if drafted.iter().flat_map(|it| &it.change).map(|it| it.bytes().len()).sum::<usize>() > Change::COMPANION_BYTES {
         let advice = "this lifts too many reverts at once; give a shorter reason, or take back a shorter time";
         return Err(retract_text::Error::TooLarge(advice));

@@ -420,7 +420,7 @@ pub(crate) fn heads_in(mut row: &[u8]) -> Vec<Head> {
 pub(crate) fn take_together(bytes: &[u8]) -> Result<(smallvec::SmallVec<[Change; 1]>, &[u8]), BadFrame> {
     let (first, mut rest) = take_change(bytes)?;
     let mut changes = smallvec::SmallVec::from([first]);
-    while let Some(last) = changes.last().filter(|last| last.is_undo() && !rest.is_empty()) {
+    while let Some(last) = changes.last().filter(|last| last.may_be_companion() && !rest.is_empty()) {
         let (next, after) = take_change(rest)?;
         if !last.goes_with(&next) {
             break;

@@ -126,8 +126,9 @@ impl Story {
             Deed::Undo(request) => Node::draft_undo(document, self.names[request].unwrap(), &signature, None),
             Deed::TakeBack(author) => {
                 let work = AuthorWork { author: author.to_string(), since_ms: 0, until_ms: u64::MAX, only: None };
-                let is_due =
-                    !work.lifts(document).is_empty() || work.selection(document) != Selection::Author(Vec::new());
+                let is_due = !work.lifts(document).is_empty()
+                    || !work.joined(document, Some(&signature.author)).is_empty()
+                    || work.selection(document) != Selection::Author(Vec::new());
                 if is_due { work.draft(document, &Choices::default(), &signature, None) } else { Ok(Vec::new()) }
             }
         };
@@ -254,12 +255,11 @@ fn two_take_backs_that_race_lift_a_revert_that_their_authors_share() {
 }
 
 #[test]
-#[should_panic(expected = "second-sweep-restores-the-first")]
 fn a_run_whose_writer_is_taken_back_stays_away_when_the_agents_who_reverted_it_are() {
     Story::new().each(longer(4), false, &mut |_, story| {
         let take_back = |story: Story, &author| story.then((HONEST, Deed::TakeBack(author)));
         let end = [WRITER].iter().chain(&OTHERS).fold(story.clone(), take_back);
-        assert!(end.is_reverted(), "second-sweep-restores-the-first: {:?}", end.told);
+        assert!(end.is_reverted(), "{:?}", end.told);
     });
 }
 

@@ -40,6 +40,7 @@ mod error;
 mod finger;
 mod history;
 mod ids;
+mod joins;
 mod lifts;
 mod local;
 mod own_edits;

@@ -75,10 +75,19 @@ impl Document {
         let mut lifts = Vec::from_iter(steps.iter().copied().map(Lift::plain));
         let (mut counts, mut named) = (FxHashMap::<RunIx, u32>::default(), Vec::new());
         for (index, lift) in lifts.iter_mut().enumerate() {
-            let Some(toggle) = history.find_run(lift.revert).ok().and_then(|run| history.toggle(run)) else { continue };
-            let count = counts.entry(toggle.step).or_default();
-            (*count, lift.turns) = ((toggle.count + 1).max(*count), Some(Vec::new()));
-            named.extend(view.targets_decided(toggle.step).into_iter().map(|target| (index, target)));
+            let Ok(run) = history.find_run(lift.revert) else { continue };
+            let (step, next) = match history.toggle(run) {
+                Some(toggle) => (toggle.step, toggle.count + 1),
+                None if history.join(run).is_some() => {
+                    let after = Tally::of(history, [run]).deciding(run).unwrap_or(run);
+                    lift.after = Some(after);
+                    (run, history.toggle(after).map_or(0, |it| it.count) | 1)
+                }
+                None => continue,
+            };
+            let count = counts.entry(step).or_default();
+            (*count, lift.turns) = (next.max(*count), Some(Vec::new()));
+            named.extend(view.targets_decided(step).into_iter().map(|target| (index, target)));
         }
         let targets = FxHashSet::from_iter(named.iter().map(|(_, (target, _))| target));
         let steps = targets.into_iter().flat_map(|target| history.steps_on(target));
@@ -96,7 +105,7 @@ impl Document {
             let mut undos = history.writes_on(target).filter(|&(_, level)| level > own && level % 2 == 0);
             (!undos.any(|(undo, _)| history.toggle(run).is_some() || counts(undo))).then(|| history.run(target.run).id)
         };
-        self.view().levels_written(run).into_iter().filter_map(not_lifted).collect()
+        self.view().levels_counted(run).into_iter().filter_map(not_lifted).collect()
     }
 
     /// What the undo of a decision writes for one of its levels: the next, or one above all if only toggles and cancelled
@@ -115,12 +124,16 @@ impl View<'_> {
     /// The targets of a step's decision, each with the level that the step gave it.
     pub(crate) fn targets_decided(&self, step: RunIx) -> Vec<(Target, u32)> {
         let (history, decision) = (self.history, self.history.decision_of(step));
-        let own = FxHashMap::from_iter(self.levels_written(step));
+        let own = FxHashMap::from_iter(self.levels_counted(step));
         let given =
             |(target, _): (u32, u32)| (history.targets[target as usize].clone(), own.get(&target).map_or(0, |it| *it));
         // A settlement stands by being there, and the first level on it lifts it.
         let itself = history.is_settlement(decision).then(|| (Target::whole(decision), 0));
-        self.levels_written(decision).into_iter().map(given).chain(itself).collect()
+        self.levels_counted(decision).into_iter().map(given).chain(itself).collect()
+    }
+
+    fn levels_counted(&self, step: RunIx) -> Vec<(u32, u32)> {
+        self.levels_joined(step).unwrap_or_else(|| self.levels_written(step))
     }
 
     fn level_of(&self, target: &Target) -> u32 {
@@ -159,9 +172,24 @@ impl History {
         verdict
     }
 
-    fn writes_on(&self, target: &Target) -> impl Iterator<Item = (RunIx, u32)> + use<'_> {
-        let writes = self.find_target(target).into_iter().flat_map(|target| &self.uses(target).levels);
-        writes.map(|&(op, level)| (self.chain(op.chain).run, level))
+    /// With those that joins count as.
+    pub(crate) fn writes_on(&self, target: &Target) -> impl Iterator<Item = (RunIx, u32)> + use<'_> {
+        let (index, joins) = (self.find_target(target), if target.own { &[] } else { self.joins_of(target.run) });
+        let writes = index.into_iter().flat_map(|target| &self.uses(target).levels);
+        let joined = joins.iter().filter_map(move |&join| Some((join, self.level_joined(join, index?)?)));
+        writes.map(|&(op, level)| (self.chain(op.chain).run, level)).chain(joined)
+    }
+
+    /// The level that a target is to stand as, and the steps that count and say so.
+    pub(crate) fn holders(&self, target: &Target) -> (u32, Vec<RunIx>) {
+        let Wish { level, holders, .. } = Wish::new(self, &Tally::of(self, self.steps_on(target)), target);
+        (level, holders)
+    }
+
+    /// Whether a target is to stand taken back only because of joins, and this is one of them.
+    pub(crate) fn is_left_to(&self, join: RunIx, target: u32) -> bool {
+        let (_, holders) = self.holders(&self.targets[target as usize]);
+        holders.contains(&join) && holders.iter().all(|&step| self.join(step).is_some())
     }
 
     /// The steps that a [`Wish`] for a target depends on.
@@ -169,7 +197,7 @@ impl History {
         self.writes_on(target).map(|(step, _)| step).chain([target.run])
     }
 
-    fn author_of(&self, step: RunIx) -> &str {
+    pub(crate) fn author_of(&self, step: RunIx) -> &str {
         &self.run(step).opening.signature.author
     }
 }
@@ -177,6 +205,7 @@ impl History {
 /// How a target is to stand.
 struct Wish<'a> {
     level: u32,
+    holders: Vec<RunIx>,
     /// The lifts of steps that are still cancelled, by the step's author and the level that they wrote.
     lifted: FxHashMap<(&'a str, u32), RunIx>,
 }
@@ -188,12 +217,17 @@ impl<'a> Wish<'a> {
             Some(((history.author_of(toggle.step), level), run))
         };
         let unwritten = u32::from(history.is_settlement(target.run) && tally.is_cancelled(target.run));
-        let wish = Self { level: unwritten, lifted: history.writes_on(target).filter_map(lifted).collect() };
+        let lifted = history.writes_on(target).filter_map(lifted).collect();
+        let wish = Self { level: unwritten, holders: Vec::new(), lifted };
         let counts = |&(step, level): &(RunIx, u32)| {
-            history.toggle(step).is_none() && !tally.is_cancelled(step) && !wish.passes_over(history, step, level)
+            history.toggle(step).is_none()
+                && !tally.is_cancelled(step)
+                && !wish.passes_over(history, step, level)
+                && !(history.join(step).is_some() && history.has_choices_of(target, level, |it| tally.is_cancelled(it)))
         };
-        let level = history.writes_on(target).filter(counts).map(|(_, level)| level).max().unwrap_or(unwritten);
-        Self { level, ..wish }
+        let writes = Vec::from_iter(history.writes_on(target).filter(counts));
+        let level = writes.iter().map(|&(_, level)| level).max().unwrap_or(unwritten);
+        Self { level, holders: writes.into_iter().filter(|it| it.1 == level).map(|(step, _)| step).collect(), ..wish }
     }
 
     /// Whether a decision with no lift of its own goes with an equal one of its author, whose lift it had not seen.

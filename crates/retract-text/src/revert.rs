@@ -395,10 +395,11 @@ impl View<'_> {
 
     fn levels_info(&self, revert: RunId) -> Option<RevertInfo> {
         let (run, history) = (self.find_revert(revert).ok()?, &self.history);
-        let levels = self.selected_levels(run);
+        let levels_of = |step: RunIx| self.levels_joined(step).unwrap_or_else(|| self.selected_levels(step));
+        let levels = levels_of(run);
         let toggle = history.toggle(run);
         let is_inert = toggle.is_some() && levels.is_empty();
-        let named = if is_inert { self.selected_levels(history.decision_of(run)) } else { levels.clone() };
+        let named = if is_inert { levels_of(history.decision_of(run)) } else { levels.clone() };
         let targets = || named.iter().map(|&(target, _)| &history.targets[target as usize]);
         let lifted =
             |&(target, level): &(u32, u32)| self.level_writer(target).filter(|_| self.level(target) % 2 != level % 2);
@@ -414,6 +415,7 @@ impl View<'_> {
         let by_level = levels.first().and_then(lifted).filter(|_| is_lifted);
         let counts = cancelled_by.or(toggled_by).is_none();
         let held = levels.iter().filter(|&&(target, level)| counts && level % 2 == 1 && self.level(target) % 2 == 1);
+        let held = held.filter(|&&(target, _)| history.join(run).is_none() || history.is_left_to(run, target));
         let holds = Vec::from_iter(held.map(|&(target, _)| history.run(history.targets[target as usize].run).id));
         let undone_by = by_level.map(|op| history.chain(op.chain).run).or(toggled_by).map(|it| history.run(it).id);
         let opening = &history.run(run).opening;
@@ -468,7 +470,10 @@ impl View<'_> {
             levels
         };
         let (first, mut levels) = (self.first_decision(revert), written(revert));
-        levels.truncate(if self.history.run(first).opening.role == Role::Settle { 1 } else { written(first).len() });
+        if self.history.join(first).is_none() {
+            let is_settlement = self.history.run(first).opening.role == Role::Settle;
+            levels.truncate(if is_settlement { 1 } else { written(first).len() });
+        }
         levels
     }
 

@@ -242,9 +242,12 @@ impl Document {
 
     /// The reverts and undos that name a run or a part of it, oldest first. Costs in proportion to their number.
     pub fn reverts_of(&self, run: RunId) -> Vec<RunId> {
-        let targets = self.find_edit_run(run).into_iter().flat_map(|index| &self.history.run(index).targets);
-        let writes = targets.flat_map(|&target| &self.history.uses(target).levels);
-        let mut reverts: Vec<_> = writes.map(|(op, _)| self.history.run_of(op.chain)).collect();
+        let (history, Ok(index)) = (&self.history, self.find_edit_run(run)) else { return Vec::new() };
+        let targets = &history.run(index).targets;
+        let writes = targets.iter().flat_map(|&target| &history.uses(target).levels);
+        let holds = |&&join: &&RunIx| targets.iter().any(|&target| history.is_left_to(join, target));
+        let joins = history.joins_of(index).iter().filter(holds).map(|&join| history.run(join));
+        let mut reverts: Vec<_> = writes.map(|(op, _)| history.run_of(op.chain)).chain(joins).collect();
         reverts.sort_by_key(|revert| (revert.opening.signature.time_ms, revert.id));
         reverts.dedup_by_key(|revert| revert.id);
         reverts.iter().map(|revert| revert.id).collect()

@@ -313,7 +313,9 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &m
 /// What a change means besides its patches.
 fn notices(document: &Document, run: RunId, without_patches: bool) -> Vec<String> {
     let run_notice = |run| views::run(document, run).ok().map(|run| PeerMessage::Run(Box::new(run)));
-    let messages = if let Some(info) = document.revert_info(run) {
+    let messages = if document.is_idle_join(run) {
+        Vec::new()
+    } else if let Some(info) = document.revert_info(run) {
         let revert = views::revert(document, run).ok().map(|revert| PeerMessage::Revert(Box::new(revert)));
         let runs = views::runs(document, info.runs.into_iter().take(limits::PAGE as usize)).into_iter().flatten();
         revert.into_iter().chain(runs.map(|run| PeerMessage::Run(Box::new(run)))).collect()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{Code, Read, SweepAction, SweepStep, SweptDoc, SweptState};
-use retract_sync::{AuthorWork, DocId, InForce, Ledger, Node, RevertScope, lifted_by};
+use retract_sync::{AuthorWork, DocId, InForce, Ledger, Node, RevertScope, companions, lifted_by};
 use retract_text::{ChangeId, Document, Key, Preview, Report, RevertInfo, RunId, RunInfo, Unit};
 
 use super::clocks::Order;
@@ -21,9 +21,9 @@ const MOST_NAMED: usize = 20;
 type Deed<'a> = (SweepAction, Option<&'a str>);
 
 pub fn pending(doc: DocId, title: String) -> SweptDoc {
-    let (runs, lifts, kept, spots) = Default::default();
+    let (runs, lifts, relies_on, kept, spots, error) = Default::default();
     let (doc, state) = (doc.to_string(), SweptState::Pending);
-    SweptDoc { doc, title, state, revert: None, runs, lifts, edits: 0, kept, spots, saved: false, error: None }
+    SweptDoc { doc, title, state, revert: None, runs, lifts, relies_on, edits: 0, kept, spots, saved: false, error }
 }
 
 pub fn failed(doc: SweptDoc, failure: Failure) -> SweptDoc {
@@ -129,7 +129,10 @@ async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, (action, key): Deed<
 async fn call_off(handle: &Handle, plan: &Plan, work: &AuthorWork, wait: u64) -> Result<bool> {
     let note = handle.with(|node, now| {
         let read = |it: &mut Document| {
-            Ok::<_, Failure>((progress(it, plan, work)?, it.written_with(plan.keys().called_off())?))
+            Ok::<_, Failure>((
+                progress(it, plan, work, Some(handle.caller.author()))?,
+                it.written_with(plan.keys().called_off())?,
+            ))
         };
         Ok(match node.read(now, handle.doc, read)?? {
             ((done, Some(_)), _) if done.is_empty() => {
@@ -157,7 +160,7 @@ fn doubt(
     work: &AuthorWork,
 ) -> Result<Option<Failure>> {
     let doubted = AuthorWork { only: Some(cut.select(document, &plan.author, ledger, Order::InDoubt)), ..work.clone() };
-    Ok(progress(document, plan, &doubted)?.1.map(|left| {
+    Ok(progress(document, plan, &doubted, None)?.1.map(|left| {
         let all = [runs_in_effect(document, &left), left.lifts(document)].concat();
         let mut names: Vec<String> = all.iter().take(MOST_NAMED).map(RunId::to_string).collect();
         names.extend((all.len() > MOST_NAMED).then(|| format!("{} more", all.len() - MOST_NAMED)));
@@ -195,8 +198,9 @@ async fn visit_this_copy(
     if action == SweepAction::Revert {
         write_if_slow(handle, plan, &work).await?;
     }
+    let joiner = (action == SweepAction::Revert).then(|| handle.caller.author());
     let written = handle.with(|node, now| {
-        let (mut done, left) = node.read(now, handle.doc, |document| progress(document, plan, &work))??;
+        let (mut done, left) = node.read(now, handle.doc, |document| progress(document, plan, &work, joiner))??;
         match left {
             Some(left) if action == SweepAction::Revert => {
                 let (signature, key) =
@@ -208,12 +212,12 @@ async fn visit_this_copy(
                     &signature,
                     Some(key),
                 )?]);
-                Ok((done, false))
+                Ok((done, None))
             }
-            left => Ok((done, left.is_some())),
+            left => Ok((done, left)),
         }
     });
-    let (done, has_more) = written.await?;
+    let (done, left) = written.await?;
     let mut whole: Option<SweptDoc> = None;
     for revert in done.into_iter().flatten() {
         let part = if action == SweepAction::Undo {
@@ -224,8 +228,8 @@ async fn visit_this_copy(
         };
         whole = Some(whole.into_iter().fold(part, |part, earlier| join(earlier, part)));
     }
-    match whole {
-        None => match handle.read(|document| Ok(document.written_with(plan.keys().called_off())?)).await? {
+    match (whole, left.filter(|_| action == SweepAction::Look)) {
+        (None, _) => match handle.read(|document| Ok(document.written_with(plan.keys().called_off())?)).await? {
             Some(note) => {
                 let runs =
                     |it: &mut Document| Ok(describe(handle.doc, it, &runs_in_effect(it, &work), &work.lifts(it)));
@@ -234,8 +238,9 @@ async fn visit_this_copy(
             }
             None => unswept(handle, work).await,
         },
-        Some(whole) if has_more && action == SweepAction::Look => Ok(SweptDoc { state: SweptState::Pending, ..whole }),
-        Some(whole) => {
+        (Some(whole), Some(left)) if whole.runs.is_empty() && whole.lifts.is_empty() => unswept(handle, left).await,
+        (Some(whole), Some(_)) => Ok(SweptDoc { state: SweptState::Pending, ..whole }),
+        (Some(whole), None) => {
             let check = |document: &mut Document| match action {
                 SweepAction::Undo => check_all_restored(document, plan, whole),
                 SweepAction::Look if is_undone(document, plan)? => check_all_restored(document, plan, whole),
@@ -249,7 +254,7 @@ async fn visit_this_copy(
 /// Makes the next part on a copy, if planning it would hold up the event loop.
 async fn write_if_slow(handle: &Handle, plan: &Plan, work: &AuthorWork) -> Result<()> {
     let next = |document: &mut Document| {
-        let (done, left) = progress(document, plan, work)?;
+        let (done, left) = progress(document, plan, work, Some(handle.caller.author()))?;
         Ok(left.map(|left| (left.selection(document), RevertScope::Author(left), plan.keys().of(done.len()))))
     };
     if let Some((selection, target, key)) = handle.read(next).await?
@@ -264,25 +269,44 @@ async fn write_if_slow(handle: &Handle, plan: &Plan, work: &AuthorWork) -> Resul
 
 /// The sweep's reverts in a document, by part, and the work that is left.
 ///
-/// There is one, unless a replica made it while it lacked some of the work. That is then the next part.
-fn progress(document: &Document, plan: &Plan, work: &AuthorWork) -> Result<(Vec<Vec<ChangeId>>, Option<AuthorWork>)> {
+/// There is one, unless a replica made it while it lacked some of the work. That is then the next part. Others' reverts
+/// that are yet to be joined count as work only for a `joiner`.
+fn progress(
+    document: &Document,
+    plan: &Plan,
+    work: &AuthorWork,
+    joiner: Option<&str>,
+) -> Result<(Vec<Vec<ChangeId>>, Option<AuthorWork>)> {
+    let to_join = || joiner.map_or(Vec::new(), |_| work.joined(document, joiner));
     let Some(first) = document.written_with(plan.keys().of(0))? else {
         let is_none = document.written_with(plan.keys().called_off())?.is_some()
-            || (runs_in_effect(document, work).is_empty() && work.lifts(document).is_empty());
+            || (runs_in_effect(document, work).is_empty() && work.lifts(document).is_empty() && to_join().is_empty());
         return Ok((Vec::new(), (!is_none).then(|| work.clone())));
     };
     let done = plan.keys().parts(document);
-    let missed = missed_by(document, &done.concat(), work);
+    let mut missed = missed_by(document, &done.concat(), work);
+    missed.extend(unseen_by(document, &done.concat(), to_join()));
     let goes_on = !missed.is_empty() && !last_toggle(document, first.run)?.1;
     Ok((done, goes_on.then(|| AuthorWork { only: Some(missed), ..work.clone() })))
+}
+
+fn has_seen(document: &Document, one: ChangeId, other: ChangeId) -> bool {
+    document.includes(&one.into(), &other.into()) == Ok(true)
+}
+
+/// Of some runs, those that none of these reverts had seen, and that had seen none of them.
+fn unseen_by(document: &Document, parts: &[ChangeId], mut runs: Vec<RunId>) -> Vec<RunId> {
+    let is_apart = |one, other| !has_seen(document, one, other) && !has_seen(document, other, one);
+    let has_raced = |first: ChangeId| parts.iter().all(|&part| is_apart(part, first));
+    runs.retain(|&run| document.run(run).and_then(|it| it.first).is_some_and(has_raced));
+    runs
 }
 
 /// Of the runs that are in effect and the reverts that could be lifted, those that these reverts have not dealt with.
 pub fn missed_by(document: &Document, parts: &[ChangeId], work: &AuthorWork) -> BTreeSet<RunId> {
     let (mut runs, mut lifts) = (runs_in_effect(document, work), work.planned_lifts(document));
-    let has_seen = |one: ChangeId, other: ChangeId| document.includes(&one.into(), &other.into()) == Ok(true);
     // Whatever its date says.
-    let is_later = |change: ChangeId| parts.iter().any(|&part| has_seen(change, part));
+    let is_later = |change: ChangeId| parts.iter().any(|&part| has_seen(document, change, part));
     let named: BTreeSet<RunId> =
         parts.iter().filter_map(|it| document.revert_info(it.run)).flat_map(|it| it.runs).collect();
     let is_missed = |info: RunInfo| {
@@ -290,7 +314,7 @@ pub fn missed_by(document: &Document, parts: &[ChangeId], work: &AuthorWork) -> 
         // The lift of another author's revert is no decision to restore the run.
         let undos: Vec<ChangeId> =
             undos.filter(|it| !(it.is_toggle && is_later(it.change))).map(|it| it.change).collect();
-        let has_raced = |undo: &ChangeId| !parts.iter().any(|&part| has_seen(part, *undo));
+        let has_raced = |undo: &ChangeId| !parts.iter().any(|&part| has_seen(document, part, *undo));
         // A later undo is someone's decision, which stands.
         info.first.is_some_and(|first| !is_later(first))
             && !undos.iter().any(|&undo| is_later(undo))
@@ -405,7 +429,9 @@ fn describe(doc: DocId, document: &Document, runs: &[RunId], lifts: &[RunId]) ->
 async fn unswept(handle: &Handle, work: AuthorWork) -> Result<SweptDoc> {
     let (doc, unit, runs) = (handle.doc, handle.unit, handle.read(|it| Ok(runs_in_effect(it, &work))).await?);
     let look = move |document: &mut Document| {
-        let described = describe(doc, document, &runs_in_effect(document, &work), &work.lifts(document));
+        let mut described = describe(doc, document, &runs_in_effect(document, &work), &work.lifts(document));
+        let relied_on = work.joined(document, None).into_iter().flat_map(|run| document.relied_on(run, None));
+        described.relies_on = BTreeSet::from_iter(relied_on).iter().map(RunId::to_string).collect();
         if described.runs.is_empty() {
             return Ok(described);
         }
@@ -420,15 +446,28 @@ fn with_marks(unit: Unit, doc: SweptDoc, Report { kept, spots, .. }: Report) -> 
     SweptDoc { kept, spots: views::spots(spots, &[], unit), ..doc }
 }
 
+/// The runs that a revert joined and that it holds alone, or that its undo has restored.
+fn left_to(document: &Document, revert: RunId) -> Vec<RunId> {
+    let joins = companions(document, revert).into_iter().filter(|&it| document.is_join(it));
+    let left = |join: RevertInfo| match join.cancelled_by.and_then(|undo| document.revert_info(undo)) {
+        Some(undo) if !undo.is_inert => undo.runs,
+        _ => join.holds,
+    };
+    joins.filter_map(|join| document.revert_info(join)).flat_map(left).collect()
+}
+
 async fn swept(handle: &Handle, revert: RunId, saved: bool) -> Result<SweptDoc> {
     let (doc, unit) = (handle.doc, handle.unit);
     let look = move |document: &mut Document| {
         let own = info(document, revert)?;
         // Where the author had only made reverts, the sweep's change is the lifting of one.
-        let (stands, runs, report) = match own.undoes {
+        let (stands, mut runs, report) = match own.undoes {
             Some(_) => (own.undone_by.is_none(), Vec::new(), Report::default()),
+            None if own.runs.is_empty() => (!last_toggle(document, revert)?.1, Vec::new(), Report::default()),
             None => (own.is_standing(), own.runs, document.report(revert)?),
         };
+        let left = BTreeSet::from_iter(left_to(document, revert));
+        runs.extend(&left - &runs.iter().copied().collect());
         let swept = SweptDoc {
             state: if stands { SweptState::Reverted } else { SweptState::Restored },
             revert: Some(revert.to_string()),

@@ -65,7 +65,7 @@ pub(super) async fn start(
         is_reviewers: rights::is_reviewer(&caller),
     };
     let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
-    let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
+    let mut sweeper = Sweeper { is_dry_run: dry_run, ..Sweeper::new(api, caller, headers, plan, action)? };
     let found = find(&sweeper.api, &sweeper.caller, &sweeper.plan).await?;
     let Sweeper { api, caller, plan, .. } = &sweeper;
     if found.docs.iter().all(|(_, listing)| listing.author_ms == 0) {
@@ -73,9 +73,8 @@ pub(super) async fn start(
         sharing::check_names(api, caller, std::slice::from_ref(&plan.author)).await?;
     }
     if dry_run {
-        let author = plan.author.clone();
         let Reply(status, sweep) = sweeper.run(found, previewed.unwrap_or(Scope::until(u64::MAX)), None).await?;
-        return Ok(Reply(status, Sweep { sweep: None, preview: Some(Scope::preview(&author, &sweep.docs)), ..sweep }));
+        return Ok(Reply(status, Sweep { sweep: None, ..sweep }));
     }
     let scope = previewed.unwrap_or_else(|| Scope::so_far(&found));
     let (Sweeper { api, caller, plan, .. }, wait) = (&mut sweeper, wait_ms(request.wait_ms));
@@ -124,6 +123,11 @@ async fn find(api: &Api, caller: &Caller, plan: &Plan) -> Result<Found> {
     find_all(api, caller, Filter { author: Some((plan.author.clone(), plan.since_ms)), ..Filter::default() }).await
 }
 
+/// Where the sweep has only joined others' reverts, there is nothing to tell once that is saved.
+fn is_news(doc: &SweptDoc) -> bool {
+    !doc.runs.is_empty() || !doc.lifts.is_empty() || doc.error.is_some() || (doc.revert.is_some() && !doc.saved)
+}
+
 /// A document, what the sweep selects there, and all that the copies which listed it held.
 type Step = (DocId, Bound, Version);
 
@@ -135,6 +139,7 @@ struct Sweeper {
     headers: HeaderMap,
     plan: Plan,
     action: SweepAction,
+    is_dry_run: bool,
     /// Of an undo.
     key: Option<String>,
     _held: Held,
@@ -148,7 +153,7 @@ impl Sweeper {
         }
         let mut held = api.pace.account(&caller).hold()?;
         held.grow(SWEEP_BYTES)?;
-        Ok(Self { api, caller, headers, plan, action, key: None, _held: held })
+        Ok(Self { api, caller, headers, plan, action, is_dry_run: false, key: None, _held: held })
     }
 
     async fn run_again(self, wait: Option<u64>) -> Result<Reply<Sweep>> {
@@ -172,14 +177,17 @@ impl Sweeper {
         let (steps, progress): (Vec<_>, Vec<_>) = found.into_iter().filter_map(in_scope).unzip();
         let progress = Arc::new(Mutex::new(progress));
         let (name, action) = (self.plan.name(), self.action);
+        let previewed_author = self.is_dry_run.then(|| self.plan.author.clone());
         // A task of its own goes on after the wait runs out or the client hangs up.
         let (core, account) = (self.api.core.clone(), self.api.pace.account(&self.caller));
         let visits = self.visit_all(steps, unreachable.is_empty(), progress.clone());
         let work = core.spawn(async move { account.meter(0, visits).await });
         let patience = if action == SweepAction::Look { limits::WAIT_MS } else { wait_ms(wait) };
         let finished = core.within(Duration::from_millis(patience), work).await.is_some();
-        let docs: Vec<SweptDoc> =
+        let mut docs: Vec<SweptDoc> =
             progress.lock().expect("no holder of the lock panics").iter().flatten().cloned().collect();
+        let preview = previewed_author.map(|author| Scope::preview(&author, &docs));
+        docs.retain_mut(|doc| std::mem::take(&mut doc.relies_on).is_empty() || is_news(doc));
         let is_done = |doc: &SweptDoc| match doc.state {
             SweptState::Reverted | SweptState::Restored => doc.saved && doc.error.is_none(),
             SweptState::Pending | SweptState::Failed => false,
@@ -187,7 +195,7 @@ impl Sweeper {
         let complete = finished && unreachable.is_empty() && docs.iter().all(is_done);
         Reply::written(
             complete || action == SweepAction::Look,
-            Sweep { sweep: Some(name), preview: None, complete, docs, unreachable },
+            Sweep { sweep: Some(name), preview, complete, docs, unreachable },
         )
     }
 
@@ -200,7 +208,7 @@ impl Sweeper {
                 Ok(mut swept) => {
                     // The reply names silent servers once, and not for each of their documents.
                     swept.error.take_if(|_| !heard_all && swept.state != SweptState::Failed);
-                    Some(swept).filter(|it| !it.runs.is_empty() || !it.lifts.is_empty() || it.error.is_some())
+                    Some(swept).filter(|it| is_news(it) || !it.relies_on.is_empty())
                 }
                 // The replica holds all that the copies which listed it did, so those are from before it was restricted.
                 Err(failure) if failure.code() == Code::Forbidden => None,

@@ -166,7 +166,9 @@ impl Scope {
 
     /// What a dry run hands out, for [`Scope::previewed`].
     pub fn preview(author: &str, docs: &[SweptDoc]) -> String {
-        let listed = |it: &SweptDoc| Some((parse_doc(&it.doc).ok()?, Bound::Only([&it.runs[..], &it.lifts].concat())));
+        let listed = |it: &SweptDoc| {
+            Some((parse_doc(&it.doc).ok()?, Bound::Only([&it.runs[..], &it.lifts, &it.relies_on].concat())))
+        };
         let docs = docs.iter().filter_map(listed).collect();
         pack(PREVIEW, &(author, Self { docs, elsewhere_ms: None, slow_clocks: Vec::new(), start: None }))
     }

@@ -26,18 +26,18 @@ impl Change {
     /// The most that one request's companions may take, so that a message can carry them all.
     pub const COMPANION_BYTES: usize = 16 << 20;
 
-    /// Only an undo can be a companion.
+    /// Only an undo can be a companion, or a revert that is a join.
     #[inline]
-    pub fn is_undo(&self) -> bool {
-        let opens_undo = |header: Header| matches!(header.place, Place::Opens(it) if matches!(it.role, Role::Undo(_)));
-        self.bytes[0] & OPENS != 0 && Header::read(&mut Reader::new(self.bytes())).is_ok_and(opens_undo)
+    pub fn may_be_companion(&self) -> bool {
+        let opens_step = |header: Header| matches!(header.place, Place::Opens(it) if matches!(it.role, Role::Undo(_) | Role::Revert));
+        self.bytes[0] & OPENS != 0 && Header::read(&mut Reader::new(self.bytes())).is_ok_and(opens_step)
     }
 
-    /// Whether this is a *companion*, one of the undos that a request wrote before its last change, and `next` is what
+    /// Whether this is a *companion*, one of the changes that a request wrote before its last change, and `next` is what
     /// that request wrote next. Nobody may store, send or apply the one without the other.
     #[inline]
     pub fn goes_with(&self, next: &Self) -> bool {
-        self.is_undo() && self.leads_to(next) == Some(true)
+        self.may_be_companion() && self.leads_to(next) == Some(true)
     }
 
     fn leads_to(&self, next: &Self) -> Option<bool> {

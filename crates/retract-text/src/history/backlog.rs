@@ -107,7 +107,8 @@ impl Document {
         let slots = backlog.taken.len();
         while let Some(range) = backlog.newest_first.last_mut() {
             let last_of_full = changes.last().filter(|_| bytes >= max_bytes);
-            if last_of_full.is_some_and(|last| !last.is_undo() || bytes - max_bytes > Change::COMPANION_BYTES) {
+            if last_of_full.is_some_and(|last| !last.may_be_companion() || bytes - max_bytes > Change::COMPANION_BYTES)
+            {
                 break;
             }
             let lv = self.history.graph.change_of(range.start).end - 1;

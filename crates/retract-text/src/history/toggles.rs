@@ -20,10 +20,19 @@ pub(crate) struct Toggle {
     pub decision: RunIx,
 }
 
+/// What a [join](crate::joins) names.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Join {
+    pub steps: FxHashSet<RunIx>,
+    pub runs: Vec<RunIx>,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Toggles {
     by_run: FxHashMap<RunIx, Toggle>,
     by_step: FxHashMap<RunIx, Vec<RunIx>>,
+    joins: FxHashMap<RunIx, Join>,
+    joins_by_run: FxHashMap<RunIx, Vec<RunIx>>,
 }
 
 impl History {
@@ -35,13 +44,26 @@ impl History {
         self.toggles.by_step.get(&step).map_or(&[], Vec::as_slice)
     }
 
+    pub fn join(&self, step: RunIx) -> Option<&Join> {
+        self.toggles.joins.get(&step)
+    }
+
+    /// The joins that name a run of edits.
+    pub fn joins_of(&self, run: RunIx) -> &[RunIx] {
+        self.toggles.joins_by_run.get(&run).map_or(&[], Vec::as_slice)
+    }
+
     /// The step itself, unless it is a toggle.
     pub fn decision_of(&self, step: RunIx) -> RunIx {
         self.toggle(step).map_or(step, |toggle| toggle.decision)
     }
 
-    /// Notes a run whose opening has just been stored, if it is a toggle. A lift names the toggle that it goes on from.
+    /// Notes a run whose opening has just been stored, if it is a toggle or a join. A lift names the toggle that it goes on
+    /// from.
     pub fn index_toggle(&mut self, run: RunIx) {
+        if self.run(run).opening.role == Role::Revert {
+            return self.index_join(run);
+        }
         let Role::Undo(named) = self.run(run).opening.role else { return };
         let Some(named) = self.find_run(named).ok().filter(|&named| named < run) else { return };
         let mark = |effect: &Effect| if let Effect::Op(Link::Judges, op) = *effect { Some(op) } else { None };
@@ -55,6 +77,19 @@ impl History {
         };
         self.toggles.by_run.insert(run, toggle);
         self.toggles.by_step.entry(toggle.step).or_default().push(run);
+    }
+
+    /// Any other revert begins with its levels.
+    fn index_join(&mut self, step: RunIx) {
+        let named = self.effects(self.opening(step)).iter().map_while(|effect| match *effect {
+            Effect::Op(Link::Judges, op) => Some(self.chain(op.chain).run),
+            _ => None,
+        });
+        let (runs, steps): (Vec<_>, Vec<_>) = named.partition(|&run| self.run(run).opening.role.edits_text());
+        if !runs.is_empty() {
+            runs.iter().for_each(|&run| self.toggles.joins_by_run.entry(run).or_default().push(step));
+            self.toggles.joins.insert(step, Join { steps: steps.into_iter().collect(), runs });
+        }
     }
 }
 

@@ -79,7 +79,8 @@ impl Document {
         let run = run.filter(|&run| self.history.run(run).opening.role != Role::Settle)?;
         // No target has so high a number.
         let toggled = self.history.toggle(run).map(|toggle| (u32::MAX - toggle.step, toggle.count));
-        Some(self.view().levels_written(run).into_iter().chain(toggled).collect())
+        let joined = self.history.join(run).map(|_| (u32::MAX - run, 0));
+        Some(self.view().levels_written(run).into_iter().chain(toggled).chain(joined).collect())
     }
 
     /// The run whose write of an attribute has the highest Lamport time.

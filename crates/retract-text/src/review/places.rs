@@ -220,8 +220,11 @@ impl<'v> View<'v> {
         })
     }
 
-    /// The reverts whose marks are in the report of one. Choosing anew has the marks of those that it adds to.
+    /// The reverts whose marks are in the report of one. Choosing anew has the marks of those that it adds to, and so has a join.
     pub(super) fn reported_by(self, revert: RunIx) -> Vec<RunIx> {
+        if let Some(join) = self.history.join(revert) {
+            return self.standing_reverts().filter(|it| join.steps.contains(it)).collect();
+        }
         let (history, mut is_anew, mut targets) = (self.history, false, FxHashSet::default());
         let chain = history.chain(history.opening(revert).chain);
         chain.each_effect(chain.numbers::<true>(), |_, effect| match effect {
