@@ -220,10 +220,9 @@ impl<'a> Wish<'a> {
         let lifted = history.writes_on(target).filter_map(lifted).collect();
         let wish = Self { level: unwritten, holders: Vec::new(), lifted };
         let counts = |&(step, level): &(RunIx, u32)| {
-            history.toggle(step).is_none()
-                && !tally.is_cancelled(step)
-                && !wish.passes_over(history, step, level)
-                && !(history.join(step).is_some() && history.has_choices_of(target, level, |it| tally.is_cancelled(it)))
+            let is_cancelled = |step: RunIx| tally.is_cancelled(step);
+            let yields = history.join(step).is_some() && history.has_choices_of(target, level, is_cancelled);
+            history.toggle(step).is_none() && !is_cancelled(step) && !wish.passes_over(history, step, level) && !yields
         };
         let writes = Vec::from_iter(history.writes_on(target).filter(counts));
         let level = writes.iter().map(|&(_, level)| level).max().unwrap_or(unwritten);
