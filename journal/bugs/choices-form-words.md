@@ -1,12 +1,17 @@
 # A choice or a settlement can form a word
 
-Open. Found by the judge of generated drafting, with `choices`, `settling` and `reviewers`. [testing.md](../../docs/testing.md#generated-drafting) has the count.
+Fixed for sentences that `original` joined. Open for `keep`. Found by the judge of generated drafting, with `choices`, `settling` and `reviewers`. [testing.md](../../docs/testing.md#generated-drafting) has the count.
 
-**How it shows.** `original` gives `455.Change`, and the settlement `keep` gives `Safety -except`. The preview shows the same text.
+**How it shows.** `original` gave `455.Change`, and the settlement `keep` gives `Safety -except`. The preview shows the same text.
 
-**Cause,** by reading only. A revert's repairs judge its plain result, and those in a chosen passage are dropped. A choice parts words with soft spaces alone, which do not show between letters that one run wrote in a row.
-`keep` brings a passage's edits back into text that has changed around them, with scraps of a race as they stood.
+**Cause of the first.** A writer erased their sentence and typed on with another, so the two lie in one row. `original` brings back the first and spares the second. It parted words with soft spaces alone, which never show inside a row.
 
-**No fix was tried.** Judging a choice's result as a revert's would have to agree with every preview and outcome.
+**Fix.** There it now writes a plain space, which goes with the choice (`Rewrite::parting_rows`). It hides nothing. `original` can still join a value to a word that is no whole sentence, as in `8.8%31.5%`, seed 77001108.
 
-**Tests.** `the_choice_original_parts_a_sentence_from_the_one_that_was_typed_over_it` and `the_settlement_keep_leaves_no_hyphen_apart_from_its_word` in `retract-traffic/tests/open.rs`.
+**Compared** on 3,200 new stories with every ingredient, from seeds 77,000,000 and 88,000,000. Three formed words went, and no count rose.
+
+**Cause of the second,** by reading only. `keep` brings a passage's edits back into text that has changed around them, with scraps of a race as they stood. A revert's repairs judge only its plain result.
+
+**No fix was tried for that.** A repair would have to hide letters that someone typed, and agree with every outcome that `places` shows.
+
+**Tests.** The last two stories with `try choices` in `retract-traffic/tests/stories.txt`, and `the_settlement_keep_leaves_no_hyphen_apart_from_its_word` in `open.rs` beside it, marked as open.

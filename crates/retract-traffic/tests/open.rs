@@ -393,21 +393,6 @@ heal
 
 #[test]
 #[should_panic(expected = "! WordFormed")]
-fn the_choice_original_parts_a_sentence_from_the_one_that_was_typed_over_it() {
-    play(
-        r#"text "Content renew.\n"
-try choices
-lee1 select "[renew|actual]"
-lee1 select "[Content actual.|Patent 455.]"
-kim2 backspace "4[|8]55"
-lee1 backspace "[Patent 4855.|Change incur.]"
-revert kim2
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordFormed")]
 fn the_settlement_keep_leaves_no_hyphen_apart_from_its_word() {
     play(
         r#"text "Safety continue exchange.\n"

@@ -319,11 +319,13 @@ impl Survey<'_> {
             let text = value.chars().chain(space.map(|_| ' ')).collect::<String>().into();
             Operation { text, origins: after(*cell), ..Operation::with(space) }
         });
+        let firm = |&cell: &usize| Operation { text: " ".into(), origins: after(cell), ..Operation::default() };
         let Some((edits, target)) = self.edits_by_target(&passage.edits).into_iter().next() else { return Vec::new() };
         let links = vec![(Link::Original, edits), (Link::While, target.clone())];
         let operations = [Operation::with(effects)]
             .into_iter()
             .chain(spaces.map(|&cell| Operation::soft_space(after(cell))))
+            .chain(rewrite.firm.iter().map(firm))
             .chain(values);
         let ending = Decision::releasing(view, self.dormant(passage, Link::Spares), target);
         operations.map(|operation| Decision { operation, links: links.clone() }).chain(ending).collect()

@@ -109,11 +109,12 @@ fn spell_between(view: View, other: View, (window, span): (&Window, Range<Size>)
         cells.sort_unstable();
         cells
     };
-    let Rewrite { hides, shows, blanks, spaces, anew, .. } = rewrite;
+    let Rewrite { hides, shows, blanks, spaces, firm, anew, .. } = rewrite;
     let mut anew: Vec<_> =
         anew.iter().filter_map(|(cell, value)| Some((moved(&[*cell]).pop()?, value.clone()))).collect();
     anew.sort_unstable();
-    let [hides, shows, blanks, spaces] = [hides, shows, blanks, spaces].map(|cells| moved(cells));
-    let (rewrite, past) = (Rewrite { hides, shows, blanks, spaces, anew, ..Rewrite::default() }, Past::new(other));
+    let [hides, shows, blanks, spaces, firm] = [hides, shows, blanks, spaces, firm].map(|cells| moved(cells));
+    let (rewrite, past) =
+        (Rewrite { hides, shows, blanks, spaces, firm, anew, ..Rewrite::default() }, Past::new(other));
     Some(rewrite.over(&there, &there.all(), &Lens::new(&past, When::Standing)).spell(&there.cells_at(start..end)))
 }

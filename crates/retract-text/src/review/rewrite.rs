@@ -21,6 +21,8 @@ pub(super) struct Rewrite {
     pub blanks: Vec<usize>,
     /// The cells after which a soft space must go, in order.
     pub spaces: Vec<usize>,
+    /// The cells after which a plain space must go, in order. No soft one shows between characters written in a row.
+    pub firm: Vec<usize>,
     /// Values that are written again, each after the cell of its last letter, which stands for it in the result.
     pub anew: Vec<(usize, String)>,
     /// How it then reads, but for those spaces.
@@ -119,7 +121,26 @@ impl Rewrite {
     }
 
     fn is_spaced(&self, at: usize) -> bool {
-        self.spaces.binary_search(&(self.result.cells[at] as usize)).is_ok()
+        [&self.spaces, &self.firm].iter().any(|it| it.binary_search(&(self.result.cells[at] as usize)).is_ok())
+    }
+
+    /// Parts an old sentence that comes back from someone's sentence that stays, where its writer erased the one and typed
+    /// on with the other.
+    fn parting_rows(mut self, window: &Window, sides: &Sides) -> Self {
+        let is_seam = |&at: &usize| {
+            let pair = &self.result.cells[at - 1..=at];
+            let [left, right] = [pair[0], pair[1]].map(|cell| cell as usize);
+            self.result.touches_at(at)
+                && !window.takes_space([pair[0], pair[1]])
+                && self.shows.binary_search(&left).is_ok()
+                && sides.spares(right)
+                && !sides.spares(left)
+                && ![&sides.base, &sides.with, &sides.without].iter().any(|it| it.has_pair(pair))
+        };
+        let seams = (1..self.result.cells.len()).filter(is_seam);
+        self.firm = seams.map(|at| self.result.cells[at - 1] as usize).collect();
+        self.spaces.retain(|cell| !self.firm.contains(cell));
+        self
     }
 
     /// The characters of each value of the result, as its spaces part them.
@@ -246,7 +267,8 @@ impl Survey<'_> {
                 || with.has_pair(pair)
                 || ((base.has_pair(pair) || as_edited()) && is_as_arranged())
         };
-        Rewrite { hides, shows, blanks, anew, ..Rewrite::default() }.finish(window, &passage.margin, shown, stood)
+        let rewrite = Rewrite { hides, shows, blanks, anew, ..Rewrite::default() };
+        rewrite.finish(window, &passage.margin, shown, stood).parting_rows(window, sides)
     }
 
     /// Deletes what shows of some cells, as whole values, unless the text had it before the passage's edits.
