@@ -42,7 +42,15 @@ impl History {
         let origins = |slot: Slot| self.chain(slot.chain).origins(slot.chain, slot.n);
         let is_own =
             |&slot: &Slot| self.reconciling.first.contains_key(&op) && self.root(self.writer(slot)) == self.root(op);
-        std::iter::successors(Some(origins(written.first())), |it| it.right.filter(is_own).map(origins)).last()
+        let place = std::iter::successors(Some(origins(written.first())), |it| it.right.filter(is_own).map(origins));
+        let (place, root) = (place.last()?, self.root(op));
+        // One that went after a character follows that, and not whatever stood there already.
+        let edit =
+            |slot: Slot| Some(self.root(self.writer(slot))).map(|it| self.copy_at(it).map(|(_, key)| key).ok_or(it));
+        let first = (root != op).then(|| self.place_of(root)).flatten();
+        let went_after =
+            first.is_some_and(|first| first.right.is_none() && first.left.map(edit) == place.left.map(edit));
+        Some(Origins { right: place.right.filter(|_| !went_after), ..place })
     }
 
     /// An operation, and each time that it was written again.
@@ -218,23 +226,40 @@ impl Document {
         while self.history.reconciling.mended_to < self.history.graph.len {
             let op = self.history.graph.op(self.history.reconciling.mended_to);
             self.history.reconciling.mended_to += 1;
-            let write = if self.history.is_of_reviewer(op) { Self::extend_choice } else { Self::restate };
-            if let Some(written) = self.astray(op).and_then(|named| write(self, op, &named)) {
-                return Some(written);
+            // A form takes its first one's turn, which comes before that of all that is built on it.
+            let op = self.history.forms(op).next_back().unwrap_or(op);
+            let Some(named) = self.astray(op) else { continue };
+            let written = match self.history.is_of_reviewer(op) {
+                true => self.extend_choice(op, &named),
+                false => self.restate_root(op).or_else(|| self.restate(op, &named, self.basis_for(op, &named))),
+            };
+            if written.is_some() {
+                return written;
             }
         }
         None
     }
 
-    /// The replaced operations that one builds on, unless its writer knew of that.
+    /// The replaced operations that one builds on.
+    fn replaced_under(&self, op: Op) -> SmallVec<[Op; 2]> {
+        let (history, mut named) = (&self.history, self.history.named_by(op));
+        // An aside goes with its edit.
+        named.extend(history.reconciling.chains.contains(&op.chain).then(|| history.edit_of(op)).flatten());
+        named.retain(|other| self.view().fate(*other) != Fate::Stands);
+        named
+    }
+
+    /// An operation's change, and those by which what it names was replaced.
+    fn basis_for(&self, op: Op, named: &[Op]) -> Vec<Lv> {
+        named.iter().flat_map(|&other| self.ended_by(other)).flatten().chain([self.history.change_at(op)]).collect()
+    }
+
+    /// The same, unless its writer knew of that.
     fn astray(&self, op: Op) -> Option<SmallVec<[Op; 2]>> {
         let (history, chain) = (&self.history, self.history.chain(op.chain));
         let can_build =
             chain.format > 1 && (history.is_of_reviewer(op) || chain.edits_text && history.may_continue(op));
-        let mut named = can_build.then(|| history.named_by(op))?;
-        // An aside goes with its edit.
-        named.extend(history.reconciling.chains.contains(&op.chain).then(|| history.edit_of(op)).flatten());
-        named.retain(|other| self.view().fate(*other) != Fate::Stands);
+        let named = can_build.then(|| self.replaced_under(op))?;
         let own = (!named.is_empty()).then(|| history.change_at(op))?;
         let saw = |step: &Vec<Lv>| step.iter().any(|&change| history.graph.reaches(&[own], change));
         let is_unaware = |other: &Op| !self.ended_by(*other).iter().all(saw);
@@ -243,9 +268,7 @@ impl Document {
 
     /// Makes a reviewer's choice hide and show the same of what stands now, for as long as it is in effect.
     fn extend_choice(&mut self, op: Op, named: &[Op]) -> Option<Written> {
-        let history = &self.history;
-        let basis = named.iter().flat_map(|&other| self.ended_by(other)).flatten().chain([history.change_at(op)]);
-        let basis = basis.collect();
+        let (history, basis) = (&self.history, self.basis_for(op, named));
         let mut said = history.effects(op).to_vec();
         said.retain(|it| matches!(it, Effect::Delete(_) | Effect::Cover(_) | Effect::Keep(_) | Effect::Excuse(_)));
         // The choice itself goes on showing the characters that it named.
@@ -257,9 +280,22 @@ impl Document {
         (effects.len() > 1).then(|| self.write_apart(op, &[Operation::with(effects)], basis))?
     }
 
-    fn restate(&mut self, op: Op, named: &[Op]) -> Option<Written> {
+    /// Writes an operation again from its first form, unless that cannot give a newer one than `last`. So servers that
+    /// hold different forms still make one change.
+    fn restate_root(&mut self, last: Op) -> Option<Written> {
+        let (history, root) = (&self.history, self.history.root(last));
+        let named = self.replaced_under(root);
+        let steps = |&other: &Op| match self.view().fate(other) {
+            Fate::Replaced(now) if history.is_form_of(now, other) => vec![history.change_at(now)],
+            _ => self.ended_by(other).concat(),
+        };
+        let basis = Vec::from_iter(named.iter().flat_map(steps).chain([history.change_at(root)]));
+        let clock = basis.iter().map(|&change| history.clock(history.graph.op(change)) + 1).max()?;
+        (clock >= history.clock(last)).then(|| self.restate(root, &named, basis))?
+    }
+
+    fn restate(&mut self, op: Op, named: &[Op], basis: Vec<Lv>) -> Option<Written> {
         let history = &self.history;
-        let basis = named.iter().flat_map(|&other| self.ended_by(other)).flatten().chain([history.change_at(op)]);
         let base: Version = history.latest(basis).iter().map(|&change| history.id(change).head()).collect();
         let own = history.id(history.lv(op));
         let key = Key { content: AGAIN, ..Key::new("", &format!("{own} {}", op.seq), b"") };

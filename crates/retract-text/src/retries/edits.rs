@@ -8,6 +8,8 @@
 //! that decided on different knowledge agree once they have each other's changes. A laptop does all of it that it can in
 //! its owner's name.
 
+mod rows;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,12 +17,13 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
+use self::rows::{Piles, Turn};
 use crate::change::Role;
 use crate::checkout::{Standing, View};
 use crate::history::graph::Lvs;
 use crate::history::strokes::NO_SLOT;
 use crate::history::{History, cut_of};
-use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, RunIx, Slots, Target};
+use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, RunIx, Slot, Slots, Target};
 use crate::{AuthorKind, ChangeId, Document, Key, Signature, Written};
 
 /// How far a replica has got with that. It is only a cache of what the history says.
@@ -42,7 +45,11 @@ pub(crate) struct Reconciling {
     /// The keys with a copy that is in a run, or that names its work.
     bearing_on: BTreeMap<RunIx, BTreeSet<Key>>,
     surveyed: BTreeSet<Key>,
-    undecided: BTreeSet<Key>,
+    undecided: BTreeSet<Turn>,
+    /// The keys whose choice follows that of another.
+    followers: BTreeMap<Key, BTreeSet<Key>>,
+    /// Kept only while there is more to write.
+    piles: Piles,
     pub(super) ties_due: bool,
     /// The keys of reverts and settlements that have a new copy.
     pub(super) reverts_due: BTreeSet<Key>,
@@ -106,15 +113,24 @@ impl History {
 
     /// The operations of copies and of `again` that an operation names, or whose characters it does.
     pub(super) fn named_by(&self, op: Op) -> SmallVec<[Op; 2]> {
-        let (chain, state, mut named) = (self.chain(op.chain), &self.reconciling, SmallVec::new());
+        let state = &self.reconciling;
         let is_watched =
             |op: &Op| self.copy_at(*op).is_some() || state.again.contains_key(op) || state.first.contains_key(op);
-        let mut add = |Ops { chain, start, end }: Ops| {
-            if state.chains.contains(&chain) {
-                named.extend((start..end).map(|seq| Op { chain, seq }).filter(is_watched));
+        let stretches = self.stretches_named_by(op, |chain| state.chains.contains(&chain));
+        let each =
+            stretches.into_iter().flat_map(|Ops { chain, start, end }| (start..end).map(move |seq| Op { chain, seq }));
+        each.filter(|other| is_watched(other) && self.root(*other) != self.root(op)).collect()
+    }
+
+    /// The operations in some chains that an operation names, or whose characters it does.
+    fn stretches_named_by(&self, op: Op, is_wanted: impl Fn(ChainIx) -> bool) -> SmallVec<[Ops; 2]> {
+        let (chain, mut named) = (self.chain(op.chain), SmallVec::new());
+        let mut add = |ops: Ops| {
+            if ops.start < ops.end && is_wanted(ops.chain) {
+                named.push(ops);
             }
         };
-        let writers = |slots: Slots| match state.chains.contains(&slots.chain) {
+        let writers = |slots: Slots| match is_wanted(slots.chain) {
             true => Ops { end: self.writer(slots.last()).seq + 1, ..self.writer(slots.first()).into() },
             false => Ops { chain: slots.chain, start: 0, end: 0 },
         };
@@ -133,7 +149,6 @@ impl History {
                 _ => {}
             }
         });
-        named.retain(|other| self.root(*other) != self.root(op));
         named
     }
 
@@ -178,13 +193,14 @@ impl History {
         self.withdrawers(self.change_ops(copy)).any(|it| self.graph.reaches(&[self.change_at(op)], self.change_at(it)))
     }
 
+    fn sites(&self, copy: Lv) -> BTreeSet<Slot> {
+        let chain = self.graph.op(copy).chain;
+        self.edits_in(copy).iter().map(|&seq| self.site(Op { chain, seq })).collect()
+    }
+
     /// Whether a copy edits text that was gone when another was written, which found its quote elsewhere.
     fn lost_its_place(&self, copy: Lv, other: Lv) -> bool {
-        let sites = |change: Lv| {
-            let chain = self.graph.op(change).chain;
-            BTreeSet::from_iter(self.edits_in(change).iter().map(|&seq| self.site(Op { chain, seq })))
-        };
-        let mut own = &sites(copy) - &sites(other);
+        let mut own = &self.sites(copy) - &self.sites(other);
         own.retain(|&site| site != NO_SLOT && self.graph.reaches(&[other], self.change_at(self.writer(site))));
         if own.is_empty() || !self.counts_once(self.graph.op(copy)) {
             return false;
@@ -231,6 +247,11 @@ impl History {
     pub(super) fn withdrawers(&self, ops: Ops) -> impl Iterator<Item = Op> {
         let links = self.find_target(&self.own_target(ops)).map_or(&[][..], |target| &self.uses(target).links);
         links.iter().copied().filter(|&op| self.is_decision(op))
+    }
+
+    /// The changes that hold those, and their releases.
+    fn decisions_about(&self, ops: Ops) -> impl Iterator<Item = Lv> {
+        self.withdrawers(ops).flat_map(|op| self.releasing(op).chain([op])).map(|op| self.change_at(op))
     }
 
     /// Whether an operation is how a copy was withdrawn before copies were merged: in its run, directly on top of both.
@@ -326,13 +347,24 @@ impl Document {
         }
         self.read_keys();
         self.survey();
-        while let Some(&key) = self.history.reconciling.undecided.first() {
+        let held = self.history.graph.len;
+        let written = self.choose().or_else(|| self.write_again()).or_else(|| self.end_outdated());
+        let piles = &mut self.history.reconciling.piles;
+        match written {
+            Some(_) if piles.to == held => piles.to = self.history.graph.len,
+            _ => *piles = Piles::default(),
+        }
+        written.or_else(|| self.tie())
+    }
+
+    fn choose(&mut self) -> Option<Written> {
+        while let Some(&(_, key)) = self.history.reconciling.undecided.first() {
             if let Some(written) = self.choose_copy(key) {
                 return Some(written);
             }
-            self.history.reconciling.undecided.remove(&key);
+            self.history.reconciling.undecided.pop_first();
         }
-        self.write_again().or_else(|| self.end_outdated()).or_else(|| self.tie())
+        None
     }
 
     /// Notes the copies, and the operations written again, that have come since it last ran.
@@ -383,8 +415,9 @@ impl Document {
 
     fn reopen(&mut self, key: Key) {
         let began = self.history.carriers(key).map(|copy| self.history.graph.change_of(copy).start).min();
+        let turn = self.history.turn(key);
         let state = &mut self.history.reconciling;
-        state.undecided.insert(key);
+        state.undecided.insert(turn);
         if state.surveyed.insert(key) {
             state.surveyed_to = state.surveyed_to.min(began.unwrap_or(Lv::MAX));
         }
@@ -411,6 +444,8 @@ impl Document {
                 let first = withdrawn(released).map(|ops| history.root(Op { chain: ops.chain, seq: ops.start }));
                 decided.extend(first.and_then(|first| history.copy_at(first)).map(|(_, key)| key));
             }
+            let followers = decided.iter().filter_map(|key| history.reconciling.followers.get(key));
+            decided.extend(Vec::from_iter(followers.flatten().copied()));
             let leaves_doubled = !history.reconciling.is_left_doubled && history.saw_import_doubled(op);
             decided.extend(history.reconciling.import.filter(|_| leaves_doubled));
             let binds = history.effects(op).iter().any(|it| it.binds() || matches!(it, Effect::Level { .. }));
@@ -430,22 +465,36 @@ impl Document {
     /// Withdraws the copies that are not to stand, with what was written again of them, and brings back the one that is.
     fn choose_copy(&mut self, key: Key) -> Option<Written> {
         let (history, copies) = (&self.history, self.history.edit_copies(key));
+        if !history.reconciling.piles.hold(history, &copies) {
+            let all = history.reconciling.undecided.iter().flat_map(|&(_, key)| history.carriers(key));
+            self.history.reconciling.piles = Piles::of(history, all.min()?);
+        }
+        let rows = self.view().rows(key, &copies, &self.history.reconciling.piles);
+        for &leader in &rows.leaders {
+            self.history.reconciling.followers.entry(leader).or_default().insert(key);
+        }
+        let history = &self.history;
+        let uses = |copy| [&history.reconciling.built_on, &history.reconciling.relied_on].map(|it| it.contains(&copy));
+        let most_used = copies.iter().map(|&copy| uses(copy)).max()?;
         let merit = |copy| {
             let has_place = !copies.iter().any(|&other| other != copy && history.lost_its_place(copy, other));
-            (has_place, [&history.reconciling.built_on, &history.reconciling.relied_on].map(|it| it.contains(&copy)))
+            // What is built on a copy can be written again on another, but what relied on it cannot.
+            let is_relied_on = most_used[1] && uses(copy) == most_used;
+            (has_place, is_relied_on, rows.merits.get(&copy).copied(), uses(copy))
         };
         let mut ranked: Vec<_> = copies.iter().map(|&copy| (self.view().rank(copy, merit(copy)), copy)).collect();
         ranked.sort_unstable();
         let all_stand = history.reconciling.import == Some(key) && history.reconciling.is_left_doubled;
-        let (mut releases, mut withdrawals, mut basis) = (Vec::new(), Vec::new(), copies.clone());
+        let (mut releases, mut withdrawals, mut basis) =
+            (Vec::new(), Vec::new(), [&copies[..], &rows.grounds].concat());
         for (place, &((is_withdrawable, ..), copy)) in ranked.iter().enumerate() {
             let own = history.change_ops(copy);
             let line =
                 |seq| history.reconciling.again.get(&Op { chain: own.chain, seq }).into_iter().flatten().copied();
             for ops in [own].into_iter().chain((own.start..own.end).flat_map(line).map(Ops::from)) {
                 let acting = self.view().acting_withdrawers(ops);
-                let earlier = history.withdrawers(ops).flat_map(|op| history.releasing(op).chain([op]));
-                basis.extend(earlier.chain([Op { chain: ops.chain, seq: ops.start }]).map(|op| history.change_at(op)));
+                let first = history.change_at(Op { chain: ops.chain, seq: ops.start });
+                basis.extend(history.decisions_about(ops).chain([first]));
                 if place == 0 || all_stand {
                     releases.extend(acting);
                 } else if acting.is_empty() && is_withdrawable {

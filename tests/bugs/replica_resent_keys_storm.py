@@ -1,0 +1,91 @@
+"""Both sides of a cut take the same long row of edits, each built on the one before. Merging the copies writes ever more
+changes, and the servers never agree.
+"""
+
+import http.client
+
+from _known import ADMIN, Live, cluster, cut, give_up, heal, need, settle, text, until
+from _peers import call, new, ok, token, verdict
+
+EDITS = 300
+# For all three servers together. Each may withdraw a row and bring it back, and write corrections again.
+MOST_CHANGES = 20 * EDITS
+
+a, b, c = peers = cluster(3)
+ada, kim = token("ada"), token("kim")
+
+
+def written():
+    total = 0
+    for peer in peers:
+        link = http.client.HTTPConnection(peer["url"][7:], timeout=120)
+        link.request("GET", "/metrics", headers={"Authorization": "Bearer " + ADMIN})
+        lines = link.getresponse().read().decode().splitlines()
+        total += sum(int(line.split()[1]) for line in lines if line.startswith("retract_changes_written"))
+    return total
+
+
+def begin():
+    doc, _ = new(a, ada, "Items: w0; end.")
+    run = ok(a, ada, doc + "/runs", {})["run"]
+    version = ok(a, ada, doc)["version"]
+    need(lambda: all(call(peer, ada, doc)[1].get("version") == version for peer in peers), 60, "the run never spread")
+    settle(peers)
+    cut([a], [b, c])
+    return doc, run, version
+
+
+def send(peer, who, doc, find, replace, **more):
+    body = {"edits": [{"find": find, "replace": replace}], "wait_ms": 0, **more}
+    need(lambda: call(peer, who, doc + "/edits", body)[0] in (200, 202), 60, "%s refused %r" % (peer.name, replace))
+
+
+def quoted(corrected):
+    """Keyed edits, each quoting the one before. Then Kim corrects some on each side."""
+    doc, run, _ = begin()
+    words = ["w%d;" % n for n in range(EDITS + 1)]
+    for peer in (a, b):
+        for n in range(EDITS):
+            send(peer, ada, doc, words[n], words[n] + " " + words[n + 1], run=run, key="k%d" % n)
+    for turn, n in enumerate(corrected):
+        send((a, b)[turn % 2], kim, doc, words[n], "v%d;" % n, key="c%d" % n)
+        words[n] = "v%d;" % n
+    return doc, "Items: %s end." % " ".join(words)
+
+
+def typed():
+    """A live client's keystrokes, which it sends again to another server."""
+    doc, run, version = begin()
+    keys = ("some more words " * EDITS)[:EDITS]
+    for peer in (a, b):
+        live = Live(peer, doc, ada, timeout=60, stale=True)
+        "welcome" in live.expect("welcome") or give_up("no welcome from " + peer.name)
+        for n, key in enumerate(keys):
+            first = {} if n else {"run": run, "base": version}
+            live.send({"edit": {"n": n + 1, "splices": [{"at": 11 + n, "insert": key}], **first}})
+        while (answer := live.expect("change")).get("change", {}).get("n") != EDITS:
+            "change" in answer or give_up("%s answered %s" % (peer.name, answer))
+        live.sock.close()
+    return doc, "Items: w0; %send." % keys
+
+
+def storms(name, doc, wanted):
+    before = written()
+    heal()
+
+    def agree():
+        versions = {call(peer, ada, doc)[1].get("version") for peer in peers}
+        return len(versions) == 1 and None not in versions
+
+    until(lambda: agree() or written() - before > MOST_CHANGES, 150, 0.5)
+    count = written() - before
+    is_right = count <= MOST_CHANGES and agree() and all(text(peer, doc) == wanted for peer in peers)
+    print("%s: %d changes for %d edits, and the servers %s" % (name, count, EDITS, "agree" if is_right else "differ"))
+    return not is_right
+
+
+verdict(
+    storms("keystrokes", *typed())
+    or storms("quotes", *quoted([]))
+    or storms("corrected quotes", *quoted(range(10, EDITS, 20)))
+)
