@@ -32,6 +32,7 @@ def begin():
     need(lambda: all(call(peer, ada, doc)[1].get("version") == version for peer in peers), 60, "the run never spread")
     settle(peers)
     cut([a], [b, c])
+    send(b, kim, doc, "end.", "end. Signed.")  # On equal texts, both sides would build the same changes.
     return doc, run, version
 
 
@@ -50,7 +51,7 @@ def quoted(corrected):
     for turn, n in enumerate(corrected):
         send((a, b)[turn % 2], kim, doc, words[n], "v%d;" % n, key="c%d" % n)
         words[n] = "v%d;" % n
-    return doc, "Items: %s end." % " ".join(words)
+    return doc, "Items: %s end. Signed." % " ".join(words)
 
 
 def typed():
@@ -66,7 +67,7 @@ def typed():
         while (answer := live.expect("change")).get("change", {}).get("n") != EDITS:
             "change" in answer or give_up("%s answered %s" % (peer.name, answer))
         live.sock.close()
-    return doc, "Items: w0; %send." % keys
+    return doc, "Items: w0; %send. Signed." % keys
 
 
 def storms(name, doc, wanted):

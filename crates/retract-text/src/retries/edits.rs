@@ -348,7 +348,7 @@ impl Document {
         self.read_keys();
         self.survey();
         let held = self.history.graph.len;
-        let written = self.choose().or_else(|| self.write_again()).or_else(|| self.end_outdated());
+        let written = self.choose_copies().or_else(|| self.write_again()).or_else(|| self.end_outdated());
         let piles = &mut self.history.reconciling.piles;
         match written {
             Some(_) if piles.to == held => piles.to = self.history.graph.len,
@@ -357,7 +357,7 @@ impl Document {
         written.or_else(|| self.tie())
     }
 
-    fn choose(&mut self) -> Option<Written> {
+    fn choose_copies(&mut self) -> Option<Written> {
         while let Some(&(_, key)) = self.history.reconciling.undecided.first() {
             if let Some(written) = self.choose_copy(key) {
                 return Some(written);
