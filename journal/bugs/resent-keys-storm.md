@@ -1,23 +1,45 @@
-# Merging a row of resent keystrokes writes a storm of changes
+# Merging a row of resent keystrokes wrote a storm of changes
 
-Open. Found by the simulator: seed 3716000281, at 97cb35a9 with the simulator's change of 30542bde, ended in "p9 is in a storm of frames". 1 of 1,000 seeds.
+Fixed. Found by the simulator: seed 3716000281, at 97cb35a9 with the simulator's change of 30542bde, ended in "p9 is in a storm of frames". 1 of 1,000 seeds.
+Writing again came with d16d716f, after release 099a588.
 
-**How it shows.** A live client had 70 unsaved keystrokes on a server that was cut off, and sent them again to others. When the servers met, they sent each other ever larger
-rows of changes of that document. Every sample of the stack was in `merge_copies`.
+**How it showed.** A live client had 70 unsaved keystrokes on a server that was cut off, and sent them again to others. When the servers met, they sent each other ever larger
+rows of changes. Two replicas that heard of one change at a time wrote 53 changes for 4 keystrokes, 266 for 8 and 811 for 12. On real peers, after 300 keyed edits
+on both sides of a cut, each quoting the one before, a server stopped answering.
 
-**Cause.** Each keystroke has copies, and each builds on the one before. A server decides after every arrival, and a copy gains rank once the next keystroke's copy has come.
-So the choices turn while the row arrives, and each turn has the later keystrokes written again. That account is from reading the code. What was measured is the growth: two replicas
-that hear of one change at a time write 53 changes for 4 keystrokes, 266 for 8 and 811 for 12, and the text is then right. In large batches three replicas write 128 for 16.
+**Causes.** Whenever an operation in a row is written again, so is all the rest of the row. Five things made that happen about once for each edit.
 
-**On real peers.** Three servers on a very busy machine, one cut off, and both sides take the same keyed edits of one run, each quoting the one before. With 70 they agreed 3.5 s after the heal.
-With 300 they did not agree after 30 s, and a run at daf5e708 did not finish either. Release 099a588 agreed within a second.
+| Cause | Fix |
+| --- | --- |
+| Each key was decided alone, in the order of the keys' hashes, so the choice changed sides all along the row. | Keys are decided in the row's order, and a copy follows the one beneath it (`retries/edits/rows.rs`). |
+| The part of a row that had arrived could beat a whole row, whose rest was then written again after each arrival. | A row yields to one that is twice as long. Otherwise the one that stands stays, so rows that arrive in turns change places only when they have doubled. |
+| A decision could overtake the changes that it rested on, and its receiver turned it back. | It has the ends of the rows, and the decisions beneath it, among its parents. |
+| A form was looked at in the order of its own arrival, so after what was built on it. | It takes its first form's turn. |
+| A form was made from the last form, which differs between servers. Each server's forms outdated the other's. | It is made from the first form wherever that gives a newer one, so both write the same change. |
 
-**Age.** `retries/` was the same at daf5e708. Writing again came with d16d716f, after release 099a588.
+**Also found.** A form that went after a character, where a withdrawn copy stood already, counted as built on that copy. So it stayed behind when that character was replaced, and
+the end of a row came before its start. `place_of` now gives the character.
 
-**Wrong guess.** The slow links and the power cut, or a pull that repeats.
+**Measured.** Three real servers together write 1,800 changes for 300 edits, 10,982 for 2,000, and 3,906 for 300 with every second one corrected.
+In the engine, a server that hears of one change at a time writes about 4 for each edit of a plain row.
 
-**Tried, and failed.** A copy's rank left out what its own run's later keyed edits had built on it, so that a row would be chosen as one. Heard one at a time, 16 keystrokes still took 1,355 changes.
-Breaking ties by the name of the run's branch, and not of the change, made no difference either, alone or with that. With whole backlogs and either try, 32 keystrokes took 157 changes and 64 took 622. So the growth
-does not come from turning choices alone, and the cause above is at best a part. Neither change was kept.
+**What is left.** Where colleagues have worked in every row and changes arrive singly, each server still writes its own forms, and ends each other's. That took 10 to 25 changes
+for each edit of the row, with 12 edits as with 36. One story in about 30 took over 60. No bound is proved. Copies that edit different places, or of which only one was relied on by a
+take-back, are still decided key by key, and each such key can have the rest of its row written again. A replica still reads all changes since a new copy after each batch.
 
-**Test.** `merging_resent_keystrokes_takes_changes_in_proportion_to_them` in `retract-text`. It uses no network and no clock.
+**Wrong guesses.** The slow links and the power cut, or a pull that repeats. On real peers a live client's plain resend makes no copies, since it names its run and base. Why it did in that seed was not traced.
+
+**Tried, and failed.**
+
+| Try | Result |
+| --- | --- |
+| Leave out of a copy's rank what its own run built on it, or break ties by the name of the run's branch | 16 keystrokes still took 1,355 changes |
+| The longer row always stands | While a client sends each edit to two servers, each sees its own row as the longer. 7 changes an edit against 2. |
+| Compare rows by the logarithm of their length, or always prefer the copy that was written again | More changes, on four and five servers |
+| Date a new form after all forms held | No fewer changes |
+
+**Cost.** No format or rule changes. Decisions in a row have a few more parents, and differ between servers more often. Of two rows that edit the same places, the stranded one can now stay
+where the retry's would have stood. The text is the same. A round of decisions makes one more pass over the changes since the oldest of its copies.
+
+**Tests.** `tests/resent.rs` in `retract-text`, with no network and no clock, and `replica_resent_keys_storm.py`. Old and new were also compared on 12,300 generated rows with deletions,
+corrections, Ctrl-Z and reverts.

@@ -19,8 +19,12 @@ def written():
     total = 0
     for peer in peers:
         link = http.client.HTTPConnection(peer["url"][7:], timeout=120)
-        link.request("GET", "/metrics", headers={"Authorization": "Bearer " + ADMIN})
-        lines = link.getresponse().read().decode().splitlines()
+        try:
+            link.request("GET", "/metrics", headers={"Authorization": "Bearer " + ADMIN})
+            lines = link.getresponse().read().decode().splitlines()
+        except TimeoutError:
+            print(peer.name, "no longer answers")
+            verdict(True)
         total += sum(int(line.split()[1]) for line in lines if line.startswith("retract_changes_written"))
     return total
 
