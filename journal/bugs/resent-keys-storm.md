@@ -1,6 +1,6 @@
 # Merging a row of resent keystrokes wrote a storm of changes
 
-Fixed. Found by the simulator: seed 3716000281, at 97cb35a9 with the simulator's change of 30542bde, ended in "p9 is in a storm of frames". 1 of 1,000 seeds.
+Fixed in the cases that showed it, but not in every order of arrival: see what is left. Found by the simulator: seed 3716000281, at 97cb35a9 with the simulator's change of 30542bde, ended in "p9 is in a storm of frames". 1 of 1,000 seeds.
 Writing again came with d16d716f, after release 099a588.
 
 **How it showed.** A live client had 70 unsaved keystrokes on a server that was cut off, and sent them again to others. When the servers met, they sent each other ever larger
@@ -23,9 +23,18 @@ the end of a row came before its start. `place_of` now gives the character.
 **Measured.** Three real servers together write 1,800 changes for 300 edits, 10,982 for 2,000, and 3,906 for 300 with every second one corrected.
 In the engine, a server that hears of one change at a time writes about 4 for each edit of a plain row.
 
-**What is left.** Where colleagues have worked in every row and changes arrive singly, each server still writes its own forms, and ends each other's. That took 10 to 25 changes
-for each edit of the row, with 12 edits as with 36. One story in about 30 took over 60. No bound is proved. Copies that edit different places, or of which only one was relied on by a
-take-back, are still decided key by key, and each such key can have the rest of its row written again. A replica still reads all changes since a new copy after each batch.
+**What is left.** It takes three or more servers that each decide after every few changes. One that holds only the start of a row can write a part of it again, and all the rest then follows on the others.
+Each server also writes its own forms, and ends the others'. These counts are for one server, in the engine.
+
+| Story | Changes for each edit of the row |
+| --- | --- |
+| Colleagues worked in every row, on three servers | Mostly 10 to 25, with 12 edits as with 36. One story in about 30 took over 60. |
+| A colleague typed between the edits | Mostly 5 to 20, but over 76 in one story of 16 edits. Marked test. |
+| The rows differ in length | 2 with 4 edits and 6 with 16, in batches of up to three. Marked test. |
+| A plain row on four or five servers | Mostly 3 to 7, but over 20 in some stories of 16 edits |
+
+Those stories were cut short, so whether they grow with the square is not known. Copies that edit different places, or of which only one was relied on by a take-back, are still decided key by key.
+A replica still reads all changes since a new copy after each batch, which makes single arrivals slow. Not tried: letting one server write the forms, or waiting for the end of a backlog.
 
 **Wrong guesses.** The slow links and the power cut, or a pull that repeats. On real peers a live client's plain resend makes no copies, since it names its run and base. Why it did in that seed was not traced.
 
@@ -41,5 +50,6 @@ take-back, are still decided key by key, and each such key can have the rest of 
 **Cost.** No format or rule changes. Decisions in a row have a few more parents, and differ between servers more often. Of two rows that edit the same places, the stranded one can now stay
 where the retry's would have stood. The text is the same. A round of decisions makes one more pass over the changes since the oldest of its copies.
 
-**Tests.** `tests/resent.rs` in `retract-text`, with no network and no clock, and `replica_resent_keys_storm.py`. Old and new were also compared on 12,300 generated rows with deletions,
-corrections, Ctrl-Z and reverts.
+**Tests.** `tests/resent.rs` in `retract-text`, with no network and no clock, and `replica_resent_keys_storm.py`. Seed 3716000281 passes with this fix applied to its commit.
+Old and new were also compared on 12,300 generated merges with deletions, corrections, Ctrl-Z and reverts. In three stories, two of them under the old code too, a space showed where two colleagues had deleted letters
+of one word, or the text differed otherwise from the deletions made alone. That was not traced.
