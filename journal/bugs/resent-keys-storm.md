@@ -51,5 +51,6 @@ A replica still reads all changes since a new copy after each batch, which makes
 where the retry's would have stood. The text is the same. A round of decisions makes one more pass over the changes since the oldest of its copies.
 
 **Tests.** `tests/resent.rs` in `retract-text`, with no network and no clock, and `replica_resent_keys_storm.py`. Seed 3716000281 passes with this fix applied to its commit.
-Old and new were also compared on 12,300 generated merges with deletions, corrections, Ctrl-Z and reverts. In three stories, two of them under the old code too, a space showed where two colleagues had deleted letters
-of one word, or the text differed otherwise from the deletions made alone. That was not traced.
+Old and new were also compared on 12,300 generated merges with deletions, corrections, Ctrl-Z and reverts.
+That caught a fault of the fix, in 10 of 12,000 further merges: a form now saw the rest of the row, went before it, and showed a stray space. It now stands beside it, as on one change.
+Test: `a_correction_at_the_end_of_the_shorter_row_leaves_no_space`.

@@ -274,3 +274,20 @@ fn the_end_of_the_longer_row_stays_at_the_end() {
         servers.iter().for_each(|server| assert_eq!(server.document.text(), wanted, "seed {seed}"));
     }
 }
+
+#[test]
+fn a_correction_at_the_end_of_the_shorter_row_leaves_no_space() {
+    let keys = [(8, 0, "A"), (9, 0, "B"), (9, 1, ""), (8, 1, ""), (8, 0, "E")];
+    let mut servers = [3, 5].map(|sent| {
+        let mut side = Server::created("Pay the fee now.");
+        let run = side.begin("ada", sent as u64);
+        for (n, &(at, delete, insert)) in keys[..sent].iter().enumerate() {
+            side.splice(run, Splice { at, delete, insert }, Some(n));
+        }
+        side
+    });
+    let lee = servers[0].begin("lee", 0);
+    servers[0].splice(lee, Splice { at: 8, delete: 1, insert: "" }, None);
+    merge(&mut servers, Network::InTurn(1000), &mut Rng::with_seed(0), 1000);
+    assert_eq!(servers[0].document.text(), "Pay the Efee now.");
+}

@@ -326,7 +326,13 @@ impl Document {
                 let left = self.history.chain(right.chain).origins(right.chain, right.n).left;
                 Origins { left, right: Some(right), ..old.origins }
             }
-            Some(Place::After(left)) => after(self.base(&footing), left),
+            Some(Place::After(left)) => {
+                // Its writer had seen nothing there, so it races what others added, although the base may hold that.
+                let change = |slot: Slot| self.history.change_at(self.history.writer(slot));
+                let found = after(self.base(&footing), left);
+                let right = found.right.filter(|&right| origins.right.is_some() || change(right) == change(left));
+                Origins { right, ..found }
+            }
         };
         let written = self.write_one(&footing, &Operation { origins, effects, ..old }, Some(key), Ok(()));
         written.ok().filter(|written| written.change.is_some())
