@@ -1,6 +1,6 @@
 # A write was refused because the copy that it had waited for filled the disk's queue
 
-Simulator seed 1700000618 at ff927d5 showed it. It was first taken for [an error of the judge](three-slow-seeds.md), and a reviewer of the judges put that judge back.
+Found by the checker of the promises, through simulator seed 1700000618 at ff927d5. It was first taken for [an error of the judge](three-slow-seeds.md), and a reviewer of the judges put that judge back.
 
 **How it showed.** A peer without a copy fetched a document for a write, and after 1,061 ms answered `overloaded`. The usual queue of 64 MiB needs a much larger document for that.
 
