@@ -39,7 +39,7 @@ use crate::catalog::CopyRole;
 use crate::contacts::Reach;
 use crate::links::Link;
 use crate::placement::Epoch;
-use crate::replica::{Answer, Damage};
+use crate::replica::{Answer, Damage, Replica};
 use crate::wire::Stamp;
 use crate::{DocId, Holder, MemberState, Node, PeerId, Time};
 
@@ -281,10 +281,16 @@ impl Node {
     /// A server that is not among the [possible holders](Self::possible_holders) may have a saved change.
     pub(crate) fn may_overlook_a_holder(&self, doc: DocId) -> bool {
         self.docs.get(&doc).is_some_and(|replica| {
-            self.may_overlook_former_homes(Some(doc))
+            (self.may_overlook_former_homes(Some(doc)) || self.has_no_home_for_offers(replica))
                 && !self.is_recent(replica.state.made_ms)
                 && (replica.role == CopyRole::Home || !self.some_home_has_heard_former_homes(doc))
         })
+    }
+
+    /// On a large ring, a former home that nobody thinks of offers its copy to the homes, and a failed disk takes none.
+    fn has_no_home_for_offers(&self, replica: &Replica) -> bool {
+        let has_failed = |home: &PeerId| self.links.open.get(home).is_some_and(|link| link.last_beat.disk_failed);
+        self.ring.is_large() && replica.role != CopyRole::Home && replica.homes().iter().all(has_failed)
     }
 
     /// Other servers in reach that have more of the document, or guests' copies that they have yet to list. The ring

@@ -52,6 +52,28 @@ fn a_machine_whose_disk_has_failed_can_be_drained() {
     assert_eq!(cluster.read("ben", doc).unwrap(), "Pay now please");
 }
 
+/// On a large ring, a former home that the guest does not think of is heard of only through a home that takes its copy.
+#[test]
+fn a_guest_on_a_large_ring_is_in_touch_only_while_some_home_can_take_a_copy() {
+    for (small_cluster, failed, is_in_touch) in [(2, 2, true), (2, 3, false), (64, 3, true)] {
+        let tuning = Tuning { small_cluster, ..Tuning::default() };
+        let mut cluster = Cluster::tuned(&["ada", "ben", "cyd", "dan", "eve"], tuning);
+        let doc = cluster.create("ada", "Pay");
+        cluster.pass(10_000);
+        let homes = cluster.holders(doc);
+        let guest = cluster.names().into_iter().find(|name| !homes.contains(name)).unwrap();
+        homes[..failed].iter().for_each(|home| cluster.peer(home).disk.fail_after(Some(0)));
+        cluster.read(homes[0], doc).unwrap();
+        cluster.append(homes[0], doc, "lawyer", None, " now");
+        cluster.pass(1_000);
+        assert!(homes[..failed].iter().all(|home| cluster.node(home).hindrance() == Some(Hindrance::DiskFailed)));
+        cluster.ask(guest, Need::Open { doc, stale: true }, 3_000).unwrap();
+        let now = cluster.now();
+        let replicas = cluster.node(guest).replicas(now, doc);
+        assert_eq!(replicas.iter().all(|it| it.in_touch), is_in_touch, "{small_cluster} {failed}");
+    }
+}
+
 #[test]
 fn a_server_whose_disk_hangs_sends_its_clients_elsewhere_until_it_answers() {
     let mut cluster = Cluster::of(&TRIO);
