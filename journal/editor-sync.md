@@ -29,9 +29,9 @@ one chain: a version, the frozen requests, then the drafts, each relative to the
 
 ## When the answer comes
 
-The screen shows a prediction, and the peer may have put the edit elsewhere among concurrent ones. The editor tries both
-orders for ties, keeps one if it gives the peer's text, and otherwise diffs the stretches that differ. The text is the
-peer's either way. Only the caret and the unsent letters depend on the guess.
+The screen shows a prediction, and the peer may have put the edit elsewhere among concurrent ones. For each answer the editor tries both
+orders for ties, and keeps one if it gives the peer's text with the edit at the answer's offsets. Otherwise it diffs the stretches
+that differ around those offsets (`crossing.ts`). The text is the peer's either way. Only the caret and the unsent letters depend on the guess.
 
 I expected the browser tests to fail with the diff alone. They passed, because their typists use different letters. The
 diff goes wrong when both type the same letter at one spot: it takes the colleague's `a` of `as` for one's own, and `as and`

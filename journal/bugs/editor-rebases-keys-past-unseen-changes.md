@@ -14,3 +14,23 @@ A number that two people retyped lost its `merged` mark, and a deletion of words
 **Ruled out.** Sparing two people who type at one spot: the later keys would clear the mark that the first one's race had earned.
 
 **Cost.** While one types on in such a word on a slow line, others' edits show only at the next pause or word.
+
+## Second try
+
+A tester of the clients found a regression and two holes, at a round trip of 600 ms.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| Ben wrote `The Buyer pays. ` where Ana typed `The `. Her caret went behind his `The `, and `The Seller ships. Buyer pays. The ` was saved. Release 099a588 did not do this. | The first fix made several answers wait together. The mirror used an answer's offsets only if there was one, and otherwise a diff, which took his word for hers. The first fix had also rewritten the test against this, so that no key waited. | Each answer is matched with its own edit as it arrives (`crossing.ts`). The test has its waiting keys back. |
+| `$2` and ` million` were saved as `$250,000 million`, with no mark. | The space was in flight, and `meets` looked no further than the waiting word. The peer's rules reach over a space. | It also looks at the next word on each side, within the line. |
+| `,000` behind a Ctrl-Z gave `$250,000,000`, with no mark. | After a Ctrl-Z `meets` was not asked at all, so that keys would go after what it restores. | It is asked about others' changes. Only keys at the very place where the Ctrl-Z restores text are still rebased. |
+
+**Tests.** Four more in `web/tests/unseen.test.ts`, which hold the peer's messages back and so need no timing. Scripted ones in `session.test.ts`, and 3,000 seeded races in `mirror.test.ts`.
+Two scripted tests about other things had a waiting key one space from an unseen change. They now have a word or a line end between, and assert the same.
+
+**Failed try.** I first kept whichever order of a tie gave the peer's text. The seeded test showed that equal letters can give that text with one's own in the wrong place, so the offsets must agree too.
+
+**Cost.** On a slow line, others' edits now also wait while one types on beside the word that they changed.
+
+**Open.** Keys at the very place where a Ctrl-Z restores text still go at the newest version, also if someone has just changed that word. At their old base they would land before the restored text
+([editor-8](editor-8-keys-after-undo.md)). The right base is the Ctrl-Z alone, and the editor does not know the text at that version. Test: "open: keys just where a Ctrl-Z restores text…" in `session.test.ts`.

@@ -35,6 +35,51 @@ test("digits that are added to a number do not join the one that a revert brings
   expect(await text()).toContain("The cap is $1,000,000 in all.");
 });
 
+test("a scale word after a space does not join the number that a revert brings back", async () => {
+  const { text } = await race(["$250,000", "$2"], (ana) => ana.place("$2").then(() => ana.type(" million")));
+  expect(await text()).toContain("The cap is $2 million in all.");
+});
+
+test("a scale word after a space is marked if it joins a colleague's number", async () => {
+  const keys = (ana: Tab) => ana.place("$2").then(() => ana.type(" million"));
+  const { doc, rae } = await race(["$250,000", "$2"], keys, ["$2", "$900,000"]);
+  const { check } = await rae.client.get<{ check: { why: string }[] }>(`/docs/${doc}/places`);
+  expect(check.map(({ why }) => why)).toContain("merged");
+});
+
+test("digits that wait behind a Ctrl-Z do not join the number that a revert brings back", async () => {
+  const { text } = await race(["$250,000", "$1,000"], async (ana) => {
+    await ana.press("Control+z");
+    await ana.place("$1,000");
+    await ana.type(",000");
+  });
+  expect(await text()).toContain("The cap is $1,000,000 in all.");
+  expect(await text()).not.toContain("Yes.");
+});
+
+// The peer's order of two racing sentences depends on their runs, so each of the two gets to be the one on the slow line.
+test("the caret stays out of a colleague's sentence that begins with the same word", async () => {
+  const doc = await world.cluster.author("Ines").create("Terms", "First.\nSecond.\n");
+  const tabs = [await world.open("Ana", 0, { doc }, true), await world.open("Ben", 0, { doc }, true)];
+  for (const [index, line] of ["First.\n", "Second.\n"].entries()) {
+    const [slow, quick] = [tabs[index]!, tabs[1 - index]!];
+    for (const tab of tabs) await tab.place(line);
+    slow.network.delayMs = 300;
+    slow.network.hold(true);
+    await quick.paste("The Buyer pays. ");
+    const saved = async () => (await world.cluster.texts(doc, [0]))[0]!.split(line)[1]!.split("Second")[0];
+    await expect.poll(saved).toBe("The Buyer pays. ");
+    await slow.type("The ");
+    slow.network.hold(false);
+    await expect.poll(async () => (await slow.text()).split(line)[1]).toContain("Buyer");
+    await slow.type("Seller ships. ");
+    await expect.poll(saved).toHaveLength("The Buyer pays. The Seller ships. ".length);
+    expect(await saved()).toMatch(/^(The Buyer pays\. The Seller ships\. |The Seller ships\. The Buyer pays\. )$/);
+    slow.network.delayMs = 0;
+    await world.agreeOn((await world.cluster.texts(doc, [0]))[0]!, doc, tabs);
+  }
+});
+
 test("a word that is erased as it is taken back stays away after an undo", async () => {
   const { doc, rae, revert, text } = await race(["is liable", "is never liable"], async (ana) => {
     await ana.place("loss");

@@ -39,6 +39,13 @@ export function toSplices(changes: ChangeSet): Splice[] {
   return splices;
 }
 
+/** Whether changes put text into a stretch, or at one of its ends. */
+export function insertsIn(changes: ChangeSet, from: number, to: number): boolean {
+  let inserts = false;
+  changes.iterChangedRanges((fromA, toA, fromB, toB) => (inserts ||= toB > fromB && fromA <= to && toA >= from));
+  return inserts;
+}
+
 /** The same result as `changes`, without rewriting characters that it deletes and inserts again. */
 export function narrowed(changes: ChangeSet, text: Text): ChangeSet {
   const edits: ChangeSpec[] = [];

@@ -7,12 +7,15 @@
 
 import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import { digestOf, type Patch } from "../api/live";
-import { composeAll, narrowed, replacement, textOf } from "./changes";
+import { composeAll, insertsIn, narrowed, replacement, textOf } from "./changes";
+import { crossed, type Way } from "./crossing";
 import { carry, cuts, endOf, type Follow, fromPatches, hasMoves, type Place } from "./moves";
 
 /** How many versions back an offset from an HTTP reply can be mapped: a few seconds of the busiest document. */
 const TRAIL = 4000;
-const LONGEST_WORD = 64;
+/** The word at a place and the next on its line. The peer's rules reach over a space, as in "$2 million". */
+const [WORDS_BEFORE, WORDS_AFTER] = [/\S*[^\S\n]*\S*$/, /^\S*[^\S\n]*\S*/];
+const LONGEST_WORDS = 64;
 
 interface Step {
   /** Of the version that it led to. */
@@ -29,6 +32,10 @@ function isSurprisingMove({ patches = [], predicted }: Step): boolean {
   return !predicted && hasMoves(patches);
 }
 
+function isUndo({ own, predicted, patches }: Step): boolean {
+  return own && !predicted && patches !== undefined;
+}
+
 function through(steps: readonly Step[], place: Place): Place {
   for (const { patches, changes } of steps)
     place = patches ? carry(place, patches) : { ...place, at: changes.mapPos(place.at, place.side) };
@@ -41,6 +48,8 @@ export class Mirror {
   private ahead: ChangeSet;
   private behind: Step[] = [];
   private trail: Step[] = [];
+  /** What `sent` was at the last answer, the way from that past the first `steps` of `behind`, and what was sent `since`. */
+  private answered!: Way & { text: Text; steps: number; since: ChangeSet };
   /** The stretch of `sent` that the last edit wrote, if it was a single splice. */
   private typed?: { from: number; to: number };
   sent: Text;
@@ -52,6 +61,7 @@ export class Mirror {
   ) {
     this.shown = this.latest = this.sent = text;
     this.ahead = ChangeSet.empty(text.length);
+    this.forgetAnswers();
     if (version) this.trail.push({ digest: digestOf(version), changes: this.ahead, own: false });
   }
 
@@ -81,13 +91,40 @@ export class Mirror {
 
   private advance(step: Step): void {
     this.latest = step.changes.apply(this.latest);
-    if (this.behind.push(step) >= TRAIL)
-      this.behind = [{ digest: step.digest, changes: this.compose(this.behind), own: true }];
+    // An edit that is sent again is answered with no change, and that says nothing of the one in flight.
+    if (step.predicted && !step.changes.empty) this.match(step.changes);
+    if (this.behind.push(step) < TRAIL) return;
+    this.behind = [{ digest: step.digest, changes: this.compose(this.behind), own: true }];
+    this.forgetAnswers();
+  }
+
+  /** Each answer is matched with its own edit, however many the screen is behind. */
+  private match(answer: ChangeSet): void {
+    const [{ text, since }, unseen] = [this.answered, this.unseen()];
+    const { changes, rough } = crossed(text, since, unseen.changes, answer, this.latest);
+    const rest = { text: this.sent, steps: this.behind.length + 1, since: ChangeSet.empty(this.sent.length) };
+    this.answered = { changes, rough: rough || unseen.rough, ...rest };
+  }
+
+  private forgetAnswers(): void {
+    const text = this.shown;
+    this.answered = { changes: ChangeSet.empty(text.length), rough: false, text, steps: 0, since: this.ahead };
+  }
+
+  /** The way from what `sent` was at the last answer to `latest`. */
+  private unseen(): Way {
+    const { changes, rough, steps } = this.answered;
+    const later = this.behind.slice(steps);
+    return {
+      changes: changes.compose(this.compose(later, changes.newLength)),
+      rough: rough || later.some((step) => step.own),
+    };
   }
 
   /** Records a change to `sent` that the peer has not answered. */
   predict(changes: ChangeSet): void {
     this.ahead = this.ahead.compose(changes);
+    this.answered.since = this.answered.since.compose(changes);
     this.sent = changes.apply(this.sent);
     let parts = 0;
     changes.iterChangedRanges((_from, _to, from, to) => (this.typed = parts++ ? undefined : { from, to }));
@@ -109,17 +146,36 @@ export class Mirror {
     return cut;
   }
 
-  /** What the screen has yet to show touches a word that these changes to `sent` touch. */
+  /** Others' changes that the screen has yet to show touch a word that these changes to `sent` touch, or the next. */
   meets(unsent: ChangeSet): boolean {
-    if (unsent.empty || this.behind.every((step) => step.predicted)) return false;
-    const [unseen, { sent }] = [this.correction(), this];
+    if (unsent.empty || this.behind.every((step) => step.predicted || isUndo(step))) return false;
+    const [unseen, { sent }, undoing] = [this.correction(), this, this.behind.some(isUndo)];
+    const isOthers = (step: Step, from: number, to: number) =>
+      !step.predicted && !isUndo(step) && step.changes.touchesRange(from, to) !== false;
     let meets = false;
     unsent.iterChangedRanges((from, to) => {
-      const before = /\S*$/.exec(sent.sliceString(Math.max(0, from - LONGEST_WORD), from))![0];
-      const after = /^\S*/.exec(sent.sliceString(to, to + LONGEST_WORD))![0];
-      meets ||= unseen.touchesRange(from - before.length, to + after.length) !== false;
+      from -= WORDS_BEFORE.exec(sent.sliceString(Math.max(0, from - LONGEST_WORDS), from))![0].length;
+      to += WORDS_AFTER.exec(sent.sliceString(to, to + LONGEST_WORDS))![0].length;
+      meets ||= unseen.touchesRange(from, to) !== false && (!undoing || this.someStep(from, to, isOthers));
     });
     return meets;
+  }
+
+  /** An own Ctrl-Z or redo that the screen has yet to show restores text just where this change to `sent` is. */
+  restoresAt(unsent: ChangeSet): boolean {
+    const restores = (step: Step, from: number, to: number) => isUndo(step) && insertsIn(step.changes, from, to);
+    let found = false;
+    unsent.iterChangedRanges((from, to) => (found ||= this.someStep(from, to, restores)));
+    return found;
+  }
+
+  /** Tests each step of `behind`, with where a stretch of `sent` was just before it. */
+  private someStep(from: number, to: number, test: (step: Step, from: number, to: number) => boolean): boolean {
+    let way = this.ahead.invertedDesc;
+    return this.behind.some((step) => {
+      [from, to, way] = [way.mapPos(from, -1), way.mapPos(to, 1), step.changes];
+      return test(step, from, to);
+    });
   }
 
   /** The way for places in `sent` to the peer's text, if text has moved. Ask just before catching up. */
@@ -163,28 +219,17 @@ export class Mirror {
     if (this.trail.length > 2 * TRAIL) this.trail = this.trail.slice(-TRAIL);
     this.shown = this.sent = text;
     this.ahead = ChangeSet.empty(text.length);
+    this.forgetAnswers();
   }
 
   private correction(): ChangeSet {
-    if (this.isPlain) return this.compose(this.behind);
-    const firstOwn = this.behind.findIndex((step) => step.own);
-    // Usually one edit crossed a few by others, and the peer's result is one of the two ways to break their ties.
-    if (firstOwn === this.behind.length - 1) {
-      const others = this.compose(this.behind.slice(0, -1));
-      // Both ways can give the same text, as when two people type a space. The answer's offsets say whose is whose.
-      const answer = JSON.stringify(this.behind.at(-1)!.changes);
-      const wentSecond = JSON.stringify(this.ahead.map(others)) === answer;
-      for (const othersFirst of [wentSecond, !wentSecond]) {
-        const guess = others.map(this.ahead, othersFirst);
-        if (guess.apply(this.sent).eq(this.latest)) return guess;
-      }
-    }
-    return narrowed(this.ahead.invert(this.shown).compose(this.compose(this.behind)), this.sent);
+    const [{ text, since }, { changes, rough }] = [this.answered, this.unseen()];
+    return since.empty && !rough ? changes : narrowed(since.invert(text).compose(changes), this.sent);
   }
 
-  private compose(steps: readonly Step[]): ChangeSet {
+  private compose(steps: readonly Step[], length = this.shown.length): ChangeSet {
     const sets = steps.map((step) => step.changes);
-    return composeAll(sets, this.shown.length);
+    return composeAll(sets, length);
   }
 
   /** The way from the text at a version to `sent`, if the screen has passed through that version lately. */

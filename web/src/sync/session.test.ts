@@ -149,7 +149,7 @@ test("while one types, others' edits show after the next key or at a pause, and 
 });
 
 test("in a very busy document a key goes at the newest version", async () => {
-  const script = new Script().welcome(" ", "v0");
+  const script = new Script().welcome("\n", "v0");
   await script.type(1, "a");
   script.answer("c1", "v1", { at: 1, insert: "a" });
   for (let edit = 1; edit <= 60; edit++) script.other(`w${edit}`, { at: 0, insert: "X" });
@@ -159,11 +159,11 @@ test("in a very busy document a key goes at the newest version", async () => {
 });
 
 test("a peer's result that no prediction matches replaces the prediction, and unsent typing stays", async () => {
-  const script = new Script().welcome("pay 60 days", "v0");
+  const script = new Script().welcome("pay 60 days net", "v0");
   await script.type(5, "0");
-  await script.type(12, "!");
+  await script.type(16, "!");
   script.other("v1", { at: 4, delete: 2, insert: "thirty" }).answer("c1", "v2", { at: 7, insert: "0" });
-  expect(script.screen.toString()).toBe("pay thi0rty days!");
+  expect(script.screen.toString()).toBe("pay thi0rty days net!");
 });
 
 test("after a failover the unsaved requests go again unchanged, and offline typing follows at its own base", async () => {
@@ -293,9 +293,85 @@ test("typing that its peer lost in a crash is sent afresh, once that peer has as
 test("a colleague's word that starts with the same letter is not mistaken for one's own", async () => {
   const script = new Script().welcome("[]", "v0");
   await script.type(1, "a");
+  await script.type(2, "nd");
   script.other("v1", { at: 1, insert: "as " }).answer("c1", "v2", { at: 4, insert: "a" });
-  await script.type(script.caret, "nd");
-  expect(script.screen.toString()).toBe("[as and]");
+  script.answer("c2", "v3", { at: 5, insert: "nd" });
+  expect([script.screen.toString(), script.caret]).toEqual(["[as and]", 7]);
+});
+
+test.for([
+  ["with no key waiting", ["a"], "as "],
+  ["with keys waiting", ["T", "he "], "The Buyer pays. "],
+] as const)(
+  "a colleague's text that starts with all of one's own is not mistaken for it, %s",
+  async ([, keys, his]) => {
+    const script = new Script().welcome("[]", "v0");
+    script.caret = 1;
+    for (const key of keys) await script.type(script.caret, key);
+    script.other("v1", { at: 1, insert: his });
+    for (const [index, insert] of keys.entries())
+      script.answer(`c${index}`, `w${index}`, { at: 1 + his.length + index, insert });
+    await script.type(script.caret, "nd");
+    expect(script.screen.toString()).toBe(`[${his}${keys.join("")}nd]`);
+  },
+);
+
+test.for([
+  ["before", 4, "c1"],
+  ["after", 10, "c1"],
+  ["two words before", 0, "v2"],
+  ["on the next line", 13, "v2"],
+] as const)("keys that wait behind a space, and an unseen change to a word %s", async ([, at, base]) => {
+  const script = new Script().welcome("cap $2 net\nof tax", "v0");
+  await script.type(6, " ");
+  await script.type(7, "million");
+  script.other("v1", { at, insert: "X" }).answer("c1", "v2", { at: at < 6 ? 7 : 6, insert: " " });
+  expect(script.edit).toMatchObject({ base, splices: [{ insert: "million" }] });
+});
+
+/** Ana makes an edit and presses Ctrl-Z. Before its answer she types, and a colleague's change is held back. */
+async function typeBehindUndo(edit: Required<Splice>, keys: Splice, theirs: Splice, undo: Splice) {
+  const script = new Script().welcome("cap $10 in all, net", "v0");
+  await script.change({ from: edit.at, to: edit.at + edit.delete, insert: edit.insert }, false);
+  script.answer("c1", "v1", edit).session.undo(false);
+  await Promise.resolve();
+  await script.type(keys.at, keys.insert!);
+  const change = { n: script.edit.n + 1, id: "c2", version: "v3", patches: [undo], run: "r", author: "Ana" };
+  return script.other("v2", theirs).hear({ change });
+}
+
+test.for([
+  ["elsewhere", 19],
+  ["in the same word", 7],
+] as const)("keys behind a Ctrl-Z %s keep their base for a colleague's change to their word", async ([, at]) => {
+  const [edit, undo] = [
+    { at, delete: 0, insert: "s" },
+    { at: at + 1, delete: 1 },
+  ];
+  const script = await typeBehindUndo(edit, { at: 7, insert: ",000" }, { at: 5, delete: 2, insert: "250" }, undo);
+  expect(script.edit).toMatchObject({ base: "v1", splices: [{ at: 7, insert: ",000" }] });
+});
+
+test.for([
+  ["far away", 16, 7],
+  ["in the next word", 0, 8],
+] as const)("keys go after what a Ctrl-Z restores, with a colleague's change %s", async ([, theirs, at]) => {
+  const [edit, keys] = [
+    { at: 4, delete: 3, insert: "" },
+    { at: 4, insert: "k" },
+  ];
+  const script = await typeBehindUndo(edit, keys, { at: theirs, insert: "X" }, { at: at - 3, insert: "$10" });
+  expect(script.edit).toMatchObject({ base: "v3", splices: [{ at, insert: "k" }] });
+});
+
+test("open: keys just where a Ctrl-Z restores text are not moved past a colleague's change to their word", async () => {
+  const [edit, theirs] = [
+    { at: 6, delete: 1, insert: "" },
+    { at: 5, delete: 1, insert: "25" },
+  ];
+  const script = await typeBehindUndo(edit, { at: 6, insert: ",000" }, theirs, { at: 7, insert: "0" });
+  expect(script.edit.splices).toMatchObject([{ insert: ",000" }]);
+  stillFails(() => expect(script.edit.base).not.toBe("v3"));
 });
 
 const CLAUSES = "Pay in 30 days.\nGive notice.\n";

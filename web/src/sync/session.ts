@@ -456,7 +456,9 @@ export class Session implements LinkEvents {
     const keepsBase = outbox.mustKeepBase && !(this.undoing && outbox.takesNothing);
     if (outbox.drafts.length && (this.recovering || keepsBase || mirror!.hasMoves)) return true;
     // Rebased, they would pass for a correction of words that their author has not seen.
-    if (this.showing && !this.undoing && mirror!.meets(outbox.unsent(mirror!.sent.length))) return true;
+    const meets = this.showing && mirror!.meets(outbox.unsent(mirror!.sent.length));
+    // At their old base, though, keys would land before what a Ctrl-Z has just restored there.
+    if (meets && !(this.undoing && mirror!.restoresAt(outbox.typing[0]!.changes))) return true;
     // Keys that are typed on into text that a colleague has just cut arrive with their paste.
     const at = this.isTyping && this.showing && !this.reverted && mirror!.lag ? this.history.typingAt : undefined;
     return at !== undefined && mirror!.isCut(outbox.unsent(mirror!.sent.length).invertedDesc.mapPos(at));
