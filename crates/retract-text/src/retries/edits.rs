@@ -205,9 +205,22 @@ impl History {
         if own.is_empty() || !self.counts_once(self.graph.op(copy)) {
             return false;
         }
+        let deletes = |it: Effect| matches!(it, Effect::Delete(slots) if own.range(slots.first()..=slots.last()).next().is_some());
+        let holds_deletion = |target: u32| {
+            let mut found = false;
+            for Ops { chain, start, end } in self.target_ops(&self.targets[target as usize]) {
+                self.chain(chain).each_effect(start..end, |_, effect| found |= deletes(effect));
+            }
+            found
+        };
         let removes = |effect: Effect| match effect {
-            Effect::Delete(slots) => own.range(slots.first()..=slots.last()).next().is_some(),
-            Effect::Level { level, .. } if level % 2 == 0 => false,
+            Effect::Delete(_) => deletes(effect),
+            // An undo or a redo brings a deletion back.
+            Effect::Level { target, level } if level % 2 == 0 => holds_deletion(target),
+            Effect::Op(Link::Release, ctrl_z) => self
+                .effects(ctrl_z)
+                .iter()
+                .any(|it| matches!(*it, Effect::Target(Link::Withdraw, target) if holds_deletion(target))),
             Effect::Level { target, .. } | Effect::Target(Link::Withdraw, target) => {
                 let all = self.target_ops(&self.targets[target as usize]);
                 own.iter().any(|&site| all.iter().any(|ops| ops.covers(self.writer(site).into())))
@@ -222,6 +235,29 @@ impl History {
             });
         });
         is_gone
+    }
+
+    /// Whether a copy is a redo that had not seen a Ctrl-Z which another ends.
+    fn missed_ctrl_z(&self, copy: Lv, other: Lv) -> bool {
+        let Ops { chain, start, .. } = self.change_ops(other);
+        let is_ctrl_z = |op: Op| self.effects(op).iter().any(|it| matches!(it, Effect::Target(Link::Withdraw, _)));
+        let is_missed = |effect: &Effect| match *effect {
+            Effect::Op(Link::Release, op) => is_ctrl_z(op) && !self.graph.reaches(&[copy], self.change_at(op)),
+            _ => false,
+        };
+        self.counts_once(self.graph.op(copy)) && self.effects(Op { chain, seq: start }).iter().any(is_missed)
+    }
+
+    /// Whether a copy joined a run that another had seen taken back.
+    fn joined_reverted_run(&self, copy: Lv, other: Lv) -> bool {
+        let whole = self.find_target(&Target::whole(self.chain(self.graph.op(copy).chain).run));
+        self.counts_once(self.graph.op(copy)) && whole.is_some_and(|target| self.level_seen_by(other, target) % 2 == 1)
+    }
+
+    /// The level of a target when a change was written.
+    pub(super) fn level_seen_by(&self, change: Lv, target: u32) -> u32 {
+        let seen = self.uses(target).levels.iter().filter(|(op, _)| self.graph.reaches(&[change], self.change_at(*op)));
+        seen.map(|&(_, level)| level).max().unwrap_or(0)
     }
 
     /// Whether this replica may add to the run of an operation.
@@ -477,10 +513,12 @@ impl Document {
         let uses = |copy| [&history.reconciling.built_on, &history.reconciling.relied_on].map(|it| it.contains(&copy));
         let most_used = copies.iter().map(|&copy| uses(copy)).max()?;
         let merit = |copy| {
-            let has_place = !copies.iter().any(|&other| other != copy && history.lost_its_place(copy, other));
+            let faults = [History::lost_its_place, History::missed_ctrl_z, History::joined_reverted_run];
+            let yields_to = |other| other != copy && faults.iter().any(|fault| fault(history, copy, other));
+            let is_current = !copies.iter().copied().any(yields_to);
             // What is built on a copy can be written again on another, but what relied on it cannot.
             let is_relied_on = most_used[1] && uses(copy) == most_used;
-            (has_place, is_relied_on, rows.merits.get(&copy).copied(), uses(copy))
+            (is_current, is_relied_on, rows.merits.get(&copy).copied(), uses(copy))
         };
         let mut ranked: Vec<_> = copies.iter().map(|&copy| (self.view().rank(copy, merit(copy)), copy)).collect();
         ranked.sort_unstable();

@@ -75,7 +75,13 @@ impl View<'_> {
 
     /// The stand-ins that are in effect. No revert holds what a reviewer chose to keep.
     fn untied(self, target: &Target, doubled: &[Op]) -> Vec<Ops> {
-        let mut found = self.stand_ins_among(target, doubled);
+        let (history, mut found) = (self.history, self.stand_ins_among(target, doubled));
+        // A copy that was made with the revert in view is new work.
+        if let Some(reverted) = history.find_target(target).filter(|&it| self.level(it) % 2 == 1) {
+            let saw_revert =
+                |copy: Op| history.level_seen_by(history.change_at(copy), reverted) == self.level(reverted);
+            found.retain(|&(op, now)| history.root(op) == history.root(now) || !saw_revert(history.root(now)));
+        }
         found.retain(|&(op, now)| {
             self.standing(now) == Standing::InEffect && (target.own || !(self.is_kept(op) || self.is_kept(now)))
         });

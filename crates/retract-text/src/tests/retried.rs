@@ -86,6 +86,64 @@ fn of_copies_in_one_run_the_one_that_had_seen_more_stands() {
     assert_eq!(healed([stranded, healthy]).text(), "Object within sixty days. Pay within thirty days.");
 }
 
+#[test]
+fn a_retry_stands_whose_first_place_went_by_an_undo_or_a_redo() {
+    for by_redo in [false, true] {
+        let mut healthy = created("Pay within thirty days. Notices go by post.");
+        let [agent, kim, lee] = ["agent", "kim", "lee"].map(|author| healthy.start(author));
+        let cut = healthy.change(kim, "[Pay within thirty days. |]Notices").id;
+        let last = healthy.change(kim, "post.[| Bills fall due after thirty days.]").id;
+        let ctrl_z = OwnUndo { run: kim, base: None, first: cut, last, redo: false, key: None };
+        let revert = (!by_redo).then(|| healthy.take_back(kim));
+        by_redo.then(|| healthy.undo_own(&ctrl_z).unwrap());
+        let mut stranded = healthy.clone();
+        (0..9).for_each(|_| _ = stranded.change(lee, "Notices[|!]"));
+        stranded.quote(agent, "thirty", 6, "sixty", key());
+        match revert {
+            Some(revert) => _ = healthy.bring_back(revert),
+            None => _ = healthy.undo_own(&OwnUndo { redo: true, ..ctrl_z }).unwrap(),
+        }
+        healthy.quote(agent, "thirty", 6, "sixty", key());
+        let wanted = "Notices!!!!!!!!! go by post. Bills fall due after sixty days.";
+        assert_eq!(healed([stranded, healthy]).text(), wanted, "{by_redo}");
+    }
+}
+
+#[test]
+fn a_redo_stands_although_its_first_copy_had_nothing_to_redo() {
+    let mut healthy = created("Pay within thirty days.");
+    let lee = healthy.start("lee");
+    let edit = healthy.change(lee, "[thirty|sixty]").id;
+    let mut stranded = healthy.clone();
+    let later = stranded.open_run(&Signature { time_ms: u32::MAX.into(), ..signed("lee", 7) }, None).unwrap().id.run;
+    let redo = OwnUndo { run: lee, base: None, first: edit, last: edit, redo: true, key: key() };
+    healthy.undo_own(&OwnUndo { redo: false, key: None, ..redo }).unwrap();
+    stranded.undo_own(&OwnUndo { run: later, ..redo }).unwrap();
+    healthy.undo_own(&redo).unwrap();
+    assert_eq!(healed([stranded, healthy]).text(), "Pay within sixty days.");
+}
+
+#[test]
+fn a_retry_stands_although_its_first_copy_joined_a_run_that_had_been_taken_back() {
+    for is_corrected in [false, true] {
+        let mut healthy = created("Pay within thirty days. Notices go by post.");
+        let [old, kim] = ["lee", "kim"].map(|author| healthy.start(author));
+        healthy.change(old, "[thirty|sixty]");
+        let mut stranded = healthy.clone();
+        let revert = healthy.take_back(old);
+        let new = healthy.open_run(&signed("lee", 7), None).unwrap().id.run;
+        stranded.quote(old, " Notices", 0, " Tax is extra.", key());
+        healthy.quote(new, " Notices", 0, " Tax is extra.", key());
+        is_corrected.then(|| stranded.change(kim, "[extra|due]"));
+        let tax = if is_corrected { "due" } else { "extra" };
+        let mut both = healed([stranded, healthy]);
+        assert_eq!(both.text(), format!("Pay within thirty days. Tax is {tax}. Notices go by post."));
+        both.bring_back(revert);
+        let both = healed([both.clone(), both]);
+        assert_eq!(both.text(), format!("Pay within sixty days. Tax is {tax}. Notices go by post."));
+    }
+}
+
 /// Two runs of an agent, a correction in three of their passages, and what has been decided since.
 #[derive(Clone)]
 struct Review {
@@ -266,6 +324,28 @@ mod open {
         healthy.change(kim, "[|Object within thirty days. ]Pay");
         healthy.quote(agent, "thirty", 6, "sixty", key());
         assert!(healed([stranded, healthy]).text().starts_with("Object within sixty"), "the stranded copy stands");
+    }
+
+    #[test]
+    #[should_panic(expected = "the stranded copy stands")]
+    fn a_retry_stands_although_the_cut_off_side_had_retyped_another_of_its_places() {
+        let mut healthy = created("Pay within thirty days. The cap is low. Notices go by post.");
+        let [agent, kim, lee] = ["agent", "kim", "lee"].map(|author| healthy.start(author));
+        let mut stranded = healthy.clone();
+        ["[low|high]", "[high|low]"].repeat(4).into_iter().for_each(|it| _ = stranded.change(lee, it));
+        healthy.change(kim, "[Pay within thirty days. |]The");
+        healthy.change(kim, "[|Bills fall due after thirty days. ]Notices");
+        for side in [&mut stranded, &mut healthy] {
+            let mut splices = [("thirty", "sixty"), ("low", "fair")].map(|(old, insert)| Splice {
+                at: side.text().find(old).unwrap(),
+                delete: old.len(),
+                insert,
+            });
+            splices.sort_by_key(|splice| std::cmp::Reverse(splice.at));
+            side.edit(&Edit { run: agent, base: None, steps: &typed(&splices), unit: Unit::Scalar, key: key() })
+                .unwrap();
+        }
+        assert!(healed([stranded, healthy]).text().contains("after sixty days"), "the stranded copy stands");
     }
 
     #[test]
