@@ -37,5 +37,9 @@ A take-back of whoever joined lists the join among its `lifts`.
 - the two take-backs race, or an earlier release made either.
 - one person made both the revert and the first take-back, and is taken back for a time that holds only the revert.
 
+**A bug that the fix brought,** found by a tester of it. A join makes each such run a revert with two holders, so it inherits [racing take-backs](racing-take-backs.md): each lift writes a level by what its own side sees.
+If the joining sweep's undo races the undo of the checker's sweep, the run shows and no repeat mends it. If it races the checker's sweep, the run stays away until that is resumed. The earlier build passed both.
+A cure would be a replicated rule that counts lifts, and none was tried. The fix stays, since the old bug took plain use, and this takes two reviewers on both sides of a cut. `sweep_undo_races_the_undo_of_its_checker.py` is marked as open.
+
 **Tests.** `sweep_holds_runs_that_others_reverted.py`, `sweep_of_a_second_agent_restores_the_first.py`, `review_second_take_back_restores_the_first_author.py`, and one in `retract-sync/tests/take_backs.rs`.
 The second also requires that the resume and the undo are right.
