@@ -86,3 +86,28 @@ No fix was tried, since each would change how lines are paired or assigned, and 
 | A clause that was put above its heading returns to its section with the change and the new number | The comparison moves the heading, which is shorter. The section's revert takes back that move, and the change counts under the section before. | `review_clause_moved_past_a_heading_keeps_its_change.py` |
 | A clause that was mostly rewritten in place is taken for a new one, and its mirror elsewhere for the old one | Nothing tells that from a move and a new clause in its place | `review_rewritten_clause_is_taken_for_its_mirror.py` |
 | A new paragraph stays after a revert of the item that was moved away from it | Written words count where they are, which is now under another item | `review_paragraph_left_by_a_move_stays.py` |
+
+## Generated runs
+
+Generated runs over paragraphs of eight public contracts, with synthetic numbering: one to three amendments, moves, deletions, new clauses or
+look-alikes, as a whole text or by quote, renumbered or not. Clauses were reverted one at a time, as dry runs. Seeds 0 to 599, 4,002 reverts:
+
+| Build | Right | Refused | Wrong words | Right words, wrong section |
+| --- | --- | --- | --- | --- |
+| daf5e708 | 3,435 | 171 | 380 | 16 |
+| Before the last round of fixes | 3,451 | 329 | 204 | 18 |
+
+Of those that were right at daf5e708, 85 are refused and 4 wrong. Of those that were wrong, 87 are right and 91 refused.
+"Right" includes many clauses whose words did not change. "Wrong" includes changes that no rule can decide: a move with a total rewrite,
+a new clause in a deleted one's place, and a look-alike right beside its renumbered original. So this is no rate for real use.
+
+Causes, from reading the code and the failures. The second and third are confirmed, in [one file](moved-clause-returns-with-its-change.md) [each](renumbered-subclauses-leave-their-clause.md).
+
+- Nothing holds one correspondence between old and present lines. `likeness::find` ranks by wording and gives a line's place two signs.
+  It ignores a kept number, the neighbours, and a move that carried the line.
+- `halves.rs` ties only lines that were deleted and written again. A line that a move carried has no tie to its amendments, so a revert
+  of its old section takes the move alone. It is the same when the comparison moves the heading.
+- `mend_depths` nests a number only under a label that ends in a stop, so a renumbered `1.4.1` seems to fall out of `1.4`. A revert of `1.4`
+  is then refused, or answers `no_match`.
+- `review_renumbered_and_rewritten_clause_stays_away.py` is the same change as a deletion beside an unrelated new clause. To pass it, or to
+  refuse it, would spoil that revert.
