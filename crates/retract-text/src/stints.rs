@@ -10,12 +10,12 @@
 //! | `lapse/RUN/CHANGE/removed/DIGEST` | `0`, and the last changes that the removal had seen. All of these count. |
 //! | `lapse/RUN/CHANGE/revoked/HEARD/DIGEST` | When the token was revoked, and the last changes that a server held when it heard of that. What the first to hear held is trusted, and what any held that heard promptly. `-MS` or `+MS` follows if the clock that dated the run was so far behind or ahead, and the lowest of those counts. |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::anchor::short_digest;
 use crate::change::{Opening, Role};
 use crate::history::{Cuts, History, cut_of};
-use crate::local::{Effect, Op, Ops, RunIx};
+use crate::local::{ChainIx, Effect, Op, Ops, RunIx};
 use crate::{ChangeId, Document, Error, RunId, Signature, TokenId, Version, Why, Written};
 
 const HANDOVER: &str = "handover/";
@@ -107,7 +107,10 @@ impl History {
     }
 
     /// A run's later stints that begin no later than at a number, the last first. They have no operations yet.
-    fn handovers(&self, run: RunIx, until: u32) -> impl Iterator<Item = Stint> {
+    /// With a chain, only those on the way to it.
+    fn handovers(&self, run: RunIx, until: u32, way_to: Option<ChainIx>) -> impl Iterator<Item = Stint> {
+        // Each fork can have a handover, so no change is named twice.
+        let mut named = BTreeMap::new();
         let prefix = self.has_attribute_under(HANDOVER).then(|| format!("{HANDOVER}{}/", self.run(run).id));
         let all = prefix.map(|prefix| self.latest_attributes.range(prefix.clone()..format!("{prefix}{until:010}0")));
         all.into_iter().flatten().rev().filter_map(move |(name, &((_, writer), value))| {
@@ -115,7 +118,13 @@ impl History {
             let seq = parts.next()?.parse().ok()?;
             let chain = match self.run(run).chains[..] {
                 [only] => only,
-                _ => self.find_change(&parts.next()?.parse().ok()?).ok()?.0.chain,
+                ref all => {
+                    let change: ChangeId = parts.next()?.parse().ok()?;
+                    let holder = way_to.map(|chain| self.holder::<true>(chain, seq));
+                    let chains = if holder.is_some() { holder.as_slice() } else { all };
+                    let changes = named.entry((holder, change.seq));
+                    *changes.or_insert_with(|| self.changes_at(chains, change.seq)).get(&change)?
+                }
             };
             let (told, time_ms) =
                 (self.opening(self.find_run(writer).ok()?), self.attributes[value as usize].1.parse().ok()?);
@@ -127,22 +136,44 @@ impl History {
         })
     }
 
-    /// The stint that an operation is in, without its operations.
+    /// The changes that hold a number in these chains.
+    fn changes_at(&self, chains: &[ChainIx], seq: u32) -> BTreeMap<ChangeId, ChainIx> {
+        let holders = chains.iter().filter(|&&chain| self.chain(chain).numbers::<true>().contains(&seq));
+        holders.map(|&chain| (self.id(self.lv(Op { chain, seq })), chain)).collect()
+    }
+
+    /// The stint that an operation is in, without its operations. Costs in proportion to its run's handovers.
     fn stint_at(&self, op: Op) -> Stint {
         let run = self.chain(op.chain).run;
-        let leads_to_it = |stint: &Stint| self.holder::<true>(op.chain, stint.first.seq) == stint.first.chain;
-        self.handovers(run, op.seq).find(leads_to_it).unwrap_or_else(|| self.first_stint(run))
+        self.handovers(run, op.seq, Some(op.chain)).next().unwrap_or_else(|| self.first_stint(run))
+    }
+
+    /// A run's stints in the order of their first operations, without their operations.
+    fn bare_stints(&self, run: RunIx) -> Vec<Stint> {
+        let mut stints: Vec<Stint> = self.handovers(run, u32::MAX, None).chain([self.first_stint(run)]).collect();
+        stints.sort_by_key(|stint| stint.first);
+        stints
+    }
+
+    /// Which of those an operation is in.
+    fn stint_among(&self, stints: &[Stint], op: Op) -> usize {
+        if stints.len() == 1 {
+            return 0;
+        }
+        let fork = |op: &Op| self.prev(Op { seq: self.chain(op.chain).first_seq, ..*op });
+        let in_its_chain = |op: Op| {
+            let first = stints[..stints.partition_point(|it| it.first <= op)].last()?.first;
+            (first.chain == op.chain).then(|| stints.partition_point(|it| it.first < first))
+        };
+        std::iter::successors(Some(op), fork).find_map(in_its_chain).unwrap_or(0)
     }
 
     pub(crate) fn stints(&self, run: RunIx) -> Vec<Stint> {
-        let mut stints: Vec<Stint> = self.handovers(run, u32::MAX).chain([self.first_stint(run)]).collect();
-        stints.sort_by_key(|stint| stint.first);
+        let mut stints = self.bare_stints(run);
         for &chain in &self.run(run).chains {
             let numbers = self.chain(chain).numbers::<true>();
             let before = self.prev(Op { chain, seq: numbers.start });
-            let mut holder = before
-                .map(|op| self.stint_at(op).first)
-                .map_or(0, |first| stints.partition_point(|it| it.first < first));
+            let mut holder = before.map_or(0, |op| self.stint_among(&stints, op));
             let mut start = numbers.start;
             let own = stints.partition_point(|it| it.first.chain < chain)
                 ..stints.partition_point(|it| it.first.chain <= chain);
@@ -242,6 +273,19 @@ impl Document {
     pub fn stints_since(&self, operations: u64, test: impl Fn(&Signature) -> bool) -> Vec<(RunId, Stint)> {
         let (history, graph, mut runs) = (&self.history, &self.history.graph, BTreeSet::new());
         let Some(from) = u32::try_from(operations).ok().filter(|&from| from < graph.len) else { return Vec::new() };
+        // A run's stints are listed once it comes a second time.
+        let mut met = BTreeMap::new();
+        let mut passes = |run, op| match met.get_mut(&run) {
+            _ if !history.has_attribute_under(HANDOVER) => test(&history.run(run).opening.signature),
+            None => {
+                met.insert(run, None);
+                test(&history.stint_at(op).by)
+            }
+            Some(stints) => {
+                let stints = stints.get_or_insert_with(|| history.bare_stints(run));
+                test(&stints[history.stint_among(stints, op)].by)
+            }
+        };
         for segment in &graph.segments[graph.segment_of(from)..] {
             let (op, run) = (graph.op(segment.lv.max(from)), history.chain(segment.chain).run);
             let handed_over = |effect: &Effect| match *effect {
@@ -257,7 +301,7 @@ impl Document {
                     let own = || history.setting(run).map(|_| run);
                     history.effects(op).iter().find_map(handed_over).or_else(own).filter(|_| test(signature))
                 }
-                _ => Some(run).filter(|run| !runs.contains(run) && test(&history.stint_at(op).by)),
+                _ => Some(run).filter(|run| !runs.contains(run) && passes(*run, op)),
             });
         }
         let stints = |run| history.stints(run).into_iter().map(move |stint| (history.run(run).id, stint));
