@@ -238,6 +238,10 @@ impl Node {
             // For the next life's sake. A later life is a twin's, which has shown only its own copies.
             own.marks.shown = own.marks.shown.max(if theirs.life < own.life { theirs.marks.shown } else { 0 });
         }
+        if own.is_laptop() && theirs.marks.shown.max(theirs.marks.doubted) > own.marks.shown {
+            // Servers remember what they have asked of it, but their entries stopped saying so once it had shown that.
+            own.marks.doubted = own.marks.doubted.max(theirs.marks.shown).max(theirs.marks.doubted);
+        }
         if !is_news || is_undecided {
             return self.adopt(Member { marks: Marks { is_known, ..own.marks }, ..own });
         }

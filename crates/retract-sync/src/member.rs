@@ -87,7 +87,8 @@ pub struct Marks {
     pub is_known: bool,
     /// It was given up because no other loss was known, so the order is void if there was one.
     pub is_provisional: bool,
-    /// The number that the laptops in `awaits` and `asks` have to show.
+    /// The number that the laptops in `awaits` and `asks` have to show. A laptop's is one that it has to show again,
+    /// since its folder has forgotten that it did.
     pub doubted: u64,
     pub search: Search,
 }

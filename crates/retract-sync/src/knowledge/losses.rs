@@ -141,7 +141,7 @@ impl Node {
         }
         // Laptops save nothing with each other.
         let loss = if self.own_entry().is_laptop() {
-            self.roster.latest_wanted_of(self.me)
+            self.roster.latest_wanted_of(self.me).max(self.own_entry().marks.doubted)
         } else {
             self.roster.latest_loss_of_any()
         };

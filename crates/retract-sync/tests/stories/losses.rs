@@ -828,3 +828,27 @@ fn a_power_cut_the_moment_after_safe_voids_no_order() {
     cluster.pass(6_000);
     assert!(says_safe(&mut cluster, "ada"));
 }
+
+#[test]
+fn a_laptop_with_a_new_disk_shows_its_copies_again_for_restarts_that_no_entry_tells_of_any_more() {
+    for (first, second) in [("ada", "ada"), ("ada", "ben"), ("ben", "ada"), ("ben", "ben"), ("cyd", "cyd")] {
+        let (mut cluster, doc) = office();
+        cluster.add("tablet", |profile| profile.owner = Some("max".into()));
+        cluster.pass(1_000);
+        cluster.written("tablet", Need::Pin { doc, pinned: true }, 1_000).unwrap();
+        let restart = |cluster: &mut Cluster, name| {
+            cluster.pass(10_000);
+            cluster.power_off(name);
+            cluster.start(name);
+            cluster.pass(10_000);
+        };
+        restart(&mut cluster, first);
+        cluster.power_off("laptop");
+        restart(&mut cluster, second);
+        assert!(says_safe(&mut cluster, "ben"), "{first} {second}");
+        cluster.peer("laptop").config.join = ["ada", "ben", "cyd"].map(String::from).into();
+        cluster.restart_with("laptop", MemoryDisk::default());
+        cluster.pass(10_000);
+        assert!(says_safe(&mut cluster, "ben"), "{first} {second}");
+    }
+}
