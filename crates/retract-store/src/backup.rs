@@ -76,9 +76,7 @@ pub fn backup_with_revocations(
                     out.put(Kind::Moved, doc, &document.save())?;
                 }
             }
-            Err(cause) => copied.problems.push(format!(
-                "{name} cannot be read: {cause}. Other peers have that document now, so remove the file and back up every peer again"
-            )),
+            Err(cause) => copied.problems.push(moved::problem(&name, &cause)),
         }
     }
     let missed = |doc| format!("document {}: it moved to other peers before it was read", files::hex(doc));

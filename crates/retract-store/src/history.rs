@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use retract_text::{Change, Document, Head};
 
-use crate::{Disk, Error, Stored, files, view};
+use crate::files::{self, Name};
+use crate::{Disk, Error, Stored, moved, view};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Verified {
@@ -49,6 +50,9 @@ pub fn verify_with_summaries(disk: &impl Disk, lacks_some: LacksSome) -> Result<
         Ok(())
     })?;
     verified.problems.extend([damage.open, damage.unmet].concat());
+    for name in files::list(disk)?.iter().filter(|name| matches!(name, Name::Moved { .. })) {
+        verified.problems.extend(moved::read(disk, name).err().map(|cause| moved::problem(name, &cause)));
+    }
     Ok(Verified { mended: damage.mended, ..verified })
 }
 

@@ -19,6 +19,13 @@ pub(crate) fn expire(disk: &impl Disk, before_day: u64) -> io::Result<()> {
     files::list(disk)?.into_iter().filter(is_old).try_for_each(|name| job::remove(disk, &name))
 }
 
+/// What to tell the operator if [`read`] fails.
+pub(crate) fn problem(name: &Name, cause: &io::Error) -> String {
+    format!(
+        "{name} cannot be read: {cause}. Other peers have that document now, so remove the file and back up every peer again"
+    )
+}
+
 /// `None` if it has expired meanwhile.
 pub(crate) fn read(disk: &impl Disk, name: &Name) -> io::Result<Option<Stored>> {
     let bytes = match patiently(|| disk.open(&name.to_string())?.read_all()) {

@@ -440,8 +440,10 @@ fn a_backup_holds_a_kept_copy_with_its_later_changes_and_names_one_that_is_damag
     assert_eq!(restored(&[&backed_up(&disk)]).unwrap().version(), replica.document.version());
 
     let name = format!("moved-{}-5", "07".repeat(16));
+    assert!(verify(&disk).unwrap().problems.is_empty());
     disk.tamper(&name, |bytes| bytes[30] ^= 1);
     assert!(backup(&disk, Vec::new()).unwrap().problems[0].starts_with(&name));
+    assert!(verify(&disk).unwrap().problems[0].starts_with(&name));
 }
 
 #[test]
