@@ -41,3 +41,14 @@ and `whatever_is_lost_and_whatever_follows_the_alarm_lasts_until_it_is_ended_and
 **Cost.** Two new messages between servers, and about 25 bytes for good for each ended notice. A false alarm of this kind now outlasts its disk too.
 A home that has only the notice knows no title. It vouches for no list of all documents, but does for a search by title, or one damaged disk would [stop every lookup](lost-import-stops-titles.md). It answers 404 for the document.
 Notices are in no backup.
+
+## Open: the seconds before the alarm
+
+The same tester. For 3 to 4 s after the servers meet damage to every copy, a sweep is `complete` and a list `whole` without the document. `status` already says damaged.
+
+**Cause.** `may_have_lost` counts a loss, but not a copy that is still being mended, whose summary is already cut to what could be applied.
+
+**Not tried.** Counting those copies too. One damaged disk would then make sweeps incomplete and could stop lookups by title while it mends, though the other holders are whole.
+A fix has to delay the answer, or let a sound holder vouch for the document.
+
+**Test.** `operate_sweep_is_complete_before_the_alarm.py`, marked as open.
