@@ -29,3 +29,22 @@ That was so in 4 of 600 histories of the tester's fuzzer, where 10 had differed 
 A first copy whose retry was refused has no twin, and races as any decision does. A laptop shows the old outcome until a server has written.
 
 **Cost.** Up to three small changes for such a pair, and key look-ups in an undo or a report of a document with copies. No format changes.
+
+## What that fix broke or missed
+
+A tester of the core found the first three. The last came from comparing stories with and without their first copies.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| The undo of a take-back or sweep left a run reverted, or did nothing. 099a588 was right. | An earlier revert was undone on the healthy side and still stood on the cut-off one. The first copy "left the run" to it, so the saved retry's level was dropped. | A revert that saw any copy of another has heard of it |
+| A reviewer's take-back that was undone and redone flipped at the heal | The late undo of the stranded lift was never undone in turn, since that seemed to overrule the revert which it had put back | Undoing the undo of a lift overrules nobody |
+| An undo lifted a colleague's earlier revert of the same edits | It raced that revert's first copy, although it had seen the retry | `levels_race` looks at copies in both directions |
+| A run stayed reverted after all who held it were taken back or undone | The first copy's level was left to a cancelled revert, and no lift named it | A cancelled revert is no holder, and lifts name every level written |
+
+**Tests.** `companions/tests.rs` in `retract-sync`, and `user_undo_of_a_retried_take_back_leaves_a_run.py`.
+
+**Measured.** 60,000 random stories of reverts, take-backs and undos, a quarter with the cut-off clock ahead. 539 differed from the story without first copies, and 297 do now. With `is_left_to_others` off, as in 099a588, 611 differed,
+and none of the others differs now. Five stories that the first fix got right are wrong again. Each takes back a reviewer, and has three or more undos and take-backs besides.
+Most of the rest are [these](abandoned-take-back-lifts-a-revert.md).
+
+**Failed tries.** Exempting the copy that `retry_among` picks made 3 of 10,000 worse, where the cut-off clock was ahead. Letting the undo of any lift pass `overrules` made 1 of 60,000 worse.

@@ -7,6 +7,9 @@
 //! They lie in a row in every replica's history, and are never parted: not by the end of a push, a slice or a log record,
 //! nor by a disk that falls behind. So no replica shows a part of the request.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -147,7 +150,9 @@ fn called_off_part(document: &Document) -> Option<(RunId, Signature)> {
 
 /// Whether undoing one of a request's `own` parts would lift another reviewer's revert.
 fn overrules(document: &Document, part: &RevertInfo, own: &[RunId]) -> bool {
-    if document.is_join(part.revert) {
+    // The undo of a lift only puts a step back, and undoing that in turn spares whatever others hold.
+    let undoes_toggle = part.undoes.and_then(|undone| document.revert_info(undone)).is_some_and(|it| it.is_toggle);
+    if document.is_join(part.revert) || (part.is_toggle && undoes_toggle) {
         return false;
     }
     let alongside = InForce::new(document).on_any(&part.runs);

@@ -132,8 +132,9 @@ impl View<'_> {
         self.levels_counted(decision).into_iter().map(given).chain(itself).collect()
     }
 
+    /// With those of an outdated copy, since a [`Wish`] counts them too.
     fn levels_counted(&self, step: RunIx) -> Vec<(u32, u32)> {
-        self.levels_joined(step).unwrap_or_else(|| self.levels_written(step))
+        self.levels_joined(step).unwrap_or_else(|| self.all_levels_written(step))
     }
 
     fn level_of(&self, target: &Target) -> u32 {

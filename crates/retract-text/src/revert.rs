@@ -450,14 +450,19 @@ impl View<'_> {
         if is_revert { Ok(run) } else { Err(Error::UnknownRun(revert)) }
     }
 
-    /// Without those that only an outdated copy of its request wrote.
-    pub(crate) fn levels_written(&self, revert: RunIx) -> Vec<(u32, u32)> {
+    pub(crate) fn all_levels_written(&self, revert: RunIx) -> Vec<(u32, u32)> {
         let mut levels = Vec::new();
         self.history.chain(self.history.opening(revert).chain).each_effect(0..1, |_, effect| {
             if let Effect::Level { target, level } = effect {
                 levels.push((target, level));
             }
         });
+        levels
+    }
+
+    /// Without those that only an outdated copy of its request wrote.
+    pub(crate) fn levels_written(&self, revert: RunIx) -> Vec<(u32, u32)> {
+        let mut levels = self.all_levels_written(revert);
         levels.retain(|&(target, level)| !self.is_left_to_others(self.history.opening(revert), target, level));
         levels
     }

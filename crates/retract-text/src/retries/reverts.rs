@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::change::Role;
 use crate::checkout::{View, overlap};
-use crate::history::History;
+use crate::history::{History, Tally};
 use crate::local::{Effect, Link, Lv, Op, Operation, Ops, Target};
 use crate::review::{chosen_edits, without};
 use crate::{Document, Key, Written};
@@ -73,28 +73,34 @@ impl History {
         self.other_copies(of).any(|copy| self.builds_on(copy, op))
     }
 
-    /// Whether two writes of levels were concurrent, unless a copy of one saw the other, and wrote or saw as high a level.
+    /// Whether two writes of levels were concurrent, unless a copy of one came before or after the other, and wrote or
+    /// saw as high a level.
     pub(crate) fn levels_race(&self, one: (Op, u32), other: (Op, u32)) -> bool {
-        let came_after = |(write, target): (Op, u32), earlier: Op| {
+        let is_ordered = |(write, target): (Op, u32), rival: Op| {
             self.other_copies(write).any(|copy| {
-                copy.chain != earlier.chain
-                    && self.builds_on(copy, earlier)
+                copy.chain != rival.chain
+                    && (self.builds_on(copy, rival) || self.builds_on(rival, copy))
                     && self.level_seen(target, copy) >= self.level_seen(target, write)
             })
         };
-        self.are_concurrent(one.0, other.0) && !came_after(one, other.0) && !came_after(other, one.0)
+        self.are_concurrent(one.0, other.0) && !is_ordered(one, other.0) && !is_ordered(other, one.0)
     }
 }
 
 impl View<'_> {
     /// Whether a revert wrote a level only because it had not heard of others' reverts, which another copy had. That one
-    /// left the run to them, and so does an undo.
+    /// left the run to them, and so does an undo, unless their authors are taken back. To have seen any copy of a revert is
+    /// to have heard of it.
     pub(crate) fn is_left_to_others(self, revert: Op, target: u32, level: u32) -> bool {
         let (history, named) = (self.history, &self.history.targets[target as usize]);
         let left_it = |copy: Op| {
             let seen = Vec::from_iter(history.reverts_in(named).filter(|&(op, _)| history.builds_on(copy, op)));
             let is_holder = |&&(op, holder): &&(Op, u32)| {
-                history.are_concurrent(op, revert) && (self.level(holder) % 2 == 1 || self.level(target) > level)
+                let step = history.chain(op.chain).run;
+                history.are_concurrent(op, revert)
+                    && !history.other_copies(op).any(|it| history.builds_on(revert, it))
+                    && (self.level(holder) % 2 == 1 || self.level(target) > level)
+                    && !Tally::of(history, [step]).is_cancelled(step)
             };
             let mut holders = seen.iter().filter(is_holder).map(|&(_, holder)| holder).peekable();
             history.is_of_reviewer(copy)
