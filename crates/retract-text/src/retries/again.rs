@@ -276,8 +276,18 @@ impl Document {
         let outdated = shown.flatten().filter(|&slot| self.view().fate(history.writer(slot)) != Fate::Stands);
         let mut effects: Vec<Effect> = outdated.map(|slot| Effect::Cover(slot.into())).collect();
         effects.extend(self.carried_over(&said, named));
-        effects.push(Effect::Op(Link::Needs, op));
+        effects.push(Effect::Op(Link::Needs, self.upholding(op, named)));
         (effects.len() > 1).then(|| self.write_apart(op, &[Operation::with(effects)], basis))?
+    }
+
+    /// The operation that says whether a choice stands. One that needs a `replaced` edit has gone with that, so the first
+    /// for its passage answers for it.
+    fn upholding(&self, op: Op, replaced: &[Op]) -> Op {
+        let effects = self.history.effects(op);
+        let has_gone = replaced.iter().any(|&edit| effects.contains(&Effect::Op(Link::Needs, edit)));
+        let original = effects.iter().find(|it| has_gone && matches!(it, Effect::Target(Link::Original, _)));
+        let mut earlier = (0..op.seq).map(|seq| Op { seq, ..op });
+        original.and_then(|link| earlier.find(|&it| self.history.effects(it).contains(link))).unwrap_or(op)
     }
 
     /// Writes an operation again from its first form, unless that cannot give a newer one than `last`. So servers that

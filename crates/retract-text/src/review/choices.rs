@@ -8,10 +8,9 @@ use super::previewed::Previewed;
 use super::rewrite::Rewrite;
 use super::scene::{Scene, Zone};
 use super::survey::{Survey, Traced};
-use super::window::Cell;
 use crate::checkout::{Form, OpSet, Standing, View};
 use crate::history::{History, cut_of};
-use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
+use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Target};
 use crate::rules::gaps::origins_after;
 use crate::{AuthorKind, Choice, Choices, Document, Error, Signature};
 
@@ -159,7 +158,7 @@ impl View<'_> {
                         Some(previewed) => previewed.restoring(survey, passage, &is_unseen),
                         None => survey.restoring(passage, &survey.sides(passage), &|_| false),
                     };
-                    decisions.extend(survey.writing(passage, &rewrite));
+                    decisions.extend(survey.writing(passage, &rewrite, decisions.len()));
                     survey.drop_repairs(passage, repairs);
                 }
                 _ => {}
@@ -279,9 +278,12 @@ impl Survey<'_> {
             .collect()
     }
 
-    /// The operations of a rewrite. They yield to concurrent reviewers who chose otherwise.
-    pub fn writing(&self, passage: &Traced, rewrite: &Rewrite) -> Vec<Decision> {
+    /// The operations of a rewrite. They yield to concurrent reviewers who chose otherwise. So many are `planned`
+    /// for the same change already.
+    pub fn writing(&self, passage: &Traced, rewrite: &Rewrite, planned: usize) -> Vec<Decision> {
         let (view, cells) = (self.scene.view, &self.window(passage).cells);
+        let mut targets = self.edits_by_target(&passage.edits).into_iter();
+        let Some((edits, target)) = targets.next() else { return Vec::new() };
         let mut effects: Vec<Effect> = Vec::new();
         for cell in rewrite.hides.iter().chain(&rewrite.blanks).map(|&cell| &cells[cell]) {
             let is_own = cell.soft || self.touched(cell).is_some_and(|one| one.wrote);
@@ -300,17 +302,8 @@ impl Survey<'_> {
             let left_out = after.take_while(|it| !it.visible && it.slots.overlap(next.slot.into()) == 0);
             effects.extend(left_out.filter(|it| it.form == Form::Ready).map(|it| Effect::Cover(it.slots)));
         }
-        let alike = |&a: &usize, &b: &usize| {
-            let next = Slot { n: cells[a].slot.n + 1, ..cells[a].slot };
-            cells[b].slot == next && cells[a].marks == cells[b].marks && cells[a].like_its_neighbours
-        };
-        for row in rewrite.shows.chunk_by(alike) {
-            let Cell { slot, marks, .. } = cells[row[0]];
-            let mut hiders: Vec<Op> = view.marks().hiders(marks, slot.n).map(|(_, op)| op).collect();
-            hiders.sort_by(|a, b| view.history.by_age(a, b));
-            effects.push(Effect::Keep(Slots { chain: slot.chain, start: slot.n, end: slot.n + row.len() as u32 }));
-            effects.extend(hiders.into_iter().map(Effect::Excuse));
-        }
+        let (shown, bound) = self.showing(passage, &rewrite.shows, planned + view.history.choices(edits.run).len());
+        effects.extend(shown);
         let after = |cell: usize| origins_after(view, Some(cells[cell].slot), false);
         let spaces = rewrite.spaces.iter().filter(|&&cell| rewrite.anew_at(cell).is_none());
         // Two operations at one place would have no sure order, so a value brings its own space.
@@ -320,13 +313,18 @@ impl Survey<'_> {
             Operation { text, origins: after(*cell), ..Operation::with(space) }
         });
         let firm = |&cell: &usize| Operation { text: " ".into(), origins: after(cell), ..Operation::default() };
-        let Some((edits, target)) = self.edits_by_target(&passage.edits).into_iter().next() else { return Vec::new() };
-        let links = vec![(Link::Original, edits), (Link::While, target.clone())];
+        let mut links = vec![(Link::Original, edits), (Link::While, target.clone())];
+        // It is about all the passage's runs, so it goes when any of them comes back.
+        for (_, other) in targets.filter(|(_, it)| !(self.scene.taken && view.is_raised(it))) {
+            let link = (Link::While, other.clone());
+            links.extend((!links.contains(&link)).then_some(link));
+        }
         let operations = [Operation::with(effects)]
             .into_iter()
             .chain(spaces.map(|&cell| Operation::soft_space(after(cell))))
             .chain(rewrite.firm.iter().map(firm))
-            .chain(values);
+            .chain(values)
+            .chain(bound.into_iter().map(Operation::with));
         let ending = Decision::releasing(view, self.dormant(passage, Link::Spares), target);
         operations.map(|operation| Decision { operation, links: links.clone() }).chain(ending).collect()
     }

@@ -34,6 +34,7 @@ mod reordering;
 mod repairs;
 mod repeats;
 mod report;
+mod returning;
 mod rewrite;
 mod scene;
 mod sections;

@@ -158,8 +158,8 @@ impl Document {
         let history = &mut self.history;
         let operation = Operation::with(places.iter().map(|place| Effect::Settles(history.log(place, action.name()))));
         // What it did to the text goes with the revert, and then the place is open again.
-        let conditions = decisions.iter().flat_map(|it| &it.links).filter(|(link, _)| *link == Link::While);
-        let first = Decision { operation, links: conditions.take(1).cloned().collect() };
+        let conditions = decisions.iter().take(1).flat_map(|it| &it.links).filter(|(link, _)| *link == Link::While);
+        let first = Decision { operation, links: conditions.cloned().collect() };
         let operations: Vec<_> = [first].into_iter().chain(decisions).map(|it| it.intern(history)).collect();
         self.open(Role::Settle, signature, &operations, key)
     }
@@ -283,12 +283,12 @@ impl Findings<'_> {
             }
             Action::Restore => {
                 let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell: &Cell| left.wrote(cell.slot));
-                survey.writing(passage, &rewrite)
+                survey.writing(passage, &rewrite, 0)
             }
             Action::Remove | Action::Leave => {
                 let places: Vec<_> = self.kept.iter().filter(|it| plan.places.contains(&it.id)).collect();
                 let rewrite = self.removal(passage, &survey.sides(passage), &places, &left);
-                if rewrite.is_empty() { Vec::new() } else { survey.writing(passage, &rewrite) }
+                if rewrite.is_empty() { Vec::new() } else { survey.writing(passage, &rewrite, 0) }
             }
         };
         Ok(())

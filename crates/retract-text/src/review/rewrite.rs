@@ -226,6 +226,16 @@ impl Survey<'_> {
         let letters: FxHashSet<u32> = parted.clone().flat_map(|value| &base.cells[value.clone()]).copied().collect();
         let anew = parted.map(|it| (base.cells_of(it).end - 1, base.chars[it.clone()].iter().collect())).collect();
         let is_left = |index: usize| sides.spares(index) || leave(&window.cells[index]);
+        let then = self.scene.lens(When::Base(passage.first.clone(), &self.scene.scope));
+        // Old text whose deletion its author has withdrawn since is nobody's correction.
+        let is_back = |index: usize| {
+            let (view, cell) = (self.scene.view, &window.cells[index]);
+            let acts = |kind, op| view.standing(op) != Standing::Withdrawn && then.acts(kind, op);
+            !cell.soft
+                && !base.has(index)
+                && then.standing(cell.writer) == Standing::InEffect
+                && view.marks().shows(cell.marks, cell.slot.n, true, acts)
+        };
         for index in passage.reach.clone().filter(|index| !frozen.contains(index)) {
             let cell = &window.cells[index];
             let shown = [&lens, &standing].map(|lens| lens.shows(cell));
@@ -244,12 +254,11 @@ impl Survey<'_> {
                 // What its own author has withdrawn since is not the reviewer's to bring back.
                 (true, _) => shows.extend((lens.standing(cell.writer) != Standing::Withdrawn).then_some(index)),
                 _ if cell.soft && !lens.keeps(cell) => hides.extend(parts_old_word().then_some(index)),
-                _ => hides.extend((!is_left(index)).then_some(index)),
+                _ => hides.extend((!is_left(index) && !is_back(index)).then_some(index)),
             }
         }
         let shown = |_, cell: &Cell| standing.shows(cell).then(|| !cell.soft || standing.keeps(cell));
         let is_apart = |cell: &u32| apart.contains_key(&(*cell as usize));
-        let then = self.scene.lens(When::Base(passage.first.clone(), &self.scene.scope));
         let stood = |pair: &[u32]| {
             // Old text that a later move has brought together never touched.
             let is_as_arranged =
@@ -263,6 +272,7 @@ impl Survey<'_> {
             let is_frozen = pair.iter().all(|&cell| frozen.contains(&(cell as usize))) && sides.without.has_pair(pair);
             is_beyond
                 || is_frozen
+                || (sides.without.has_pair(pair) && pair.iter().any(|&cell| is_back(cell as usize)))
                 || !window.takes_space([pair[0], pair[1]])
                 || with.has_pair(pair)
                 || ((base.has_pair(pair) || as_edited()) && is_as_arranged())
