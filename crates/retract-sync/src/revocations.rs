@@ -17,6 +17,8 @@ const MAX_REVOCATIONS: usize = 200_000;
 const MAX_REVOCATION_BYTES: usize = 200;
 /// The first repeat of a question, in case it was lost. Later ones back off, since the answer may be large.
 const REPEAT_MS: u64 = 250;
+/// How many servers beyond its neighbours a returning one tries, since a whole large cluster may start at once.
+const MAX_STRANGERS: usize = 64;
 
 /// A question to a server that has yet to answer.
 struct Question {
@@ -38,6 +40,8 @@ pub(crate) struct Revocations {
     questions: BTreeMap<PeerId, Question>,
     /// From a start or a sleep until the neighbours have been heard: since when, and who has answered.
     returning: Option<(u64, BTreeSet<PeerId>)>,
+    /// The other servers that it has tried, once no neighbour was in reach.
+    strangers: Option<Vec<PeerId>>,
     /// It has slept or changed its ID, so what it knows of its links says nothing of who is in reach.
     is_relinking: bool,
     /// Laptops whose links wait for that.
@@ -130,16 +134,36 @@ impl Node {
     /// Whether tokens can be judged now: no server in reach may have a revocation to tell of. That comes about by itself.
     pub fn is_briefed(&mut self, now: Time) -> bool {
         self.enter(now);
-        if self.gossip.revocations.returning.as_ref().is_some_and(|(since_ms, heard)| self.has_heard(*since_ms, heard))
-        {
+        if self.has_heard_all() && !self.try_strangers() {
             self.gossip.revocations.returning = None;
         }
         let Revocations { returning, questions, .. } = &self.gossip.revocations;
         returning.is_none() && !questions.iter().any(|(peer, it)| it.has_more && self.reach(*peer) == Reach::InTouch)
     }
 
+    /// On a large ring a partition can leave a server among others that it has no reason to dial. Says whether it dials any.
+    fn try_strangers(&mut self) -> bool {
+        let Revocations { returning, strangers, .. } = &self.gossip.revocations;
+        let is_alone = returning.as_ref().is_some_and(|(_, heard)| heard.is_empty());
+        if !is_alone || strangers.is_some() || !self.gossip.joined || self.own_entry().is_laptop() {
+            return false;
+        }
+        let (neighbours, office) = (self.neighbours(), &self.profile().office);
+        let is_stranger = |it: &&Member| !it.is_laptop() && it.id() != self.me && !neighbours.contains(&it.id());
+        let mut others = Vec::from_iter(self.members().filter(is_stranger));
+        // Its own office is the likeliest to be in reach.
+        others.sort_by_key(|it| (it.profile.office != *office, it.id().0 ^ self.me.0));
+        let strangers = Vec::from_iter(others.into_iter().take(MAX_STRANGERS).map(Member::id));
+        strangers.iter().for_each(|peer| self.want(*peer));
+        !self.gossip.revocations.strangers.insert(strangers).is_empty()
+    }
+
+    fn has_heard_all(&self) -> bool {
+        self.gossip.revocations.returning.as_ref().is_some_and(|(since_ms, heard)| self.has_heard(*since_ms, heard))
+    }
+
     fn has_heard(&self, since_ms: u64, heard: &BTreeSet<PeerId>) -> bool {
-        let Revocations { is_relinking, questions, .. } = &self.gossip.revocations;
+        let Revocations { is_relinking, questions, strangers, .. } = &self.gossip.revocations;
         let is_early = self.now.steady_ms - since_ms < self.tuning.patience_ms;
         if heard.is_empty() && self.may_be_far_away(since_ms) {
             return false;
@@ -159,7 +183,8 @@ impl Node {
             let is_out = self.reach(peer) == Reach::Unreachable && !(*is_relinking && is_early);
             is_out || self.member(peer).is_some_and(Member::is_laptop)
         };
-        let mut asked = self.neighbours().into_iter().chain(questions.keys().copied());
+        let mut asked =
+            self.neighbours().into_iter().chain(questions.keys().chain(strangers.iter().flatten()).copied());
         asked.all(|peer| heard.contains(&peer) || is_excused(peer))
     }
 
@@ -171,6 +196,7 @@ impl Node {
 
     pub(crate) fn start_briefing(&mut self) {
         self.gossip.revocations.returning = Some((self.now.steady_ms, BTreeSet::new()));
+        self.gossip.revocations.strangers = None;
     }
 
     pub(crate) fn restart_briefing(&mut self) {

@@ -8,10 +8,10 @@ use retract_sync::{DocId, Tuning};
 use serde_json::{Value, json};
 
 use super::claims::cut_off;
-use super::{add_machine, pass, play, setup, terms};
+use super::{add_machine, pass, play, play_on, setup, terms};
 use crate::calls::{Client, Request, name};
 use crate::tasks::Sim;
-use crate::world::MS;
+use crate::world::{MS, SECOND};
 
 async fn revoke(sim: &Sim, peer: usize, bearer: &Client) {
     let revoke = Request::post("/v1/tokens/revoke", json!({"token": bearer.claims.id}));
@@ -397,5 +397,23 @@ fn a_new_document_is_not_marked_if_it_came_before_the_revocation_and_the_cut() {
         cut_off(sim, &[2], -1);
         pass(sim, 15).await;
         assert_eq!(marks(ada, doc).await, []);
+    });
+}
+
+#[test]
+fn a_server_that_returns_to_a_large_ring_and_reaches_no_neighbour_asks_the_others_what_is_revoked() {
+    let large = setup(Tuning { small_cluster: 2, ..Tuning::default() }, Options::default());
+    play_on(14, large, async |sim, _| {
+        for witness in 0..13 {
+            pass(sim, 15).await;
+            let eve = Client::new(sim, &format!("eve{witness}"), Kind::Person);
+            sim.world().stop(13, false);
+            revoke(sim, witness, &eve).await;
+            cut_off(sim, &[witness, 13], 1);
+            sim.world().start(13);
+            let me = eve.ask::<Value>(13, &Request::get("/v1/me"), Some(5 * SECOND)).await.result;
+            assert!(format!("{me:?}").contains("revoked"), "beside p{witness}: {me:?}");
+            cut_off(sim, &[witness, 13], -1);
+        }
     });
 }
