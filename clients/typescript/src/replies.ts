@@ -288,6 +288,10 @@ export interface PeerStatus {
   doubt: PeerDoubt | null;
   draining: boolean;
   /**
+   * It stays the same when the peer's folder runs under another name.
+   */
+  id?: string;
+  /**
    * How long its oldest unsaved edit has waited, or it has known of a change that it lacks.
    */
   lag_ms: number;
@@ -385,6 +389,10 @@ export interface Draining {
    * A server among them did not answer, and was removed at once. What only it held is lost unless it returns.
    */
   given_up: boolean;
+  /**
+   * The `id` of each in the cluster's status, which lists it until it has left.
+   */
+  ids?: string[];
   peers: string[];
 }
 export interface EditReply {

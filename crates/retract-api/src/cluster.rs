@@ -74,9 +74,14 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
-    /// Whether the machine or peer of this name is out of the cluster. A peer in doubt may just not have heard of it.
-    pub fn has_left(&self, name: &str) -> bool {
-        self.peers.iter().all(|peer| peer.doubt.is_none() && peer.machine != name && peer.peer != name)
+    /// What is left of the machine or peer of this name, whose drain has named these `ids`.
+    pub fn remains_of(&self, name: &str, ids: &[String]) -> Vec<&PeerStatus> {
+        self.peers.iter().filter(|peer| peer.machine == name || peer.peer == name || ids.contains(&peer.id)).collect()
+    }
+
+    /// Whether all of that is out of the cluster. A peer in doubt may just not have heard of it.
+    pub fn has_left(&self, name: &str, ids: &[String]) -> bool {
+        self.remains_of(name, ids).is_empty() && self.peers.iter().all(|peer| peer.doubt.is_none())
     }
 }
 
@@ -92,6 +97,9 @@ pub struct Twin {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct PeerStatus {
+    /// It stays the same when the peer's folder runs under another name.
+    #[serde(default)]
+    pub id: String,
     pub peer: String,
     pub machine: String,
     pub office: String,
@@ -198,6 +206,9 @@ pub struct Drain {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Draining {
     pub peers: Vec<String>,
+    /// The `id` of each in the cluster's status, which lists it until it has left.
+    #[serde(default)]
+    pub ids: Vec<String>,
     /// A server among them did not answer, and was removed at once. What only it held is lost unless it returns.
     #[serde(default)]
     #[schema(required = true)]

@@ -89,6 +89,7 @@ fn peer_status(member: &Member, status: Option<&Status>, doubt: Option<Doubt>) -
     let profile = member.profile.clone();
     let figure = |of: fn(&Status) -> u64| status.map_or(0, of);
     PeerStatus {
+        id: member.id().to_string(),
         peer: profile.name,
         machine: profile.machine,
         office: profile.office,

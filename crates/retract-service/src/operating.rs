@@ -57,7 +57,8 @@ pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) 
         return Err(Failure::new(Code::NotFound, "no member is on a machine of that name"));
     }
     let given_up = members.iter().any(|member| member.is_given_up() && !member.is_laptop());
-    Reply::ok(Draining { peers: members.into_iter().map(|member| member.profile.name).collect(), given_up })
+    let ids = members.iter().map(|member| member.id().to_string()).collect();
+    Reply::ok(Draining { peers: members.into_iter().map(|member| member.profile.name).collect(), ids, given_up })
 }
 
 /// A laptop's own alarm is for its owner to end, on that laptop.

@@ -156,6 +156,7 @@ class PeerStatus:
     refused: int
     disk_failure: str | None
     doubt: PeerDoubt | None
+    id: str | None
 
 
 @dataclass(frozen=True)
@@ -245,6 +246,7 @@ class DocList:
 class Draining:
     peers: list[str]
     given_up: bool
+    ids: list[str]
 
 
 @dataclass(frozen=True)

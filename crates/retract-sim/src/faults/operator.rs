@@ -162,7 +162,8 @@ impl Nemesis {
         let draining: Draining = self.admin().ask(asked, &drain, Some(3 * SECOND)).await.result.ok()?;
         // The command then says to keep the disk.
         (!draining.given_up).then_some(())?;
-        let (by, sent_us) = self.await_status(asked, |status| status.has_left(&machine_name(old))).await?;
+        let (by, sent_us) =
+            self.await_status(asked, |status| status.has_left(&machine_name(old), &draining.ids)).await?;
         self.sim.world().judge_drain(by, old, sent_us);
         // Another fault may have given it an empty disk, which makes it a new member.
         let is_free = !self.taken.borrow().contains(&old) && !self.is_free_server(old);

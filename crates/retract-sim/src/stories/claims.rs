@@ -254,7 +254,7 @@ fn a_peer_that_has_not_joined_does_not_speak_for_the_cluster() {
         replace_disk(sim, 1);
         let questions = [status(), sweep(), Request::get("/v1/docs"), Request::get("/v1/health")];
         pester(admin, 1, &[&questions[..], &reads(docs)].concat()).await;
-        assert!(!admin.require::<ClusterStatus>(1, &status()).await.unwrap().has_left("m0"));
+        assert!(!admin.require::<ClusterStatus>(1, &status()).await.unwrap().has_left("m0", &[]));
         cut_off(sim, &[1], -1);
     });
 }

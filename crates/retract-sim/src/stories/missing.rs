@@ -7,6 +7,7 @@ use retract_sync::{DocId, Tuning};
 use serde_json::json;
 
 use super::claims::cut_off;
+use super::twins::start_twin;
 use super::{TERMS, add_machine, pass, play, play_on, setup, terms, texts};
 use crate::calls::{Client, Request};
 use crate::evidence::{await_copies, expect_certainty, give_up_dead_founder, give_up_what_a_twin_left};
@@ -25,13 +26,9 @@ fn a_new_disk_beside_what_a_twin_left_is_a_new_server_and_ends_with_every_docume
             docs.push(terms(ada).await.0);
         }
         assert!(!give_up_what_a_twin_left(sim).await);
-        {
-            let mut world = sim.world();
-            world.stop(0, true);
-            let twin = world.add_peer(&usual(), 0, &[1, 2], |profile| profile.machine = "m0-copy".into());
-            (world.peers[twin].disk, world.peers[twin].is_twin) = (world.peers[0].disk.durable_copy(), true);
-            world.start(twin);
-        }
+        sim.world().stop(0, true);
+        let copy = sim.world().peers[0].disk.durable_copy();
+        start_twin(sim, copy);
         pass(sim, 3).await;
         assert!(sim.world().may_destroy(0));
         sim.world().stop(3, true);

@@ -8,6 +8,7 @@ mod paging;
 mod revoking;
 mod service;
 mod sweeps;
+mod twins;
 
 use fastrand::Rng;
 use retract_api::{Doc, DocCreated};

@@ -56,9 +56,8 @@ impl Drain {
         let mut shown = None;
         loop {
             let status = client.status().await?;
-            let is_named = |peer: &&api::PeerStatus| [&peer.machine, &peer.peer].contains(&&self.machine);
-            let remaining: Vec<_> = status.peers.iter().filter(is_named).collect();
-            if status.has_left(&self.machine) {
+            let remaining = status.remains_of(&self.machine, &draining.ids);
+            if status.has_left(&self.machine, &draining.ids) {
                 say!("{machine} has left the cluster, and can be switched off.");
                 if status.short_of_copies > 0 {
                     say!("Still short of copies: {}. See `retract status`.", count(status.short_of_copies, "document"));
