@@ -34,3 +34,7 @@ Two scripted tests about other things had a waiting key one space from an unseen
 
 **Open.** Keys at the very place where a Ctrl-Z restores text still go at the newest version, also if someone has just changed that word. At their old base they would land before the restored text
 ([editor-8](editor-8-keys-after-undo.md)). The right base is the Ctrl-Z alone, and the editor does not know the text at that version. Test: "open: keys just where a Ctrl-Z restores text…" in `session.test.ts`.
+
+**A bug that matching answers brought,** found by a tester of that fix. After a failover, the answer to a resent key was matched with the key in flight, if the two were the same letter.
+The caret went back, and `the cat now.` was saved as `t now.he cat`. The fix had assumed that a resent edit is answered with no change, which is false at a peer that never had it.
+The session now tells the mirror which answers are to resent edits. Test, seen to fail first: "after a failover the key in flight is not mistaken…" in `session.test.ts`.

@@ -41,5 +41,8 @@ A take-back of whoever joined lists the join among its `lifts`.
 If the joining sweep's undo races the undo of the checker's sweep, the run shows and no repeat mends it. If it races the checker's sweep, the run stays away until that is resumed. The earlier build passed both.
 A cure would be a replicated rule that counts lifts, and none was tried. The fix stays, since the old bug took plain use, and this takes two reviewers on both sides of a cut. `sweep_undo_races_the_undo_of_its_checker.py` is marked as open.
 
+**Another, fixed,** found by the same tester. An `original` that had been undone and redone went on hiding a lawyer's word after its author was taken back. The join yielded only to a choice of its own level or above,
+and the redo revives one of a lower level. It now yields to any choice of a cancelled revert, but an agent's `keep`. So the run also returns if that choice had been released since. Test: `sweep_keeps_a_redone_choice_of_its_author.py`.
+
 **Tests.** `sweep_holds_runs_that_others_reverted.py`, `sweep_of_a_second_agent_restores_the_first.py`, `review_second_take_back_restores_the_first_author.py`, and one in `retract-sync/tests/take_backs.rs`.
 The second also requires that the resume and the undo are right.

@@ -79,13 +79,14 @@ impl History {
     }
 
     /// Whether holding a target at a level would leave in force what a cancelled revert chose. An `original` would go on
-    /// hiding others' words. The take-back that joined has dealt with an agent's `keep` at that level.
+    /// hiding others' words, also one of a lower level, since a redo revives it. The take-back that joined has dealt with an
+    /// agent's `keep` up to that level.
     pub(crate) fn has_choices_of(&self, target: &Target, level: u32, is_cancelled: impl Fn(RunIx) -> bool) -> bool {
         self.choices(target.run).iter().any(|&choice| {
             let step = self.chain(choice.chain).run;
             let is_agents_keep = self.run(step).opening.signature.kind == AuthorKind::Agent
                 && matches!(chosen_edits(self, choice), Some((Link::Spares, _)));
-            let least = level.saturating_add(u32::from(is_agents_keep));
+            let least = if is_agents_keep { level.saturating_add(1) } else { 0 };
             let writes = self.find_target(target).into_iter().flat_map(|target| &self.uses(target).levels);
             is_cancelled(step) && writes.into_iter().any(|(op, its)| op.chain == choice.chain && *its >= least)
         })

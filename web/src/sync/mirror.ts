@@ -17,6 +17,8 @@ const TRAIL = 4000;
 const [WORDS_BEFORE, WORDS_AFTER] = [/\S*[^\S\n]*\S*$/, /^\S*[^\S\n]*\S*/];
 const LONGEST_WORDS = 64;
 
+type Answers = "edit" | "resent edit" | "undo";
+
 interface Step {
   /** Of the version that it led to. */
   digest: number;
@@ -26,6 +28,8 @@ interface Step {
   patches?: readonly Patch[];
   /** It answers an edit that the screen has shown. */
   predicted?: boolean;
+  /** That edit had been answered before, so this says nothing of the one in flight. */
+  resent?: boolean;
 }
 
 function isSurprisingMove({ patches = [], predicted }: Step): boolean {
@@ -76,10 +80,11 @@ export class Mirror {
   }
 
   /** The peer may give a digest alone, but never for the last change before another message or a frame's end. */
-  patch(patches: readonly Patch[], name: { version?: string; digest?: number }, answers?: "edit" | "undo"): void {
+  patch(patches: readonly Patch[], name: { version?: string; digest?: number }, answers?: Answers): void {
     this.version = name.version;
     const [digest, changes] = [name.digest ?? digestOf(name.version!), fromPatches(patches, this.latest)];
-    this.advance({ digest, changes, patches, own: answers !== undefined, predicted: answers === "edit" });
+    const [own, resent] = [answers !== undefined, answers === "resent edit"];
+    this.advance({ digest, changes, patches, own, predicted: resent || answers === "edit", resent });
   }
 
   /** For a peer that cannot say how its text came from the mirror's. Catching up will compare the two. */
@@ -91,8 +96,8 @@ export class Mirror {
 
   private advance(step: Step): void {
     this.latest = step.changes.apply(this.latest);
-    // An edit that is sent again is answered with no change, and that says nothing of the one in flight.
-    if (step.predicted && !step.changes.empty) this.match(step.changes);
+    // An edit that the peer had already is answered with no change.
+    if (step.predicted && !step.resent && !step.changes.empty) this.match(step.changes);
     if (this.behind.push(step) < TRAIL) return;
     this.behind = [{ digest: step.digest, changes: this.compose(this.behind), own: true }];
     this.forgetAnswers();

@@ -85,6 +85,23 @@ test("after a failover the unsaved requests go again unchanged, and offline typi
   expect(script.hear({ saved: { n: 3 } }).outbox.isEmpty).toBe(true);
 });
 
+test("after a failover the key in flight is not mistaken for an equal one that goes again before it", async () => {
+  const script = new Script().welcome("[]", "v0");
+  const keys = [..."that"].map((insert, index) => ({ at: index + 1, insert }));
+  for (const { at, insert } of keys) {
+    await script.type(at, insert);
+    if (at < keys.length) script.answer(`c${at}`, `v${at}`, { at, insert });
+  }
+  script.session.lost();
+  script.sent.length = 0;
+  script.welcome("[]", "v0", "second");
+  for (const [index, key] of keys.entries()) {
+    const { n } = script.sent.filter((message) => "edit" in message)[index]!.edit;
+    script.hear({ change: { n, id: `c${key.at}`, version: `v${key.at}`, patches: [key], run: "r", author: "Ana" } });
+  }
+  expect([script.screen.toString(), script.caret]).toEqual(["[that]", 5]);
+});
+
 test("a stored outbox is replayed without the document's text", async () => {
   const before = new Script().welcome("x", "v0");
   await before.type(1, "a");

@@ -304,7 +304,8 @@ export class Session implements LinkEvents {
 
   private change({ n, id, patches, adjusted, ...name }: Change): void {
     const request = this.answered(n);
-    this.mirror!.patch(patches, name, request && ("redo" in request.body ? "undo" : "edit"));
+    const edit = request?.answered ? "resent edit" : "edit";
+    this.mirror!.patch(patches, name, request && ("redo" in request.body ? "undo" : edit));
     if (!request) return;
     this.undoing ||= "redo" in request.body && !request.answered;
     this.outbox.answer(request, id!, adjusted);
