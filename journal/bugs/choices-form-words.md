@@ -1,6 +1,6 @@
 # A choice or a settlement can form a word
 
-Fixed for sentences that `original` joined. Open for `keep`. Found by the judge of generated drafting, with `choices`, `settling` and `reviewers`. [testing.md](../../docs/testing.md#generated-drafting) has the count.
+Fixed for sentences that `original` joined. Open for `keep`, and for a space that the fix leaves. Found by the judge of generated drafting, with `choices`, `settling` and `reviewers`. [testing.md](../../docs/testing.md#generated-drafting) has the count.
 
 **How it shows.** `original` gave `455.Change`, and the settlement `keep` gives `Safety -except`. The preview shows the same text.
 
@@ -9,6 +9,10 @@ Fixed for sentences that `original` joined. Open for `keep`. Found by the judge 
 **Fix.** There it now writes a plain space, which goes with the choice (`Rewrite::parting_rows`). It hides nothing. `original` can still join a value to a word that is no whole sentence, as in `8.8%31.5%`, seed 77001108.
 
 **Compared** on 3,200 new stories with every ingredient, from seeds 77,000,000 and 88,000,000. Three formed words went, and no count rose.
+
+**The fix can leave a space.** A tester of it found that the space stays when the spared sentence is reverted later, since it goes only with the choice.
+`Incur 246. Defect 717. Tail` becomes `Incur 246.  Tail`, or the line ends in a space. All 92 such stories among 500 showed it. No other text differed, and undo and redo are exact.
+Before the fix they had no extra space, but showed `246.Defect`, so the fix stays. No repair was tried. `review_original_leaves_its_space.py` is marked as open.
 
 **Cause of the second,** by reading only. `keep` brings a passage's edits back into text that has changed around them, with scraps of a race as they stood. A revert's repairs judge only its plain result.
 

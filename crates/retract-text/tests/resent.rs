@@ -291,3 +291,27 @@ fn a_correction_at_the_end_of_the_shorter_row_leaves_no_space() {
     merge(&mut servers, Network::InTurn(1000), &mut Rng::with_seed(0), 1000);
     assert_eq!(servers[0].document.text(), "Pay the Efee now.");
 }
+
+#[test]
+#[should_panic = "word-strays-from-resent-row"]
+fn a_word_typed_before_a_withdrawn_copy_stays_before_the_one_that_stands() {
+    let start = Server::created("Items: nuts; end.");
+    let mut servers = [1, 2].map(|nonce| {
+        let mut side = start.clone();
+        let [ada, kim] = ["ada", "kim"].map(|author| side.begin(author, nonce));
+        side.type_before(ada, " end", " pears;", Some(0));
+        if nonce == 1 {
+            side.type_before(kim, "pears", "ripe ", None);
+        }
+        side.type_before(ada, "pears", "plums; ", Some(1));
+        if nonce == 1 {
+            side.type_before(kim, "plums", "red ", None);
+        } else {
+            (2..).zip([" figs;", " dates;", " limes;"]).for_each(|(n, it)| side.type_before(ada, " end", it, Some(n)));
+        }
+        side
+    });
+    merge(&mut servers, Network::InTurn(1000), &mut Rng::with_seed(0), 1000);
+    let text = servers[0].document.text();
+    assert!(text.contains(" red plums;"), "word-strays-from-resent-row: {text}");
+}
