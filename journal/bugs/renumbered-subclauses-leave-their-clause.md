@@ -4,6 +4,10 @@ Found with [generated runs and an oracle](reordered-clause-goes-back-in-part.md#
 
 **How it showed.** A run renumbered `1.2`, `1.2.1` and `1.2.2`. A revert of the clause got `conflict` or `no_match`.
 
-**Likely cause.** `mend_depths` nests a number only under a label that ends in a stop. So `1.1.1` went under `1.`, beside `1.1`.
+**Cause.** `mend_depths` nests a number only under a label that ends in a stop. So `1.1.1` went under `1.`, beside `1.1`.
 
 **Test.** `review_renumbered_subclauses_leave_their_clause.py`, marked as open.
+
+**Failed try.** Nesting under any label that a number extends by a stop and a digit passes the script. It was measured together with the first try for [moved clauses](moved-clause-returns-with-its-change.md).
+Of 13,909 generated reverts, 146 refused ones became right, but 5 right ones became wrong, misplaced or refused, and 3 refused ones wrong or misplaced. The other fix accounts for some of each.
+In one, a section's moved clause seems to have been judged out of place at its old spot, so only its neighbours' numbers went back.

@@ -1,7 +1,5 @@
 """A run changes a clause and moves it to another section by quote. A revert of its old section leaves the change in it."""
 
-# open: moved-clause-returns-with-its-change
-
 from _user import Cases, Firm, quote
 
 firm, cases = Firm(), Cases()

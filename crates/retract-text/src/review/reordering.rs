@@ -79,12 +79,15 @@ impl Reordering<'_> {
         let is_reordered =
             has_moves || states.has_shifted() || !states.heads.iter().filter_map(|head| head.old).is_sorted();
         let Some(mut clause) = states.find(name).filter(|_| is_reordered) else { return Ok(None) };
+        let mut away = Vec::new();
         for moved in passages.iter().filter(|it| it.moved_from.is_some() && !it.reverted) {
             states.add_carried(&mut clause, extent(moved));
+            away.extend(states.moved_out(&clause, extent(moved)));
         }
         let (mut own, mut shared) = (Vec::new(), Vec::new());
         for (index, passage) in passages.iter().enumerate() {
-            match states.share(&clause, passage, &deleted[index]) {
+            let places = away.iter().filter(|_| !is_move(&index)).chain([&clause]);
+            match places.map(|it| states.share(it, passage, &deleted[index])).fold(Share::None, Share::max) {
                 Share::All => own.push(index),
                 Share::Some if is_move(&index) => shared.push(index),
                 Share::Some => return Ok(Some(Reordered::Entangled)),
@@ -189,10 +192,11 @@ struct Placed {
 }
 
 /// How much of a passage is in a clause.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Share {
-    All,
-    Some,
     None,
+    Some,
+    All,
 }
 
 impl States {
@@ -417,6 +421,37 @@ impl States {
         if is_new && !self.heads.iter().any(|it| it.opens && lines.contains(&it.line)) {
             clause.now.end = moved.end;
         }
+    }
+
+    /// The parts of a clause that were `moved` out of it, with what the run wrote in them, since that goes back with them.
+    fn moved_out(&self, clause: &Places, moved: Range<usize>) -> Vec<Places> {
+        let (old, now) = (&self.old, &self.now);
+        let Some(moved) = now.trim(moved) else { return Vec::new() };
+        let sources = |range| now.find_in(range, old).filter_map(|it| old.trim(it));
+        let is_own = |range| sources(range).map(|it| clause.old.contains(&it.start)).reduce(|a, b| a && b);
+        let is_new_clause =
+            |line| head_at(&self.heads, line).is_some_and(|it| self.heads[it].opens && self.heads[it].old.is_none());
+        let (mut parts, mut goes_on) = (Vec::<Places>::new(), false);
+        for line in now.line_at(moved.start)..=now.line_at(moved.end - 1) {
+            let span = now.span(line..line + 1);
+            let inside = span.start.max(moved.start)..span.end.min(moved.end);
+            // A new paragraph goes with the line before it.
+            let is_away = is_own(inside.clone()).unwrap_or_else(|| goes_on && !is_new_clause(line))
+                && !clause.now.contains(&inside.start);
+            // The ends of a whole line may have been changed after the move. Those of a part are another line's words.
+            let is_whole = |source| {
+                let source = old.span(source..source + 1);
+                sources(span.clone()).all(|it| source.contains(&it.start))
+                    && old.find_in(source, now).filter_map(|it| now.trim(it)).all(|it| span.contains(&it.start))
+            };
+            let part = if now.line_in(line, old).is_none_or(is_whole) { span } else { inside };
+            match parts.last_mut() {
+                Some(last) if is_away && goes_on => last.now.end = part.end,
+                _ => parts.extend(is_away.then(|| Places { old: clause.old.clone(), now: part })),
+            }
+            goes_on = is_away;
+        }
+        parts
     }
 
     /// What a passage wrote counts where it is, and so does what it `deleted` from a line that is still there. A line that
