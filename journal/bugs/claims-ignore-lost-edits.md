@@ -42,13 +42,18 @@ and `whatever_is_lost_and_whatever_follows_the_alarm_lasts_until_it_is_ended_and
 A home that has only the notice knows no title. It vouches for no list of all documents, but does for a search by title, or one damaged disk would [stop every lookup](lost-import-stops-titles.md). It answers 404 for the document.
 Notices are in no backup.
 
-## Open: the seconds before the alarm
+## The seconds before the alarm
 
 The same tester. For 3 to 4 s after the servers meet damage to every copy, a sweep is `complete` and a list `whole` without the document. `status` already says damaged.
 
 **Cause.** `may_have_lost` counts a loss, but not a copy that is still being mended, whose summary is already cut to what could be applied.
 
-**Not tried.** Counting those copies too. One damaged disk would then make sweeps incomplete and could stop lookups by title while it mends, though the other holders are whole.
-A fix has to delay the answer, or let a sound holder vouch for the document.
+Another tester found that it lasts over half a minute with a hundred damaged imports.
 
-**Test.** `operate_sweep_is_complete_before_the_alarm.py`, marked as open.
+**Not chosen.** Counting those copies as losses. One damaged disk would then make sweeps incomplete at once, though the other holders are whole.
+
+**Fix.** A server delays its answer to a list while a damaged copy that the list may need has no verdict, as it does while it reads its disk. The answer goes out when the copy is whole again or is a loss.
+
+**Tests.** `operate_sweep_is_complete_before_the_alarm.py` and `no_list_is_whole_without_a_document_whose_copies_are_still_being_mended`, both seen to fail first.
+
+**Cost.** Sweeps wait while any copy is being mended, and other lists while an import is. If that outlasts their time, as when the only sound holder is out of reach, they name the damaged server too.

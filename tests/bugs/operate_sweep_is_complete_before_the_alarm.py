@@ -1,7 +1,5 @@
 """In the 3 to 4 s between meeting damage to every copy and raising the alarm, a sweep is `complete` without the damaged document."""
 
-# open, shows sometimes: sweep-before-alarm
-
 import glob
 import time
 

@@ -149,7 +149,8 @@ impl Node {
         if !delayed.question.is_about_documents() || self.own_entry().is_laptop() {
             return None;
         }
-        if !self.has_read_its_disk() {
+        let is_mending = matches!(&delayed.question, Question::List(wanted) if self.may_be_mending(&wanted.filter));
+        if !self.has_read_its_disk() || is_mending {
             return Some(Doubt::ReadingDisk);
         }
         let is_status = matches!(delayed.question, Question::Client(Query::Status));
@@ -212,6 +213,12 @@ impl Node {
             is_founder: self.contacts.is_founder,
             roster_trust: self.roster_trust(),
         }
+    }
+
+    /// Whether a damaged copy that the list may need is neither whole again nor known to be a loss.
+    fn may_be_mending(&self, filter: &Filter) -> bool {
+        let mut undecided = self.knowledge.damage.iter().filter(|(doc, it)| !it.is_loss && filter.takes_id(**doc));
+        undecided.any(|(doc, _)| filter.author.is_some() || self.summary(*doc).is_none())
     }
 
     /// A summary has only what could be applied. So it may lack any author. Without the import it has at most the last

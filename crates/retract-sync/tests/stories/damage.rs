@@ -728,3 +728,23 @@ fn whatever_is_lost_and_whatever_follows_the_alarm_lasts_until_it_is_ended_and_n
         }
     }
 }
+
+#[test]
+fn no_list_is_whole_without_a_document_whose_copies_are_still_being_mended() {
+    for damaged in [&TRIO[..], &TRIO[..1]] {
+        let mut cluster = Cluster::of(&TRIO);
+        cluster.create("ada", "Original");
+        cluster.pass(3_000);
+        damaged.iter().for_each(|name| spoil(&mut cluster, name, "Original"));
+        TRIO.into_iter().for_each(|name| cluster.power_off(name));
+        TRIO.into_iter().for_each(|name| cluster.start(name));
+        let mut is_whole = false;
+        for _ in 0..40 {
+            cluster.pass(200);
+            let list = cluster.survey("ada", Query::Documents(Filter { limit: 10, ..Filter::default() }));
+            is_whole = list.silent.is_empty();
+            assert!(!is_whole || list.documents.len() == 1, "{damaged:?}");
+        }
+        assert_eq!(is_whole, damaged.len() == 1);
+    }
+}
