@@ -38,3 +38,13 @@ Two scripted tests about other things had a waiting key one space from an unseen
 **A bug that matching answers brought,** found by a tester of that fix. After a failover, the answer to a resent key was matched with the key in flight, if the two were the same letter.
 The caret went back, and `the cat now.` was saved as `t now.he cat`. The fix had assumed that a resent edit is answered with no change, which is false at a peer that never had it.
 The session now tells the mirror which answers are to resent edits. Test, seen to fail first: "after a failover the key in flight is not mistaken…" in `session.test.ts`.
+
+## Open after the second try
+
+A tester of the second try found these in Chromium. No fix was tried. Each has a scripted test in `web/src/sync/unseen.test.ts`, marked as open.
+
+| How it shows | Cause, by reading | Test |
+| --- | --- | --- |
+| The socket drops with Ana's `T` in flight, while Ben writes `The Buyer pays. ` there. Her caret goes behind his `The `, and `The Seller ships. Buyer pays. The ` is saved. It did so before the second try too. | The welcome holds her `T` as if it were another's, and the resent edit's answer is empty. The next answer is then matched with both edits, finds no equal text, and the diff decides. | "open: the caret stays out of a colleague's sentence…" |
+| On a slow line, one's own Ctrl-Z stays off the screen until one pauses, if a colleague has changed the word after the caret. The saved text is right. The second try brought this. | That word stays next to the caret however much one types, so `meets` never ends the chain. The Ctrl-Z's answer is held with the rest. | "open: a Ctrl-Z shows while one types on…" |
+| Ana types `9` after `$250`, presses Ctrl-Z and types `,000`, while Ben changes the next word. The text is right, but her number is marked `merged`. The second try brought this. | `meets` is true for his word, so her keys go at a base that lacks her own Ctrl-Z. | "open: keys behind a Ctrl-Z in their word…", which checks the base |

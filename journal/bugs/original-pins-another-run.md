@@ -18,3 +18,4 @@ The merge now carries such keeps over for as long as the passage's choice stands
 
 **Cost, and what is left.** A choice is larger by an operation for each edit that it brings back. Past 512 operations for one run, a passage comes back for good, as before.
 A run that only deleted words in the sentence does not get them back by its revert.
+Both are open, and the report says `not_removed` or `not_restored`. Their marked tests are `review_original_pins_a_long_typed_run.py`, where 540 keys stay and 12 go, and `review_original_pins_a_deletion.py`.

@@ -102,3 +102,14 @@ export class Script {
     await Promise.resolve();
   }
 }
+
+/** Ana makes an edit and presses Ctrl-Z. Before its answer she types, and a colleague's change is held back. */
+export async function typeBehindUndo(edit: Required<Splice>, keys: Splice, theirs: Splice, undo: Splice) {
+  const script = new Script().welcome("cap $10 in all, net", "v0");
+  await script.change({ from: edit.at, to: edit.at + edit.delete, insert: edit.insert }, false);
+  script.answer("c1", "v1", edit).session.undo(false);
+  await Promise.resolve();
+  await script.type(keys.at, keys.insert!);
+  const change = { n: script.edit.n + 1, id: "c2", version: "v3", patches: [undo], run: "r", author: "Ana" };
+  return script.other("v2", theirs).hear({ change });
+}

@@ -2,7 +2,7 @@
 
 import { expect, test, vi } from "vitest";
 import { stillFails } from "../../tests/browser";
-import { Script } from "../../tests/script";
+import { Script, typeBehindUndo } from "../../tests/script";
 import type { Splice } from "../api/types";
 import { fromSplices, textOf } from "./changes";
 import { Outbox } from "./outbox";
@@ -248,17 +248,6 @@ test.for([
   script.other("v1", { at, insert: "X" }).answer("c1", "v2", { at: at < 6 ? 7 : 6, insert: " " });
   expect(script.edit).toMatchObject({ base, splices: [{ insert: "million" }] });
 });
-
-/** Ana makes an edit and presses Ctrl-Z. Before its answer she types, and a colleague's change is held back. */
-async function typeBehindUndo(edit: Required<Splice>, keys: Splice, theirs: Splice, undo: Splice) {
-  const script = new Script().welcome("cap $10 in all, net", "v0");
-  await script.change({ from: edit.at, to: edit.at + edit.delete, insert: edit.insert }, false);
-  script.answer("c1", "v1", edit).session.undo(false);
-  await Promise.resolve();
-  await script.type(keys.at, keys.insert!);
-  const change = { n: script.edit.n + 1, id: "c2", version: "v3", patches: [undo], run: "r", author: "Ana" };
-  return script.other("v2", theirs).hear({ change });
-}
 
 test.for([
   ["elsewhere", 19],
