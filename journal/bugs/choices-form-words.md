@@ -19,3 +19,7 @@ Before the fix they had no extra space, but showed `246.Defect`, so the fix stay
 **No fix was tried for that.** A repair would have to hide letters that someone typed, and agree with every outcome that `places` shows.
 
 **Tests.** The last two stories with `try choices` in `retract-traffic/tests/stories.txt`, and `the_settlement_keep_leaves_no_hyphen_apart_from_its_word` in `open.rs` beside it, marked as open.
+
+**Open: two values are joined.** A lawyer erases `vendor 8.8%` key by key, types `31.5%`, and then replaces that and the next word. An agent had deleted the word after those.
+`original` for the agent's run gives `Escrow vendor 8.8%31.5% infringe respond.` The fix above parts only a spared sentence from what returns. The cause was not traced further, and no fix was tried.
+`review_original_joins_two_values.py` plays that story on real peers, and is marked as open.
