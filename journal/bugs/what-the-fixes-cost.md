@@ -100,3 +100,19 @@ Only a laptop's save is clearly slower, since it first stores its bound. A new d
 
 In disk: a server keeps each copy that it hands on for seven days. In availability: no sweep is `complete` during an alarm of lost edits, a list is not `whole` while lagging replicas dispute it, and a doubtful revert of a moved clause is refused.
 In protocol, within wire format 6: a field each in a claim of identity and an objection, the question about a laptop's excuse, and `seen` and `key` in a sweep's step.
+
+## The last fixes: a619d386 against 6e334085
+
+Three runs of each in turn, on an idle 32-core machine, with `compare part`, `compare case` and `compare servers` side by side on pinned cores. Each of the first five rows is a median within its run.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Local edits, thousands a second | 401, 438, 423 | 394, 366, 388 |
+| Remote changes, thousands a second | 2,126, 2,116, 2,283 | 2,232, 2,127, 2,066 |
+| Two authors overwrite one spot, ms | 2,305, 2,331, 2,632 | 2,375, 2,173, 2,460 |
+| Edits beside deleted characters, ms | 1,760, 1,776, 1,742 | 1,635, 1,787, 1,628 |
+| 1,000 reverts and undos, ms | 186, 199, 188 | 188, 195, 191 |
+| Saved at 24,000 keys a second, p99 in ms | 14.4, 15.3, 15.2 | 16.1, 15.5, 14.7 |
+| The same, cores busy in % | 61, 61, 61 | 64, 67, 62 |
+
+Local edits are about 8% slower, and the peers a little busier. That was not traced. The other ranges overlap. Sweeps, heals and resent edits were not timed.
