@@ -56,4 +56,7 @@ Another tester found that it lasts over half a minute with a hundred damaged imp
 
 **Tests.** `operate_sweep_is_complete_before_the_alarm.py` and `no_list_is_whole_without_a_document_whose_copies_are_still_being_mended`, both seen to fail first.
 
+**A bug that the fix brought,** found by a tester of it. With the only sound holder down, one damaged import stopped the lookup of every other title. The wait now goes by the last title and readers, as the alarm does.
+Test: `operate_mending_import_stops_titles.py`.
+
 **Cost.** Sweeps wait while any copy is being mended, and other lists while an import is. If that outlasts their time, as when the only sound holder is out of reach, they name the damaged server too.

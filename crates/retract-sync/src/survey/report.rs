@@ -218,11 +218,19 @@ impl Node {
     /// Whether a damaged copy that the list may need is neither whole again nor known to be a loss.
     fn may_be_mending(&self, filter: &Filter) -> bool {
         let mut undecided = self.knowledge.damage.iter().filter(|(doc, it)| !it.is_loss && filter.takes_id(**doc));
-        undecided.any(|(doc, _)| filter.author.is_some() || self.summary(*doc).is_none())
+        undecided
+            .any(|(doc, _)| filter.author.is_some() || (self.summary(*doc).is_none() && self.may_list(filter, *doc)))
     }
 
-    /// A summary has only what could be applied. So it may lack any author. Without the import it has at most the last
-    /// title and readers.
+    /// For a copy here whose import is damaged. It has at most the last title and readers.
+    fn may_list(&self, filter: &Filter, doc: DocId) -> bool {
+        match self.docs.get(&doc) {
+            Some(Replica { summary, .. }) if !summary.title.is_empty() => filter.lists(doc, summary),
+            _ => filter.takes_id(doc),
+        }
+    }
+
+    /// A summary has only what could be applied, so it may lack any author.
     fn may_have_lost(&self, filter: &Filter) -> bool {
         if self.own_entry().is_laptop() {
             return false;
@@ -231,8 +239,7 @@ impl Node {
             return !self.documents_with_lost_changes().is_empty();
         }
         let may_be_listed = |doc: DocId| match self.docs.get(&doc).filter(|_| self.has_own_loss(doc)) {
-            Some(Replica { summary, .. }) if !summary.title.is_empty() => filter.lists(doc, summary),
-            Some(_) => filter.takes_id(doc),
+            Some(_) => self.may_list(filter, doc),
             // Every home has the notice, so one damaged disk would otherwise stop all lookups by title.
             None => filter.takes_id(doc) && filter.title.is_empty(),
         };
