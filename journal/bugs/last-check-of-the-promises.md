@@ -15,6 +15,8 @@ Black-box seed 40421 failed 1 of 1,248 checks of R6. These steps show it with no
 A revert of the whole run restores `pale`, and reports it as `stranded`. Without the change to `end`, the revert by clause is refused: "the run changed nothing in that clause".
 So the selection by clause leaves out both edits. Why was not traced in the code. The steps were played with other words.
 
+**Test.** `review_clause_leaves_a_deleted_correction_away.py`, marked as open.
+
 ## An alarm of lost edits after one machine's damage
 
 In black-box seed 40423, a home was killed about 20 ms after a revert in one document was saved, and 2 MB of its log were damaged. Seven seconds later all machines were killed, and then another home was drained.
@@ -24,6 +26,8 @@ Another home served the saved revert after the damage, and no client wrote in th
 That was not confirmed: the disks vanish with the run.
 
 ## Simulator seeds
+
+Each is a test in `crates/retract-sim/tests/seeds.rs`, marked as expected to fail.
 
 | Seed | What the replay shows |
 | --- | --- |
