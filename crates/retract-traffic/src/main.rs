@@ -1,24 +1,16 @@
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
-use std::thread;
 
 use anyhow::{Context, Result};
-use clap::{Args, Parser};
+use clap::Parser;
 use retract_traffic::trace::Trace;
-use retract_traffic::{FaultKind, Ingredient, Story, Tally, Vocabulary, tell, trial, try_seed};
-
-/// Stories are counted in batches, so that a total does not depend on the number of threads.
-const BATCH: u64 = 240;
-/// How many failures of a kind are shrunk for each that is shown.
-const SHRUNK_PER_CASE: usize = 4;
+use retract_traffic::{Command, Product};
 
 /// Plays generated and recorded editing on the text engine.
 #[derive(Parser)]
-enum Command {
-    /// Judges the reverts in generated drafting. Fails unless every count of faults is zero.
-    Count(Count),
-    /// Plays and judges a story as `count --cases` prints it.
-    Play { story: PathBuf },
+enum Arguments {
+    #[command(flatten)]
+    Judge(Command),
     /// Replays recordings of typing (.json.gz), and checks their final text.
     Replay {
         #[arg(required = true)]
@@ -26,93 +18,15 @@ enum Command {
     },
 }
 
-#[derive(Args)]
-struct Count {
-    /// Contracts in Markdown or plain text, whose words replace the built-in ones.
-    contracts: Vec<PathBuf>,
-    /// Goes on until this many tangled reverts have been judged.
-    #[arg(long, default_value_t = 10_000)]
-    reverts: usize,
-    /// Plays this many stories instead.
-    #[arg(long, conflicts_with = "reverts")]
-    stories: Option<u64>,
-    /// The first story's seed. The others count up from it.
-    #[arg(long, default_value_t = 0)]
-    seed: u64,
-    /// Only these ingredients, or with no value none of them. The default is all but choices, settling and reviewers.
-    #[arg(long, num_args = 0.., value_delimiter = ',')]
-    with: Option<Vec<Ingredient>>,
-    /// Prints this many failures of each kind, shrunk, the shortest first.
-    #[arg(long, default_value_t = 0)]
-    cases: usize,
-    /// Prints cases of these kinds only.
-    #[arg(long, value_delimiter = ',')]
-    kind: Vec<FaultKind>,
-    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
-    threads: u16,
-}
-
 fn main() -> Result<ExitCode> {
-    let passed = match Command::parse() {
-        Command::Count(options) => count(&options)?,
-        Command::Play { story } => {
-            let story: Story = read(&story)?.parse()?;
-            let outcome = trial(&story);
-            print!("{}", outcome.as_ref().map_or_else(ToString::to_string, |_| tell(&story)));
-            outcome.is_ok()
-        }
-        Command::Replay { recordings } => {
+    match Arguments::parse() {
+        Arguments::Judge(command) => command.run(&Product::boxed),
+        Arguments::Replay { recordings } => {
             for path in recordings {
                 let edits = Trace::read(&path)?.replay().with_context(|| format!("replaying {}", path.display()))?;
                 println!("{}: {edits} edits give the recorded text", path.display());
             }
-            true
+            Ok(ExitCode::SUCCESS)
         }
-    };
-    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-fn read(path: &Path) -> Result<String> {
-    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-fn count(options: &Count) -> Result<bool> {
-    let contracts = options.contracts.iter().map(|path| read(path)).collect::<Result<Vec<_>>>()?;
-    let vocabulary = &match &contracts[..] {
-        [] => Vocabulary::built_in(),
-        all => Vocabulary::of(&all.join("\n")).context("these files have too few different words")?,
-    };
-    let ingredients = options.with.as_deref().unwrap_or(&Ingredient::OF_STORIES);
-    // A panic is a fault like any other, and `play` shows where it was.
-    std::panic::set_hook(Box::new(|_| {}));
-
-    let (mut tally, threads) = (Tally::default(), usize::from(options.threads));
-    while options.stories.map_or(tally.counts.tangled < options.reverts, |stories| (tally.stories as u64) < stories) {
-        let done = tally.stories as u64;
-        let batch = done..options.stories.unwrap_or(u64::MAX).min(done + BATCH);
-        let seeds = |first| batch.clone().skip(first).step_by(threads).map(|story| options.seed.wrapping_add(story));
-        tally = in_parallel(threads, |first| Tally::of(vocabulary, ingredients, seeds(first)))
-            .into_iter()
-            .fold(tally, Tally::merge);
     }
-    for (_, seeds) in tally.faults.iter().filter(|(kind, _)| options.kind.is_empty() || options.kind.contains(kind)) {
-        let shrink =
-            |&seed: &u64| Some(format!("# seed {seed}\n{}", try_seed(vocabulary, ingredients, seed).1?.shrunk()));
-        let seeds = || seeds.iter().take(options.cases * SHRUNK_PER_CASE);
-        let mut cases =
-            in_parallel(threads, |first| seeds().skip(first).step_by(threads).filter_map(shrink).collect::<Vec<_>>())
-                .concat();
-        cases.sort_by_key(String::len);
-        cases.iter().take(options.cases).for_each(|case| println!("{case}"));
-    }
-    print!("{tally}");
-    Ok(tally.faults.is_empty())
-}
-
-fn in_parallel<T: Send>(threads: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
-    let work = &work;
-    thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads).map(|index| scope.spawn(move || work(index))).collect();
-        workers.into_iter().map(|worker| worker.join().expect("the judge does not panic")).collect()
-    })
 }

@@ -1,94 +1,79 @@
 //! What else reviewers could have done: choices, settling, and two of them at once. Each is tried on copies of the
-//! reviewer's replica, so the story goes on as it would without them.
+//! replicas, so the story goes on as it would without them.
 
-use retract_text::{Action, AuthorKind, Choice, Choices, Document, Hunk, Selection, Signature, Written};
-
-use crate::engine::{Error, Review, RunId, ask};
-use crate::signature;
+use crate::engine::{ChangeNo, Choice, Request, Revert};
+use crate::peers::{Peers, REVIEWER, SECOND_REVIEWER};
 use crate::story::quoted;
-use crate::words::{chars, spell};
 use crate::{Fault, FaultKind};
 
 /// A text that a reviewer could have had, and how.
 pub(crate) type Sideline = (String, String);
-
-fn by(reviewer: &str) -> Signature {
-    signature(reviewer, AuthorKind::Person, u64::from(u32::MAX))
-}
 
 fn same(kind: FaultKind, what: &str, text: &str, wanted: &str) -> Result<(), Fault> {
     let detail = || format!("{what} gives {}, not {}", quoted(text), quoted(wanted));
     if text == wanted { Ok(()) } else { Err(Fault::new(kind, detail())) }
 }
 
-fn with_hunks(text: &str, hunks: &[Hunk]) -> String {
-    let mut text = chars(text);
-    for Hunk { at, removed, inserted } in hunks.iter().rev() {
-        text.splice(at.chars as usize..at.chars as usize + removed.chars().count(), inserted.chars());
-    }
-    spell(&text)
-}
-
-fn pass(written: &Written, to: &mut Document) -> Result<(), Error> {
-    written.change.iter().try_for_each(|change| to.receive(change).map(drop))
-}
-
 /// Another replica must show the same, and an undo must lead back.
-fn decided(before: &Document, mut after: Document, written: &Written, what: String) -> Result<Sideline, Fault> {
-    let (text, mut other) = (after.text(), before.clone());
-    pass(written, &mut other)?;
-    same(FaultKind::ReplicasDiffer, &what, &other.text(), &text)?;
-    after.undo(written.id.run, &by("another"), None)?;
-    same(FaultKind::NotExact, &format!("undoing {what}"), &after.text(), &before.text())?;
+fn decide(before: &Peers, request: &Request, what: String) -> Result<Sideline, Fault> {
+    let mut after = before.clone();
+    after.engine.mirror(REVIEWER, SECOND_REVIEWER);
+    let made = after.make(REVIEWER, request).map_err(|refusal| format!("{what} is refused: {refusal}"))?;
+    let text = after.text(REVIEWER);
+    after.engine.receive(SECOND_REVIEWER, made)?;
+    same(FaultKind::ReplicasDiffer, &what, &after.text(SECOND_REVIEWER), &text)?;
+    after.make(REVIEWER, &Request::Undo(made))?;
+    same(FaultKind::NotExact, &format!("undoing {what}"), &after.text(REVIEWER), &before.text(REVIEWER))?;
     Ok((what, text))
 }
 
 /// A revert with each choice for all contested passages. It must give what its preview showed.
-pub(crate) fn choices(replica: &Document, selection: &Selection) -> Result<Vec<Sideline>, Fault> {
-    let choose = |contested: Choice| {
-        let (mut copy, choices) = (replica.clone(), Choices { contested, ..Choices::default() });
-        let (what, shown) = (format!("the choice {contested:?}"), copy.preview_with(selection, &choices)?.hunks);
-        let written = copy.revert_with(selection, &choices, &by("chooser"), None)?;
-        same(FaultKind::NotExact, &what, &copy.text(), &with_hunks(&replica.text(), &shown))?;
-        decided(replica, copy, &written, what)
-    };
-    let is_contested = !replica.clone().preview(selection)?.contested.is_empty();
-    [Choice::Keep, Choice::Original].into_iter().filter(|_| is_contested).map(choose).collect()
+pub(crate) fn choices(peers: &Peers, revert: &Revert) -> Result<Vec<Sideline>, Fault> {
+    let mut all = Vec::new();
+    for choice in [Choice::Keep, Choice::Original] {
+        let revert = Revert { choice, ..revert.clone() };
+        let Some(shown) = peers.engine.preview(REVIEWER, &revert)? else { break };
+        let (what, text) = decide(peers, &Request::Revert(revert), format!("the choice {choice:?}"))?;
+        same(FaultKind::NotExact, &what, &text, &shown)?;
+        all.push((what, text));
+    }
+    Ok(all)
 }
 
-/// Each way to settle each open spot. It must read as the spot said that it would.
-pub(crate) fn settlements(replica: &Document) -> Result<Vec<Sideline>, Fault> {
+/// Each way to settle each open place. It must read as the reviewer was told that it would.
+pub(crate) fn settlements(peers: &Peers) -> Result<Vec<Sideline>, Fault> {
     let mut all = Vec::new();
-    for spot in replica.places().spots {
-        for outcome in spot.outcomes.iter().filter(|outcome| outcome.action != Action::Leave) {
-            let (what, mut copy) = (format!("{:?} at {}", outcome.action, quoted(&spot.text)), replica.clone());
-            let refused = |refusal| Fault::new(FaultKind::Crashed, format!("{what} is refused: {refusal:?}"));
-            let plan = copy.plan(&spot.ids[0], outcome.action, true).map_err(refused)?;
-            let written = copy.settle(plan, &by("settler"), None)?;
-            if !copy.text().contains(&outcome.text) {
-                same(FaultKind::NotExact, &what, &copy.text(), &outcome.text)?;
-            }
-            all.push(decided(replica, copy, &written, what)?);
+    for settlement in peers.engine.settlements(REVIEWER) {
+        let (reads, action) = (settlement.reads.clone(), settlement.action);
+        let (what, text) = decide(peers, &Request::Settle(settlement), format!("{action:?} for {}", quoted(&reads)))?;
+        if !text.contains(&reads) {
+            same(FaultKind::NotExact, &what, &text, &reads)?;
         }
+        all.push((what, text));
     }
     Ok(all)
 }
 
 /// A review while a second reviewer makes the same one, and while one takes back another run.
-pub(crate) fn at_once(replica: &Document, review: &Review, other: Option<RunId>) -> Result<Vec<Sideline>, Fault> {
-    let mut alone = replica.clone();
-    let first = ask(&mut alone, review, u32::MAX as usize)?;
-    let race = |second: &Review| -> Result<Document, Fault> {
-        let (mut here, mut there) = (alone.clone(), replica.clone());
-        pass(&ask(&mut there, second, u32::MAX as usize + 1)?, &mut here)?;
-        pass(&first, &mut there)?;
-        same(FaultKind::ReplicasDiffer, "a race of reviewers", &there.text(), &here.text())?;
-        Ok(here)
+pub(crate) fn at_once(peers: &Peers, review: &Request, other: Option<ChangeNo>) -> Result<Vec<Sideline>, Fault> {
+    let mut alone = peers.clone();
+    alone.engine.mirror(REVIEWER, SECOND_REVIEWER);
+    let first = alone.make(REVIEWER, review)?;
+    let race = |request: &Request| -> Result<Peers, Fault> {
+        let mut both = alone.clone();
+        let second = both.make(SECOND_REVIEWER, request)?;
+        both.engine.receive(REVIEWER, second)?;
+        both.engine.receive(SECOND_REVIEWER, first)?;
+        same(FaultKind::ReplicasDiffer, "a race of reviewers", &both.text(SECOND_REVIEWER), &both.text(REVIEWER))?;
+        Ok(both)
     };
     let mut twice = race(review)?;
-    same(FaultKind::RaceMatters, "doing it twice at once", &twice.text(), &alone.text())?;
-    twice.undo(first.id.run, &by("another"), None)?;
-    same(FaultKind::NotExact, "undoing one of two", &twice.text(), &replica.text())?;
-    let beside = |run| Ok(("a racing revert of another run".to_owned(), race(&Review::Run(run))?.text()));
+    same(FaultKind::RaceMatters, "doing it twice at once", &twice.text(REVIEWER), &alone.text(REVIEWER))?;
+    twice.make(REVIEWER, &Request::Undo(first))?;
+    same(FaultKind::NotExact, "undoing one of two", &twice.text(REVIEWER), &peers.text(REVIEWER))?;
+    let beside = |run| {
+        let both = race(&Request::Revert(Revert { run, passage: None, choice: Choice::Exact }))?;
+        Ok(("a racing revert of another run".to_owned(), both.text(REVIEWER)))
+    };
     other.into_iter().map(beside).collect()
 }

@@ -1,21 +1,22 @@
 use retract_traffic::FaultKind::{self, TypingMatters};
 use retract_traffic::trace::Trace;
-use retract_traffic::{Ingredient, Pen, Tally, Vocabulary, tell, trial, try_seed};
+use retract_traffic::{Ingredient, NewEngine, Pen, Product, Tally, Vocabulary, tell, trial, try_seed};
 
 /// Stories that the engine is known to get wrong, and `count --seed N --stories 1 --cases 1` prints one. A seed that
 /// passes must be taken out, and none may be added.
 type Open = [(FaultKind, &'static [u64])];
 
+const ENGINE: NewEngine = &Product::boxed;
 const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[12, 72])];
 const OPEN_IN_ALL: &Open = &[];
 
 fn no_new_fault_with(ingredients: &[Ingredient], open: &Open) {
     let vocabulary = Vocabulary::built_in();
-    let tally = Tally::of(&vocabulary, ingredients, 0..150);
+    let tally = Tally::of(ENGINE, &vocabulary, ingredients, 0..150);
     let is_open = |kind, seed| open.iter().any(|(known, seeds)| known == kind && seeds.contains(seed));
     let mut faults = tally.faults.iter().flat_map(|(kind, seeds)| seeds.iter().map(move |seed| (kind, seed)));
     if let Some((_, &seed)) = faults.find(|&(kind, seed)| !is_open(kind, seed)) {
-        panic!("{tally}\n{}", try_seed(&vocabulary, ingredients, seed).1.unwrap().shrunk());
+        panic!("{tally}\n{}", try_seed(ENGINE, &vocabulary, ingredients, seed).1.unwrap().shrunk(ENGINE));
     }
     for (kind, seeds) in open {
         assert_eq!(tally.faults.get(kind).map_or(&[][..], Vec::as_slice), *seeds, "an open seed passes");
@@ -38,8 +39,8 @@ fn what_is_tried_beside_a_story_leaves_it_as_it_is() {
     let vocabulary = Vocabulary::built_in();
     let beside = [Ingredient::Choices, Ingredient::Settling, Ingredient::Reviewers];
     let [plain, tried] = [&[][..], &beside].map(|more| {
-        let tally = Tally::of(&vocabulary, &[&[Ingredient::Partial], more].concat(), 0..6);
-        format!("{tally}")
+        let tally = Tally::of(ENGINE, &vocabulary, &[&[Ingredient::Partial], more].concat(), 0..6);
+        (tally.counts.edits, tally.counts.reverts, tally.counts.undos, tally.counts.exceptions, tally.faults)
     });
     assert_eq!(plain, tried);
 }
@@ -48,8 +49,8 @@ fn what_is_tried_beside_a_story_leaves_it_as_it_is() {
 fn the_stories_that_once_failed_keep_the_rules_and_end_in_their_text() {
     for told in include_str!("stories.txt").split("\n\n") {
         let story = told.parse().unwrap();
-        trial(&story).unwrap_or_else(|failure| panic!("{failure}"));
-        assert_eq!(tell(&story).lines().last(), told.lines().last(), "{told}");
+        trial(ENGINE, &story).unwrap_or_else(|failure| panic!("{failure}"));
+        assert_eq!(tell(ENGINE, &story).lines().last(), told.lines().last(), "{told}");
     }
 }
 
@@ -73,8 +74,8 @@ undo agent1 "60"
    = "Pay within 60 days.\nTax is extra.\n"
 "#;
     let story = told.parse().unwrap();
-    assert_eq!(tell(&story), told);
-    assert_eq!(trial(&story).unwrap().reverts, 1);
+    assert_eq!(tell(ENGINE, &story), told);
+    assert_eq!(trial(ENGINE, &story).unwrap().reverts, 1);
 }
 
 #[test]

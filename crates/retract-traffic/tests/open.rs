@@ -1,7 +1,8 @@
 //! Stories that the engine still gets wrong. Each is expected to fail, and docs/known-issues.md has a row for it.
 
 fn play(story: &str) {
-    retract_traffic::trial(&story.parse().unwrap()).unwrap_or_else(|failure| panic!("{failure}"));
+    retract_traffic::trial(&retract_traffic::Product::boxed, &story.parse().unwrap())
+        .unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Others' words that a revert strands among the work of several runs.
 
 fn play(story: &str) {
-    retract_traffic::trial(&story.parse().unwrap()).unwrap_or_else(|failure| panic!("{failure}"));
+    retract_traffic::trial(&retract_traffic::Product::boxed, &story.parse().unwrap())
+        .unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]

@@ -1,0 +1,70 @@
+//! The replicas of a story, and the network between them.
+
+use crate::engine::{ChangeNo, Engine, Peer, Refusal, Request};
+
+/// The peers on which a story is played. The engine's other replicas are for trying things beside it.
+pub(crate) const PEERS: usize = 3;
+/// The peer on which every revert and undo is made.
+pub(crate) const REVIEWER: Peer = 2;
+pub(crate) const SECOND_REVIEWER: Peer = 3;
+/// It stays empty, so that a copy can give it the story's changes in another order.
+const LATECOMER: Peer = 4;
+
+pub(crate) struct Peers {
+    pub(crate) engine: Box<dyn Engine>,
+    /// The peer that made each change.
+    makers: Vec<Peer>,
+    delivered: usize,
+}
+
+impl Clone for Peers {
+    fn clone(&self) -> Self {
+        Self { engine: self.engine.copy(), makers: self.makers.clone(), delivered: self.delivered }
+    }
+}
+
+impl Peers {
+    pub(crate) fn new(engine: Box<dyn Engine>) -> Self {
+        Self { engine, makers: Vec::new(), delivered: 0 }
+    }
+
+    pub(crate) fn make(&mut self, peer: Peer, request: &Request) -> Result<ChangeNo, Refusal> {
+        self.engine.make(peer, request)?;
+        self.makers.push(peer);
+        Ok(self.makers.len() - 1)
+    }
+
+    /// How many changes have been made.
+    pub(crate) fn made(&self) -> usize {
+        self.makers.len()
+    }
+
+    pub(crate) fn text(&self, peer: Peer) -> String {
+        self.engine.text(peer)
+    }
+
+    pub(crate) fn deliver(&mut self) -> Result<(), Refusal> {
+        for peer in 0..PEERS {
+            // Each takes the others' changes in an order of its own. Those of different peers are concurrent.
+            for from in (1..PEERS).map(|next| (peer + next) % PEERS) {
+                for change in (self.delivered..self.made()).filter(|&change| self.makers[change] == from) {
+                    self.engine.receive(peer, change)?;
+                }
+            }
+        }
+        self.delivered = self.made();
+        Ok(())
+    }
+
+    /// The text if a reviewer who held only the first `seen` changes asked for this, and the others arrived afterwards.
+    pub(crate) fn raced(&self, review: &Request, seen: usize) -> Result<String, Refusal> {
+        let mut copy = self.engine.copy();
+        for change in 0..self.made() {
+            if change == seen {
+                copy.make(LATECOMER, review)?;
+            }
+            copy.receive(LATECOMER, change)?;
+        }
+        Ok(copy.text(LATECOMER))
+    }
+}
