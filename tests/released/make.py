@@ -63,13 +63,16 @@ class Cluster:
         kind = author if author in ("agent", "admin") else "person"
         return self.command("token", "--key", "key", "--author", author, "--kind", kind, "--expires", "100y")
 
-    def start(self, *peers: int) -> None:
+    def spawn(self, *peers: int) -> None:
         for peer in peers:
             flags = f"--dir peer{peer} --machine m{peer} --http {host(peer)}:7400 --log error --join "
             flags += ",".join(f"{host(server)}:7300" for server in SERVERS)
             flags += " --key laptop.key" if peer == LAPTOP else f" --key key --listen {host(peer)}:7300"
             command = [self.binary, "peer", *flags.split()]
             self.processes[peer] = subprocess.Popen(command, cwd=self.folder, stdout=subprocess.DEVNULL)
+
+    def start(self, *peers: int) -> None:
+        self.spawn(*peers)
         wait_for("the peers are ready", lambda: all(map(self.ready, peers)))
 
     def ready(self, peer: int) -> bool:
@@ -147,6 +150,9 @@ class Doc:
     def undo(self, revert: str) -> str:
         self.reverts.append(self.call(f"/reverts/{revert}/undo", {}, "rae")["revert"])
         return self.reverts[-1]
+
+    def revert_as(self, by: str, **selection: object) -> str:
+        return str(self.call("/reverts", dict(selection), by)["revert"])
 
     def with_key(self, path: str, request: Json, by: str) -> Json:
         """Makes a keyed write, and notes what its receipt names."""
@@ -304,6 +310,35 @@ def settled(action: str) -> Callable[[Doc], None]:
     return story
 
 
+def lifts(doc: Doc) -> None:
+    """A reviewer who shares one revert with a colleague, and has undone another, is taken back."""
+    runs = []
+    for find, replace in (("30 days", "60 days"), ("delay", "any loss"), ("English", "Irish")):
+        doc.quote(find, replace)
+        runs.append(doc.close("agent"))
+    doc.revert_as("vic", run=runs[0])
+    doc.revert_as("vic", run=runs[1]), doc.revert_as("kim", run=runs[1])
+    doc.call(f"/reverts/{doc.revert_as('kim', run=runs[2])}/undo", {}, "vic")
+    doc.type("vic", "[Late|Overdue]")
+    doc.close("vic")
+    doc.revert(author="vic")
+
+
+def only_lifts(doc: Doc) -> None:
+    revert = doc.revert_as("vic", run=contested(doc), contested="original")
+    doc.revert(author="vic")
+    assert doc.call(f"/reverts/{revert}")["state"] == "restored"
+
+
+def joins(doc: Doc) -> None:
+    """An author is taken back, one of whose runs a colleague has reverted already."""
+    doc.quote("30 days", "60 days")
+    doc.revert_as("kim", run=doc.close("agent"))
+    doc.quote("English", "Irish")
+    doc.close("agent")
+    doc.revert(author="agent")
+
+
 STORIES = {
     "A whole revert": whole_revert,
     "Partial reverts": partial_reverts,
@@ -315,6 +350,9 @@ STORIES = {
     "Mixed choices": mixed_choices,
     **{f"Chosen: {choice}": chosen(choice) for choice in ("keep", "original")},
     **{f"Settled with {action}": settled(action) for action in ("leave", "remove", "restore", "keep")},
+    "Lifts": lifts,
+    "Only lifts": only_lifts,
+    "Joins": joins,
 }
 
 
@@ -332,8 +370,52 @@ def last_request(cluster: Cluster, by: str, form: str, keyed: bool) -> tuple[Doc
     return doc, {"run": run, "base": doc.call()["version"], "edits": edits} | ({"key": "last"} if keyed else {})
 
 
+def more_sweeps(cluster: Cluster) -> tuple[list[Doc], list[Json]]:
+    """A sweep with a key and one of a preview. Each lifts a revert and joins one, and its author has worked since."""
+    docs, sweeps = [], []
+    for author in ("keyed-bot", "previewed-bot"):
+        doc = Doc(cluster, f"Sweep of {author}")
+        doc.quote("English", "Irish")
+        doc.revert_as(author, run=doc.close("agent"))
+        doc.edit(author, doc.splice("[30|60] days"))
+        doc.revert_as("kim", run=doc.close(author))
+        doc.edit(author, doc.splice("[delay|any loss]"))
+        doc.close(author)
+        request: Json = {"author": author, "reason": "A bad release"}
+        preview = cluster.call("/sweeps", request | {"dry_run": True}, "rae")["preview"]
+        request |= {"key": "sweep"} if author == "keyed-bot" else {"previewed": preview}
+        sweep = cluster.call("/sweeps", request, "rae")
+        assert sweep["complete"], sweep
+        doc.edit(author, doc.splice("[Late|Overdue]"))
+        later = doc.close(author)
+        docs.append(doc)
+        sweeps.append({"sweep": sweep["sweep"], "request": request, "doc": doc.id, "later": later})
+    return docs, sweeps
+
+
+def edit_after_revocation(cluster: Cluster) -> Doc:
+    """Peer 0 takes an edit alone, whose author the others revoke meanwhile. Her earlier edit has no mark."""
+    doc = Doc(cluster, "Edited after a revocation")
+    doc.edit("ida", doc.splice("[30|60] days"))
+    doc.close("ida"), doc.run("ida")
+    wait_for("everything is saved", lambda: cluster.call("/cluster")["safe"])
+    cluster.kill(0)
+    time.sleep(3)
+    cluster.call("/tokens/revoke", {"author": "ida"}, peer=1)
+    cluster.kill(1, 2)
+    time.sleep(3)
+    cluster.spawn(0)
+    request = {"run": doc.runs["ida"], "edits": [{"find": "English", "replace": "Irish"}], "wait_ms": 200}
+    wait_for("peer 0 answers alone", lambda: cluster.call(f"/docs/{doc.id}/edits?stale=true", request, "ida"))
+    cluster.start(1, 2)
+    wait_for("the edit is marked", lambda: "unauthorized" in json.dumps(doc.call("/places")))
+    return doc
+
+
 def make(cluster: Cluster, archive: tarfile.TarFile) -> Json:
-    cluster.start(*SERVERS, LAPTOP)
+    cluster.start(*SERVERS)
+    marked = edit_after_revocation(cluster)
+    cluster.start(LAPTOP)
     docs = [Doc(cluster, title) for title in STORIES]
     for doc, story in zip(docs, STORIES.values(), strict=True):
         story(doc)
@@ -349,6 +431,8 @@ def make(cluster: Cluster, archive: tarfile.TarFile) -> Json:
         doc.close("bot")
     sweep = cluster.call("/sweeps", {"author": "bot", "reason": "A bad release"}, "rae")
     assert sweep["complete"] and len(sweep["docs"]) == 3, sweep
+    swept, sweeps = more_sweeps(cluster)
+    docs += [*swept, marked]
     cluster.call(f"/pins/{docs[0].id}", {}, peer=LAPTOP, method="PUT")
     wait_for(
         "the laptop has its pin",
@@ -363,12 +447,14 @@ def make(cluster: Cluster, archive: tarfile.TarFile) -> Json:
     cluster.call("/tokens/revoke", {"token": revoked[1]})
     waiting = [(by, *last_request(cluster, by, form, keyed)) for by, form, keyed in ways]
     wait_for("everything is saved", lambda: cluster.call("/cluster")["safe"])
-    time.sleep(2)  # Saved is two replicas, and the third should have it all too.
+    cluster.kill(LAPTOP)
+    # Saved is two replicas, and the third should have it all too. A laptop is awaited if it goes off with its servers.
+    time.sleep(10)
     record: Json = {"docs": [doc.record() for doc in docs], "in_flight": []}
     record |= {"pin": docs[0].id, "laptop_token": cluster.laptop_token, "revoked": revoked, "spared": [spared]}
 
     # The last requests reach peer 0 alone.
-    cluster.kill(1, 2, LAPTOP)
+    cluster.kill(1, 2)
     for by, doc, request in waiting:
         assert not doc.call("/edits", request | {"wait_ms": 200}, by)["saved"]
         record["in_flight"].append({"doc": doc.id, "by": by, "request": request, "text": doc.call()["text"]})
@@ -380,8 +466,11 @@ def make(cluster: Cluster, archive: tarfile.TarFile) -> Json:
     cluster.start(*SERVERS)
     for doc, entry in zip(docs, record["docs"], strict=True):
         entry["undos"] = doc.undo_everything()
-    assert cluster.call(f"/sweeps/{sweep['sweep']}/undo", {}, "rae")["complete"]
-    return record | {"sweep": sweep["sweep"], "after_its_undo": {doc.id: doc.call()["text"] for doc in docs}}
+    for each in (sweep, *sweeps):
+        undone = cluster.call(f"/sweeps/{each['sweep']}/undo", {}, "rae")
+        assert undone["complete"], undone
+    texts = {doc.id: doc.call()["text"] for doc in docs}
+    return record | {"sweep": sweep["sweep"], "more_sweeps": sweeps, "after_its_undo": texts}
 
 
 def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:

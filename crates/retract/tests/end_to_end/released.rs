@@ -25,6 +25,11 @@ macro_rules! for_each_release {
             async fn of_099a588() {
                 super::$test("099a588").await;
             }
+
+            #[tokio::test(flavor = "multi_thread")]
+            async fn of_ff5ea87e() {
+                super::$test("ff5ea87e").await;
+            }
         }
     )*};
 }
@@ -50,8 +55,15 @@ struct Record {
     #[serde(default)]
     spared: Vec<String>,
     sweep: String,
-    /// Each document's text once its `undos` and then the sweep are undone.
+    #[serde(default)]
+    more_sweeps: Vec<Swept>,
+    /// Each document's text once its `undos` and then the sweeps are undone.
     after_its_undo: BTreeMap<String, String>,
+}
+
+#[derive(Deserialize)]
+struct Swept {
+    sweep: String,
 }
 
 #[derive(Deserialize)]
@@ -169,8 +181,10 @@ async fn undos_give_the_old_texts(cluster: &Cluster, record: &Record) {
             );
         }
     }
-    let undone = call(&cluster.peers[1].url, &token, &format!("/sweeps/{}/undo", record.sweep), Some(&json!({}))).await;
-    assert_eq!(undone["complete"], true, "{undone}");
+    for sweep in [&record.sweep].into_iter().chain(record.more_sweeps.iter().map(|it| &it.sweep)) {
+        let undone = call(&cluster.peers[1].url, &token, &format!("/sweeps/{sweep}/undo"), Some(&json!({}))).await;
+        assert_eq!(undone["complete"], true, "{undone}");
+    }
     for (doc, text) in &record.after_its_undo {
         assert_eq!(cluster.agreed(doc, 0..3, SOON).await.text, *text);
     }
