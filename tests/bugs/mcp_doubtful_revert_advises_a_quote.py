@@ -12,12 +12,14 @@ OLD = f"{SALE}1.3 {PAY}\n{LAW}"
 doc = firm.new(OLD)
 mcp = Mcp(firm.urls[:1], firm.agent)
 run = firm.edit(doc, {"text": f"{SALE}{LAW}2.3 {OTHER}\n"})["run"]
-for tool in ["preview_revert", "revert"]:
-    reply = mcp.tool(tool, doc, run=run, clause="2.3")
-    advice = reply.get("next", "")
-    cases.check(tool, reply, reply.get("error") == "ambiguous" and "`changes`" in advice and "`find`" not in advice)
+refusal, preview = (mcp.tool(tool, doc, run=run, clause="2.3") for tool in ["revert", "preview_revert"])
+cases.check("revert", refusal, refusal.get("error") == "ambiguous" and "preview_revert" in refusal["next"])
+cases.check(
+    "its preview", preview, "`changes`" in preview["next"] and "`find`" not in preview["next"] + refusal["next"]
+)
 
-changes = [change["id"] for change in mcp.tool("show_run", doc, run=run)["changes"]["items"]]
+changes = preview["selected"]["items"] + [change["id"] for change in preview["related"]["items"]]
+cases.check("both sets", changes, changes == refusal["selected"] + refusal["related"])
 mcp.tool("revert", doc, run=run, changes=changes)
 cases.check("as advised", firm.text(doc), firm.text(doc) == OLD)
 

@@ -13,7 +13,7 @@ def trial(name, added):
     for clause, wanted in [("1.2", f"{OLD}2.2 {added}\n"), ("2.2", AMENDED)]:
         doc = firm.new(OLD)
         run = firm.edit(doc, *AMEND, {"find": "thirty days.", "replace": f"thirty days.\n2.2 {added}"})["run"]
-        status, _ = firm.revert(doc, run, clause=clause)
+        status, _ = firm.revert_clause(doc, run, clause, wanted)
         cases.check(f"{name}, {clause}", status, firm.text(doc) == wanted)
 
 

@@ -1,7 +1,5 @@
 """A word that a run deleted from others' correction of its own insert stays away after a revert by clause."""
 
-# open: clause-leaves-a-deleted-correction
-
 from _peers import new, ok, token, up, verdict
 
 peer = up()[0]

@@ -23,7 +23,7 @@ for name, changed in CHANGES.items():
         run = firm.edit(doc, quote("Ohio", "Utah"))["run"]
         for edit in edits:
             firm.edit(doc, edit, run=run)
-        status, _ = firm.revert(doc, run, clause="1")
+        status, _ = firm.revert_clause(doc, run, "1", OLD.replace("Ohio", "Utah"))
         is_right = firm.text(doc) == OLD.replace("Ohio", "Utah")
         cases.check(f"{name}, {order} the move, {status}", firm.text(doc), is_right)
 cases.end()

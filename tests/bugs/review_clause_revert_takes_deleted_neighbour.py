@@ -11,7 +11,7 @@ OLD, NEW, NEXT = (
 )
 for name, wanted in [("2", OLD), ("3", NEW + NEXT)]:
     doc = firm.new(HEAD + OLD + NEXT + TAIL)
-    status, _ = firm.revert(doc, firm.edit(doc, {"text": HEAD + NEW + TAIL})["run"], clause=name)
+    status, _ = firm.revert_clause(doc, firm.edit(doc, {"text": HEAD + NEW + TAIL})["run"], name, HEAD + wanted + TAIL)
     cases.check(f"clause {name}, {status}", firm.text(doc), firm.text(doc) == HEAD + wanted + TAIL)
 
 FIRST = "1. Either party may update its address with notice to the other.\n"

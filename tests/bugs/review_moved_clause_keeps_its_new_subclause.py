@@ -1,7 +1,5 @@
 """A run moves a clause to another section by quote and adds a sub-clause. A revert of its old section puts back both."""
 
-# open: moved-clause-returns-with-its-change
-
 from _user import Cases, Firm, quote
 
 firm, cases = Firm(), Cases()
@@ -20,7 +18,7 @@ for label in ["1.2.1", "(a)"]:
         run = firm.edit(doc, quote("Ohio", "Utah"))["run"]
         for edit in edits:
             firm.edit(doc, edit, run=run)
-        status, _ = firm.revert(doc, run, clause="1")
+        status, _ = firm.revert_clause(doc, run, "1", OLD.replace("Ohio", "Utah"))
         is_right = firm.text(doc) == OLD.replace("Ohio", "Utah")
         cases.check(f"{label}, {order} the move, {status}", firm.text(doc), is_right)
 cases.end()

@@ -1,7 +1,8 @@
 """An agent's whole text moves a clause and changes its last lines. Taking back that clause leaves the new lines behind."""
 
 from _known import cluster, give_up, text
-from _peers import call, new, ok, token, verdict
+from _peers import new, ok, token, verdict
+from _user import revert_clause
 
 P = cluster(3, relayed=False)[0]
 ADA, BOT = token("ada"), token("bot", "agent")
@@ -19,7 +20,7 @@ for old in TABLE, PROSE:
         whole = ONE + (changed + REST if is_moved else REST + changed)
         run = ok(P, BOT, doc + "/edits", {"base": base, "edits": [{"text": whole}]})["run"]
         passages = [(it["clause"], it["written"]) for it in ok(P, ADA, f"{doc}/runs/{run}/passages")["passages"]]
-        status, reply = call(P, ADA, doc + "/reverts", {"run": run, "clause": "4"})
+        status, reply = revert_clause(P, ADA, doc, run, "4", first)
         print(is_moved, passages, "\n ", status, len(reply.get("spots", [])), "spots", repr(text(P, doc)))
         if text(P, doc) != first:
             bad = is_moved or give_up("the control fails")

@@ -2,6 +2,7 @@
 
 from _known import cluster, give_up, text
 from _peers import new, ok, token, verdict
+from _user import revert_clause
 
 P = cluster(3, relayed=False)[0]
 ADA, BOT = token("ada"), token("bot", "agent")
@@ -33,7 +34,7 @@ for name, (first, whole, clause, wanted) in CASES.items():
     print(
         [(it["clause"], it["original"], it["written"]) for it in ok(P, ADA, f"{doc}/runs/{run}/passages")["passages"]]
     )
-    ok(P, ADA, doc + "/reverts", {"run": run, "clause": clause})
+    revert_clause(P, ADA, doc, run, clause, wanted or (lambda text: ADDED in text))
     print(name, repr(text(P, doc)))
     if text(P, doc) != wanted if wanted else ADDED not in text(P, doc):
         bad = name != "control" or give_up("the control fails")

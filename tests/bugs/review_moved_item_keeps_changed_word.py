@@ -24,7 +24,7 @@ def trial(name, edit, move, clause, goes_back):
     firm.edit(doc, {"move": {"clause": move[0]}, "after": {"clause": move[1]}}, run=run)
     labels = [it["clause"] for it in ok(firm.peer, firm.reviewer, f"{doc}/runs/{run}/passages")["passages"]]
     wanted = TEXT if goes_back else firm.text(doc).replace(edit["replace"], edit["find"])
-    status, reply = firm.revert(doc, run, clause=clause)
+    status, reply = firm.revert_clause(doc, run, clause, wanted)
     cases.check(name, (labels, status, reply.get("error") or firm.text(doc)[30:120]), firm.text(doc) == wanted)
 
 

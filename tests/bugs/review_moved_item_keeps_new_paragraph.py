@@ -10,6 +10,6 @@ for place in [{"before": {"clause": "1(a)"}}, {"after": {"clause": "1(c)"}}]:
     doc = firm.new(OLD)
     run = firm.edit(doc, quote("all freight;", "all freight;" + MORE), quote("Ohio", "Utah"))["run"]
     firm.edit(doc, {"move": {"find": ITEM + MORE}, **place}, run=run)
-    status, _ = firm.revert(doc, run, clause="1(b)")
+    status, _ = firm.revert_clause(doc, run, "1(b)", OLD.replace("Ohio", "Utah"))
     cases.check(f"{place}, {status}", firm.text(doc), firm.text(doc) == OLD.replace("Ohio", "Utah"))
 cases.end()

@@ -2,6 +2,7 @@
 
 from _known import cluster, give_up, text
 from _peers import new, ok, token, verdict
+from _user import revert_clause
 
 P = cluster(3, relayed=False)[0]
 ADA, BOT = token("ada"), token("bot", "agent")
@@ -19,7 +20,7 @@ bad = False
 for name, (first, whole, deleted) in CASES.items():
     doc, base = new(P, ADA, first)
     run = ok(P, BOT, doc + "/edits", {"base": base, "edits": [{"text": whole}]})["run"]
-    ok(P, ADA, doc + "/reverts", {"run": run, "clause": "3"})
+    revert_clause(P, ADA, doc, run, "3", first.replace(deleted, ""))
     print(name, repr(text(P, doc)))
     if text(P, doc) != first.replace(deleted, ""):
         bad = name != "control" or give_up("the control fails")

@@ -1,9 +1,8 @@
 """An agent moves a clause, renumbers it and rewrites its words. Taking that clause back leaves its old words away."""
 
-# open: reordered-clause-goes-back-in-part
-
 from _known import give_up
 from _peers import new, ok, token, up, verdict
+from _user import revert_clause
 
 P = up()[0]
 ADA, BOT = token("ada"), token("bot", "agent")
@@ -14,7 +13,7 @@ def is_restored(words):
     doc, base = new(P, ADA, f"1. Audits are free.\n2. Visits are monthly.\n3. {OLD}\n4. Ohio law applies.\n")
     whole = f"1. {words}\n2. Audits are free.\n3. Visits are monthly.\n4. Ohio law applies.\n"
     run = ok(P, BOT, doc + "/edits", {"base": base, "edits": [{"text": whole}]})["run"]
-    ok(P, ADA, doc + "/reverts", {"run": run, "clause": "1"})
+    revert_clause(P, ADA, doc, run, "1", lambda text: OLD in text and words not in text)
     print(repr(ok(P, ADA, doc)["text"]))
     return OLD in ok(P, ADA, doc)["text"]
 

@@ -1,7 +1,8 @@
 """An agent puts clauses out of order without renumbering them, and changes one. Taking that one back does only a part."""
 
 from _known import cluster, text
-from _peers import call, new, ok, token, verdict
+from _peers import new, ok, token, verdict
+from _user import revert_clause
 
 P = cluster(3, relayed=False)[0]
 ADA, BOT = token("ada"), token("bot", "agent")
@@ -15,7 +16,7 @@ for first, whole, wanted in [
 ]:
     doc, base = new(P, ADA, first)
     run = ok(P, BOT, doc + "/edits", {"base": base, "edits": [{"text": whole}]})["run"]
-    status, _ = call(P, ADA, doc + "/reverts", {"run": run, "clause": "3"})
+    status, _ = revert_clause(P, ADA, doc, run, "3", wanted)
     print(status, repr(text(P, doc)))
     bad |= status != 200 or text(P, doc) != wanted
 verdict(bad)

@@ -2,8 +2,6 @@
 or only removes it if it now begins with a small letter.
 """
 
-# open: reordered-clause-goes-back-in-part
-
 from _user import Cases, Firm, give_up
 
 firm, cases = Firm(), Cases()
@@ -13,7 +11,7 @@ OLD, MIRROR = f"{SALE}1.2 Ohio law applies.\n{REST}", "2.2 Ohio tax applies.\n"
 for words in ["Utah law governs.", "state law governs;"]:
     doc = firm.new(OLD)
     run = firm.edit(doc, {"text": f"{SALE}1.2 {words}\n{REST}{MIRROR}"})["run"]
-    status, _ = firm.revert(doc, run, clause="1.2")
+    status, _ = firm.revert_clause(doc, run, "1.2", OLD + MIRROR)
     cases.check(f"{words} {status}", firm.text(doc), firm.text(doc) == OLD + MIRROR)
     firm.revert(doc, run)
     firm.text(doc) == OLD or give_up("a revert of the run is wrong too")

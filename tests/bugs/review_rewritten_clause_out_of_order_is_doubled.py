@@ -1,7 +1,5 @@
 """A whole text rewrites a clause and moves it, with its number, to another section. A revert of it shows both wordings."""
 
-# open: reordered-clause-goes-back-in-part
-
 from _user import Cases, Firm, give_up
 
 firm, cases = Firm(), Cases()
@@ -11,8 +9,8 @@ NEW = f"1. Sale\n{SALE}{COSTS}1.1 storage on demand;\n2.2 all freight in full;\n
 
 doc = firm.new(OLD)
 run = firm.edit(doc, {"text": NEW})["run"]
-status, _ = firm.revert(doc, run, clause="1.1")
-cases.check(f"clause 1.1, {status}", firm.text(doc), status == 409 or firm.text(doc) == OLD)
+status, _ = firm.revert_clause(doc, run, "1.1", OLD)
+cases.check(f"clause 1.1, {status}", firm.text(doc), firm.text(doc) == OLD)
 firm.revert(doc, run)
 firm.text(doc) == OLD or give_up("a revert of the run is wrong too")
 cases.end()

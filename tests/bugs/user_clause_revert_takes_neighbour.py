@@ -26,7 +26,8 @@ for name, edits, which, present, absent in [
     run = firm.run(doc)
     for edit in edits:
         firm.edit(doc, edit, run=run)
-    status, reply = firm.revert(doc, run, clause=which)
+    seen = firm.revert(doc, run, clause=which, dry_run=True)[1]
+    status, reply = firm.revert(doc, run, clause=which, previewed=seen["version"])
     now = firm.text(doc)
     cases.check(
         name, (status, now), status == 200 and all(it in now for it in present) and not any(it in now for it in absent)

@@ -19,6 +19,10 @@ export class Refused extends RetractError {
   readonly edit?: number;
   /** The candidates for an ambiguous quote, or the nearest passages to a missing one. */
   readonly passages: Excerpt[];
+  /** For an ambiguous revert by clause, the IDs of the run's passages in that clause. */
+  readonly selected: string[];
+  /** The IDs of its passages elsewhere that may be the other half of a moved line. */
+  readonly related: string[];
   /** The version that `passages` are from. */
   readonly version?: string;
   readonly reverted_by?: Signed;
@@ -28,6 +32,8 @@ export class Refused extends RetractError {
     this.code = failure.code;
     this.edit = failure.edit;
     this.passages = failure.passages ?? [];
+    this.selected = failure.selected ?? [];
+    this.related = failure.related ?? [];
     this.version = failure.version;
     this.reverted_by = failure.reverted_by;
   }

@@ -472,10 +472,18 @@ export interface Failure {
    */
   passages?: Excerpt[];
   /**
+   * For the same, the IDs of its passages elsewhere that may be the other half of a moved line.
+   */
+  related?: string[];
+  /**
    * For `rate_limited`, when to try again.
    */
   retry_after_ms?: number;
   reverted_by?: Signed;
+  /**
+   * For an `ambiguous` revert by clause, the IDs of the run's passages in that clause.
+   */
+  selected?: string[];
   /**
    * The version that `passages` are from, to use as the next `base`.
    */
@@ -903,6 +911,10 @@ export interface RevertReply {
    */
   outvoted: Outvoted[];
   /**
+   * For the same, the run's passages in other clauses that may be the other half of a moved line. They stay.
+   */
+  related?: Passage[];
+  /**
    * Names this revert or undo. Null for a dry run, and where an author had no run to take back.
    */
   revert: string | null;
@@ -911,6 +923,10 @@ export interface RevertReply {
    */
   runs: string[];
   saved: boolean;
+  /**
+   * For a dry run of `{run, clause}`, the passages that it takes back.
+   */
+  selected?: Passage[];
   /**
    * The unsettled entries of `kept` and `check`, gathered and ranked.
    */

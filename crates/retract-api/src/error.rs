@@ -26,6 +26,12 @@ pub struct Error {
     /// For `ambiguous`, the candidates. For `no_match`, the nearest passages as they are now.
     #[serde(default, skip_serializing_if = "is_default")]
     pub passages: Vec<Excerpt>,
+    /// For an `ambiguous` revert by clause, the IDs of the run's passages in that clause.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub selected: Vec<String>,
+    /// For the same, the IDs of its passages elsewhere that may be the other half of a moved line.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub related: Vec<String>,
     /// The version that `passages` are from, to use as the next `base`.
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]
@@ -112,6 +118,8 @@ impl Error {
             message: message.into(),
             edit: None,
             passages: Vec::new(),
+            selected: Vec::new(),
+            related: Vec::new(),
             version: None,
             reverted_by: None,
             retry_after_ms: None,

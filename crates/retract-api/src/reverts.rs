@@ -27,7 +27,7 @@ pub struct RevertRequest {
     /// Only these passages of the run, by their `id`.
     #[serde(skip_serializing_if = "is_default")]
     pub passages: Option<Vec<String>>,
-    /// Only the run's passages in this clause.
+    /// Only the run's passages in this clause. If the run may have moved text into it or out of it, this needs `previewed`.
     #[serde(skip_serializing_if = "is_default")]
     pub clause: Option<String>,
     /// With `last`: two changes of one run, and its edits between them.
@@ -51,8 +51,8 @@ pub struct RevertRequest {
     /// Says what would happen, and changes nothing.
     #[serde(skip_serializing_if = "is_default")]
     pub dry_run: bool,
-    /// The `version` of the dry run that the reviewer saw. The reply's `moved` compares with it, and
-    /// `original` deletes nothing that was written since.
+    /// The `version` of the dry run that the reviewer saw. The reply's `moved` compares with it,
+    /// `original` deletes nothing that was written since, and `clause` takes the passages that it had then.
     #[serde(skip_serializing_if = "is_default")]
     pub previewed: Option<String>,
     /// Why. History shows it, and the run's writer is told.
@@ -124,6 +124,12 @@ pub struct RevertReply {
     /// For a dry run, the contested passages in the present text, each with its `readings`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub contested: Vec<Passage>,
+    /// For a dry run of `{run, clause}`, the passages that it takes back.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub selected: Vec<Passage>,
+    /// For the same, the run's passages in other clauses that may be the other half of a moved line. They stay.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub related: Vec<Passage>,
     /// The runs whose edits it names.
     pub runs: Vec<String>,
     /// For `{author}`: their own reverts of other people's work, which are lifted.

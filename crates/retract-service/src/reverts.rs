@@ -8,6 +8,7 @@ use retract_text::{
     ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
 };
 
+use super::clause_passages::InClause;
 use super::cluster::peer_names;
 use super::extract::{
     Body, Name, Params, Reply, check_name, parse_change, parse_period, parse_run, parse_version, wait_ms,
@@ -38,7 +39,12 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
         replicas.into_iter().filter(|replica| !replica.in_touch).map(|replica| replica.peer).collect()
     };
     if request.dry_run {
-        let reply = preview(&handle, target(&handle, &request).await?, (choices, &request.reason), unit, wait).await?;
+        let reply = match (target(&handle, &request).await?, request.clause) {
+            (RevertScope::Passages { run, .. }, Some(clause)) => {
+                preview_clause(&handle, (run, clause), (choices, &request.reason), unit).await?
+            }
+            (target, _) => preview(&handle, target, (choices, &request.reason), unit, wait).await?,
+        };
         return Reply::ok(RevertReply { unreachable: unreachable(), ..reply });
     }
     let content =
@@ -162,8 +168,21 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<RevertScope>
                 (Some(through), ..) => RevertScope::Through(run, parse_change("through", through)?),
                 (_, Some(ids), _) => RevertScope::Passages { run, ids: ids.clone() },
                 (.., Some(clause)) => {
-                    handle.request(Need::Passages { doc: handle.doc, run }, wait_ms(request.wait_ms)).await?;
-                    RevertScope::Passages { run, ids: passages_in(handle, run, clause.clone()).await? }
+                    let wait = wait_ms(request.wait_ms);
+                    handle.request(Need::Passages { doc: handle.doc, run }, wait).await?;
+                    // A dry run selects in the moment that it shows.
+                    if request.dry_run {
+                        return Ok(RevertScope::Passages { run, ids: Vec::new() });
+                    }
+                    let previewed =
+                        request.previewed.as_deref().map(|it| parse_version("previewed", it)).transpose()?;
+                    if let Some(version) = &previewed {
+                        handle.await_version(version, wait).await?;
+                    }
+                    RevertScope::Passages {
+                        run,
+                        ids: clause_passages::select(handle, run, clause.clone(), previewed).await?,
+                    }
                 }
                 _ if *include_unseen => RevertScope::IncludeUnseen(run),
                 _ => RevertScope::Run(run),
@@ -184,20 +203,6 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<RevertScope>
             "give one selection: {run}, {run, through}, {run, include_unseen}, {run, passages}, {run, clause}, \
              {first, last} or {author, since?, until?}",
         )),
-    }
-}
-
-async fn passages_in(handle: &Handle, run: RunId, clause: String) -> Result<Vec<String>> {
-    let unit = handle.unit;
-    let redline = move |document: &mut Document| Ok(document.redline(run)?);
-    let name = clause.clone();
-    let in_order = move |Outlined { text, outline, .. }, passages: Vec<_>| {
-        let is_plain = !retract_text::Reordered::may_be(&passages);
-        is_plain.then(|| clause_passages::select(&text.string, &outline, passages, &name, unit)).transpose()
-    };
-    match Outlined::review(handle, run, redline, in_order).await? {
-        Some(ids) => Ok(ids),
-        None => handle.study(move |copy| clause_passages::select_anywhere(copy, run, &clause, unit)).await,
     }
 }
 
@@ -229,7 +234,7 @@ async fn preview(
     let names: Vec<String> = runs.iter().map(RunId::to_string).collect();
     let reviewer = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
     let preview = move |document: &mut Document| {
-        let (Preview { hunks, kept, check, spots, contested }, lifts) = match &target {
+        let (preview, lifts) = match &target {
             RevertScope::Author(work) => {
                 let lifts = work.lifts(document);
                 if !lifts.is_empty() {
@@ -240,30 +245,59 @@ async fn preview(
             }
             _ => (document.preview_by(&reviewer, &selection, &choices)?, Vec::new()),
         };
-        let reply = RevertReply {
-            saved: false,
-            kept: kept.into_iter().map(|kept| views::kept(kept, unit)).collect(),
-            check: check.into_iter().map(|check| views::check(check, unit)).collect(),
-            runs: names.clone(),
-            lifts: lifts.iter().map(RunId::to_string).collect(),
-            changed: !hunks.is_empty(),
-            hunks: Some(views::hunks(hunks, unit, Side::Older, &|range| document.slice(range))),
-            ..no_revert(document)
-        };
         // Only what a reviewer has to decide needs the names of clauses, and so the whole text.
-        let text = if spots.is_empty() && contested.is_empty() { String::new() } else { document.text() };
-        Ok((reply, spots, contested, text))
+        let text =
+            if preview.spots.is_empty() && preview.contested.is_empty() { String::new() } else { document.text() };
+        let (reply, complete) = dry_run_reply(document, preview, unit);
+        Ok((
+            RevertReply { runs: names.clone(), lifts: lifts.iter().map(RunId::to_string).collect(), ..reply },
+            complete,
+            text,
+        ))
     };
-    let (reply, spots, contested, text) = handle.review(&runs, preview).await?;
-    let complete = handle.compute(text.len(), move || {
-        let Outlined { text, outline, .. } = Outlined::new(String::new(), text);
-        RevertReply {
-            spots: views::spots(spots, &outline, unit),
-            contested: text.passages(contested, &outline, unit),
-            ..reply
-        }
-    });
-    complete.await
+    let (reply, complete, text) = handle.review(&runs, preview).await?;
+    handle.compute(text.len(), move || complete(reply, &Outlined::new(String::new(), text))).await
+}
+
+/// Selects and previews at one version, so that a revert with that `previewed` takes just what this shows.
+async fn preview_clause(
+    handle: &Handle,
+    (run, clause): (RunId, String),
+    (choices, reason): (Choices, &str),
+    unit: Unit,
+) -> Result<RevertReply> {
+    let reviewer = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
+    let preview = move |copy: &mut Document| {
+        let present = Outlined::new(String::new(), copy.text());
+        let found = InClause::find(&present, copy.passages(run)?, &clause, unit)?;
+        let preview = copy.preview_by(&reviewer, &Selection::Passages { run, ids: found.ids() }, &choices)?;
+        let ((reply, complete), [selected, related]) =
+            (dry_run_reply(copy, preview, unit), found.listed(&present, unit));
+        Ok(complete(RevertReply { runs: vec![run.to_string()], selected, related, ..reply }, &present))
+    };
+    handle.study(preview).await
+}
+
+/// The reply, and what adds its parts that name clauses.
+fn dry_run_reply(
+    document: &Document,
+    Preview { hunks, kept, check, spots, contested }: Preview,
+    unit: Unit,
+) -> (RevertReply, impl FnOnce(RevertReply, &Outlined) -> RevertReply + use<>) {
+    let reply = RevertReply {
+        saved: false,
+        kept: kept.into_iter().map(|kept| views::kept(kept, unit)).collect(),
+        check: check.into_iter().map(|check| views::check(check, unit)).collect(),
+        changed: !hunks.is_empty(),
+        hunks: Some(views::hunks(hunks, unit, Side::Older, &|range| document.slice(range))),
+        ..no_revert(document)
+    };
+    let complete = move |reply, Outlined { text, outline, .. }: &Outlined| RevertReply {
+        spots: views::spots(spots, outline, unit),
+        contested: text.passages(contested, outline, unit),
+        ..reply
+    };
+    (reply, complete)
 }
 
 async fn nothing_selected(handle: &Handle) -> Result<RevertReply> {
@@ -281,6 +315,8 @@ fn no_revert(document: &Document) -> RevertReply {
         spots: Vec::new(),
         outvoted: Vec::new(),
         contested: Vec::new(),
+        selected: Vec::new(),
+        related: Vec::new(),
         runs: Vec::new(),
         lifts: Vec::new(),
         unreachable: Vec::new(),

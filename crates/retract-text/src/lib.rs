@@ -74,6 +74,6 @@ pub use ids::{ChangeId, Hash, Head, RunId, Version};
 pub use lifts::Lift;
 pub use pool::{Errand, Spare};
 pub use requests::*;
-pub use review::{Clauses, Patience, Plan, Refusal, Reordered, WordSearch};
+pub use review::{Clauses, Patience, Plan, Refusal, WordSearch};
 pub use stints::{LAPSE, Lapse, Revoked, Seen, Stint};
 pub use views::*;

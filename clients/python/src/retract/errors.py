@@ -21,6 +21,10 @@ class Refused(RetractError):
         """Which of the request's edits failed."""
         self.passages = decode(list[Excerpt], error.get("passages"))
         """The candidates for an ambiguous quote, or the nearest passages to a missing one."""
+        self.selected: list[str] = error.get("selected", [])
+        """For an ambiguous revert by clause, the IDs of the run's passages in that clause."""
+        self.related: list[str] = error.get("related", [])
+        """The IDs of its passages elsewhere that may be the other half of a moved line."""
         self.version: str | None = error.get("version")
         """The version that `passages` are from."""
         self.reverted_by = decode(Signed, error["reverted_by"]) if error.get("reverted_by") else None

@@ -299,8 +299,10 @@ class Failure:
     message: str
     edit: int | None
     passages: list[Excerpt]
+    related: list[str]
     retry_after_ms: int | None
     reverted_by: Signed | None
+    selected: list[str]
     version: str | None
 
 
@@ -603,6 +605,8 @@ class RevertReply:
     hunks: list[Hunk]
     lifts: list[str]
     moved: bool
+    related: list[Passage]
+    selected: list[Passage]
     undone_by: Signed | None
     unreachable: list[str]
 

@@ -5,7 +5,27 @@ use std::ops::Range;
 use retract_prose::{Clause, clause_at, outline};
 use rustc_hash::FxHashSet;
 
-use crate::Passage;
+use crate::checkout::Watch;
+use crate::local::{Ops, Target};
+use crate::{Document, Error, Passage, RunId, Version};
+
+impl Document {
+    /// The text and a run's [passages](Self::passages) as they were at a version.
+    pub fn passages_at(&mut self, run: RunId, version: &Version) -> Result<(String, Vec<Passage>), Error> {
+        let cuts = self.cuts_at(version)?;
+        let whole = Target { run: self.find_edit_run(run)?, edits: Default::default(), own: false };
+        let until_cut = |ops: Ops| {
+            let cut = cuts.iter().find(|cut| cut.chain == ops.chain);
+            Some(Ops { end: cut.map_or(ops.end, |cut| cut.seq.max(ops.start)), ..ops }).filter(|it| !it.is_empty())
+        };
+        let edits = Ops::normalize(self.history.target_ops(&whole).into_iter().filter_map(until_cut));
+        self.present.look_at(&self.history, cuts, &mut Watch::Nothing);
+        let passages = if edits.is_empty() { Ok(Vec::new()) } else { self.passages_of(Target { edits, ..whole }) };
+        let seen = passages.map(|passages| (self.view().text(), passages));
+        self.look_at_present();
+        seen
+    }
+}
 
 /// The outline of a text in which the clauses that a run's passages hide are put back.
 pub struct Clauses<'a> {
@@ -32,7 +52,8 @@ impl<'a> Clauses<'a> {
         let other_ends = passages.iter().enumerate().filter_map(|(index, it)| Some((it.moved_from?, index, true)));
         let mut ends: Vec<_> =
             other_ends.chain(passages.iter().enumerate().map(|(index, it)| (it.at, index, false))).collect();
-        ends.sort_by_key(|&(at, ..)| at);
+        // What was deleted just where a move left counts as standing before that, in the clause that stayed.
+        ends.sort_by_key(|&(at, index, is_other_end)| (at, is_other_end || !passages[index].present.is_empty()));
         for (at, index, is_other_end) in ends {
             let (passage, at, shift) = (&passages[index], at.chars as usize, added.last().map_or(0, |last| last.1));
             let hidden = if passage.reverted { &passage.written } else { &passage.original };

@@ -15,16 +15,20 @@ use crate::{Document, Error, Passage, Readings, RunId, Size};
 impl Document {
     /// A run as readable passages, in document order.
     pub fn redline(&self, run: RunId) -> Result<Vec<Passage>, Error> {
-        Ok(self
-            .passages(run)?
-            .into_iter()
-            .filter(|passage| passage.original != passage.written || passage.moved_from.is_some())
-            .collect())
+        let matters = |it: &Passage| {
+            // It reads as it did, but has deleted what others wrote in between.
+            let hides_others = it.readings.as_ref().is_some_and(|readings| readings.exact != it.present);
+            it.original != it.written || it.moved_from.is_some() || hides_others
+        };
+        Ok(self.passages(run)?.into_iter().filter(matters).collect())
     }
 
     /// The redline, and also the passages that the run rewrote as they were. Others may have overwritten those too.
     pub fn passages(&self, run: RunId) -> Result<Vec<Passage>, Error> {
-        let whole = Target { run: self.find_edit_run(run)?, edits: SmallVec::new(), own: false };
+        self.passages_of(Target { run: self.find_edit_run(run)?, edits: SmallVec::new(), own: false })
+    }
+
+    pub(super) fn passages_of(&self, whole: Target) -> Result<Vec<Passage>, Error> {
         let view = self.view();
         let mut moves: Vec<_> =
             self.history.target_ops(&whole).into_iter().flat_map(|ops| view.moves_of(ops)).collect();

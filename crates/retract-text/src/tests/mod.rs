@@ -15,6 +15,7 @@ mod moves;
 mod oracle;
 mod originals;
 mod pairs;
+mod partition;
 mod pastes;
 mod random;
 mod repairs;

@@ -81,7 +81,18 @@ impl Action for Revert {
         }
         let (contested, choices) = (self.contested.into(), choices(&doc, &request, &self.choose).await?);
         let request = api::RevertRequest { contested, choices, dry_run, previewed, reason, ..request };
-        let reply = doc.revert(request.clone()).await?;
+        let reply = match doc.revert(request.clone()).await {
+            Err(retract_client::Error::Peer(error)) if !error.selected.is_empty() && !context.json => {
+                let reply = doc.revert(api::RevertRequest { dry_run: true, ..request }).await?;
+                in_clause(&reply);
+                anyhow::bail!(
+                    "the run may have moved text into this clause or out of it, so nothing was changed; \
+                     add --previewed {} to take back just the clause, or name the changes with --change",
+                    line(&reply.version)
+                );
+            }
+            reply => reply?,
+        };
         if dry_run {
             return context.print(&reply, |reply| preview(&request, reply));
         }
@@ -114,9 +125,23 @@ async fn choices(
     Ok(choices)
 }
 
+/// What a revert by clause takes, and what it leaves that may belong with that.
+fn in_clause(reply: &api::RevertReply) {
+    let related = "In other clauses, and perhaps the other half of a moved line. These stay:";
+    for (heading, passages) in [("In the clause:", &reply.selected), (related, &reply.related)] {
+        if !passages.is_empty() {
+            say!("\n{}", paint(STRONG, heading));
+            passages.iter().for_each(super::review::passage);
+        }
+    }
+}
+
 fn preview(request: &api::RevertRequest, reply: &api::RevertReply) {
     let hunks = reply.hunks.as_deref().unwrap_or_default();
     let changes = count(render::hunks(hunks), "change");
+    if !reply.related.is_empty() {
+        in_clause(reply);
+    }
     if !reply.contested.is_empty() {
         let changes = count(reply.contested.len(), "change");
         say!("\n{}", paint(NOTICE, format_args!("Others have since edited {changes}. Choose how each should read:")));

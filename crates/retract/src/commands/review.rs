@@ -91,7 +91,7 @@ impl Action for Show {
     }
 }
 
-fn passage(passage: &api::Passage) {
+pub(super) fn passage(passage: &api::Passage) {
     let taken_back = if passage.reverted { paint(NOTICE, " (taken back)") } else { String::new() };
     let id = paint(FAINT, handle(&passage.id));
     say!("  {id}  {}{taken_back}", render::passage(passage));

@@ -217,7 +217,7 @@ pub struct Revert {
     /// The same for single ones, by their `id` in the preview's `contested`.
     #[serde(default)]
     pub choices: BTreeMap<String, Choice>,
-    /// The `version` of the preview. The reply says if the text has changed there since.
+    /// The `version` of the preview. A `clause` then means what that showed. The reply says if the text has changed there since.
     pub previewed: Option<String>,
     /// For a preview, the `next_from` of one of its lists.
     pub from: Option<Start>,

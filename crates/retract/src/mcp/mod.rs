@@ -127,6 +127,9 @@ fn reply(result: Result<Value>, notices: impl IntoIterator<Item = (&'static str,
 fn failure(error: &api::Error) -> Value {
     use api::Code::*;
     let next = match error.code {
+        Ambiguous if !error.selected.is_empty() => {
+            "Nothing was changed. Call preview_revert with these arguments. It shows the `selected` changes and the `related` ones."
+        }
         Ambiguous if !error.passages.is_empty() => {
             "Nothing was changed. Use the `quote` of the passage you mean as `find`, or name its `clause`."
         }
@@ -150,12 +153,15 @@ fn failure(error: &api::Error) -> Value {
         _ => "Nothing was changed.",
     };
     let by = error.reverted_by.as_ref();
+    let ids = |ids: &[String]| (!ids.is_empty()).then(|| page(ids.iter().map(|id| json!(id)), None)["items"].take());
     json!({
         "error": error.code,
         "message": error.message,
         "next": next,
         "edit": error.edit,
         "passages": (!error.passages.is_empty()).then(|| page(error.passages.iter().map(excerpt), None)["items"].take()),
+        "selected": ids(&error.selected),
+        "related": ids(&error.related),
         "version": error.version,
         "taken_back": by.map(|by| json!({ "by": by.author, "reason": by.reason })),
     })

@@ -11,6 +11,9 @@ use super::repeats::Decision;
 use super::{BUDGET, Tools, arguments, clipped, hunk, settling, with_advice};
 use crate::connect::{find_revert, find_run};
 
+const RELATED: &str = "The `related` changes are in other clauses and would stay. If one is the other half of a line that the run \
+    moved, send its `id` and those in `selected` as `changes`, in place of `clause`. Otherwise send this `version` as `previewed`.";
+
 #[tool_router(router = reviewing, vis = "pub(super)")]
 impl Tools {
     /// List who has worked on a document, one run at a time, the newest first.
@@ -98,10 +101,8 @@ impl Tools {
 
 /// The usual advice is about quotes, and a revert has none.
 fn revert_advice(error: &str) -> Option<&'static str> {
-    (error == "ambiguous").then_some(
-        "Nothing was changed. Find the changes that you mean with show_run, and send their `id`s as `changes` in place of `clause`. \
-         If several clauses have that name, you can also give the `clause` of one of these passages.",
-    )
+    (error == "ambiguous")
+        .then_some("Nothing was changed. Give the `clause` of the one of these passages that you mean.")
 }
 
 fn run(run: &api::Run) -> Value {
@@ -151,8 +152,9 @@ fn contested(passage: &api::Passage) -> Value {
 
 fn receipt(reply: &api::RevertReply, from: Option<&Start>, repeated: Option<String>) -> Value {
     // The lists share one reply's budget.
+    let hunks = reply.hunks.as_ref().map_or(0, Vec::len);
     let lengths =
-        [reply.hunks.as_ref().map_or(0, Vec::len), reply.contested.len(), reply.kept.len(), reply.spots.len()];
+        [hunks, reply.contested.len(), reply.kept.len(), reply.spots.len(), reply.selected.len(), reply.related.len()];
     let room = BUDGET / lengths.into_iter().filter(|&length| length > 0).count().max(1);
     let outvoted = |lost: &api::Outvoted| json!({ "id": lost.passage, "stands": lost.stands, "by": lost.by.author });
     let unchanged = (!reply.changed).then(|| "No text changes: those edits already stand that way.".into());
@@ -165,6 +167,9 @@ fn receipt(reply: &api::RevertReply, from: Option<&Start>, repeated: Option<Stri
         "version": reply.version,
         "changes": reply.hunks.as_ref().map(|hunks| page_in(room, hunks.iter().map(hunk), from)),
         "contested": (!reply.contested.is_empty()).then(|| page_in(room, reply.contested.iter().map(contested), from)),
+        "selected": (!reply.selected.is_empty()).then(|| page_in(room, reply.selected.iter().map(|it| json!(it.id)), from)),
+        "related": (!reply.related.is_empty()).then(|| page_in(room, reply.related.iter().map(passage), from)),
+        "next": (!reply.related.is_empty()).then_some(RELATED),
         "kept": page_in(room, reply.kept.iter().map(settling::kept), from),
         "places": (!reply.spots.is_empty()).then(|| settling::places(room, &reply.spots, &reply.kept, &reply.check, from)),
         "outvoted": (!reply.outvoted.is_empty()).then(|| page(reply.outvoted.iter().map(outvoted), None)),
@@ -172,6 +177,6 @@ fn receipt(reply: &api::RevertReply, from: Option<&Start>, repeated: Option<Stri
         "undone_by": reply.undone_by.as_ref().map(|by| &by.author),
         "note": repeated.or(unchanged),
     });
-    share_warning(&mut receipt, &["changes", "contested", "kept", "places"]);
+    share_warning(&mut receipt, &["changes", "contested", "selected", "related", "kept", "places"]);
     receipt
 }
