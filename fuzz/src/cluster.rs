@@ -18,19 +18,18 @@ pub struct Pair {
 }
 
 fn start(number: usize) -> (Node, Store<MemoryDisk>) {
-    let (store, recovered) =
-        Store::open(MemoryDisk::default(), Options { segment_bytes: 4000, log_segments: 2 }).unwrap();
+    let disk = MemoryDisk::default();
+    let open = || Store::open(disk.clone(), Options { segment_bytes: 4000, log_segments: 2 }).unwrap();
+    if number == 0 {
+        let (mut store, recovered) = open();
+        retract_sync::found(&mut store, &recovered, retract_sync::ClusterId(1)).unwrap();
+    }
+    let (store, recovered) = open();
     let (address, machine) = (ADDRESSES[number].to_string(), number.to_string());
     let (id, name, office, url) = (PeerId(number as u64 + 1), machine.clone(), String::new(), String::new());
     let me = Profile { id, name, machine, office, address, url, owner: None };
-    let config = Config {
-        me,
-        join: vec![ADDRESSES[0].into()],
-        key_mark: [0; 8],
-        founds: true,
-        seed: id.0,
-        tuning: Tuning::default(),
-    };
+    let config =
+        Config { me, join: vec![ADDRESSES[0].into()], key_mark: [0; 8], seed: id.0, tuning: Tuning::default() };
     (Node::new(Time::default(), config, recovered), store)
 }
 

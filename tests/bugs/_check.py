@@ -5,7 +5,7 @@ import subprocess
 import sys
 import time
 
-from _peers import KIDS, TMP, R, call, free, token
+from _peers import KIDS, TMP, R, call, found, free, token
 
 
 def start(*peers, ready=True):
@@ -63,6 +63,7 @@ def cluster(n=3):
     peers = [{"name": f"m{i}", "dir": f"{TMP}/m{i}", "listen": free(), "url": "http://" + free()} for i in range(n)]
     for p in peers:
         p["join"] = ",".join(q["listen"] for q in peers)
+    found(peers[0]["dir"])
     start(*peers)
     for p in peers:
         until(lambda: call(p, "", "/health")[1].get("peers", 0) >= n, "the cluster to form")

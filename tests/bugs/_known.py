@@ -13,7 +13,7 @@ import sys
 import threading
 import time
 
-from _peers import KIDS, NET, TMP, R, call, token
+from _peers import KIDS, NET, TMP, R, call, found, token
 
 HOST = NET + "1"
 KEY = TMP + "/key"
@@ -154,6 +154,7 @@ class Peer(dict):
             *more,
         ]
         if not self.owner:
+            found(self.dir, self.key)
             line += ["--listen", "%s:%d" % (HOST, self.listen), "--advertise", self.address]
         if self.join:
             line += ["--join", ",".join(peer.address for peer in self.join)]

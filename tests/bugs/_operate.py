@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 
-from _peers import KIDS, NET, TMP, R, call
+from _peers import KIDS, NET, TMP, R, call, found
 
 
 def run(*args, binary=R, timeout=60, **more):
@@ -56,6 +56,8 @@ def laptop(i, author, key=KEY, binary=R):
 
 def start(ps, join, *more, binary=R, env=None):
     for p in ps:
+        if "listen" in p:
+            found(p["dir"], p["key"], binary)
         line = [
             binary,
             "peer",

@@ -10,7 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _peers import KIDS, NET, TMP, R, call, token
+from _peers import KIDS, NET, TMP, R, call, found, token
 
 
 def init(name="key"):
@@ -52,6 +52,8 @@ def laptop(i, author):
 def start(ps, join, *more, before=()):
     for p in ps:
         listen = ["--listen", p["listen"]] if "listen" in p else []
+        if listen:
+            found(p["dir"], p["key"])
         p["proc"] = subprocess.Popen(
             [
                 *before,

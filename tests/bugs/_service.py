@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 
-from _peers import KIDS, TMP, R, call, free, ok
+from _peers import KIDS, TMP, R, call, found, free, ok
 
 
 def fail(why):
@@ -199,6 +199,7 @@ def ready(peers, count):
 def servers(n=3):
     """As `up`, but each can be stopped and started."""
     subprocess.run([R, "init", TMP + "/key"], check=True, capture_output=True)
+    found(TMP + "/p0")
     links, peers = [free() for _ in range(n)], []
     for i, link in enumerate(links):
         http = free()

@@ -9,6 +9,7 @@ from _engine import PEERS, Doc, differs, need, tok
 from _peers import KIDS, NET, TMP, R, call, verdict
 
 subprocess.run([R, "init", TMP + "/key"], check=True, stdout=subprocess.DEVNULL)
+subprocess.run([R, "found", "--dir", TMP + "/peer0"], check=True, stdout=subprocess.DEVNULL)
 
 PEERS.extend({"url": f"http://{NET}{n + 1}:7400"} for n in range(3))
 running = {}

@@ -127,6 +127,7 @@ class Cluster:
         self._binary, self._key = binary, str(folder / "key")
         self._addresses = _own_addresses(18400)
         subprocess.run([binary, "init", self._key], check=True, capture_output=True)
+        subprocess.run([binary, "found", "--dir", str(folder / "0")], check=True, capture_output=True)
         links = [f"{host}:{port}" for host, port in _own_addresses(18300)]
         self._peers: list[subprocess.Popen[bytes]] = []
         for index, (host, port) in enumerate(self._addresses):

@@ -52,6 +52,7 @@ export class Cluster {
   static async start(machines: number, grace: string): Promise<Cluster> {
     const cluster = new Cluster(grace);
     execFileSync(binary(), ["init", cluster.key]);
+    execFileSync(binary(), ["found", "--dir", join(cluster.dir, "machine0")], QUIET);
     for (let added = 0; added < machines; added++) await cluster.addMachine();
     await cluster.ready(cluster.peers);
     return cluster;

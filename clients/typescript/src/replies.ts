@@ -42,7 +42,7 @@ export type AccessAction = "restrict" | "amend" | "open";
  * What kind of author a token stands for.
  */
 export type AuthorKind = "person" | "agent" | "admin";
-export type PeerDoubt = "joining" | "alone" | "unmet_address" | "reading_disk" | "counting_copies" | "other_roster";
+export type PeerDoubt = "joining" | "alone" | "reading_disk" | "counting_copies" | "other_roster";
 /**
  * Why a call failed. After a 4xx nothing was written. After a 5xx a write may have taken effect: retry by key.
  */
@@ -234,6 +234,10 @@ export interface ClusterStatus {
    */
   at_risk: DocAtRisk[];
   documents: number;
+  /**
+   * While there is one, the cluster is not safe.
+   */
+  outsiders: Outsider[];
   peers: PeerStatus[];
   /**
    * Every server answered, no edit is held up, and all that was saved before the request is on disk at all its homes.
@@ -266,6 +270,13 @@ export interface DocAtRisk {
   title: string;
   unsaved: boolean;
   wanted: number;
+}
+/**
+ * A server that has the key but belongs to another cluster, as after a second `retract found`. Its links are refused.
+ */
+export interface Outsider {
+  machine: string;
+  url: string;
 }
 export interface PeerStatus {
   /**

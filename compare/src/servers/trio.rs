@@ -38,6 +38,7 @@ impl<'a> Trio<'a> {
         let folder = TempDir::new_in(concat!(env!("CARGO_MANIFEST_DIR"), "/target"))?;
         let trio = Self { options, port: free_ports()?, children: Default::default(), folder };
         trio.run(&["init", "key"])?;
+        trio.run(&["found", "--dir", "0"])?;
         Ok(trio)
     }
 

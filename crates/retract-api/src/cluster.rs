@@ -71,6 +71,10 @@ pub struct ClusterStatus {
     #[serde(default)]
     #[schema(required = true)]
     pub twins: Vec<Twin>,
+    /// While there is one, the cluster is not safe.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub outsiders: Vec<Outsider>,
 }
 
 impl ClusterStatus {
@@ -83,6 +87,13 @@ impl ClusterStatus {
     pub fn has_left(&self, name: &str, ids: &[String]) -> bool {
         self.remains_of(name, ids).is_empty() && self.peers.iter().all(|peer| peer.doubt.is_none())
     }
+}
+
+/// A server that has the key but belongs to another cluster, as after a second `retract found`. Its links are refused.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Outsider {
+    pub machine: String,
+    pub url: String,
 }
 
 /// A process that was started under the identity of a running peer, as from a copy of its folder. It serves nobody.
@@ -145,10 +156,8 @@ pub struct PeerStatus {
 pub enum PeerDoubt {
     /// It has not reached its cluster yet.
     Joining,
-    /// It cannot tell its cluster from a first server that has lost its disk, and those that have joined through it.
+    /// It knows no other machine, and its disk may be from before they joined.
     Alone,
-    /// An address in its `--join` has never answered, and may lead to the real cluster.
-    UnmetAddress,
     /// After a crash or a restore, it is finding out what its disk holds.
     ReadingDisk,
     /// It was still waiting for other homes to say what they hold.

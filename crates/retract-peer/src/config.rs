@@ -27,22 +27,15 @@ pub struct Config {
     /// The address that clients should use, if it does not follow from `http`.
     pub url: Option<String>,
     pub transport: Transport,
-    /// Any peers of the cluster. With none, this peer waits for no other.
+    /// Any peers of the cluster. Only the folder that was [founded](crate::found) can do without.
     pub join: Vec<String>,
-    // Lets a first server answer with nobody to ask. The gain was not measured. `retract peer` leaves it off, since a
-    // server that lost its disk looks the same. It is on only for the first start of a new cluster. See
-    // journal/bugs/known-7-wiped-founder.md.
-    /// The cluster is new. Set it for one start only: after a lost disk it would deny the cluster's documents.
-    pub founds: bool,
-    /// The file that says so. It is removed once the folder knows.
-    pub founding_ticket: Option<PathBuf>,
     pub tuning: Tuning,
     /// Added to the time of day, so that a test can give peers in one process clocks that disagree.
     pub clock_error_ms: i64,
 }
 
 impl Config {
-    /// A peer on free loopback ports that founds a cluster.
+    /// A peer on free loopback ports.
     pub fn local(dir: PathBuf, credential: Credential, machine: &str) -> Self {
         Self {
             dir,
@@ -56,8 +49,6 @@ impl Config {
             url: None,
             transport: Transport::Loopback,
             join: Vec::new(),
-            founds: true,
-            founding_ticket: None,
             tuning: Tuning::default(),
             clock_error_ms: 0,
         }

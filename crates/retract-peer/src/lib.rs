@@ -17,9 +17,9 @@ mod shell;
 
 pub use clock::now_ms;
 pub use config::{Config, StartError, Transport};
-pub use peer::Peer;
+pub use peer::{Peer, found};
 pub use retract_service::openapi;
-pub use retract_sync::{DocId, Node, Profile, Tuning};
+pub use retract_sync::{DocId, Membership, Node, Profile, Tuning};
 use shell::Shell;
 
 /// Makes every panic end the process, but for one in a request's work on a document. The runtime would otherwise drop

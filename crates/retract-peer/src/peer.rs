@@ -1,7 +1,7 @@
 //! Starts and stops a peer: one event-loop thread, the disk's threads, and workers on demand.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use retract_service::{Clock as _, Service};
 use retract_store::{Completion, Folder, Recovered, Store};
-use retract_sync::{Node, PeerId, Profile};
+use retract_sync::{ClusterId, FoundingError, Membership, Node, PeerId, Profile};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -142,7 +142,7 @@ async fn assemble(
     };
     let mut profile = profile(&config, &http, listener.as_ref())?;
     let (store, recovered) = Store::open(folder.clone(), retract_store::Options::default()).map_err(in_folder)?;
-    if !Node::can_read_roster(&recovered.blobs) {
+    if Membership::of(&recovered.blobs) == Membership::Unreadable {
         return Err(StartError::Roster(config.dir));
     }
     if let Some(token) = &laptop {
@@ -154,19 +154,15 @@ async fn assemble(
     let (clock, metrics, secure) =
         (Clock::start(config.clock_error_ms), Metrics::new(), Secure::new(&config.credential)?);
     let (seed, key_mark) = (u64::from_le_bytes(random()), config.credential.key_mark());
-    let settings = retract_sync::Config {
-        me: profile,
-        join: config.join,
-        founds: config.founds,
-        key_mark,
-        seed,
-        tuning: config.tuning,
-    };
+    let settings = retract_sync::Config { me: profile, join: config.join, key_mark, seed, tuning: config.tuning };
     let documents = recovered.docs.len();
     let mut node = Node::new(clock.now(), settings, recovered);
     let profile = node.profile().clone();
     let Profile { id, name, machine, office, address, url, .. } = &profile;
     tracing::info!(%id, name, machine, office, address, url, documents, "started");
+    if node.cluster().is_none() {
+        tracing::info!("joining through --join; a new cluster needs `retract found` on one server's folder first");
+    }
     config.credential.notary().into_iter().for_each(|notary| node.set_notary(notary));
     let (disk, completions) = Disk::start(store, folder, metrics.commits.clone());
     let shared = Arc::new(Shared {
@@ -184,9 +180,6 @@ async fn assemble(
         Shell(shared, retract_service::Core::new(node, profile, config.credential.gate(), Arc::new(clock), host));
     // The runtime would otherwise make every socket after the 128th of a round look full.
     tokio::spawn(tokio::task::unconstrained(shell.rooms().deliver()));
-    if let Some(ticket) = config.founding_ticket {
-        tokio::spawn(use_up(shell.clone(), ticket));
-    }
 
     let scrape = axum::routing::get(metrics::scrape).with_state(shell.clone());
     let service = Service::new(shell.1.clone());
@@ -198,11 +191,10 @@ async fn assemble(
     Ok((shell, completions))
 }
 
-async fn use_up(shell: Shell, ticket: PathBuf) {
-    while !shell.peek(|node| node.has_stored_roster()) {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-    tokio::task::spawn_blocking(|| std::fs::remove_file(ticket));
+/// Makes the folder, which need not exist, the first of a new cluster.
+pub fn found(dir: &Path) -> Result<(), FoundingError> {
+    let (mut store, recovered) = Store::open(Folder::lock(dir)?, retract_store::Options::default())?;
+    retract_sync::found(&mut store, &recovered, ClusterId(u64::from_le_bytes(random())))
 }
 
 /// Waits a moment for a predecessor that is still on its way out.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use retract_api::{ClusterStatus, Code, DocAtRisk, Me, PeerDoubt, PeerStatus, Pins, Read, Write};
+use retract_api::{ClusterStatus, Code, DocAtRisk, Me, Outsider, PeerDoubt, PeerStatus, Pins, Read, Write};
 use retract_sync::{
     DocId, Doubt, MIN_REPLICAS, Member, MemberState, Need, Node, Outcome, PeerId, Query, Status, Survey,
 };
@@ -73,6 +73,8 @@ pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStat
     // A document that only guests hold, or whose homes each lack something, is counted by none of them.
     let seen_short = statuses.iter().map(|status| status.seen_short).max().unwrap_or(0);
     let twins = api.core.peek(|node| super::operating::twins(node, statuses));
+    let outsiders = statuses.iter().flat_map(|status| &status.outsiders);
+    let outsiders = outsiders.map(|it| Outsider { machine: it.machine.clone(), url: it.url.clone() });
     Reply::ok(ClusterStatus {
         safe: survey.is_safe() && servers().all(|peer| peer.up) && twins.iter().all(|twin| twin.laptop),
         uncounted,
@@ -82,6 +84,7 @@ pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStat
         peers,
         at_risk,
         twins,
+        outsiders: BTreeSet::from_iter(outsiders).into_iter().collect(),
     })
 }
 
@@ -108,7 +111,6 @@ fn peer_status(member: &Member, status: Option<&Status>, doubt: Option<Doubt>) -
         doubt: doubt.and_then(|doubt| match doubt {
             Doubt::Joining => Some(PeerDoubt::Joining),
             Doubt::Alone => Some(PeerDoubt::Alone),
-            Doubt::UnmetAddress => Some(PeerDoubt::UnmetAddress),
             Doubt::ReadingDisk => Some(PeerDoubt::ReadingDisk),
             Doubt::CountingCopies => Some(PeerDoubt::CountingCopies),
             Doubt::OtherRoster => Some(PeerDoubt::OtherRoster),

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use retract_service::{Clock, Core, Service, Task};
 use retract_store::{Completion, Finished, MemoryDisk, Options, Store};
-use retract_sync::{Action, Channel, Config, Credential, DocId, Node, PeerId, Profile, Time, Tuning};
+use retract_sync::{Action, Channel, ClusterId, Config, Credential, DocId, Node, PeerId, Profile, Time, Tuning};
 use retract_text::Document;
 
 use crate::copies::Copies;
@@ -231,7 +231,7 @@ impl World {
         self.peers.push(Peer {
             id: me.id,
             is_twin: false,
-            config: Config { me, join, founds: number == 0, key_mark: [0; 8], seed: 0, tuning: setup.tuning.clone() },
+            config: Config { me, join, key_mark: [0; 8], seed: 0, tuning: setup.tuning.clone() },
             machine,
             disk: MemoryDisk::default(),
             copies: Copies::default(),
@@ -245,7 +245,17 @@ impl World {
             well_since: u64::MAX,
             process: None,
         });
+        if number == 0 {
+            self.found(number);
+        }
         number
+    }
+
+    /// `retract found` on a peer that has yet to start.
+    pub fn found(&mut self, number: usize) {
+        let peer = &self.peers[number];
+        let (mut store, recovered) = Store::open(peer.disk.clone(), peer.store.clone()).expect("the disk is sound");
+        retract_sync::found(&mut store, &recovered, ClusterId(self.now + 1)).expect("the folder is new");
     }
 
     pub fn laptop_of(&self, owner: &str) -> Option<usize> {
@@ -267,7 +277,6 @@ impl World {
         peer.starts += 1;
         let clock = Arc::new(PeerClock::new(&self.time, peer.clock_rate, peer.skew_ms, self.rng.u64(..)));
         let (mut node, mailbox) = (Node::new(clock.now(), peer.config.clone(), recovered), clock.mailbox());
-        peer.config.founds = false;
         if !peer.is_laptop() {
             node.set_notary(crate::tokens::notary());
         }

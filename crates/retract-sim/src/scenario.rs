@@ -223,12 +223,13 @@ impl Scenario {
         (0..machines).for_each(|machine| world.destroy_for_good(machine));
         world.forget_revocations();
         world.audit.dead = None;
+        world.found(old);
         new.into_iter().for_each(|peer| world.start(peer));
         world.count("restores to a new cluster", 1);
     }
 
     async fn form_cluster(&self, sim: &Sim) {
-        // The first peer either founds the cluster, or is given the same list as all the others.
+        // The first peer founds the cluster, and is given the same list as all the others.
         for machine in 0..self.machines {
             self.start_machine(&mut sim.world(), machine, &[0, 1, 2]);
         }

@@ -15,7 +15,7 @@ use crate::contacts::Reach;
 use crate::exchanges::Consulted;
 use crate::knowledge::Condition;
 use crate::replica::{Context, Replica};
-use crate::wire::{Quality, RosterTrust, Stamp};
+use crate::wire::{Quality, Stamp};
 use crate::{Action, DocId, Node, PeerId};
 
 const DOCUMENTS_PER_TURN: usize = 16;
@@ -244,8 +244,7 @@ impl Node {
         if !(self.has_company() || is_lone_founder) {
             return CatchUp::CutOff;
         }
-        // Peers that lost their disks or rosters can find only each other, and take that for the whole cluster. So
-        // the rest get time to dial them, and each of them must have heard of all that it was told to join.
+        // Its roster may be from an old disk, so the servers that it lacks get time to dial.
         if self.now.steady_ms - self.started_ms < self.tuning.link_timeout_ms {
             return CatchUp::Waiting;
         }
@@ -254,8 +253,7 @@ impl Node {
             self.search(doc);
             return CatchUp::Waiting;
         };
-        let doubtful = found.roster_trust == RosterTrust::Doubtful || self.may_hide_a_document(&found.silent);
-        if doubtful || !found.is_cluster { CatchUp::CutOff } else { CatchUp::Nowhere }
+        if self.may_hide_a_document(&found.silent) { CatchUp::CutOff } else { CatchUp::Nowhere }
     }
 
     /// What is saved is on two machines, so one silent machine hides a document only if another has lost its disk

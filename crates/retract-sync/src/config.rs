@@ -8,10 +8,8 @@ use crate::placement::SUSPECT_ALL;
 pub struct Config {
     /// The ID counts only for an empty folder, and an empty name stands for the machine and the start of the ID.
     pub me: Profile,
-    /// Addresses of existing peers. The node's own is ignored. With none, it is ready at once.
+    /// Addresses of existing peers. The node's own is ignored.
     pub join: Vec<String>,
-    /// The cluster is new. Otherwise a peer with an empty disk, and all that join through it, may lack the rest of it.
-    pub founds: bool,
     pub key_mark: KeyMark,
     /// The source of nonces and jitter. It must differ at every start.
     pub seed: u64,

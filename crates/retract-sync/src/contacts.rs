@@ -15,7 +15,7 @@ const UNWANTED_MS: u64 = 3_000;
 /// Redials back off between these. The greater, with a connect timeout, must fit well inside five seconds.
 const FIRST_REDIAL_MS: u64 = 50;
 const SLOWEST_REDIAL_MS: u64 = 400;
-/// Peers that have lost their disks can find only each other. Those that remember them dial within this time.
+/// A disk may be from before the other servers joined. They dial within this time.
 pub(crate) const DIALLED_MS: u64 = 1_000;
 /// A newcomer may be one of thousands that dial one address.
 const SLOWEST_JOIN_MS: u64 = 1_000;
@@ -57,10 +57,6 @@ struct Dial {
 pub(crate) struct Contacts {
     /// Addresses to join through, until each has answered or turned up in the roster.
     pub seeds: BTreeSet<String>,
-    /// All that it was told to join, each with who has answered there.
-    named: BTreeMap<String, Option<PeerId>>,
-    /// It was told to join nobody.
-    pub is_founder: bool,
     /// Those of `seeds` that a newcomer has yet to try, and when it takes the next.
     untried: Vec<String>,
     next_seed_ms: u64,
@@ -80,10 +76,9 @@ pub(crate) struct Contacts {
 impl Contacts {
     /// `salt` differs between peers, and so does the order in which they try the seeds.
     pub fn set_seeds(&mut self, seeds: BTreeSet<String>, salt: u64) {
-        self.named = seeds.iter().map(|seed| (seed.clone(), None)).collect();
         self.untried = seeds.iter().cloned().collect();
         self.untried.sort_by_key(|seed| mix(salt ^ hash_bytes(seed.as_bytes())));
-        (self.is_founder, self.seeds) = (seeds.is_empty(), seeds);
+        self.seeds = seeds;
     }
 
     /// An address to join through has not had this long to answer.
@@ -116,12 +111,10 @@ impl Node {
         self.enter(now);
         if let Some(address) = dialed {
             self.contacts.seeds.remove(address);
-            self.contacts.named.entry(address.to_owned()).and_modify(|named| *named = Some(peer));
             self.end_dial(address).answered_by = Some(peer);
         }
         if peer == self.me {
             self.contacts.next_seed_ms = 0;
-            self.found_if_alone();
             return;
         }
         if !self.admits(peer, &credential) {
@@ -324,9 +317,6 @@ impl Node {
             sent_ms: self.elapsed_ms(),
             echo_ms: self.links.open.get(&peer).and_then(|link| link.comparison.echo_ms(self.now.steady_ms)),
             roster: self.roster.digest(),
-            roster_weight: self.roster_weight(),
-            is_founded: self.roster.is_founded,
-            names_receiver: self.was_told_to_join(peer),
             docs: self.digests.total(peer),
             wanted: self.is_wanted(peer),
             disk_failed: self.disk.failure.is_some(),
@@ -346,24 +336,12 @@ impl Node {
         if !beat.disk_failed {
             self.contacts.absences.remove(&from);
         }
-        // Newcomers that join through a server with a new disk look like a new cluster, but it does not name them.
-        let is_mutual = || beat.names_receiver && self.was_told_to_join(from) && self.is_second_machine(from);
-        if !self.roster.is_founded && self.links.is_server(from) && (beat.is_founded || is_mutual()) {
-            self.roster.is_founded = true;
-            self.gossip.hasten_store();
-            self.beat_soon();
-        }
         if beat.has_stored_receiver && !self.is_known(self.me) {
             self.follow_roster();
         }
         self.compare_visitors(from, previous.stored_visitors);
         self.compare_rosters(from, beat.roster);
         self.compare_digests(from, previous, beat);
-    }
-
-    fn was_told_to_join(&self, peer: PeerId) -> bool {
-        let address = self.member(peer).map(|member| &member.profile.address);
-        self.contacts.named.iter().any(|(named, answered_by)| Some(named) == address || *answered_by == Some(peer))
     }
 
     pub(crate) fn dial_absent(&mut self) {

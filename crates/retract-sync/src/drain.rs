@@ -30,12 +30,12 @@ impl Node {
         let state = self.own_entry().state;
         let hindrances = [
             (self.is_twin(), Hindrance::Twin),
-            (!self.gossip.joined || (self.roster.has_known && !self.is_known(self.me)), Hindrance::Joining),
+            (!self.gossip.joined || !self.is_known(self.me), Hindrance::Joining),
             (self.disk.failure.is_some(), Hindrance::DiskFailed),
             (state == MemberState::Left, Hindrance::Left),
             (state == MemberState::Draining, Hindrance::Draining),
             (self.is_cut_off(), Hindrance::CutOff),
-            (self.waits_to_be_dialled() || !self.is_known(self.me), Hindrance::Joining),
+            (self.waits_to_be_dialled(), Hindrance::Joining),
         ];
         hindrances.into_iter().find_map(|(holds, hindrance)| holds.then_some(hindrance))
     }
@@ -43,7 +43,7 @@ impl Node {
     /// See [`Hindrance::CutOff`]. The only machine of a cluster is not.
     pub fn is_cut_off(&self) -> bool {
         let is_elsewhere = |member: &Member| member.profile.machine != self.profile().machine;
-        (!self.gossip.joined || !self.knows_all_seeds() || !self.roster.is_founded || self.has_company())
+        (!self.gossip.joined || self.expects_company() || self.has_company())
             && !self.working_servers().any(|member| is_elsewhere(member) && !self.hears_only_old_news(member.id()))
     }
 

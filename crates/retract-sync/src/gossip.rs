@@ -11,7 +11,7 @@ use crate::identity::Identity;
 use crate::member::KeyMark;
 use crate::revocations::Revocations;
 use crate::roster;
-use crate::wire::{Message, RosterTrust};
+use crate::wire::Message;
 use crate::{Action, Marks, Member, MemberState, Node, PeerId, Profile, Ring};
 
 /// How many servers each piece of news is passed to.
@@ -20,15 +20,13 @@ const FANOUT: usize = 6;
 const RELINK_MS: u64 = 10_000;
 /// From this many members on, a whole roster costs enough to be sent sparingly.
 const LARGE_ROSTER: usize = 100;
-/// One machine that remembers the cluster, or two that hold documents and have met all that they were told to join.
-const SURE_WEIGHT: u8 = 2;
 const ASK_EVERY_MS: u64 = 500;
 /// While news keeps coming, digests differ anyway, so asking is mostly waste.
 const ASK_WHILE_BUSY_EVERY_MS: u64 = 3_000;
 
 #[derive(Default)]
 pub(crate) struct Gossip {
-    /// This peer has had a whole roster, now or before a restart, or founded the cluster.
+    /// Its folder belongs to a cluster, and it has not stepped aside for a twin.
     pub joined: bool,
     pub identity: Identity,
     pub revocations: Revocations,
@@ -88,19 +86,9 @@ impl Gossip {
 }
 
 impl Node {
-    /// A folder must not be started or backed up otherwise: a new roster would replace its members and revocations.
-    pub fn can_read_roster(blobs: &BTreeMap<String, Vec<u8>>) -> bool {
-        blobs.get(roster::BLOB).is_none_or(|bytes| roster::Roster::decode(bytes).is_some())
-    }
-
     /// It has joined a cluster, or founded one.
     pub fn is_ready(&self) -> bool {
         self.gossip.joined
-    }
-
-    /// This process has stored a roster, and so whether its cluster is founded.
-    pub fn has_stored_roster(&self) -> bool {
-        self.gossip.stores > 0
     }
 
     /// In ID order, itself included, without those that have left.
@@ -124,17 +112,12 @@ impl Node {
         blobs: &BTreeMap<String, Vec<u8>>,
     ) {
         self.contacts.set_seeds(join.into_iter().filter(|address| *address != profile.address).collect(), self.me.0);
-        self.gossip.joined = self.roster.len() > 1;
+        self.gossip.joined = self.roster.cluster.is_some();
         self.begin_life(profile, key_mark, blobs);
         self.start_briefing();
         self.gossip.hasten_ring();
         self.gossip.hasten_store();
-        self.found_if_alone();
         self.follow_roster();
-    }
-
-    pub(crate) fn found_if_alone(&mut self) {
-        self.gossip.joined |= self.contacts.seeds.is_empty() && self.roster.len() == 1 && self.links.open.is_empty();
     }
 
     /// Whether the roster lists a server on another machine.
@@ -143,44 +126,10 @@ impl Node {
         self.members().any(|member| member.profile.machine != *own_machine && !member.is_laptop())
     }
 
-    pub(crate) fn knows_all_seeds(&self) -> bool {
-        self.roster.met_seeds || self.lists_all_seeds()
-    }
-
-    /// The same on nobody else's word.
-    pub(crate) fn lists_all_seeds(&self) -> bool {
-        self.contacts.seeds.iter().all(|seed| self.roster.iter().any(|member| member.profile.address == *seed))
-    }
-
-    pub(crate) fn roster_trust(&self) -> RosterTrust {
-        if !self.knows_all_seeds() {
-            RosterTrust::Doubtful
-        } else if !self.started_bare && self.has_company() {
-            RosterTrust::Remembered
-        } else {
-            RosterTrust::Fresh
-        }
-    }
-
-    pub(crate) fn roster_weight(&self) -> u8 {
-        match self.roster_trust() {
-            RosterTrust::Doubtful => 0,
-            RosterTrust::Fresh => self.summaries().next().is_some().into(),
-            RosterTrust::Remembered => SURE_WEIGHT,
-        }
-    }
-
-    /// The servers of a working cluster are sure of this peer's ring, so the addresses that it has never met are outdated.
-    /// It has to keep that, or replacing each disk in turn would leave nobody who is sure.
-    fn is_vouched_for(&self) -> bool {
-        let mut weights = BTreeMap::<&str, u8>::new();
-        for (peer, link) in self.links.open.iter().filter(|(_, link)| link.is_server()) {
-            if let Some(member) = self.member(*peer).filter(|_| link.last_beat.vouch.epoch == self.ring.epoch()) {
-                let weight = weights.entry(&member.profile.machine).or_default();
-                *weight = link.last_beat.roster_weight.max(*weight);
-            }
-        }
-        weights.into_values().fold(0, u8::saturating_add) >= SURE_WEIGHT
+    /// It knows no other machine, but was told to join one. So its cluster is new, or its disk is from when it was.
+    pub(crate) fn expects_company(&self) -> bool {
+        let is_listed = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
+        !self.has_company() && !self.contacts.seeds.iter().all(is_listed)
     }
 
     /// With the far end's own entry, since two processes of one identity take each other's links too soon to ask.
@@ -197,8 +146,8 @@ impl Node {
         // When thousands join at once, asking a slow seed again would only make it slower.
         let gap_ms = gap_ms.max(ASK_EVERY_MS << self.gossip.unanswered.saturating_sub(2).min(4));
         let due = self.gossip.asked_ms.is_none_or(|asked_ms| now_ms - asked_ms >= gap_ms);
-        if !self.links.is_server(from) {
-            // A laptop is believed only about itself, and says that unasked.
+        if self.links.cluster_of(from).is_none() {
+            // A laptop or a newcomer is believed only about itself, and says that unasked.
         } else if due && (digest != self.roster.digest() || !self.gossip.joined) {
             self.gossip.asked_ms = Some(now_ms);
             self.gossip.unanswered += u32::from(!self.gossip.joined);
@@ -206,7 +155,7 @@ impl Node {
             let ask = Message::AskRoster { buckets, revocations: self.roster.revoked_digest() };
             self.links.send(from, &ask);
         }
-        if digest == self.roster.digest() && self.gossip.joined && self.links.is_server(from) {
+        if digest == self.roster.digest() && self.gossip.joined && self.links.cluster_of(from).is_some() {
             self.note_whole_roster(from);
         }
         if digest != self.roster.digest() && self.own_entry().is_laptop() {
@@ -234,7 +183,8 @@ impl Node {
         revoked: Vec<String>,
         whole_of: Option<usize>,
     ) {
-        let whole = whole_of.is_some();
+        let cluster = self.links.cluster_of(from).filter(|_| whole_of.is_some());
+        let whole = cluster.is_some();
         let is_beside = members.iter().any(|it| it.id() == from && it.profile.machine == self.profile().machine);
         let Some(link) = self.links.open.get_mut(&from) else { return };
         link.is_beside |= is_beside;
@@ -257,6 +207,10 @@ impl Node {
             let own_news = std::mem::take(&mut self.gossip.news);
             members.into_iter().for_each(|member| self.merge_member(member));
             self.merge_revocations(revoked);
+            if whole && self.roster.cluster != cluster {
+                self.roster.cluster = cluster;
+                self.gossip.hasten_store();
+            }
             if whole && !self.gossip.joined && !self.is_twin() {
                 (self.gossip.joined, self.gossip.unanswered) = (true, 0);
                 self.gossip.next_ring_ms = 0;
@@ -276,7 +230,7 @@ impl Node {
     /// On a laptop, which cannot tell servers of anyone: drops the entries that the servers do not have, as after a
     /// rebuild from backups. One server can be behind or have an old disk, so it takes two machines that agree.
     fn forget_strangers(&mut self, from: PeerId, members: &[Arc<Member>], size: usize) {
-        let servers = || self.links.open.iter().filter(|(_, link)| link.is_server() && link.last_beat.is_founded);
+        let servers = || self.links.open.iter().filter(|(_, link)| link.is_server() && link.cluster.is_some());
         let theirs = self.links.open.get(&from).map(|link| link.last_beat.roster);
         let agreeing = servers().filter(|(_, link)| Some(link.last_beat.roster) == theirs).map(|(peer, _)| *peer);
         let agreeing = Vec::from_iter(agreeing.filter(|peer| self.member(*peer).is_some()));
@@ -357,10 +311,6 @@ impl Node {
         }
         if now_ms >= self.gossip.next_flood_ms {
             self.flood_news();
-        }
-        let is_unsure = !self.roster.met_seeds && self.gossip.joined && self.has_company();
-        if is_unsure && (self.knows_all_seeds() || self.is_vouched_for()) {
-            (self.roster.met_seeds, self.gossip.unstored) = (true, true);
         }
         let (marks, gossip) = (self.own_entry().marks, &mut self.gossip);
         if gossip.unstored && gossip.joined && !gossip.storing && now_ms >= gossip.next_store_ms {

@@ -183,7 +183,7 @@ impl Node {
         // The peers of a machine lose their disk together, and may meet each other first.
         let is_elsewhere = self.member(from).is_some_and(|sender| sender.profile.machine != self.profile().machine);
         self.knowledge.losses.is_roster_old &= !is_elsewhere || self.gossip.is_ring_stale();
-        if self.roster.is_guess && is_elsewhere && self.knows_all_seeds() {
+        if self.roster.is_guess && is_elsewhere {
             self.end_guess();
         }
     }

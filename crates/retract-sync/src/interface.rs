@@ -275,10 +275,8 @@ pub struct Survey {
 pub enum Doubt {
     /// It has no roster yet.
     Joining,
-    /// It may be a first server that has lost its disk, or have joined through one.
+    /// It knows no other machine, and its disk may be from before they joined.
     Alone,
-    /// It was told to join an address that may lead to the real cluster, and has never met it.
-    UnmetAddress,
     /// After a crash or a restore, it has yet to learn what its disk holds.
     ReadingDisk,
     CountingCopies,
@@ -327,6 +325,8 @@ pub struct Status {
     pub unreachable: Vec<PeerId>,
     /// Linked processes that have stepped aside for another of the same identity.
     pub twins: Vec<PeerId>,
+    /// Servers of another cluster that it has refused lately.
+    pub outsiders: Vec<crate::Profile>,
     /// Laptops with pins here that may have saved changes with a server which has since lost data or restarted.
     pub awaited: Vec<PeerId>,
     /// Servers that it has not caught up with since a start, which may have been on a disk that was put back.

@@ -10,7 +10,7 @@
 //!
 //! | Concern | In `replica/` | Around it |
 //! | --- | --- | --- |
-//! | Who is in the cluster, and where a document lives | | `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
+//! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
 //! | Which clocks are off | | `clocks` |
@@ -41,6 +41,7 @@ mod drain;
 mod editing;
 mod endings;
 mod exchanges;
+mod founding;
 mod gossip;
 mod handoff;
 mod identity;
@@ -79,12 +80,13 @@ pub use config::{Config, Tuning};
 pub use containment::{contain, contained_panics, is_containing};
 pub use drain::Hindrance;
 pub use endings::{Revocation, name_digest};
+pub use founding::{ClusterId, FoundingError, Membership, found};
 pub use identity::Claim;
 pub use ids::{BadId, DocId, PeerId, Time};
 pub use interface::*;
 pub use jobs::{Job, JobResult};
 pub use knowledge::Moment;
-pub use member::{Credential, DiskId, Life, Marks, Member, MemberState, PastVisitors, Profile, Search};
+pub use member::{Credential, DiskId, Life, Marks, Member, MemberState, PastVisitors, Profile};
 pub use names::{Names, fold_name};
 pub use node::Node;
 pub use placement::Ring;

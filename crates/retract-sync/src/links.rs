@@ -8,7 +8,7 @@ use crate::anti_entropy::Comparison;
 use crate::bulk::{Bulk, Subject};
 use crate::knowledge::Calls;
 use crate::wire::{self, Beat, DocMessage, Header, Message, Urgency};
-use crate::{Action, Channel, Credential, DocId, Grant, PeerId, Summary, Tuning};
+use crate::{Action, Channel, ClusterId, Credential, DocId, Grant, PeerId, Summary, Tuning};
 
 /// A frame goes out once it is this full, so that a burst of messages does not sit in one allocation.
 const FULL_FRAME_BYTES: usize = 256 << 10;
@@ -17,6 +17,8 @@ const MAX_STRETCH: usize = 48;
 
 pub(crate) struct Link {
     pub credential: Credential,
+    /// What its frames have named.
+    pub cluster: Option<ClusterId>,
     /// When bytes last came, if only part of a frame.
     pub heard_ms: u64,
     /// The latest round trip, queues included. Until one has been timed, how long the handshake took.
@@ -54,6 +56,7 @@ impl Link {
     pub fn new(credential: Credential, now_ms: u64) -> Self {
         Self {
             credential,
+            cluster: None,
             heard_ms: now_ms,
             delay_ms: 0,
             far_clock: None,
@@ -125,6 +128,11 @@ impl Links {
         self.open.get(&peer).is_some_and(Link::is_server)
     }
 
+    /// None for a laptop, and for a server that has yet to join.
+    pub fn cluster_of(&self, peer: PeerId) -> Option<ClusterId> {
+        self.open.get(&peer).filter(|link| link.is_server())?.cluster
+    }
+
     pub fn is_laptop(&self, peer: PeerId) -> bool {
         self.open.get(&peer).is_some_and(|link| !link.is_server())
     }
@@ -164,6 +172,7 @@ impl Links {
     pub fn note_arrival(&mut self, peer: PeerId, channel: Channel, whole: Option<&Header>) {
         let Some(link) = self.open.get_mut(&peer) else { return };
         link.heard_ms = self.now_ms;
+        link.cluster = whole.and_then(|header| header.cluster).or(link.cluster);
         // An errand lasts as long as its answer takes, and heartbeats can be stuck behind an unfinished frame.
         if channel == Channel::Bulk || whole.is_none() {
             link.wanted_ms = self.now_ms;
@@ -238,10 +247,15 @@ impl Links {
         self.due.first().map(|(due_ms, _)| *due_ms)
     }
 
-    pub fn poll_frame(&mut self) -> Option<Action> {
+    pub fn poll_frame(&mut self, cluster: Option<ClusterId>) -> Option<Action> {
         let (peer, channel, mut bytes) = self.full.pop_front().or_else(|| self.pop_due())?;
         let clock = self.now_ms as u16;
-        wire::stamp_frame(&mut bytes, clock, self.open[&peer].far_clock.map(|ahead| clock.wrapping_add(ahead)));
+        wire::stamp_frame(
+            &mut bytes,
+            cluster,
+            clock,
+            self.open[&peer].far_clock.map(|ahead| clock.wrapping_add(ahead)),
+        );
         Some(Action::Send { peer, channel, bytes })
     }
 

@@ -63,17 +63,6 @@ pub enum MemberState {
     Left,
 }
 
-/// Whether the addresses in `--join` may lead to a cluster that has yet to be met. It counts only while no server is known.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Search {
-    #[default]
-    Open,
-    /// This server has met all that it was told to join. Those may not have.
-    OwnDone,
-    /// Some server was told to join nobody, or all have met those that they were told to join.
-    Done,
-}
-
 /// What an entry says beyond placement. Each figure only rises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Marks {
@@ -90,7 +79,6 @@ pub struct Marks {
     /// The number that the laptops in `awaits` and `asks` have to show. A laptop's is one that it has to show again,
     /// since its folder has forgotten that it did.
     pub doubted: u64,
-    pub search: Search,
 }
 
 /// The last list of its visitors that a server stored in an earlier life.

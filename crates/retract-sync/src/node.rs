@@ -12,6 +12,7 @@ use crate::bulk::Subject;
 use crate::clocks::Clocks;
 use crate::contacts::Contacts;
 use crate::endings::Endings;
+use crate::founding::Outsiders;
 use crate::gossip::Gossip;
 use crate::knowledge::{Knowledge, Order};
 use crate::links::Links;
@@ -37,8 +38,6 @@ pub struct Node {
     pub(crate) tuning: Tuning,
     pub(crate) now: Time,
     pub(crate) started_ms: u64,
-    /// The disk held no document, or no roster, at the start.
-    pub(crate) started_bare: bool,
     random: blake3::OutputReader,
     pub(crate) clock: Clock,
     ticked_ms: u64,
@@ -53,6 +52,7 @@ pub struct Node {
     pub(crate) gossip: Gossip,
     pub(crate) links: Links,
     pub(crate) contacts: Contacts,
+    pub(crate) outsiders: Outsiders,
 
     /// Every document here. A replica's steps go through [`Node::with`].
     pub(crate) docs: BTreeMap<DocId, Replica>,
@@ -74,7 +74,7 @@ pub struct Node {
 
 impl Node {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
-        let Config { me, join, founds, key_mark, seed, tuning } = config;
+        let Config { me, join, key_mark, seed, tuning } = config;
         let mut node = Self {
             me: me.id,
             links: Links::new(now.steady_ms, &tuning),
@@ -82,7 +82,6 @@ impl Node {
             tuning,
             now,
             started_ms: now.steady_ms,
-            started_bare: recovered.docs.is_empty() || !recovered.blobs.contains_key(roster::BLOB),
             random: blake3::Hasher::new().update(&seed.to_le_bytes()).update(&me.id.0.to_le_bytes()).finalize_xof(),
             clock: Clock::default(),
             ticked_ms: now.steady_ms,
@@ -91,10 +90,11 @@ impl Node {
             actions: Actions::default(),
             counters: Counters::default(),
             disk: DiskState::default(),
-            roster: recovered.blobs.get(roster::BLOB).and_then(|bytes| Roster::decode(bytes)).unwrap_or_default(),
+            roster: Roster::recover(&recovered).unwrap_or_default(),
             ring: Ring::default(),
             gossip: Gossip::default(),
             contacts: Contacts::default(),
+            outsiders: Outsiders::default(),
             docs: BTreeMap::new(),
             twins: Twins::default(),
             digests: Digests::default(),
@@ -114,7 +114,6 @@ impl Node {
             node.recover_bounds(&recovered.blobs);
         }
         retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
-        node.roster.is_founded |= founds;
         node.recover_doubts(&recovered.blobs);
         node.start_membership(me, key_mark, join, &recovered.blobs);
         for entry in node.roster.revoked() {
@@ -249,7 +248,7 @@ impl Node {
             return Some(Action::Disk(request));
         }
         self.send_rows();
-        let action = self.links.poll_frame().or_else(|| self.actions.pop_other())?;
+        let action = self.links.poll_frame(self.roster.cluster).or_else(|| self.actions.pop_other())?;
         if let Action::Send { bytes, .. } = &action {
             self.counters.frames_sent += 1;
             self.counters.bytes_sent += bytes.len() as u64;
@@ -350,6 +349,9 @@ impl Node {
             return;
         }
         let Ok((header, messages)) = wire::open_frame(bytes) else { return self.reject_link(from) };
+        if self.is_outsider(from, header.cluster) {
+            return self.refuse_outsider(from, messages);
+        }
         self.links.note_arrival(from, header.channel, Some(&header));
         self.dispatch_all(from, messages);
     }
@@ -365,7 +367,7 @@ impl Node {
             let Ok((message, rest)) = wire::take(bytes) else { return self.reject_link(from) };
             let encoded = &bytes[..bytes.len() - rest.len()];
             bytes = rest;
-            let Some(message) = message else { continue };
+            let Some(message) = message.filter(|message| self.may_hear(from, message)) else { continue };
             if Subject::asked_by(&message).is_some_and(|subject| self.links.is_underway(from, subject)) {
                 continue;
             }

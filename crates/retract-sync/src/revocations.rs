@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::clocks::Ledger;
-use crate::contacts::{DIALLED_MS, Reach};
+use crate::contacts::Reach;
 use crate::endings::Endings;
 use crate::roster::{self, Roster};
 use crate::wire::{Message, Stamp};
@@ -174,9 +174,7 @@ impl Node {
             let may_join = is_seeking || self.links.open.keys().any(|peer| self.reach(*peer) == Reach::InTouch);
             return self.is_twin() || !may_join;
         }
-        let may_be_remembered = self.started_bare && self.now.steady_ms - self.started_ms < DIALLED_MS;
-        if (is_seeking && !self.knows_all_seeds()) || (may_be_remembered && !self.has_company()) {
-            // Those that it has met may be as empty as itself, and a founder cannot tell that it has lost its disk.
+        if (is_seeking && self.expects_company()) || self.waits_to_be_dialled() {
             return false;
         }
         let is_excused = |peer: PeerId| {

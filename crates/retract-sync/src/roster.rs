@@ -3,38 +3,40 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use retract_store::Recovered;
+
 use crate::clocks::Date;
 use crate::endings::Endings;
 use crate::ids::{hash_bytes, mix};
 use crate::member::Start;
 use crate::wire::Visitors;
-use crate::{DiskId, DocId, Life, Marks, Member, MemberState, PastVisitors, PeerId, Profile, Search};
+use crate::{ClusterId, DiskId, DocId, Life, Marks, Member, MemberState, PastVisitors, PeerId, Profile};
 
 pub(crate) const BLOB: &str = "roster";
 const MAX_BUCKETS: usize = 4096;
-/// Format 4 has a `SearchlessMember` and lacks `released`. Format 3 has an `UnmarkedMember` and lacks `is_founded`, `is_guess`,
-/// `visitors`, `own_visitors` and `unmet` too. Formats 1 and 2 have an `EarlyMember` and lack `me` too, and format 1 also
-/// lacks `met_seeds`.
-const FORMAT: u8 = 5;
+/// Formats up to 5 say whether the cluster is founded, and have no `cluster`. Their entries are `OldMember`s in 4 and 5,
+/// `UnmarkedMember`s in 3 and `EarlyMember`s before. Format 4 lacks `released`, 3 also the rest of `Own`, and 2 also `me`.
+const FORMAT: u8 = 6;
 
 /// Incarnation, state, `down`, `joined_ms` and profile.
 type EarlyMember = (u64, MemberState, bool, u64, Profile);
 type UnmarkedMember = (EarlyMember, DiskId, Life, u64, Option<PeerId>, Vec<u8>);
-type SearchlessMarks = (u64, u64, u64, bool, bool, u64);
+type OldMarks = (u64, u64, u64, bool, bool, u64);
 type Doubts = (Vec<PeerId>, Vec<PeerId>, Vec<PastVisitors>);
-type SearchlessMember = (EarlyMember, DiskId, Life, Start, u64, Option<PeerId>, SearchlessMarks, Doubts, Vec<u8>);
+/// `Search` is a byte in format 5 and nothing in 4.
+type OldMember<Search> = (EarlyMember, DiskId, Life, Start, u64, Option<PeerId>, (OldMarks, Search), Doubts, Vec<u8>);
+/// `is_guess`, `visitors`, `own_visitors` and `unmet`.
+type Own = (bool, BTreeMap<PeerId, Visitors>, Option<Visitors>, BTreeSet<PeerId>);
 
 #[derive(Default)]
 pub(crate) struct Roster {
     /// Each with its hash.
     members: BTreeMap<PeerId, (Arc<Member>, u64)>,
     revoked: BTreeSet<String>,
-    /// It has at some time listed all that this peer was told to join, or been vouched for. This is stored, but not merged.
-    pub met_seeds: bool,
+    /// None until this peer has had a whole roster from a server that has one. This is stored, but not merged.
+    pub cluster: Option<ClusterId>,
     /// Whose folder this is. Likewise.
     pub me: Option<PeerId>,
-    /// It goes back to a server that was told to found a cluster, or to two machines that name each other. Likewise.
-    pub is_founded: bool,
     /// `me` is only an empty folder's guess: it has yet to see whom it replaces. Likewise.
     pub is_guess: bool,
     /// What other servers have last said of their laptops. Likewise.
@@ -47,8 +49,6 @@ pub(crate) struct Roster {
     pub released: BTreeSet<(DocId, PeerId)>,
     /// Some server [is known](Marks::is_known).
     pub has_known: bool,
-    /// Some server's search is [done](Search::Done).
-    pub is_search_done: bool,
     /// The greatest number that any server has asked each laptop to show, and any at all.
     doubts: BTreeMap<PeerId, u64>,
     latest_doubt: u64,
@@ -125,7 +125,6 @@ impl Roster {
         *latest = member.marks.lost.max(*latest);
         if !member.is_laptop() {
             self.has_known |= member.marks.is_known;
-            self.is_search_done |= member.marks.search == Search::Done;
             self.latest_doubt = self.latest_doubt.max(member.marks.doubted);
             for (numbers, laptops) in [(&mut self.doubts, &member.awaits), (&mut self.asks, &member.asks)] {
                 for laptop in laptops {
@@ -184,61 +183,37 @@ impl Roster {
 
     pub fn encode(&self) -> Vec<u8> {
         let members: Vec<&Arc<Member>> = self.iter().collect();
-        let stored = (
-            members,
-            &self.revoked,
-            self.met_seeds,
-            self.me,
-            (self.is_founded, self.is_guess, &self.visitors, &self.own_visitors, &self.unmet, &self.released),
-        );
+        let own = (self.is_guess, &self.visitors, &self.own_visitors, &self.unmet);
+        let stored = (members, &self.revoked, self.cluster, self.me, own, &self.released);
         postcard::to_extend(&stored, vec![FORMAT]).expect("a vector takes any length")
     }
 
+    /// An empty roster if the folder has none, and `None` if it cannot be read.
+    pub fn recover(recovered: &Recovered) -> Option<Self> {
+        let Some(bytes) = recovered.blobs.get(BLOB) else { return Some(Self::default()) };
+        let mut roster = Self::decode(bytes)?;
+        if bytes[0] < FORMAT && !recovered.docs.is_empty() {
+            roster.cluster = Some(ClusterId::UPGRADED);
+        }
+        Some(roster)
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let early = |(incarnation, state, down, joined_ms, profile): EarlyMember| Member {
-            incarnation,
-            state,
-            down,
-            marks: Marks { is_known: true, ..Marks::default() },
-            ..Member::new(profile, joined_ms)
-        };
-        let early_own = || (true, false, BTreeMap::new(), None, BTreeSet::new(), BTreeSet::new());
-        let (members, revoked, met_seeds, me, own): (Vec<_>, Vec<&str>, _, _, _) = match bytes.split_first()? {
+        let upgraded = |is_founded: bool| is_founded.then_some(ClusterId::UPGRADED);
+        let (members, revoked, cluster, me, own, released): (_, Vec<&str>, _, _, Own, _) = match bytes.split_first()? {
             (&FORMAT, bytes) => postcard::from_bytes(bytes).ok()?,
+            (5, bytes) => {
+                let (members, revoked, _, me, is_founded, own, released): (Vec<OldMember<u8>>, _, bool, _, _, _, _) =
+                    postcard::from_bytes(bytes).ok()?;
+                (Vec::from_iter(members.into_iter().map(old)), revoked, upgraded(is_founded), me, own, released)
+            }
             (4, bytes) => {
-                let (members, revoked, met_seeds, me, (is_founded, is_guess, visitors, own_visitors, unmet)): (
-                    Vec<SearchlessMember>,
-                    _,
-                    _,
-                    _,
-                    _,
-                ) = postcard::from_bytes(bytes).ok()?;
-                let member = |(first, disk, life, start, rival, twin_of, marks, doubts, more): SearchlessMember| {
-                    let ((lost, shown, silences, is_known, is_provisional, doubted), (awaits, asks, past_visitors)) =
-                        (marks, doubts);
-                    // Its servers have been saving, and must go on.
-                    let marks =
-                        Marks { lost, shown, silences, is_known, is_provisional, doubted, search: Search::Done };
-                    Member {
-                        disk,
-                        life,
-                        start,
-                        rival,
-                        twin_of,
-                        marks,
-                        awaits,
-                        asks,
-                        past_visitors,
-                        more,
-                        ..early(first)
-                    }
-                };
-                let own = (is_founded, is_guess, visitors, own_visitors, unmet, BTreeSet::new());
-                (members.into_iter().map(member).collect(), revoked, met_seeds, me, own)
+                let (members, revoked, _, me, is_founded, own): (Vec<OldMember<()>>, _, bool, _, _, _) =
+                    postcard::from_bytes(bytes).ok()?;
+                (members.into_iter().map(old).collect(), revoked, upgraded(is_founded), me, own, BTreeSet::new())
             }
             (3, bytes) => {
-                let (members, revoked, met_seeds, me): (Vec<UnmarkedMember>, _, _, _) =
-                    postcard::from_bytes(bytes).ok()?;
+                let (members, revoked, _, me): (Vec<UnmarkedMember>, _, bool, _) = postcard::from_bytes(bytes).ok()?;
                 let member = |(first, disk, life, rival, twin_of, more): UnmarkedMember| Member {
                     disk,
                     life,
@@ -247,18 +222,18 @@ impl Roster {
                     more,
                     ..early(first)
                 };
-                (members.into_iter().map(member).collect(), revoked, met_seeds, me, early_own())
+                let members = members.into_iter().map(member).collect();
+                (members, revoked, upgraded(true), me, Own::default(), BTreeSet::new())
             }
-            (format @ (1 | 2), bytes) => {
-                let ((members, revoked), rest) = postcard::take_from_bytes::<(Vec<EarlyMember>, _)>(bytes).ok()?;
-                let met_seeds = *format == 1 || postcard::from_bytes(rest).ok()?;
-                (members.into_iter().map(early).collect(), revoked, met_seeds, None, early_own())
+            (1 | 2, bytes) => {
+                let (members, revoked): (Vec<EarlyMember>, _) = postcard::from_bytes(bytes).ok()?;
+                let members = members.into_iter().map(early).collect();
+                (members, revoked, upgraded(true), None, Own::default(), BTreeSet::new())
             }
             _ => return None,
         };
-        let (is_founded, is_guess, visitors, own_visitors, unmet, released) = own;
-        let mut roster =
-            Self { met_seeds, me, is_founded, is_guess, visitors, own_visitors, unmet, released, ..Self::default() };
+        let (is_guess, visitors, own_visitors, unmet) = own;
+        let mut roster = Self { cluster, me, is_guess, visitors, own_visitors, unmet, released, ..Self::default() };
         for member in members {
             roster.merge(Arc::new(member));
         }
@@ -275,6 +250,17 @@ impl Roster {
     }
 }
 
+fn early((incarnation, state, down, joined_ms, profile): EarlyMember) -> Member {
+    let marks = Marks { is_known: true, ..Marks::default() };
+    Member { incarnation, state, down, marks, ..Member::new(profile, joined_ms) }
+}
+
+fn old<Search>((first, disk, life, start, rival, twin_of, (marks, _), doubts, more): OldMember<Search>) -> Member {
+    let ((lost, shown, silences, is_known, is_provisional, doubted), (awaits, asks, past_visitors)) = (marks, doubts);
+    let marks = Marks { lost, shown, silences, is_known, is_provisional, doubted };
+    Member { disk, life, start, rival, twin_of, marks, awaits, asks, past_visitors, more, ..early(first) }
+}
+
 fn bucket(peer: PeerId, count: usize) -> usize {
     (mix(peer.0) % count as u64) as usize
 }
@@ -288,7 +274,7 @@ mod tests {
         let stored = b"\x01\x01\x02\0\0\x05\x07\0\0\0\0\0\0\0\x03ada\x01m\0\x03a:1\0\0\x01\x04lost";
         let roster = Roster::decode(stored).unwrap();
         assert_eq!(roster.get(PeerId(7)).unwrap().profile.address, "a:1");
-        assert!(roster.revoked().contains("lost") && roster.met_seeds);
+        assert!(roster.revoked().contains("lost") && roster.cluster == Some(ClusterId::UPGRADED));
         assert_eq!(Roster::decode(&roster.encode()).unwrap().digest(), roster.digest());
     }
 
@@ -303,7 +289,7 @@ mod tests {
         let roster = Roster::decode(stored).unwrap();
         let own = roster.get(roster.me.unwrap()).unwrap();
         assert!(own.marks.is_known && own.profile.name == "m-e7ea" && own.more.len() == 8);
-        assert!(roster.revoked().contains("id:abf3cf1c47257990") && roster.is_founded);
+        assert!(roster.revoked().contains("id:abf3cf1c47257990") && roster.cluster == Some(ClusterId::UPGRADED));
         assert_eq!(Roster::decode(&roster.encode()).unwrap().digest(), roster.digest());
     }
 }

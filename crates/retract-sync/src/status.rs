@@ -23,6 +23,7 @@ impl Survey {
                 && status.seen_short + status.damaged + status.unreadable == 0
                 && status.awaited.is_empty()
                 && status.refused.is_empty()
+                && status.outsiders.is_empty()
                 && status.oldest_unsaved_ms < Status::UNSAVED_TOO_LONG_MS
         };
         self.silent.is_empty() && self.statuses.iter().all(is_well)
@@ -84,6 +85,7 @@ impl Node {
             links: self.links.open.len() as u64,
             unreachable: self.neighbours().into_iter().filter(failing).collect(),
             twins: self.linked_twins(),
+            outsiders: self.outsiders(),
             awaited: self.awaited_laptops(|_, _| true),
             unmet: self.unmet_partners(),
             refused: self.refused_work(),

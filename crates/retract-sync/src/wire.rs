@@ -12,9 +12,9 @@ use crate::knowledge::{Lack, Notices};
 use crate::placement::Epoch;
 use crate::provenance::{Evidence, Seal};
 use crate::survey::{Offer, Wanted};
-use crate::{Channel, DocId, Doubt, Life, Member, Names, PeerId, Query, Status};
+use crate::{Channel, ClusterId, DocId, Doubt, Life, Member, Names, PeerId, Query, Status};
 
-const FORMAT: u8 = 6;
+const FORMAT: u8 = 7;
 
 /// A reading of the asker's logical clock. An answer echoes it, which shows what the answer came after.
 pub(crate) type Stamp = u64;
@@ -261,12 +261,6 @@ pub(crate) enum Quality {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Beat {
     pub roster: u64,
-    /// For how many machines the sender counts in saying that this is the whole cluster's.
-    pub roster_weight: u8,
-    /// As `Roster::is_founded`.
-    pub is_founded: bool,
-    /// The sender was told to join the receiver.
-    pub names_receiver: bool,
     /// Digests the versions of all documents that the two ends share.
     pub docs: u64,
     /// The sender has a use for this link.
@@ -313,24 +307,10 @@ pub(crate) struct Report {
     pub doubt: Option<Doubt>,
     /// It has no document, and has handed none on lately.
     pub is_empty: bool,
-    pub is_founder: bool,
     pub authors: Names,
     pub clock: crate::Reading,
     /// The sender has a copy of the document that is searched for, or has stored the revocation.
     pub holds: bool,
-    pub roster_trust: RosterTrust,
-}
-
-/// How sure a server is that its roster is the cluster's. A group is as sure as the greatest among its members.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum RosterTrust {
-    /// It began with an empty disk, and has met all that it was told to join.
-    #[default]
-    Fresh,
-    /// It was told to join an address that it has never known anything about.
-    Doubtful,
-    /// It has met all that it was told to join, and kept its documents and its roster through its last start.
-    Remembered,
 }
 
 /// What a survey asks of every server.
@@ -353,18 +333,26 @@ pub(crate) struct Header {
     pub clock: u16,
     /// The last `clock` that it got, plus the time since. So every frame times a round trip.
     pub echo: Option<u16>,
+    /// The sender's, once it has joined one.
+    pub cluster: Option<ClusterId>,
 }
 
 const BULK: u8 = 1;
 const HAS_ECHO: u8 = 2;
+const HAS_CLUSTER: u8 = 4;
 
 pub(crate) fn begin_frame(out: &mut Vec<u8>, channel: Channel, number: u32) {
     out.extend([FORMAT, if channel == Channel::Bulk { BULK } else { 0 }, 0, 0, 0, 0]);
     out.extend_from_slice(&number.to_le_bytes());
+    out.extend([0; 8]);
 }
 
-/// Fills in the times of a frame that is about to leave.
-pub(crate) fn stamp_frame(frame: &mut [u8], clock: u16, echo: Option<u16>) {
+/// Fills in the cluster and the times of a frame that is about to leave.
+pub(crate) fn stamp_frame(frame: &mut [u8], cluster: Option<ClusterId>, clock: u16, echo: Option<u16>) {
+    if let Some(cluster) = cluster {
+        frame[1] |= HAS_CLUSTER;
+        frame[10..18].copy_from_slice(&cluster.0.to_le_bytes());
+    }
     frame[2..4].copy_from_slice(&clock.to_le_bytes());
     if let Some(echo) = echo {
         frame[1] |= HAS_ECHO;
@@ -386,7 +374,9 @@ pub(crate) fn open_frame(frame: &[u8]) -> Result<(Header, &[u8]), BadFrame> {
     let Some((&[FORMAT, flags, c0, c1, e0, e1, ref number @ ..], rest)) = frame.split_first_chunk::<10>() else {
         return Err(BadFrame);
     };
+    let (cluster, rest) = rest.split_first_chunk().ok_or(BadFrame)?;
     let header = Header {
+        cluster: (flags & HAS_CLUSTER != 0).then_some(ClusterId(u64::from_le_bytes(*cluster))),
         channel: if flags & BULK == 0 { Channel::Prompt } else { Channel::Bulk },
         number: u32::from_le_bytes(*number),
         clock: u16::from_le_bytes([c0, c1]),

@@ -17,7 +17,6 @@ const OVERDUE_MS = 1000;
 const DOUBTS: Record<PeerDoubt, string> = {
   joining: "It has not reached its cluster.",
   alone: "It knows no other machine.",
-  unmet_address: "An address that it was told to join has never answered.",
   reading_disk: "It is finding out what its disk holds.",
   counting_copies: "It is still counting its copies.",
   other_roster: "It knows other servers than this peer does.",
@@ -31,7 +30,7 @@ function trouble(peer: PeerStatus): number {
       : 0;
 }
 
-function verdict({ safe, unsaved, short_of_copies, peers, twins, uncounted }: ClusterStatus): string {
+function verdict({ safe, unsaved, short_of_copies, peers, twins, outsiders, uncounted }: ClusterStatus): string {
   if (safe) return "Everything is safe. Every edit is on two machines, and every document has all its copies.";
   const down = peers.filter((peer) => !peer.up && !peer.laptop).length;
   const failed = peers.filter((peer) => peer.disk_failure || peer.damaged).length;
@@ -43,6 +42,7 @@ function verdict({ safe, unsaved, short_of_copies, peers, twins, uncounted }: Cl
     failed && `${count(failed, "peer has", "peers have")} disk trouble`,
     outdated && `${count(outdated, "peer needs", "peers need")} an upgrade`,
     twins.length && `${count(twins.length, "machine runs", "machines run")} under another's identity`,
+    outsiders.length && `${count(outsiders.length, "machine belongs", "machines belong")} to another cluster`,
     down && `${count(down, "peer is", "peers are")} down`,
     awaited && `${count(awaited, "laptop is", "laptops are")} awaited`,
     refused && `${count(refused, "laptop has", "laptops have")} edits that the servers refuse`,
@@ -134,6 +134,12 @@ function Status({ status, client }: { status: ClusterStatus; client: Client }) {
       <p class={status.safe ? "reassurance" : "caution"} role="status">
         <Icon name={status.safe ? "check" : "warning"} /> {verdict(status)}
       </p>
+      {status.outsiders.map(({ machine, url }) => (
+        <p key={url} class="caution">
+          {machine} at {url} belongs to another cluster. To bring it in, back it up and restore that into an empty
+          folder.
+        </p>
+      ))}
       {status.twins.map((twin) => (
         <Copied key={twin.url} twin={twin} />
       ))}

@@ -33,7 +33,7 @@ Code = (
 )
 KeptKind = Literal["not_restored", "already_removed", "not_removed", "stranded"] | str
 NotReady = Literal["joining", "cut_off", "disk_failed", "draining", "left", "twin"] | str
-PeerDoubt = Literal["joining", "alone", "unmet_address", "reading_disk", "counting_copies", "other_roster"] | str
+PeerDoubt = Literal["joining", "alone", "reading_disk", "counting_copies", "other_roster"] | str
 Settlement = Literal["leave", "remove", "restore", "keep"] | str
 Stake = Literal["number", "negation", "sentence", "words", "form"] | str
 State = Literal["reverted", "restored"] | str
@@ -182,6 +182,16 @@ class Twin:
 
 
 @dataclass(frozen=True)
+class Outsider:
+    """A server that has the key but belongs to another cluster, as after a second `retract found`. Its links are
+    refused.
+    """
+
+    machine: str
+    url: str
+
+
+@dataclass(frozen=True)
 class ClusterStatus:
     """Answers "is everything safe?"."""
 
@@ -193,6 +203,7 @@ class ClusterStatus:
     peers: list[PeerStatus]
     at_risk: list[DocAtRisk]
     twins: list[Twin]
+    outsiders: list[Outsider]
 
 
 @dataclass(frozen=True)

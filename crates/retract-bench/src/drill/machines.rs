@@ -71,6 +71,9 @@ impl Machines {
         let init = Command::new(program).arg("init").arg(machines.key()).output();
         ensure!(init.with_context(|| format!("cannot run {}", program.display()))?.status.success(), "no key");
         (0..count).for_each(|_| machines.plan());
+        // Nobody is told to join the oldest, which is the first to be replaced.
+        let found = Command::new(program).args(["found", "--dir"]).arg(dir.join("m1")).output()?;
+        ensure!(found.status.success(), "cannot found a cluster");
         (0..count).try_for_each(|index| machines.spawn(index))?;
         Ok(machines)
     }

@@ -52,6 +52,9 @@ impl Cluster {
             let (name, credential) = (format!("m{index}"), Credential::load(&key_file).unwrap());
             let join = peers.first().map(|first| first.profile().address.clone()).into_iter().collect();
             let config = Config { join, clock_error_ms, ..Config::local(folder.path().join(&name), credential, &name) };
+            if index == 0 {
+                retract_peer::found(&config.dir).unwrap();
+            }
             let page = |_: &str, _| axum::Router::new().route("/", axum::routing::get(async || "a page"));
             peers.push(Peer::start(config, page).unwrap());
         }

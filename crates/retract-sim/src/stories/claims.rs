@@ -241,6 +241,7 @@ fn a_sweep_after_a_restore_finds_all_the_work() {
         }
         (0..9).for_each(|_| _ = add_machine(sim, &small(), None));
         sim.world().restore(1, &backup);
+        sim.world().found(0);
         (0..3).for_each(|peer| sim.world().start(peer));
         pester(admin, 0, &[&[sweep(), Request::get("/v1/docs")], &reads(docs)[..]].concat()).await;
     });

@@ -372,8 +372,7 @@ impl Node {
         }
         let barred = self.unreleased_pins(doc).filter(|laptop| self.is_awaited(*laptop));
         holders.extend(barred.map(|peer| Holder { peer, pinned: true, in_touch: false }));
-        let knows_cluster = self.has_found_its_cluster() && self.knows_all_seeds() && self.roster.is_founded;
-        if !knows_cluster || self.may_overlook_a_holder(doc) {
+        if !self.has_found_its_cluster() || self.may_overlook_a_holder(doc) {
             // It cannot name those that it is out of touch with.
             holders.iter_mut().for_each(|holder| holder.in_touch = false);
         }

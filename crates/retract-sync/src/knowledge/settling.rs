@@ -13,7 +13,6 @@ use retract_store::Request;
 
 use crate::contacts::DIALLED_MS;
 use crate::placement::Epoch;
-use crate::wire::RosterTrust;
 use crate::{Action, DocId, MIN_REPLICAS, Node, PeerId, Ring};
 
 pub(super) const BLOB: &str = "settled";
@@ -49,14 +48,13 @@ impl Node {
         self.knowledge.settling.settled.as_ref().is_some_and(|settled| settled.epoch() == self.ring.epoch())
     }
 
-    /// The peers of a machine that has lost its rosters meet each other first, and that is no cluster. Nor is a founder
-    /// by itself, whose disk remembers others.
+    /// A server that knows no other machine may have a roster from before they joined.
     pub(crate) fn has_found_its_cluster(&self) -> bool {
         let settled = self.knowledge.settling.settled.as_ref();
         let is_forgotten = |(peer, _)| self.member(peer).is_none();
         let remembers_more = || settled.is_some_and(|settled| settled.servers().any(is_forgotten));
         let has_company = self.ring.has_machine_besides(&self.profile().machine);
-        let is_all = || self.roster_trust() != RosterTrust::Doubtful && !remembers_more();
+        let is_all = || !self.expects_company() && !remembers_more();
         self.is_ready() && (has_company || (is_all() && !self.waits_to_be_dialled()))
     }
 

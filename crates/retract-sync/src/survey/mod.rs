@@ -13,9 +13,8 @@ use self::page::Gathered;
 pub use self::page::SURVEY_PAGE;
 pub(crate) use self::page::{Offer, Wanted};
 use self::report::{Answering, Recipient, SURVEY_MS};
-use crate::contacts::DIALLED_MS;
 use crate::placement::Epoch;
-use crate::wire::{Message, Question, Report, RosterTrust, Stamp};
+use crate::wire::{Message, Question, Report, Stamp};
 use crate::{
     DocId, Doubt, Error, Member, Names, Node, Outcome, PeerClock, PeerId, Query, Reading, Status, Survey, Ticket,
 };
@@ -49,9 +48,6 @@ pub(crate) struct Found {
     pub holders: Vec<PeerId>,
     /// The servers that did not answer or had a doubt, with any that only their neighbours have heard of.
     pub silent: BTreeSet<PeerId>,
-    pub roster_trust: RosterTrust,
-    /// Some server has a document or was told to found a cluster. Otherwise all may have lost their disks.
-    pub is_cluster: bool,
 }
 
 /// How a server has answered so far.
@@ -59,7 +55,6 @@ pub(crate) struct Found {
 struct Heard {
     doubt: Option<Doubt>,
     epoch: Epoch,
-    roster_trust: RosterTrust,
 }
 
 /// A survey that this peer began.
@@ -85,8 +80,6 @@ struct Inquiry {
     /// The latest loss when it began. Answers may not have allowed for a later one.
     loss: u64,
     has_documents: bool,
-    /// Up to two machines that have documents, and have met all that they were told to join.
-    working: BTreeSet<String>,
     statuses: BTreeMap<PeerId, Status>,
     documents: Gathered,
     authors: Names,
@@ -100,8 +93,7 @@ impl Inquiry {
     fn doubts(&self) -> impl Iterator<Item = (PeerId, Doubt)> {
         self.heard.iter().filter(|_| self.question.is_about_documents()).filter_map(|(peer, heard)| {
             let other_ring = (!self.epochs.contains(&heard.epoch)).then_some(Doubt::OtherRoster);
-            let is_unmet = [heard.roster_trust, self.found.roster_trust] == [RosterTrust::Doubtful; 2];
-            Some((*peer, heard.doubt.or(other_ring).or(is_unmet.then_some(Doubt::UnmetAddress))?))
+            Some((*peer, heard.doubt.or(other_ring)?))
         })
     }
 }
@@ -171,7 +163,6 @@ impl Node {
             unmet: BTreeSet::new(),
             loss: self.roster.latest_asked(),
             has_documents: false,
-            working: BTreeSet::new(),
             statuses: BTreeMap::new(),
             documents: Gathered::default(),
             authors: Names::new(),
@@ -225,7 +216,7 @@ impl Node {
     fn take_report(&mut self, asker: Asker, report: Report) {
         self.follow_ring(asker);
         let Some(inquiry) = self.surveys.inquiries.get_mut(&asker) else { return };
-        let Report { from, doubt, epoch, roster_trust, .. } = report;
+        let Report { from, doubt, epoch, .. } = report;
         // Later answers may leave out what this one has.
         inquiry.documents.add(report.offer);
         inquiry.laptops.extend(report.awaited);
@@ -235,21 +226,14 @@ impl Node {
         if inquiry.heard.get(&from).is_some_and(is_sure) && doubt.is_some() {
             return;
         }
-        inquiry.heard.insert(from, Heard { doubt, epoch, roster_trust });
+        inquiry.heard.insert(from, Heard { doubt, epoch });
         inquiry.unheard.remove(&from);
         for peer in report.unreachable.iter().chain([&from]).filter(|peer| **peer == from || **peer != self.me) {
             inquiry.awaited.remove(peer);
         }
         inquiry.has_documents |= !report.is_empty;
-        inquiry.found.is_cluster |= !report.is_empty || report.is_founder;
         inquiry.found.holders.extend(report.holds.then_some(from));
         inquiry.found.silent.extend(report.unreachable.iter().filter(|peer| self.roster.get(**peer).is_none()));
-        // Two machines that already work as a cluster are not put in doubt by a newcomer's outdated address.
-        if roster_trust == RosterTrust::Fresh && !report.is_empty && inquiry.working.len() < 2 {
-            inquiry.working.extend(self.roster.get(from).map(|member| member.profile.machine.clone()));
-        }
-        let roster_trust = if inquiry.working.len() < 2 { roster_trust } else { RosterTrust::Remembered };
-        inquiry.found.roster_trust = inquiry.found.roster_trust.max(roster_trust);
         inquiry.statuses.extend(report.status.map(|status| (from, status)));
         inquiry.clocks.insert(from, (report.clock.unix_ms.wrapping_sub(self.now.unix_ms).cast_signed(), report.clock));
         inquiry.slowest_clock_ms = inquiry.slowest_clock_ms.min(report.clock.unix_ms);
@@ -265,10 +249,7 @@ impl Node {
     /// Of the servers that have answered, or of any that this peer has yet to learn of.
     fn expects_more(&self, asker: Asker) -> bool {
         let inquiry = &self.surveys.inquiries[&asker];
-        let is_unfounded = inquiry.question.is_about_documents() && self.is_ready() && !self.roster.is_founded;
-        let is_blank = inquiry.question.is_about_documents() && !inquiry.has_documents && self.is_ready();
-        ((is_blank || is_unfounded) && self.now.steady_ms - self.started_ms < DIALLED_MS)
-            || (inquiry.question.is_about_documents() && self.waits_to_be_dialled())
+        (inquiry.question.is_about_documents() && self.waits_to_be_dialled())
             || inquiry.doubts().any(|(_, doubt)| doubt.is_passing())
     }
 
@@ -276,9 +257,8 @@ impl Node {
         let Some(mut inquiry) = self.surveys.inquiries.remove(&asker) else { return };
         inquiry.ids.iter().for_each(|id| self.surveys.answering.ignore(*id, self.me, self.now.steady_ms));
         let mut doubts: BTreeMap<PeerId, Doubt> = inquiry.doubts().collect();
-        // A founder that has lost its disk cannot tell itself from a new one.
-        let is_alone =
-            (!inquiry.has_documents && !self.has_company()) || !self.has_found_its_cluster() || !self.roster.is_founded;
+        // A founder whose disk was put back to its first start cannot tell itself from a new one.
+        let is_alone = (!inquiry.has_documents && !self.has_company()) || !self.has_found_its_cluster();
         if inquiry.question.is_about_documents() && is_alone {
             doubts.entry(self.me).or_insert(Doubt::Alone);
         }

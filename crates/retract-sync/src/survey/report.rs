@@ -210,8 +210,6 @@ impl Node {
                 Question::Client(_) | Question::List(_) => had_loss,
             },
             is_empty: !has_handed_on && self.summaries().next().is_none(),
-            is_founder: self.contacts.is_founder,
-            roster_trust: self.roster_trust(),
         }
     }
 

@@ -5,6 +5,7 @@ use retract_sync::*;
 
 use crate::cluster::{Cluster, Name};
 use crate::laptops::{office, restrict};
+use crate::newcomers::refuses_all;
 use crate::sharing::share;
 
 const TRIO: [Name; 3] = ["ada", "ben", "cyd"];
@@ -336,7 +337,7 @@ fn a_founder_that_has_lost_its_roster_does_not_take_itself_for_the_cluster() {
     cluster.pass(3_000);
     assert_eq!(cluster.read("ada", docs[0]), Err(Error::CatchingUp));
     assert_eq!(out_of_touch(&mut cluster, "ada", docs[0]), ["ada"]);
-    assert_eq!(list(&mut cluster, "ada", Filter::default()).silent, [cluster.id("ada")]);
+    assert!(refuses_all(&mut cluster, "ada"));
     cluster.heal();
     cluster.pass(5_000);
     assert_every_claim_is_positive(&mut cluster, &TRIO, &docs);
@@ -554,10 +555,8 @@ fn newcomers_that_join_through_a_first_server_with_a_new_disk_are_no_cluster() {
         ["ben", "cyd"].into_iter().for_each(|old| cluster.cut(name, old));
     }
     cluster.pass(4_000);
-    cluster.create("n1", "New");
-    cluster.pass(4_000);
     for name in ["ada", "n1"] {
-        assert!(!says_safe(&mut cluster, name) && !list(&mut cluster, name, Filter::default()).silent.is_empty());
+        assert!(refuses_all(&mut cluster, name));
         assert_eq!(cluster.read(name, docs[0]), Err(Error::CatchingUp));
     }
     cluster.heal();

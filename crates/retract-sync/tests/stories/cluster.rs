@@ -103,9 +103,11 @@ impl Cluster {
         };
         adjust(&mut me);
         let join = self.peers.keys().take(1).map(|first| first.to_string()).collect();
-        let config =
-            Config { me, join, founds: self.peers.is_empty(), key_mark: [0; 8], seed: 0, tuning: self.tuning.clone() };
-        let (disk, done, changed) = Default::default();
+        let config = Config { me, join, key_mark: [0; 8], seed: 0, tuning: self.tuning.clone() };
+        let (mut disk, done, changed) = Default::default();
+        if self.peers.is_empty() {
+            disk = founded(1);
+        }
         self.peers.insert(
             name,
             Peer {
@@ -135,7 +137,6 @@ impl Cluster {
         let options = Options { segment_bytes: 32 << 10, ..Options::default() };
         let (store, recovered) = Store::open(peer.disk.clone(), options).unwrap();
         let mut node = Node::new(now, peer.config.clone(), recovered);
-        peer.config.founds = false;
         if peer.config.me.owner.is_none() {
             node.set_notary(Notary { seal_key: [7; 32], check_proof: Box::new(check_proof) });
         }
@@ -424,4 +425,12 @@ impl Cluster {
             other => panic!("{name} answered {other:?}"),
         }
     }
+}
+
+/// An empty disk after `retract found`.
+pub fn founded(cluster: u64) -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    let (mut store, recovered) = Store::open(disk.clone(), Options::default()).unwrap();
+    found(&mut store, &recovered, ClusterId(cluster)).unwrap();
+    disk
 }

@@ -139,12 +139,11 @@ fn a_copy_elsewhere_does_not_make_its_original_a_second_machine() {
 }
 
 #[test]
-fn a_new_disk_that_settled_among_strangers_still_ends_its_old_entry() {
+fn a_new_disk_that_first_meets_only_a_newcomer_still_takes_its_old_entry() {
     let mut cluster = Cluster::of(&THREE);
     let old = cluster.id("cyd");
     cluster.power_off("cyd");
     cluster.peer("cyd").config.me.id = PeerId(7);
-    // Told to join nobody, it founds a cluster and stores its ID, and a newcomer is the first to give it a roster.
     cluster.peer("cyd").config.join.clear();
     cluster.isolate("cyd");
     cluster.restart_with("cyd", MemoryDisk::default());
@@ -155,8 +154,7 @@ fn a_new_disk_that_settled_among_strangers_still_ends_its_old_entry() {
     cluster.pass(2_000);
     cluster.heal();
     cluster.pass(5_000);
-    assert_eq!(cluster.node("cyd").id(), PeerId(7));
-    assert!(cluster.node("ada").member(old).unwrap().is_given_up());
+    assert_eq!(cluster.node("cyd").id(), old);
     assert_eq!(cluster.node("ada").members().count(), 4);
 }
 
@@ -242,7 +240,7 @@ fn empty_peers_of_one_machine_do_not_take_each_other_for_the_cluster() {
         cluster.restart_with(name, MemoryDisk::default());
     }
     cluster.pass(1_000);
-    assert_eq!(cluster.node("cyd").hindrance(), Some(Hindrance::CutOff));
+    assert_eq!(cluster.node("cyd").hindrance(), Some(Hindrance::Joining));
     assert!(!is_briefed(&mut cluster, "cyd"));
     cluster.heal();
     cluster.pass(5_000);
@@ -271,7 +269,7 @@ fn a_guessed_identity_is_still_a_guess_after_a_restart() {
     cluster.power_off("cyd");
     cluster.start("cyd");
     cluster.pass(1_000);
-    // As at an address that Cyd has left, it derives Cyd's ID. It founds a cluster by itself, and stores that ID.
+    // As at an address that Cyd has left, it derives Cyd's ID.
     cluster.add("dot", |profile| profile.id = cyd);
     cluster.isolate("dot");
     cluster.peer("dot").config.join.clear();

@@ -3,7 +3,7 @@
 use retract_store::MemoryDisk;
 use retract_sync::*;
 
-use crate::cluster::{Cluster, creation, writer};
+use crate::cluster::{Cluster, creation, founded, writer};
 
 /// Three servers, and Lou's laptop with one pinned document.
 pub fn office() -> (Cluster, DocId) {
@@ -240,13 +240,14 @@ fn a_laptop_forgets_the_servers_that_a_rebuilt_cluster_never_had() {
         for name in rebuilt {
             cluster.add(name, |_| {});
             cluster.peer(name).config.join = vec!["n1".into(), "n2".into()];
-            cluster.restart_with(name, MemoryDisk::default());
+            cluster.restart_with(name, if *name == "n1" { founded(2) } else { MemoryDisk::default() });
         }
         cluster.pass(3_000);
         cluster.peer("laptop").config.join = vec!["n1".into()];
         cluster.start("laptop");
         cluster.pass(10_000);
         assert_eq!(cluster.node("laptop").members().count(), rebuilt.len() + 1);
+        assert_eq!(cluster.node("laptop").cluster(), Some(ClusterId(2)));
         let doc = cluster.create("n1", "Pay.");
         cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap();
         let change = cluster.append("laptop", doc, "lou", None, " Now.");

@@ -3,17 +3,26 @@
 use retract_store::{MemoryDisk, Options, Store};
 use retract_sync::*;
 
-use crate::cluster::{Cluster, Name};
+use crate::cluster::{Cluster, Name, creation, founded};
 use crate::losses::{saves, says_safe};
 
-/// Starts servers on empty disks, each with its own `--join` and none told that its cluster is new.
+/// Starts servers on empty disks, each with its own `--join`.
 fn start_new(cluster: &mut Cluster, servers: &[(Name, &[Name])]) {
     for (name, join) in servers {
         cluster.add(name, |_| {});
         let config = &mut cluster.peer(name).config;
-        (config.join, config.founds) = (join.iter().map(|it| it.to_string()).collect(), false);
+        config.join = join.iter().map(|it| it.to_string()).collect();
         cluster.restart_with(name, MemoryDisk::default());
     }
+}
+
+/// It takes no new document, gives no list, and does not say Safe.
+pub fn refuses_all(cluster: &mut Cluster, name: Name) -> bool {
+    let (new, list) = (cluster.node(name).new_doc_id(), Need::Survey(Query::Documents(Filter::default())));
+    cluster.written(name, creation(new, "New.", None), 3_000) == Err(Error::CatchingUp)
+        && matches!(cluster.ask(name, list, 3_000), Err(Error::CatchingUp))
+        && cluster.node(name).hindrance() == Some(Hindrance::Joining)
+        && !says_safe(cluster, name)
 }
 
 fn restart_all(cluster: &mut Cluster, names: &[Name]) {
@@ -25,7 +34,9 @@ fn restart_all(cluster: &mut Cluster, names: &[Name]) {
 #[test]
 fn newcomers_that_meet_only_each_other_save_nothing_until_they_reach_the_cluster() {
     const OLD: [Name; 3] = ["ada", "ben", "cyd"];
-    let shapes: [&[(Name, &[Name])]; 5] = [
+    const ALL: [Name; 5] = ["ada", "ben", "cyd", "x", "y"];
+    let shapes: [&[(Name, &[Name])]; 6] = [
+        &[("x", &ALL), ("y", &ALL)],
         &[("w", &OLD), ("x", &["ada", "ben", "cyd", "w"])],
         &[("w", &OLD), ("x", &["w"])],
         &[("w", &["ada"]), ("x", &["w"]), ("y", &["w"]), ("z", &["w"])],
@@ -40,8 +51,7 @@ fn newcomers_that_meet_only_each_other_save_nothing_until_they_reach_the_cluster
         cluster.pass(8_000);
         for _ in 0..2 {
             for name in &new {
-                let (hindrance, saved) = (cluster.node(name).hindrance(), saves(&mut cluster, name));
-                assert_eq!((hindrance, saved), (Some(Hindrance::Joining), 0), "{name} of {shape:?}");
+                assert!(refuses_all(&mut cluster, name), "{name} of {shape:?}");
             }
             restart_all(&mut cluster, &new);
         }
@@ -51,16 +61,54 @@ fn newcomers_that_meet_only_each_other_save_nothing_until_they_reach_the_cluster
     }
 }
 
+/// Whichever disks are wiped, and whoever they are told to join.
 #[test]
-#[should_panic(expected = "open: newcomers-that-meet-only-each-other")]
-fn nor_do_two_that_name_each_other_as_well_as_the_cluster() {
-    const ALL: [Name; 5] = ["ada", "ben", "cyd", "x", "y"];
-    let mut cluster = Cluster::of(&ALL[..3]);
-    cluster.create("ada", "Pay.");
-    ALL[..3].iter().for_each(|name| cluster.power_off(name));
-    start_new(&mut cluster, &[("x", &ALL), ("y", &ALL)]);
-    cluster.pass(8_000);
-    assert!(saves(&mut cluster, "x") == 0, "open: newcomers-that-meet-only-each-other");
+fn no_set_of_empty_disks_answers_until_it_meets_one_that_is_not() {
+    const ALL: [Name; 4] = ["ada", "ben", "cyd", "dot"];
+    for (set, joins) in (1..16).flat_map(|set| (0..3).map(move |joins| (set, joins))) {
+        let mut cluster = Cluster::of(&ALL);
+        cluster.create("ada", "Pay.");
+        cluster.pass(2_000);
+        let (wiped, kept): (Vec<Name>, Vec<Name>) =
+            ALL.iter().partition(|name| set >> (name.as_bytes()[0] - b'a') & 1 == 1);
+        ALL.into_iter().for_each(|name| cluster.power_off(name));
+        for name in &wiped {
+            cluster.peer(name).config.join = [&[], &wiped[..], &ALL][joins].iter().map(|it| it.to_string()).collect();
+            cluster.restart_with(name, MemoryDisk::default());
+        }
+        cluster.pass(8_000);
+        for name in &wiped {
+            assert!(refuses_all(&mut cluster, name), "{name} of {wiped:?}");
+        }
+        kept.iter().for_each(|name| cluster.start(name));
+        cluster.pass(8_000);
+        let expected = (!kept.is_empty()).then_some(ClusterId(1));
+        assert!(ALL.iter().all(|name| cluster.node(name).cluster() == expected), "{wiped:?} {joins}");
+    }
+}
+
+#[test]
+fn a_server_that_was_founded_again_is_refused_and_named() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.add("dot", |_| {});
+    cluster.restart_with("dot", founded(2));
+    for _ in 0..4 {
+        cluster.pass(9_000);
+        assert_eq!(Vec::from_iter(cluster.node("ada").status().outsiders.into_iter().map(|it| it.machine)), ["dot"]);
+        assert_eq!(["ada", "dot"].map(|name| cluster.node(name).members().count()), [3, 1]);
+        assert!(cluster.node("dot").summary(doc).is_none() && !says_safe(&mut cluster, "ben"));
+        assert!(!says_safe(&mut cluster, "dot") && saves(&mut cluster, "dot") == 0);
+    }
+    cluster.restart_with("dot", MemoryDisk::default());
+    cluster.pass(4_000);
+    assert!(cluster.node("ben").members().count() == 4 && says_safe(&mut cluster, "ben"));
+}
+
+#[test]
+fn a_folder_is_founded_once() {
+    let (mut store, recovered) = Store::open(founded(1), Options::default()).unwrap();
+    assert!(matches!(found(&mut store, &recovered, ClusterId(2)), Err(FoundingError::Member)));
 }
 
 #[test]
@@ -87,7 +135,7 @@ fn a_newcomer_that_stops_in_its_first_moments_voids_no_earlier_order() {
 }
 
 #[test]
-fn servers_that_cannot_be_newcomers_save_although_nobody_has_founded_their_cluster() {
+fn a_cluster_forms_around_its_founder_whoever_names_whom() {
     let shapes: [&[(Name, &[Name])]; 3] = [
         &[("ada", &[]), ("ben", &["ada"]), ("cyd", &["ada"])],
         &[("ada", &[]), ("ben", &["ada", "off"]), ("cyd", &["ben", "off"])],
@@ -97,6 +145,7 @@ fn servers_that_cannot_be_newcomers_save_although_nobody_has_founded_their_clust
         let mut cluster = Cluster::of(&["off"]);
         cluster.power_off("off");
         start_new(&mut cluster, shape);
+        cluster.restart_with("ada", founded(2));
         cluster.pass(8_000);
         assert_eq!(["ada", "ben", "cyd"].map(|name| saves(&mut cluster, name)), [8; 3], "{shape:?}");
         // Neither a death, a newcomer with a wrong address nor a power cut stops them.
@@ -113,6 +162,7 @@ fn two_of_three_that_name_each_other_save_while_the_third_has_yet_to_start() {
     const ALL: [Name; 3] = ["ada", "ben", "cyd"];
     let mut cluster = Cluster::default();
     start_new(&mut cluster, &ALL.map(|name| (name, &ALL[..])));
+    cluster.restart_with("ben", founded(2));
     cluster.power_off("cyd");
     cluster.pass(4_000);
     assert_eq!(["ada", "ben"].map(|name| saves(&mut cluster, name)), [8; 2]);

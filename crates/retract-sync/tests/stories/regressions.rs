@@ -88,7 +88,7 @@ fn a_restart_does_not_make_a_cut_off_pair_sure_that_it_is_the_cluster() {
         cluster.restart_with(name, MemoryDisk::default());
     }
     cluster.pass(3_000);
-    cluster.create("new", "Made meanwhile");
+    assert!(crate::newcomers::refuses_all(&mut cluster, "new"));
     cluster.power_off("new");
     cluster.start("new");
     cluster.pass(3_000);

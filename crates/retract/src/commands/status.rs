@@ -41,6 +41,7 @@ impl Action for Status {
             peers(status, self.all);
             at_risk(&status.at_risk);
             status.twins.iter().for_each(twin);
+            status.outsiders.iter().for_each(outsider);
             advise_on_the_dead(&status.peers);
             advise_on_doubts(&status.peers);
         })?;
@@ -74,6 +75,7 @@ fn verdict(status: &api::ClusterStatus) -> String {
         (status.peers.iter().map(|peer| peer.damaged).sum(), "document", "with a damaged copy"),
         (status.peers.iter().filter(|peer| peer.unreadable > 0).count() as u64, "peer", "in need of an upgrade"),
         (status.twins.len() as u64, "peer", "under another's identity"),
+        (status.outsiders.len() as u64, "peer", "of another cluster"),
         (status.peers.iter().filter(|peer| peer.doubt.is_some()).count() as u64, "peer", "unable to tell"),
         (status.peers.iter().filter(|peer| peer.awaited).count() as u64, "laptop", "awaited after a loss or a restart"),
         (status.peers.iter().map(|peer| peer.refused).sum(), "document", "with a laptop's edits refused"),
@@ -92,8 +94,7 @@ fn verdict(status: &api::ClusterStatus) -> String {
 fn explain(doubt: api::PeerDoubt) -> &'static str {
     match doubt {
         api::PeerDoubt::Joining => "has not reached its cluster",
-        api::PeerDoubt::Alone => "may lack its cluster",
-        api::PeerDoubt::UnmetAddress => "an address in --join never answered",
+        api::PeerDoubt::Alone => "knows no other machine",
         api::PeerDoubt::ReadingDisk => "reading its disk",
         api::PeerDoubt::CountingCopies => "counting its copies",
         api::PeerDoubt::OtherRoster => "knows other servers",
@@ -171,9 +172,9 @@ fn advise_on_doubts(peers: &[api::PeerStatus]) {
     if peers.iter().any(|peer| peer.refused > 0) {
         say!("\nA laptop's edits are refused until each of their authors has used a valid token on it.");
     }
-    if peers.iter().any(|peer| peer.doubt == Some(api::PeerDoubt::Alone)) {
+    if peers.iter().any(|peer| peer.doubt == Some(api::PeerDoubt::Joining)) {
         say!(
-            "\nIf this cluster is new and stays in doubt, run `retract found --dir DIR` on one server and restart it."
+            "\nIf this cluster is new, stop one server, run `retract found --dir DIR` on its folder, and start it again."
         );
     }
 }
@@ -182,6 +183,13 @@ fn twin(twin: &api::Twin) {
     let [machine, url, peer] = [&twin.machine, &twin.url, &twin.peer].map(|text| line(text));
     let cure = if twin.laptop { "a credential and a folder of its own" } else { "an empty folder" };
     say!("\n{machine} at {url} is a twin of {peer}, and has stopped serving. Switch it off, or start it with {cure}.");
+}
+
+fn outsider(outsider: &api::Outsider) {
+    let [machine, url] = [&outsider.machine, &outsider.url].map(|text| line(text));
+    say!(
+        "\n{machine} at {url} belongs to another cluster. To bring it in, back it up and restore that into an empty folder."
+    );
 }
 
 fn at_risk(docs: &[api::DocAtRisk]) {

@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use retract_peer::{DocId, Node};
+use retract_peer::{DocId, Membership, Node};
 use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store, Summaries};
 
 use crate::draft::write_whole;
@@ -32,7 +32,7 @@ impl Backup {
         let folder = Folder::read_only(&self.dir)?;
         super::peer::allow_many_open_files();
         let blobs = retract_store::read_blobs(&folder)?;
-        ensure!(Node::can_read_roster(&blobs), retract_peer::StartError::Roster(self.dir));
+        ensure!(Membership::of(&blobs) != Membership::Unreadable, retract_peer::StartError::Roster(self.dir));
         let revoked = Node::stored_revocations(&blobs);
         let fill = |file: &File| {
             Ok(retract_store::backup_with_revocations(&folder, &revoked, Node::is_lacking, BufWriter::new(file))?)
@@ -75,6 +75,7 @@ impl Restore {
         seen.warn_of_gaps(&store);
         ensure!(failed == 0, "{} could not be restored in full", count(failed, "backup"));
         println!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
+        println!("If this rebuilds a cluster, first run `retract found --dir` on one of its folders.");
         Ok(())
     }
 }

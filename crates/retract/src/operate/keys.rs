@@ -1,10 +1,10 @@
-//! `retract init`, `token` and `laptop`. They work from the key file alone, with no peer running.
+//! `retract init`, `found`, `token` and `laptop`. They work on files alone, with no peer running.
 
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use retract_peer::access::{Claims, ClusterKey, Kind, new_claims};
 
 const MAX_NAME_CHARS: usize = 100;
@@ -14,8 +14,13 @@ const MAX_DOCS: usize = 100;
 
 pub fn init(path: &Path) -> Result<()> {
     ClusterKey::create(path)?;
-    super::founding::allow_with_key(path)?;
     println!("Wrote a new cluster's key to {}. Copy it to each server, and to nobody else.", path.display());
+    Ok(())
+}
+
+pub fn found(dir: &Path) -> Result<()> {
+    retract_peer::found(dir).with_context(|| format!("cannot found a cluster in {}", dir.display()))?;
+    println!("Founded a cluster in {}. Start a peer there, and have the others join it.", dir.display());
     Ok(())
 }
 

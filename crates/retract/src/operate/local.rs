@@ -10,8 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use retract_client::Client;
 use retract_client::api::{Health, NotReady};
+use retract_peer::Membership;
 use retract_peer::Profile;
 use retract_peer::access::{ClusterKey, Kind};
+use retract_store::Folder;
 use serde::{Deserialize, Serialize};
 
 use super::mint;
@@ -106,7 +108,7 @@ pub struct LocalCluster {
     dir: PathBuf,
     file: ClusterFile,
     children: BTreeMap<usize, Child>,
-    _lock: File,
+    _lock: Folder,
 }
 
 impl LocalCluster {
@@ -124,8 +126,17 @@ impl LocalCluster {
             "{} holds a cluster of {needed} peers; use --peers {needed} or another --dir",
             dir.display()
         );
-        // The others join the first, which would found a new cluster if its folder were empty.
-        let first = earlier.first().copied().unwrap_or(0);
+        let folder = |index: usize| dir.join(format!("peer{index}"));
+        let is_member = |index: &usize| {
+            let blobs = Folder::read_only(&folder(*index)).and_then(|folder| retract_store::read_blobs(&folder));
+            !blobs.is_ok_and(|blobs| Membership::of(&blobs) == Membership::None)
+        };
+        // The folder holds the whole cluster. So if no peer there belongs to one, it is new or restored.
+        let member = earlier.iter().copied().find(is_member);
+        if member.is_none() {
+            retract_peer::found(&folder(0)).with_context(|| format!("cannot found a cluster in {}", dir.display()))?;
+        }
+        let first = member.unwrap_or(0);
         let http_port = |index: usize| if port == 0 { 0 } else { port + index as u16 };
         for batch in [vec![first], (0..peers).filter(|&index| index != first).collect()] {
             batch.iter().try_for_each(|&index| cluster.spawn(index, http_port(index)))?;
@@ -162,19 +173,16 @@ impl LocalCluster {
     }
 
     fn claim(dir: &Path) -> Result<Self> {
-        let open = || {
-            std::os::unix::fs::DirBuilderExt::mode(&mut fs::DirBuilder::new(), 0o700).recursive(true).create(dir)?;
-            anyhow::Ok((dir.canonicalize()?, File::create(dir.join("lock"))?))
+        let lock = match Folder::lock(dir) {
+            Err(retract_store::Error::Locked(_)) => bail!("a cluster is already running in {}", dir.display()),
+            lock => lock?,
         };
-        let (dir, lock) = open().with_context(|| format!("cannot use {}", dir.display()))?;
-        ensure!(lock.try_lock().is_ok(), "a cluster is already running in {}", dir.display());
+        let dir = dir.canonicalize()?;
         fs::remove_file(dir.join(CLUSTER_FILE)).ok();
         let key_file = dir.join("key");
         if !key_file.exists() {
             ClusterKey::create(&key_file)?;
         }
-        // The folder holds the whole cluster, so there is no other to wait for, whether it is new or restored.
-        super::founding::allow_with_key(&key_file)?;
         Ok(Self { dir, file: ClusterFile { key_file, peers: Vec::new() }, children: BTreeMap::new(), _lock: lock })
     }
 

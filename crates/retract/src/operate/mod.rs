@@ -2,7 +2,6 @@
 
 mod admin;
 mod archive;
-mod founding;
 mod keys;
 mod local;
 mod logging;
@@ -27,9 +26,9 @@ pub enum Command {
         #[arg(value_name = "KEYFILE")]
         key: PathBuf,
     },
-    /// Say that a first server's cluster is new, if it has only a copy of the key and no --join
+    /// Found a new cluster, once, in the folder of one of its servers
     Found {
-        /// That server's folder. Never do this for a new disk in a cluster that exists
+        /// That server's folder, before its first start. A new disk in a cluster that exists needs only --join
         #[arg(long)]
         dir: PathBuf,
     },
@@ -62,7 +61,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     let done = match command {
         Command::Up(up) => up.run(),
         Command::Init { key } => keys::init(&key),
-        Command::Found { dir } => founding::found(&dir),
+        Command::Found { dir } => keys::found(&dir),
         Command::Token(token) => token.run(),
         Command::Laptop(laptop) => laptop.run(),
         Command::Peer(args) => args.run(),

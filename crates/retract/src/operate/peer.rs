@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use retract_peer::{Config, Peer};
+use retract_peer::Peer;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::logging::Log;
@@ -31,15 +31,10 @@ impl Args {
         };
         let _log = Log::start(settings.log_level()?)?;
         allow_many_open_files();
-        let (key_file, config) = (settings.key_file(), settings.into_config()?);
+        let config = settings.into_config()?;
         let owner = config.credential.laptop_token().map(str::to_owned);
         let mut signals = Signals::catch()?;
-        let dir = config.dir.clone();
-        let start = |founding_ticket: Option<PathBuf>| {
-            let config = Config { founds: founding_ticket.is_some(), founding_ticket, ..config };
-            Ok(Peer::start(config, crate::extra_routes)?)
-        };
-        let peer = super::founding::start(&dir, &key_file?, start)?;
+        let peer = Peer::start(config, crate::extra_routes)?;
         if self.supervised {
             println!("{}", serde_json::to_string(peer.profile())?);
             signals.interrupt(stdin_closed());

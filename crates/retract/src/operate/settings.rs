@@ -94,10 +94,6 @@ impl Settings {
         self.log.as_deref().unwrap_or("info").parse().ok().context("--log is one of error, warn, info and debug")
     }
 
-    pub fn key_file(&self) -> Result<PathBuf> {
-        required(self.key.clone(), "key")
-    }
-
     pub fn into_config(self) -> Result<Config> {
         let named = |flag, text: Option<String>| text.map(|text| name(&text).context(flag)).transpose();
         let tuning = self.tuning()?;
@@ -129,8 +125,6 @@ impl Settings {
             url: self.url,
             transport,
             join: self.join,
-            founds: false,
-            founding_ticket: None,
             tuning,
         })
     }

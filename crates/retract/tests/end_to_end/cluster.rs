@@ -91,7 +91,12 @@ impl Cluster {
         for _ in 0..size {
             cluster.plan_server().await;
         }
+        cluster.found(0);
         cluster
+    }
+
+    pub fn found(&self, index: usize) {
+        succeed(retract().args(["found", "--dir"]).arg(self.dir.path().join(format!("peer{index}"))));
     }
 
     pub fn key(&self) -> PathBuf {
@@ -162,7 +167,6 @@ impl Cluster {
         self.spawn_joining(index, &join);
     }
 
-    /// With no address, an empty folder founds a cluster.
     pub fn spawn_joining(&mut self, index: usize, join: &[String]) {
         let peer = &mut self.peers[index];
         let log = File::options().create(true).append(true).open(peer.dir.with_extension("log")).unwrap();

@@ -64,14 +64,10 @@ async fn empty_disks_speak_for_nobody(size: usize, wiped: &[usize]) {
     let admin = cluster.only(wiped[0], "admin");
     until("it listens", async || admin.health().await.is_ok()).await;
     let (doc, mut read) = (admin.doc(&docs[0]), None);
-    // The first three peers are all that `--join` names. Together they look like a new cluster, whose list is empty.
-    let has_unmet_address = (0..3).any(|peer| !wiped.contains(&peer));
     let keep_asking = async {
         loop {
-            if has_unmet_address {
-                let claims = tokio::join!(says_safe(&admin), lists_all(&admin, &docs), sweeps_all(&admin, BRIEFLY));
-                assert_eq!(claims, (false, false, false));
-            }
+            let claims = tokio::join!(says_safe(&admin), lists_all(&admin, &docs), sweeps_all(&admin, BRIEFLY));
+            assert_eq!(claims, (false, false, false));
             tokio::time::sleep(BRIEFLY).await;
         }
     };

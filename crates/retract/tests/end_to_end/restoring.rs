@@ -46,6 +46,7 @@ async fn a_run_that_is_ahead_of_a_restored_cluster_is_told_so() {
     cluster.kill(0..3);
     cluster.peers.iter().for_each(|peer| std::fs::remove_dir_all(&peer.dir).unwrap());
     succeed(retract().args(["restore", "--dir"]).arg(&cluster.peers[0].dir).arg(&file));
+    cluster.found(0);
     cluster.start_all().await;
     assert_eq!(cluster.agreed(doc.id(), 0..3, SOON).await.text, "Pay.");
     let after = doc.after(&run.base);
@@ -70,6 +71,7 @@ async fn a_token_stays_revoked_in_a_cluster_that_is_rebuilt_from_more_backups_th
     let mut limited = Command::new("sh");
     limited.args(["-c", "ulimit -n 64; exec \"$@\"", "sh"]).arg(retract().get_program());
     succeed(limited.args(["restore", "--dir"]).arg(&cluster.peers[0].dir).args([&file; 100]));
+    cluster.found(0);
     cluster.start_all().await;
     cluster.agreed(doc.id(), 0..3, SOON).await;
     assert_eq!(eve.me().await.unwrap_err().code(), Some(api::Code::Unauthorized));

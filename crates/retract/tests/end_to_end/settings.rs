@@ -37,6 +37,7 @@ async fn the_sample_config_file_serves_https() {
     let sample = format!("\u{feff}{}", include_str!("../../../../deploy/peer.toml").replace('\n', "\r\n"));
     std::fs::write(dir.join("peer.toml"), sample).unwrap();
 
+    succeed(retract().args(["found", "--dir"]).arg(dir.join("peer")));
     let own = free_address();
     let local = format!("peer --supervised --listen {own} --http 127.0.0.1:0 --advertise {own} --join {own}");
     let mut command = retract();

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ids::mix;
-use crate::{Member, MemberState, Node, PeerId, Search};
+use crate::{Member, MemberState, Node, PeerId};
 
 const KEEPERS: usize = 2;
 /// Until it has links to enough known servers, a newcomer tries so many more in each such period.
@@ -19,11 +19,8 @@ pub(super) struct Newcomers {
 }
 
 impl Node {
-    /// Before its cluster is founded no server is marked as known, and none claims that it has heard all the others. They
-    /// all count as known, unless they may be newcomers to a cluster that none of them has reached.
     pub(crate) fn is_known(&self, peer: PeerId) -> bool {
-        (!self.roster.has_known && self.roster.is_search_done)
-            || self.member(peer).is_some_and(|member| member.marks.is_known || member.is_laptop())
+        self.member(peer).is_some_and(|member| member.marks.is_known || member.is_laptop())
     }
 
     // ---- The others' side ----
@@ -49,7 +46,7 @@ impl Node {
 
     fn is_newcomer(&self) -> bool {
         let own = self.own_entry();
-        !own.marks.is_known && !own.is_laptop() && self.gossip.joined && self.roster.is_founded
+        !own.marks.is_known && !own.is_laptop() && self.gossip.joined
     }
 
     fn known_elsewhere(&self) -> impl Iterator<Item = &Member> {
@@ -84,26 +81,6 @@ impl Node {
             {
                 own.marks.shown = self.roster.latest_loss_of_any();
             }
-            self.adopt(own);
-        }
-        if !self.roster.has_known && self.gossip.joined && !self.own_entry().is_laptop() {
-            self.review_search();
-        }
-    }
-
-    fn review_search(&mut self) {
-        // An address counts as met a moment before the entry of its server is here.
-        let is_own_done = self.lists_all_seeds() && self.links.open.keys().all(|peer| self.member(*peer).is_some());
-        let is_open = |it: &Member| !it.is_laptop() && it.id() != self.me && it.marks.search == Search::Open;
-        let are_all_done = is_own_done && !self.members().any(is_open);
-        let search = match (self.roster.is_search_done || self.contacts.is_founder || are_all_done, is_own_done) {
-            (true, _) => Search::Done,
-            (false, true) => Search::OwnDone,
-            (false, false) => Search::Open,
-        };
-        if search > self.own_entry().marks.search {
-            let mut own = self.own_entry().clone();
-            own.marks.search = search;
             self.adopt(own);
         }
     }

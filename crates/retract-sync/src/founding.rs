@@ -1,0 +1,109 @@
+//! Which cluster a folder belongs to.
+//!
+//! Only an operator founds one, by giving one folder a random ID. Any other folder takes that ID with its first whole
+//! roster, and has no part in documents until then. So every server that answers descends from one founding, and no set
+//! of empty folders can pass for a cluster.
+
+use std::collections::BTreeMap;
+
+use retract_store::{Disk, Recovered, Store};
+use serde::{Deserialize, Serialize};
+
+use crate::roster::{self, Roster};
+use crate::wire::{self, Message};
+use crate::{Node, PeerId, Profile};
+
+/// A refused server dials again well within this time, if it still runs.
+const OUTSIDER_MS: u64 = 25_000;
+const MOST_OUTSIDERS: usize = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl ClusterId {
+    /// Of a cluster that is older than IDs.
+    pub const UPGRADED: Self = Self(0);
+}
+
+/// What a folder says about its cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Membership {
+    None,
+    Of(ClusterId),
+    /// It must not be started or backed up: a new roster would replace its members and revocations.
+    Unreadable,
+}
+
+impl Membership {
+    pub fn of(blobs: &BTreeMap<String, Vec<u8>>) -> Self {
+        match blobs.get(roster::BLOB).map(|bytes| Roster::decode(bytes)) {
+            Some(None) => Self::Unreadable,
+            roster => roster.flatten().and_then(|roster| roster.cluster).map_or(Self::None, Self::Of),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FoundingError {
+    #[error("it belongs to a cluster already")]
+    Member,
+    #[error("its roster cannot be read; a later release may have written it")]
+    Unreadable,
+    #[error(transparent)]
+    Store(#[from] retract_store::Error),
+}
+
+/// Makes a stopped peer's folder the first of a new cluster. It may hold restored documents.
+pub fn found<D: Disk>(store: &mut Store<D>, recovered: &Recovered, cluster: ClusterId) -> Result<(), FoundingError> {
+    let mut roster = Roster::recover(recovered).ok_or(FoundingError::Unreadable)?;
+    if roster.cluster.replace(cluster).is_some() {
+        return Err(FoundingError::Member);
+    }
+    Ok(store.put_blob_now(roster::BLOB, &roster.encode())?)
+}
+
+/// The servers of other clusters that were refused lately, and when.
+#[derive(Default)]
+pub(crate) struct Outsiders(BTreeMap<PeerId, (Profile, u64)>);
+
+impl Node {
+    /// None while it is joining. A laptop has that of the server whose roster it took last.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.roster.cluster
+    }
+
+    /// A laptop is none, so that its offline work reaches a cluster that was restored and founded anew.
+    pub(crate) fn is_outsider(&self, peer: PeerId, theirs: Option<ClusterId>) -> bool {
+        self.cluster().zip(theirs).is_some_and(|(own, theirs)| own != theirs)
+            && self.links.is_server(peer)
+            && !self.own_entry().is_laptop()
+    }
+
+    /// A link's first frame has its sender's entry, which is read only to name it.
+    pub(crate) fn refuse_outsider(&mut self, peer: PeerId, messages: &[u8]) {
+        let now_ms = self.now.steady_ms;
+        self.outsiders.0.retain(|other, (_, at_ms)| *other != peer && now_ms - *at_ms < OUTSIDER_MS);
+        if let Ok((Some(Message::Roster { members, .. }), _)) = wire::take(messages)
+            && let Some(entry) = members.iter().find(|member| member.id() == peer)
+            && self.outsiders.0.len() < MOST_OUTSIDERS
+        {
+            self.outsiders.0.insert(peer, (entry.profile.clone(), now_ms));
+        }
+        self.note_link_end(peer);
+        self.close_link(peer);
+    }
+
+    pub(crate) fn outsiders(&self) -> Vec<Profile> {
+        let is_present = |peer: PeerId, at_ms: u64| {
+            self.now.steady_ms - at_ms < OUTSIDER_MS && self.links.cluster_of(peer) != self.cluster()
+        };
+        let present = self.outsiders.0.iter().filter(|(peer, (_, at_ms))| is_present(**peer, *at_ms));
+        present.map(|(_, (profile, _))| profile.clone()).collect()
+    }
+
+    /// Documents pass only between peers that have both joined.
+    pub(crate) fn may_hear(&self, from: PeerId, message: &Message) -> bool {
+        !matches!(message, Message::Doc(..))
+            || (self.cluster().is_some() && self.links.open.get(&from).is_some_and(|link| link.cluster.is_some()))
+    }
+}
