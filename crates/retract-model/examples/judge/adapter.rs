@@ -1,0 +1,149 @@
+//! The model, as the judge plays it. Both number changes in the order in which they are made.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use retract_model::{self as model, History, KeptKind, RunId, Step, Target, Version, View};
+use retract_prose::Styles;
+use retract_traffic::Move;
+use retract_traffic::engine::{
+    Action, ChangeNo, Choice, Edit, Engine, Kept, Passage, Peer, REPLICAS, Refusal, Request, Revert, Settlement,
+};
+
+#[derive(Clone, Default)]
+pub struct Model {
+    history: Rc<History>,
+    versions: [Version; REPLICAS],
+    /// The reverts and undos.
+    reviews: Vec<ChangeNo>,
+    /// The latest view, since the judge asks for each many times.
+    latest: RefCell<Option<(Version, Rc<View>)>>,
+}
+
+impl Model {
+    pub fn boxed() -> Box<dyn Engine> {
+        Box::new(Self::default())
+    }
+
+    fn view(&self, peer: Peer) -> Rc<View> {
+        let (mut latest, version) = (self.latest.borrow_mut(), &self.versions[peer]);
+        latest.take_if(|(each, _)| each != version);
+        latest.get_or_insert_with(|| (version.clone(), self.history.view(version))).1.clone()
+    }
+
+    fn text_after(&self, peer: Peer, request: &Request) -> Result<String, Refusal> {
+        let mut copy = self.clone();
+        copy.make(peer, request)?;
+        Ok(copy.text(peer))
+    }
+}
+
+fn numbers(id: &str) -> impl Iterator<Item = usize> {
+    id.split(' ').filter_map(|number| number.parse().ok())
+}
+
+fn target(revert: &Revert) -> Target {
+    revert.passage.as_ref().map_or(Target::Run(revert.run as RunId), |id| Target::Ops(numbers(id).collect()))
+}
+
+impl Engine for Model {
+    fn copy(&self) -> Box<dyn Engine> {
+        Box::new(self.clone())
+    }
+
+    fn make(&mut self, peer: Peer, request: &Request) -> Result<(), Refusal> {
+        let (history, base) = (Rc::make_mut(&mut self.history), &mut self.versions[peer]);
+        match request {
+            Request::Create(text) => _ = history.edit(base, 0, &[Step::Whole(text.clone(), Styles::Take)]),
+            Request::Open { .. } => _ = history.edit(base, 0, &[]),
+            Request::Edit { run, edit } => {
+                let steps = match edit {
+                    Edit::Typed(splices) => splices.iter().cloned().map(Step::Typed).collect(),
+                    Edit::Compared(text) => vec![Step::Whole(text.clone(), Styles::Take)],
+                    Edit::Move(Move { range, to }) => vec![Step::Move { at: range.start, len: range.len(), to: *to }],
+                };
+                history.edit(base, *run as RunId, &steps);
+            }
+            Request::CtrlZ { run, first, last, redo } => {
+                history.flip(base, Target::Own(history.ops_between(*run as RunId, *first, *last)), !redo);
+            }
+            Request::Revert(revert) => {
+                self.reviews.push(history.revert(base, target(revert), |_| match revert.choice {
+                    Choice::Exact => model::Choice::Exact,
+                    Choice::Keep => model::Choice::Keep,
+                    Choice::Original => model::Choice::Original,
+                }))
+            }
+            Request::Undo(review) => {
+                let undo = history.undo(base, *review);
+                self.reviews.extend(self.reviews.contains(review).then_some(undo));
+            }
+            Request::Settle(Settlement { place, action, .. }) => {
+                let [review, op] = numbers(place).collect::<Vec<_>>()[..] else { return Err("no such place".into()) };
+                let action = match action {
+                    Action::Keep => model::Action::Keep,
+                    Action::Restore => model::Action::Restore,
+                    Action::Remove => model::Action::Remove,
+                };
+                history.settle(base, review, op, action);
+            }
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, peer: Peer, change: ChangeNo) -> Result<(), Refusal> {
+        self.versions[peer].add(change);
+        Ok(())
+    }
+
+    fn mirror(&mut self, from: Peer, to: Peer) {
+        self.versions[to] = self.versions[from].clone();
+    }
+
+    fn text(&self, peer: Peer) -> String {
+        self.view(peer).text()
+    }
+
+    fn passages(&self, peer: Peer, run: ChangeNo) -> Result<Vec<Passage>, Refusal> {
+        let named = |passage: model::Passage| {
+            let id = passage.ops.iter().map(|op| format!("{op} ")).collect();
+            Passage { id, original: passage.original, written: passage.written }
+        };
+        Ok(self.history.passages(&self.view(peer), run as RunId).into_iter().map(named).collect())
+    }
+
+    fn kept(&self, peer: Peer, review: ChangeNo) -> Result<Vec<Kept>, Refusal> {
+        let kept = self.history.kept(&self.view(peer), review);
+        Ok(kept.into_iter().map(|it| Kept { range: it.range, text: it.text }).collect())
+    }
+
+    fn merged(&self, peer: Peer) -> Vec<Range<usize>> {
+        self.history.merged(&self.view(peer))
+    }
+
+    fn preview(&self, peer: Peer, revert: &Revert) -> Result<Option<String>, Refusal> {
+        let is_contested = self.history.is_contested(&self.view(peer), &target(revert));
+        is_contested.then(|| self.text_after(peer, &Request::Revert(revert.clone()))).transpose()
+    }
+
+    /// A place reads as the whole text does after it is settled.
+    fn settlements(&self, peer: Peer) -> Vec<Settlement> {
+        let (view, mut all) = (self.view(peer), Vec::<Settlement>::new());
+        let version = &self.versions[peer];
+        for &review in self.reviews.iter().filter(|&&it| version.has(it) && self.history.stands(version, it)) {
+            for kept in self.history.kept(&view, review) {
+                let Some(place) = kept.passage.map(|op| format!("{review} {op}")) else { continue };
+                let remove = (kept.kind == KeptKind::Stranded).then_some(Action::Remove);
+                for action in [Action::Keep, Action::Restore].into_iter().chain(remove) {
+                    if !all.iter().any(|it| it.place == place && it.action == action) {
+                        let asked = Settlement { place: place.clone(), action, reads: String::new() };
+                        let reads = self.text_after(peer, &Request::Settle(asked.clone())).expect("it is a place");
+                        all.push(Settlement { reads, ..asked });
+                    }
+                }
+            }
+        }
+        all
+    }
+}

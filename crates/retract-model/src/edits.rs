@@ -1,0 +1,218 @@
+//! What keys add up to. Only the page before them and the page after them are read, so the way of typing cannot matter.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+
+use retract_prose::is_letter;
+
+use crate::holds::Hold;
+use crate::order::Order;
+use crate::spelling::{is_stop, split};
+use crate::view::{Cell, View};
+use crate::{Form, History, How, Mark, OpId, RunId, SlotId};
+
+/// A value, or one other character.
+#[derive(Clone)]
+pub(crate) struct Word {
+    pub(crate) slots: Vec<SlotId>,
+    /// The same, or where one was typed again by a mend, the slot that it stands in for.
+    pub(crate) letters: Vec<SlotId>,
+    pub(crate) text: String,
+}
+
+impl PartialEq for Word {
+    fn eq(&self, other: &Self) -> bool {
+        self.letters == other.letters
+    }
+}
+
+impl Word {
+    pub(crate) fn is_value(&self) -> bool {
+        self.text.chars().any(is_letter)
+    }
+
+    pub(crate) fn is_stop(&self) -> bool {
+        self.text.chars().all(is_stop)
+    }
+
+    pub(crate) fn span(&self, order: &Order) -> RangeInclusive<usize> {
+        order.rank[self.slots[0]]..=order.rank[self.slots[self.slots.len() - 1]]
+    }
+}
+
+pub(crate) fn overlap(one: &RangeInclusive<usize>, other: &RangeInclusive<usize>) -> bool {
+    one.start() <= other.end() && other.start() <= one.end()
+}
+
+/// Old and new words of one edit that share or enclose slots. An atom comes and goes whole.
+pub(crate) struct Atom {
+    pub(crate) old: Vec<Word>,
+    pub(crate) new: Vec<Word>,
+    pub(crate) marks: Vec<Mark>,
+    /// Its first and last slot.
+    ends: [SlotId; 2],
+    /// Part of a word was typed again as it was, or text was pasted in another style. That is no change.
+    pub(crate) is_mend: bool,
+}
+
+impl Atom {
+    pub(crate) fn span(&self, order: &Order) -> RangeInclusive<usize> {
+        order.rank[self.ends[0]]..=order.rank[self.ends[1]]
+    }
+
+    pub(crate) fn side(&self, new: bool) -> &[Word] {
+        if new { &self.new } else { &self.old }
+    }
+
+    pub(crate) fn acts(&self, view: &View) -> bool {
+        self.marks.iter().all(|&mark| view.acts(mark))
+    }
+}
+
+/// The net change of some steps of one run, as if they had been made at once, at the last of them.
+pub(crate) struct Edit {
+    pub(crate) ops: Vec<OpId>,
+    pub(crate) run: RunId,
+    pub(crate) atoms: Vec<Atom>,
+    /// The order after its last step, and the words of that page without it.
+    pub(crate) order: Order,
+    pub(crate) before: Vec<Word>,
+    /// The spaces that it put side by side.
+    pub(crate) doubled: Vec<[SlotId; 2]>,
+    pub(crate) holds: OnceCell<Vec<Hold>>,
+}
+
+impl Edit {
+    pub(crate) fn last(&self) -> OpId {
+        self.ops[self.ops.len() - 1]
+    }
+
+    pub(crate) fn changes(&self) -> impl Iterator<Item = &Atom> + Clone {
+        self.atoms.iter().filter(|atom| !atom.is_mend)
+    }
+
+    /// Its new words, or its old ones.
+    pub(crate) fn side(&self, new: bool) -> impl DoubleEndedIterator<Item = &Word> + Clone {
+        self.atoms.iter().filter(|atom| !atom.is_mend).flat_map(move |atom| atom.side(new))
+    }
+
+    pub(crate) fn values(&self, new: bool) -> impl Iterator<Item = &Word> + Clone {
+        self.side(new).filter(|word| word.is_value())
+    }
+
+    pub(crate) fn has_values(&self, new: bool) -> bool {
+        self.values(new).next().is_some()
+    }
+
+    pub(crate) fn span(&self, order: &Order) -> Option<RangeInclusive<usize>> {
+        let spans = self.changes().map(|atom| atom.span(order));
+        Some(spans.clone().map(|it| *it.start()).min()?..=spans.map(|it| *it.end()).max()?)
+    }
+
+    /// The nearest value or stop on each side that it left as it was.
+    pub(crate) fn flanks(&self) -> [Option<&Word>; 2] {
+        let Some(span) = self.span(&self.order) else { return [None; 2] };
+        let mut solid = self.before.iter().filter(|word| word.is_value() || word.is_stop());
+        let left = solid.clone().rfind(|word| word.span(&self.order).end() < span.start());
+        [left, solid.find(|word| word.span(&self.order).start() > span.end())]
+    }
+
+    /// All that lies between its flanks.
+    pub(crate) fn reach(&self) -> RangeInclusive<usize> {
+        let [left, right] = self.flanks().map(|word| Some(word?.span(&self.order)));
+        left.map_or(0, |it| it.end() + 1)..=right.map_or(usize::MAX, |it| it.start().saturating_sub(1))
+    }
+}
+
+impl History {
+    pub(crate) fn words(&self, view: &View, cells: &[Cell]) -> Vec<Word> {
+        let text: Vec<char> = cells.iter().map(|cell| cell.letter).collect();
+        let word = |cells: &[Cell]| {
+            let slots: Vec<SlotId> = cells.iter().filter_map(|cell| cell.slot).collect();
+            let letters = slots.iter().map(|&slot| view.letter(slot)).collect();
+            (!slots.is_empty()).then(|| Word { slots, letters, text: cells.iter().map(|cell| cell.letter).collect() })
+        };
+        // A derived space always parts two words.
+        let pieces = split(&text).into_iter().flat_map(|piece| cells[piece].split(|cell| cell.slot.is_none()));
+        pieces.filter_map(word).collect()
+    }
+
+    /// Reads some steps on a view that holds them, or all but their last. All else stays as it is there.
+    pub(crate) fn read(&self, ops: &[OpId], view: &View) -> Edit {
+        let last = ops[ops.len() - 1];
+        let order = self.order(|op| op == last || view.has(op), |op| !view.is_out(op));
+        let is_own_soft = |(op, slot): Mark| self.slots[slot].form == Form::Soft && self.slots[slot].writer == op;
+        let page = |with: bool| {
+            let acts = |mark: Mark| match ops.contains(&mark.0) {
+                true if is_own_soft(mark) => !(with && self.is_spent(mark)),
+                true => with && (mark.0 == last && !view.has(last) || view.acts(mark)),
+                false => view.acts(mark) && !self.is_spent(mark),
+            };
+            self.cells(view, &order, &self.shown(view, &order, acts))
+        };
+        let pages = [page(false), page(true)];
+        let [before, after] = pages.each_ref().map(|cells| self.words(view, cells));
+        let [was, is] = pages.each_ref().map(|cells| {
+            let pairs = cells.windows(2).filter(|pair| pair.iter().all(|cell| cell.letter == ' '));
+            pairs.filter_map(|pair| Some([pair[0].slot?, pair[1].slot?])).collect::<Vec<_>>()
+        });
+        let doubled = is.into_iter().filter(|pair| !was.contains(pair)).collect();
+        let atoms = self.atoms(ops, &order, [&before, &after]);
+        Edit { ops: ops.to_vec(), run: self.ops[last].run, atoms, order, before, doubled, holds: OnceCell::new() }
+    }
+
+    fn atoms(&self, ops: &[OpId], order: &Order, pages: [&[Word]; 2]) -> Vec<Atom> {
+        let lists = pages.map(|words| words.iter().map(|word| &word.slots).collect::<BTreeSet<_>>());
+        let differing = |side: usize| {
+            let lists = &lists;
+            pages[side].iter().filter(move |word| !lists[1 - side].contains(&word.slots)).map(move |word| (word, side))
+        };
+        let mut words: Vec<(&Word, usize)> = differing(0).chain(differing(1)).collect();
+        words.sort_by_key(|(word, _)| *word.span(order).start());
+        let mut atoms: Vec<Atom> = Vec::new();
+        for (word, side) in words {
+            let ends = [word.slots[0], word.slots[word.slots.len() - 1]];
+            if atoms.last().is_none_or(|atom| !overlap(&atom.span(order), &word.span(order))) {
+                atoms.push(Atom { old: Vec::new(), new: Vec::new(), marks: Vec::new(), ends, is_mend: false });
+            }
+            let atom = atoms.last_mut().expect("it has one now");
+            atom.ends[1] = std::cmp::max_by_key(atom.ends[1], ends[1], |&slot| order.rank[slot]);
+            [&mut atom.old, &mut atom.new][side].push(word.clone());
+            for &slot in &word.slots {
+                let marks = self.slots[slot].deleters.iter().chain([&self.slots[slot].writer]);
+                atom.marks.extend(marks.filter(|op| ops.contains(op)).map(|&op| (op, slot)));
+            }
+        }
+        for atom in &mut atoms {
+            let is_alike = matches!((&atom.old[..], &atom.new[..]), ([old], [new]) if old.text == new.text);
+            atom.is_mend = is_alike || self.ops[ops[0]].how == How::Restyled;
+        }
+        // A word that only its neighbour has changed the reading of is no part of the edit.
+        atoms.retain(|atom| !atom.marks.is_empty());
+        atoms
+    }
+
+    /// The edit that ends with a step.
+    pub(crate) fn edit_at(&self, op: OpId) -> Rc<Edit> {
+        self.ops[op].edit.get_or_init(|| Rc::new(self.read(&self.ops[op].members, &self.ops[op].seen))).clone()
+    }
+
+    /// The edits that some steps make up, oldest first. An edit is parted where its steps differ in `standing`.
+    pub(crate) fn edits<S: PartialEq>(&self, ops: &[OpId], standing: impl Fn(OpId) -> S) -> Vec<Rc<Edit>> {
+        let (mut edits, mut is_read) = (Vec::new(), vec![false; self.ops.len()]);
+        for &op in ops.iter().rev() {
+            if is_read[op] || self.ops[op].how == How::Moved {
+                continue;
+            }
+            let is_alike = |other: &OpId| ops.binary_search(other).is_ok() && standing(*other) == standing(op);
+            let members: Vec<OpId> = self.ops[op].members.iter().copied().filter(is_alike).collect();
+            members.iter().for_each(|&member| is_read[member] = true);
+            let is_whole = members.len() == self.ops[op].members.len();
+            edits.push(if is_whole { self.edit_at(op) } else { Rc::new(self.read(&members, &self.ops[op].seen)) });
+        }
+        edits.sort_by_key(|edit| self.age(edit.last()));
+        edits
+    }
+}

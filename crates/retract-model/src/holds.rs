@@ -1,0 +1,301 @@
+//! Rules 3 and 4: an edit that builds on another's change keeps that change as its author saw it.
+//!
+//! A hold only ever says "as I saw it". So it changes nothing when it is made, and reverts and undos mirror each other.
+//! It names only older marks, so one pass from the newest edit to the oldest settles all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use retract_prose::is_line_end;
+
+use crate::edits::{Atom, Edit, Word, overlap};
+use crate::sites::Site;
+use crate::view::{Standing, View};
+use crate::{ChangeId, History, How, Mark, OpId, RunId, SlotId, Version};
+
+/// The most values in a replacement that one changed value holds whole.
+const SHORT: usize = 3;
+
+/// Marks that act as the holder saw them, each with the edit that it belongs to.
+type Pins = Vec<(Rc<Edit>, Vec<Mark>)>;
+
+pub(crate) struct Hold {
+    /// It counts while all of these act, and one of `any` if there are some.
+    needs: Vec<Mark>,
+    any: Vec<Mark>,
+    pins: Pins,
+}
+
+/// A pin gives way only to one of a later kind here. But a choice gives way to an edit that has seen it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Force {
+    Site,
+    Word,
+    Choice(ChangeId),
+}
+
+struct Pin {
+    acts: bool,
+    force: Force,
+    by: Option<OpId>,
+}
+
+impl History {
+    /// The marks that act otherwise than their steps, and the last steps of the edits whose holds make a difference.
+    pub(crate) fn holds(&self, version: &Version, now: &View) -> (BTreeSet<Mark>, BTreeSet<OpId>) {
+        let (mut pins, mut holders) = (BTreeMap::<Mark, Pin>::new(), BTreeSet::new());
+        if self.reviews(version).next().is_none() {
+            return Default::default();
+        }
+        for (mark, acts, force) in self.chosen(version, now) {
+            pins.entry(mark).or_insert(Pin { acts, force, by: None });
+        }
+        let key = |edit: &Rc<Edit>| ((self.age(edit.last()), edit.ops.clone()), edit.clone());
+        let mut waiting: BTreeMap<_, _> = now.edits.iter().map(key).collect();
+        let partings: Vec<_> = now
+            .edits
+            .iter()
+            .flat_map(|it| it.changes().filter_map(|atom| Some((it.last(), self.parting(atom)?))))
+            .collect();
+        while let Some((_, edit)) = waiting.pop_last() {
+            let seen = &self.ops[edit.last()].seen;
+            let acts = |mark: &Mark| pins.get(mark).map_or(now.standing(mark.0) == Standing::InEffect, |pin| pin.acts);
+            let counts = |it: &&Hold| it.needs.iter().all(acts) && (it.any.is_empty() || it.any.iter().any(acts));
+            let acting: Vec<&Atom> = edit.changes().filter(|atom| atom.marks.iter().all(acts)).collect();
+            if acting.is_empty() {
+                continue;
+            }
+            let of_sites = edit.holds.get_or_init(|| self.site_holds(&edit)).iter().filter(counts);
+            let mut wanted: Vec<_> =
+                self.word_holds(&edit, &acting, now).into_iter().map(|it| (it, Force::Word)).collect();
+            wanted.extend(of_sites.flat_map(|hold| &hold.pins).map(|it| (it.clone(), Force::Site)));
+            wanted.retain(|((theirs, _), _)| !partings.iter().any(|it| self.is_let_go(&edit, theirs.run, it)));
+            for ((theirs, marks), force) in wanted {
+                for mark in marks.into_iter().filter(|mark| now.standing(mark.0) != Standing::Restated) {
+                    let new = Pin { acts: seen.acts(mark), force, by: Some(edit.last()) };
+                    let wins = pins.get(&mark).is_none_or(|old| match old.force {
+                        Force::Choice(choice) => self.changes[self.ops[edit.last()].change].base.has(choice),
+                        weaker => weaker < force,
+                    });
+                    let contested = pins.get(&mark).filter(|old| old.acts != new.acts);
+                    holders.extend(contested.and_then(|old| if wins { new.by } else { old.by }));
+                    if wins && new.acts && now.is_out(mark.0) {
+                        // An edit that is held counts as it was seen, so holds chain.
+                        waiting.extend([key(&theirs)]);
+                    }
+                    pins.extend(wins.then_some((mark, new)));
+                }
+            }
+        }
+        pins.retain(|mark, pin| pin.acts == now.is_out(mark.0));
+        holders.extend(pins.values().filter_map(|pin| pin.by));
+        (pins.into_keys().collect(), holders)
+    }
+
+    /// An atom holds all that it overlaps, and through those that did not act, all that they overlap. So words stay whole.
+    fn word_holds(&self, edit: &Edit, acting: &[&Atom], now: &View) -> Pins {
+        let seen = &self.ops[edit.last()].seen;
+        let ops: Vec<OpId> = seen.ops.iter().copied().filter(|op| !edit.ops.contains(op)).collect();
+        let edits = self.edits(&ops, |op| (seen.standing(op), now.standing(op)));
+        let mut atoms: Vec<_> = edits.iter().flat_map(|it| it.changes().map(move |atom| (it, atom))).collect();
+        let (mut spans, mut pins): (Vec<_>, _) = (acting.iter().map(|it| it.span(&edit.order)).collect(), Vec::new());
+        while let Some(span) = spans.pop() {
+            for (theirs, atom) in atoms.extract_if(.., |it| overlap(&it.1.span(&edit.order), &span)) {
+                spans.extend((!atom.acts(seen)).then(|| atom.span(&edit.order)));
+                pins.push((theirs.clone(), atom.marks.clone()));
+            }
+        }
+        pins
+    }
+
+    /// If an atom only sets its run's letters apart from those of others in one word: those two groups of slots.
+    pub(crate) fn parting(&self, atom: &Atom) -> Option<[Vec<SlotId>; 2]> {
+        let (run, [old]) = (self.ops[atom.marks[0].0].run, &atom.old[..]) else { return None };
+        let is_own = |slot: &SlotId| self.ops[self.slots[*slot].writer].run == run;
+        let is_pure = |word: &Word| word.slots.iter().all(|slot| is_own(slot) == is_own(&word.slots[0]));
+        let (own, others): (Vec<SlotId>, Vec<SlotId>) = old.slots.iter().copied().partition(is_own);
+        let is_kept = others.iter().all(|slot| atom.new.iter().any(|word| word.slots.contains(slot)));
+        (!own.is_empty() && !others.is_empty() && is_kept && atom.new.len() > 1 && atom.new.iter().all(is_pure))
+            .then_some([own, others])
+    }
+
+    /// Once a word is parted so, the edits that made it hold nothing across that place.
+    fn is_let_go(&self, holder: &Edit, held: RunId, (by, sides): &(OpId, [Vec<SlotId>; 2])) -> bool {
+        let has = |side: &Vec<SlotId>| holder.side(true).any(|word| word.slots.iter().any(|it| side.contains(it)));
+        let wrote = |side: usize, run| sides[side].iter().any(|&slot| self.ops[self.slots[slot].writer].run == run);
+        let is_across = wrote(0, holder.run) && wrote(1, held) || wrote(1, holder.run) && wrote(0, held);
+        is_across && sides.iter().all(has) && (*by == holder.last() || !self.saw(holder.last(), *by))
+    }
+
+    fn site_holds(&self, edit: &Edit) -> Vec<Hold> {
+        let seen = &self.ops[edit.last()].seen;
+        let others = seen.edits.iter().filter(|it| it.run != edit.run || seen.is_out(it.last()));
+        let sites = self.sites(others, |op| seen.standing(op));
+        let meetings = sites.iter().flat_map(|site| [true, false].map(|new| Meeting::new(self, edit, site, new)));
+        let meetings: Vec<Meeting> = meetings.flatten().collect();
+        let holds =
+            |it: &Meeting| [it.overwritten(), it.surrounded(), it.typed_back(), it.line_ends(), it.supplied(&meetings)];
+        meetings.iter().flat_map(holds).flatten().collect()
+    }
+}
+
+/// An edit, and another site as that edit saw it.
+struct Meeting<'a> {
+    history: &'a History,
+    seen: &'a View,
+    edit: &'a Edit,
+    site: &'a Site,
+    /// Whether it is the site's new side that showed.
+    new: bool,
+    /// The values of the side that showed, and those of the other.
+    near: Vec<&'a Word>,
+    far: Vec<&'a Word>,
+}
+
+impl<'a> Meeting<'a> {
+    fn new(history: &'a History, edit: &'a Edit, site: &'a Site, new: bool) -> Option<Self> {
+        let seen = &*history.ops[edit.last()].seen;
+        let [near, far] = [new, !new].map(|side| site.values(side, &edit.order));
+        site.atoms().any(|it| it.1.acts(seen) == new).then_some(Self { history, seen, edit, site, new, near, far })
+    }
+
+    fn pins(&self, wanted: impl Fn(&Atom) -> bool) -> Pins {
+        let atoms = self.site.atoms().filter(|it| it.1.acts(self.seen) == self.new && wanted(it.1));
+        atoms.map(|(edit, atom)| (edit.clone(), atom.marks.clone())).collect()
+    }
+
+    fn far_pins(&self) -> Pins {
+        self.pins(|atom| !atom.side(!self.new).is_empty())
+    }
+
+    /// A mark by which the edit changed or deleted a word.
+    fn cut(&self, word: &Word) -> Option<Mark> {
+        self.edit.changes().find(|atom| atom.old.contains(word)).map(|atom| atom.marks[0])
+    }
+
+    /// The same, or by which another run had done so that knew of the site.
+    fn struck(&self, word: &Word) -> Option<Mark> {
+        let knew = |edit: &&Rc<Edit>| {
+            edit.run != self.site.run() && self.site.ops().any(|op| self.history.saw(edit.last(), op))
+        };
+        let mut atoms = self.seen.edits.iter().filter(knew).flat_map(|edit| edit.changes());
+        self.cut(word).or_else(|| atoms.find(|it| it.old.contains(word) && it.acts(self.seen)).map(|it| it.marks[0]))
+    }
+
+    fn all_struck(&self) -> Option<Vec<Mark>> {
+        self.near.iter().map(|word| self.struck(word)).collect()
+    }
+
+    /// A mark for each value that the edit wrote.
+    fn written(&self) -> Vec<Mark> {
+        self.edit.changes().filter(|it| it.new.iter().any(Word::is_value)).map(|atom| atom.marks[0]).collect()
+    }
+
+    /// Writing over a value of a short replacement, or over the last value left of a long one, holds all of it.
+    fn overwritten(&self) -> Option<Hold> {
+        let cut = self.near.iter().find_map(|word| self.cut(word))?;
+        let is_short = self.near.len() <= SHORT;
+        let needs = if is_short { vec![cut] } else { self.all_struck()? };
+        let spares = is_short && self.hides_a_sentence() && !self.edit.side(true).any(Word::is_stop);
+        let any = self.written();
+        (!any.is_empty() && !self.far.is_empty() && !spares).then(|| Hold { needs, any, pins: self.pins(|_| true) })
+    }
+
+    fn hides_a_sentence(&self) -> bool {
+        let is_edge = |side: usize| self.site.edits.iter().any(|it| it.flanks()[side].is_none_or(Word::is_stop));
+        let far = self.site.side(!self.new, &self.edit.order);
+        let rows: Vec<_> = far.split(|word| word.is_stop()).collect();
+        let is_whole = |index: usize| (index > 0 || is_edge(0)) && (index + 1 < rows.len() || is_edge(1));
+        (0..rows.len()).any(|index| is_whole(index) && rows[index].iter().any(|word| word.is_value()))
+    }
+
+    /// Whether the hidden side lies where the edit worked, and nothing is left of the other.
+    fn bare(&self) -> Option<Vec<Mark>> {
+        let reach = self.edit.reach();
+        self.far.iter().any(|word| overlap(&word.span(&self.edit.order), &reach)).then(|| self.all_struck())?
+    }
+
+    /// Removing the nearest word on each side of a bare site, or the last word left in its sentence, keeps it away.
+    fn surrounded(&self) -> Option<Hold> {
+        let (mut needs, order) = (self.bare()?, &self.edit.order);
+        let spans = || self.near.iter().chain(&self.far).map(|word| word.span(order));
+        let (start, end) = (spans().map(|it| *it.start()).min()?, spans().map(|it| *it.end()).max()?);
+        let before = &self.edit.before;
+        let left: Vec<&Word> = before.iter().rev().filter(|word| *word.span(order).end() < start).collect();
+        let right: Vec<&Word> = before.iter().filter(|word| *word.span(order).start() > end).collect();
+        let removed = |word: &Word| {
+            let is_left = self.edit.side(true).any(|new| overlap(&new.span(order), &word.span(order)));
+            self.cut(word).filter(|_| !is_left)
+        };
+        // The run's own words do not count, since what those replaced may return as well.
+        let is_foreign = |word: &&&Word| {
+            let mut edits = self.seen.edits.iter().filter(|edit| edit.run == self.site.run());
+            !edits.any(|edit| edit.side(self.new).any(|it| it == **word))
+        };
+        let nearest = |side: &[&Word]| {
+            let gone = side.iter().filter(|word| word.is_value()).take_while(|word| removed(word).is_some());
+            gone.filter(is_foreign).find_map(|word| removed(word))
+        };
+        let [(rest_left, _), (rest_right, stop)] =
+            [&left, &right].map(|side| side.split_at(side.iter().position(|it| it.is_stop()).unwrap_or(side.len())));
+        let inner =
+            before.iter().filter(|word| overlap(&word.span(order), &(start..=end)) && !self.near.contains(word));
+        let rest: Vec<&Word> =
+            rest_left.iter().chain(rest_right).copied().chain(inner).filter(|it| it.is_value()).collect();
+        let has_stop = self.site.side(!self.new, order).iter().any(|word| word.is_stop());
+        let emptied: Option<Vec<Mark>> = rest.iter().map(|word| removed(word)).collect();
+        let is_last = !rest.is_empty() || stop.first().is_some_and(|word| removed(word).is_some());
+        match (nearest(&left), nearest(&right)) {
+            (Some(left), Some(right)) => needs.extend([left, right]),
+            _ => needs.extend(emptied.filter(|_| is_last && !has_stop)?),
+        }
+        Some(Hold { needs, any: Vec::new(), pins: self.pins(|_| true) })
+    }
+
+    /// Typing the hidden side back keeps it away.
+    fn typed_back(&self) -> Option<Hold> {
+        let mut needs = self.bare()?;
+        let written: Vec<(&Word, Mark)> = (self.edit.changes())
+            .flat_map(|atom| atom.new.iter().filter(|word| word.is_value()).map(|word| (word, atom.marks[0])))
+            .collect();
+        let is_far = |row: &&[(&Word, Mark)]| row.iter().zip(&self.far).all(|(new, far)| new.0.text == far.text);
+        needs.extend(written.windows(self.far.len()).find(is_far)?.iter().map(|it| it.1));
+        Some(Hold { needs, any: Vec::new(), pins: self.far_pins() })
+    }
+
+    /// Writing into a line that the site added keeps the line end that was added with it.
+    fn line_ends(&self) -> Option<Hold> {
+        let (order, any, span) = (&self.edit.order, self.written(), self.edit.span(&self.edit.order)?);
+        let is_end = |word: &&Word| word.text.starts_with(is_line_end);
+        let near = self.site.side(self.new, order);
+        let leads = near.first().is_some_and(is_end);
+        let mut ends = self.edit.before.iter().filter(is_end).filter(|word| self.cut(word).is_none());
+        let (end, own) = match leads {
+            true => (ends.rfind(|it| it.span(order).end() < span.start())?, self.edit.side(true).next()?),
+            false => (ends.find(|it| it.span(order).start() > span.end())?, self.edit.side(true).next_back()?),
+        };
+        let mut met = self.edit.flanks().into_iter().flatten().chain(self.edit.side(false));
+        let is_inside = met.any(|word| near.contains(&word) && word != end);
+        let is_added = self.far.is_empty() && near.contains(&end) && !any.is_empty() && !is_end(&own);
+        (is_inside && is_added).then(|| Hold {
+            needs: Vec::new(),
+            any,
+            pins: self.pins(|it| it.side(self.new).contains(end)),
+        })
+    }
+
+    /// A long paste that alters a run's words supplies all that run's words in the sentence.
+    fn supplied(&self, all: &[Meeting]) -> Option<Hold> {
+        let alike = all.iter().filter(|it| it.site.run() == self.site.run() && it.new == self.new);
+        let is_paste = self.history.ops[self.edit.last()].how == How::Pasted;
+        let altered: Vec<&Word> =
+            alike.filter(|_| is_paste).flat_map(|it| &it.near).copied().filter(|it| self.cut(it).is_some()).collect();
+        let needs = vec![self.cut(altered.first()?)?];
+        let sentences = self.edit.before.split_inclusive(Word::is_stop);
+        let supplied: Vec<&Word> =
+            sentences.filter(|it| altered.iter().any(|word| it.contains(word))).flatten().collect();
+        let is_whole = !self.near.is_empty() && self.near.iter().all(|word| supplied.contains(word));
+        let pins = self.pins(|atom| is_whole || atom.side(self.new).iter().any(|word| supplied.contains(&word)));
+        Some(Hold { needs, any: Vec::new(), pins })
+    }
+}

@@ -1,0 +1,123 @@
+//! Writes a splice, and works out which earlier keys and edits of its run it belongs with.
+
+use std::cell::OnceCell;
+use std::rc::Rc;
+
+use retract_prose::Splice;
+
+use crate::edits::{Edit, overlap};
+use crate::order::Lean;
+use crate::view::{Cell, Standing, View};
+use crate::{Form, History, How, OpId, RunId, SlotId};
+
+/// A derived space this near to a splice may no longer be needed after it, so it is first written as a slot.
+const NEAR: usize = 2;
+
+impl History {
+    pub(crate) fn splice(&mut self, seen: Rc<View>, run: RunId, splice: &Splice, how: How) {
+        let half = self.half(&seen, run, splice);
+        let earlier = self.row_before(&seen, run, splice).filter(|_| how == How::Typed);
+        let op = self.add_op(run, how, seen.clone());
+        if let Some(earlier) = earlier {
+            self.ops[op].row = [&self.ops[earlier].row[..], &[op]].concat();
+        }
+        let (range, mut cells) = (seen.cells_of(splice.at..splice.at + splice.delete), seen.cells.clone());
+        for at in range.start.saturating_sub(NEAR)..cells.len().min(range.end + NEAR) {
+            if cells[at].slot.is_none() {
+                // It goes on the far side of any hidden text, so that typing may go anywhere in that.
+                let free = self.gap(&seen, &seen.order, &cells[..at], &cells[at..]).free();
+                let after = seen.order.slots[..if at < range.start { free.start } else { free.end }].last().copied();
+                cells[at].slot = Some(self.write(op, after, ' ', Form::Soft, Lean::Free));
+            }
+        }
+        cells[range.clone()].iter().filter_map(|cell| cell.slot).for_each(|slot| self.delete(op, slot));
+        let typed = splice.insert.chars().map(|letter| Cell { letter, slot: None });
+        cells.splice(range.clone(), typed);
+        let typed = range.start..range.start + splice.insert.chars().count();
+        self.place(op, &mut cells, typed.clone());
+        (self.ops[op].caret, self.ops[op].half) = (cells[..typed.end].last().and_then(|cell| cell.slot), half);
+        self.tie(op);
+    }
+
+    pub(crate) fn delete(&mut self, op: OpId, slot: SlotId) {
+        self.slots[slot].deleters.push(op);
+        self.ops[op].deleted.push(slot);
+    }
+
+    /// A key goes on from the run's last if it types or erases where that left the caret.
+    fn row_before(&self, seen: &View, run: RunId, splice: &Splice) -> Option<OpId> {
+        let last = (0..self.ops.len()).rfind(|&op| seen.has(op) && self.ops[op].run == run)?;
+        let is_at_caret = [splice.delete, splice.delete.saturating_sub(1)].into_iter().any(|by| {
+            let before = &seen.cells[..seen.cells_of(splice.at + by..splice.at + by).start];
+            before.last().map(|cell| cell.slot) == self.ops[last].caret.map(Some)
+        });
+        let is_whole = self.ops[last].members.iter().all(|&op| seen.standing(op) == Standing::InEffect);
+        let goes_on =
+            is_at_caret && !self.is_singled_out(&seen.version, last) && self.ops[last].how == How::Typed && is_whole;
+        (goes_on && self.is_undisturbed(&self.edit_at(last), seen)).then_some(last)
+    }
+
+    /// Whether an edit may be read anew with later keys: it is a change, it reads as it did, and no hold of its own bites.
+    fn is_undisturbed(&self, edit: &Edit, seen: &View) -> bool {
+        let reads_the_same = || {
+            let again = self.read(&edit.ops, seen);
+            [false, true]
+                .into_iter()
+                .all(|new| again.side(new).map(|it| &it.slots).eq(edit.side(new).map(|it| &it.slots)))
+        };
+        let change = self.ops[edit.last()].change;
+        let is_news = |it: usize| it != change && seen.version.has(it) && !self.changes[change].base.has(it);
+        let is_latest = seen.ops.last() == Some(&edit.last()) && !(0..self.changes.len() - 1).any(is_news);
+        edit.changes().next().is_some()
+            && !edit.changes().any(|atom| self.parting(atom).is_some())
+            && !seen.holders.contains(&edit.last())
+            && edit.changes().all(|atom| atom.acts(seen))
+            && (is_latest || reads_the_same())
+    }
+
+    /// A row absorbs the undisturbed edits of its run whose values it changes, or that are the other half of a cut and
+    /// an insertion at one place. It is tied to the disturbed ones, to those that it writes against, and to those
+    /// beside it in its change.
+    fn tie(&mut self, op: OpId) {
+        let (seen, mut members) = (self.ops[op].seen.clone(), self.ops[op].row.clone());
+        let row = Rc::new(self.read(&members, &seen));
+        let mut ties = Vec::new();
+        let is_other = |it: &&OpId| self.ops[**it].run == row.run && !row.ops.contains(it);
+        let others: Vec<OpId> = seen.ops.iter().filter(is_other).copied().collect();
+        let previous = others.last();
+        let absorbed = members.iter().nth_back(1).map_or(&[][..], |&key| &self.ops[key].members);
+        for other in self.edits(&others, |op| seen.standing(op)).iter().filter(|it| !seen.is_out(it.last())) {
+            let Some(span) = other.span(&row.order).filter(|_| row.changes().next().is_some()) else { continue };
+            let is_changed = row.values(false).any(|word| other.values(true).any(|it| it == word));
+            let is_against = row.flanks().iter().flatten().any(|&word| other.values(true).any(|it| it == word));
+            let is_beside =
+                (is_against || overlap(&row.reach(), &span)) && !adds_a_sentence(other) && !adds_a_sentence(&row);
+            let is_only = |edit: &Edit, new: bool| edit.has_values(new) && !edit.has_values(!new);
+            let is_pair = is_beside
+                && (is_only(other, false) && is_only(&row, true) && self.has_same_flanks(other, &row)
+                    || is_only(other, true) && is_only(&row, false) && previous == Some(&other.last()));
+            let is_one_change = self.ops[other.last()].change == self.ops[op].change;
+            if (is_changed || is_pair)
+                && self.ops[other.last()].how != How::Pasted
+                && (absorbed.contains(&other.last()) || self.is_undisturbed(other, &seen))
+            {
+                members.extend(&other.ops);
+                ties.extend(&self.ops[other.last()].ties);
+            } else if is_changed || is_pair || is_beside && (is_one_change || is_against && row.has_values(true)) {
+                ties.push(other.last());
+            }
+        }
+        members.sort_unstable();
+        members.dedup();
+        self.ops[op].edit = if members == row.ops { OnceCell::from(row) } else { OnceCell::new() };
+        (self.ops[op].members, self.ops[op].ties) = (members, ties);
+    }
+
+    fn has_same_flanks(&self, one: &Edit, other: &Edit) -> bool {
+        one.flanks() == other.flanks()
+    }
+}
+
+fn adds_a_sentence(edit: &Edit) -> bool {
+    !edit.has_values(false) && edit.side(true).any(|word| word.is_stop())
+}

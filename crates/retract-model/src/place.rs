@@ -1,0 +1,209 @@
+//! Where typed text goes among hidden text. This is the origin's policy: replicas only read the slots that it chose.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use retract_prose::{is_letter, is_line_end};
+
+use crate::edits::Edit;
+use crate::order::{Lean, Order};
+use crate::spelling::{is_stop, split};
+use crate::view::{Cell, View};
+use crate::{Form, History, OpId, SlotId};
+
+/// The hidden slots between two that show. A place in it is an index into `order`, before which text goes.
+pub(crate) struct Gap<'a> {
+    history: &'a History,
+    seen: &'a View,
+    /// The keys that are being placed.
+    row: &'a [OpId],
+    order: &'a Order,
+    places: Range<usize>,
+    /// The places of the slots that bear on where text goes: all but those that one edit typed and erased.
+    hidden: Vec<usize>,
+    /// Whether a value shows before it in its line, and in its sentence.
+    begun: [bool; 2],
+    left: Option<char>,
+    right: Option<char>,
+}
+
+impl History {
+    /// Places all that a row has typed as if it came in one splice. If a key shows that earlier letters belong on the
+    /// other side of hidden text, it deletes them and writes them there.
+    pub(crate) fn place(&mut self, op: OpId, cells: &mut [Cell], typed: Range<usize>) {
+        let (seen, row) = (self.ops[op].seen.clone(), self.ops[op].row.clone());
+        let is_own = |slot: SlotId| row.contains(&self.slots[slot].writer) && self.slots[slot].form == Form::Text;
+        let own = cells[..typed.start].iter().rev().take_while(|cell| cell.slot.is_some_and(is_own)).count();
+        let (text, range): (Vec<char>, _) = (cells.iter().map(|it| it.letter).collect(), typed.start - own..typed.end);
+        let order = self.order(|it| it == op || seen.has(it), |it| !seen.is_out(it));
+        let mut gap = self.gap(&seen, &order, &cells[..range.start], &cells[range.end..]);
+
+        gap.row = &row;
+        let is_cut = |&at: &usize| self.slots[order.slots[at]].deleters.iter().any(|it| row.contains(it));
+        let others = gap.places.clone().filter(|&at| !is_own(order.slots[at]));
+        gap.hidden = others.filter(|at| is_cut(at) || gap.hidden.contains(at)).collect();
+        let cut: Vec<usize> = gap.hidden.iter().copied().filter(is_cut).collect();
+
+        // Letters that join a word stay against it. Whole lines go between lines, and the rest in the sentence.
+        let pieces = split(&text);
+        let head = pieces.iter().find(|it| it.start < range.start && range.start < it.end).map_or(0, |it| it.end);
+        let tail =
+            pieces.iter().find(|it| it.start < range.end && range.end < it.end).map_or(usize::MAX, |it| it.start);
+        let lines = text[range.clone()].iter().rposition(|&it| is_line_end(it)).map_or(0, |at| range.start + at + 1);
+        let body = gap.beside_cut(&cut).unwrap_or_else(|| (gap.in_sentence(text.get(range.start)), Lean::Free));
+        let body = (body.0.clamp(gap.free().start, gap.free().end), body.1);
+        let places: Vec<(usize, Lean)> = (range.clone())
+            .map(|at| match at {
+                _ if at < head => (gap.places.start, Lean::EndsWord),
+                _ if at >= tail => (gap.places.end, Lean::StartsWord),
+                _ if at < lines && body.1 == Lean::Free && gap.left.is_none_or(is_line_end) => {
+                    (gap.between(true).min(body.0), Lean::Left)
+                }
+                _ => body,
+            })
+            .collect();
+
+        let hidden = gap.hidden;
+        let side = |place: usize| hidden.partition_point(|&at| at < place);
+        let mut last: Option<(usize, SlotId)> = None;
+        let mut is_rewriting = false;
+        for (cell, (place, lean)) in cells[range].iter_mut().zip(places) {
+            is_rewriting |= cell.slot.is_none_or(|slot| side(order.rank[slot]) != side(place));
+            if is_rewriting {
+                cell.slot.into_iter().for_each(|slot| self.delete(op, slot));
+                let after = last.filter(|it| it.0 == side(place)).map(|it| it.1);
+                let after = after.or(order.slots[..place].last().copied());
+                cell.slot = Some(self.write(op, after, cell.letter, Form::Text, lean));
+            }
+            last = cell.slot.map(|slot| (side(place), slot));
+        }
+    }
+
+    pub(crate) fn gap<'a>(&'a self, seen: &'a View, order: &'a Order, before: &[Cell], after: &[Cell]) -> Gap<'a> {
+        let start = before.iter().rev().find_map(|cell| cell.slot).map_or(0, |slot| order.rank[slot] + 1);
+        let end = after.iter().find_map(|cell| cell.slot).map_or(order.slots.len(), |slot| order.rank[slot]);
+        let bears = |&at: &usize| {
+            let (id, slot) = (order.slots[at], &self.slots[order.slots[at]]);
+            let edit = seen.edits.iter().find(|edit| edit.ops.contains(&slot.writer));
+            let is_erased = edit.is_some_and(|edit| !edit.atoms.iter().any(|it| it.marks.contains(&(slot.writer, id))));
+            seen.standing(slot.writer) != crate::view::Standing::Restated && (!is_erased || is_stop(slot.letter))
+        };
+        let text: Vec<char> = before.iter().map(|cell| cell.letter).collect();
+        let pieces = split(&text);
+        let begun = [is_line_end, is_stop].map(|is_end| {
+            let words = pieces.iter().rev().take_while(|it| it.len() > 1 || !is_end(text[it.start]));
+            words.flat_map(|it| &text[it.clone()]).any(|&letter| is_letter(letter))
+        });
+        let (left, right) = (text.last().copied(), after.first().map(|cell| cell.letter));
+        Gap {
+            history: self,
+            seen,
+            row: &[],
+            order,
+            places: start..end,
+            hidden: (start..end).filter(bears).collect(),
+            begun,
+            left,
+            right,
+        }
+    }
+}
+
+impl Gap<'_> {
+    fn slot(&self, at: usize) -> &crate::Slot {
+        &self.history.slots[self.order.slots[at]]
+    }
+
+    /// The places that are not inside a hidden spelling of the word on either side.
+    pub(crate) fn free(&self) -> Range<usize> {
+        let Range { mut start, mut end } = self.places;
+        let is_row = |edit: &&Rc<Edit>| self.row.contains(&edit.last());
+        let words =
+            self.seen.edits.iter().filter(|it| !is_row(it)).flat_map(|edit| edit.side(false).chain(edit.side(true)));
+        for (first, last) in words.map(|word| word.span(self.order).into_inner()) {
+            match (first < self.places.start, last >= self.places.end) {
+                (true, false) => start = start.max(last + 1),
+                (false, true) => end = end.min(first),
+                _ => {}
+            }
+        }
+        start.min(end)..end
+    }
+
+    /// A marker ends a line or a sentence, as its move takes lines or sentences.
+    fn ends(&self, at: usize, line: bool) -> bool {
+        let is_digit = |at: usize| self.order.slots.get(at).is_some_and(|_| self.slot(at).letter.is_ascii_digit());
+        match (self.slot(at).form, self.slot(at).letter) {
+            (Form::Marker { by_lines, .. }, _) => by_lines || !line,
+            (_, letter) if line => is_line_end(letter),
+            (_, letter) => is_stop(letter) && !(letter == '.' && is_digit(at.wrapping_sub(1)) && is_digit(at + 1)),
+        }
+    }
+
+    fn opens(&self, at: usize) -> bool {
+        matches!(self.slot(at).form, Form::Marker { opens: true, .. })
+    }
+
+    /// A replacement goes after what it cut. If that opens a sentence and leaves its stop, it goes before, so that words
+    /// which are stranded in it later stand between sentences.
+    fn beside_cut(&self, cut: &[usize]) -> Option<(usize, Lean)> {
+        let (&first, &last) = (cut.first()?, cut.last()?);
+        let has_stop = cut.iter().any(|&at| self.ends(at, false));
+        let opens = !self.begun[1] && !has_stop && self.slot(first).letter != ' ' && self.slot(last).letter != ' ';
+        let place = if opens { (first, Lean::Right) } else { (last + 1, Lean::Left) };
+        cut.iter().any(|&at| is_letter(self.slot(at).letter)).then_some(place)
+    }
+
+    /// The place between hidden lines, or sentences, that is outside any moved text. Moves are cut there too.
+    pub(crate) fn between(&self, lines: bool) -> usize {
+        let line = self.hidden.iter().take_while(|&&at| lines || !self.ends(at, true));
+        line.filter(|&&at| self.ends(at, lines) && !self.opens(at)).last().map_or(self.places.start, |at| at + 1)
+    }
+
+    /// The place inside all markers at which a moved line or sentence starts, or ends.
+    pub(crate) fn inside(&self, lines: bool, starts: bool) -> usize {
+        let mut line = self.hidden.iter().take_while(|&&at| lines || !self.ends(at, true));
+        match starts {
+            true => line.filter(|&&at| self.ends(at, lines)).last().map_or(self.places.start, |at| at + 1),
+            false => {
+                let marker = line.find(|&&at| matches!(self.slot(at).form, Form::Marker { .. }));
+                marker.map_or(usize::MAX, |&at| at).min(self.between(lines))
+            }
+        }
+    }
+
+    /// Text stays in the line and the sentence that show at the caret. Within those it goes after all hidden text if
+    /// it is typed against what is before it, and else before.
+    fn in_sentence(&self, first: Option<&char>) -> usize {
+        let (mut hidden, mut places) = (&self.hidden[..], self.places.clone());
+        // Hidden text that ends against the next word is what that word replaced, and stays with it.
+        while self.right.is_some_and(is_letter) && self.left.is_none_or(char::is_whitespace) {
+            let hider = |at: usize| {
+                let slot = self.slot(at);
+                self.history.ops[*slot.deleters.last().unwrap_or(&slot.writer)].row[0]
+            };
+            let is_text = |at: usize| !matches!(self.slot(at).form, Form::Marker { .. });
+            let Some(&last) = hidden.last().filter(|&&at| is_text(at) && !self.slot(at).letter.is_whitespace()) else {
+                break;
+            };
+            hidden = &hidden[..hidden.iter().rposition(|&at| hider(at) != hider(last)).map_or(0, |at| at + 1)];
+            places.end = self.hidden[hidden.len()];
+        }
+        for (line, is_begun) in [true, false].into_iter().zip(self.begun) {
+            let after_stop = !line && self.left.is_some_and(|it| !it.is_whitespace());
+            if let Some(index) = hidden.iter().position(|&at| self.ends(at, line)).filter(|_| is_begun) {
+                (places.end, hidden) = (hidden[index], &hidden[..index]);
+            } else if let Some(index) =
+                hidden.iter().rposition(|&at| self.ends(at, line) && !(after_stop && self.opens(at)))
+            {
+                (places.start, hidden) = (hidden[index] + 1, &hidden[index + 1..]);
+            }
+        }
+        let follows_hidden = places.start > self.places.start && first.is_some_and(|it| !it.is_whitespace());
+        match hidden.first() {
+            _ if self.begun[1] && self.left.is_some_and(|it| !it.is_whitespace()) => places.end,
+            Some(&at) if follows_hidden && self.slot(at).letter == ' ' => at + 1,
+            _ => places.start,
+        }
+    }
+}

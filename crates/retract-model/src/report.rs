@@ -1,0 +1,171 @@
+//! Passages and reports. They are read from the same edits and marks as the text.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use retract_prose::is_letter;
+
+use crate::edits::{Word, overlap};
+use crate::sites::Site;
+use crate::view::View;
+use crate::{ChangeId, History, OpId, RunId, SlotId, Target};
+
+/// One entry of a run's redline: a site, or a move.
+pub struct Passage {
+    pub ops: BTreeSet<OpId>,
+    pub original: String,
+    pub written: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KeptKind {
+    NotRestored,
+    AlreadyRemoved,
+    NotRemoved,
+    Stranded,
+}
+
+/// Text that a revert or an undo has left otherwise than its level says, or without its surroundings.
+#[derive(Clone, Debug)]
+pub struct Kept {
+    pub kind: KeptKind,
+    /// It is empty if the text does not show.
+    pub range: Range<usize>,
+    pub text: String,
+    /// A step of its passage, unless that is a move.
+    pub passage: Option<OpId>,
+}
+
+impl History {
+    pub(crate) fn sites_of(&self, view: &View, target: &Target) -> Vec<Site> {
+        let is_withdrawn = |op: OpId| view.withdrawn.contains(&op);
+        let ops: Vec<OpId> =
+            view.ops.iter().copied().filter(|&op| self.names(target, op) && !is_withdrawn(op)).collect();
+        let mut sites = self.sites(self.edits(&ops, |_| ()).iter(), |_| ());
+        sites.sort_by_key(|site| *site.span(&view.order).start());
+        sites
+    }
+
+    pub fn passages(&self, view: &View, run: RunId) -> Vec<Passage> {
+        let passage = |site: &Site| {
+            let spelt = |new: bool| site.values(new, &view.order).iter().map(|word| word.text.clone() + " ").collect();
+            Passage { ops: site.ops().collect(), original: spelt(false), written: spelt(true) }
+        };
+        let moves = view.ops.iter().filter(|&&op| self.ops[op].run == run && self.ops[op].moved.is_some());
+        let moves = moves.map(|&op| Passage { ops: [op].into(), original: String::new(), written: String::new() });
+        self.sites_of(view, &Target::Run(run)).iter().map(passage).chain(moves).collect()
+    }
+
+    /// The report of a revert or an undo, as it reads now. A passage that a reviewer has decided has no entries.
+    pub fn kept(&self, view: &View, review: ChangeId) -> Vec<Kept> {
+        let (version, target) = (&view.version, &self.review(review).levels[0].0);
+        let (is_out, decided) = (self.is_out(version, target), self.standing_choices(version));
+        let shown =
+            |letter: SlotId| view.order.slots.iter().copied().find(|&it| view.shows(it) && view.letter(it) == letter);
+        let mut kept = Vec::new();
+        for site in self.sites_of(view, target) {
+            let (op, is_decided) =
+                (site.edits[0].last(), decided.iter().any(|it| site.ops().any(|op| it.1.ops.contains(&op))));
+            let [goes, returns] = [is_out, !is_out].map(|new| {
+                site.side(new, &view.order).iter().flat_map(|word| word.letters.clone()).collect::<Vec<_>>()
+            });
+            // An undo reports only what was done with the revert in view.
+            let is_removed = |slot: SlotId| {
+                let is_other =
+                    |&&by: &&OpId| self.ops[by].run != site.run() && (is_out || self.ops[by].seen.is_out(op));
+                self.slots[slot].deleters.iter().filter(is_other).any(|&by| view.acts((by, slot)))
+            };
+            let is_held = |slot: SlotId| is_out || view.held.iter().any(|mark| mark.1 == slot);
+            let mut slots: Vec<(KeptKind, SlotId)> = Vec::new();
+            for &letter in goes.iter().filter(|it| !returns.contains(it) && !is_decided) {
+                let removed = is_removed(letter).then_some((KeptKind::AlreadyRemoved, letter));
+                slots.extend(shown(letter).map(|slot| (KeptKind::NotRemoved, slot)).or(removed));
+            }
+            // What the site wrote and deleted itself can be held as well.
+            let passing = site
+                .atoms()
+                .flat_map(|it| &it.1.marks)
+                .map(|mark| mark.1)
+                .filter(|it| !goes.contains(it) && !returns.contains(it));
+            slots.extend(
+                passing
+                    .filter(|&it| view.shows(it) && !is_decided)
+                    .collect::<BTreeSet<_>>()
+                    .into_iter()
+                    .map(|it| (KeptKind::NotRemoved, it)),
+            );
+            let away =
+                returns.iter().filter(|&&it| !goes.contains(&it) && !is_decided && shown(it).is_none() && is_held(it));
+            slots.extend(away.map(|&letter| (KeptKind::NotRestored, letter)));
+            slots.extend(self.stranded(view, &site, is_out).into_iter().map(|slot| (KeptKind::Stranded, slot)));
+            kept.extend(self.entries(view, slots, Some(op)));
+        }
+        for &op in view.order.skipped.iter().filter(|_| is_out) {
+            let [open, close] = self.moved(op).parts[0].map(|marker| view.offset(marker));
+            let text = view.text().chars().take(close).skip(open).collect();
+            kept.push(Kept { kind: KeptKind::Stranded, range: open..close.max(open), text, passage: None });
+        }
+        kept
+    }
+
+    /// One entry for each row of slots of one kind.
+    fn entries(&self, view: &View, mut slots: Vec<(KeptKind, SlotId)>, passage: Option<OpId>) -> Vec<Kept> {
+        let rank = |slot: SlotId| view.order.rank[slot];
+        slots.sort_by_key(|it| rank(it.1));
+        let is_row = |a: &(KeptKind, SlotId), b: &(KeptKind, SlotId)| {
+            a.0 == b.0
+                && (a.0 != KeptKind::Stranded || !(rank(a.1) + 1..rank(b.1)).any(|at| view.shows(view.order.slots[at])))
+        };
+        let entry = |row: &[(KeptKind, SlotId)]| {
+            let (kind, last) = (row[0].0, row[row.len() - 1].1);
+            let at = view.offset(row[0].1);
+            let range = at..if view.shows(last) { view.offset(last) + 1 } else { at };
+            Kept { kind, range, text: row.iter().map(|it| self.slots[it.1].letter).collect(), passage }
+        };
+        slots.chunk_by(is_row).map(entry).collect()
+    }
+
+    /// Others' text that shows between values of a site that went, or in place of one while the other side is back.
+    pub(crate) fn stranded(&self, view: &View, site: &Site, is_out: bool) -> BTreeSet<SlotId> {
+        let plain = self.slot_order(|op| view.has(op));
+        let is_gone = |word: &&Word| {
+            let mut atoms = site.atoms().filter(|it| it.1.side(is_out).contains(word));
+            atoms.any(|it| it.1.acts(view) != is_out)
+        };
+        let goes = site.side(is_out, &plain);
+        let went: Vec<&Word> = goes.iter().copied().filter(is_gone).collect();
+        let (Some(first), Some(last)) = (went.first(), went.last()) else { return BTreeSet::new() };
+        let span = *first.span(&plain).start()..=*last.span(&plain).end();
+        let mut slots = BTreeSet::new();
+        for edit in view.edits.iter().filter(|edit| self.is_later(edit, site)) {
+            let replaces = edit.values(false).any(|word| goes.contains(&word));
+            let words = edit.side(true).filter(|word| replaces || overlap(&word.span(&plain), &span));
+            slots.extend(
+                words.flat_map(|word| &word.slots).filter(|&&slot| self.ops[self.slots[slot].writer].run != site.run()),
+            );
+        }
+        for moved in view.order.applied.iter().map(|&op| self.moved(op)).filter(|it| span.contains(&plain.rank[it.to]))
+        {
+            let block = moved.parts.first().map_or(0..0, |part| view.order.rank[part[0]]..view.order.rank[moved.to]);
+            slots.extend(&view.order.slots[block]);
+        }
+        slots.retain(|&slot| view.shows(slot));
+        if slots.iter().any(|&slot| is_letter(self.slots[slot].letter)) { slots } else { BTreeSet::new() }
+    }
+
+    /// The values that racing edits formed, and the spellings that they left side by side.
+    pub fn merged(&self, view: &View) -> Vec<Range<usize>> {
+        let (words, by_slot) = (self.words(view, &view.cells), self.words_by_slot(view));
+        let range =
+            |first: &Word, last: &Word| view.offset(first.slots[0])..view.offset(last.slots[last.slots.len() - 1]) + 1;
+        let is_formed =
+            |word: &&Word| word.is_value() && by_slot[word.slots[0]].is_none_or(|it| it.0.slots != word.slots);
+        let are_rivals = |pair: &&[Word]| {
+            let seam = [pair[0].slots[pair[0].slots.len() - 1], pair[1].slots[0]];
+            let [Some((_, one)), Some((_, other))] = seam.map(|slot| by_slot[slot]) else { return false };
+            view.parted.contains(&seam) && self.raced(one, other)
+        };
+        let formed = words.iter().filter(is_formed).map(|word| range(word, word));
+        formed.chain(words.windows(2).filter(are_rivals).map(|pair| range(&pair[0], &pair[1]))).collect()
+    }
+}

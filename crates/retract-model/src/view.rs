@@ -1,0 +1,254 @@
+//! What a set of changes shows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::rc::Rc;
+
+use crate::edits::{Edit, Word};
+use crate::order::Order;
+use crate::spelling::is_joined;
+use crate::{Form, History, How, Mark, OpId, SlotId, Target, Version};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Cell {
+    pub(crate) letter: char,
+    /// A derived space has none.
+    pub(crate) slot: Option<SlotId>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Standing {
+    #[default]
+    Absent,
+    /// A move has taken the place of this cut or copy.
+    Restated,
+    Out,
+    InEffect,
+}
+
+/// One version of the document.
+#[derive(Default)]
+pub struct View {
+    pub(crate) version: Version,
+    pub(crate) standings: Vec<Standing>,
+    /// The steps that their author's Ctrl-Z has taken back.
+    pub(crate) withdrawn: BTreeSet<OpId>,
+    /// The steps that are out or in effect, and their edits.
+    pub(crate) ops: Vec<OpId>,
+    pub(crate) edits: Vec<Rc<Edit>>,
+    /// The marks that act otherwise than their steps, and the last steps of the edits whose holds make a difference.
+    pub(crate) held: BTreeSet<Mark>,
+    pub(crate) holders: BTreeSet<OpId>,
+    /// For each slot of a mend: the slot that it stands in for, and the step that deleted that one, if any did.
+    stand_ins: BTreeMap<SlotId, (SlotId, Option<OpId>)>,
+    /// The soft spaces of edits that came to nothing.
+    idle: BTreeSet<SlotId>,
+    /// The slots between which a space is derived.
+    pub(crate) parted: BTreeSet<[SlotId; 2]>,
+    pub(crate) order: Order,
+    pub(crate) shown: Vec<bool>,
+    /// All that shows, with spaces that are hidden only because they follow another. `page` has the others' indices.
+    pub(crate) cells: Vec<Cell>,
+    pub(crate) page: Vec<usize>,
+}
+
+impl View {
+    pub fn text(&self) -> String {
+        self.page.iter().map(|&at| self.cells[at].letter).collect()
+    }
+
+    /// The slot of each character. A derived space has none.
+    pub fn slots(&self) -> impl Iterator<Item = Option<SlotId>> {
+        self.page.iter().map(|&at| self.cells[at].slot)
+    }
+
+    /// The marks that act otherwise than their steps' levels say.
+    pub fn held(&self) -> &BTreeSet<Mark> {
+        &self.held
+    }
+
+    pub(crate) fn standing(&self, op: OpId) -> Standing {
+        self.standings.get(op).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn has(&self, op: OpId) -> bool {
+        self.standing(op) != Standing::Absent
+    }
+
+    pub(crate) fn is_out(&self, op: OpId) -> bool {
+        self.standing(op) == Standing::Out
+    }
+
+    pub(crate) fn acts(&self, mark: Mark) -> bool {
+        (self.standing(mark.0) == Standing::InEffect) != self.held.contains(&mark)
+    }
+
+    pub(crate) fn shows(&self, slot: SlotId) -> bool {
+        self.shown.get(slot) == Some(&true)
+    }
+
+    /// The first slot that this one stands in for, or else itself.
+    pub(crate) fn letter(&self, slot: SlotId) -> SlotId {
+        self.stand_ins.get(&slot).filter(|it| it.1.is_some()).map_or(slot, |it| self.letter(it.0))
+    }
+
+    /// The cells of some characters. A hidden space goes with the one before it.
+    pub(crate) fn cells_of(&self, range: Range<usize>) -> Range<usize> {
+        let cell = |at: usize| self.page.get(at).copied().unwrap_or(self.cells.len());
+        cell(range.start)..cell(range.end)
+    }
+
+    /// The offset at which a slot is, or would be.
+    pub(crate) fn offset(&self, slot: SlotId) -> usize {
+        let is_before = |cell: &Cell| cell.slot.is_some_and(|it| self.order.rank[it] < self.order.rank[slot]);
+        let at = self.cells.iter().position(|cell| cell.slot == Some(slot));
+        let at = at.or_else(|| self.cells.iter().rposition(is_before).map(|at| at + 1)).unwrap_or(0);
+        self.page.partition_point(|&cell| cell < at)
+    }
+}
+
+impl History {
+    pub fn view(&self, version: &Version) -> Rc<View> {
+        self.suppose(version, &self.targets_out(version), None)
+    }
+
+    /// The view if just these targets were taken back, and perhaps one more cut or copy restated.
+    pub(crate) fn suppose(&self, version: &Version, out: &[Target], restated: Option<OpId>) -> Rc<View> {
+        let standing = |op: OpId| match version.has(self.ops[op].change) {
+            false => Standing::Absent,
+            true if out.iter().any(|target| self.names(target, op)) => Standing::Out,
+            true => Standing::InEffect,
+        };
+        let mut view = View { standings: (0..self.ops.len()).map(standing).collect(), ..View::default() };
+        view.version = version.clone();
+        let own = out.iter().filter_map(|target| if let Target::Own(ops) = target { Some(ops) } else { None });
+        view.withdrawn = own.flatten().copied().collect();
+        for half in self.restated(&view).into_iter().chain(restated) {
+            view.standings[half] = Standing::Restated;
+        }
+        let is_read = |&op: &OpId| matches!(view.standing(op), Standing::Out | Standing::InEffect);
+        view.ops = (0..self.ops.len()).filter(is_read).collect();
+        view.edits = self.edits(&view.ops, |op| view.standing(op));
+        view.order = self.order(|op| view.has(op), |op| !view.is_out(op));
+        (view.held, view.holders) = self.holds(version, &view);
+        for edit in &view.edits {
+            view.stand_ins.extend(self.stand_ins(edit));
+            let wrote = edit.ops.iter().flat_map(|&op| &self.ops[op].wrote).filter(|_| edit.changes().count() == 0);
+            view.idle.extend(wrote.filter(|&&slot| self.slots[slot].form == Form::Soft));
+        }
+        view.shown = self.shown(&view, &view.order, |mark| view.acts(mark) && !self.is_spent(mark));
+        view.parted = self.parted(&view);
+        view.cells = self.cells(&view, &view.order, &view.shown);
+        view.page = (0..view.cells.len()).filter(|&at| !self.is_spare_space(&view, at)).collect();
+        Rc::new(view)
+    }
+
+    /// The letters that a mend typed again stand in for those that it erased. What a change of style adds goes with
+    /// the writer of the text before it.
+    fn stand_ins(&self, edit: &Edit) -> Vec<(SlotId, (SlotId, Option<OpId>))> {
+        let deleter = |slot: SlotId| self.slots[slot].deleters.iter().copied().find(|op| edit.ops.contains(op));
+        let op = &self.ops[edit.last()];
+        if op.how == How::Restyled {
+            let before =
+                |slot: SlotId| edit.order.slots[..edit.order.rank[slot]].iter().rfind(|&&it| op.seen.shows(it));
+            let pair = |(at, &new): (usize, &SlotId)| match op.deleted.get(at) {
+                Some(&old) => Some((new, (old, deleter(old)))),
+                None => Some((new, (*before(new)?, None))),
+            };
+            return op
+                .wrote
+                .iter()
+                .filter(|&&it| self.slots[it].form == Form::Text)
+                .enumerate()
+                .filter_map(pair)
+                .collect();
+        }
+        let mends = edit.atoms.iter().filter(|atom| atom.is_mend);
+        let pairs = mends.flat_map(|atom| atom.new[0].slots.iter().zip(&atom.old[0].slots));
+        pairs
+            .filter(|(new, _)| edit.ops.contains(&self.slots[**new].writer))
+            .map(|(&new, &old)| (new, (old, deleter(old))))
+            .collect()
+    }
+
+    /// A step that deletes a derived space first writes it, so that slot never shows.
+    pub(crate) fn is_spent(&self, (op, slot): Mark) -> bool {
+        self.slots[slot].writer == op && self.slots[slot].deleters.contains(&op)
+    }
+
+    /// A slot shows if its writer's mark acts and no deleter's does. A letter and its stand-in share both.
+    pub(crate) fn shown(&self, view: &View, order: &Order, acts: impl Fn(Mark) -> bool) -> Vec<bool> {
+        let is_mending = |op: OpId, slot: SlotId| view.stand_ins.values().any(|it| *it == (slot, Some(op)));
+        let is_written = |slot: SlotId| acts((self.slots[slot].writer, slot));
+        let deleters = |slot: SlotId| {
+            let acts = &acts;
+            self.slots[slot].deleters.iter().filter(move |&&op| op != self.slots[slot].writer && acts((op, slot)))
+        };
+        let mut shown = vec![false; self.slots.len()];
+        for &slot in &order.slots {
+            let is_text = !matches!(self.slots[slot].form, Form::Marker { .. }) && !view.idle.contains(&slot);
+            shown[slot] = is_text && is_written(slot) && deleters(slot).next().is_none();
+        }
+        for (&new, &(old, deleter)) in &view.stand_ins {
+            let letter = view.letter(old);
+            shown[new] &= is_written(letter);
+            let family = || view.stand_ins.keys().copied().filter(|&it| view.letter(it) == letter).chain([letter]);
+            if deleter.is_some() && family().any(|slot| deleters(slot).any(|&op| !is_mending(op, slot))) {
+                family().for_each(|slot| shown[slot] = false);
+            }
+        }
+        shown
+    }
+
+    pub(crate) fn cells(&self, view: &View, order: &Order, shown: &[bool]) -> Vec<Cell> {
+        let mut cells: Vec<Cell> = Vec::new();
+        for &slot in order.slots.iter().filter(|&&slot| shown[slot]) {
+            if cells.last().and_then(|cell| cell.slot).is_some_and(|last| view.parted.contains(&[last, slot])) {
+                cells.push(Cell { letter: ' ', slot: None });
+            }
+            cells.push(Cell { letter: self.slots[slot].letter, slot: Some(slot) });
+        }
+        cells
+    }
+
+    /// By slot, its word: that of the newest atom that acts and has it.
+    pub(crate) fn words_by_slot<'a>(&self, view: &'a View) -> Vec<Option<(&'a Word, OpId)>> {
+        let mut words = vec![None; self.slots.len()];
+        for edit in &view.edits {
+            for word in edit.atoms.iter().filter(|atom| atom.acts(view)).flat_map(|atom| &atom.new) {
+                word.slots.iter().for_each(|&slot| words[slot] = Some((word, edit.last())));
+            }
+        }
+        words
+    }
+
+    /// A space is derived between the end of one word and the start of another, if they would read as one.
+    fn parted(&self, view: &View) -> BTreeSet<[SlotId; 2]> {
+        let slots: Vec<SlotId> = view.order.slots.iter().copied().filter(|&slot| view.shows(slot)).collect();
+        let (words, mut parted, mut text) = (self.words_by_slot(view), BTreeSet::new(), Vec::new());
+        let shown = |slot: SlotId| words[slot].map_or(&[][..], |it| &it.0.slots).iter().filter(|&&it| view.shows(it));
+        for (at, &slot) in slots.iter().enumerate() {
+            let starts = shown(slot).next().is_none_or(|&first| first == slot);
+            if at > 0 && starts && shown(slots[at - 1]).next_back().is_none_or(|&last| last == slots[at - 1]) {
+                let len = shown(slot).count().max(1);
+                let next: Vec<char> = slots[at..].iter().take(len).map(|&it| self.slots[it].letter).collect();
+                if self.slots[slot].letter != ' ' && text.last() != Some(&' ') && is_joined(&text, &next) {
+                    parted.insert([slots[at - 1], slot]);
+                    text.push(' ');
+                }
+            }
+            text.push(self.slots[slot].letter);
+        }
+        parted
+    }
+
+    /// A space after a space is hidden, unless an edit in effect left them so, or two people typed them there at once.
+    fn is_spare_space(&self, view: &View, at: usize) -> bool {
+        let space = |at: usize| view.cells.get(at).filter(|cell| cell.letter == ' ')?.slot;
+        let (Some(first), Some(second)) = (space(at.wrapping_sub(1)), space(at)) else { return false };
+        let is_typed_so = |edit: &Rc<Edit>| !view.is_out(edit.last()) && edit.doubled.contains(&[first, second]);
+        let is_race = self.raced(self.slots[first].writer, self.slots[second].writer)
+            && view.order.rank[first] + 1 == view.order.rank[second];
+        !is_race && !view.edits.iter().any(is_typed_so)
+    }
+}
