@@ -1,8 +1,7 @@
-"""Taking back an author is refused with 413 for its many lifts, yet its dry run answers 200."""
+"""Taking back an author who has made very many reverts is refused, yet its dry run answers 200."""
 
 # needs: release, time
 
-from _known import give_up
 from _peers import call, new, ok, token, up, verdict
 
 P = up()[0]
@@ -14,5 +13,4 @@ for _ in range(17_000):
 request = {"author": "bot", "reason": "x" * 1000}
 dry, real = call(P, ADA, doc + "/reverts", {**request, "dry_run": True})[0], call(P, ADA, doc + "/reverts", request)[0]
 print("dry run:", dry, "revert:", real)
-real == 413 or give_up("the revert was not refused")
-verdict(dry != real)
+verdict((dry, real) != (200, 200))

@@ -2,8 +2,6 @@
 step about the checker on another server. Afterwards the run stands as no order of the steps would leave it.
 """
 
-# open: racing-take-backs
-
 import time
 
 from _known import cluster, cut, heal, need, settle, text

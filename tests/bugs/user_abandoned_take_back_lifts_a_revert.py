@@ -1,5 +1,4 @@
 """The abandoned copy of a sweep or a take-back lifts a colleague's saved revert, which the retry had seen and left alone."""
-# open: abandoned-take-back-lifts-a-revert
 
 import itertools
 import time

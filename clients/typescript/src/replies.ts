@@ -841,6 +841,10 @@ export interface Revert {
    */
   change: string;
   kind: AuthorKind;
+  /**
+   * For the revert of an author, and its undos: that author's reverts, settlements and undos that it cancelled.
+   */
+  lifts?: string[];
   reason: string;
   /**
    * It changed nothing, since an earlier one had done the same.
@@ -910,7 +914,7 @@ export interface RevertReply {
    */
   kept: Kept[];
   /**
-   * For `{author}`: their own reverts of other people's work, which are lifted.
+   * For `{author}`: their own reverts, settlements and undos, which are cancelled.
    */
   lifts?: string[];
   /**

@@ -132,7 +132,7 @@ pub struct RevertReply {
     pub related: Vec<Passage>,
     /// The runs whose edits it names.
     pub runs: Vec<String>,
-    /// For `{author}`: their own reverts of other people's work, which are lifted.
+    /// For `{author}`: their own reverts, settlements and undos, which are cancelled.
     #[serde(default, skip_serializing_if = "is_default")]
     pub lifts: Vec<String>,
     /// For `{author}`: the replicas that could not be asked. Runs that only they hold are not taken back. A retry also names
@@ -166,6 +166,9 @@ pub struct Revert {
     pub state: State,
     /// The runs whose edits it names.
     pub runs: Vec<String>,
+    /// For the revert of an author, and its undos: that author's reverts, settlements and undos that it cancelled.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lifts: Vec<String>,
     /// It names whole runs, not chosen edits.
     pub whole: bool,
     /// The authors of those runs, each once.
@@ -183,7 +186,7 @@ pub struct Revert {
     /// For an undo, the revert or undo that it undoes.
     #[schema(required = true)]
     pub undoes: Option<String>,
-    /// The undo that lifted it, also where it lost a race to that undo.
+    /// The undo that lifted it, also where it lost a race to that undo, or the revert of its author that cancelled it.
     #[schema(required = true)]
     pub undone_by: Option<Signed>,
     /// Given for a settlement and its undos, whose `state` is `reverted` while it stands.

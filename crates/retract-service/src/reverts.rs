@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use retract_api::{Choice, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
-use retract_sync::{AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by};
+use retract_sync::{
+    AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by, undo_request, undone_with,
+};
 use retract_text::{
     ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
 };
@@ -92,17 +94,15 @@ async fn write(
     choices: Choices,
     key: Option<Key>,
 ) -> Result<Option<ChangeId>> {
-    let selected = async {
-        let target = target(handle, request).await?;
-        Ok((select(handle, target.clone(), choices.clone(), wait_ms(request.wait_ms)).await?, target))
-    };
-    let (selection, target) = match selected.await {
+    let selected =
+        async { select(handle, target(handle, request).await?, choices.clone(), wait_ms(request.wait_ms)).await };
+    let selection = match selected.await {
         Ok(selected) => selected,
         // The first copy may have arrived meanwhile.
         Err(failure) => return handle.first_copy(key).await?.map(Some).ok_or(failure),
     };
     if let Some(selection) = &selection
-        && let Some(change) = write_if_slow(handle, (&target, selection), &choices, &request.reason, key).await?
+        && let Some(change) = write_if_slow(handle, selection, &choices, &request.reason, key).await?
     {
         return Ok(Some(change));
     }
@@ -111,45 +111,44 @@ async fn write(
         // The key alone is stored, or a retry would take back the runs begun since.
         let key_alone = |document: &mut Document| document.set_attributes(&[], &signature, key);
         Ok(match &selection {
-            Some(selection) => Some(node.revert(now, handle.doc, (&target, selection), &choices, (&signature, key))?),
+            Some(selection) => Some(node.revert(now, handle.doc, selection, &choices, (&signature, key))?),
             None => key.map(|_| node.write(now, handle.doc, key_alone)).transpose()?,
         })
     };
     handle.with(write).await
 }
 
-/// Makes a revert on a copy, if working out its repairs and choices, and those of the reverts that it lifts, would hold up
-/// typing.
+/// Makes a revert on a copy, if working out its repairs and choices would hold up typing.
 pub async fn write_if_slow(
     handle: &Handle,
-    (target, selection): (&RevertScope, &Selection),
+    selection: &Selection,
     choices: &Choices,
     reason: &str,
     key: Option<Key>,
 ) -> Result<Option<ChangeId>> {
-    let work = if let RevertScope::Author(work) = target { Some(work.clone()) } else { None };
-    let plan = |document: &mut Document| {
-        let lifts = work.as_ref().map(|work| work.planned_lifts(document)).unwrap_or_default();
-        lifts.iter().try_for_each(|lift| document.try_undoing(lift))?;
-        document.try_planning(selection, choices)
-    };
-    if !handle.is_slow(plan).await? {
+    if !handle.is_slow(|document: &mut Document| document.try_planning(selection, choices)).await? {
         return Ok(None);
     }
     let (selection, choices) = (selection.clone(), choices.clone());
-    let draft = move |copy: &mut Document, signature: &Signature| match work {
-        Some(work) => work.draft(copy, &choices, signature, key),
-        None => Ok(vec![copy.revert_with(&selection, &choices, signature, key)?]),
-    };
+    let draft =
+        move |copy: &mut Document, signature: &Signature| copy.revert_with(&selection, &choices, signature, key);
     let drafted = draft_on_copy(handle, reason, draft).await?;
-    handle.with(|node, now| Ok(Some(node.take_over(now, handle.doc, drafted, key)?))).await
+    handle.with(|node, now| Ok(Some(node.write_revert(now, handle.doc, |it| take_over(it, drafted, key))?))).await
+}
+
+/// Takes in what a copy has written, unless that was a retry.
+fn take_over(document: &mut Document, drafted: Written, key: Option<Key>) -> Result<Written, retract_text::Error> {
+    match drafted.change {
+        Some(change) => document.take_over(change, key),
+        None => Ok(drafted),
+    }
 }
 
 async fn draft_on_copy(
     handle: &Handle,
     reason: &str,
-    draft: impl FnOnce(&mut Document, &Signature) -> Result<Vec<Written>, retract_text::Error> + Send + 'static,
-) -> Result<Vec<Written>> {
+    draft: impl FnOnce(&mut Document, &Signature) -> Result<Written, retract_text::Error> + Send + 'static,
+) -> Result<Written> {
     let signature = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
     handle.on_copy(move |copy| Ok(draft(copy, &signature)?)).await
 }
@@ -224,27 +223,27 @@ async fn preview(
     unit: Unit,
     wait: u64,
 ) -> Result<RevertReply> {
-    let Some(selection) = select(handle, target.clone(), choices.clone(), wait).await? else {
+    let Some(selection) = select(handle, target, choices.clone(), wait).await? else {
         return Ok(RevertReply { hunks: Some(Vec::new()), ..nothing_selected(handle).await? });
     };
-    let runs = match &selection {
-        Selection::Runs(runs) | Selection::Author(runs) => runs.clone(),
-        Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![*run],
+    let named = |document: &mut Document| {
+        Ok(match &selection {
+            Selection::Runs(runs) => (runs.clone(), Vec::new()),
+            Selection::Author(work) => {
+                let turned = work.iter().filter(|&&it| !document.is_taken_back(it));
+                turned.partition(|&&it| !document.is_step(it))
+            }
+            Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => {
+                (vec![*run], Vec::new())
+            }
+        })
     };
+    let (runs, lifts): (Vec<RunId>, Vec<RunId>) = handle.read(named).await?;
+    let subjects = [&runs[..], &lifts].concat();
     let names: Vec<String> = runs.iter().map(RunId::to_string).collect();
     let reviewer = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
     let preview = move |document: &mut Document| {
-        let (preview, lifts) = match &target {
-            RevertScope::Author(work) => {
-                let lifts = work.lifts(document);
-                if !lifts.is_empty() {
-                    // Only their bytes tell whether the lifts are too many.
-                    work.draft(&mut document.clone(), &choices, &reviewer, None)?;
-                }
-                (work.preview(document, &choices)?, lifts)
-            }
-            _ => (document.preview_by(&reviewer, &selection, &choices)?, Vec::new()),
-        };
+        let preview = document.preview_by(&reviewer, &selection, &choices)?;
         // Only what a reviewer has to decide needs the names of clauses, and so the whole text.
         let text =
             if preview.spots.is_empty() && preview.contested.is_empty() { String::new() } else { document.text() };
@@ -255,7 +254,7 @@ async fn preview(
             text,
         ))
     };
-    let (reply, complete, text) = handle.review(&runs, preview).await?;
+    let (reply, complete, text) = handle.review(&subjects, preview).await?;
     handle.compute(text.len(), move || complete(reply, &Outlined::new(String::new(), text))).await
 }
 
@@ -409,21 +408,18 @@ pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Optio
         let is_retry = key.is_some_and(|key| document.written_with(key) != Ok(None));
         if is_retry { Ok(()) } else { rights::require_undoing(&handle.caller, document, revert) }
     };
-    let plan = |document: &mut Document| {
-        let (others, own) = Node::plan_undo(document, revert);
-        others.iter().chain([&own]).try_for_each(|it| document.try_undoing(it))
-    };
+    let plan = |document: &mut Document| document.try_undoing(revert, &undone_with(document, revert));
     let mut drafted = None;
     if handle.is_slow(plan).await? {
         handle.read(check).await?;
-        let draft = move |copy: &mut Document, signature: &Signature| Node::draft_undo(copy, revert, signature, key);
+        let draft = move |copy: &mut Document, signature: &Signature| undo_request(copy, revert, signature, key);
         drafted = Some(draft_on_copy(handle, reason, draft).await?);
     }
     let undo = |node: &mut Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), reason);
         node.read(now, handle.doc, check)??;
         Ok(match drafted {
-            Some(drafted) => node.take_over(now, handle.doc, drafted, key),
+            Some(drafted) => node.write_revert(now, handle.doc, |it| take_over(it, drafted, key)),
             None => node.undo(now, handle.doc, revert, &signature, key),
         }?)
     };
@@ -451,7 +447,8 @@ fn report_on(document: &Document, revert: RunId, unit: Unit) -> Result<Report> {
 pub async fn list(handle: Handle, Params(query): Params<Page>) -> Result<Reply<RevertList>> {
     let list = handle.read(|document| {
         // A client may have been told either copy's name, and must find it.
-        let all = document.reverts().filter(|&it| query.prefix.is_some() || !document.is_idle_join(it)).collect();
+        let all =
+            document.reverts().filter(|&it| query.prefix.is_some() || !retract_sync::is_blank(document, it)).collect();
         let all = if query.prefix.is_some() { all } else { retract_sync::without_copies(document, all) };
         let (reverts, next) = runs::page(document, all.into_iter().rev(), &query)?;
         let reverts = reverts.into_iter().map(|revert| views::revert(document, revert)).collect::<Result<_>>()?;

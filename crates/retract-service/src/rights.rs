@@ -1,7 +1,7 @@
 //! What a token may take back and undo. An agent answers to its reviewers, unless its token makes it one.
 
 use retract_api::Code;
-use retract_sync::{InForce, Trial, undone_with};
+use retract_sync::{Trial, in_force, undone_with};
 use retract_text::{AuthorKind, Document, RevertInfo, RunId};
 
 use crate::Api;
@@ -32,20 +32,18 @@ pub fn require_undoing(caller: &Caller, document: &Document, revert: RunId) -> R
     if is_reviewer(caller) {
         return Ok(());
     }
-    let (mut in_force, parts) = (InForce::new(document), undone_with(document, revert).into_iter().chain([revert]));
-    let mut all = parts.filter_map(|part| document.revert_info(part));
-    all.try_for_each(|undone| require_lifting(caller, document, &undone, &mut in_force))
+    let mut all = undone_with(document, revert).into_iter().chain([revert]).filter_map(|it| document.revert_info(it));
+    all.try_for_each(|undone| require_lifting(caller, document, &undone))
 }
 
 /// Reverts of the same edits share one level, so an agent that undid its own would lift its reviewer's too.
-fn require_lifting(caller: &Caller, document: &Document, undone: &RevertInfo, in_force: &mut InForce) -> Result<()> {
+fn require_lifting(caller: &Caller, document: &Document, undone: &RevertInfo) -> Result<()> {
     let is_own = |run: &RunId| document.signature(*run).is_some_and(|begun| begun.author == caller.author());
     let outranks = |other: &RevertInfo| {
         other.signature.kind != AuthorKind::Agent || (!is_own(&other.revert) && other.runs.iter().any(is_own))
     };
-    // The undo of a join lifts no other revert.
-    let alongside = in_force.on_any(if document.is_join(undone.revert) { &[] } else { &undone.runs });
-    let alongside: Vec<&RevertInfo> = alongside.iter().map(AsRef::as_ref).filter(|other| outranks(other)).collect();
+    let alongside = in_force(document, &[&undone.runs[..], &undone.lifts].concat());
+    let alongside: Vec<&RevertInfo> = alongside.iter().filter(|other| outranks(other)).collect();
     // A revert of a whole run and one of a part of it decide about the same edits.
     let overlapping = alongside.iter().copied().find(|other| other.whole || undone.whole);
     let own = Some(undone).filter(|it| outranks(it));

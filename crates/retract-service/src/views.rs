@@ -137,6 +137,7 @@ pub fn revert(document: &Document, revert: RunId) -> Result<api::Revert> {
         time_ms: info.signature.time_ms,
         state: if info.reverted { api::State::Reverted } else { api::State::Restored },
         runs: info.runs.iter().map(RunId::to_string).collect(),
+        lifts: info.lifts.iter().map(RunId::to_string).collect(),
         whole: info.whole,
         run_authors: std::collections::BTreeSet::from_iter(authors).into_iter().collect(),
         takes_back: info.takes_back,

@@ -73,9 +73,9 @@ mod twins;
 mod wire;
 
 pub use access::{Access, AccessAction, AccessChange};
-pub use authors::{AuthorWork, InForce, Trial};
+pub use authors::{AuthorWork, Trial, in_force};
 pub use clocks::{CLOCK_SLACK_MS, Date, Lead, Ledger, PeerClock, Reading};
-pub use companions::{SweepKeys, companions, lifted_by, undone_with, without_copies};
+pub use companions::{SweepKeys, companions, is_blank, lifted_by, undo_request, undone_with, without_copies};
 pub use config::{Config, Tuning};
 pub use containment::{contain, contained_panics, is_containing};
 pub use drain::Hindrance;

@@ -205,19 +205,16 @@ impl Node {
         Some(selected)
     }
 
-    /// Writes the revert of what [`crate::Need::Select`] gave for `target`. On an error nothing was written.
+    /// Writes the revert of what [`crate::Need::Select`] gave. On an error nothing was written.
     pub fn revert(
         &mut self,
         now: Time,
         doc: DocId,
-        (target, selection): (&RevertScope, &Selection),
+        selection: &Selection,
         choices: &Choices,
         (signature, key): (&Signature, Option<Key>),
     ) -> Result<ChangeId, Error> {
-        match target {
-            RevertScope::Author(work) => self.take_back(now, doc, (work, choices), signature, key),
-            _ => self.write_revert(now, doc, |document| document.revert_with(selection, choices, signature, key)),
-        }
+        self.write_revert(now, doc, |document| document.revert_with(selection, choices, signature, key))
     }
 
     /// As [`Node::write`], for a revert or an undo.

@@ -406,21 +406,6 @@ pub(crate) fn heads_in(mut row: &[u8]) -> Vec<Head> {
     std::iter::from_fn(next).collect()
 }
 
-/// The first change of a push with all that [go with](Change::goes_with) it, and the bytes after them.
-pub(crate) fn take_together(bytes: &[u8]) -> Result<(smallvec::SmallVec<[Change; 1]>, &[u8]), BadFrame> {
-    let (first, mut rest) = take_change(bytes)?;
-    let mut changes = smallvec::SmallVec::from([first]);
-    while let Some(last) = changes.last().filter(|last| last.may_be_companion() && !rest.is_empty()) {
-        let (next, after) = take_change(rest)?;
-        if !last.goes_with(&next) {
-            break;
-        }
-        changes.push(next);
-        rest = after;
-    }
-    Ok((changes, rest))
-}
-
 /// The first change of a push, and the bytes after it.
 pub(crate) fn take_change(bytes: &[u8]) -> Result<(Change, &[u8]), BadFrame> {
     let (change, rest) = postcard::take_from_bytes::<&Bytes>(bytes).map_err(|_| BadFrame)?;

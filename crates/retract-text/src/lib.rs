@@ -40,8 +40,6 @@ mod error;
 mod finger;
 mod history;
 mod ids;
-mod joins;
-mod lifts;
 mod local;
 mod own_edits;
 mod own_undo;
@@ -63,6 +61,7 @@ mod steps;
 mod stints;
 #[cfg(test)]
 mod tests;
+mod undo;
 mod views;
 
 pub use anchor::{Anchor, AnchorRange, Side};
@@ -71,7 +70,6 @@ pub use document::Document;
 pub use error::Error;
 pub use history::Backlog;
 pub use ids::{ChangeId, Hash, Head, RunId, Version};
-pub use lifts::Lift;
 pub use pool::{Errand, Spare};
 pub use requests::*;
 pub use review::{Clauses, Patience, Plan, Refusal, WordSearch};

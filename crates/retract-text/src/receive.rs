@@ -96,9 +96,6 @@ impl Document {
             self.present.apply(&self.history, pushed, operation, &mut unsettled, &mut watch);
         }
         self.present.finish(&self.history, unsettled, &mut watch);
-        if path.prev.is_none() {
-            self.history.index_toggle(path.run);
-        }
         self.history.seal(path, parents, id, key, verbatim);
         self.pool.age(self.history.graph.len);
     }

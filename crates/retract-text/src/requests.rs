@@ -168,8 +168,8 @@ pub struct OwnUndo<'a> {
 pub enum Selection {
     /// Whole runs, with their edits that arrive later. Of several, those already taken back are left out.
     Runs(Vec<RunId>),
-    /// An author's runs. What other reverts hold of them stays held when this one is undone, and what an agent chose to
-    /// keep of them goes.
+    /// An author's runs and steps: a *take-back*. What other reverts hold of them stays held when this one is undone, and
+    /// what an agent chose to keep of them goes.
     Author(Vec<RunId>),
     /// Two changes of one run, and its edits between them.
     Span { first: ChangeId, last: ChangeId },

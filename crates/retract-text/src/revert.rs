@@ -1,23 +1,28 @@
-//! Reverts and undos: each is one small change that raises the levels of some targets.
+//! Reverts, each of which is one small change that raises the levels of some targets, and what is told of them.
 
 use smallvec::SmallVec;
 
 use crate::change::Role;
 use crate::checkout::{Standing, View, Watch};
-use crate::history::Tally;
+use crate::history::Level;
 use crate::history::graph::Lvs;
 use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
 use crate::review::Decision;
-use crate::review::meter::affords;
 use crate::{
-    Action, AuthorKind, Choices, Document, Error, Hunk, Key, Lift, Preview, Report, RevertInfo, RunId, Selection,
-    Signature, Size, Spot, Version, Written,
+    Action, AuthorKind, Choices, Document, Error, Hunk, Key, Preview, Report, RevertInfo, RunId, Selection, Signature,
+    Size, Spot, Version, Written,
 };
 
 /// The attribute in which a revert of format 1 notes the ends of its span.
 const SPAN: &str = "revert/span";
 /// Who makes a previewed revert.
 const PREVIEWER: &str = "the reviewer";
+
+enum Planned {
+    Revert(Vec<Operation<'static>>),
+    /// It raises no level, and only chooses anew.
+    Settlement(Vec<Decision>),
+}
 
 impl Document {
     /// The revert is `written.id.run`. Reverting what is already reverted names the same level, so it changes nothing.
@@ -33,50 +38,83 @@ impl Document {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<Written, Error> {
-        self.once(key, |document| {
-            let (targets, mut levels) = (document.select(selection)?, Operation::default());
-            let lifted = document.lifted_by(selection, &targets);
-            let mut repairs = document.repairs_for(&targets, &document.odd_ones(&lifted));
-            let decisions = document.decisions(&targets, (choices, Some(signature)), &mut repairs)?;
-            let is_of_author = matches!(selection, Selection::Author(_));
-            if !decisions.iter().all(Decision::only_keeps)
-                && !targets.iter().any(|target| document.view().is_raised(target))
-            {
-                return document.settle_anew(decisions, signature, key);
-            }
-            let links = decisions.iter().flat_map(|decision| &decision.links);
-            let kept: Vec<Ops> = links.filter(|it| it.0 == Link::Spares).flat_map(|it| it.1.edits.clone()).collect();
-            let (mut further, mut found_held) = (Vec::new(), Vec::new());
-            for target in targets {
-                if is_of_author && document.held_parts(target.run).next().is_some() {
-                    found_held.push(Effect::Op(Link::Judges, document.history.opening(target.run)));
-                }
-                let tied = document.tied_to(&target, &kept);
-                let target = document.history.intern(target);
-                further.extend((!tied.is_empty()).then(|| document.tying(target, tied)));
-                levels.effects.push(Effect::Level { target, level: document.present.level(target) | 1 });
-                if is_of_author || signature.kind != AuthorKind::Agent {
-                    further.extend(document.overruling(target));
-                }
-            }
-            let lift = |target| Effect::Level { target, level: document.present.level(target).next_multiple_of(2) };
-            levels.effects.extend(lifted.into_iter().map(lift));
-            levels
-                .effects
-                .extend(document.ends_of(selection).into_iter().flatten().map(|end| Effect::Op(Link::SpanEnd, end)));
-            levels.effects.extend(found_held);
-            let decisions = decisions.into_iter().map(|decision| decision.intern(&mut document.history));
-            let operations: Vec<Operation> =
-                [levels].into_iter().chain(decisions).chain(further).chain(repairs).collect();
-            document.open(Role::Revert, signature, &operations, key)
+        self.once(key, |document| match document.plan_revert(selection, choices, Some(signature))? {
+            Planned::Revert(operations) => document.open(Role::Revert, signature, &operations, key),
+            Planned::Settlement(decisions) => document.settle_anew(decisions, signature, key),
         })
     }
 
     /// Works out a revert's repairs and choices and writes nothing, so that [`crate::Patience`] can tell how long that takes.
     pub fn try_planning(&mut self, selection: &Selection, choices: &Choices) -> Result<(), Error> {
-        let targets = self.select(selection)?;
-        let mut repairs = self.repairs_for(&targets, &self.odd_ones(&self.lifted_by(selection, &targets)));
-        self.decisions(&targets, (choices, None), &mut repairs).map(drop)
+        let [cancelled, _] = self.cancelled_and_found(selection);
+        if self.affords_supposing(cancelled.iter().map(|&(step, _)| step)) {
+            self.plan_revert(selection, choices, None)?;
+        }
+        Ok(())
+    }
+
+    fn plan_revert(
+        &mut self,
+        selection: &Selection,
+        choices: &Choices,
+        by: Option<&Signature>,
+    ) -> Result<Planned, Error> {
+        let (targets, [cancelled, found]) = (self.select(selection)?, self.cancelled_and_found(selection));
+        let opening = |&(step, _): &Level| self.history.opening(self.history.targets[step as usize].run);
+        let Some(oldest) = cancelled.iter().map(opening).min_by(|a, b| self.history.by_age(a, b)) else {
+            return self.plan_targets((selection, targets), [&[], &found], choices, by);
+        };
+        // The runs are taken back from the text as it is without the author's steps.
+        let levels = [&cancelled[..], &found].concat();
+        let repairs = self.repairs_at(oldest, &levels);
+        self.present.suppose_levels(&self.history, &levels, &mut Watch::Nothing);
+        let mut planned = self.plan_targets((selection, targets), [&cancelled, &found], choices, by);
+        self.present.suppose_levels(&self.history, &[], &mut Watch::Nothing);
+        if let Ok(Planned::Revert(operations)) = &mut planned {
+            operations.extend(repairs);
+        }
+        planned
+    }
+
+    fn plan_targets(
+        &mut self,
+        (selection, targets): (&Selection, Vec<Target>),
+        [cancelled, found]: [&[Level]; 2],
+        choices: &Choices,
+        by: Option<&Signature>,
+    ) -> Result<Planned, Error> {
+        let lifted = self.lifted_by(selection, &targets);
+        let mut repairs = self.repairs_for(&targets, &self.odd_ones(&lifted));
+        let decisions = self.decisions(&targets, (choices, by), &mut repairs)?;
+        let is_of_author = matches!(selection, Selection::Author(_));
+        let raises = is_of_author || targets.iter().any(|target| self.view().is_raised(target));
+        if !raises && !decisions.iter().all(Decision::only_keeps) {
+            return Ok(Planned::Settlement(decisions));
+        }
+        let Some(by) = by else { return Ok(Planned::Revert(Vec::new())) };
+        let links = decisions.iter().flat_map(|decision| &decision.links);
+        let kept: Vec<Ops> = links.filter(|it| it.0 == Link::Spares).flat_map(|it| it.1.edits.clone()).collect();
+        let (mut levels, mut further, mut found_in_part) = (Vec::new(), Vec::new(), Vec::new());
+        for target in targets {
+            if is_of_author && self.held_parts(target.run).next().is_some() {
+                found_in_part.push(Effect::Op(Link::Judges, self.history.opening(target.run)));
+            }
+            let tied = self.tied_to(&target, &kept);
+            let target = self.history.intern(target);
+            further.extend((!tied.is_empty()).then(|| self.tying(target, tied)));
+            levels.push((target, self.history.next_level(target, true)));
+            if is_of_author || by.kind != AuthorKind::Agent {
+                further.extend(self.overruling(target));
+            }
+        }
+        levels.extend(cancelled);
+        levels.extend(lifted.into_iter().map(|target| (target, self.history.next_level(target, false))));
+        let mut first = Operation::raising(&levels);
+        first.effects.extend(self.ends_of(selection).into_iter().flatten().map(|end| Effect::Op(Link::SpanEnd, end)));
+        first.effects.extend(found_in_part);
+        let second = (!found.is_empty()).then(|| Operation::raising(found));
+        let decisions = decisions.into_iter().map(|decision| decision.intern(&mut self.history));
+        Ok(Planned::Revert([first].into_iter().chain(second).chain(decisions).chain(further).chain(repairs).collect()))
     }
 
     /// Ends what agents chose to keep of a target that stands taken back already. They answer to their reviewers.
@@ -85,89 +123,6 @@ impl Document {
         let releases = kept.iter().map(|&(op, _)| Effect::Op(Link::Release, op));
         (self.present.level(target) % 2 == 1 && !kept.is_empty())
             .then(|| Operation::with(releases.chain([Effect::Target(Link::While, target)])))
-    }
-
-    /// Undoes a revert, a settlement or an undo.
-    pub fn undo(&mut self, revert: RunId, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
-        self.lift(&self.undos(&[revert])[0], signature, key)
-    }
-
-    /// The same for one of several that were planned together.
-    pub fn lift(&mut self, lift: &Lift, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
-        self.once(key, |document| {
-            let operations = document.undoing(lift, true)?;
-            document.open(Role::Undo(lift.revert), signature, &operations, key)
-        })
-    }
-
-    /// As [`Self::try_planning`], for an undo.
-    pub fn try_undoing(&mut self, lift: &Lift) -> Result<(), Error> {
-        let run = self.view().find_revert(lift.revert)?;
-        let levels = self.turned_by(lift).unwrap_or_else(|| self.view().selected_levels(run));
-        if self.affords_supposing(levels.iter().map(|&(target, _)| target)) {
-            self.undoing(lift, true)?;
-        }
-        Ok(())
-    }
-
-    /// Counts the steps of supposing that some targets stood otherwise, which cannot be given up halfway.
-    pub(crate) fn affords_supposing(&self, mut targets: impl Iterator<Item = u32>) -> bool {
-        const TARGET_STEPS: usize = 400;
-        const OPERATION_STEPS: usize = 20;
-        targets.all(|target| {
-            let all = self.history.target_ops(&self.history.targets[target as usize]);
-            affords(TARGET_STEPS + OPERATION_STEPS * all.iter().map(|ops| ops.len() as usize).sum::<usize>())
-        })
-    }
-
-    /// An undo with no repairs, for a copy on which only what it lifts matters.
-    pub fn undo_on_trial(&mut self, revert: RunId, signature: &Signature) -> Result<Written, Error> {
-        let operations = self.undoing(&self.undos(&[revert])[0], false)?;
-        self.open(Role::Undo(revert), signature, &operations, None)
-    }
-
-    fn turned_by(&mut self, lift: &Lift) -> Option<Vec<(u32, u32)>> {
-        let turns = lift.turns.as_ref()?.iter();
-        Some(turns.map(|(target, level)| (self.history.intern(target.clone()), *level)).collect())
-    }
-
-    /// What the undo of a decision writes.
-    fn levels_undoing(&mut self, run: RunIx) -> Vec<(u32, u32)> {
-        let mut levels = self.view().levels_with_twins(run);
-        let is_lifted = |(target, _): &(u32, u32)| self.history.targets[*target as usize].own;
-        levels.extend(self.view().levels_written(run).into_iter().filter(is_lifted));
-        if self.history.run(run).opening.role == Role::Settle {
-            levels.push((self.history.intern(Target::whole(run)), 0));
-        }
-        levels.into_iter().map(|(target, level)| (target, self.level_undoing(target, level))).collect()
-    }
-
-    fn undoing(&mut self, lift: &Lift, repairs: bool) -> Result<Vec<Operation<'static>>, Error> {
-        let named = self.view().find_revert(lift.revert)?;
-        let (levels, run) = match self.turned_by(lift) {
-            None => (self.levels_undoing(named), named),
-            // What a toggle reverses is the step that gave its targets their present level.
-            Some(levels) => {
-                let writer = levels.first().and_then(|&(target, _)| self.view().level_writer(target));
-                let writer = writer.and_then(|op| self.view().find_revert(self.history.run_of(op.chain).id).ok());
-                (levels, writer.unwrap_or(named))
-            }
-        };
-        let flipped = |to_odd: bool| {
-            let flips = |&&(target, level): &&(u32, u32)| {
-                let now = self.present.level(target);
-                level > now && level % 2 != now % 2 && (level % 2 == 1) == to_odd
-            };
-            let targets = levels.iter().filter(flips).map(|&(target, _)| self.history.targets[target as usize].clone());
-            targets.collect::<Vec<_>>()
-        };
-        let (held, lifted) = (flipped(true), flipped(false));
-        let needs_none = !repairs || lift.is_inert() || self.view().leads_back(run, &levels);
-        let undone = self.history.opening(run);
-        let repairs = if needs_none { Vec::new() } else { self.repairs_at(undone, &levels, &held, &lifted) };
-        let effects = levels.into_iter().map(|(target, level)| Effect::Level { target, level });
-        let mark = lift.after.map(|after| Effect::Op(Link::Judges, self.history.opening(after)));
-        Ok([Operation::with(effects.chain(mark))].into_iter().chain(repairs).collect())
     }
 
     fn odd_ones(&self, targets: &[u32]) -> Vec<Target> {
@@ -197,12 +152,13 @@ impl Document {
         let has_choices = targets
             .iter()
             .any(|target| !self.history.choices(target.run).is_empty() || !self.tied_to(target, &[]).is_empty());
+        let cancels = !self.cancelled_and_found(selection)[0].is_empty();
         let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
         let repairs = self.repairs_for(&targets, &lifted);
         let contested = self.view().contested(&targets, &repairs);
         let is_plain =
             self.decisions(&targets, (choices, Some(reviewer)), &mut Vec::new())?.is_empty() && repairs.is_empty();
-        let (report, hunks) = if is_plain && !has_choices {
+        let (report, hunks) = if is_plain && !has_choices && !cancels {
             self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
             let report = self.view().supposed_report(&targets);
             (
@@ -296,6 +252,28 @@ impl Document {
     pub fn revert_info(&self, revert: RunId) -> Option<RevertInfo> {
         self.view().revert_info(revert)
     }
+
+    /// Whether a name is that of a revert, a settlement or an undo. Constant time.
+    pub fn is_step(&self, name: RunId) -> bool {
+        self.view().find_revert(name).is_ok()
+    }
+
+    /// The runs and steps whose standing can depend on a step, nearest first.
+    pub fn beneath(&self, step: RunId) -> Vec<RunId> {
+        let (history, mut seen) = (&self.history, rustc_hash::FxHashSet::default());
+        let targets = self.view().find_revert(step).map(|step| history.targets_beneath(step)).unwrap_or_default();
+        let names = targets.into_iter().map(|target| history.run(history.targets[target as usize].run).id);
+        names.filter(|&name| seen.insert(name)).collect()
+    }
+
+    /// The steps that hold a step, or some or all of a run, oldest first. One that was undone does not, even if a later
+    /// one has taken the same edits back again. A take-back also holds what it found.
+    pub fn holders_of(&self, run: RunId) -> Vec<RunId> {
+        let (history, Ok(run)) = (&self.history, self.history.find_run(run)) else { return Vec::new() };
+        let writes = history.run(run).targets.iter().flat_map(|&target| self.view().holding(target));
+        let steps = writes.map(|op| history.run_of(op.chain)).map(|it| (it.opening.signature.time_ms, it.id));
+        std::collections::BTreeSet::from_iter(steps).into_iter().map(|(_, step)| step).collect()
+    }
 }
 
 fn previewer(author: &str, kind: AuthorKind) -> Signature {
@@ -341,26 +319,11 @@ impl View<'_> {
         revert
     }
 
-    /// Whether writing some levels gives the very state that there was before a revert.
-    fn leads_back(&self, revert: RunIx, levels: &[(u32, u32)]) -> bool {
-        let (history, since) = (self.history, self.history.lv(self.history.opening(revert)));
-        // The count below visits every revert, and a request with many lifts asks this for each.
-        let is_later_work =
-            |run: RunIx| history.run(run).opening.role.edits_text() && history.lv(history.opening(run)) >= since;
-        if (revert..history.runs.len() as RunIx).any(is_later_work) {
-            return false;
-        }
-        let runs = history.revert_runs.iter().filter_map(|&(_, run)| history.find_run(run).ok());
-        let later = runs.map(|run| history.opening(run)).filter(|&opening| history.lv(opening) >= since);
-        let is_as_before = |target: u32| {
-            let earlier = history.uses(target).levels.iter().filter(|(op, _)| history.lv(*op) < since);
-            let written = levels.iter().filter(|(one, _)| *one == target).map(|&(_, level)| level);
-            earlier.map(|&(_, level)| level).max().unwrap_or(0) % 2 == written.fold(self.level(target), u32::max) % 2
-        };
-        // A settlement is undone by a level on its own run.
-        let is_older = |target: &u32| history.lv(history.opening(history.targets[*target as usize].run)) < since;
-        since + later.map(|opening| history.chain(opening.chain).next_seq).sum::<u32>() == history.graph.len
-            && (0..history.targets.len() as u32).filter(is_older).all(is_as_before)
+    /// The writes of odd levels that count, and that no even one has passed.
+    fn holding(self, target: u32) -> impl Iterator<Item = Op> {
+        let writes = self.history.uses(target).levels.iter().filter(move |&&(op, _)| self.counts(self.history, op));
+        let lifted = writes.clone().map(|&(_, level)| level).filter(|level| level % 2 == 0).max().unwrap_or(0);
+        writes.filter(move |&&(_, level)| level > lifted).map(|&(op, _)| op)
     }
 
     fn revert_info(&self, revert: RunId) -> Option<RevertInfo> {
@@ -384,7 +347,7 @@ impl View<'_> {
             runs,
             holds: Vec::new(),
             whole: false,
-            takes_back: !info.takes_back && !info.is_inert,
+            takes_back: !info.takes_back,
             redundant: info.redundant && run != first,
             reverted: self.standing(history.opening(first)) == Standing::InEffect,
             undone_by: if run == first { undo.map(|op| history.run_of(op.chain).id) } else { info.undone_by },
@@ -395,51 +358,48 @@ impl View<'_> {
 
     fn levels_info(&self, revert: RunId) -> Option<RevertInfo> {
         let (run, history) = (self.find_revert(revert).ok()?, &self.history);
-        let levels_of = |step: RunIx| self.levels_joined(step).unwrap_or_else(|| self.selected_levels(step));
-        let levels = levels_of(run);
-        let toggle = history.toggle(run);
-        let is_inert = toggle.is_some() && levels.is_empty();
-        let named = if is_inert { levels_of(history.decision_of(run)) } else { levels.clone() };
+        let (levels, opening) = (self.levels_decided(run), history.opening(run));
+        // An undo that only cancels is about the edits of what it undoes.
+        let about = if levels.is_empty() { self.first_decision(run) } else { run };
+        let (selected, named) = (self.selected_levels(run), self.selected_levels(about));
         let targets = || named.iter().map(|&(target, _)| &history.targets[target as usize]);
-        let lifted =
-            |&(target, level): &(u32, u32)| self.level_writer(target).filter(|_| self.level(target) % 2 != level % 2);
-        let takes_back = levels.iter().any(|&(_, level)| level % 2 == 1);
-        let tally = Tally::of(history, [toggle.map_or(run, |toggle| toggle.step)]);
-        let cancelled_by = tally.deciding(run).filter(|_| tally.is_cancelled(run));
-        let toggled_by = toggle.and_then(|own| {
-            let is_reverse = |&other: &RunIx| history.toggle(other).is_some_and(|it| it.count % 2 != own.count % 2);
-            cancelled_by.or(tally.deciding(own.step).filter(is_reverse))
-        });
-        // A later revert does not undo the lift of an earlier one.
-        let is_lifted = levels.iter().all(|it| lifted(it).is_some()) && (takes_back || toggle.is_none());
-        let by_level = levels.first().and_then(lifted).filter(|_| is_lifted);
-        let counts = cancelled_by.or(toggled_by).is_none();
-        let held = levels.iter().filter(|&&(target, level)| counts && level % 2 == 1 && self.level(target) % 2 == 1);
-        let held = held.filter(|&&(target, _)| history.join(run).is_none() || history.is_left_to(run, target));
-        let holds = Vec::from_iter(held.map(|&(target, _)| history.run(history.targets[target as usize].run).id));
-        let undone_by = by_level.map(|op| history.chain(op.chain).run).or(toggled_by).map(|it| history.run(it).id);
-        let opening = &history.run(run).opening;
-        let own = history.lv(history.opening(run));
-        let done_before = |&(target, level): &(u32, u32)| {
-            let writes = history.uses(target).levels.iter();
-            let mut alike = writes.filter(|write| write.1 == level).map(|write| history.lv(write.0));
-            alike.any(|other| other < own && history.graph.reaches(&[own], other))
+        let name = |target: u32| history.run(history.targets[target as usize].run).id;
+        let lifted = |&(target, level): &Level| {
+            self.level_writer(target).filter(|_| self.level(target) > level && self.level(target) % 2 != level % 2)
         };
+        let by_level = levels.first().and_then(lifted).filter(|_| levels.iter().all(|it| lifted(it).is_some()));
+        let cancelled_by = history.step_target(opening).filter(|&own| self.level(own) % 2 == 1);
+        let turned = selected.iter().filter(|&&(target, level)| level % 2 == 1 && self.level(target) % 2 == 1);
+        let is_left_to_it = |&(target, _): &Level| {
+            self.holding(target).all(|op| op.seq > 0) && self.holding(target).any(|op| op.chain == opening.chain)
+        };
+        let found = history.levels_found(run).into_iter().filter(|it| history.step_named(it.0).is_none());
+        let held = turned.copied().chain(found.filter(is_left_to_it)).filter(|_| cancelled_by.is_none());
+        let holds = Vec::from_iter(held.map(|(target, _)| name(target)));
+        let own = history.lv(opening);
+        let done_before = |&(target, level): &Level| {
+            let had_seen = |op: Op| history.lv(op) < own && history.graph.reaches(&[own], history.lv(op));
+            let before = history.level_among(target, had_seen);
+            before >= level || before % 2 == level % 2
+        };
+        let done = if about == run { levels.clone() } else { history.levels_turned(run) };
+        let undone_by = by_level.or_else(|| self.level_writer(cancelled_by?));
+        let opening = &history.run(run).opening;
         Some(RevertInfo {
             revert,
-            change: history.id(history.lv(history.opening(run))),
+            change: history.id(own),
             signature: opening.signature.clone(),
             undoes: if let Role::Undo(undone) = opening.role { Some(undone) } else { None },
-            runs: targets().map(|target| history.run(target.run).id).collect(),
+            runs: named.iter().map(|&(target, _)| name(target)).collect(),
             whole: targets().all(|target| target.edits.is_empty()),
-            takes_back,
-            redundant: levels.iter().all(done_before),
-            reverted: !holds.is_empty() || named.iter().all(|&(target, _)| self.stands_reverted(target)),
+            takes_back: levels.iter().any(|&(_, level)| level % 2 == 1) || !holds.is_empty(),
+            redundant: done.iter().all(done_before),
+            reverted: !holds.is_empty()
+                || self.levels_decided(about).iter().all(|&(target, _)| self.stands_reverted(target)),
+            lifts: self.steps_lifted(run).map(|step| history.run(step).id).collect(),
+            found: history.levels_found(run).into_iter().map(|(target, _)| name(target)).collect(),
             holds,
-            undone_by,
-            cancelled_by: cancelled_by.map(|lift| history.run(lift).id),
-            is_toggle: toggle.is_some(),
-            is_inert,
+            undone_by: undone_by.map(|op| history.run_of(op.chain).id),
             settlement: None,
         })
     }
@@ -450,35 +410,47 @@ impl View<'_> {
         if is_revert { Ok(run) } else { Err(Error::UnknownRun(revert)) }
     }
 
-    pub(crate) fn all_levels_written(&self, revert: RunIx) -> Vec<(u32, u32)> {
-        let mut levels = Vec::new();
-        self.history.chain(self.history.opening(revert).chain).each_effect(0..1, |_, effect| {
-            if let Effect::Level { target, level } = effect {
-                levels.push((target, level));
-            }
-        });
-        levels
-    }
-
     /// Without those that only an outdated copy of its request wrote.
     pub(crate) fn levels_written(&self, revert: RunIx) -> Vec<(u32, u32)> {
-        let mut levels = self.all_levels_written(revert);
+        let mut levels = self.history.levels_turned(revert);
         levels.retain(|&(target, level)| !self.is_left_to_others(self.history.opening(revert), target, level));
         levels
     }
 
     /// The levels that a revert or an undo wrote on what was first selected, leaving out twins and lifted withdrawals.
-    pub(crate) fn selected_levels(&self, revert: RunIx) -> Vec<(u32, u32)> {
+    fn levels_decided(&self, revert: RunIx) -> Vec<Level> {
         let written = |run: RunIx| {
             let mut levels = self.levels_written(run);
             levels.retain(|&(target, _)| !self.history.targets[target as usize].own);
             levels
         };
         let (first, mut levels) = (self.first_decision(revert), written(revert));
-        if self.history.join(first).is_none() {
-            let is_settlement = self.history.run(first).opening.role == Role::Settle;
-            levels.truncate(if is_settlement { 1 } else { written(first).len() });
+        if first == revert {
+            return levels;
         }
+        let is_settlement = self.history.run(first).opening.role == Role::Settle;
+        // An undo may also cancel what it undoes, or other copies of that.
+        let own = rustc_hash::FxHashSet::from_iter(self.history.levels_turned(first).into_iter().map(|it| it.0));
+        levels
+            .retain(|(target, _)| is_settlement || own.contains(target) || self.history.step_named(*target).is_none());
+        levels.truncate(if is_settlement { 1 } else { written(first).len() });
+        levels
+    }
+
+    /// The step that a target is, where a take-back or one of its undos names it.
+    fn lift_of(&self, revert: RunIx, target: u32) -> Option<RunIx> {
+        self.history.step_named(target).filter(|&step| step != self.first_decision(revert))
+    }
+
+    /// The steps among those.
+    pub(crate) fn steps_lifted(self, revert: RunIx) -> impl Iterator<Item = RunIx> {
+        self.levels_decided(revert).into_iter().filter_map(move |(target, _)| self.lift_of(revert, target))
+    }
+
+    /// The rest.
+    pub(crate) fn selected_levels(&self, revert: RunIx) -> Vec<Level> {
+        let mut levels = self.levels_decided(revert);
+        levels.retain(|&(target, _)| self.lift_of(revert, target).is_none());
         levels
     }
 
@@ -504,7 +476,7 @@ impl View<'_> {
             .uses(target)
             .levels
             .iter()
-            .filter(|(_, level)| *level == self.level(target))
+            .filter(|&&(op, level)| level == self.level(target) && self.counts(self.history, op))
             .map(|(op, _)| *op);
         writers.min_by_key(|&op| (self.history.clock(op), self.history.run_of(op.chain).id))
     }

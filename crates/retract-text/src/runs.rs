@@ -240,14 +240,11 @@ impl Document {
         })
     }
 
-    /// The reverts and undos that name a run or a part of it, oldest first. Costs in proportion to their number.
+    /// The reverts and undos that name a step, a run or a part of it, oldest first. Costs in proportion to their number.
     pub fn reverts_of(&self, run: RunId) -> Vec<RunId> {
-        let (history, Ok(index)) = (&self.history, self.find_edit_run(run)) else { return Vec::new() };
-        let targets = &history.run(index).targets;
-        let writes = targets.iter().flat_map(|&target| &history.uses(target).levels);
-        let holds = |&&join: &&RunIx| targets.iter().any(|&target| history.is_left_to(join, target));
-        let joins = history.joins_of(index).iter().filter(holds).map(|&join| history.run(join));
-        let mut reverts: Vec<_> = writes.map(|(op, _)| history.run_of(op.chain)).chain(joins).collect();
+        let (history, Ok(index)) = (&self.history, self.history.find_run(run)) else { return Vec::new() };
+        let writes = history.run(index).targets.iter().flat_map(|&target| &history.uses(target).levels);
+        let mut reverts: Vec<_> = writes.map(|(op, _)| history.run_of(op.chain)).collect();
         reverts.sort_by_key(|revert| (revert.opening.signature.time_ms, revert.id));
         reverts.dedup_by_key(|revert| revert.id);
         reverts.iter().map(|revert| revert.id).collect()

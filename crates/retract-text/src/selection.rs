@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::checkout::Standing;
-use crate::history::cut_of;
+use crate::history::{Level, cut_of};
 use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Target};
 use crate::{AuthorKind, ChangeId, Document, Error, RunId, Selection, Version};
 
@@ -23,8 +23,9 @@ impl Document {
                 }
                 Ok(named.into_iter().map(Target::whole).collect())
             }
-            Selection::Author(runs) => {
-                Ok(self.find_edit_runs(runs)?.into_iter().filter_map(|run| self.left_of(run)).collect())
+            Selection::Author(work) => {
+                let runs = Vec::from_iter(work.iter().copied().filter(|&it| !self.is_step(it)));
+                Ok(self.find_edit_runs(&runs)?.into_iter().filter_map(|run| self.left_of(run)).collect())
             }
             Selection::Span { first, last } => {
                 Ok(vec![self.known_as(self.with_restatement(self.edits_between(first, last)?))])
@@ -51,9 +52,36 @@ impl Document {
         Ok(named)
     }
 
-    /// Whether reverts hold all of a run, so that taking back its author has nothing to do there.
+    /// What a take-back writes besides the levels of [`Self::select`]: those of the steps that it cancels, and those of
+    /// the runs and steps that it finds taken back. It holds these too, in case whoever took them back is taken back.
+    pub(crate) fn cancelled_and_found(&mut self, selection: &Selection) -> [Vec<Level>; 2] {
+        let Selection::Author(work) = selection else { return Default::default() };
+        let (mut cancelled, mut found) = (Vec::new(), Vec::new());
+        for &name in std::collections::BTreeSet::from_iter(work) {
+            let Ok(run) = self.history.find_run(name) else { continue };
+            if self.is_reverted(run) {
+                found.push(Target::whole(run));
+            } else if self.is_step(name) {
+                cancelled.push(Target::whole(run));
+            } else if self.is_taken_back(name) {
+                let mut parts = Vec::from_iter(self.held_parts(run).cloned());
+                parts.sort_by_cached_key(|part| self.history.passage_id(&part.edits));
+                found.extend(parts);
+            }
+        }
+        let mut raised = |target: Target| {
+            let target = self.history.intern(target);
+            (target, self.history.next_level(target, true))
+        };
+        [cancelled, found].map(|targets| targets.into_iter().map(&mut raised).collect())
+    }
+
+    /// Whether a step is cancelled, or reverts hold all of a run, so that taking back its author has nothing to turn there.
     pub fn is_taken_back(&self, run: RunId) -> bool {
-        self.find_edit_run(run).is_ok_and(|run| self.left_of(run).is_none())
+        match self.view().find_revert(run) {
+            Ok(step) => self.is_reverted(step),
+            Err(_) => self.find_edit_run(run).is_ok_and(|run| self.left_of(run).is_none()),
+        }
     }
 
     /// What there is still to take back of a run. Of one that stands reverted, that is what agents chose to keep.

@@ -37,16 +37,15 @@ pub struct RevertInfo {
     pub redundant: bool,
     /// The selected edits stand taken back now, or it [`Self::holds`] some.
     pub reverted: bool,
-    /// Those of `runs` in which what it took back stands so now. None once it is cancelled.
+    /// For a take-back and its undos, the steps that it cancelled.
+    pub lifts: Vec<RunId>,
+    /// For a take-back, the runs and steps that it found taken back.
+    pub found: Vec<RunId>,
+    /// Those of `runs` in which what it took back stands so now, and those that it found taken back and now holds alone.
+    /// None once it is cancelled.
     pub holds: Vec<RunId>,
-    /// The undo that lifted all of this one, also when this one lost a race to it.
+    /// The undo that lifted all of this one, also when this one lost a race to it, or the take-back that cancels it.
     pub undone_by: Option<RunId>,
-    /// The lift by which it no longer counts, since its author was taken back. Others may hold its edits as it left them.
-    pub cancelled_by: Option<RunId>,
-    /// It is such a lift, or in the line of undos that follows from one, and so no decision about the edits.
-    pub is_toggle: bool,
-    /// It cancelled a step or put one back, and left all edits as they stood. `runs` are then that step's.
-    pub is_inert: bool,
     /// For a settlement and its undos. Such a one is `reverted` while it stands, and `takes_back` if it made it stand.
     pub settlement: Option<Action>,
 }

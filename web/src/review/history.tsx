@@ -17,11 +17,13 @@ const MOST_HUNKS = 200;
 export function subjectOf(revert: Revert): string {
   const authors = list(revert.run_authors);
   const what = !revert.whole ? "part of a run" : revert.runs.length === 1 ? "a run" : count(revert.runs.length, "run");
-  return authors ? `${what} by ${authors}` : what;
+  const runs = authors ? `${what} by ${authors}` : what;
+  if (!revert.lifts?.length) return runs;
+  const steps = count(revert.lifts.length, "review step");
+  return revert.runs.length ? `${runs}, with ${steps}` : steps;
 }
 
 function deedOf(revert: Revert): string {
-  // Taking back an author also cancels those of their steps that others had repeated or overruled.
   if (revert.redundant && revert.undoes && !revert.takes_back)
     return `undid a step on ${subjectOf(revert)}, which changed no text`;
   if (revert.settlement) return `${revert.takes_back ? "" : "undid a settlement that "}${SETTLED[revert.settlement]}`;

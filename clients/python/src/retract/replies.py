@@ -565,6 +565,7 @@ class Report:
     redundant: bool
     undoes: str | None
     undone_by: Signed | None
+    lifts: list[str]
     settlement: Settlement | None
     version: str
     kept: list[Kept]
@@ -591,6 +592,7 @@ class Revert:
     redundant: bool
     undoes: str | None
     undone_by: Signed | None
+    lifts: list[str]
     settlement: Settlement | None
 
 

@@ -148,8 +148,8 @@ fn a_sweep_that_changes_no_text_is_listed_and_undone_like_any_other() {
     let (path, swept) = (format!("/v1/sweeps/{}", string(&sweep["sweep"])), &sweep["docs"][0]);
     assert_eq!((&swept["state"], &swept["lifts"]), (&json!("reverted"), &json!([shared["revert"]])));
     let listed = ada.get(&format!("{doc}/reverts/{}", string(&swept["revert"]))).ok();
-    let fields = ["undoes", "runs", "redundant", "takes_back", "state"].map(|field| listed[field].clone());
-    assert_eq!(json!(fields), json!([shared["revert"], [run], true, false, "reverted"]));
+    let fields = ["lifts", "runs", "redundant", "takes_back", "state"].map(|field| listed[field].clone());
+    assert_eq!(json!(fields), json!([[shared["revert"]], [], false, true, "reverted"]));
     undo(&agent, &doc, swept).refused(403, "forbidden");
 
     ada.revert(&doc, json!({"author": "ben"})).ok();

@@ -313,12 +313,13 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &m
 /// What a change means besides its patches.
 fn notices(document: &Document, run: RunId, without_patches: bool) -> Vec<String> {
     let run_notice = |run| views::run(document, run).ok().map(|run| PeerMessage::Run(Box::new(run)));
-    let messages = if document.is_idle_join(run) {
-        Vec::new()
-    } else if let Some(info) = document.revert_info(run) {
-        let revert = views::revert(document, run).ok().map(|revert| PeerMessage::Revert(Box::new(revert)));
-        let runs = views::runs(document, info.runs.into_iter().take(limits::PAGE as usize)).into_iter().flatten();
-        revert.into_iter().chain(runs.map(|run| PeerMessage::Run(Box::new(run)))).collect()
+    let messages = if let Ok(revert) = views::revert(document, run) {
+        let runs = document.beneath(run).into_iter().filter(|&it| !document.is_step(it));
+        let runs = views::runs(document, runs.take(limits::PAGE as usize)).into_iter().flatten();
+        [PeerMessage::Revert(Box::new(revert))]
+            .into_iter()
+            .chain(runs.map(|run| PeerMessage::Run(Box::new(run))))
+            .collect()
     } else if without_patches {
         let attributes = || Attributes { title: views::title(document), authors: views::authors(document) };
         vec![run_notice(run).unwrap_or_else(|| PeerMessage::Attributes(attributes()))]

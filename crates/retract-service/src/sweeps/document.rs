@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{Code, Read, SweepAction, SweepStep, SweptDoc, SweptState};
-use retract_sync::{AuthorWork, DocId, InForce, Ledger, Node, RevertScope, companions, lifted_by};
-use retract_text::{ChangeId, Document, Key, Preview, Report, RevertInfo, RunId, RunInfo, Unit};
+use retract_sync::{AuthorWork, DocId, Ledger, Node, RevertScope, in_force, lifted_by};
+use retract_text::{ChangeId, Document, Key, Preview, Report, RevertInfo, RunId, RunInfo, Selection, Unit};
 
 use super::clocks::Order;
 use super::plan::{Bound, Cut, Plan};
@@ -176,11 +176,7 @@ fn doubt(
 async fn others_are_saved(handle: &Handle, plan: &Plan, work: &AuthorWork, wait: u64) -> Result<bool> {
     let relied_on = |document: &mut Document| {
         let own: BTreeSet<RunId> = plan.keys().parts(document).iter().flatten().map(|change| change.run).collect();
-        let is_theirs = |revert: &RunId| document.signature(*revert).is_some_and(|it| it.author == work.author);
-        let lifts = document.reverts().filter(is_theirs).filter_map(|it| document.revert_info(it));
-        let lifts = lifts.flat_map(|it| [it.undone_by, it.cancelled_by]).flatten();
-        let reverts: BTreeSet<RunId> =
-            work.runs(document).into_iter().flat_map(|run| document.reverts_of(run)).chain(lifts).collect();
+        let reverts = BTreeSet::from_iter(work.all(document).into_iter().flat_map(|run| document.reverts_of(run)));
         Ok(reverts.difference(&own).filter_map(|it| Some(document.revert_info(*it)?.change)).collect::<Vec<_>>())
     };
     let waits = handle.read(relied_on).await?.into_iter().map(|change| handle.saved(change, wait));
@@ -205,12 +201,13 @@ async fn visit_this_copy(
             Some(left) if action == SweepAction::Revert => {
                 let (signature, key) =
                     (node.sign(now, &handle.caller.writer(), &plan.reason), plan.keys().of(done.len()));
-                done.push(vec![node.take_back(
+                let selection = Selection::Author(node.read(now, handle.doc, |document| left.all(document))?);
+                done.push(vec![node.revert(
                     now,
                     handle.doc,
-                    (&left, &Default::default()),
-                    &signature,
-                    Some(key),
+                    &selection,
+                    &Default::default(),
+                    (&signature, Some(key)),
                 )?]);
                 Ok((done, None))
             }
@@ -255,12 +252,10 @@ async fn visit_this_copy(
 async fn write_if_slow(handle: &Handle, plan: &Plan, work: &AuthorWork) -> Result<()> {
     let next = |document: &mut Document| {
         let (done, left) = progress(document, plan, work, Some(handle.caller.author()))?;
-        Ok(left.map(|left| (left.selection(document), RevertScope::Author(left), plan.keys().of(done.len()))))
+        Ok(left.map(|left| (Selection::Author(left.all(document)), plan.keys().of(done.len()))))
     };
-    if let Some((selection, target, key)) = handle.read(next).await?
-        && reverts::write_if_slow(handle, (&target, &selection), &Default::default(), &plan.reason, Some(key))
-            .await?
-            .is_some()
+    if let Some((selection, key)) = handle.read(next).await?
+        && reverts::write_if_slow(handle, &selection, &Default::default(), &plan.reason, Some(key)).await?.is_some()
     {
         handle.note_written();
     }
@@ -277,7 +272,7 @@ fn progress(
     work: &AuthorWork,
     joiner: Option<&str>,
 ) -> Result<(Vec<Vec<ChangeId>>, Option<AuthorWork>)> {
-    let to_join = || joiner.map_or(Vec::new(), |_| work.joined(document, joiner));
+    let to_join = || joiner.map_or(Vec::new(), |_| taken_back(document, work));
     let Some(first) = document.written_with(plan.keys().of(0))? else {
         let is_none = document.written_with(plan.keys().called_off())?.is_some()
             || (runs_in_effect(document, work).is_empty() && work.lifts(document).is_empty() && to_join().is_empty());
@@ -298,22 +293,21 @@ fn has_seen(document: &Document, one: ChangeId, other: ChangeId) -> bool {
 fn unseen_by(document: &Document, parts: &[ChangeId], mut runs: Vec<RunId>) -> Vec<RunId> {
     let is_apart = |one, other| !has_seen(document, one, other) && !has_seen(document, other, one);
     let has_raced = |first: ChangeId| parts.iter().all(|&part| is_apart(part, first));
-    runs.retain(|&run| document.run(run).and_then(|it| it.first).is_some_and(has_raced));
+    let first = |run| document.run(run).map_or_else(|| Some(document.revert_info(run)?.change), |it| it.first);
+    runs.retain(|&run| first(run).is_some_and(has_raced));
     runs
 }
 
 /// Of the runs that are in effect and the reverts that could be lifted, those that these reverts have not dealt with.
 pub fn missed_by(document: &Document, parts: &[ChangeId], work: &AuthorWork) -> BTreeSet<RunId> {
-    let (mut runs, mut lifts) = (runs_in_effect(document, work), work.planned_lifts(document));
+    let (mut runs, mut lifts) = (runs_in_effect(document, work), work.lifts(document));
     // Whatever its date says.
     let is_later = |change: ChangeId| parts.iter().any(|&part| has_seen(document, change, part));
     let named: BTreeSet<RunId> =
         parts.iter().filter_map(|it| document.revert_info(it.run)).flat_map(|it| it.runs).collect();
     let is_missed = |info: RunInfo| {
         let undos = info.reverts.iter().filter_map(|&step| document.revert_info(step)).filter(|it| !it.takes_back);
-        // The lift of another author's revert is no decision to restore the run.
-        let undos: Vec<ChangeId> =
-            undos.filter(|it| !(it.is_toggle && is_later(it.change))).map(|it| it.change).collect();
+        let undos: Vec<ChangeId> = undos.map(|it| it.change).collect();
         let has_raced = |undo: &ChangeId| !parts.iter().any(|&part| has_seen(document, part, *undo));
         // A later undo is someone's decision, which stands.
         info.first.is_some_and(|first| !is_later(first))
@@ -322,11 +316,13 @@ pub fn missed_by(document: &Document, parts: &[ChangeId], work: &AuthorWork) -> 
     };
     runs.retain(|&run| document.run(run).is_some_and(is_missed));
     let lifted: BTreeSet<RunId> = parts.iter().flat_map(|part| lifted_by(document, part.run)).collect();
-    lifts.retain(|lift| {
-        (lift.is_repeat || !lifted.contains(&lift.revert))
-            && document.revert_info(lift.revert).is_some_and(|it| !is_later(it.change))
-    });
-    runs.into_iter().chain(lifts.into_iter().map(|lift| lift.revert)).collect()
+    lifts.retain(|&step| !lifted.contains(&step) && document.revert_info(step).is_some_and(|it| !is_later(it.change)));
+    runs.into_iter().chain(lifts).collect()
+}
+
+/// The runs and steps that others have taken back already.
+fn taken_back(document: &Document, work: &AuthorWork) -> Vec<RunId> {
+    work.all(document).into_iter().filter(|&it| document.is_taken_back(it)).collect()
 }
 
 /// Reverts that were made at once on two replicas name many of the same runs.
@@ -402,7 +398,7 @@ fn last_toggle(document: &Document, revert: RunId) -> Result<(ChangeId, bool)> {
 /// A revert that was made since is another reviewer's decision, which undoing the sweep does not overrule.
 fn check_restored(document: &Document, revert: RunId) -> Result<()> {
     let own = info(document, revert)?;
-    let in_force = InForce::new(document).on_any(if own.undoes.is_none() { &own.runs } else { &[] });
+    let in_force = in_force(document, if own.undoes.is_none() { &own.runs } else { &[] });
     // One that the sweep found standing is no new decision.
     let is_new = |other: &RevertInfo| document.includes(&own.change.into(), &other.change.into()) != Ok(true);
     let Some(other) = in_force.iter().find(|other| other.whole && is_new(other)) else { return Ok(()) };
@@ -430,12 +426,11 @@ async fn unswept(handle: &Handle, work: AuthorWork) -> Result<SweptDoc> {
     let (doc, unit, runs) = (handle.doc, handle.unit, handle.read(|it| Ok(runs_in_effect(it, &work))).await?);
     let look = move |document: &mut Document| {
         let mut described = describe(doc, document, &runs_in_effect(document, &work), &work.lifts(document));
-        let relied_on = work.joined(document, None).into_iter().flat_map(|run| document.relied_on(run, None));
-        described.relies_on = BTreeSet::from_iter(relied_on).iter().map(RunId::to_string).collect();
+        described.relies_on = taken_back(document, &work).iter().map(RunId::to_string).collect();
         if described.runs.is_empty() {
             return Ok(described);
         }
-        let Preview { kept, spots, .. } = work.preview(document, &Default::default())?;
+        let Preview { kept, spots, .. } = document.preview(&Selection::Author(work.all(document)))?;
         Ok(with_marks(unit, described, Report { kept, spots, ..Report::default() }))
     };
     handle.review(&runs, look).await
@@ -446,27 +441,24 @@ fn with_marks(unit: Unit, doc: SweptDoc, Report { kept, spots, .. }: Report) -> 
     SweptDoc { kept, spots: views::spots(spots, &[], unit), ..doc }
 }
 
-/// The runs that a revert joined and that it holds alone, or that its undo has restored.
-fn left_to(document: &Document, revert: RunId) -> Vec<RunId> {
-    let joins = companions(document, revert).into_iter().filter(|&it| document.is_join(it));
-    let left = |join: RevertInfo| match join.cancelled_by.and_then(|undo| document.revert_info(undo)) {
-        Some(undo) if !undo.is_inert => undo.runs,
-        _ => join.holds,
-    };
-    joins.filter_map(|join| document.revert_info(join)).flat_map(left).collect()
+/// The runs that a revert found taken back and now holds alone, or that its undo has restored.
+fn left_to(document: &Document, own: &RevertInfo) -> Vec<RunId> {
+    let is_back = |&&run: &&RunId| !document.is_step(run) && !document.is_taken_back(run);
+    let restored = own.found.iter().filter(|_| document.is_taken_back(own.revert)).filter(is_back);
+    own.holds.iter().chain(restored).copied().collect()
 }
 
 async fn swept(handle: &Handle, revert: RunId, saved: bool) -> Result<SweptDoc> {
     let (doc, unit) = (handle.doc, handle.unit);
     let look = move |document: &mut Document| {
         let own = info(document, revert)?;
-        // Where the author had only made reverts, the sweep's change is the lifting of one.
+        let left = BTreeSet::from_iter(left_to(document, &own));
+        // Where the author had only made reverts, an earlier release's change was the undo of one.
         let (stands, mut runs, report) = match own.undoes {
             Some(_) => (own.undone_by.is_none(), Vec::new(), Report::default()),
-            None if own.runs.is_empty() => (!last_toggle(document, revert)?.1, Vec::new(), Report::default()),
+            None if own.runs.is_empty() => (!last_toggle(document, revert)?.1, Vec::new(), document.report(revert)?),
             None => (own.is_standing(), own.runs, document.report(revert)?),
         };
-        let left = BTreeSet::from_iter(left_to(document, revert));
         runs.extend(&left - &runs.iter().copied().collect());
         let swept = SweptDoc {
             state: if stands { SweptState::Reverted } else { SweptState::Restored },

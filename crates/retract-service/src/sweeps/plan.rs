@@ -107,7 +107,7 @@ impl Cut {
         };
         let is_decision = |undo: &RevertInfo| {
             let is_own_doing = undo.signature.author == author && undo.undoes.is_none_or(is_later);
-            undo.whole && !undo.takes_back && !undo.is_toggle && !is_own_doing
+            undo.whole && !undo.takes_back && !is_own_doing
         };
         let undos = document.reverts().filter(|&step| document.undone_by_undo(step).is_some() && is_later(step));
         let runs = undos.filter_map(|undo| document.revert_info(undo)).filter(is_decision).flat_map(|undo| undo.runs);

@@ -58,7 +58,7 @@ fn a_resume_lifts_the_reverts_and_undos_that_the_author_made_across_a_cut() {
                 pass(sim, 10).await;
                 let sweep = step(ada, &name, action).await;
                 pass(sim, 1).await;
-                assert_eq!((sweep.complete, sweep.docs[0].lifts.len()), (true, usize::from(!undoes_own)));
+                assert_eq!((sweep.complete, sweep.docs[0].lifts.len()), (true, 2));
                 assert_eq!(texts(ada, doc).await, [text; 3], "{undoes_own} {action}");
             }
         });

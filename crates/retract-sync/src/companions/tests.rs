@@ -1,6 +1,6 @@
 //! Requests that reach a cut-off peer first must end as if only their saved retries had been made.
 
-use retract_text::{AuthorKind, Choices, Edit, Selection, Splice, Step, Unit};
+use retract_text::{AuthorKind, Edit, Selection, Splice, Step, Unit};
 
 use super::*;
 use crate::AuthorWork;
@@ -56,26 +56,26 @@ impl Peer {
     /// `None` if it is refused or finds nothing.
     fn take(&mut self, request: Request, signature: &Signature, key: Option<Key>) -> Option<RunId> {
         let (document, edits) = (&mut self.document, self.edits);
-        let mut revert = |selection| document.revert(&selection, signature, key).map(|written| vec![written]);
+        let mut revert = |selection| document.revert(&selection, signature, key);
         let written = match request {
             Run(n) => revert(Selection::Runs(vec![edits[n].run])),
             Span(n) => revert(Selection::Span { first: edits[n], last: edits[n] }),
             Passage(n) => {
                 let (run, passages) = (edits[n].run, document.redline(edits[n].run).unwrap());
                 let ids = passages.into_iter().map(|passage| passage.id).collect();
-                document.revert(&Selection::Passages { run, ids }, signature, key).map(|written| vec![written])
+                document.revert(&Selection::Passages { run, ids }, signature, key)
             }
             Author(author) => {
                 let work = AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX, only: None };
-                if work.select(document).is_none() {
+                let Some(selection) = work.select(document) else {
                     document.set_attributes(&[], signature, key).unwrap();
                     return None;
-                }
-                work.draft(document, &Choices::default(), signature, key)
+                };
+                document.revert(&selection, signature, key)
             }
-            Undo(step) => Node::draft_undo(document, self.steps.get(step).copied()??, signature, key),
+            Undo(step) => undo_request(document, self.steps.get(step).copied()??, signature, key),
         };
-        Some(written.ok()?.last()?.id.run)
+        Some(written.ok()?.id.run)
     }
 
     fn pull(&mut self, from: &Self) {
@@ -160,15 +160,14 @@ fn a_run_that_a_retry_left_to_a_reviewer_returns_once_neither_holds_it() {
     }
 }
 
+#[test]
+fn the_take_back_of_a_reviewer_spares_a_revert_that_only_its_retry_had_seen() {
+    check(&[Cut, Saved("rae", Run(0)), Retried("sam", Run(0)), Retried("rae", Author("sam")), Heal]);
+}
+
 /// Each shows a bug that docs/known-issues.md lists.
 mod open {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "a first copy changes the text at step Some(4)")]
-    fn the_take_back_of_a_reviewer_spares_a_revert_that_only_its_retry_had_seen() {
-        check(&[Cut, Saved("rae", Run(0)), Retried("sam", Run(0)), Retried("rae", Author("sam")), Heal]);
-    }
 
     #[test]
     #[should_panic(expected = "a first copy changes the text at step Some(4)")]

@@ -113,13 +113,13 @@ impl Node {
         if let Some(evidence) = unweighed.take_if(|_| !is_last) {
             suspects.sealed = self.weigh(laptop, doc, evidence);
         }
-        for together in Vec::from_iter(changes).chunk_by(Change::goes_with) {
-            if suspects.changes.is_empty() && together.iter().all(|change| self.needs_no_seal(laptop, doc, change)) {
-                self.with(doc, |replica, cx| replica.receive(cx, together.iter().cloned()));
+        for change in changes {
+            if suspects.changes.is_empty() && self.needs_no_seal(laptop, doc, &change) {
+                self.with(doc, |replica, cx| replica.receive(cx, [change]));
             } else {
-                suspects.bytes += size(together);
-                suspects.changes.extend_from_slice(together);
-                suspects.has_new_seal |= together.iter().any(|change| suspects.sealed.contains(&change.id().head()));
+                suspects.bytes += change.bytes().len();
+                suspects.has_new_seal |= suspects.sealed.contains(&change.id().head());
+                suspects.changes.push(change);
             }
         }
         if is_last && has_evidence {
@@ -152,18 +152,18 @@ impl Node {
             }
         }
         let (mut refused, mut has_gap) = (BTreeSet::new(), false);
-        for together in changes.chunk_by(Change::goes_with) {
-            let mut lacking = parents(&together[0]);
+        for change in changes {
+            let mut lacking = parents(&change);
             // A run's opening has no parents, so it is taken even where the document's first change is not.
             lacking
                 .retain(|parent| !self.loaded(doc).is_some_and(|it| it.document.holds(&Version::from(vec![*parent]))));
             has_gap |= lacking.iter().any(|parent| !refused.contains(parent));
-            let is_believed = |it: &Change| sealed.contains(&it.id().head()) || self.needs_no_seal(laptop, doc, it);
-            if lacking.is_empty() && together.iter().all(is_believed) {
-                self.with(doc, |replica, cx| replica.receive(cx, together.iter().cloned()));
+            if lacking.is_empty() && (sealed.contains(&change.id().head()) || self.needs_no_seal(laptop, doc, &change))
+            {
+                self.with(doc, |replica, cx| replica.receive(cx, [change]));
             } else {
-                refused.extend(together.iter().map(|change| change.id().head()));
-                suspects.changes.extend_from_slice(together);
+                refused.insert(change.id().head());
+                suspects.changes.push(change);
             }
         }
         suspects.bytes = size(&suspects.changes);

@@ -9,7 +9,7 @@ use super::orphans::Orphan;
 use super::{Context, Loaded, Replica};
 use crate::companions::undo_late_revert;
 use crate::wire::{self, DocMessage, Stamp, Urgency};
-use crate::{Action, Changed, Error, PeerId};
+use crate::{Action, Changed, PeerId};
 
 /// Changes came live from their origin, which awaits an answer.
 #[derive(Clone, Copy)]
@@ -37,24 +37,6 @@ impl Replica {
         id
     }
 
-    /// Applies, logs and pushes a change that a copy of the document has made, after its companions.
-    pub fn publish_together(&mut self, cx: &mut Context, changes: &[Change]) -> Result<(), Error> {
-        let (before, mut intake) = (cx.clock.last(), Intake::default());
-        self.in_one_append(cx, |replica, cx| {
-            for change in changes {
-                if let Received::Applied(patches) = replica.document(cx.now)?.receive(change)? {
-                    cx.counters.changes_written += 1;
-                    intake.freed.extend(replica.record(cx, change, patches, Some(cx.me)));
-                }
-            }
-            Ok::<_, Error>(())
-        })?;
-        self.push(cx, changes, before);
-        self.finish_intake(cx, intake);
-        self.reconcile(cx);
-        Ok(())
-    }
-
     pub(super) fn log_and_push(&mut self, cx: &mut Context, written: Written) -> ChangeId {
         let Some(change) = written.change else { return written.id };
         cx.counters.changes_written += 1;
@@ -80,10 +62,10 @@ impl Replica {
     /// Applies changes from elsewhere, and any orphans that they free. What cannot be taken now is fetched later.
     pub fn receive(&mut self, cx: &mut Context, changes: impl IntoIterator<Item = Change>) {
         let mut intake = Intake::default();
-        for together in Vec::from_iter(changes).chunk_by(Change::goes_with) {
-            if let Err(NotTaken(Some(parent))) = self.take(cx, together, None, &mut intake) {
+        for change in changes {
+            if let Err(NotTaken(Some(parent))) = self.take(cx, &change, None, &mut intake) {
                 let mut changes = Vec::new();
-                together.iter().for_each(|change| wire::put_change(&mut changes, change.bytes()));
+                wire::put_change(&mut changes, change.bytes());
                 self.keep_orphan(cx, parent, Orphan { changes, push: None });
             }
             self.take_freed(cx, &mut intake);
@@ -121,10 +103,10 @@ impl Replica {
     fn take_salvage(&mut self, cx: &mut Context, intake: &mut Intake) {
         while let Some(changes) = self.loaded_mut().and_then(Loaded::take_due_salvage) {
             let (before, mut lacking) = (changes.len(), BTreeSet::new());
-            let stays = |together: &&[Change]| {
-                self.take(cx, together, None, intake).map_err(|NotTaken(parent)| lacking.extend(parent)).is_err()
+            let stays = |change: &Change| {
+                self.take(cx, change, None, intake).map_err(|NotTaken(parent)| lacking.extend(parent)).is_err()
             };
-            let changes: Vec<_> = changes.chunk_by(Change::goes_with).filter(stays).flatten().cloned().collect();
+            let changes: Vec<_> = changes.into_iter().filter(stays).collect();
             self.take_freed(cx, intake);
             let is_stuck = changes.len() == before;
             let loaded = self.loaded_mut().expect("only a document in memory has salvage");
@@ -170,16 +152,16 @@ impl Replica {
     /// A push is answered only when all of it is held, so the rest waits with the first change that has to.
     fn take_row(&mut self, cx: &mut Context, mut row: &[u8], push: Option<Pushed>, intake: &mut Intake) -> bool {
         while !row.is_empty() {
-            let Ok((together, rest)) = wire::take_together(row) else {
+            let Ok((change, rest)) = wire::take_change(row) else {
                 cx.counters.bad_frames += 1;
                 return false;
             };
-            if let Err(NotTaken(missing)) = self.take(cx, &together, push.map(|push| push.origin), intake) {
+            if let Err(NotTaken(missing)) = self.take(cx, &change, push.map(|push| push.origin), intake) {
                 if let Some(parent) = missing {
                     self.keep_orphan(cx, parent, Orphan { changes: row.to_vec(), push });
                 }
                 if let Some(push) = push {
-                    cx.note_lag(push.origin, together[0].id().into(), false);
+                    cx.note_lag(push.origin, change.id().into(), false);
                 }
                 return false;
             }
@@ -191,18 +173,17 @@ impl Replica {
         true
     }
 
-    /// Takes a change with its companions. Each builds on the one before it alone, so only the first can lack a parent.
     fn take(
         &mut self,
         cx: &mut Context,
-        together: &[Change],
+        change: &Change,
         from: Option<PeerId>,
         intake: &mut Intake,
     ) -> Result<(), NotTaken> {
         if !cx.is_writable() {
             return Err(NotTaken(None));
         }
-        self.in_one_append(cx, |replica, cx| together.iter().try_for_each(|it| replica.take_one(cx, it, from, intake)))
+        self.in_one_append(cx, |replica, cx| replica.take_one(cx, change, from, intake))
     }
 
     fn take_one(

@@ -15,20 +15,14 @@ impl Cluster {
     /// Waits for the selection and writes its revert, as the service does.
     pub fn revert(&mut self, name: Name, doc: DocId, target: RevertScope, wait_ms: u64) -> Result<ChangeId, Error> {
         let selected = self.ask(name, select(doc, target.clone()), wait_ms)?;
-        self.write_revert(name, doc, &target, selected)
+        self.write_revert(name, doc, selected)
     }
 
-    fn write_revert(
-        &mut self,
-        name: Name,
-        doc: DocId,
-        target: &RevertScope,
-        selected: Outcome,
-    ) -> Result<ChangeId, Error> {
+    fn write_revert(&mut self, name: Name, doc: DocId, selected: Outcome) -> Result<ChangeId, Error> {
         let Outcome::Selected(selection) = selected else { panic!("{name} answered {selected:?}") };
         let now = self.now();
         let signature = self.node(name).sign(now, &writer("reviewer"), "");
-        self.node(name).revert(now, doc, (target, &selection), &Default::default(), (&signature, None))
+        self.node(name).revert(now, doc, &selection, &Default::default(), (&signature, None))
     }
 }
 
@@ -71,7 +65,7 @@ fn a_revert_waits_for_the_rest_of_the_run() {
     cluster.heal();
     cluster.pass(2_000);
     let selected = cluster.result("ben", ticket).unwrap().unwrap();
-    cluster.write_revert("ben", doc, &RevertScope::Run(run), selected).unwrap();
+    cluster.write_revert("ben", doc, selected).unwrap();
     cluster.pass(10);
     assert_eq!(cluster.own_text("ada", doc), "Pay.");
 }

@@ -1,6 +1,6 @@
 //! What a change says of itself, for a peer that must decide whether to take it before applying it.
 
-use super::{Change, Header, OPENS, Place, Role, WireEffect, WireOp};
+use super::{Change, Header, Place, WireEffect, WireOp};
 use crate::codec::Reader;
 use crate::{Error, Head, Signature};
 
@@ -23,29 +23,6 @@ impl Signature {
 }
 
 impl Change {
-    /// The most that one request's companions may take, so that a message can carry them all.
-    pub const COMPANION_BYTES: usize = 16 << 20;
-
-    /// Only an undo can be a companion, or a revert that is a join.
-    #[inline]
-    pub fn may_be_companion(&self) -> bool {
-        let opens_step = |header: Header| matches!(header.place, Place::Opens(it) if matches!(it.role, Role::Undo(_) | Role::Revert));
-        self.bytes[0] & OPENS != 0 && Header::read(&mut Reader::new(self.bytes())).is_ok_and(opens_step)
-    }
-
-    /// Whether this is a *companion*, one of the changes that a request wrote before its last change, and `next` is what
-    /// that request wrote next. Nobody may store, send or apply the one without the other.
-    #[inline]
-    pub fn goes_with(&self, next: &Self) -> bool {
-        self.may_be_companion() && self.leads_to(next) == Some(true)
-    }
-
-    fn leads_to(&self, next: &Self) -> Option<bool> {
-        let (own, next) = (self.label().ok()?.signature?, next.label().ok()?);
-        let theirs = next.signature?;
-        Some(next.parents == [self.id.head()] && (own == theirs || own == theirs.for_companions()))
-    }
-
     pub fn label(&self) -> Result<Label<'_>, Error> {
         let (mut reader, mut parents) = (Reader::new(self.bytes()), Vec::new());
         let header = Header::read(&mut reader)?;

@@ -218,9 +218,7 @@ impl Checkout {
                 || is_overruled(revert)
         };
         let reverts = writes
-            .filter(|&(op, _, level)| {
-                level % 2 == 1 && self.standing(op) != Standing::Absent && races(op) && !agrees(op)
-            })
+            .filter(|&(op, _, level)| level % 2 == 1 && self.counts(history, op) && races(op) && !agrees(op))
             .filter(|&(op, target, level)| !(history.counts_once(choice) && is_void(op, target, level)))
             .map(|(op, ..)| op);
         keeps.chain(reverts).min_by(|a, b| history.by_age(a, b))

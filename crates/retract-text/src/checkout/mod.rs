@@ -57,8 +57,10 @@ pub(crate) struct Checkout {
     pub marks: Marks,
     /// By chain.
     standings: Vec<Standings>,
-    /// By target, the greatest that is not absent. Odd means taken back. Those past the end are zero.
+    /// By target, the greatest that [counts](Self::counts). Odd means taken back. Those past the end are zero.
     levels: Vec<u32>,
+    /// The levels of a step that is being planned, by target. Empty between calls.
+    supposed: rustc_hash::FxHashMap<u32, u32>,
     /// What the history holds beyond this version.
     cuts: Cuts,
     /// The part of that which is not even in the tree.

@@ -3,6 +3,8 @@
 //! A revert, an undo, a preview and a look at an older version are all this one step. It touches only the fragments
 //! that those operations wrote or marked.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
 use super::rearrange::{Flip, Flips};
@@ -65,26 +67,40 @@ impl Checkout {
         self.arrangement.is_some()
     }
 
-    /// Gives a target the greatest level that is not absent.
-    pub(super) fn read_level(&mut self, history: &History, target: u32, unsettled: &mut Unsettled) {
-        // The newest are nearly always the greatest, and a standing costs more to find than a level does to compare.
-        let writes = history.uses(target).levels.iter().rev();
-        let is_greater = |most: u32, &(op, level): &(Op, u32)| level > most && self.standing(op) != Standing::Absent;
-        let level = writes.fold(0, |most, write| if is_greater(most, write) { write.1 } else { most });
-        self.set_level(history, target, level, unsettled);
+    /// Whether the levels that an operation wrote count: it is not absent, and its step is not cancelled.
+    pub fn counts(&self, history: &History, write: Op) -> bool {
+        self.standing(write) != Standing::Absent
+            && history.step_target(write).is_none_or(|step| self.level(step).is_multiple_of(2))
     }
 
+    fn due_level(&self, history: &History, target: u32) -> u32 {
+        let written = history.greatest_level(target, |op| self.counts(history, op));
+        self.supposed.get(&target).map_or(written, |&supposed| supposed.max(written))
+    }
+
+    /// Gives a target the greatest level that counts.
+    pub(super) fn read_level(&mut self, history: &History, target: u32, unsettled: &mut Unsettled) {
+        self.set_level(history, target, self.due_level(history, target), unsettled);
+    }
+
+    /// If that cancels a step or lets it count again, its targets are read again. The latest go first, so each is read once.
     pub(super) fn set_level(&mut self, history: &History, target: u32, level: u32, unsettled: &mut Unsettled) {
-        if self.levels.len() <= target as usize {
-            self.levels.resize(target as usize + 1, 0);
+        let (mut next, mut stale) = (Some((target, level)), BTreeSet::new());
+        while let Some((target, level)) = next {
+            if self.levels.len() <= target as usize {
+                self.levels.resize(target as usize + 1, 0);
+            }
+            let named = &history.targets[target as usize];
+            if std::mem::replace(&mut self.levels[target as usize], level) % 2 != level % 2 {
+                self.hold(history, named, level % 2 == 1, unsettled);
+                unsettled.extend(history.uses(target).links.iter().map(|&op| op.into()));
+                let beneath = history.step_named(target).into_iter().flat_map(|step| history.targets_of(step));
+                stale.extend(beneath.map(|target| (history.targets[target as usize].run, target)));
+            }
+            // One more revert of the same level can outvote a choice.
+            unsettled.extend(history.choices(named.run).iter().map(|&op| op.into()));
+            next = stale.pop_last().map(|(_, target)| (target, self.due_level(history, target)));
         }
-        let named = &history.targets[target as usize];
-        if std::mem::replace(&mut self.levels[target as usize], level) % 2 != level % 2 {
-            self.hold(history, named, level % 2 == 1, unsettled);
-            unsettled.extend(history.uses(target).links.iter().map(|&op| op.into()));
-        }
-        // One more revert of the same level can outvote a choice.
-        unsettled.extend(history.choices(named.run).iter().map(|&op| op.into()));
     }
 
     /// Shows the text as if some targets were odd and some odd ones even, leaving aside the choices that stand or fall

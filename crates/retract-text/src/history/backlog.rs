@@ -97,8 +97,7 @@ impl Document {
         Backlog { newest_first, taken: Vec::new() }
     }
 
-    /// Takes the next changes off a backlog: about `max_bytes`, at least one, and all that [go with](Change::goes_with)
-    /// the last.
+    /// Takes the next changes off a backlog: about `max_bytes`, and at least one.
     pub fn next_changes(&self, backlog: &mut Backlog, max_bytes: usize) -> Vec<Change> {
         let (mut changes, mut bytes) = (Vec::<Change>::new(), 0);
         if backlog.taken.is_empty() {
@@ -106,9 +105,7 @@ impl Document {
         }
         let slots = backlog.taken.len();
         while let Some(range) = backlog.newest_first.last_mut() {
-            let last_of_full = changes.last().filter(|_| bytes >= max_bytes);
-            if last_of_full.is_some_and(|last| !last.may_be_companion() || bytes - max_bytes > Change::COMPANION_BYTES)
-            {
+            if bytes >= max_bytes && !changes.is_empty() {
                 break;
             }
             let lv = self.history.graph.change_of(range.start).end - 1;
@@ -117,9 +114,6 @@ impl Document {
                 _ => self.history.hash(parent),
             };
             let change = self.history.encode(lv, hash_of);
-            if last_of_full.is_some_and(|last| !last.goes_with(&change)) {
-                break;
-            }
             range.start = lv + 1;
             backlog.taken[lv as usize % slots] = Some((lv, change.id().hash));
             bytes += change.bytes().len();

@@ -7,10 +7,10 @@ pub(crate) mod graph;
 mod hashes;
 mod index;
 mod lanes;
+mod levels;
 mod naming;
 mod outlook;
 pub(crate) mod strokes;
-mod toggles;
 mod walk;
 mod way;
 
@@ -27,9 +27,9 @@ use graph::{Graph, Lvs, Segment, last_where};
 pub(crate) use hashes::Hashes;
 pub(crate) use index::TargetUses;
 pub(crate) use lanes::Lanes;
+pub(crate) use levels::Level;
 pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
-pub(crate) use toggles::Tally;
 pub(crate) use way::Way;
 
 use crate::change::{Opening, Role};
@@ -60,7 +60,6 @@ pub(crate) struct History {
     /// Runs of edits, and reverts, by the time at which they began.
     pub edit_runs: BTreeSet<(u64, RunId)>,
     pub revert_runs: BTreeSet<(u64, RunId)>,
-    toggles: toggles::Toggles,
     pub created: bool,
     /// How many characters all chains hold.
     pub chars: usize,

@@ -78,9 +78,8 @@ impl Document {
         let run = self.view().find_revert(revert).ok();
         let run = run.filter(|&run| self.history.run(run).opening.role != Role::Settle)?;
         // No target has so high a number.
-        let toggled = self.history.toggle(run).map(|toggle| (u32::MAX - toggle.step, toggle.count));
-        let joined = self.history.join(run).map(|_| (u32::MAX - run, 0));
-        Some(self.view().levels_written(run).into_iter().chain(toggled).chain(joined).collect())
+        let itself = self.view().is_undone_by_cancelling(run).then_some((u32::MAX - run, 0));
+        Some(self.view().levels_written(run).into_iter().chain(itself).collect())
     }
 
     /// The run whose write of an attribute has the highest Lamport time.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::change::Role;
 use crate::checkout::{View, overlap};
-use crate::history::{History, Tally};
+use crate::history::History;
 use crate::local::{Effect, Link, Lv, Op, Operation, Ops, Target};
 use crate::review::{chosen_edits, without};
 use crate::{Document, Key, Written};
@@ -94,13 +94,14 @@ impl View<'_> {
     pub(crate) fn is_left_to_others(self, revert: Op, target: u32, level: u32) -> bool {
         let (history, named) = (self.history, &self.history.targets[target as usize]);
         let left_it = |copy: Op| {
-            let seen = Vec::from_iter(history.reverts_in(named).filter(|&(op, _)| history.builds_on(copy, op)));
+            let mut seen = Vec::from_iter(history.reverts_in(named).filter(|&(op, _)| history.builds_on(copy, op)));
+            // What the copy found, it left.
+            seen.retain(|&(op, _)| op.chain != copy.chain || op.seq == 0);
             let is_holder = |&&(op, holder): &&(Op, u32)| {
-                let step = history.chain(op.chain).run;
                 history.are_concurrent(op, revert)
                     && !history.other_copies(op).any(|it| history.builds_on(revert, it))
                     && (self.level(holder) % 2 == 1 || self.level(target) > level)
-                    && !Tally::of(history, [step]).is_cancelled(step)
+                    && self.counts(history, op)
             };
             let mut holders = seen.iter().filter(is_holder).map(|&(_, holder)| holder).peekable();
             history.is_of_reviewer(copy)

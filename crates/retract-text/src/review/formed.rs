@@ -217,7 +217,7 @@ impl<'a> Trial<'a> {
         ops.dedup();
         ops.truncate(MOST_NEWS);
         let targets = runs.iter().flat_map(|[first, _]| &history.run_of(first.chain).targets);
-        let decisions = targets.flat_map(|&target| &history.uses(target).levels).map(|&(op, _)| op);
+        let decisions = targets.flat_map(|&target| history.deciders_of(target));
         runs.iter().flatten().copied().chain(ops).chain(decisions).collect()
     }
 

@@ -247,8 +247,7 @@ impl<'a> Lens<'a> {
         if !matches!(self.when, When::Before(_) | When::After(_)) {
             return view.level(target) % 2 == 1;
         }
-        let writes = view.history.uses(target).levels.iter().rev();
-        writes.fold(0, |most, &(op, level)| if level > most && self.has(op) { level } else { most }) % 2 == 1
+        view.history.level_among(target, |op| self.has(op)) % 2 == 1
     }
 
     /// As [`crate::checkout::Checkout::standing`] would give it.

@@ -15,7 +15,7 @@ const BAD: Error = Error::BadSelection("that is not the name of a passage");
 impl History {
     /// Names the longest rows in which each edit follows the one before, since replicas cut a forked run into different
     /// chains. Each row has its last edit's tag, so a name starts with what tells it from others.
-    pub(super) fn passage_id(&self, edits: &[Ops]) -> String {
+    pub(crate) fn passage_id(&self, edits: &[Ops]) -> String {
         let before = |ops: &Ops| self.prev(Op { chain: ops.chain, seq: ops.start });
         let followed: FxHashSet<Op> = edits.iter().filter_map(before).collect();
         let holder = |op: Op| {

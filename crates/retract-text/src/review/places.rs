@@ -220,11 +220,9 @@ impl<'v> View<'v> {
         })
     }
 
-    /// The reverts whose marks are in the report of one. Choosing anew has the marks of those that it adds to, and so has a join.
+    /// The reverts whose marks are in the report of one. Choosing anew has the marks of those that it adds to, and a
+    /// take-back has those of the steps that it cancels.
     pub(super) fn reported_by(self, revert: RunIx) -> Vec<RunIx> {
-        if let Some(join) = self.history.join(revert) {
-            return self.standing_reverts().filter(|it| join.steps.contains(it)).collect();
-        }
         let (history, mut is_anew, mut targets) = (self.history, false, FxHashSet::default());
         let chain = history.chain(history.opening(revert).chain);
         chain.each_effect(chain.numbers::<true>(), |_, effect| match effect {
@@ -233,7 +231,10 @@ impl<'v> View<'v> {
             _ => {}
         });
         let is_added_to = |&it: &RunIx| self.selected_levels(it).iter().any(|(target, _)| targets.contains(target));
-        if is_anew { self.standing_reverts().filter(is_added_to).collect() } else { vec![revert] }
+        if is_anew {
+            return self.standing_reverts().filter(is_added_to).collect();
+        }
+        [revert].into_iter().chain(self.steps_lifted(revert)).collect()
     }
 
     /// All that standing reverts found.

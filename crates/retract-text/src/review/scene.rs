@@ -371,10 +371,9 @@ impl<'v> Scene<'v> {
                 let closes = matches!(history.effects(last), [Effect::Close { .. }]);
                 history.prev(last).filter(|_| closes).unwrap_or(last)
             };
-            let uses = history.run(run).targets.iter().chain(history.withdrawals(run)).map(|&it| history.uses(it));
-            let decisions = uses.flat_map(|uses| {
-                let links = uses.links.iter().flat_map(|&op| history.releasing(op).chain([op]));
-                uses.levels.iter().map(|&(op, _)| op).chain(links)
+            let decisions = history.run(run).targets.iter().chain(history.withdrawals(run)).flat_map(|&target| {
+                let links = history.uses(target).links.iter().flat_map(|&op| history.releasing(op).chain([op]));
+                history.deciders_of(target).chain(links)
             });
             let mut ops = history.run(run).chains.iter().map(last_edit).chain(decisions);
             let was_seen = |op: Op| self.began.iter().chain(&self.branches).all(|&first| self.past.saw(first, op));

@@ -77,6 +77,10 @@ impl View<'_> {
             }
             _ => {}
         });
+        let steps = Vec::from_iter(targets.iter().filter_map(|&target| history.step_named(target)));
+        targets.extend(steps.into_iter().flat_map(|step| history.targets_beneath(step)));
+        targets.sort_unstable();
+        targets.dedup();
         targets.into_iter().map(|target| history.targets[target as usize].clone()).collect()
     }
 }

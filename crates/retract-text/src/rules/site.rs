@@ -377,10 +377,7 @@ impl<'a> Site<'a> {
             let edits = &history.targets[**target as usize].edits;
             edits.is_empty() || edits.iter().any(|ops| ops.overlap(op.into()) > 0)
         };
-        let level = |&target: &u32| {
-            let writes = history.uses(target).levels.iter().filter(|&&(by, _)| is_earlier(by));
-            (writes.map(|&(_, level)| level).max().unwrap_or(0) % 2, view.level(target) % 2)
-        };
+        let level = |&target: &u32| (history.level_among(target, is_earlier) % 2, view.level(target) % 2);
         let levels = history.run_of(op.chain).targets.iter().filter(holds).map(level);
         let (then, now) = levels.fold((0, 0), |all, one| (all.0 | one.0, all.1 | one.1));
         // Which of the claims that do not act are still listed differs between replicas.

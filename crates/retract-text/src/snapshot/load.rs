@@ -266,9 +266,6 @@ fn index(history: &mut History, fragments: Vec<Fragment>) -> Result<Checkout, Er
             is_read_again |= matches!(effect, Effect::Target(..) | Effect::Slot(..));
         }
         history.index_fork(own);
-        if history.chain(own).first_seq == 0 {
-            history.index_toggle(history.chain(own).run);
-        }
         present.add_chain(history, own).ok_or(DAMAGED)?;
         if !is_read_again {
             history.chains[own as usize].rest();

@@ -267,6 +267,9 @@ fn deed(revert: &api::Revert) -> String {
         (Some(undone), Some(_), _) => format!("undid the settlement {}", short(undone)),
         (Some(undone), None, _) => format!("undid {}", short(undone)),
         (None, Some(action), _) => format!("settled a place: {}", marks::settled_how(action)),
+        (None, None, runs) if !revert.lifts.is_empty() => {
+            format!("took back {} and {}", count(runs.len(), "run"), count(revert.lifts.len(), "revert"))
+        }
         (None, None, [run]) => format!("took back {}run {}", if revert.whole { "" } else { "part of " }, short(run)),
         (None, None, runs) => format!("took back {}", count(runs.len(), "run")),
     };

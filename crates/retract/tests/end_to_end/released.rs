@@ -81,6 +81,23 @@ struct Stored {
     undos: Vec<Undo>,
 }
 
+impl Stored {
+    /// Release ff5ea87e took back an author with an undo for each of their steps. One that wrote no level no longer counts,
+    /// and is not listed. So the step that it names stands again, beside the revert that held the run anyway.
+    fn drop_blank_lifts(&mut self) {
+        let reverts = self.reverts.as_array_mut().unwrap();
+        let all = reverts.clone();
+        let is_companion = |it: &Value| all.iter().any(|other| other != it && other["time_ms"] == it["time_ms"]);
+        let is_blank = |it: &mut Value| it["redundant"] == true && !it["undoes"].is_null() && is_companion(it);
+        for lift in Vec::from_iter(reverts.extract_if(.., is_blank)) {
+            let step = reverts.iter_mut().find(|it| it["revert"] == lift["undoes"]).unwrap();
+            step["undone_by"].take();
+            let run = self.runs.as_array_mut().unwrap().iter_mut().find(|it| it["run"] == step["runs"][0]).unwrap();
+            run["reverted_by"].as_array_mut().unwrap().insert(0, json!({"revert": step["revert"]}));
+        }
+    }
+}
+
 #[derive(Deserialize)]
 struct Keyed {
     path: String,
@@ -109,7 +126,9 @@ async fn unpacked(release: &str) -> (Cluster, Record) {
     let cluster = Cluster::plan(3, &[]).await;
     let archive = format!("{ARCHIVES}/{release}.tar.gz");
     succeed(Command::new("tar").args(["-xzf", &archive, "--no-same-owner", "-C"]).arg(cluster.dir.path()));
-    let record = serde_json::from_slice(&std::fs::read(cluster.dir.path().join("record.json")).unwrap()).unwrap();
+    let mut record: Record =
+        serde_json::from_slice(&std::fs::read(cluster.dir.path().join("record.json")).unwrap()).unwrap();
+    record.docs.iter_mut().for_each(Stored::drop_blank_lifts);
     (cluster, record)
 }
 

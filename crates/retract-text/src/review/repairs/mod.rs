@@ -24,7 +24,7 @@ use super::choices::Decision;
 use super::lens::{Past, holds};
 use super::meter::affords;
 use crate::checkout::{Checkout, Form, MarkKind, OpSet, Standing, View, Watch};
-use crate::history::History;
+use crate::history::{History, Level};
 use crate::local::{Aside, Effect, Link, Op, Operation, Origins, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
 use crate::{Document, Patches};
@@ -75,19 +75,13 @@ impl Document {
         holds.into_iter().chain(repairs).map(|repair| repair.intern(&mut self.history)).collect()
     }
 
-    /// The repairs of an undo, which writes some levels.
-    pub(crate) fn repairs_at(
-        &mut self,
-        undone: Op,
-        levels: &[(u32, u32)],
-        held: &[Target],
-        lifted: &[Target],
-    ) -> Vec<Operation<'static>> {
+    /// The repairs for writing some levels, by which a step is undone or cancelled.
+    pub(crate) fn repairs_at(&mut self, undone: Op, levels: &[Level]) -> Vec<Operation<'static>> {
         let (history, present) = (&self.history, &mut self.present);
-        let raised: Vec<_> = levels.iter().map(|&(target, level)| (target, level.max(present.level(target)))).collect();
-        let before: Vec<_> = levels.iter().map(|&(target, _)| (target, present.level(target))).collect();
+        let named = |targets: Vec<u32>| Vec::from_iter(targets.iter().map(|&it| history.targets[it as usize].clone()));
+        let [held, lifted] = &present.turned_by(history, levels).map(named);
         let suppose = |present: &mut Checkout, begins: bool, watch: &mut Watch| {
-            present.suppose_levels(history, if begins { &raised } else { &before }, watch);
+            present.suppose_levels(history, if begins { levels } else { &[] }, watch);
         };
         let turn = Turn { held, lifted, undone: Some(undone) };
         let repairs = present.repairs_after(history, turn, Decided::default(), suppose);

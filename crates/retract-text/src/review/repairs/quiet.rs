@@ -36,7 +36,7 @@ impl<'a> Calm<'a> {
 
     fn stirred_at(&self, run: RunIx) -> u32 {
         let history = self.view.history;
-        let levels = |target: &u32| history.uses(*target).levels.iter().map(|&(op, _)| op);
+        let levels = |target: &u32| history.deciders_of(*target);
         let reviews = |run: RunIx| history.run(run).targets.iter().flat_map(levels);
         *self.stirred.borrow_mut().entry(run).or_insert_with(|| {
             let withdrawals = history.withdrawals(run).iter();

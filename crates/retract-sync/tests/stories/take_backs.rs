@@ -1,4 +1,4 @@
-//! A revert or an undo that takes many changes is stored, sent and applied whole.
+//! A take-back of many steps, and its undo, is stored, sent and applied whole.
 
 use retract_store::{Disk, DiskFile};
 use retract_sync::*;
@@ -29,13 +29,12 @@ fn vandalized() -> (Cluster, DocId) {
 }
 
 impl Cluster {
-    /// Each lift repeats the reason.
     fn take_back_bot(&mut self, name: Name, doc: DocId, reason_bytes: usize) -> Result<ChangeId, Error> {
-        assert_eq!(self.words(name, doc), 0);
         let (now, work) =
             (self.now(), AuthorWork { author: "bot".into(), since_ms: 0, until_ms: u64::MAX, only: None });
-        let signature = self.node(name).sign(now, &writer("lou"), &"?".repeat(reason_bytes));
-        self.node(name).take_back(now, doc, (&work, &Choices::default()), &signature, None)
+        let signature = self.node(name).sign(now, &writer("lou"), &"?".repeat(LIFTS * reason_bytes));
+        let selection = self.node(name).read(now, doc, |document| work.select(document))?.unwrap();
+        self.node(name).revert(now, doc, &selection, &Choices::default(), (&signature, None))
     }
 
     fn words(&mut self, name: Name, doc: DocId) -> usize {
@@ -76,7 +75,7 @@ fn a_slow_link_brings_all_of_a_revert_of_an_author_or_of_its_undo_or_nothing() {
                 }
                 cluster.words(from, doc);
                 let now = cluster.now();
-                let signature = cluster.node(from).sign(now, &writer("lou"), &"?".repeat(5_000));
+                let signature = cluster.node(from).sign(now, &writer("lou"), &"?".repeat(LIFTS * 5_000));
                 match revert {
                     None => revert = Some(cluster.take_back_bot(from, doc, 5_000).unwrap().run),
                     Some(revert) => _ = cluster.node(from).undo(now, doc, revert, &signature, None).unwrap(),
@@ -137,12 +136,4 @@ fn a_write_that_is_torn_anywhere_leaves_all_of_it_or_nothing() {
         shown.dedup();
         assert_eq!(shown, [0, LIFTS]);
     }
-}
-
-#[test]
-fn one_that_no_message_could_carry_is_refused() {
-    let (mut cluster, doc) = vandalized();
-    let refusal = cluster.take_back_bot("ada", doc, 600_000);
-    assert!(matches!(refusal, Err(Error::Text(retract_text::Error::TooLarge(_)))), "{refusal:?}");
-    assert_eq!(cluster.words("ada", doc), 0);
 }

@@ -1,0 +1,157 @@
+//! Undos. One reverses the levels that its step turned, and cancels the step if that also holds what it found.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::change::Role;
+use crate::checkout::View;
+use crate::history::Level;
+use crate::local::{Effect, Op, Operation, RunIx, Target};
+use crate::review::meter::affords;
+use crate::{Document, Error, Key, RunId, Signature, Written};
+
+impl Document {
+    /// Undoes a revert, a settlement or an undo.
+    pub fn undo(&mut self, revert: RunId, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
+        self.undo_with(revert, &[], signature, key)
+    }
+
+    /// The same, and in the same change `others`, which its request became too.
+    pub fn undo_with(
+        &mut self,
+        revert: RunId,
+        others: &[RunId],
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<Written, Error> {
+        self.once(key, |document| {
+            let levels = document.levels_undoing(revert, others)?;
+            document.write_undo(revert, &levels, signature, key)
+        })
+    }
+
+    /// An undo that only cancels its step, and so lifts no equal revert. It is as if the step had never been made.
+    pub fn cancel(&mut self, step: RunId, signature: &Signature) -> Result<Written, Error> {
+        let target = self.history.intern(Target::whole(self.view().find_revert(step)?));
+        self.write_undo(step, &[(target, self.history.next_level(target, true))], signature, None)
+    }
+
+    fn write_undo(
+        &mut self,
+        revert: RunId,
+        levels: &[Level],
+        by: &Signature,
+        key: Option<Key>,
+    ) -> Result<Written, Error> {
+        let repairs = self.repairs_undoing(revert, levels)?;
+        let operations = Vec::from_iter([Operation::raising(levels)].into_iter().chain(repairs));
+        self.open(Role::Undo(revert), by, &operations, key)
+    }
+
+    /// As [`Self::try_planning`], for an undo.
+    pub fn try_undoing(&mut self, revert: RunId, others: &[RunId]) -> Result<(), Error> {
+        let levels = self.levels_undoing(revert, others)?;
+        if self.affords_supposing(levels.iter().map(|&(target, _)| target)) {
+            self.repairs_undoing(revert, &levels)?;
+        }
+        Ok(())
+    }
+
+    /// Counts the steps of supposing that some targets stood otherwise, which cannot be given up halfway.
+    pub(crate) fn affords_supposing(&self, targets: impl Iterator<Item = u32>) -> bool {
+        const TARGET_STEPS: usize = 400;
+        const OPERATION_STEPS: usize = 20;
+        let history = &self.history;
+        let beneath = |target| history.step_named(target).into_iter().flat_map(|step| history.targets_beneath(step));
+        targets.flat_map(|target| beneath(target).chain([target])).all(|target| {
+            let all = history.target_ops(&history.targets[target as usize]);
+            affords(TARGET_STEPS + OPERATION_STEPS * all.iter().map(|ops| ops.len() as usize).sum::<usize>())
+        })
+    }
+
+    /// An undo with no repairs, for a copy on which only what it lifts matters.
+    pub fn undo_on_trial(&mut self, revert: RunId, signature: &Signature) -> Result<Written, Error> {
+        let levels = self.levels_undoing(revert, &[])?;
+        self.open(Role::Undo(revert), signature, &[Operation::raising(&levels)], None)
+    }
+
+    /// Those for `revert` come first, in its own order.
+    fn levels_undoing(&mut self, revert: RunId, others: &[RunId]) -> Result<Vec<Level>, Error> {
+        let (mut all, mut places) = (Vec::<Level>::new(), FxHashMap::default());
+        let request = FxHashSet::from_iter([revert].iter().chain(others).copied());
+        for &step in [revert].iter().chain(others) {
+            let (view, step) = (self.view(), self.view().find_revert(step)?);
+            let mut levels = view.levels_with_twins(step);
+            levels.extend(view.levels_written(step).into_iter().filter(|it| view.history.targets[it.0 as usize].own));
+            if view.is_undone_by_cancelling(step) {
+                levels.push((self.history.intern(Target::whole(step)), 0));
+            }
+            for (target, level) in levels {
+                let (level, place) = (self.view().reversal(&request, step, (target, level)), all.len());
+                match all.get_mut(*places.entry(target).or_insert(place)) {
+                    Some((_, written)) => *written = level.max(*written),
+                    None => all.push((target, level)),
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    fn repairs_undoing(&mut self, revert: RunId, levels: &[Level]) -> Result<Vec<Operation<'static>>, Error> {
+        let step = self.view().find_revert(revert)?;
+        let needs_none = self.view().leads_back(step, levels);
+        Ok(if needs_none { Vec::new() } else { self.repairs_at(self.history.opening(step), levels) })
+    }
+}
+
+impl Operation<'_> {
+    pub(crate) fn raising(levels: &[Level]) -> Self {
+        Self::with(levels.iter().map(|&(target, level)| Effect::Level { target, level }))
+    }
+}
+
+impl View<'_> {
+    /// Whether a step does more than turn levels. It has no right to lift what it found taken back, and only lets go.
+    pub(crate) fn is_undone_by_cancelling(&self, step: RunIx) -> bool {
+        let history = self.history;
+        history.run(step).opening.role == Role::Settle
+            || !history.levels_found(step).is_empty()
+            || self.levels_written(step).len() < history.levels_turned(step).len()
+    }
+
+    /// What the undo of a step writes for one of its levels. A second undo of its `request` writes what the first wrote.
+    fn reversal(&self, request: &FxHashSet<RunId>, step: RunIx, (target, own): Level) -> u32 {
+        let (history, counts) = (self.history, |op: Op| self.counts(self.history, op));
+        let is_undo = |op: Op| matches!(history.run_of(op.chain).opening.role, Role::Undo(it) if request.contains(&it));
+        let first = history.greatest_level(target, |op| is_undo(op) && counts(op));
+        // A take-back that has cancelled the step, and been undone, has not undone it.
+        let is_reversed = history.targets[target as usize].run != step
+            && (history.uses(target).levels.iter())
+                .any(|&(op, level)| level > own && level % 2 != own % 2 && counts(op));
+        match first {
+            0 if is_reversed => own + 1,
+            0 => history.next_level(target, own.is_multiple_of(2)),
+            first => first,
+        }
+    }
+
+    /// Whether writing some levels gives the very state that there was before a revert.
+    fn leads_back(&self, revert: RunIx, levels: &[Level]) -> bool {
+        let (history, since) = (self.history, self.history.lv(self.history.opening(revert)));
+        let is_later_work =
+            |run: RunIx| history.run(run).opening.role.edits_text() && history.lv(history.opening(run)) >= since;
+        if (revert..history.runs.len() as RunIx).any(is_later_work) {
+            return false;
+        }
+        let runs = history.revert_runs.iter().filter_map(|&(_, run)| history.find_run(run).ok());
+        let later = runs.map(|run| history.opening(run)).filter(|&opening| history.lv(opening) >= since);
+        let written = FxHashMap::from_iter(levels.iter().copied());
+        let is_as_before = |target: u32| {
+            let then = history.level_among(target, |op| history.lv(op) < since);
+            then % 2 == self.level(target).max(written.get(&target).map_or(0, |it| *it)) % 2
+        };
+        // A settlement is undone by a level on its own run.
+        let is_older = |target: &u32| history.lv(history.opening(history.targets[*target as usize].run)) < since;
+        since + later.map(|opening| history.chain(opening.chain).next_seq).sum::<u32>() == history.graph.len
+            && (0..history.targets.len() as u32).filter(is_older).all(is_as_before)
+    }
+}
