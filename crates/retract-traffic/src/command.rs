@@ -2,17 +2,17 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::thread;
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
+use rayon::prelude::*;
 
 use crate::{FaultKind, Ingredient, NewEngine, Story, Tally, Vocabulary, tell, trial, try_seed};
 
-/// Stories are counted in batches, so that a total does not depend on the number of threads.
+/// With `--reverts`, stories are counted in batches, so that a total does not depend on the number of threads.
 const BATCH: u64 = 240;
 /// How many failures of a kind are shrunk for each that is shown.
-const SHRUNK_PER_CASE: usize = 4;
+const SHRUNK_PER_CASE: usize = 2;
 
 /// Judges the reverts of an engine.
 #[derive(Parser)]
@@ -36,7 +36,7 @@ pub struct Count {
     /// The first story's seed. The others count up from it.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Only these ingredients, or with no value none of them. The default is all but choices, settling and reviewers.
+    /// Only these ingredients, or with no value none of them. The default is all.
     #[arg(long, num_args = 0.., value_delimiter = ',')]
     with: Option<Vec<Ingredient>>,
     /// Prints this many failures of each kind, shrunk, the shortest first.
@@ -79,38 +79,30 @@ fn count(engine: NewEngine, options: &Count) -> Result<bool> {
         [] => Vocabulary::built_in(),
         all => Vocabulary::of(&all.join("\n")).context("these files have too few different words")?,
     };
-    let ingredients = options.with.as_deref().unwrap_or(&Ingredient::OF_STORIES);
+    let ingredients = options.with.as_deref().unwrap_or(Ingredient::all());
     // A panic is a fault like any other, and `play` shows where it was.
     std::panic::set_hook(Box::new(|_| {}));
 
-    let (mut tally, threads) = (Tally::default(), usize::from(options.threads));
+    rayon::ThreadPoolBuilder::new().num_threads(options.threads.into()).build_global()?;
+
+    let mut tally = Tally::default();
     while options.stories.map_or(tally.counts.tangled < options.reverts, |stories| (tally.stories as u64) < stories) {
         let done = tally.stories as u64;
-        let batch = done..options.stories.unwrap_or(u64::MAX).min(done + BATCH);
-        let seeds = |first| batch.clone().skip(first).step_by(threads).map(|story| options.seed.wrapping_add(story));
-        tally = in_parallel(threads, |first| Tally::of(engine, vocabulary, ingredients, seeds(first)))
-            .into_iter()
-            .fold(tally, Tally::merge);
+        let seeds = (done..options.stories.unwrap_or(done + BATCH)).map(|story| options.seed.wrapping_add(story));
+        tally = tally.merge(Tally::of(engine, vocabulary, ingredients, seeds));
     }
-    for (_, seeds) in tally.faults.iter().filter(|(kind, _)| options.kind.is_empty() || options.kind.contains(kind)) {
-        let shrink = |&seed: &u64| {
-            Some(format!("# seed {seed}\n{}", try_seed(engine, vocabulary, ingredients, seed).1?.shrunk(engine)))
-        };
-        let seeds = || seeds.iter().take(options.cases * SHRUNK_PER_CASE);
-        let mut cases =
-            in_parallel(threads, |first| seeds().skip(first).step_by(threads).filter_map(shrink).collect::<Vec<_>>())
-                .concat();
+    let shown = tally.faults.iter().filter(|(kind, _)| options.kind.is_empty() || options.kind.contains(kind));
+    let shrink = |&seed: &u64| {
+        Some(format!("# seed {seed}\n{}", try_seed(engine, vocabulary, ingredients, seed).1?.shrunk(engine)))
+    };
+    let shortest = |(_, seeds): (_, &Vec<u64>)| {
+        let mut cases: Vec<_> = seeds.par_iter().take(options.cases * SHRUNK_PER_CASE).filter_map(shrink).collect();
         cases.sort_by_key(String::len);
-        cases.iter().take(options.cases).for_each(|case| println!("{case}"));
-    }
+        cases.truncate(options.cases);
+        cases
+    };
+    let cases: Vec<_> = shown.collect::<Vec<_>>().into_par_iter().flat_map(shortest).collect();
+    cases.iter().for_each(|case| println!("{case}"));
     print!("{tally}");
     Ok(tally.faults.is_empty())
-}
-
-fn in_parallel<T: Send>(threads: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
-    let work = &work;
-    thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads).map(|index| scope.spawn(move || work(index))).collect();
-        workers.into_iter().map(|worker| worker.join().expect("the judge does not panic")).collect()
-    })
 }

@@ -33,6 +33,10 @@ pub trait Engine {
     fn passages(&self, peer: Peer, run: ChangeNo) -> Result<Vec<Passage>, Refusal>;
     /// The `kept` of a revert's or an undo's report, as it reads now.
     fn kept(&self, peer: Peer, review: ChangeNo) -> Result<Vec<Kept>, Refusal>;
+    /// The unsettled entries of all reports, as `places` lists them. `None` for an engine that has only reports.
+    fn places(&self, _peer: Peer) -> Option<Vec<Kept>> {
+        None
+    }
     /// The stretches that are marked `merged`.
     fn merged(&self, peer: Peer) -> Vec<Range<usize>>;
     /// The whole text that a revert would leave, or `None` if none of its passages is contested.
@@ -61,6 +65,12 @@ pub enum Request {
         redo: bool,
     },
     Revert(Revert),
+    /// A reviewer takes back a run's changes from `first` to `last`.
+    RevertEdits {
+        run: ChangeNo,
+        first: ChangeNo,
+        last: ChangeNo,
+    },
     /// Undoes a revert, an undo or a settlement.
     Undo(ChangeNo),
     Settle(Settlement),

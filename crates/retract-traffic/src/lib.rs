@@ -14,7 +14,6 @@ mod pen;
 mod player;
 #[cfg(feature = "product")]
 mod product;
-mod sidelines;
 mod story;
 mod tally;
 #[cfg(feature = "product")]
@@ -25,7 +24,7 @@ mod words;
 pub use command::{Command, run};
 pub use engine::{Engine, NewEngine};
 pub use generate::Ingredient;
-pub use judge::{Fault, FaultKind};
+pub use judge::{Duties, Fault, FaultKind};
 pub use pen::{Move, Pen, Vocabulary, Way};
 #[cfg(feature = "product")]
 pub use product::{Product, signature};

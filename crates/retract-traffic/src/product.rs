@@ -68,6 +68,9 @@ impl Product {
                 let (selection, choices) = self.selection(revert);
                 replica.revert_with(&selection, &choices, &reviewer(), None)
             }
+            Request::RevertEdits { first, last, .. } => {
+                replica.revert(&Selection::Span { first: id(first), last: id(last) }, &reviewer(), None)
+            }
             Request::Undo(review) => replica.undo(id(review).run, &reviewer(), None),
             Request::Settle(Settlement { place, action, .. }) => {
                 let (action, _) = ACTIONS.into_iter().find(|(_, each)| each == action).expect("each has its match");
@@ -118,12 +121,11 @@ impl Engine for Product {
     }
 
     fn kept(&self, peer: Peer, review: ChangeNo) -> Result<Vec<Kept>, Refusal> {
-        let entry = |kept: text::Kept| {
-            let (at, shows) = (kept.at.chars as usize, matches!(kept.kind, KeptKind::NotRemoved | KeptKind::Stranded));
-            Kept { range: at..at + if shows { kept.text.chars().count() } else { 0 }, text: kept.text }
-        };
-        let report = self.replicas[peer].report(self.made[review].id.run).map_err(refused)?;
-        Ok(report.kept.into_iter().map(entry).collect())
+        Ok(entries(self.replicas[peer].report(self.made[review].id.run).map_err(refused)?))
+    }
+
+    fn places(&self, peer: Peer) -> Option<Vec<Kept>> {
+        Some(entries(self.replicas[peer].places()))
     }
 
     fn merged(&self, peer: Peer) -> Vec<Range<usize>> {
@@ -154,6 +156,14 @@ impl Engine for Product {
         }
         all
     }
+}
+
+fn entries(report: text::Report) -> Vec<Kept> {
+    let entry = |kept: text::Kept| {
+        let (at, shows) = (kept.at.chars as usize, matches!(kept.kind, KeptKind::NotRemoved | KeptKind::Stranded));
+        Kept { range: at..at + if shows { kept.text.chars().count() } else { 0 }, text: kept.text }
+    };
+    report.kept.into_iter().map(entry).collect()
 }
 
 fn write_edit(replica: &mut Document, run: text::RunId, edit: &Edit) -> Result<Written, text::Error> {

@@ -75,6 +75,10 @@ impl Engine for Model {
                     Choice::Original => model::Choice::Original,
                 }))
             }
+            Request::RevertEdits { run, first, last } => {
+                let span = Target::Ops(history.ops_between(*run as RunId, *first, *last));
+                self.reviews.push(history.revert(base, span, |_| model::Choice::Exact));
+            }
             Request::Undo(review) => {
                 let undo = history.undo(base, *review);
                 self.reviews.extend(self.reviews.contains(review).then_some(undo));
