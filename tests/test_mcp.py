@@ -471,3 +471,21 @@ async def test_a_title_is_looked_for_on_every_page(cluster: Cluster) -> None:
         assert (await agent.call("read", doc="Lease"))["text"] == "Pay."
         rosa.create("Lease", "Pay now.")
         assert (await agent.refused("read", doc="Lease"))["error"] == "ambiguous"
+
+
+async def test_a_blank_optional_argument_counts_as_left_out(cluster: Cluster) -> None:
+    async with agent_on(cluster, "http", "1. Term. One year.\n\n2. Fees. Pay in 30 days.\n") as agent:
+        schemas = {tool.name: tool.input_schema for tool in (await agent.client.list_tools()).tools}
+
+        async def with_blanks(tool: str, **arguments: Any) -> Any:
+            properties = schemas[tool]["properties"].items()
+            kinds = {name: json.dumps(each) for name, each in properties if name not in schemas[tool]["required"]}
+            blanks = {name: 0 if "integer" in kind else "" for name, kind in kinds.items()}
+            return await agent.call(tool, **{**blanks, **arguments})
+
+        run = (await with_blanks("start_run", label="Shorten"))["run"]
+        for find, replace in [("One year", "Two years"), ("30", "60"), (" Pay in", "")]:
+            await with_blanks("edit", run=run, edits=[{"find": find, "replace": replace, "clause": ""}])
+        assert (await agent.call("read"))["text"] == "1. Term. Two years.\n\n2. Fees. 60 days.\n"
+        for tool in ("outline", "read", "list_runs", "list_places"):
+            assert await with_blanks(tool) == await agent.call(tool)

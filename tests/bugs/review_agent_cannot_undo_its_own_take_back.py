@@ -13,7 +13,7 @@ def is_right(checker):
         runs.append(ok(P, BOT, doc + "/runs", {"label": old})["run"])
         ok(P, BOT, doc + "/edits", {"run": runs[-1], "edits": [{"find": old, "replace": word}]})
         ok(P, BOT, f"{doc}/runs/{runs[-1]}/close", {})
-    ok(P, token("checker", checker), doc + "/reverts", {"run": runs[0]})
+    ok(P, token("checker", checker, *["--reviewer"] * (checker == "agent")), doc + "/reverts", {"run": runs[0]})
     revert = ok(P, BOT, doc + "/reverts", {"author": "drafter"})["revert"]
     status, reply = call(P, BOT, f"{doc}/reverts/{revert}/undo", {})
     print(checker, status, reply.get("error"), ok(P, BEN, doc)["text"])

@@ -8,7 +8,7 @@ ADA = token("ada")
 doc, _ = new(P[0], ADA, "Pay within 30 days.")
 run = ok(P[0], ADA, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})["run"]
 for agent in "bot", "bot2":
-    ok(P[0], token(agent, "agent"), doc + "/reverts", {"run": run})
+    ok(P[0], token(agent, "agent", "--reviewer"), doc + "/reverts", {"run": run})
 settle(P)
 cut(P[:2], P[2:])
 sweeps = [

@@ -3,7 +3,12 @@
 from _peers import new, ok, token, up, verdict
 
 P = up()[0]
-ADA, BOB, BOT, BOT2 = token("ada"), token("bob"), token("bot", "agent"), token("bot2", "agent")
+ADA, BOB, BOT, BOT2 = (
+    token("ada"),
+    token("bob"),
+    token("bot", "agent", "--reviewer"),
+    token("bot2", "agent", "--reviewer"),
+)
 doc, _ = new(P, ADA, "Pay within 30 days.")
 run = ok(P, ADA, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})["run"]
 step = ok(P, BOT, doc + "/reverts", {"run": run})["revert"]

@@ -11,7 +11,7 @@ def places(checker):
     run = ok(P, BOT, doc + "/runs", {"label": "x"})["run"]
     ok(P, BOT, doc + "/edits", {"run": run, "edits": [{"find": "the invoice date", "replace": "first demand"}]})
     ok(P, BOT, f"{doc}/runs/{run}/close", {})
-    ok(P, token("checker", checker), doc + "/reverts", {"run": run})
+    ok(P, token("checker", checker, *["--reviewer"] * (checker == "agent")), doc + "/reverts", {"run": run})
     ok(P, LEE, doc + "/edits", {"edits": [{"find": "invoice", "replace": "delivery"}]})
     ok(P, BEN, doc + "/reverts", {"author": "drafter"})
     found = [(it["kind"], it["text"]) for it in ok(P, BEN, doc + "/places")["places"]]

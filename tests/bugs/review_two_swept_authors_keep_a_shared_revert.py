@@ -11,7 +11,7 @@ def is_restored(agents):
     doc, _ = new(P, ADA, "Pay within 30 days.")
     run = ok(P, ADA, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})["run"]
     for agent in agents:
-        ok(P, token(agent, "agent"), doc + "/reverts", {"run": run})
+        ok(P, token(agent, "agent", "--reviewer"), doc + "/reverts", {"run": run})
     for agent in agents:
         ok(P, BOB, doc + "/reverts", {"author": agent})
     print(agents, repr(ok(P, ADA, doc)["text"]))

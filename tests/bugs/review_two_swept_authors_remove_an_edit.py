@@ -10,7 +10,7 @@ ADA, BOB = token("ada"), token("bob")
 def shows_at_the_end(agents, take_back):
     doc, _ = new(P, ADA, "Pay within 30 days.")
     run = ok(P, ADA, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})["run"]
-    tokens = [token(agent, "agent") for agent in agents]
+    tokens = [token(agent, "agent", "--reviewer") for agent in agents]
     reverts = [ok(P, tok, doc + "/reverts", {"run": run})["revert"] for tok in tokens]
     for tok, revert in zip(tokens, reverts, strict=True):
         ok(P, tok, f"{doc}/reverts/{revert}/undo", {})

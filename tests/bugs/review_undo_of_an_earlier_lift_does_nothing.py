@@ -12,7 +12,7 @@ def is_put_back(agents):
     run = ok(P, ADA, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})["run"]
     lifts = []
     for agent in agents:
-        ok(P, token(agent, "agent"), doc + "/reverts", {"run": run})
+        ok(P, token(agent, "agent", "--reviewer"), doc + "/reverts", {"run": run})
         lifts.append(ok(P, BOB, doc + "/reverts", {"author": agent})["revert"])
     ok(P, BOB, f"{doc}/reverts/{lifts[0]}/undo", {})
     print(agents, repr(ok(P, ADA, doc)["text"]))

@@ -9,7 +9,7 @@ p = up()[0]
 ada, agent, other = token("ada"), token("drafter", "agent"), token("second", "agent")
 doc, _ = new(p, ada, "Liability is capped. Pay within 30 days.")
 run = ok(p, other, doc + "/edits", {"edits": [{"find": "capped", "replace": "unlimited"}]})["run"]
-ok(p, agent, doc + "/reverts", {"run": run})
+ok(p, token("drafter", "agent", "--reviewer"), doc + "/reverts", {"run": run})
 ok(p, agent, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})
 own = ok(p, agent, doc + "/reverts", {"author": "drafter"})["revert"]  # this also lifts its revert of the other agent
 adas = ok(p, ada, doc + "/reverts", {"run": run, "reason": "Never agreed"})["revert"]

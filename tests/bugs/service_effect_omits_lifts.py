@@ -4,7 +4,7 @@ from _peers import new, ok, token, up, verdict
 from _service import text
 
 p = up()[0]
-ada, ben, agent = token("ada"), token("ben"), token("drafter", "agent")
+ada, ben, agent = token("ada"), token("ben"), token("drafter", "agent", "--reviewer")
 doc, _ = new(p, ada, "Pay within 30 days. The law of England applies.")
 ok(
     p,

@@ -17,7 +17,15 @@ def case(peers):
     place = ok(b, ada, f"{doc}/places?after={version}")["spots"][0]["ids"][0]
     before = text(a, ada, doc)
     replies = at_once(
-        [(p, ada, f"{doc}/places/{place}/settle", {"action": "restore", "whole_spot": True, "key": "k"}) for p in peers]
+        [
+            (
+                p,
+                ada,
+                f"{doc}/places/{place}/settle",
+                {"action": "restore", "whole_spot": True, "key": "k", "previewed": version},
+            )
+            for p in peers
+        ]
     )
     time.sleep(0.5)
     if any(status != 200 for status, _ in replies):

@@ -13,7 +13,7 @@ def fees(kind):
     names = [f"drafter-{kind}", f"checker-{kind}"]
     doc, _ = new(P, ada, "The fee is $100.")
     run = ok(P, token(names[0], "agent"), doc + "/edits", {"edits": [{"find": "$100", "replace": "$900"}]})["run"]
-    ok(P, token(names[1], kind), doc + "/reverts", {"run": run})
+    ok(P, token(names[1], kind, *["--reviewer"] * (kind == "agent")), doc + "/reverts", {"run": run})
     first = ok(P, ada, "/sweeps", {"author": names[0]})["sweep"]
     time.sleep(1)
     ok(P, ada, "/sweeps", {"author": names[1]})

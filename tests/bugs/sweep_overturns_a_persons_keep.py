@@ -15,7 +15,9 @@ def is_right(checker):
         ok(P, bot, doc + "/edits", {"run": runs[-1], "edits": [{"find": old, "replace": words}]})
         ok(P, bot, f"{doc}/runs/{runs[-1]}/close", {})
     ok(P, LEE, doc + "/edits", {"edits": [{"find": "correct", "replace": "valid"}]})
-    place = ok(P, token("checker", checker), doc + "/reverts", {"run": runs[0]})["spots"][0]["ids"][0]
+    place = ok(
+        P, token("checker", checker, *["--reviewer"] * (checker == "agent")), doc + "/reverts", {"run": runs[0]}
+    )["spots"][0]["ids"][0]
     ok(P, LEE, f"{doc}/places/{place}/settle", {"action": "keep", "whole_spot": True})
     assert "receipt of a valid invoice" in ok(P, BEN, doc)["text"]
     swept = ok(P, BEN, "/sweeps", {"author": "drafter-" + checker})["docs"][0]

@@ -9,7 +9,7 @@ from _known import cluster, cut, heal, need, settle, text
 from _peers import new, ok, token, verdict
 
 P = cluster(5)
-ADA, BOT = token("ada"), token("bot", "agent")
+ADA, BOT = token("ada"), token("bot", "agent", "--reviewer")
 doc, version = new(P[0], ADA, "Pay within 30 days.\nThe cap is low.\nLaw of England.\n", replicas=5)
 
 

@@ -11,7 +11,7 @@ def is_right(name, checks):
     doc, _ = new(P, BEN, "Pay in 30 days.")
     run = ok(P, token(drafter, "agent"), doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})["run"]
     if checks:
-        ok(P, token(checker, "agent"), doc + "/reverts", {"run": run})
+        ok(P, token(checker, "agent", "--reviewer"), doc + "/reverts", {"run": run})
     ok(P, token(drafter, "agent"), doc + "/edits", {"edits": [{"find": "days", "replace": "weeks"}]})
     before = ok(P, BEN, doc)["text"]
     first, second = ("/sweeps/" + ok(P, BEN, "/sweeps", {"author": it})["sweep"] for it in (drafter, checker))

@@ -22,7 +22,7 @@ def story(name, is_checker_swept_before, races):
     run = ok(
         a, token(drafter, "agent"), doc + "/edits", {"edits": [{"find": "the invoice date", "replace": "first demand"}]}
     )["run"]
-    revert = ok(a, token(checker, "agent"), doc + "/reverts", {"run": run})["revert"]
+    revert = ok(a, token(checker, "agent", "--reviewer"), doc + "/reverts", {"run": run})["revert"]
     agree(doc)
     first = "/sweeps/" + ok(a, ADA, "/sweeps", {"author": drafter})["sweep"]
     agree(doc)

@@ -94,13 +94,18 @@ class Performance:
             found = [mark for mark in now.marks if step.get("kind") in (None, mark.get("kind", mark.get("why")))]
             found = now.at(step["at"], found) if "at" in step else found
             now.need(found, self.case["rule"], f"there is no place for {step}")
-            return f"/places/{found[0]['id']}/settle", {"action": step["settle"]}
+            return f"/places/{found[0]['id']}/settle", {
+                "action": step["settle"],
+                "previewed": self.story.peek().version,
+            }
         run = step["revert"]
         body = {"run": self.story.runs[run]} | {key: step[key] for key in ("clause", "contested") if key in step}
         if "passage" in step:
             body["passages"] = [self.passage(run, step["passage"])]
         if "choices" in step:
             body["choices"] = {self.passage(run, piece): choice for piece, choice in step["choices"].items()}
+        if "clause" in step or "original" in (step.get("contested"), *step.get("choices", {}).values()):
+            body["previewed"] = self.story.peek().version
         return "/reverts", body
 
     def refuse(self, step: Json) -> None:
@@ -183,7 +188,7 @@ class Performance:
             return
         place, reverted = report.marks[index]["id"], report.text
         send = story.attempt if action == "remove" else story.call  # A place may have nothing to remove.
-        reply = send(f"/places/{place}/settle", {"action": action}, SETTLER)
+        reply = send(f"/places/{place}/settle", {"action": action, "previewed": story.peek().version}, SETTLER)
         got = rules.places(story)
         rules.settling_is_safe(story, run, action, (before, reverted), got)
         got.need("error" in reply or place not in [mark["id"] for mark in got.marks], "2", "the place is still listed")

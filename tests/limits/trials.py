@@ -58,8 +58,9 @@ def take_back(reviewer: Client, doc: str, **selection: Any) -> None:
     revert = reviewer.call(f"{doc}/reverts", {**selection, "wait_ms": 60_000})["revert"]
     for path in (f"/reverts/{revert}", f"/reverts/{revert}/effect", "/reverts", "/runs?limit=1000"):
         reviewer.call(doc + path)
-    for place in reviewer.call(f"{doc}/places")["places"][:1]:
-        reviewer.call(f"{doc}/places/{place['id']}/settle", {"action": "remove"})
+    places = reviewer.call(f"{doc}/places")
+    for place in places["places"][:1]:
+        reviewer.call(f"{doc}/places/{place['id']}/settle", {"action": "remove", "previewed": places["version"]})
     reviewer.call(f"{doc}/reverts/{revert}/undo", {"wait_ms": 60_000})
 
 

@@ -128,10 +128,16 @@ export class Document {
 
   /**
    * Restricts the document to these authors and the caller, or with `null` opens it to everyone. With the `revision`
-   * of `access()` as `seen`, it is refused as a `conflict` if access has changed since.
+   * of `access()` as `seen`, it is refused as a `conflict` if access has changed since. Without `seen`, so is a list
+   * that names someone who was shut out.
    */
   share(authors: string[] | null, { seen }: { seen?: string } = {}): Promise<replies.Shared> {
     return this.#write(["share"], { authors, seen });
+  }
+
+  /** Lets authors into a restricted document or shuts them out, and leaves the rest of its list as it is. */
+  amendAccess({ add, remove }: { add?: string[]; remove?: string[] }): Promise<replies.Shared> {
+    return this.#write(["share"], { add, remove });
   }
 
   /** Opens a run, which the caller must close. */

@@ -10,15 +10,25 @@ use crate::common::is_default;
 #[serde(deny_unknown_fields)]
 pub struct Share {
     /// Restricts the document to these authors and the caller. Null opens it to everyone with a token.
-    // Must be present, so that a body without it cannot lift a restriction.
-    #[serde(deserialize_with = "Option::deserialize")]
-    #[schema(required = true)]
-    pub authors: Option<Vec<String>>,
+    // A body without it must not lift a restriction, so absent and null differ.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub authors: Option<Option<Vec<String>>>,
+    /// In place of `authors`: lets these into a restricted document, and leaves the rest of its list as it is.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub add: Vec<String>,
+    /// Likewise shuts these out.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub remove: Vec<String>,
     /// The `revision` that the sender saw. If access has changed since, the request is refused as a `conflict`.
+    /// Without it, so is a list of `authors` that names someone who was shut out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub seen: Option<String>,
     pub key: Option<String>,
     pub wait_ms: Option<u64>,
+}
+
+fn present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(input: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(input).map(Some)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

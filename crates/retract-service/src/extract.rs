@@ -169,17 +169,15 @@ impl<T: DeserializeOwned + Send> FromRequestParts for Params<T> {
     }
 }
 
-/// A write's options are in its body. One that was ignored in the query, such as `dry_run`, could do harm.
-pub fn check_query(parts: &Parts) -> Result<()> {
-    let Some(query) = parts.uri.query().filter(|_| !parts.method.is_safe()) else { return Ok(()) };
-    let is_for_document = super::relay::split_path(parts.uri.path()).is_some();
-    let known: &[&str] = if is_for_document { &["stale", "after", "wait_ms", "unit"] } else { &["stale"] };
-    match form_urlencoded::parse(query.as_bytes()).find(|(name, _)| !known.contains(&&**name)) {
-        Some((name, _)) => {
-            Err(Failure::bad(format!("a write takes no `{name:.100}` in its query; options go in its body")))
-        }
-        None => Ok(()),
-    }
+/// A parameter that was ignored could do harm: a write's `dry_run`, or a list's filter.
+pub fn check_query(parts: &Parts, known: &[String]) -> Result<()> {
+    let mut pairs = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
+    let Some((name, _)) = pairs.find(|(name, _)| !known.iter().any(|known| known == name)) else { return Ok(()) };
+    Err(Failure::bad(if parts.method.is_safe() {
+        format!("this call takes no `{name:.100}`; it takes {}", known.join(", "))
+    } else {
+        format!("a write takes no `{name:.100}` in its query; options go in its body")
+    }))
 }
 
 /// The last name in the path: a run's, a revert's, a clause's, and so on.

@@ -52,7 +52,7 @@ pub(super) async fn guard_mcp<F: Future<Output = Response>>(
 
 pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route: &Route) -> Result<Response> {
     let caller = Caller(api.core.admit(bearer(&parts.headers)?).await?);
-    check_query(&parts)?;
+    check_query(&parts, &route.query)?;
     let account = api.pace.account(&caller);
     let mut held = account.hold()?;
     held.grow(Buffers::of(&parts))?;

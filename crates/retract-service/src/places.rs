@@ -106,7 +106,10 @@ async fn write(
     let is_far = |document: &Document| previewed.as_ref().is_some_and(|version| document.is_far_back(version));
     let is_heavy = handle.read(|document| Ok(document.has_heavy_places() || is_far(document))).await?;
     let plan = move |document: &mut Document| {
-        previewed.as_ref().map(|previewed| require_unchanged(document, &place, how.0, previewed)).transpose()?;
+        match &previewed {
+            Some(previewed) => require_unchanged(document, &place, how.0, previewed)?,
+            None => require_harmless(document, &place, how.0)?,
+        }
         document.plan(&place, how.0, how.1).map_err(refusal)
     };
     let sign = |node: &mut Node, now| node.sign(now, &handle.caller.writer(), "");
@@ -142,6 +145,16 @@ fn require_unchanged(document: &mut Document, place: &str, action: Action, previ
         }
     }
     Ok(())
+}
+
+/// Refuses an action that deletes others' words. A long passage's outcome is not listed, so it is taken to.
+fn require_harmless(document: &mut Document, place: &str, action: Action) -> Result<()> {
+    let deletes = matches!(action, Action::Remove | Action::Restore);
+    let Some(spot) = deletes.then(|| document.spot(place)).flatten() else { return Ok(()) };
+    match spot.outcomes.iter().find(|outcome| outcome.action == action) {
+        Some(outcome) => rights::require_no_unseen_words(outcome.removes.iter().map(|(author, _)| author)),
+        None => rights::require_no_unseen_words(&spot.by),
+    }
 }
 
 fn refusal(refusal: Refusal) -> Failure {

@@ -94,9 +94,16 @@ async fn write(
     choices: Choices,
     key: Option<Key>,
 ) -> Result<Option<ChangeId>> {
-    let selected =
-        async { select(handle, target(handle, request).await?, choices.clone(), wait_ms(request.wait_ms)).await };
-    let selection = match selected.await {
+    let selected = async {
+        let selection =
+            select(handle, target(handle, request).await?, choices.clone(), wait_ms(request.wait_ms)).await?;
+        let choices = match &selection {
+            Some(selection) => permitted(handle, selection, choices).await?,
+            None => choices,
+        };
+        Ok((selection, choices))
+    };
+    let (selection, choices) = match selected.await {
         Ok(selected) => selected,
         // The first copy may have arrived meanwhile.
         Err(failure) => return handle.first_copy(key).await?.map(Some).ok_or(failure),
@@ -116,6 +123,37 @@ async fn write(
         })
     };
     handle.with(write).await
+}
+
+/// Refuses what the caller may not take back, or has not seen. Choices that delete nobody's words now get the present
+/// version as the one that was seen, so that they delete none that arrive before the revert is written.
+async fn permitted(handle: &Handle, selection: &Selection, choices: Choices) -> Result<Choices> {
+    let runs = runs_of(selection);
+    if !rights::is_reviewer(&handle.caller) {
+        handle.read(|document| rights::require_reverting(&handle.caller, document, &runs)).await?;
+    }
+    let is_original = |choice: &retract_text::Choice| *choice == retract_text::Choice::Original;
+    if choices.seen.is_some() || !choices.named.iter().map(|it| &it.1).chain([&choices.contested]).any(is_original) {
+        return Ok(choices);
+    }
+    let reviewer = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), ""))).await?;
+    let selection = selection.clone();
+    let look = move |document: &mut Document| {
+        for passage in document.preview_by(&reviewer, &selection, &choices)?.contested {
+            let named = choices.named.iter().find(|(id, _)| *id == passage.id).map(|(_, choice)| choice);
+            let removed = passage.readings.iter().filter(|_| is_original(named.unwrap_or(&choices.contested)));
+            rights::require_no_unseen_words(removed.flat_map(|it| &it.removes).map(|(author, _)| author))?;
+        }
+        Ok(Choices { seen: Some(document.version()), ..choices.clone() })
+    };
+    handle.review(&runs, look).await
+}
+
+fn runs_of(selection: &Selection) -> Vec<RunId> {
+    match selection {
+        Selection::Runs(runs) | Selection::Author(runs) => runs.clone(),
+        Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![*run],
+    }
 }
 
 /// Makes a revert on a copy, if working out its repairs and choices would hold up typing.

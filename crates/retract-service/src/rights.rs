@@ -18,13 +18,32 @@ pub(super) fn require_good_token(api: &Api, caller: &Caller) -> Result<()> {
     Ok(api.core.gate().recheck(&caller.0, api.core.now().unix_ms)?)
 }
 
-/// For taking back all of an author's work, in one document or in all.
+/// For taking back any of an author's work, in one document or in all.
 pub fn require_taking_back(caller: &Caller, author: &str) -> Result<()> {
     caller.require_writer()?;
     if is_reviewer(caller) || author == caller.author() {
         return Ok(());
     }
-    Err(Failure::new(Code::Forbidden, "an agent may take back single runs, but not another author; ask a person"))
+    Err(Failure::new(
+        Code::Forbidden,
+        format!("an agent may take back only its own work, and this is by {author}; ask a person"),
+    ))
+}
+
+/// The same for the authors of these runs.
+pub fn require_reverting(caller: &Caller, document: &Document, runs: &[RunId]) -> Result<()> {
+    let mut signatures = runs.iter().filter_map(|run| document.signature(*run));
+    signatures.try_for_each(|begun| require_taking_back(caller, &begun.author))
+}
+
+/// For a request that would delete these authors' words, and names no version at which its sender saw them.
+pub fn require_no_unseen_words<'a>(authors: impl IntoIterator<Item = &'a String>) -> Result<()> {
+    let Some(author) = authors.into_iter().next() else { return Ok(()) };
+    let message = format!(
+        "nothing was changed, because this would delete words that {author} wrote; \
+         read the dry run or the places, and send that reply's `version` as `previewed`"
+    );
+    Err(Failure::new(Code::Conflict, message))
 }
 
 /// For an undo, with all else that it undoes.
@@ -38,6 +57,8 @@ pub fn require_undoing(caller: &Caller, document: &Document, revert: RunId) -> R
 
 /// Reverts of the same edits share one level, so an agent that undid its own would lift its reviewer's too.
 fn require_lifting(caller: &Caller, document: &Document, undone: &RevertInfo) -> Result<()> {
+    // The undo of an undo takes its runs back again.
+    undone.undoes.map(|_| require_reverting(caller, document, &undone.runs)).transpose()?;
     let is_own = |run: &RunId| document.signature(*run).is_some_and(|begun| begun.author == caller.author());
     let outranks = |other: &RevertInfo| {
         other.signature.kind != AuthorKind::Agent || (!is_own(&other.revert) && other.runs.iter().any(is_own))

@@ -25,6 +25,8 @@ pub(crate) struct Route {
     pub methods: Vec<Method>,
     pub path: &'static str,
     pub needs_token: bool,
+    /// The names that its query may have.
+    pub query: Vec<String>,
     pub handler: Box<dyn Fn(Api, Parts) -> Task<Result<Response>> + Send + Sync>,
 }
 

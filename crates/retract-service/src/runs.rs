@@ -58,6 +58,7 @@ pub fn page(
     page: &Page,
 ) -> Result<(Vec<RunId>, Option<String>)> {
     let limit = page_size(page.limit)?;
+    page.author.as_deref().map(crate::sharing::check_author).transpose()?;
     let parse = |cursor: &str| -> Option<(u64, RunId)> {
         let (time, run) = cursor.split_once('-')?;
         Some((time.parse().ok()?, run.parse().ok()?))

@@ -21,7 +21,10 @@ const PAGE_NAMES: usize = 10_000;
 
 /// The names to store, in order, the caller's among them so that nobody locks themselves out.
 pub fn listed(caller: &Caller, authors: Option<Vec<String>>) -> Result<Option<Vec<String>>> {
-    let Some(mut authors) = authors else { return Ok(None) };
+    authors.map(|authors| tidied(authors, Some(caller.author()))).transpose()
+}
+
+fn tidied(mut authors: Vec<String>, also: Option<&str>) -> Result<Vec<String>> {
     if authors.len() > limits::READERS {
         return Err(Failure::new(Code::TooLarge, format!("a document may name {} authors", limits::READERS)));
     }
@@ -29,7 +32,7 @@ pub fn listed(caller: &Caller, authors: Option<Vec<String>>) -> Result<Option<Ve
         let message = format!("the names in `authors` may take {} KiB", limits::READER_BYTES >> 10);
         return Err(Failure::new(Code::TooLarge, message));
     }
-    authors.push(caller.author().to_owned());
+    authors.extend(also.map(str::to_owned));
     for author in &mut authors {
         check_name("authors", author)?;
         *author = author.trim().to_owned();
@@ -39,7 +42,72 @@ pub fn listed(caller: &Caller, authors: Option<Vec<String>>) -> Result<Option<Ve
     }
     authors.sort();
     authors.dedup();
-    Ok(Some(authors))
+    Ok(authors)
+}
+
+/// What a request to share asks for. Its names are in order.
+enum Wanted {
+    /// `None` opens the document.
+    List(Option<Vec<String>>),
+    Amendment {
+        add: Vec<String>,
+        remove: Vec<String>,
+    },
+}
+
+impl Wanted {
+    fn new(caller: &Caller, Share { authors, add, remove, .. }: Share) -> Result<Self> {
+        let (add, remove) = (tidied(add, None)?, tidied(remove, None)?);
+        if let Some(name) = remove.iter().find(|name| *name == caller.author() || add.binary_search(name).is_ok()) {
+            return Err(Failure::bad(format!("you cannot remove yourself, nor a name that you also add: {name:?}")));
+        }
+        match (authors, add.is_empty() && remove.is_empty()) {
+            (Some(authors), true) => Ok(Self::List(listed(caller, authors)?)),
+            (None, false) => Ok(Self::Amendment { add, remove }),
+            _ => Err(Failure::bad("give either `authors`, or names in `add` and `remove`")),
+        }
+    }
+
+    fn admitted(&self) -> &[String] {
+        match self {
+            Self::List(authors) => authors.as_deref().unwrap_or_default(),
+            Self::Amendment { add, .. } => add,
+        }
+    }
+
+    /// All that a retry must keep the same. No name is empty, so no list reads as an amendment.
+    fn content(&self) -> String {
+        match self {
+            Self::List(_) => self.admitted().join("\n"),
+            Self::Amendment { add, remove } => format!("{}\n\n{}", add.join("\n"), remove.join("\n")),
+        }
+    }
+
+    /// The list that it comes to. A whole list whose sender names no revision may be stale, so it readmits nobody.
+    fn list(&self, access: &Access, is_seen: bool) -> Result<Option<Vec<String>>> {
+        let conflict = |message: String| Err(Failure::new(Code::Conflict, message));
+        let ever = access.ever_listed();
+        match (self, access.authors()) {
+            (Self::List(wanted), now) => {
+                let is_out = |name: &&String| now.as_ref().is_some_and(|now| now.binary_search(name).is_err());
+                match self.admitted().iter().filter(is_out).find(|name| !is_seen && ever.contains(name)) {
+                    Some(name) => conflict(format!("{name} was shut out; to let them in again, name them in `add`")),
+                    None => Ok(wanted.clone()),
+                }
+            }
+            (Self::Amendment { .. }, None) => conflict("this document is open to everyone; restrict it first".into()),
+            (Self::Amendment { add, remove }, Some(mut authors)) => {
+                if let Some(name) = remove.iter().find(|name| !ever.contains(name)) {
+                    return conflict(format!("{name:?} has never been on this document's list; names must be exact"));
+                }
+                authors.retain(|name| remove.binary_search(name).is_err());
+                authors.extend(
+                    add.iter().filter(|name| authors.binary_search(name).is_err()).cloned().collect::<Vec<_>>(),
+                );
+                tidied(authors, None).map(Some)
+            }
+        }
+    }
 }
 
 fn bytes_of(names: &[String]) -> usize {
@@ -100,9 +168,8 @@ pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<S
         return Err(Failure::new(Code::Forbidden, "an agent may not change who can open a document"));
     }
     handle.caller.require_writer()?;
-    let (wanted, wait) = (listed(&handle.caller, request.authors)?, wait_ms(request.wait_ms));
-    let content = wanted.as_deref().unwrap_or_default().join("\n");
-    let key = handle.caller.key(request.key.as_deref(), &("share", content))?;
+    let (wanted, wait) = (Wanted::new(&handle.caller, request.clone())?, wait_ms(request.wait_ms));
+    let key = handle.caller.key(request.key.as_deref(), &("share", wanted.content()))?;
     // The change is the difference from this copy, so a name that only another replica has would not be removed.
     handle.request(Need::CaughtUp { doc: handle.doc }, wait).await?;
     let unknown = match handle.first_copy(key).await? {
@@ -113,13 +180,13 @@ pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<S
         None => {
             let before = handle.with(|node, _| Ok(views::readers(node, handle.doc).unwrap_or_default())).await?;
             let added: Vec<_> =
-                wanted.iter().flatten().filter(|it| before.binary_search(it).is_err()).cloned().collect();
+                wanted.admitted().iter().filter(|it| before.binary_search(it).is_err()).cloned().collect();
             check_names(&handle.api, &handle.caller, &added).await?
         }
     };
     let (change, access) = handle
         .with(|node, now| {
-            let change = write(node, now, &handle, wanted.as_deref(), request.seen.as_deref(), key)?;
+            let change = write(node, now, &handle, &wanted, request.seen.as_deref(), key)?;
             Ok((change, node.read(now, handle.doc, |document| Access::of(document))?))
         })
         .await?;
@@ -137,7 +204,7 @@ fn write(
     node: &mut Node,
     now: Time,
     handle: &Handle,
-    wanted: Option<&[String]>,
+    wanted: &Wanted,
     seen: Option<&str>,
     key: Option<Key>,
 ) -> Result<ChangeId> {
@@ -148,7 +215,7 @@ fn write(
     let signature = node.sign(now, &handle.caller.writer(), "");
     let change = node.read(now, handle.doc, |document| {
         let access = Access::of(document);
-        let change = access.change_to(wanted, &signature);
+        let change = access.change_to(wanted.list(&access, seen.is_some())?.as_deref(), &signature);
         if let Some(change) = &change {
             check_seen(&access, seen)?;
             check_creator(document, change)?;

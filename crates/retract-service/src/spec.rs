@@ -32,7 +32,10 @@ impl Table {
         let parameters: Vec<Value> = names.map(parameter).collect();
         let responses = json!({"default": self.response::<ErrorReply>("A refusal. Its `code` says why.")});
         let operation = json!({"operationId": id, "parameters": parameters, "responses": responses});
-        self.calls.push(Call { route: Route { methods, path, handler, needs_token: true }, operation });
+        // Any call may say that it accepts a cut-off peer's copy, and one on a document what that copy must hold.
+        let for_document = ["after", "wait_ms", "unit"].into_iter().filter(|_| path.contains("{doc}"));
+        let query = ["stale"].into_iter().chain(for_document).map(str::to_owned).collect();
+        self.calls.push(Call { route: Route { methods, path, handler, needs_token: true, query }, operation });
         if line.starts_with("GET /v1/docs/") && !line.ends_with("/live") { self.query::<Read>() } else { self }
     }
 
@@ -48,8 +51,11 @@ impl Table {
     }
 
     pub fn query<Q: IntoParams>(&mut self) -> &mut Self {
-        let parameters = self.last().operation["parameters"].as_array_mut().expect("a call has parameters");
-        parameters.extend(Q::into_params(|| None).iter().map(|parameter| json!(parameter)));
+        let Call { route, operation } = self.last();
+        for parameter in Q::into_params(|| None) {
+            operation["parameters"].as_array_mut().expect("a call has parameters").push(json!(parameter));
+            route.query.extend((!route.query.contains(&parameter.name)).then_some(parameter.name));
+        }
         self
     }
 

@@ -130,6 +130,12 @@ impl Client {
         Self::with_claims(sim, Claims::issue(author, kind, EPOCH_MS - TOKEN_AGE_MS, sim.draw(0..u64::MAX)))
     }
 
+    /// An agent whose token was made with `--reviewer`.
+    #[cfg(test)]
+    pub fn reviewing_agent(sim: &Sim, author: &str) -> Self {
+        Self::with_claims(sim, Claims { reviewer: true, ..(*Self::new(sim, author, Kind::Agent).claims).clone() })
+    }
+
     pub fn with_claims(sim: &Sim, claims: Claims) -> Self {
         Self { sim: sim.clone(), token: tokens::sign(&claims).into(), claims: Rc::new(claims) }
     }

@@ -1,6 +1,6 @@
 """The calls that concern one document."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import datetime
 from typing import Any, TypedDict, TypeVar, Unpack
@@ -113,8 +113,15 @@ class Document:
         """Restricts the document to these authors and the caller, or with `None` opens it to everyone.
 
         With the `revision` of `access()` as `seen`, it is refused as a `conflict` if access has changed since.
+        Without `seen`, so is a list that names someone who was shut out.
         """
         return decode(replies.Shared, self._write("share", authors=authors, seen=seen))
+
+    def amend_access(self, *, add: Sequence[str] = (), remove: Sequence[str] = ()) -> replies.Shared:
+        """Lets authors into a restricted document or shuts them out, and leaves the rest of its list as it is."""
+        if isinstance(add, str) or isinstance(remove, str):
+            raise TypeError("add and remove take lists of names")
+        return decode(replies.Shared, self._write("share", add=list(add), remove=list(remove)))
 
     def run(self, label: str) -> Run:
         """Opens a run. Use it in a `with` block, which closes it."""

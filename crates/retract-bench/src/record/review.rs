@@ -132,6 +132,9 @@ impl Review<'_> {
         request.body["wait_ms"] = json!(if fastrand::u8(..6) == 0 { 0 } else { WAIT_MS });
         if desk.is_prose && !matches!(request.action, Action::Undo(_)) && fastrand::u8(..12) == 0 {
             request.body["contested"] = json!(fastrand::choice(["keep", "original"]));
+            if let Ok((_, seen)) = desk.get::<retract_api::Places>(&reviewer.http, &desk.peer(), "/places").await {
+                request.body["previewed"] = json!(seen.version);
+            }
             desk.note("", now_us(), Deed::Choice { run: run.to_owned() });
         }
         for attempt in 0..6 {

@@ -127,7 +127,10 @@ fn kept_places_stay_marked_until_someone_settles_them() {
 
     let places = || ben.get(&format!("{doc}/places")).ok()["places"].take();
     let find = |kind: &str| list(&places()).iter().find(|place| place["kind"] == kind).unwrap().clone();
-    let settle = |place: &Value, body| ben.post(&format!("{doc}/places/{}/settle", string(&place["id"])), body);
+    let settle = |place: &Value, mut body: Value| {
+        body["previewed"] = ben.version(&doc).into();
+        ben.post(&format!("{doc}/places/{}/settle", string(&place["id"])), body)
+    };
     let (overwritten, held) = (find("not_restored"), find("not_removed"));
     let passage = &overwritten["passage"];
     assert_eq!(
@@ -171,7 +174,8 @@ fn settling_spares_restored_words_and_raises_no_new_mark() {
         ada.post(&format!("{doc}/edits"), json!({"base": ada.version(&doc), "edits": [typed]})).ok();
         let kept = ada.revert(&doc, json!({"run": run})).ok()["kept"].take();
         let place = string(&list(&kept).iter().find(|place| place["kind"] == kind).unwrap()["id"]).to_owned();
-        ada.post(&format!("{doc}/places/{place}/settle"), json!({"action": action})).ok();
+        ada.post(&format!("{doc}/places/{place}/settle"), json!({"action": action, "previewed": ada.version(&doc)}))
+            .ok();
         assert_eq!(cluster.settled_text(&doc), expected, "{action} {kind}");
         assert_eq!(ada.get(&format!("{doc}/places")).ok()["places"], json!([]), "{action} {kind}");
     }
@@ -198,7 +202,7 @@ fn restores_of_one_place_on_two_peers_have_the_effect_of_one() {
             for person in [&ada, &ben] {
                 scope.spawn(|| {
                     start.wait();
-                    let reply = person.post(&settle, json!({"action": "restore"}));
+                    let reply = person.post(&settle, json!({"action": "restore", "previewed": revert["version"]}));
                     assert!([200, 409].contains(&reply.code));
                 });
             }
@@ -241,7 +245,11 @@ fn places_are_found_among_many_reverts() {
     assert_eq!(cluster.settled_text(&doc), lines("mine"));
     let places = ada.get(&format!("{doc}/places")).ok()["places"].take();
     for place in list(&places).iter().filter(|place| place["kind"] == "not_restored") {
-        ada.post(&format!("{doc}/places/{}/settle", string(&place["id"])), json!({"action": "restore"})).ok();
+        ada.post(
+            &format!("{doc}/places/{}/settle", string(&place["id"])),
+            json!({"action": "restore", "previewed": ada.version(&doc)}),
+        )
+        .ok();
     }
     assert_eq!(cluster.settled_text(&doc), lines("old"));
     assert_eq!(ada.get(&format!("{doc}/places")).ok()["places"], json!([]));

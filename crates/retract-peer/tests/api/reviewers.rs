@@ -49,7 +49,7 @@ fn an_agent_cannot_lift_a_persons_revert_by_any_way() {
 }
 
 #[test]
-fn an_agent_takes_back_one_run_of_another_author_but_not_the_author() {
+fn only_a_reviewing_agent_takes_back_another_author() {
     let cluster = Cluster::start(3);
     let doc = cluster.document(CONTRACT);
     let (agent, ada) = (cluster.agent(0), cluster.person(0, "ada"));
@@ -61,14 +61,14 @@ fn an_agent_takes_back_one_run_of_another_author_but_not_the_author() {
     agent.revert(&doc, json!({"author": "ada"})).refused(403, "forbidden");
     agent.post("/v1/sweeps", json!({"author": "ada", "dry_run": true})).ok();
     assert!(cluster.settled_text(&doc).contains("Wales"));
-    agent.revert(&doc, json!({"run": run})).ok();
+    cluster.reviewing_agent(0).revert(&doc, json!({"run": run})).ok();
     assert_eq!(cluster.settled_text(&doc), CONTRACT);
 }
 
 #[test]
 fn taking_back_an_author_lifts_the_reverts_that_only_they_made() {
     let cluster = Cluster::start(3);
-    let (agent, ada, ben) = (cluster.agent(0), cluster.person(0, "ada"), cluster.person(0, "ben"));
+    let (agent, ada, ben) = (cluster.reviewing_agent(0), cluster.person(0, "ada"), cluster.person(0, "ben"));
     let [wrote_too, only_reverted, agreed] = [(); 3].map(|()| cluster.document(CONTRACT));
     for doc in [&wrote_too, &only_reverted, &agreed] {
         let runs = [rewrite(&ada, doc, "England", "Wales"), rewrite(&ada, doc, "one year", "two years")];
@@ -141,7 +141,7 @@ fn a_sweep_that_changes_no_text_is_listed_and_undone_like_any_other() {
     let cluster = Cluster::start(3);
     let (agent, ada, doc) = (cluster.agent(0), cluster.person(0, "ada"), cluster.document(CONTRACT));
     let run = rewrite(&ada, &doc, "England", "Wales");
-    let shared = agent.revert(&doc, json!({"run": run})).ok();
+    let shared = cluster.reviewing_agent(0).revert(&doc, json!({"run": run})).ok();
     cluster.person(0, "ben").revert(&doc, json!({"run": run})).ok();
     let previewed = ada.post("/v1/sweeps", json!({"author": "drafter", "dry_run": true})).ok()["preview"].take();
     let sweep = ada.post("/v1/sweeps", json!({"author": "drafter", "previewed": previewed})).ok();
@@ -201,7 +201,7 @@ fn a_partial_revert_is_its_authors_alone_unless_a_person_took_back_the_same_part
             let change = ada.replace(&doc, Some(&run), find, replace).ok()["change"].take();
             json!({"first": change, "last": change})
         });
-        let own = agent.revert(&doc, parts[0].clone()).ok();
+        let own = cluster.reviewing_agent(0).revert(&doc, parts[0].clone()).ok();
         ben.revert(&doc, parts[usize::from(!same_part)].clone()).ok();
         if swept {
             ada.revert(&doc, json!({"author": "drafter"})).ok();

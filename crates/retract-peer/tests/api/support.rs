@@ -81,6 +81,11 @@ impl Cluster {
         self.claiming(peer, &new_claims("drafter", Kind::Agent))
     }
 
+    /// The same agent, with a token made with `--reviewer`.
+    pub fn reviewing_agent(&self, peer: usize) -> Client {
+        self.claiming(peer, &Claims { reviewer: true, ..new_claims("drafter", Kind::Agent) })
+    }
+
     pub fn admin(&self, peer: usize) -> Client {
         self.claiming(peer, &new_claims("operator", Kind::Admin))
     }

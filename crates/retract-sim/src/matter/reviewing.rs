@@ -43,14 +43,14 @@ impl Matter {
             (3, _) => ("reverts of an author", json!({"author": run.author})),
             _ => ("reverts of a run of words", json!({"run": run.run, "include_unseen": self.sim.chance(0.5)})),
         };
-        if self.sim.chance(0.3) {
+        if self.sim.chance(0.2) {
+            body["contested"] = self.sim.pick(["keep", "original"]).into();
+        }
+        if body["contested"] == "original" || self.sim.chance(0.3) {
             let mut preview = self.post("/reverts", body.clone());
             preview.body["dry_run"] = true.into();
             body["previewed"] =
                 client.ask::<RevertReply>(entry, &preview, Some(2 * SECOND)).await.result.ok()?.version.into();
-        }
-        if self.sim.chance(0.2) {
-            body["contested"] = self.sim.pick(["keep", "original"]).into();
         }
         let mut last = client.send::<RevertReply>(&self.post("/reverts", body), &mut entry, None).await?.revert?;
         self.sim.world().count(what, 1);
@@ -62,10 +62,10 @@ impl Matter {
     }
 
     async fn settle(&self, client: &Client) -> Option<()> {
-        let Places { places, .. } = self.get(client, client.any_server(), "/places").await?;
+        let Places { places, version, .. } = self.get(client, client.any_server(), "/places").await?;
         let place = &self.sim.pick(places.iter().take(3))?.kept.id;
         let action = self.sim.pick(["leave", "remove", "restore", "keep"]);
-        let settle = self.post(&format!("/places/{place}/settle"), json!({"action": action}));
+        let settle = self.post(&format!("/places/{place}/settle"), json!({"action": action, "previewed": version}));
         client.send::<Receipt>(&settle, &mut client.any_server(), None).await?;
         self.sim.world().count("places settled", 1);
         Some(())

@@ -352,7 +352,11 @@ fn a_settlement_that_lost_a_race_says_so() {
         pass(sim, 1).await;
         let path = format!("/places/{}/settle", revert["spots"][0]["ids"][0].as_str().unwrap());
         let settle = async |peer, action: &str| {
-            let request = Request::post_in(doc, &path, json!({"action": action, "whole_spot": true}));
+            let request = Request::post_in(
+                doc,
+                &path,
+                json!({"action": action, "whole_spot": true, "previewed": revert["version"]}),
+            );
             ada.require::<Value>(peer, &request).await.unwrap()
         };
         let (restored, kept) = futures_util::future::join(settle(0, "restore"), settle(1, "keep")).await;

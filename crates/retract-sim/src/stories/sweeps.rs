@@ -34,7 +34,7 @@ async fn step(client: &Client, name: &str, step: &str) -> Sweep {
 fn a_resume_lifts_the_reverts_and_undos_that_the_author_made_across_a_cut() {
     for undoes_own in [false, true] {
         play(async move |sim, ada| {
-            let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+            let ((doc, _), agent) = (terms(ada).await, Client::reviewing_agent(sim, "agent"));
             let adas = write(ada, doc, "30", "45").await;
             write(&agent, doc, "Pay", "Waive").await;
             let own = json!({"run": write(&agent, doc, "days", "years").await});
@@ -148,7 +148,7 @@ fn a_sweep_that_is_undone_on_a_server_stays_undone_when_its_offline_laptop_retur
     for is_reverted_again in [false, true] {
         play(async move |sim, ada| {
             let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("ada"));
-            let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+            let ((doc, _), agent) = (terms(ada).await, Client::reviewing_agent(sim, "agent"));
             let (run, adas) = (write(&agent, doc, "30", "60").await, write(ada, doc, "days", "weeks").await);
             agent.require::<Value>(0, &Request::post_in(doc, "/reverts", json!({"run": adas}))).await.unwrap();
             pass(sim, 3).await;

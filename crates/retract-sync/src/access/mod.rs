@@ -223,6 +223,11 @@ impl Access {
         }
     }
 
+    /// Everyone who has ever been on the list.
+    pub fn ever_listed(&self) -> BTreeSet<&String> {
+        self.changes.iter().flat_map(|change| &change.added).collect()
+    }
+
     /// The list before the first recorded change. `None` if the document was open.
     pub fn initial(&self) -> Option<&[String]> {
         let start = self.changes.iter().find(|change| change.after.is_empty())?;

@@ -63,8 +63,10 @@ impl Action for Settle {
         };
         let (place, version) = found_anywhere(&doc, look_up).await?;
         let action = self.choice.into();
-        let previewed = self.previewed.or(Some(version));
-        let request = api::Settle { action, whole_spot: place != self.place, previewed, ..Default::default() };
+        // A short name stands for the text of its spot, and an `id` does not.
+        let whole_spot = place != self.place;
+        let previewed = self.previewed.or(whole_spot.then_some(version));
+        let request = api::Settle { action, whole_spot, previewed, ..Default::default() };
         let receipt = doc.settle(&place, request).await?;
         // The settlement stands whatever happens from here on, so a later failure must not hide its receipt.
         let effect = match action {

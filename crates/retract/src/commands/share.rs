@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::Result;
 use retract_client::{Doc, api};
 
 use super::{Action, Context, DocName, render};
@@ -12,7 +12,7 @@ use crate::terminal::{self, line, say};
 pub struct Share {
     #[command(flatten)]
     doc: DocName,
-    /// Restrict it to you and these authors
+    /// Restrict it to you and these authors. Someone who was shut out comes back only by --add
     #[arg(long, value_name = "AUTHORS", value_delimiter = ',', conflicts_with_all = ["everyone", "add", "remove"])]
     only: Option<Vec<String>>,
     /// Add these authors to a restricted document
@@ -36,7 +36,7 @@ impl Action for Share {
             return context.print(&whole_history(&doc).await?, print_history);
         }
         let mut saved = true;
-        if let Some(request) = self.request(context, &doc).await? {
+        if let Some(request) = self.request() {
             let shared = doc.share(request).await?;
             if !shared.unknown.is_empty() {
                 render::warn(&format!("nobody has written or signed in as {}", shared.unknown.join(", ")));
@@ -51,21 +51,11 @@ impl Action for Share {
 }
 
 impl Share {
-    async fn request(self, context: &Context, doc: &Doc) -> Result<Option<api::Share>> {
-        if self.add.is_empty() && self.remove.is_empty() {
-            let asked = self.everyone || self.only.is_some();
-            return Ok(asked.then(|| api::Share { authors: self.only, ..Default::default() }));
-        }
-        let access = doc.access(&api::ReadAccess { limit: Some(1), cursor: None }).await?;
-        let mut authors = access.authors.context("it is open to everyone; restrict it first, with --only")?;
-        let me = context.client.me().await?.author;
-        for name in self.remove.iter().map(|name| name.trim()) {
-            ensure!(name != me, "you cannot remove yourself; ask someone else who can open it");
-            ensure!(authors.iter().any(|it| it == name), "{name:?} is not among {}", who(Some(&authors)));
-            authors.retain(|it| it != name);
-        }
-        authors.extend(self.add);
-        Ok(Some(api::Share { authors: Some(authors), seen: Some(access.revision), ..Default::default() }))
+    fn request(self) -> Option<api::Share> {
+        let Self { only, add, remove, everyone, .. } = self;
+        let authors = (everyone || only.is_some()).then_some(only);
+        let is_asked = authors.is_some() || !add.is_empty() || !remove.is_empty();
+        is_asked.then(|| api::Share { authors, add, remove, ..Default::default() })
     }
 }
 

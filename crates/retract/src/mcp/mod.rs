@@ -1,6 +1,7 @@
 //! The MCP server: tools for agents, as a thin layer over the HTTP API. It keeps nothing between calls.
 
 mod arguments;
+mod blanks;
 mod paging;
 mod reading;
 mod repeats;
@@ -52,10 +53,13 @@ impl ServerHandler for Tools {
     /// A cancelled call sends nothing more. A write that it has sent already cannot be called back.
     async fn call_tool(
         &self,
-        request: CallToolRequestParams,
+        mut request: CallToolRequestParams,
         context: RequestContext<RoleServer>,
     ) -> Result<CallToolResponse, ErrorData> {
         let (tools, cancellation) = (Self::all(), context.ct.clone());
+        if let Some((tool, given)) = tools.get(&request.name).zip(request.arguments.as_mut()) {
+            blanks::leave_out(given, &tool.input_schema);
+        }
         tokio::select! {
             biased;
             () = cancellation.cancelled() => Err(ErrorData::internal_error("the call was cancelled", None)),

@@ -54,7 +54,9 @@ async fn the_preview_shows_each_reading_and_the_revert_gives_the_one_chosen() {
     run(&suggested_undo(&receipt));
     assert_eq!(run(&["print", "Terms"]), tangled);
 
-    revert(&["--contested", "original", "--choose", &format!("{days}=exact")]);
+    let dry_run: serde_json::Value = serde_json::from_str(&revert(&["--dry-run", "--json"])).unwrap();
+    let previewed = dry_run["version"].as_str().unwrap();
+    revert(&["--contested", "original", "--choose", &format!("{days}=exact"), "--previewed", previewed]);
     assert_eq!(run(&["print", "Terms"]), reading("the invoice date", "45"));
 }
 

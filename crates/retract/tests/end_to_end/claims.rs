@@ -38,7 +38,7 @@ pub async fn prepend(client: &Client, docs: &[String], words: &str) {
 
 /// Leaves each document to its importer alone, and saves that.
 pub async fn restrict(client: &Client, docs: &[String]) {
-    let share = api::Share { authors: Some(vec!["importer".into()]), ..Default::default() };
+    let share = api::Share { authors: Some(Some(vec!["importer".into()])), ..Default::default() };
     for_each(docs, async |id| assert!(client.doc(id).share(share.clone()).await.unwrap().saved)).await;
 }
 

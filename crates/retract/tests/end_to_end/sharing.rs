@@ -26,7 +26,7 @@ async fn a_removed_user_stays_out_after_a_partition_heals() {
     let apart = apart.map(async |(peer, author, doc, authors)| {
         let authors = authors.map(|names| names.iter().map(|&name| name.into()).collect());
         let doc = cluster.client(peer, author).fixed().doc(doc);
-        assert!(!doc.share(api::Share { authors, ..Default::default() }).await.unwrap().saved);
+        assert!(!doc.share(api::Share { authors: Some(authors), ..Default::default() }).await.unwrap().saved);
     });
     futures_util::future::join_all(apart).await;
     cluster.cut(false);
@@ -41,7 +41,7 @@ async fn a_removed_user_stays_out_after_a_partition_heals() {
     for deed in ["removed Eve", "added Max", "restricted it to Eve, Lee, importer"] {
         assert!(history.contains(deed), "{history}");
     }
-    assert!(fail(&mut share(2, "Max", added.id(), &["--remove", "lee"]), 1).contains("is not among"));
+    assert!(fail(&mut share(2, "Max", added.id(), &["--remove", "lee"]), 1).contains("has never been on"));
     assert!(fail(&mut share(2, "Max", added.id(), &["--remove", "Max"]), 1).contains("cannot remove yourself"));
     cluster.cut(true);
     fail(&mut share(2, "Max", added.id(), &["--remove", "Lee", "--add", "Eve"]), 3);
