@@ -87,6 +87,9 @@ impl History {
     pub(crate) fn contested(&self, view: &View, target: &Target) -> Vec<Site> {
         let mut sites = self.sites_of(view, target);
         sites.retain(|site| {
+            if site.atoms().next().is_none() {
+                return false;
+            }
             let reach = self.reach(view, site);
             let later = view.edits.iter().filter(|edit| self.is_later(edit, site));
             later.flat_map(|edit| edit.changes()).any(|it| it.acts(view) && overlap(&it.span(&view.order), &reach))

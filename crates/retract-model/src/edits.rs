@@ -46,7 +46,8 @@ pub(crate) fn overlap(one: &RangeInclusive<usize>, other: &RangeInclusive<usize>
     one.start() <= other.end() && other.start() <= one.end()
 }
 
-/// Old and new words of one edit that share or enclose slots. An atom comes and goes whole.
+/// Old and new words of one edit that share letters, with the spaces and marks between them; or else one word.
+/// An atom comes and goes whole.
 pub(crate) struct Atom {
     pub(crate) old: Vec<Word>,
     pub(crate) new: Vec<Word>,
@@ -140,17 +141,22 @@ impl History {
     }
 
     /// Reads some steps on a view that holds them, or all but their last. All else stays as it is there.
-    pub(crate) fn read(&self, ops: &[OpId], view: &View) -> Edit {
+    pub(crate) fn read(&self, ops: &[OpId], view: &View, ignored: &[OpId]) -> Edit {
         let last = ops[ops.len() - 1];
         let order = self.order(|op| op == last || view.has(op), |op| !view.is_out(op));
         let is_own_soft = |(op, slot): Mark| self.slots[slot].form == Form::Soft && self.slots[slot].writer == op;
+        let mut parted = view.parted.clone();
+        for &soft in self.ops[last].wrote.iter().filter(|&&slot| is_own_soft((last, slot)) && !view.has(last)) {
+            parted.retain(|seam| !(order.rank[seam[0]]..order.rank[seam[1]]).contains(&order.rank[soft]));
+        }
         let page = |with: bool| {
             let acts = |mark: Mark| match ops.contains(&mark.0) {
                 true if is_own_soft(mark) => !(with && self.is_spent(mark)),
                 true => with && (mark.0 == last && !view.has(last) || view.acts(mark)),
+                false if ignored.contains(&mark.0) => is_own_soft(mark) && view.has(mark.0),
                 false => view.acts(mark) && !self.is_spent(mark),
             };
-            self.cells(view, &order, &self.shown(view, &order, acts))
+            self.cells(&parted, &order, &self.shown(view, &order, acts))
         };
         let pages = [page(false), page(true)];
         let [before, after] = pages.each_ref().map(|cells| self.words(view, cells));
@@ -171,13 +177,18 @@ impl History {
         };
         let mut words: Vec<(&Word, usize)> = differing(0).chain(differing(1)).collect();
         words.sort_by_key(|(word, _)| *word.span(order).start());
-        let mut atoms: Vec<Atom> = Vec::new();
+        let [old, new] = [0, 1].map(|side| differing(side).flat_map(|it| &it.0.slots).collect::<BTreeSet<_>>());
+        let (mut atoms, mut open) = (Vec::<Atom>::new(), None);
         for (word, side) in words {
             let ends = [word.slots[0], word.slots[word.slots.len() - 1]];
-            if atoms.last().is_none_or(|atom| !overlap(&atom.span(order), &word.span(order))) {
+            let is_apart = word.is_value() && !word.slots.iter().any(|slot| old.contains(slot) && new.contains(slot));
+            let at = open.filter(|&at: &usize| !is_apart && overlap(&atoms[at].span(order), &word.span(order)));
+            let at = at.unwrap_or_else(|| {
                 atoms.push(Atom { old: Vec::new(), new: Vec::new(), marks: Vec::new(), ends, is_mend: false });
-            }
-            let atom = atoms.last_mut().expect("it has one now");
+                atoms.len() - 1
+            });
+            open = if is_apart { open } else { Some(at) };
+            let atom = &mut atoms[at];
             atom.ends[1] = std::cmp::max_by_key(atom.ends[1], ends[1], |&slot| order.rank[slot]);
             [&mut atom.old, &mut atom.new][side].push(word.clone());
             for &slot in &word.slots {
@@ -196,7 +207,7 @@ impl History {
 
     /// The edit that ends with a step.
     pub(crate) fn edit_at(&self, op: OpId) -> Rc<Edit> {
-        self.ops[op].edit.get_or_init(|| Rc::new(self.read(&self.ops[op].members, &self.ops[op].seen))).clone()
+        self.ops[op].edit.get_or_init(|| Rc::new(self.read(&self.ops[op].members, &self.ops[op].seen, &[]))).clone()
     }
 
     /// The edits that some steps make up, oldest first. An edit is parted where its steps differ in `standing`.
@@ -210,7 +221,7 @@ impl History {
             let members: Vec<OpId> = self.ops[op].members.iter().copied().filter(is_alike).collect();
             members.iter().for_each(|&member| is_read[member] = true);
             let is_whole = members.len() == self.ops[op].members.len();
-            edits.push(if is_whole { self.edit_at(op) } else { Rc::new(self.read(&members, &self.ops[op].seen)) });
+            edits.push(if is_whole { self.edit_at(op) } else { Rc::new(self.read(&members, &self.ops[op].seen, &[])) });
         }
         edits.sort_by_key(|edit| self.age(edit.last()));
         edits

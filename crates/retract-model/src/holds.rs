@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use retract_prose::is_line_end;
+use retract_prose::{is_letter, is_line_end};
 
 use crate::edits::{Atom, Edit, Word, overlap};
 use crate::sites::Site;
+use crate::spelling::is_stop;
 use crate::view::{Standing, View};
-use crate::{ChangeId, History, How, Mark, OpId, RunId, SlotId, Version};
+use crate::{ChangeId, History, How, Mark, OpId, RunId, SlotId};
 
 /// The most values in a replacement that one changed value holds whole.
 const SHORT: usize = 3;
@@ -24,16 +25,36 @@ pub(crate) struct Hold {
     needs: Vec<Mark>,
     any: Vec<Mark>,
     pins: Pins,
+    force: Force,
+}
+
+impl Hold {
+    fn new(needs: Vec<Mark>, any: Vec<Mark>, pins: Pins) -> Self {
+        Self { needs, any, pins, force: Force::Site }
+    }
 }
 
 /// A pin gives way only to one of a later kind here. But a choice gives way to an edit that has seen it.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum Force {
+    /// It only keeps words from showing twice, and makes no further hold count.
+    TypedBack,
     Site,
     Word,
     Choice(ChangeId),
 }
 
+#[derive(Default)]
+pub(crate) struct Held {
+    /// The marks that act otherwise than their steps.
+    pub(crate) marks: BTreeSet<Mark>,
+    /// The last steps of the edits without whose holds that would be otherwise.
+    pub(crate) holders: BTreeSet<OpId>,
+    /// The edits of which some atom acts, oldest first. One that is held counts as its holder saw it.
+    pub(crate) counted: Vec<Rc<Edit>>,
+}
+
+#[derive(Clone, Copy)]
 struct Pin {
     acts: bool,
     force: Force,
@@ -41,11 +62,11 @@ struct Pin {
 }
 
 impl History {
-    /// The marks that act otherwise than their steps, and the last steps of the edits whose holds make a difference.
-    pub(crate) fn holds(&self, version: &Version, now: &View) -> (BTreeSet<Mark>, BTreeSet<OpId>) {
+    pub(crate) fn holds(&self, now: &View) -> Held {
+        let (version, mut counted) = (&now.version, Vec::new());
         let (mut pins, mut holders) = (BTreeMap::<Mark, Pin>::new(), BTreeSet::new());
         if self.reviews(version).next().is_none() {
-            return Default::default();
+            return Held { counted: now.edits.clone(), ..Held::default() };
         }
         for (mark, acts, force) in self.chosen(version, now) {
             pins.entry(mark).or_insert(Pin { acts, force, by: None });
@@ -60,36 +81,61 @@ impl History {
         while let Some((_, edit)) = waiting.pop_last() {
             let seen = &self.ops[edit.last()].seen;
             let acts = |mark: &Mark| pins.get(mark).map_or(now.standing(mark.0) == Standing::InEffect, |pin| pin.acts);
-            let counts = |it: &&Hold| it.needs.iter().all(acts) && (it.any.is_empty() || it.any.iter().any(acts));
+            let builds = |mark: &Mark| acts(mark) && (!now.is_out(mark.0) || pins[mark].force != Force::TypedBack);
+            let counts = |it: &&Hold| it.needs.iter().all(builds) && (it.any.is_empty() || it.any.iter().any(builds));
             let acting: Vec<&Atom> = edit.changes().filter(|atom| atom.marks.iter().all(acts)).collect();
+            if edit.atoms.iter().any(|atom| atom.marks.iter().all(acts)) {
+                counted.insert(0, edit.clone());
+            }
             if acting.is_empty() {
                 continue;
             }
             let of_sites = edit.holds.get_or_init(|| self.site_holds(&edit)).iter().filter(counts);
             let mut wanted: Vec<_> =
                 self.word_holds(&edit, &acting, now).into_iter().map(|it| (it, Force::Word)).collect();
-            wanted.extend(of_sites.flat_map(|hold| &hold.pins).map(|it| (it.clone(), Force::Site)));
+            wanted.extend(of_sites.flat_map(|hold| hold.pins.iter().map(|it| (it.clone(), hold.force))));
             wanted.retain(|((theirs, _), _)| !partings.iter().any(|it| self.is_let_go(&edit, theirs.run, it)));
             for ((theirs, marks), force) in wanted {
                 for mark in marks.into_iter().filter(|mark| now.standing(mark.0) != Standing::Restated) {
                     let new = Pin { acts: seen.acts(mark), force, by: Some(edit.last()) };
-                    let wins = pins.get(&mark).is_none_or(|old| match old.force {
+                    let pin = pins.entry(mark).or_insert(new);
+                    let wins = match pin.force {
                         Force::Choice(choice) => self.changes[self.ops[edit.last()].change].base.has(choice),
                         weaker => weaker < force,
-                    });
-                    let contested = pins.get(&mark).filter(|old| old.acts != new.acts);
-                    holders.extend(contested.and_then(|old| if wins { new.by } else { old.by }));
-                    if wins && new.acts && now.is_out(mark.0) {
-                        // An edit that is held counts as it was seen, so holds chain.
+                    };
+                    if pin.acts != new.acts {
+                        holders.extend(if wins { new.by } else { pin.by });
+                    }
+                    let by = if pin.acts == new.acts && pin.by != new.by {
+                        None
+                    } else if wins {
+                        new.by
+                    } else {
+                        pin.by
+                    };
+                    *pin = Pin { by, ..if wins { new } else { *pin } };
+                    if std::env::var("D").is_ok() {
+                        eprintln!(
+                            "{:?} pins {:?} {:?} {} {}",
+                            edit.ops,
+                            mark,
+                            self.slots[mark.1].letter,
+                            new.acts,
+                            force == Force::Word
+                        );
+                    } // DEBUG
+                    if pin.acts && now.is_out(mark.0) {
                         waiting.extend([key(&theirs)]);
                     }
-                    pins.extend(wins.then_some((mark, new)));
                 }
             }
         }
         pins.retain(|mark, pin| pin.acts == now.is_out(mark.0));
         holders.extend(pins.values().filter_map(|pin| pin.by));
-        (pins.into_keys().collect(), holders)
+        if std::env::var("D").is_ok() {
+            eprintln!("---");
+        } // DEBUG
+        Held { marks: pins.into_keys().collect(), holders, counted }
     }
 
     /// An atom holds all that it overlaps, and through those that did not act, all that they overlap. So words stay whole.
@@ -160,17 +206,22 @@ impl<'a> Meeting<'a> {
     }
 
     fn pins(&self, wanted: impl Fn(&Atom) -> bool) -> Pins {
-        let atoms = self.site.atoms().filter(|it| it.1.acts(self.seen) == self.new && wanted(it.1));
+        // What was hidden by others who did not know of the site is not held.
+        let was_seen =
+            |word: &Word| !self.near.contains(&word) || self.edit.before.contains(word) || self.struck(word).is_some();
+        let is_as_seen = |atom: &Atom| atom.acts(self.seen) == self.new && atom.side(self.new).iter().all(was_seen);
+        let atoms = self.site.atoms().filter(|it| is_as_seen(it.1) && wanted(it.1));
         atoms.map(|(edit, atom)| (edit.clone(), atom.marks.clone())).collect()
     }
 
-    fn far_pins(&self) -> Pins {
-        self.pins(|atom| !atom.side(!self.new).is_empty())
-    }
-
-    /// A mark by which the edit changed or deleted a word.
+    /// A mark by which the edit changed or deleted a word, of a key that saw the site as its last key did.
     fn cut(&self, word: &Word) -> Option<Mark> {
-        self.edit.changes().find(|atom| atom.old.contains(word)).map(|atom| atom.marks[0])
+        let (first, atom) = self.site.atoms().next()?;
+        let saw_it_so = |&(op, _): &Mark| {
+            let then = &self.history.ops[op].seen;
+            then.has(first.ops[0]) && (atom.acts(then) == atom.acts(self.seen) || !then.has(first.last()))
+        };
+        self.edit.changes().find(|atom| atom.old.contains(word))?.marks.iter().copied().find(saw_it_so)
     }
 
     /// The same, or by which another run had done so that knew of the site.
@@ -198,11 +249,19 @@ impl<'a> Meeting<'a> {
         let needs = if is_short { vec![cut] } else { self.all_struck()? };
         let spares = is_short && self.hides_a_sentence() && !self.edit.side(true).any(Word::is_stop);
         let any = self.written();
-        (!any.is_empty() && !self.far.is_empty() && !spares).then(|| Hold { needs, any, pins: self.pins(|_| true) })
+        (!any.is_empty() && !self.far.is_empty() && !spares).then(|| Hold::new(needs, any, self.pins(|_| true)))
     }
 
     fn hides_a_sentence(&self) -> bool {
-        let is_edge = |side: usize| self.site.edits.iter().any(|it| it.flanks()[side].is_none_or(Word::is_stop));
+        let (span, slots) = (self.site.span(&self.edit.order), &self.edit.order.slots);
+        let solid = |slot: &SlotId| Some(self.history.slots[*slot].letter).filter(|&it| is_letter(it) || is_stop(it));
+        // A stop counts also if it has since been deleted.
+        let nearest =
+            [slots[..*span.start()].iter().rev().find_map(solid), slots[span.end() + 1..].iter().find_map(solid)];
+        let is_edge = |side: usize| {
+            nearest[side].is_none_or(is_stop)
+                || self.site.edits.iter().any(|it| it.flanks()[side].is_none_or(Word::is_stop))
+        };
         let far = self.site.side(!self.new, &self.edit.order);
         let rows: Vec<_> = far.split(|word| word.is_stop()).collect();
         let is_whole = |index: usize| (index > 0 || is_edge(0)) && (index + 1 < rows.len() || is_edge(1));
@@ -249,7 +308,7 @@ impl<'a> Meeting<'a> {
             (Some(left), Some(right)) => needs.extend([left, right]),
             _ => needs.extend(emptied.filter(|_| is_last && !has_stop)?),
         }
-        Some(Hold { needs, any: Vec::new(), pins: self.pins(|_| true) })
+        Some(Hold::new(needs, Vec::new(), self.pins(|_| true)))
     }
 
     /// Typing the hidden side back keeps it away.
@@ -260,7 +319,12 @@ impl<'a> Meeting<'a> {
             .collect();
         let is_far = |row: &&[(&Word, Mark)]| row.iter().zip(&self.far).all(|(new, far)| new.0.text == far.text);
         needs.extend(written.windows(self.far.len()).find(is_far)?.iter().map(|it| it.1));
-        Some(Hold { needs, any: Vec::new(), pins: self.far_pins() })
+        Some(Hold {
+            needs,
+            any: Vec::new(),
+            pins: self.pins(|atom| !atom.side(!self.new).is_empty()),
+            force: Force::TypedBack,
+        })
     }
 
     /// Writing into a line that the site added keeps the line end that was added with it.
@@ -277,11 +341,7 @@ impl<'a> Meeting<'a> {
         let mut met = self.edit.flanks().into_iter().flatten().chain(self.edit.side(false));
         let is_inside = met.any(|word| near.contains(&word) && word != end);
         let is_added = self.far.is_empty() && near.contains(&end) && !any.is_empty() && !is_end(&own);
-        (is_inside && is_added).then(|| Hold {
-            needs: Vec::new(),
-            any,
-            pins: self.pins(|it| it.side(self.new).contains(end)),
-        })
+        (is_inside && is_added).then(|| Hold::new(Vec::new(), any, self.pins(|it| it.side(self.new).contains(end))))
     }
 
     /// A long paste that alters a run's words supplies all that run's words in the sentence.
@@ -296,6 +356,6 @@ impl<'a> Meeting<'a> {
             sentences.filter(|it| altered.iter().any(|word| it.contains(word))).flatten().collect();
         let is_whole = !self.near.is_empty() && self.near.iter().all(|word| supplied.contains(word));
         let pins = self.pins(|atom| is_whole || atom.side(self.new).iter().any(|word| supplied.contains(&word)));
-        Some(Hold { needs, any: Vec::new(), pins })
+        Some(Hold::new(needs, Vec::new(), pins))
     }
 }

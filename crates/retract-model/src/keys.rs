@@ -54,25 +54,22 @@ impl History {
         let is_whole = self.ops[last].members.iter().all(|&op| seen.standing(op) == Standing::InEffect);
         let goes_on =
             is_at_caret && !self.is_singled_out(&seen.version, last) && self.ops[last].how == How::Typed && is_whole;
-        (goes_on && self.is_undisturbed(&self.edit_at(last), seen)).then_some(last)
+        (goes_on && self.is_undisturbed(&self.edit_at(last), seen, &[])).then_some(last)
     }
 
     /// Whether an edit may be read anew with later keys: it is a change, it reads as it did, and no hold of its own bites.
-    fn is_undisturbed(&self, edit: &Edit, seen: &View) -> bool {
-        let reads_the_same = || {
-            let again = self.read(&edit.ops, seen);
-            [false, true]
-                .into_iter()
-                .all(|new| again.side(new).map(|it| &it.slots).eq(edit.side(new).map(|it| &it.slots)))
+    fn is_undisturbed(&self, edit: &Edit, seen: &View, row: &[OpId]) -> bool {
+        let slots = |edit: &Edit| -> Vec<_> {
+            edit.atoms.iter().flat_map(|it| it.old.iter().chain(&it.new)).map(|word| word.slots.clone()).collect()
         };
         let change = self.ops[edit.last()].change;
         let is_news = |it: usize| it != change && seen.version.has(it) && !self.changes[change].base.has(it);
         let is_latest = seen.ops.last() == Some(&edit.last()) && !(0..self.changes.len() - 1).any(is_news);
         edit.changes().next().is_some()
             && !edit.changes().any(|atom| self.parting(atom).is_some())
-            && !seen.holders.contains(&edit.last())
+            && !seen.held.holders.contains(&edit.last())
             && edit.changes().all(|atom| atom.acts(seen))
-            && (is_latest || reads_the_same())
+            && (is_latest || slots(&self.read(&edit.ops, seen, row)) == slots(edit))
     }
 
     /// A row absorbs the undisturbed edits of its run whose values it changes, or that are the other half of a cut and
@@ -80,12 +77,11 @@ impl History {
     /// beside it in its change.
     fn tie(&mut self, op: OpId) {
         let (seen, mut members) = (self.ops[op].seen.clone(), self.ops[op].row.clone());
-        let row = Rc::new(self.read(&members, &seen));
+        let row = Rc::new(self.read(&members, &seen, &[]));
         let mut ties = Vec::new();
         let is_other = |it: &&OpId| self.ops[**it].run == row.run && !row.ops.contains(it);
         let others: Vec<OpId> = seen.ops.iter().filter(is_other).copied().collect();
         let previous = others.last();
-        let absorbed = members.iter().nth_back(1).map_or(&[][..], |&key| &self.ops[key].members);
         for other in self.edits(&others, |op| seen.standing(op)).iter().filter(|it| !seen.is_out(it.last())) {
             let Some(span) = other.span(&row.order).filter(|_| row.changes().next().is_some()) else { continue };
             let is_changed = row.values(false).any(|word| other.values(true).any(|it| it == word));
@@ -98,8 +94,8 @@ impl History {
                     || is_only(other, true) && is_only(&row, false) && previous == Some(&other.last()));
             let is_one_change = self.ops[other.last()].change == self.ops[op].change;
             if (is_changed || is_pair)
-                && self.ops[other.last()].how != How::Pasted
-                && (absorbed.contains(&other.last()) || self.is_undisturbed(other, &seen))
+                && [op, other.last()].iter().all(|&it| self.ops[it].how != How::Pasted)
+                && self.is_undisturbed(other, &seen, &row.ops)
             {
                 members.extend(&other.ops);
                 ties.extend(&self.ops[other.last()].ties);

@@ -35,12 +35,14 @@ impl History {
         self.ops[op].moved.as_ref().expect("it is a move")
     }
 
-    /// A move takes the place of its first half also while it is reverted, but not after its author's Ctrl-Z.
+    /// A move takes the place of its first half also while it is reverted, but not after a Ctrl-Z of the move alone.
     pub(crate) fn restated(&self, view: &View) -> Vec<OpId> {
         let known = || (0..self.ops.len()).filter(|&op| view.has(op));
         let spares = |op: OpId| self.ops[op].half.as_ref().and_then(|half| half.spares).filter(|_| !view.is_out(op));
-        let halves =
-            known().filter(|op| !view.withdrawn.contains(op)).filter_map(|op| self.ops[op].moved.as_ref()?.restates);
+        let halves = known().filter_map(|op| {
+            let half = self.ops[op].moved.as_ref()?.restates;
+            half.filter(|&half| view.standing(op) != Standing::Withdrawn || view.standing(half) == Standing::Withdrawn)
+        });
         halves.filter(|&half| !known().any(|op| spares(op) == Some(half))).collect()
     }
 

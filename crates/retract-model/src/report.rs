@@ -7,8 +7,8 @@ use retract_prose::is_letter;
 
 use crate::edits::{Word, overlap};
 use crate::sites::Site;
-use crate::view::View;
-use crate::{ChangeId, History, OpId, RunId, SlotId, Target};
+use crate::view::{Standing, View};
+use crate::{ChangeId, Form, History, OpId, RunId, SlotId, Target};
 
 /// One entry of a run's redline: a site, or a move.
 pub struct Passage {
@@ -38,7 +38,7 @@ pub struct Kept {
 
 impl History {
     pub(crate) fn sites_of(&self, view: &View, target: &Target) -> Vec<Site> {
-        let is_withdrawn = |op: OpId| view.withdrawn.contains(&op);
+        let is_withdrawn = |op: OpId| view.standing(op) == Standing::Withdrawn;
         let ops: Vec<OpId> =
             view.ops.iter().copied().filter(|&op| self.names(target, op) && !is_withdrawn(op)).collect();
         let mut sites = self.sites(self.edits(&ops, |_| ()).iter(), |_| ());
@@ -53,7 +53,12 @@ impl History {
         };
         let moves = view.ops.iter().filter(|&&op| self.ops[op].run == run && self.ops[op].moved.is_some());
         let moves = moves.map(|&op| Passage { ops: [op].into(), original: String::new(), written: String::new() });
-        self.sites_of(view, &Target::Run(run)).iter().map(passage).chain(moves).collect()
+        self.sites_of(view, &Target::Run(run))
+            .iter()
+            .filter(|it| it.atoms().next().is_some())
+            .map(passage)
+            .chain(moves)
+            .collect()
     }
 
     /// The report of a revert or an undo, as it reads now. A passage that a reviewer has decided has no entries.
@@ -75,28 +80,29 @@ impl History {
                     |&&by: &&OpId| self.ops[by].run != site.run() && (is_out || self.ops[by].seen.is_out(op));
                 self.slots[slot].deleters.iter().filter(is_other).any(|&by| view.acts((by, slot)))
             };
-            let is_held = |slot: SlotId| is_out || view.held.iter().any(|mark| mark.1 == slot);
+            let is_held = |slot: SlotId| is_out || view.held.marks.iter().any(|mark| mark.1 == slot);
             let mut slots: Vec<(KeptKind, SlotId)> = Vec::new();
-            for &letter in goes.iter().filter(|it| !returns.contains(it) && !is_decided) {
-                let removed = is_removed(letter).then_some((KeptKind::AlreadyRemoved, letter));
-                slots.extend(shown(letter).map(|slot| (KeptKind::NotRemoved, slot)).or(removed));
+            for step in site.ops().filter(|_| !is_decided).map(|op| &self.ops[op]) {
+                let [hides, shows] = if is_out { [&step.wrote, &step.deleted] } else { [&step.deleted, &step.wrote] };
+                let letters = |slots: &[SlotId]| slots.iter().map(|&slot| view.letter(slot)).collect::<Vec<_>>();
+
+                let is_mended = |it: &SlotId| {
+                    site.edits
+                        .iter()
+                        .flat_map(|it| &it.atoms)
+                        .any(|atom| atom.is_mend && atom.old.iter().any(|word| word.letters.contains(it)))
+                };
+                for letter in
+                    letters(hides).into_iter().filter(|it| !is_mended(it) && self.slots[*it].form == Form::Text)
+                {
+                    let removed =
+                        (goes.contains(&letter) && is_removed(letter)).then_some((KeptKind::AlreadyRemoved, letter));
+                    slots.extend(shown(letter).map(|slot| (KeptKind::NotRemoved, slot)).or(removed));
+                }
+                let is_away =
+                    |&it: &SlotId| returns.contains(&it) && !goes.contains(&it) && shown(it).is_none() && is_held(it);
+                slots.extend(letters(shows).into_iter().filter(is_away).map(|letter| (KeptKind::NotRestored, letter)));
             }
-            // What the site wrote and deleted itself can be held as well.
-            let passing = site
-                .atoms()
-                .flat_map(|it| &it.1.marks)
-                .map(|mark| mark.1)
-                .filter(|it| !goes.contains(it) && !returns.contains(it));
-            slots.extend(
-                passing
-                    .filter(|&it| view.shows(it) && !is_decided)
-                    .collect::<BTreeSet<_>>()
-                    .into_iter()
-                    .map(|it| (KeptKind::NotRemoved, it)),
-            );
-            let away =
-                returns.iter().filter(|&&it| !goes.contains(&it) && !is_decided && shown(it).is_none() && is_held(it));
-            slots.extend(away.map(|&letter| (KeptKind::NotRestored, letter)));
             slots.extend(self.stranded(view, &site, is_out).into_iter().map(|slot| (KeptKind::Stranded, slot)));
             kept.extend(self.entries(view, slots, Some(op)));
         }
@@ -112,6 +118,7 @@ impl History {
     fn entries(&self, view: &View, mut slots: Vec<(KeptKind, SlotId)>, passage: Option<OpId>) -> Vec<Kept> {
         let rank = |slot: SlotId| view.order.rank[slot];
         slots.sort_by_key(|it| rank(it.1));
+        slots.dedup();
         let is_row = |a: &(KeptKind, SlotId), b: &(KeptKind, SlotId)| {
             a.0 == b.0
                 && (a.0 != KeptKind::Stranded || !(rank(a.1) + 1..rank(b.1)).any(|at| view.shows(view.order.slots[at])))

@@ -52,7 +52,7 @@ impl History {
         standing: impl Fn(OpId) -> S,
     ) -> Vec<Site> {
         let mut sites: Vec<Site> = Vec::new();
-        for edit in edits.filter(|edit| edit.changes().next().is_some()) {
+        for edit in edits {
             let last = &self.ops[edit.last()];
             let is_tied = |op: OpId| {
                 (last.ties.contains(&op) || last.members.contains(&op)) && standing(op) == standing(edit.last())

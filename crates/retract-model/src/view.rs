@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use crate::edits::{Edit, Word};
+use crate::holds::Held;
 use crate::order::Order;
 use crate::spelling::is_joined;
 use crate::{Form, History, How, Mark, OpId, SlotId, Target, Version};
@@ -22,7 +23,9 @@ pub(crate) enum Standing {
     Absent,
     /// A move has taken the place of this cut or copy.
     Restated,
-    Out,
+    /// Its author's Ctrl-Z has taken it back.
+    Withdrawn,
+    Reverted,
     InEffect,
 }
 
@@ -31,14 +34,10 @@ pub(crate) enum Standing {
 pub struct View {
     pub(crate) version: Version,
     pub(crate) standings: Vec<Standing>,
-    /// The steps that their author's Ctrl-Z has taken back.
-    pub(crate) withdrawn: BTreeSet<OpId>,
     /// The steps that are out or in effect, and their edits.
     pub(crate) ops: Vec<OpId>,
     pub(crate) edits: Vec<Rc<Edit>>,
-    /// The marks that act otherwise than their steps, and the last steps of the edits whose holds make a difference.
-    pub(crate) held: BTreeSet<Mark>,
-    pub(crate) holders: BTreeSet<OpId>,
+    pub(crate) held: Held,
     /// For each slot of a mend: the slot that it stands in for, and the step that deleted that one, if any did.
     stand_ins: BTreeMap<SlotId, (SlotId, Option<OpId>)>,
     /// The soft spaces of edits that came to nothing.
@@ -64,7 +63,7 @@ impl View {
 
     /// The marks that act otherwise than their steps' levels say.
     pub fn held(&self) -> &BTreeSet<Mark> {
-        &self.held
+        &self.held.marks
     }
 
     pub(crate) fn standing(&self, op: OpId) -> Standing {
@@ -76,11 +75,11 @@ impl View {
     }
 
     pub(crate) fn is_out(&self, op: OpId) -> bool {
-        self.standing(op) == Standing::Out
+        matches!(self.standing(op), Standing::Withdrawn | Standing::Reverted)
     }
 
     pub(crate) fn acts(&self, mark: Mark) -> bool {
-        (self.standing(mark.0) == Standing::InEffect) != self.held.contains(&mark)
+        (self.standing(mark.0) == Standing::InEffect) != self.held.marks.contains(&mark)
     }
 
     pub(crate) fn shows(&self, slot: SlotId) -> bool {
@@ -114,23 +113,22 @@ impl History {
 
     /// The view if just these targets were taken back, and perhaps one more cut or copy restated.
     pub(crate) fn suppose(&self, version: &Version, out: &[Target], restated: Option<OpId>) -> Rc<View> {
-        let standing = |op: OpId| match version.has(self.ops[op].change) {
-            false => Standing::Absent,
-            true if out.iter().any(|target| self.names(target, op)) => Standing::Out,
-            true => Standing::InEffect,
+        let standing = |op: OpId| match out.iter().filter(|target| self.names(target, op)).max() {
+            _ if !version.has(self.ops[op].change) => Standing::Absent,
+            Some(Target::Own(_)) => Standing::Withdrawn,
+            Some(_) => Standing::Reverted,
+            None => Standing::InEffect,
         };
-        let mut view = View { standings: (0..self.ops.len()).map(standing).collect(), ..View::default() };
-        view.version = version.clone();
-        let own = out.iter().filter_map(|target| if let Target::Own(ops) = target { Some(ops) } else { None });
-        view.withdrawn = own.flatten().copied().collect();
+        let standings = (0..self.ops.len()).map(standing).collect();
+        let mut view = View { version: version.clone(), standings, ..View::default() };
         for half in self.restated(&view).into_iter().chain(restated) {
             view.standings[half] = Standing::Restated;
         }
-        let is_read = |&op: &OpId| matches!(view.standing(op), Standing::Out | Standing::InEffect);
+        let is_read = |&op: &OpId| !matches!(view.standing(op), Standing::Absent | Standing::Restated);
         view.ops = (0..self.ops.len()).filter(is_read).collect();
         view.edits = self.edits(&view.ops, |op| view.standing(op));
         view.order = self.order(|op| view.has(op), |op| !view.is_out(op));
-        (view.held, view.holders) = self.holds(version, &view);
+        view.held = self.holds(&view);
         for edit in &view.edits {
             view.stand_ins.extend(self.stand_ins(edit));
             let wrote = edit.ops.iter().flat_map(|&op| &self.ops[op].wrote).filter(|_| edit.changes().count() == 0);
@@ -138,7 +136,7 @@ impl History {
         }
         view.shown = self.shown(&view, &view.order, |mark| view.acts(mark) && !self.is_spent(mark));
         view.parted = self.parted(&view);
-        view.cells = self.cells(&view, &view.order, &view.shown);
+        view.cells = self.cells(&view.parted, &view.order, &view.shown);
         view.page = (0..view.cells.len()).filter(|&at| !self.is_spare_space(&view, at)).collect();
         Rc::new(view)
     }
@@ -200,10 +198,10 @@ impl History {
         shown
     }
 
-    pub(crate) fn cells(&self, view: &View, order: &Order, shown: &[bool]) -> Vec<Cell> {
+    pub(crate) fn cells(&self, parted: &BTreeSet<[SlotId; 2]>, order: &Order, shown: &[bool]) -> Vec<Cell> {
         let mut cells: Vec<Cell> = Vec::new();
         for &slot in order.slots.iter().filter(|&&slot| shown[slot]) {
-            if cells.last().and_then(|cell| cell.slot).is_some_and(|last| view.parted.contains(&[last, slot])) {
+            if cells.last().and_then(|cell| cell.slot).is_some_and(|last| parted.contains(&[last, slot])) {
                 cells.push(Cell { letter: ' ', slot: None });
             }
             cells.push(Cell { letter: self.slots[slot].letter, slot: Some(slot) });
@@ -214,7 +212,7 @@ impl History {
     /// By slot, its word: that of the newest atom that acts and has it.
     pub(crate) fn words_by_slot<'a>(&self, view: &'a View) -> Vec<Option<(&'a Word, OpId)>> {
         let mut words = vec![None; self.slots.len()];
-        for edit in &view.edits {
+        for edit in &view.held.counted {
             for word in edit.atoms.iter().filter(|atom| atom.acts(view)).flat_map(|atom| &atom.new) {
                 word.slots.iter().for_each(|&slot| words[slot] = Some((word, edit.last())));
             }
