@@ -189,5 +189,5 @@ impl History {
 }
 
 fn as_in(view: &View, site: &Site) -> Vec<(Mark, bool)> {
-    site.atoms().flat_map(|it| &it.1.marks).map(|&mark| (mark, view.acts(mark))).collect()
+    site.atoms().flat_map(|it| it.1.as_in(view)).collect()
 }

@@ -11,21 +11,13 @@ use crate::holds::Hold;
 use crate::order::Order;
 use crate::spelling::{is_stop, split};
 use crate::view::{Cell, View};
-use crate::{Form, History, How, Mark, OpId, RunId, SlotId};
+use crate::{Form, History, How, Mark, OpId, RunId, Slot, SlotId};
 
 /// A value, or one other character.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Word {
     pub(crate) slots: Vec<SlotId>,
-    /// The same, or where one was typed again by a mend, the slot that it stands in for.
-    pub(crate) letters: Vec<SlotId>,
     pub(crate) text: String,
-}
-
-impl PartialEq for Word {
-    fn eq(&self, other: &Self) -> bool {
-        self.letters == other.letters
-    }
 }
 
 impl Word {
@@ -54,8 +46,8 @@ pub(crate) struct Atom {
     pub(crate) marks: Vec<Mark>,
     /// Its first and last slot.
     ends: [SlotId; 2],
-    /// Part of a word was typed again as it was, or text was pasted in another style. That is no change.
-    pub(crate) is_mend: bool,
+    /// The last step that wrote or deleted in it or against it.
+    pub(crate) date: OpId,
 }
 
 impl Atom {
@@ -65,6 +57,14 @@ impl Atom {
 
     pub(crate) fn side(&self, new: bool) -> &[Word] {
         if new { &self.new } else { &self.old }
+    }
+
+    pub(crate) fn slots(&self) -> impl Iterator<Item = SlotId> {
+        self.old.iter().chain(&self.new).flat_map(|word| &word.slots).copied()
+    }
+
+    pub(crate) fn as_in(&self, view: &View) -> Vec<(Mark, bool)> {
+        self.marks.iter().map(|&mark| (mark, view.acts(mark))).collect()
     }
 
     pub(crate) fn acts(&self, view: &View) -> bool {
@@ -77,6 +77,8 @@ pub(crate) struct Edit {
     pub(crate) ops: Vec<OpId>,
     pub(crate) run: RunId,
     pub(crate) atoms: Vec<Atom>,
+    /// It pasted the same text in another style. That holds nothing.
+    is_restyling: bool,
     /// The order after its last step, and the words of that page without it.
     pub(crate) order: Order,
     pub(crate) before: Vec<Word>,
@@ -90,13 +92,13 @@ impl Edit {
         self.ops[self.ops.len() - 1]
     }
 
-    pub(crate) fn changes(&self) -> impl Iterator<Item = &Atom> + Clone {
-        self.atoms.iter().filter(|atom| !atom.is_mend)
+    pub(crate) fn changes(&self) -> impl DoubleEndedIterator<Item = &Atom> + Clone {
+        self.atoms.iter().filter(|_| !self.is_restyling)
     }
 
     /// Its new words, or its old ones.
     pub(crate) fn side(&self, new: bool) -> impl DoubleEndedIterator<Item = &Word> + Clone {
-        self.atoms.iter().filter(|atom| !atom.is_mend).flat_map(move |atom| atom.side(new))
+        self.changes().flat_map(move |atom| atom.side(new))
     }
 
     pub(crate) fn values(&self, new: bool) -> impl Iterator<Item = &Word> + Clone {
@@ -128,12 +130,12 @@ impl Edit {
 }
 
 impl History {
-    pub(crate) fn words(&self, view: &View, cells: &[Cell]) -> Vec<Word> {
+    pub(crate) fn words(&self, cells: &[Cell]) -> Vec<Word> {
         let text: Vec<char> = cells.iter().map(|cell| cell.letter).collect();
         let word = |cells: &[Cell]| {
             let slots: Vec<SlotId> = cells.iter().filter_map(|cell| cell.slot).collect();
-            let letters = slots.iter().map(|&slot| view.letter(slot)).collect();
-            (!slots.is_empty()).then(|| Word { slots, letters, text: cells.iter().map(|cell| cell.letter).collect() })
+
+            (!slots.is_empty()).then(|| Word { slots, text: cells.iter().map(|cell| cell.letter).collect() })
         };
         // A derived space always parts two words.
         let pieces = split(&text).into_iter().flat_map(|piece| cells[piece].split(|cell| cell.slot.is_none()));
@@ -152,21 +154,31 @@ impl History {
         let page = |with: bool| {
             let acts = |mark: Mark| match ops.contains(&mark.0) {
                 true if is_own_soft(mark) => !(with && self.is_spent(mark)),
-                true => with && (mark.0 == last && !view.has(last) || view.acts(mark)),
+                true => with && !self.is_spent(mark) && (mark.0 == last && !view.has(last) || view.acts(mark)),
                 false if ignored.contains(&mark.0) => is_own_soft(mark) && view.has(mark.0),
                 false => view.acts(mark) && !self.is_spent(mark),
             };
             self.cells(&parted, &order, &self.shown(view, &order, acts))
         };
         let pages = [page(false), page(true)];
-        let [before, after] = pages.each_ref().map(|cells| self.words(view, cells));
+        let [before, after] = pages.each_ref().map(|cells| self.words(cells));
         let [was, is] = pages.each_ref().map(|cells| {
             let pairs = cells.windows(2).filter(|pair| pair.iter().all(|cell| cell.letter == ' '));
             pairs.filter_map(|pair| Some([pair[0].slot?, pair[1].slot?])).collect::<Vec<_>>()
         });
         let doubled = is.into_iter().filter(|pair| !was.contains(pair)).collect();
         let atoms = self.atoms(ops, &order, [&before, &after]);
-        Edit { ops: ops.to_vec(), run: self.ops[last].run, atoms, order, before, doubled, holds: OnceCell::new() }
+        let is_restyling = self.ops[last].how == How::Restyled;
+        Edit {
+            ops: ops.to_vec(),
+            run: self.ops[last].run,
+            atoms,
+            is_restyling,
+            order,
+            before,
+            doubled,
+            holds: OnceCell::new(),
+        }
     }
 
     fn atoms(&self, ops: &[OpId], order: &Order, pages: [&[Word]; 2]) -> Vec<Atom> {
@@ -184,7 +196,7 @@ impl History {
             let is_apart = word.is_value() && !word.slots.iter().any(|slot| old.contains(slot) && new.contains(slot));
             let at = open.filter(|&at: &usize| !is_apart && overlap(&atoms[at].span(order), &word.span(order)));
             let at = at.unwrap_or_else(|| {
-                atoms.push(Atom { old: Vec::new(), new: Vec::new(), marks: Vec::new(), ends, is_mend: false });
+                atoms.push(Atom { old: Vec::new(), new: Vec::new(), marks: Vec::new(), ends, date: ops[0] });
                 atoms.len() - 1
             });
             open = if is_apart { open } else { Some(at) };
@@ -192,13 +204,19 @@ impl History {
             atom.ends[1] = std::cmp::max_by_key(atom.ends[1], ends[1], |&slot| order.rank[slot]);
             [&mut atom.old, &mut atom.new][side].push(word.clone());
             for &slot in &word.slots {
-                let marks = self.slots[slot].deleters.iter().chain([&self.slots[slot].writer]);
+                let Slot { writer, deleters, menders, .. } = &self.slots[slot];
+                let marks = deleters.iter().chain([writer]).chain(menders.iter().map(|it| &it[0]));
                 atom.marks.extend(marks.filter(|op| ops.contains(op)).map(|&op| (op, slot)));
             }
         }
         for atom in &mut atoms {
-            let is_alike = matches!((&atom.old[..], &atom.new[..]), ([old], [new]) if old.text == new.text);
-            atom.is_mend = is_alike || self.ops[ops[0]].how == How::Restyled;
+            let (span, after) = (atom.span(order), pages[1].iter().map(|word| word.span(order)));
+            let start = after.clone().rfind(|it| it.end() < span.start()).map_or(0, |it| it.end() + 1);
+            let around = start..after.map(|it| *it.start()).find(|it| it > span.end()).unwrap_or(usize::MAX);
+            let touches = |op: &&OpId| {
+                self.ops[**op].wrote.iter().chain(&self.ops[**op].deleted).any(|&it| around.contains(&order.rank[it]))
+            };
+            atom.date = *ops.iter().rfind(touches).unwrap_or(&ops[0]);
         }
         // A word that only its neighbour has changed the reading of is no part of the edit.
         atoms.retain(|atom| !atom.marks.is_empty());

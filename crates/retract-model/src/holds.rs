@@ -18,7 +18,7 @@ use crate::{ChangeId, History, How, Mark, OpId, RunId, SlotId};
 const SHORT: usize = 3;
 
 /// Marks that act as the holder saw them, each with the edit that it belongs to.
-type Pins = Vec<(Rc<Edit>, Vec<Mark>)>;
+type Pins = Vec<(Rc<Edit>, Vec<(Mark, bool)>)>;
 
 pub(crate) struct Hold {
     /// It counts while all of these act, and one of `any` if there are some.
@@ -79,7 +79,6 @@ impl History {
             .flat_map(|it| it.changes().filter_map(|atom| Some((it.last(), self.parting(atom)?))))
             .collect();
         while let Some((_, edit)) = waiting.pop_last() {
-            let seen = &self.ops[edit.last()].seen;
             let acts = |mark: &Mark| pins.get(mark).map_or(now.standing(mark.0) == Standing::InEffect, |pin| pin.acts);
             let builds = |mark: &Mark| acts(mark) && (!now.is_out(mark.0) || pins[mark].force != Force::TypedBack);
             let counts = |it: &&Hold| it.needs.iter().all(builds) && (it.any.is_empty() || it.any.iter().any(builds));
@@ -96,8 +95,8 @@ impl History {
             wanted.extend(of_sites.flat_map(|hold| hold.pins.iter().map(|it| (it.clone(), hold.force))));
             wanted.retain(|((theirs, _), _)| !partings.iter().any(|it| self.is_let_go(&edit, theirs.run, it)));
             for ((theirs, marks), force) in wanted {
-                for mark in marks.into_iter().filter(|mark| now.standing(mark.0) != Standing::Restated) {
-                    let new = Pin { acts: seen.acts(mark), force, by: Some(edit.last()) };
+                for (mark, acts) in marks.into_iter().filter(|it| now.standing(it.0.0) != Standing::Restated) {
+                    let new = Pin { acts, force, by: Some(edit.last()) };
                     let pin = pins.entry(mark).or_insert(new);
                     let wins = match pin.force {
                         Force::Choice(choice) => self.changes[self.ops[edit.last()].change].base.has(choice),
@@ -106,8 +105,10 @@ impl History {
                     if pin.acts != new.acts {
                         holders.extend(if wins { new.by } else { pin.by });
                     }
-                    let by = if pin.acts == new.acts && pin.by != new.by {
-                        None
+                    // Where two runs hold alike, neither's hold makes a difference. Within a run, the older one's does.
+                    let is_own = pin.by.is_some_and(|by| self.ops[by].run == edit.run);
+                    let by = if pin.acts == acts {
+                        new.by.filter(|_| is_own)
                     } else if wins {
                         new.by
                     } else {
@@ -138,17 +139,24 @@ impl History {
         Held { marks: pins.into_keys().collect(), holders, counted }
     }
 
-    /// An atom holds all that it overlaps, and through those that did not act, all that they overlap. So words stay whole.
+    /// An atom holds all that it overlaps, and through those that did not act, all that share their letters. So
+    /// words stay whole.
+    /// It holds them as its own last key saw them, in edits that are parted as they are now.
     fn word_holds(&self, edit: &Edit, acting: &[&Atom], now: &View) -> Pins {
-        let seen = &self.ops[edit.last()].seen;
-        let ops: Vec<OpId> = seen.ops.iter().copied().filter(|op| !edit.ops.contains(op)).collect();
-        let edits = self.edits(&ops, |op| (seen.standing(op), now.standing(op)));
-        let mut atoms: Vec<_> = edits.iter().flat_map(|it| it.changes().map(move |atom| (it, atom))).collect();
-        let (mut spans, mut pins): (Vec<_>, _) = (acting.iter().map(|it| it.span(&edit.order)).collect(), Vec::new());
-        while let Some(span) = spans.pop() {
-            for (theirs, atom) in atoms.extract_if(.., |it| overlap(&it.1.span(&edit.order), &span)) {
-                spans.extend((!atom.acts(seen)).then(|| atom.span(&edit.order)));
-                pins.push((theirs.clone(), atom.marks.clone()));
+        let mut pins = Vec::new();
+        for own in acting.chunk_by(|a, b| a.date == b.date) {
+            let seen = &self.ops[own[0].date].seen;
+            let ops: Vec<OpId> = seen.ops.iter().copied().filter(|op| !edit.ops.contains(op)).collect();
+            let edits = self.edits(&ops, |op| (seen.standing(op), now.standing(op)));
+            let mut atoms: Vec<_> = edits.iter().flat_map(|it| it.atoms.iter().map(move |atom| (it, atom))).collect();
+            let is_met =
+                |it: &mut (_, &Atom)| own.iter().any(|own| overlap(&it.1.span(&edit.order), &own.span(&edit.order)));
+            let mut met: Vec<_> = atoms.extract_if(.., is_met).collect();
+            while let Some((theirs, atom)) = met.pop() {
+                if !atom.acts(seen) {
+                    met.extend(atoms.extract_if(.., |it| it.1.slots().any(|slot| atom.slots().any(|it| it == slot))));
+                }
+                pins.push((theirs.clone(), atom.as_in(seen)));
             }
         }
         pins
@@ -211,7 +219,7 @@ impl<'a> Meeting<'a> {
             |word: &Word| !self.near.contains(&word) || self.edit.before.contains(word) || self.struck(word).is_some();
         let is_as_seen = |atom: &Atom| atom.acts(self.seen) == self.new && atom.side(self.new).iter().all(was_seen);
         let atoms = self.site.atoms().filter(|it| is_as_seen(it.1) && wanted(it.1));
-        atoms.map(|(edit, atom)| (edit.clone(), atom.marks.clone())).collect()
+        atoms.map(|(edit, atom)| (edit.clone(), atom.as_in(self.seen))).collect()
     }
 
     /// A mark by which the edit changed or deleted a word, of a key that saw the site as its last key did.
@@ -230,7 +238,11 @@ impl<'a> Meeting<'a> {
             edit.run != self.site.run() && self.site.ops().any(|op| self.history.saw(edit.last(), op))
         };
         let mut atoms = self.seen.edits.iter().filter(knew).flat_map(|edit| edit.changes());
-        self.cut(word).or_else(|| atoms.find(|it| it.old.contains(word) && it.acts(self.seen)).map(|it| it.marks[0]))
+        self.cut(word).or_else(|| {
+            atoms
+                .find(|it| it.old.contains(word) && it.acts(self.seen) && !self.edit.before.contains(word))
+                .map(|it| it.marks[0])
+        })
     }
 
     fn all_struck(&self) -> Option<Vec<Mark>> {
@@ -254,13 +266,14 @@ impl<'a> Meeting<'a> {
 
     fn hides_a_sentence(&self) -> bool {
         let (span, slots) = (self.site.span(&self.edit.order), &self.edit.order.slots);
-        let solid = |slot: &SlotId| Some(self.history.slots[*slot].letter).filter(|&it| is_letter(it) || is_stop(it));
-        // A stop counts also if it has since been deleted.
-        let nearest =
-            [slots[..*span.start()].iter().rev().find_map(solid), slots[span.end() + 1..].iter().find_map(solid)];
+        let sides = [slots[..*span.start()].iter().rev().collect::<Vec<_>>(), slots[span.end() + 1..].iter().collect()];
+        // It is enough that a stop stood there when one of the site's rows was begun.
         let is_edge = |side: usize| {
-            nearest[side].is_none_or(is_stop)
-                || self.site.edits.iter().any(|it| it.flanks()[side].is_none_or(Word::is_stop))
+            self.site.ops().map(|op| &self.history.ops[self.history.ops[op].row[0]].seen).any(|then| {
+                let mut letters =
+                    sides[side].iter().filter(|it| then.shows(***it)).map(|it| self.history.slots[**it].letter);
+                letters.find(|&it| is_letter(it) || is_stop(it)).is_none_or(is_stop)
+            })
         };
         let far = self.site.side(!self.new, &self.edit.order);
         let rows: Vec<_> = far.split(|word| word.is_stop()).collect();
@@ -339,7 +352,8 @@ impl<'a> Meeting<'a> {
             false => (ends.find(|it| it.span(order).start() > span.end())?, self.edit.side(true).next_back()?),
         };
         let mut met = self.edit.flanks().into_iter().flatten().chain(self.edit.side(false));
-        let is_inside = met.any(|word| near.contains(&word) && word != end);
+        let is_inside = self.history.ops[self.site.edits[0].last()].change > 0
+            && met.any(|word| near.contains(&word) && word != end);
         let is_added = self.far.is_empty() && near.contains(&end) && !any.is_empty() && !is_end(&own);
         (is_inside && is_added).then(|| Hold::new(Vec::new(), any, self.pins(|it| it.side(self.new).contains(end))))
     }

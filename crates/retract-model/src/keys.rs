@@ -5,10 +5,10 @@ use std::rc::Rc;
 
 use retract_prose::Splice;
 
-use crate::edits::{Edit, overlap};
+use crate::edits::{Atom, Edit, overlap};
 use crate::order::Lean;
 use crate::view::{Cell, Standing, View};
-use crate::{Form, History, How, OpId, RunId, SlotId};
+use crate::{Form, History, How, Mark, OpId, RunId, SlotId};
 
 /// A derived space this near to a splice may no longer be needed after it, so it is first written as a slot.
 const NEAR: usize = 2;
@@ -36,7 +36,33 @@ impl History {
         let typed = range.start..range.start + splice.insert.chars().count();
         self.place(op, &mut cells, typed.clone());
         (self.ops[op].caret, self.ops[op].half) = (cells[..typed.end].last().and_then(|cell| cell.slot), half);
+        self.ops[op].members = self.ops[op].row.clone();
+        self.mend(op);
         self.tie(op);
+        if how == How::Restyled {
+            let old = self.ops[op].deleted.first().copied().or(cells[..typed.start].last().and_then(|cell| cell.slot));
+            self.ops[op].wrote.iter().for_each(|&slot| self.slots[slot].styles = old);
+        }
+    }
+
+    /// Part of a word that is typed again as it was is no change. The key takes back the deletion, and its own letters.
+    fn mend(&mut self, op: OpId) {
+        let edit = self.edit_at(op);
+        for atom in &edit.atoms {
+            let ([old], [new]) = (&atom.old[..], &atom.new[..]) else { continue };
+            let retyped = old.slots.iter().zip(&new.slots).filter(|_| old.text == new.text);
+            for (&old, _) in retyped.clone().filter(|it| !new.slots.contains(it.0)) {
+                let slot = &mut self.slots[old];
+                slot.deleters.retain(|&it| it != op);
+                slot.menders.extend(slot.deleters.iter().filter(|it| edit.ops.contains(it)).map(|&it| [op, it]));
+                self.ops[op].deleted.retain(|&it| it != old);
+                self.ops[op].edit.take();
+            }
+            for (&was, &is) in retyped.filter(|it| !old.slots.contains(it.1)) {
+                self.delete(op, is);
+                self.ops[op].caret = self.ops[op].caret.map(|caret| if caret == is { was } else { caret });
+            }
+        }
     }
 
     pub(crate) fn delete(&mut self, op: OpId, slot: SlotId) {
@@ -59,9 +85,7 @@ impl History {
 
     /// Whether an edit may be read anew with later keys: it is a change, it reads as it did, and no hold of its own bites.
     fn is_undisturbed(&self, edit: &Edit, seen: &View, row: &[OpId]) -> bool {
-        let slots = |edit: &Edit| -> Vec<_> {
-            edit.atoms.iter().flat_map(|it| it.old.iter().chain(&it.new)).map(|word| word.slots.clone()).collect()
-        };
+        let slots = |edit: &Edit| edit.atoms.iter().flat_map(Atom::slots).collect::<Vec<_>>();
         let change = self.ops[edit.last()].change;
         let is_news = |it: usize| it != change && seen.version.has(it) && !self.changes[change].base.has(it);
         let is_latest = seen.ops.last() == Some(&edit.last()) && !(0..self.changes.len() - 1).any(is_news);
@@ -77,12 +101,16 @@ impl History {
     /// beside it in its change.
     fn tie(&mut self, op: OpId) {
         let (seen, mut members) = (self.ops[op].seen.clone(), self.ops[op].row.clone());
-        let row = Rc::new(self.read(&members, &seen, &[]));
+        let row = self.edit_at(op);
         let mut ties = Vec::new();
         let is_other = |it: &&OpId| self.ops[**it].run == row.run && !row.ops.contains(it);
         let others: Vec<OpId> = seen.ops.iter().filter(is_other).copied().collect();
         let previous = others.last();
-        for other in self.edits(&others, |op| seen.standing(op)).iter().filter(|it| !seen.is_out(it.last())) {
+        for other in self
+            .edits(&others, |op| seen.standing(op))
+            .iter()
+            .filter(|it| !seen.is_out(it.last()) && !self.is_singled_out(&seen.version, it.last()))
+        {
             let Some(span) = other.span(&row.order).filter(|_| row.changes().next().is_some()) else { continue };
             let is_changed = row.values(false).any(|word| other.values(true).any(|it| it == word));
             let is_against = row.flanks().iter().flatten().any(|&word| other.values(true).any(|it| it == word));
@@ -93,10 +121,15 @@ impl History {
                 && (is_only(other, false) && is_only(&row, true) && self.has_same_flanks(other, &row)
                     || is_only(other, true) && is_only(&row, false) && previous == Some(&other.last()));
             let is_one_change = self.ops[other.last()].change == self.ops[op].change;
-            if (is_changed || is_pair)
-                && [op, other.last()].iter().all(|&it| self.ops[it].how != How::Pasted)
-                && self.is_undisturbed(other, &seen, &row.ops)
-            {
+            let is_erased = |&(by, slot): &Mark| {
+                self.slots[slot].writer == by
+                    && row.side(false).any(|it| it.slots.contains(&slot))
+                    && !row.side(true).any(|it| it.slots.contains(&slot))
+            };
+            let is_erased = other.changes().flat_map(|atom| &atom.marks).all(is_erased)
+                && !seen.held.holders.contains(&other.last());
+            let is_typed = [op, other.last()].iter().all(|&it| self.ops[it].how != How::Pasted);
+            if is_typed && (is_erased || (is_changed || is_pair) && self.is_undisturbed(other, &seen, &row.ops)) {
                 members.extend(&other.ops);
                 ties.extend(&self.ops[other.last()].ties);
             } else if is_changed || is_pair || is_beside && (is_one_change || is_against && row.has_values(true)) {

@@ -29,7 +29,7 @@ pub type ChangeId = usize;
 pub type OpId = usize;
 /// One typed character, or one marker of a move.
 pub type SlotId = usize;
-/// That a step wrote a slot, or deleted it.
+/// That a step wrote a slot, deleted it or mended it.
 pub type Mark = (OpId, SlotId);
 
 /// The changes that a replica holds.
@@ -119,6 +119,10 @@ struct Slot {
     form: Form,
     writer: OpId,
     deleters: Vec<OpId>,
+    /// The steps that typed it again in a mend, each with the deleter that it cancels.
+    menders: Vec<[OpId; 2]>,
+    /// It was pasted as another style of this slot, or added to that, and goes with its writer.
+    styles: Option<SlotId>,
     lean: order::Lean,
     /// Its left and right children in Fugue's tree.
     children: [Vec<SlotId>; 2],

@@ -56,7 +56,8 @@ impl History {
             (place, next) = ((Some(slot), 0), self.slots[slot].children[0].iter().find(is_known));
         }
         let id = self.slots.len();
-        self.slots.push(Slot { letter, form, writer: op, deleters: Vec::new(), lean, children: Default::default() });
+        let (deleters, menders, styles, children) = Default::default();
+        self.slots.push(Slot { letter, form, writer: op, deleters, menders, styles, lean, children });
         self.ops[op].wrote.push(id);
         let key = |slot: SlotId| (self.slots[slot].lean, self.ops[self.slots[slot].writer].run, slot);
         let siblings = place.0.map_or(&self.roots, |parent| &self.slots[parent].children[place.1]);

@@ -65,15 +65,13 @@ impl History {
     pub fn kept(&self, view: &View, review: ChangeId) -> Vec<Kept> {
         let (version, target) = (&view.version, &self.review(review).levels[0].0);
         let (is_out, decided) = (self.is_out(version, target), self.standing_choices(version));
-        let shown =
-            |letter: SlotId| view.order.slots.iter().copied().find(|&it| view.shows(it) && view.letter(it) == letter);
+
         let mut kept = Vec::new();
         for site in self.sites_of(view, target) {
             let (op, is_decided) =
                 (site.edits[0].last(), decided.iter().any(|it| site.ops().any(|op| it.1.ops.contains(&op))));
-            let [goes, returns] = [is_out, !is_out].map(|new| {
-                site.side(new, &view.order).iter().flat_map(|word| word.letters.clone()).collect::<Vec<_>>()
-            });
+            let [goes, returns] = [is_out, !is_out]
+                .map(|new| site.side(new, &view.order).iter().flat_map(|word| word.slots.clone()).collect::<Vec<_>>());
             // An undo reports only what was done with the revert in view.
             let is_removed = |slot: SlotId| {
                 let is_other =
@@ -84,24 +82,17 @@ impl History {
             let mut slots: Vec<(KeptKind, SlotId)> = Vec::new();
             for step in site.ops().filter(|_| !is_decided).map(|op| &self.ops[op]) {
                 let [hides, shows] = if is_out { [&step.wrote, &step.deleted] } else { [&step.deleted, &step.wrote] };
-                let letters = |slots: &[SlotId]| slots.iter().map(|&slot| view.letter(slot)).collect::<Vec<_>>();
-
-                let is_mended = |it: &SlotId| {
-                    site.edits
-                        .iter()
-                        .flat_map(|it| &it.atoms)
-                        .any(|atom| atom.is_mend && atom.old.iter().any(|word| word.letters.contains(it)))
+                let is_text = |it: &&SlotId| {
+                    self.slots[**it].form == Form::Text
+                        && (is_out || !self.slots[**it].menders.iter().any(|it| site.ops().any(|op| op == it[0])))
                 };
-                for letter in
-                    letters(hides).into_iter().filter(|it| !is_mended(it) && self.slots[*it].form == Form::Text)
-                {
-                    let removed =
-                        (goes.contains(&letter) && is_removed(letter)).then_some((KeptKind::AlreadyRemoved, letter));
-                    slots.extend(shown(letter).map(|slot| (KeptKind::NotRemoved, slot)).or(removed));
+                for &slot in hides.iter().filter(is_text) {
+                    let removed = (goes.contains(&slot) && is_removed(slot)).then_some(KeptKind::AlreadyRemoved);
+                    slots.extend(view.shows(slot).then_some(KeptKind::NotRemoved).or(removed).map(|it| (it, slot)));
                 }
                 let is_away =
-                    |&it: &SlotId| returns.contains(&it) && !goes.contains(&it) && shown(it).is_none() && is_held(it);
-                slots.extend(letters(shows).into_iter().filter(is_away).map(|letter| (KeptKind::NotRestored, letter)));
+                    |&&it: &&SlotId| returns.contains(&it) && !goes.contains(&it) && !view.shows(it) && is_held(it);
+                slots.extend(shows.iter().filter(is_away).map(|&slot| (KeptKind::NotRestored, slot)));
             }
             slots.extend(self.stranded(view, &site, is_out).into_iter().map(|slot| (KeptKind::Stranded, slot)));
             kept.extend(self.entries(view, slots, Some(op)));
@@ -162,7 +153,7 @@ impl History {
 
     /// The values that racing edits formed, and the spellings that they left side by side.
     pub fn merged(&self, view: &View) -> Vec<Range<usize>> {
-        let (words, by_slot) = (self.words(view, &view.cells), self.words_by_slot(view));
+        let (words, by_slot) = (self.words(&view.cells), self.words_by_slot(view));
         let range =
             |first: &Word, last: &Word| view.offset(first.slots[0])..view.offset(last.slots[last.slots.len() - 1]) + 1;
         let is_formed =

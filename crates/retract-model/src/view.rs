@@ -1,6 +1,6 @@
 //! What a set of changes shows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -8,7 +8,7 @@ use crate::edits::{Edit, Word};
 use crate::holds::Held;
 use crate::order::Order;
 use crate::spelling::is_joined;
-use crate::{Form, History, How, Mark, OpId, SlotId, Target, Version};
+use crate::{Form, History, Mark, OpId, SlotId, Target, Version};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Cell {
@@ -38,8 +38,6 @@ pub struct View {
     pub(crate) ops: Vec<OpId>,
     pub(crate) edits: Vec<Rc<Edit>>,
     pub(crate) held: Held,
-    /// For each slot of a mend: the slot that it stands in for, and the step that deleted that one, if any did.
-    stand_ins: BTreeMap<SlotId, (SlotId, Option<OpId>)>,
     /// The soft spaces of edits that came to nothing.
     idle: BTreeSet<SlotId>,
     /// The slots between which a space is derived.
@@ -86,11 +84,6 @@ impl View {
         self.shown.get(slot) == Some(&true)
     }
 
-    /// The first slot that this one stands in for, or else itself.
-    pub(crate) fn letter(&self, slot: SlotId) -> SlotId {
-        self.stand_ins.get(&slot).filter(|it| it.1.is_some()).map_or(slot, |it| self.letter(it.0))
-    }
-
     /// The cells of some characters. A hidden space goes with the one before it.
     pub(crate) fn cells_of(&self, range: Range<usize>) -> Range<usize> {
         let cell = |at: usize| self.page.get(at).copied().unwrap_or(self.cells.len());
@@ -130,8 +123,7 @@ impl History {
         view.order = self.order(|op| view.has(op), |op| !view.is_out(op));
         view.held = self.holds(&view);
         for edit in &view.edits {
-            view.stand_ins.extend(self.stand_ins(edit));
-            let wrote = edit.ops.iter().flat_map(|&op| &self.ops[op].wrote).filter(|_| edit.changes().count() == 0);
+            let wrote = edit.ops.iter().flat_map(|&op| &self.ops[op].wrote).filter(|_| edit.atoms.is_empty());
             view.idle.extend(wrote.filter(|&&slot| self.slots[slot].form == Form::Soft));
         }
         view.shown = self.shown(&view, &view.order, |mark| view.acts(mark) && !self.is_spent(mark));
@@ -141,59 +133,21 @@ impl History {
         Rc::new(view)
     }
 
-    /// The letters that a mend typed again stand in for those that it erased. What a change of style adds goes with
-    /// the writer of the text before it.
-    fn stand_ins(&self, edit: &Edit) -> Vec<(SlotId, (SlotId, Option<OpId>))> {
-        let deleter = |slot: SlotId| self.slots[slot].deleters.iter().copied().find(|op| edit.ops.contains(op));
-        let op = &self.ops[edit.last()];
-        if op.how == How::Restyled {
-            let before =
-                |slot: SlotId| edit.order.slots[..edit.order.rank[slot]].iter().rfind(|&&it| op.seen.shows(it));
-            let pair = |(at, &new): (usize, &SlotId)| match op.deleted.get(at) {
-                Some(&old) => Some((new, (old, deleter(old)))),
-                None => Some((new, (*before(new)?, None))),
-            };
-            return op
-                .wrote
-                .iter()
-                .filter(|&&it| self.slots[it].form == Form::Text)
-                .enumerate()
-                .filter_map(pair)
-                .collect();
-        }
-        let mends = edit.atoms.iter().filter(|atom| atom.is_mend);
-        let pairs = mends.flat_map(|atom| atom.new[0].slots.iter().zip(&atom.old[0].slots));
-        pairs
-            .filter(|(new, _)| edit.ops.contains(&self.slots[**new].writer))
-            .map(|(&new, &old)| (new, (old, deleter(old))))
-            .collect()
-    }
-
-    /// A step that deletes a derived space first writes it, so that slot never shows.
+    /// A step that deletes a derived space first writes it, and a mend deletes what it typed. Such a slot never shows.
     pub(crate) fn is_spent(&self, (op, slot): Mark) -> bool {
         self.slots[slot].writer == op && self.slots[slot].deleters.contains(&op)
     }
 
-    /// A slot shows if its writer's mark acts and no deleter's does. A letter and its stand-in share both.
+    /// A slot shows if its writer's mark acts, and no deleter's does that a mend has not cancelled.
     pub(crate) fn shown(&self, view: &View, order: &Order, acts: impl Fn(Mark) -> bool) -> Vec<bool> {
-        let is_mending = |op: OpId, slot: SlotId| view.stand_ins.values().any(|it| *it == (slot, Some(op)));
-        let is_written = |slot: SlotId| acts((self.slots[slot].writer, slot));
-        let deleters = |slot: SlotId| {
-            let acts = &acts;
-            self.slots[slot].deleters.iter().filter(move |&&op| op != self.slots[slot].writer && acts((op, slot)))
-        };
         let mut shown = vec![false; self.slots.len()];
-        for &slot in &order.slots {
-            let is_text = !matches!(self.slots[slot].form, Form::Marker { .. }) && !view.idle.contains(&slot);
-            shown[slot] = is_text && is_written(slot) && deleters(slot).next().is_none();
-        }
-        for (&new, &(old, deleter)) in &view.stand_ins {
-            let letter = view.letter(old);
-            shown[new] &= is_written(letter);
-            let family = || view.stand_ins.keys().copied().filter(|&it| view.letter(it) == letter).chain([letter]);
-            if deleter.is_some() && family().any(|slot| deleters(slot).any(|&op| !is_mending(op, slot))) {
-                family().for_each(|slot| shown[slot] = false);
-            }
+        for &id in &order.slots {
+            let slot = &self.slots[id];
+            let is_mended = |deleter: OpId| slot.menders.iter().any(|it| it[1] == deleter && acts((it[0], id)));
+            shown[id] = !matches!(slot.form, Form::Marker { .. })
+                && !view.idle.contains(&id)
+                && [id].into_iter().chain(slot.styles).all(|it| acts((self.slots[it].writer, it)))
+                && !slot.deleters.iter().any(|&op| op != slot.writer && acts((op, id)) && !is_mended(op));
         }
         shown
     }
