@@ -278,7 +278,7 @@ impl<'a> Meeting<'a> {
         let far = self.site.side(!self.new, &self.edit.order);
         let rows: Vec<_> = far.split(|word| word.is_stop()).collect();
         let is_whole = |index: usize| (index > 0 || is_edge(0)) && (index + 1 < rows.len() || is_edge(1));
-        (0..rows.len()).any(|index| is_whole(index) && rows[index].iter().any(|word| word.is_value()))
+        (0..rows.len()).any(|index| is_whole(index) && rows[index].iter().filter(|word| word.is_value()).count() > 1)
     }
 
     /// Whether the hidden side lies where the edit worked, and nothing is left of the other.
@@ -308,15 +308,29 @@ impl<'a> Meeting<'a> {
             let gone = side.iter().filter(|word| word.is_value()).take_while(|word| removed(word).is_some());
             gone.filter(is_foreign).find_map(|word| removed(word))
         };
+        // Its sentence ends at a hidden stop too.
+        let ends = |word: &&Word| {
+            let at = *word.span(order).start();
+            let between = &order.slots[at.min(end)..=at.max(start)];
+            let is_own = |slot: &SlotId| self.edit.ops.contains(&self.history.slots[*slot].writer);
+            word.is_stop()
+                || between.iter().any(|it| {
+                    !self.seen.shows(*it)
+                        && !is_own(it)
+                        && !self.edit.before.iter().any(|word| word.slots.contains(it))
+                        && self.history.ends(order, order.rank[*it], false)
+                        && !(start..=end).contains(&order.rank[*it])
+                })
+        };
         let [(rest_left, _), (rest_right, stop)] =
-            [&left, &right].map(|side| side.split_at(side.iter().position(|it| it.is_stop()).unwrap_or(side.len())));
+            [&left, &right].map(|side| side.split_at(side.iter().position(ends).unwrap_or(side.len())));
         let inner =
             before.iter().filter(|word| overlap(&word.span(order), &(start..=end)) && !self.near.contains(word));
         let rest: Vec<&Word> =
             rest_left.iter().chain(rest_right).copied().chain(inner).filter(|it| it.is_value()).collect();
         let has_stop = self.site.side(!self.new, order).iter().any(|word| word.is_stop());
         let emptied: Option<Vec<Mark>> = rest.iter().map(|word| removed(word)).collect();
-        let is_last = !rest.is_empty() || stop.first().is_some_and(|word| removed(word).is_some());
+        let is_last = !rest.is_empty() || stop.first().is_some_and(|word| word.is_stop() && removed(word).is_some());
         match (nearest(&left), nearest(&right)) {
             (Some(left), Some(right)) => needs.extend([left, right]),
             _ => needs.extend(emptied.filter(|_| is_last && !has_stop)?),

@@ -28,6 +28,15 @@ pub(crate) struct Gap<'a> {
 }
 
 impl History {
+    /// Whether the slot at a place ends a line, or a sentence. A marker does, as its move takes lines or sentences.
+    pub(crate) fn ends(&self, order: &Order, at: usize, line: bool) -> bool {
+        let is_digit = |at: usize| order.slots.get(at).is_some_and(|&it| self.slots[it].letter.is_ascii_digit());
+        match (self.slots[order.slots[at]].form, self.slots[order.slots[at]].letter) {
+            (Form::Marker { by_lines, .. }, _) => by_lines || !line,
+            (_, letter) if line => is_line_end(letter),
+            (_, letter) => is_stop(letter) && !(letter == '.' && is_digit(at.wrapping_sub(1)) && is_digit(at + 1)),
+        }
+    }
     /// Places all that a row has typed as if it came in one splice. If a key shows that earlier letters belong on the
     /// other side of hidden text, it deletes them and writes them there.
     pub(crate) fn place(&mut self, op: OpId, cells: &mut [Cell], typed: Range<usize>) {
@@ -130,14 +139,8 @@ impl Gap<'_> {
         start.min(end)..end
     }
 
-    /// A marker ends a line or a sentence, as its move takes lines or sentences.
     fn ends(&self, at: usize, line: bool) -> bool {
-        let is_digit = |at: usize| self.order.slots.get(at).is_some_and(|_| self.slot(at).letter.is_ascii_digit());
-        match (self.slot(at).form, self.slot(at).letter) {
-            (Form::Marker { by_lines, .. }, _) => by_lines || !line,
-            (_, letter) if line => is_line_end(letter),
-            (_, letter) => is_stop(letter) && !(letter == '.' && is_digit(at.wrapping_sub(1)) && is_digit(at + 1)),
-        }
+        self.history.ends(self.order, at, line)
     }
 
     fn opens(&self, at: usize) -> bool {

@@ -72,13 +72,15 @@ impl History {
                 (site.edits[0].last(), decided.iter().any(|it| site.ops().any(|op| it.1.ops.contains(&op))));
             let [goes, returns] = [is_out, !is_out]
                 .map(|new| site.side(new, &view.order).iter().flat_map(|word| word.slots.clone()).collect::<Vec<_>>());
-            // An undo reports only what was done with the revert in view.
-            let is_removed = |slot: SlotId| {
-                let is_other =
-                    |&&by: &&OpId| self.ops[by].run != site.run() && (is_out || self.ops[by].seen.is_out(op));
-                self.slots[slot].deleters.iter().filter(is_other).any(|&by| view.acts((by, slot)))
+            // What others did with the revert in view is news only to its undo, and the other way round.
+            let deleters =
+                |slot: SlotId| self.deleters(slot, |mark| view.acts(mark)).filter(|&by| self.ops[by].run != site.run());
+            let saw_it_out = |by: OpId| self.ops[by].seen.is_out(op);
+            let is_removed = |slot: SlotId| deleters(slot).any(|by| is_out || saw_it_out(by));
+            let is_held = |slot: SlotId| match is_out {
+                true => !deleters(slot).any(|by| saw_it_out(by) && self.ops[by].seen.shows(slot)),
+                false => view.held.marks.iter().any(|mark| mark.1 == slot),
             };
-            let is_held = |slot: SlotId| is_out || view.held.marks.iter().any(|mark| mark.1 == slot);
             let mut slots: Vec<(KeptKind, SlotId)> = Vec::new();
             for step in site.ops().filter(|_| !is_decided).map(|op| &self.ops[op]) {
                 let [hides, shows] = if is_out { [&step.wrote, &step.deleted] } else { [&step.deleted, &step.wrote] };

@@ -138,16 +138,24 @@ impl History {
         self.slots[slot].writer == op && self.slots[slot].deleters.contains(&op)
     }
 
-    /// A slot shows if its writer's mark acts, and no deleter's does that a mend has not cancelled.
+    /// The steps whose deletion of a slot acts, and is not mended.
+    pub(crate) fn deleters(&self, id: SlotId, acts: impl Fn(Mark) -> bool) -> impl Iterator<Item = OpId> {
+        let slot = &self.slots[id];
+        slot.deleters.iter().copied().filter(move |&op| {
+            op != slot.writer && acts((op, id)) && !slot.menders.iter().any(|it| it[1] == op && acts((it[0], id)))
+        })
+    }
+
+    /// A slot shows if its writer's mark acts, and no deleter's does.
     pub(crate) fn shown(&self, view: &View, order: &Order, acts: impl Fn(Mark) -> bool) -> Vec<bool> {
         let mut shown = vec![false; self.slots.len()];
         for &id in &order.slots {
             let slot = &self.slots[id];
-            let is_mended = |deleter: OpId| slot.menders.iter().any(|it| it[1] == deleter && acts((it[0], id)));
+
             shown[id] = !matches!(slot.form, Form::Marker { .. })
                 && !view.idle.contains(&id)
                 && [id].into_iter().chain(slot.styles).all(|it| acts((self.slots[it].writer, it)))
-                && !slot.deleters.iter().any(|&op| op != slot.writer && acts((op, id)) && !is_mended(op));
+                && self.deleters(id, &acts).next().is_none();
         }
         shown
     }
