@@ -166,7 +166,7 @@ impl History {
             let pairs = cells.windows(2).filter(|pair| pair.iter().all(|cell| cell.letter == ' '));
             pairs.filter_map(|pair| Some([pair[0].slot?, pair[1].slot?])).collect::<Vec<_>>()
         });
-        let doubled = is.into_iter().filter(|pair| !was.contains(pair)).collect();
+        let doubled = is.into_iter().filter(|pair| !was.contains(pair) && !view.hides(*pair)).collect();
         let atoms = self.atoms(ops, &order, [&before, &after]);
         let is_restyling = self.ops[last].how == How::Restyled;
         Edit {
@@ -203,11 +203,8 @@ impl History {
             let atom = &mut atoms[at];
             atom.ends[1] = std::cmp::max_by_key(atom.ends[1], ends[1], |&slot| order.rank[slot]);
             [&mut atom.old, &mut atom.new][side].push(word.clone());
-            for &slot in &word.slots {
-                let Slot { writer, deleters, menders, .. } = &self.slots[slot];
-                let marks = deleters.iter().chain([writer]).chain(menders.iter().map(|it| &it[0]));
-                atom.marks.extend(marks.filter(|op| ops.contains(op)).map(|&op| (op, slot)));
-            }
+            atom.marks
+                .extend(word.slots.iter().flat_map(|&slot| self.marks(slot)).filter(|mark| ops.contains(&mark.0)));
         }
         for atom in &mut atoms {
             let (span, after) = (atom.span(order), pages[1].iter().map(|word| word.span(order)));
@@ -221,6 +218,11 @@ impl History {
         // A word that only its neighbour has changed the reading of is no part of the edit.
         atoms.retain(|atom| !atom.marks.is_empty());
         atoms
+    }
+
+    pub(crate) fn marks(&self, slot: SlotId) -> impl Iterator<Item = Mark> {
+        let Slot { writer, deleters, menders, .. } = &self.slots[slot];
+        deleters.iter().chain([writer]).chain(menders.iter().map(|it| &it[0])).map(move |&op| (op, slot))
     }
 
     /// The edit that ends with a step.

@@ -12,13 +12,13 @@ use crate::edits::{Atom, Edit, Word, overlap};
 use crate::sites::Site;
 use crate::spelling::is_stop;
 use crate::view::{Standing, View};
-use crate::{ChangeId, History, How, Mark, OpId, RunId, SlotId};
+use crate::{ChangeId, Form, History, How, Mark, OpId, RunId, SlotId};
 
 /// The most values in a replacement that one changed value holds whole.
 const SHORT: usize = 3;
 
 /// Marks that act as the holder saw them, each with the edit that it belongs to.
-type Pins = Vec<(Rc<Edit>, Vec<(Mark, bool)>)>;
+type Pins = Vec<(Option<Rc<Edit>>, Vec<(Mark, bool)>)>;
 
 pub(crate) struct Hold {
     /// It counts while all of these act, and one of `any` if there are some.
@@ -93,9 +93,11 @@ impl History {
             let mut wanted: Vec<_> =
                 self.word_holds(&edit, &acting, now).into_iter().map(|it| (it, Force::Word)).collect();
             wanted.extend(of_sites.flat_map(|hold| hold.pins.iter().map(|it| (it.clone(), hold.force))));
-            wanted.retain(|((theirs, _), _)| !partings.iter().any(|it| self.is_let_go(&edit, theirs.run, it)));
+            let is_let_go = |op: OpId| partings.iter().any(|it| self.is_let_go(&edit, self.ops[op].run, it));
             for ((theirs, marks), force) in wanted {
-                for (mark, acts) in marks.into_iter().filter(|it| now.standing(it.0.0) != Standing::Restated) {
+                for (mark, acts) in
+                    marks.into_iter().filter(|it| now.standing(it.0.0) != Standing::Restated && !is_let_go(it.0.0))
+                {
                     let new = Pin { acts, force, by: Some(edit.last()) };
                     let pin = pins.entry(mark).or_insert(new);
                     let wins = match pin.force {
@@ -126,7 +128,7 @@ impl History {
                         );
                     } // DEBUG
                     if pin.acts && now.is_out(mark.0) {
-                        waiting.extend([key(&theirs)]);
+                        waiting.extend(theirs.as_ref().map(key));
                     }
                 }
             }
@@ -147,7 +149,10 @@ impl History {
         for own in acting.chunk_by(|a, b| a.date == b.date) {
             let seen = &self.ops[own[0].date].seen;
             let ops: Vec<OpId> = seen.ops.iter().copied().filter(|op| !edit.ops.contains(op)).collect();
-            let edits = self.edits(&ops, |op| (seen.standing(op), now.standing(op)));
+            let mut edits = self.edits(&ops, |op| (seen.standing(op), now.standing(op)));
+            edits.extend(
+                seen.held.counted.iter().filter(|it| seen.is_out(it.last()) && !edit.ops.contains(&it.last())).cloned(),
+            );
             let mut atoms: Vec<_> = edits.iter().flat_map(|it| it.atoms.iter().map(move |atom| (it, atom))).collect();
             let is_met =
                 |it: &mut (_, &Atom)| own.iter().any(|own| overlap(&it.1.span(&edit.order), &own.span(&edit.order)));
@@ -156,8 +161,11 @@ impl History {
                 if !atom.acts(seen) {
                     met.extend(atoms.extract_if(.., |it| it.1.slots().any(|slot| atom.slots().any(|it| it == slot))));
                 }
-                pins.push((theirs.clone(), atom.as_in(seen)));
+                pins.push((Some(theirs.clone()), atom.as_in(seen)));
             }
+            let slots = own.iter().flat_map(|it| &edit.order.slots[it.span(&edit.order)]);
+            let marks = slots.flat_map(|&slot| self.marks(slot)).filter(|mark| ops.contains(&mark.0));
+            pins.push((None, marks.map(|mark| (mark, seen.acts(mark))).collect()));
         }
         pins
     }
@@ -168,7 +176,7 @@ impl History {
         let is_own = |slot: &SlotId| self.ops[self.slots[*slot].writer].run == run;
         let is_pure = |word: &Word| word.slots.iter().all(|slot| is_own(slot) == is_own(&word.slots[0]));
         let (own, others): (Vec<SlotId>, Vec<SlotId>) = old.slots.iter().copied().partition(is_own);
-        let is_kept = others.iter().all(|slot| atom.new.iter().any(|word| word.slots.contains(slot)));
+        let is_kept = old.slots.iter().all(|slot| atom.new.iter().any(|word| word.slots.contains(slot)));
         (!own.is_empty() && !others.is_empty() && is_kept && atom.new.len() > 1 && atom.new.iter().all(is_pure))
             .then_some([own, others])
     }
@@ -219,7 +227,7 @@ impl<'a> Meeting<'a> {
             |word: &Word| !self.near.contains(&word) || self.edit.before.contains(word) || self.struck(word).is_some();
         let is_as_seen = |atom: &Atom| atom.acts(self.seen) == self.new && atom.side(self.new).iter().all(was_seen);
         let atoms = self.site.atoms().filter(|it| is_as_seen(it.1) && wanted(it.1));
-        atoms.map(|(edit, atom)| (edit.clone(), atom.as_in(self.seen))).collect()
+        atoms.map(|(edit, atom)| (Some(edit.clone()), atom.as_in(self.seen))).collect()
     }
 
     /// A mark by which the edit changed or deleted a word, of a key that saw the site as its last key did.
@@ -308,29 +316,29 @@ impl<'a> Meeting<'a> {
             let gone = side.iter().filter(|word| word.is_value()).take_while(|word| removed(word).is_some());
             gone.filter(is_foreign).find_map(|word| removed(word))
         };
-        // Its sentence ends at a hidden stop too.
-        let ends = |word: &&Word| {
-            let at = *word.span(order).start();
-            let between = &order.slots[at.min(end)..=at.max(start)];
-            let is_own = |slot: &SlotId| self.edit.ops.contains(&self.history.slots[*slot].writer);
-            word.is_stop()
-                || between.iter().any(|it| {
-                    !self.seen.shows(*it)
-                        && !is_own(it)
-                        && !self.edit.before.iter().any(|word| word.slots.contains(it))
-                        && self.history.ends(order, order.rank[*it], false)
-                        && !(start..=end).contains(&order.rank[*it])
-                })
-        };
         let [(rest_left, _), (rest_right, stop)] =
-            [&left, &right].map(|side| side.split_at(side.iter().position(ends).unwrap_or(side.len())));
+            [&left, &right].map(|side| side.split_at(side.iter().position(|it| it.is_stop()).unwrap_or(side.len())));
         let inner =
             before.iter().filter(|word| overlap(&word.span(order), &(start..=end)) && !self.near.contains(word));
         let rest: Vec<&Word> =
             rest_left.iter().chain(rest_right).copied().chain(inner).filter(|it| it.is_value()).collect();
-        let has_stop = self.site.side(!self.new, order).iter().any(|word| word.is_stop());
         let emptied: Option<Vec<Mark>> = rest.iter().map(|word| removed(word)).collect();
-        let is_last = !rest.is_empty() || stop.first().is_some_and(|word| word.is_stop() && removed(word).is_some());
+        // What was removed must be of its own sentence, which may end at a hidden stop.
+        let is_beside = |word: &&Word| {
+            let at = *word.span(order).start();
+            let is_text = |at: usize| self.history.slots[order.slots[at]].form == Form::Text;
+            !(at + 1..start).chain(end + 1..at).any(|at| {
+                is_text(at)
+                    && self.history.ends(order, at, false)
+                    && !self.edit.ops.contains(&self.history.slots[order.slots[at]].writer)
+            })
+        };
+        let has_stop = self.site.side(!self.new, order).iter().any(|word| word.is_stop());
+        let lost_its_stop = stop.first().is_some_and(|word| is_beside(word) && removed(word).is_some());
+        let is_last = match self.hides_a_sentence() {
+            true => lost_its_stop && self.written().is_empty(),
+            false => lost_its_stop || rest.iter().any(is_beside),
+        };
         match (nearest(&left), nearest(&right)) {
             (Some(left), Some(right)) => needs.extend([left, right]),
             _ => needs.extend(emptied.filter(|_| is_last && !has_stop)?),

@@ -72,7 +72,8 @@ impl History {
 
     /// A key goes on from the run's last if it types or erases where that left the caret.
     fn row_before(&self, seen: &View, run: RunId, splice: &Splice) -> Option<OpId> {
-        let last = (0..self.ops.len()).rfind(|&op| seen.has(op) && self.ops[op].run == run)?;
+        let is_nothing = |op: &OpId| seen.edits.iter().any(|edit| edit.atoms.is_empty() && edit.ops.contains(op));
+        let last = (0..self.ops.len()).rfind(|&op| seen.has(op) && self.ops[op].run == run && !is_nothing(&op))?;
         let is_at_caret = [splice.delete, splice.delete.saturating_sub(1)].into_iter().any(|by| {
             let before = &seen.cells[..seen.cells_of(splice.at + by..splice.at + by).start];
             before.last().map(|cell| cell.slot) == self.ops[last].caret.map(Some)
@@ -83,9 +84,17 @@ impl History {
         (goes_on && self.is_undisturbed(&self.edit_at(last), seen, &[])).then_some(last)
     }
 
-    /// Whether an edit may be read anew with later keys: it is a change, it reads as it did, and no hold of its own bites.
+    /// Whether an edit may be read anew with later keys: it is a change, nobody has since worked inside it, it reads as
+    /// it did, and no hold of its own bites. The keys of `row` do not count.
     fn is_undisturbed(&self, edit: &Edit, seen: &View, row: &[OpId]) -> bool {
         let slots = |edit: &Edit| edit.atoms.iter().flat_map(Atom::slots).collect::<Vec<_>>();
+        let is_inside = |other: &Rc<Edit>| {
+            let is_new = !self.saw(edit.last(), other.last()) && !row.contains(&other.last());
+            is_new
+                && edit
+                    .span(&seen.order)
+                    .is_some_and(|span| other.atoms.iter().any(|it| overlap(&it.span(&seen.order), &span)))
+        };
         let change = self.ops[edit.last()].change;
         let is_news = |it: usize| it != change && seen.version.has(it) && !self.changes[change].base.has(it);
         let is_latest = seen.ops.last() == Some(&edit.last()) && !(0..self.changes.len() - 1).any(is_news);
@@ -93,7 +102,8 @@ impl History {
             && !edit.changes().any(|atom| self.parting(atom).is_some())
             && !seen.held.holders.contains(&edit.last())
             && edit.changes().all(|atom| atom.acts(seen))
-            && (is_latest || slots(&self.read(&edit.ops, seen, row)) == slots(edit))
+            && (is_latest
+                || !seen.edits.iter().any(is_inside) && slots(&self.read(&edit.ops, seen, row)) == slots(edit))
     }
 
     /// A row absorbs the undisturbed edits of its run whose values it changes, or that are the other half of a cut and
@@ -105,12 +115,9 @@ impl History {
         let mut ties = Vec::new();
         let is_other = |it: &&OpId| self.ops[**it].run == row.run && !row.ops.contains(it);
         let others: Vec<OpId> = seen.ops.iter().filter(is_other).copied().collect();
-        let previous = others.last();
-        for other in self
-            .edits(&others, |op| seen.standing(op))
-            .iter()
-            .filter(|it| !seen.is_out(it.last()) && !self.is_singled_out(&seen.version, it.last()))
-        {
+        let others = self.edits(&others, |op| seen.standing(op));
+        let previous = others.iter().rfind(|edit| !edit.atoms.is_empty()).map(|edit| edit.last());
+        for other in others.iter().filter(|it| !seen.is_out(it.last())) {
             let Some(span) = other.span(&row.order).filter(|_| row.changes().next().is_some()) else { continue };
             let is_changed = row.values(false).any(|word| other.values(true).any(|it| it == word));
             let is_against = row.flanks().iter().flatten().any(|&word| other.values(true).any(|it| it == word));
@@ -119,7 +126,7 @@ impl History {
             let is_only = |edit: &Edit, new: bool| edit.has_values(new) && !edit.has_values(!new);
             let is_pair = is_beside
                 && (is_only(other, false) && is_only(&row, true) && self.has_same_flanks(other, &row)
-                    || is_only(other, true) && is_only(&row, false) && previous == Some(&other.last()));
+                    || is_only(other, true) && is_only(&row, false) && previous == Some(other.last()));
             let is_one_change = self.ops[other.last()].change == self.ops[op].change;
             let is_erased = |&(by, slot): &Mark| {
                 self.slots[slot].writer == by
@@ -129,7 +136,10 @@ impl History {
             let is_erased = other.changes().flat_map(|atom| &atom.marks).all(is_erased)
                 && !seen.held.holders.contains(&other.last());
             let is_typed = [op, other.last()].iter().all(|&it| self.ops[it].how != How::Pasted);
-            if is_typed && (is_erased || (is_changed || is_pair) && self.is_undisturbed(other, &seen, &row.ops)) {
+            if self.is_singled_out(&seen.version, other.last()) {
+                ties.extend(is_changed.then_some(other.last()));
+            } else if is_typed && (is_erased || (is_changed || is_pair) && self.is_undisturbed(other, &seen, &row.ops))
+            {
                 members.extend(&other.ops);
                 ties.extend(&self.ops[other.last()].ties);
             } else if is_changed || is_pair || is_beside && (is_one_change || is_against && row.has_values(true)) {

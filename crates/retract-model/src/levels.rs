@@ -53,7 +53,7 @@ impl History {
     }
 
     /// Whether a revert or an undo has its way: the top level is of its parity, and goes back to it or to its like.
-    pub fn stands(&self, version: &Version, review: ChangeId) -> bool {
+    pub(crate) fn stands(&self, version: &Version, review: ChangeId) -> bool {
         let Some((target, own)) = self.review(review).levels.first() else { return false };
         let since = |review: ChangeId| self.review(self.review(review).root.unwrap_or(review)).levels[0].1;
         let counted = self.counted(version, target);

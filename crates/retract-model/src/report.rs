@@ -6,6 +6,7 @@ use std::ops::Range;
 use retract_prose::is_letter;
 
 use crate::edits::{Word, overlap};
+use crate::levels::Review;
 use crate::sites::Site;
 use crate::view::{Standing, View};
 use crate::{ChangeId, Form, History, OpId, RunId, SlotId, Target};
@@ -61,6 +62,17 @@ impl History {
             .collect()
     }
 
+    /// The entries of all reverts and undos that stand, each with its review.
+    pub fn places(&self, view: &View) -> Vec<(ChangeId, Kept)> {
+        let is_listed = |&(id, review): &(ChangeId, &Review)| {
+            self.stands(&view.version, id) && matches!(review.levels[0].0, Target::Run(_) | Target::Ops(_))
+        };
+        let mut standing: Vec<_> = self.reviews(&view.version).filter(is_listed).collect();
+        standing.sort_by_key(|it| &it.1.levels[0].0);
+        standing.dedup_by_key(|it| &it.1.levels[0].0);
+        standing.iter().flat_map(|it| self.kept(view, it.0).into_iter().map(|kept| (it.0, kept))).collect()
+    }
+
     /// The report of a revert or an undo, as it reads now. A passage that a reviewer has decided has no entries.
     pub fn kept(&self, view: &View, review: ChangeId) -> Vec<Kept> {
         let (version, target) = (&view.version, &self.review(review).levels[0].0);
@@ -113,8 +125,7 @@ impl History {
         slots.sort_by_key(|it| rank(it.1));
         slots.dedup();
         let is_row = |a: &(KeptKind, SlotId), b: &(KeptKind, SlotId)| {
-            a.0 == b.0
-                && (a.0 != KeptKind::Stranded || !(rank(a.1) + 1..rank(b.1)).any(|at| view.shows(view.order.slots[at])))
+            a.0 == b.0 && !(rank(a.1) + 1..rank(b.1)).any(|at| view.shows(view.order.slots[at]))
         };
         let entry = |row: &[(KeptKind, SlotId)]| {
             let (kind, last) = (row[0].0, row[row.len() - 1].1);

@@ -84,6 +84,12 @@ impl View {
         self.shown.get(slot) == Some(&true)
     }
 
+    /// Whether two spaces are side by side, and show as one.
+    pub(crate) fn hides(&self, pair: [SlotId; 2]) -> bool {
+        let at = self.cells.windows(2).position(|it| [it[0].slot, it[1].slot] == pair.map(Some));
+        at.is_some_and(|at| !self.page.contains(&(at + 1)))
+    }
+
     /// The cells of some characters. A hidden space goes with the one before it.
     pub(crate) fn cells_of(&self, range: Range<usize>) -> Range<usize> {
         let cell = |at: usize| self.page.get(at).copied().unwrap_or(self.cells.len());

@@ -15,8 +15,6 @@ use retract_traffic::engine::{
 pub struct Model {
     history: Rc<History>,
     versions: [Version; REPLICAS],
-    /// The reverts and undos.
-    reviews: Vec<ChangeNo>,
     /// The latest view, since the judge asks for each many times.
     latest: RefCell<Option<(Version, Rc<View>)>>,
 }
@@ -69,20 +67,17 @@ impl Engine for Model {
                 history.flip(base, Target::Own(history.ops_between(*run as RunId, *first, *last)), !redo);
             }
             Request::Revert(revert) => {
-                self.reviews.push(history.revert(base, target(revert), |_| match revert.choice {
+                history.revert(base, target(revert), |_| match revert.choice {
                     Choice::Exact => model::Choice::Exact,
                     Choice::Keep => model::Choice::Keep,
                     Choice::Original => model::Choice::Original,
-                }))
+                });
             }
             Request::RevertEdits { run, first, last } => {
                 let span = Target::Ops(history.ops_between(*run as RunId, *first, *last));
-                self.reviews.push(history.revert(base, span, |_| model::Choice::Exact));
+                history.flip(base, span, true);
             }
-            Request::Undo(review) => {
-                let undo = history.undo(base, *review);
-                self.reviews.extend(self.reviews.contains(review).then_some(undo));
-            }
+            Request::Undo(review) => _ = history.undo(base, *review),
             Request::Settle(Settlement { place, action, .. }) => {
                 let [review, op] = numbers(place).collect::<Vec<_>>()[..] else { return Err("no such place".into()) };
                 let action = match action {
@@ -131,21 +126,20 @@ impl Engine for Model {
         is_contested.then(|| self.text_after(peer, &Request::Revert(revert.clone()))).transpose()
     }
 
-    /// A place reads as the whole text does after it is settled.
+    fn places(&self, peer: Peer) -> Option<Vec<Kept>> {
+        let places = self.history.places(&self.view(peer)).into_iter();
+        Some(places.map(|(_, it)| Kept { range: it.range, text: it.text }).collect())
+    }
+
+    /// The model makes no promise of how a place will read, since its preview is the settlement itself.
     fn settlements(&self, peer: Peer) -> Vec<Settlement> {
-        let (view, mut all) = (self.view(peer), Vec::<Settlement>::new());
-        let version = &self.versions[peer];
-        for &review in self.reviews.iter().filter(|&&it| version.has(it) && self.history.stands(version, it)) {
-            for kept in self.history.kept(&view, review) {
-                let Some(place) = kept.passage.map(|op| format!("{review} {op}")) else { continue };
-                let remove = (kept.kind == KeptKind::Stranded).then_some(Action::Remove);
-                for action in [Action::Keep, Action::Restore].into_iter().chain(remove) {
-                    if !all.iter().any(|it| it.place == place && it.action == action) {
-                        let asked = Settlement { place: place.clone(), action, reads: String::new() };
-                        let reads = self.text_after(peer, &Request::Settle(asked.clone())).expect("it is a place");
-                        all.push(Settlement { reads, ..asked });
-                    }
-                }
+        let mut all = Vec::new();
+        for (review, kept) in self.history.places(&self.view(peer)) {
+            let Some(place) = kept.passage.map(|op| format!("{review} {op}")) else { continue };
+            let remove = (kept.kind == KeptKind::Stranded).then_some(Action::Remove);
+            for action in [Action::Keep, Action::Restore].into_iter().chain(remove) {
+                let settlement = Settlement { place: place.clone(), action, reads: String::new() };
+                all.extend((!all.contains(&settlement)).then_some(settlement));
             }
         }
         all

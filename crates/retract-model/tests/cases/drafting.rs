@@ -110,19 +110,14 @@ impl<'a> Story<'a> {
         self.history.revert(base, passage.map_or(Target::Run(run), |it| Target::Ops(it.ops.clone())), choose)
     }
 
-    fn places(&self, version: &Version) -> Vec<(ChangeId, Kept)> {
-        let (view, mut standing) = (self.history.view(version), self.reverts.values().copied().collect::<Vec<_>>());
-        standing.retain(|&revert| self.history.stands(version, revert));
-        standing.iter().flat_map(|&it| self.history.kept(&view, it).into_iter().map(move |kept| (it, kept))).collect()
-    }
-
     fn settle(&mut self, step: &Table, base: &mut Version, action: &str) -> Option<ChangeId> {
         let text = self.history.view(base).text();
         let is_meant = |(_, kept): &(ChangeId, Kept)| {
             string(step, "kind").is_none_or(|kind| kind.replace('_', "") == format!("{:?}", kept.kind).to_lowercase())
                 && string(step, "at").is_none_or(|piece| meets(&text, piece, &kept.range, 1))
         };
-        let (revert, kept) = self.places(base).into_iter().find(is_meant).expect("there is such a place");
+        let (revert, kept) =
+            self.history.places(&self.history.view(base)).into_iter().find(is_meant).expect("there is such a place");
         let actions = [("keep", Action::Keep), ("restore", Action::Restore), ("remove", Action::Remove)];
         Some(self.history.settle(base, revert, kept.passage?, actions.iter().find(|it| it.0 == action)?.1))
     }
@@ -171,7 +166,7 @@ impl<'a> Story<'a> {
         let version = &self.versions[self.versions.len() - 1];
         let (view, list) = (self.history.view(version), |key| strings(step, key));
         let (text, merged) = (view.text(), self.history.merged(&view));
-        let places = || self.places(version).into_iter().map(|it| it.1).collect();
+        let places = || self.history.places(&view).into_iter().map(|it| it.1).collect();
         let kept: Vec<Kept> = review.map_or_else(places, |review| self.history.kept(&view, review));
         let need = |holds: bool, what: &str| require(holds, || format!("{what} is wrong in {text:?}, with {kept:?}"));
 
