@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use retract_prose::holds_sentence;
+
 use crate::edits::{Atom, Edit, Word, overlap};
 use crate::holds::Force;
 use crate::levels::Review;
@@ -32,7 +34,8 @@ pub(crate) struct Chosen {
     under: Option<ChangeId>,
     pub(crate) ops: BTreeSet<OpId>,
     action: Action,
-    marks: Vec<(Mark, bool)>,
+    /// Whether each acts. `None` is as its level says, whoever holds it.
+    marks: Vec<(Mark, Option<bool>)>,
 }
 
 impl History {
@@ -48,8 +51,8 @@ impl History {
             let ops = site.ops().collect();
             let (action, marks) = match choose(&ops) {
                 Choice::Exact => continue,
-                Choice::Keep => (Action::Keep, as_in(&before, &site)),
-                Choice::Original => (Action::Restore, self.original(&before, &site, false)),
+                Choice::Keep => (Action::Keep, self.as_in(&before, &site)),
+                Choice::Original => (Action::Restore, self.original(&before, &site)),
             };
             chosen.push(Chosen { under: None, ops, action, marks });
         }
@@ -68,15 +71,14 @@ impl History {
                 let mut out = self.targets_out(base);
                 out.retain(|it| it != target);
                 out.extend((level % 2 == 0).then(|| target.clone()));
-                as_in(&self.suppose(base, &out, None), site)
+                self.as_in(&self.suppose(base, &out, None), site)
             }
-            Action::Restore => self.original(&now, site, level % 2 == 0),
+            Action::Restore => self.original(&now, site),
             Action::Remove => {
                 let stranded = self.stranded(&now, site, level % 2 == 1);
                 let is_stranded =
                     |atom: &&Atom| atom.old.is_empty() && atom.marks.iter().all(|it| stranded.contains(&it.1));
-                let later = now.edits.iter().filter(|edit| self.is_later(edit, site));
-                self.turn_off(&now, later.flat_map(|edit| edit.changes()).filter(is_stranded).collect(), site)
+                self.turn_off(&now, self.later(&now, site).map(|it| it.1).filter(is_stranded).collect(), site)
             }
         };
         let chosen = vec![Chosen { under: Some(review), ops: site.ops().collect(), action, marks }];
@@ -87,12 +89,9 @@ impl History {
     pub(crate) fn contested(&self, view: &View, target: &Target) -> Vec<Site> {
         let mut sites = self.sites_of(view, target);
         sites.retain(|site| {
-            if site.atoms().next().is_none() {
-                return false;
-            }
-            let reach = self.reach(view, site);
-            let later = view.edits.iter().filter(|edit| self.is_later(edit, site));
-            later.flat_map(|edit| edit.changes()).any(|it| it.acts(view) && overlap(&it.span(&view.order), &reach))
+            let reach = site.atoms().next().map(|_| self.reach(view, site));
+            self.later(view, site)
+                .any(|(_, it)| it.acts(view) && reach.iter().any(|reach| overlap(&it.span(&view.order), reach)))
         });
         sites
     }
@@ -101,9 +100,14 @@ impl History {
         !self.contested(view, target).is_empty()
     }
 
-    /// Whether an edit is another run's, and the site was begun without it.
-    pub(crate) fn is_later(&self, edit: &Edit, site: &Site) -> bool {
-        edit.run != site.run() && !site.ops().all(|op| self.saw(op, edit.last()))
+    /// The atoms of other runs that a site was begun without.
+    pub(crate) fn later<'a>(&self, view: &'a View, site: &Site) -> impl Iterator<Item = (&'a Edit, &'a Atom)> {
+        let atoms = view
+            .edits
+            .iter()
+            .filter(|it| it.run != site.run())
+            .flat_map(|it| it.changes().map(move |atom| (&**it, atom)));
+        atoms.filter(|it| !site.ops().all(|op| self.saw(op, it.1.date)))
     }
 
     /// A site, and all against it up to the nearest older text that shows.
@@ -117,35 +121,50 @@ impl History {
         start..=(span.end() + 1..slots.len()).find(is_older).map_or(usize::MAX, |at| at - 1)
     }
 
+    fn marks_of(&self, site: &Site) -> Vec<Mark> {
+        let slots = site.ops().flat_map(|op| self.ops[op].wrote.iter().chain(&self.ops[op].deleted));
+        slots.flat_map(|&slot| self.marks(slot)).filter(|mark| site.ops().any(|op| op == mark.0)).collect()
+    }
+
+    /// A site's marks as they are in a view, with those of others that are held there.
+    fn as_in(&self, view: &View, site: &Site) -> Vec<(Mark, Option<bool>)> {
+        let held = view
+            .held
+            .marks
+            .iter()
+            .copied()
+            .filter(|it| site.atoms().any(|(_, atom)| atom.slots().any(|slot| slot == it.1)));
+        self.marks_of(site).into_iter().chain(held).map(|mark| (mark, Some(view.acts(mark)))).collect()
+    }
+
     /// The site acts as its level says, and the corrections in it or against it do not. Whole sentences are none.
-    /// Of a deletion, only what lies in the site is one.
-    fn original(&self, view: &View, site: &Site, acts: bool) -> Vec<(Mark, bool)> {
+    /// Outside the site, only a rewording that still shows is one.
+    fn original(&self, view: &View, site: &Site) -> Vec<(Mark, Option<bool>)> {
         let (span, reach) = (site.span(&view.order), self.reach(view, site));
-        let mut corrections = Vec::new();
-        for edit in view.edits.iter().filter(|edit| self.is_later(edit, site)) {
-            let text: Vec<char> = edit.side(true).flat_map(|word| word.text.chars()).collect();
-            let is_rewording = edit.has_values(true) && !retract_prose::holds_sentence(&text);
-            let is_rewording = is_rewording && !edit.side(false).any(Word::is_stop)
-                || !edit.has_values(true) && !edit.has_values(false);
-            corrections.extend(edit.changes().filter(|atom| match atom.span(&view.order) {
-                at if is_rewording => overlap(&at, &reach),
-                at => overlap(&at, &span) && (atom.new.is_empty() || !retract_prose::holds_sentence(&text)),
-            }));
-        }
-        corrections.extend(site.atoms().map(|it| it.1));
-        let marks = self.turn_off(view, corrections, site).into_iter();
-        marks.map(|(mark, _)| (mark, acts && site.ops().any(|op| op == mark.0))).collect()
+        let is_correction = |(edit, atom): &(&Edit, &Atom)| {
+            let is_sentence = holds_sentence(&edit.side(true).flat_map(|word| word.text.chars()).collect::<Vec<_>>());
+            let rewords = !is_sentence
+                && !edit.side(false).any(Word::is_stop)
+                && (edit.has_values(true) || !edit.has_values(false));
+            let shows = atom.new.iter().flat_map(|word| &word.slots).all(|&slot| view.shows(slot));
+            let at = atom.span(&view.order);
+            rewords && shows && overlap(&at, &reach) || overlap(&at, &span) && (atom.new.is_empty() || !is_sentence)
+        };
+        let own = view.edits.iter().filter(|edit| site.ops().any(|op| edit.ops.contains(&op))).flat_map(|it| &it.atoms);
+        let atoms = self.later(view, site).filter(is_correction).map(|it| it.1).chain(own).collect();
+        self.marks_of(site).into_iter().map(|mark| (mark, None)).chain(self.turn_off(view, atoms, site)).collect()
     }
 
     /// The marks of some atoms, and of the later ones that overlap them, so that no scrap of a word is left.
-    fn turn_off<'a>(&self, view: &'a View, mut atoms: Vec<&'a Atom>, site: &Site) -> Vec<(Mark, bool)> {
-        let later = view.edits.iter().filter(|edit| self.is_later(edit, site) || edit.run == site.run());
-        let mut others: Vec<&Atom> = later.flat_map(|edit| edit.changes()).filter(|it| !it.new.is_empty()).collect();
-        let mut marks = Vec::new();
+    fn turn_off<'a>(&self, view: &'a View, mut atoms: Vec<&'a Atom>, site: &Site) -> Vec<(Mark, Option<bool>)> {
+        let (mut others, mut marks): (Vec<_>, _) = (view.edits.iter().flat_map(|it| &it.atoms).collect(), Vec::new());
         while let Some(atom) = atoms.pop() {
-            marks.extend(atom.marks.iter().map(|&mark| (mark, false)));
+            marks.extend(
+                atom.marks.iter().filter(|it| site.ops().all(|op| op != it.0)).map(|&mark| (mark, Some(false))),
+            );
             let is_built_on = |it: &mut &Atom| {
-                overlap(&it.span(&view.order), &atom.span(&view.order)) && !self.saw(atom.marks[0].0, it.marks[0].0)
+                let is_gone = it.new.is_empty() && it.slots().all(|slot| atom.marks.iter().any(|it| it.1 == slot));
+                overlap(&it.span(&view.order), &atom.span(&view.order)) && !self.saw(atom.date, it.date) && !is_gone
             };
             atoms.extend(others.extract_if(.., is_built_on));
         }
@@ -182,12 +201,8 @@ impl History {
     pub(crate) fn chosen(&self, version: &Version, now: &View) -> Vec<(Mark, bool, Force)> {
         let pins = self.standing_choices(version).into_iter().flat_map(|(id, chosen)| {
             let force = if chosen.action == Action::Keep { Force::Site } else { Force::Choice(id) };
-            chosen.marks.iter().map(move |&(mark, acts)| (mark, acts, force))
+            chosen.marks.iter().map(move |&(mark, acts)| (mark, acts.unwrap_or(!now.is_out(mark.0)), force))
         });
         pins.filter(|pin| now.standing(pin.0.0) != Standing::Restated).collect()
     }
-}
-
-fn as_in(view: &View, site: &Site) -> Vec<(Mark, bool)> {
-    site.atoms().flat_map(|it| it.1.as_in(view)).collect()
 }

@@ -76,6 +76,8 @@ impl Atom {
 pub(crate) struct Edit {
     pub(crate) ops: Vec<OpId>,
     pub(crate) run: RunId,
+    /// The keys of others that it is read without.
+    pub(crate) beside: Vec<OpId>,
     pub(crate) atoms: Vec<Atom>,
     /// It pasted the same text in another style. That holds nothing.
     is_restyling: bool,
@@ -146,7 +148,8 @@ impl History {
     pub(crate) fn read(&self, ops: &[OpId], view: &View, ignored: &[OpId]) -> Edit {
         let last = ops[ops.len() - 1];
         let order = self.order(|op| op == last || view.has(op), |op| !view.is_out(op));
-        let is_own_soft = |(op, slot): Mark| self.slots[slot].form == Form::Soft && self.slots[slot].writer == op;
+        let is_own_soft =
+            |(op, slot): Mark| matches!(self.slots[slot].form, Form::Soft(_)) && self.slots[slot].writer == op;
         let mut parted = view.parted.clone();
         for &soft in self.ops[last].wrote.iter().filter(|&&slot| is_own_soft((last, slot)) && !view.has(last)) {
             parted.retain(|seam| !(order.rank[seam[0]]..order.rank[seam[1]]).contains(&order.rank[soft]));
@@ -171,6 +174,7 @@ impl History {
         let is_restyling = self.ops[last].how == How::Restyled;
         Edit {
             ops: ops.to_vec(),
+            beside: ignored.to_vec(),
             run: self.ops[last].run,
             atoms,
             is_restyling,
@@ -225,6 +229,34 @@ impl History {
         deleters.iter().chain([writer]).chain(menders.iter().map(|it| &it[0])).map(move |&op| (op, slot))
     }
 
+    /// An edit that ran into a row which someone was still typing is read without that row, if they then share no word.
+    /// So it does not matter whose keys came first.
+    pub(crate) fn read_apart(&self, edit: &Rc<Edit>, all: &[Rc<Edit>]) -> Rc<Edit> {
+        let mut apart = edit.clone();
+        for other in all.iter().filter(|other| self.ran_into(edit.last(), other)) {
+            let beside = [&apart.beside[..], &self.ops[other.last()].row].concat();
+            let read = self.read(&edit.ops, &self.ops[edit.last()].seen, &beside);
+            if !self.meet(&read, other) {
+                apart = Rc::new(Edit { doubled: [&read.doubled[..], &edit.doubled].concat(), ..read });
+            }
+        }
+        apart
+    }
+
+    /// Whether a key came in the middle of another run's row, which went on with the key's own row in view.
+    pub(crate) fn ran_into(&self, key: OpId, other: &Edit) -> bool {
+        let (row, last) = (&self.ops[other.last()].row, other.last());
+        other.run != self.ops[key].run
+            && self.saw(key, row[0])
+            && !self.saw(key, last)
+            && self.saw(last, self.ops[key].row[0])
+    }
+
+    pub(crate) fn meet(&self, one: &Edit, other: &Edit) -> bool {
+        let order = self.slot_order(|_| true);
+        one.atoms.iter().any(|a| other.atoms.iter().any(|b| overlap(&a.span(&order), &b.span(&order))))
+    }
+
     /// The edit that ends with a step.
     pub(crate) fn edit_at(&self, op: OpId) -> Rc<Edit> {
         self.ops[op].edit.get_or_init(|| Rc::new(self.read(&self.ops[op].members, &self.ops[op].seen, &[]))).clone()
@@ -237,8 +269,9 @@ impl History {
             if is_read[op] || self.ops[op].how == How::Moved {
                 continue;
             }
-            let is_alike = |other: &OpId| ops.binary_search(other).is_ok() && standing(*other) == standing(op);
-            let members: Vec<OpId> = self.ops[op].members.iter().copied().filter(is_alike).collect();
+            let mut members: Vec<OpId> =
+                self.ops[op].members.iter().copied().filter(|it| ops.binary_search(it).is_ok()).collect();
+            members.drain(..members.iter().rposition(|&it| standing(it) != standing(op)).map_or(0, |at| at + 1));
             members.iter().for_each(|&member| is_read[member] = true);
             let is_whole = members.len() == self.ops[op].members.len();
             edits.push(if is_whole { self.edit_at(op) } else { Rc::new(self.read(&members, &self.ops[op].seen, &[])) });

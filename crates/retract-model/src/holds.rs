@@ -12,7 +12,7 @@ use crate::edits::{Atom, Edit, Word, overlap};
 use crate::sites::Site;
 use crate::spelling::is_stop;
 use crate::view::{Standing, View};
-use crate::{ChangeId, Form, History, How, Mark, OpId, RunId, SlotId};
+use crate::{ChangeId, Form, History, How, Mark, OpId};
 
 /// The most values in a replacement that one changed value holds whole.
 const SHORT: usize = 3;
@@ -61,6 +61,12 @@ struct Pin {
     by: Option<OpId>,
 }
 
+impl Edit {
+    pub(crate) fn types_back(&self) -> bool {
+        self.holds.get().into_iter().flatten().any(|hold| hold.force == Force::TypedBack)
+    }
+}
+
 impl History {
     pub(crate) fn holds(&self, now: &View) -> Held {
         let (version, mut counted) = (&now.version, Vec::new());
@@ -73,11 +79,6 @@ impl History {
         }
         let key = |edit: &Rc<Edit>| ((self.age(edit.last()), edit.ops.clone()), edit.clone());
         let mut waiting: BTreeMap<_, _> = now.edits.iter().map(key).collect();
-        let partings: Vec<_> = now
-            .edits
-            .iter()
-            .flat_map(|it| it.changes().filter_map(|atom| Some((it.last(), self.parting(atom)?))))
-            .collect();
         while let Some((_, edit)) = waiting.pop_last() {
             let acts = |mark: &Mark| pins.get(mark).map_or(now.standing(mark.0) == Standing::InEffect, |pin| pin.acts);
             let builds = |mark: &Mark| acts(mark) && (!now.is_out(mark.0) || pins[mark].force != Force::TypedBack);
@@ -93,11 +94,8 @@ impl History {
             let mut wanted: Vec<_> =
                 self.word_holds(&edit, &acting, now).into_iter().map(|it| (it, Force::Word)).collect();
             wanted.extend(of_sites.flat_map(|hold| hold.pins.iter().map(|it| (it.clone(), hold.force))));
-            let is_let_go = |op: OpId| partings.iter().any(|it| self.is_let_go(&edit, self.ops[op].run, it));
             for ((theirs, marks), force) in wanted {
-                for (mark, acts) in
-                    marks.into_iter().filter(|it| now.standing(it.0.0) != Standing::Restated && !is_let_go(it.0.0))
-                {
+                for (mark, acts) in marks.into_iter().filter(|it| now.standing(it.0.0) != Standing::Restated) {
                     let new = Pin { acts, force, by: Some(edit.last()) };
                     let pin = pins.entry(mark).or_insert(new);
                     let wins = match pin.force {
@@ -117,16 +115,6 @@ impl History {
                         pin.by
                     };
                     *pin = Pin { by, ..if wins { new } else { *pin } };
-                    if std::env::var("D").is_ok() {
-                        eprintln!(
-                            "{:?} pins {:?} {:?} {} {}",
-                            edit.ops,
-                            mark,
-                            self.slots[mark.1].letter,
-                            new.acts,
-                            force == Force::Word
-                        );
-                    } // DEBUG
                     if pin.acts && now.is_out(mark.0) {
                         waiting.extend(theirs.as_ref().map(key));
                     }
@@ -135,24 +123,33 @@ impl History {
         }
         pins.retain(|mark, pin| pin.acts == now.is_out(mark.0));
         holders.extend(pins.values().filter_map(|pin| pin.by));
-        if std::env::var("D").is_ok() {
-            eprintln!("---");
-        } // DEBUG
         Held { marks: pins.into_keys().collect(), holders, counted }
     }
 
     /// An atom holds all that it overlaps, and through those that did not act, all that share their letters. So
     /// words stay whole.
     /// It holds them as its own last key saw them, in edits that are parted as they are now.
-    fn word_holds(&self, edit: &Edit, acting: &[&Atom], now: &View) -> Pins {
+    fn word_holds(&self, edit: &Rc<Edit>, acting: &[&Atom], now: &View) -> Pins {
         let mut pins = Vec::new();
         for own in acting.chunk_by(|a, b| a.date == b.date) {
             let seen = &self.ops[own[0].date].seen;
-            let ops: Vec<OpId> = seen.ops.iter().copied().filter(|op| !edit.ops.contains(op)).collect();
-            let mut edits = self.edits(&ops, |op| (seen.standing(op), now.standing(op)));
-            edits.extend(
-                seen.held.counted.iter().filter(|it| seen.is_out(it.last()) && !edit.ops.contains(&it.last())).cloned(),
-            );
+            let beside = now.edits.iter().filter(|it| self.ran_into(own[0].date, it) && !self.meet(edit, it));
+            let beside: Vec<OpId> =
+                beside.flat_map(|it| &self.ops[it.last()].row).chain(&edit.beside).copied().collect();
+            let is_other = |op: &OpId| seen.has(*op) && !edit.ops.contains(op) && !beside.contains(op);
+            let held = seen.held.counted.iter().filter(|it| seen.is_out(it.last()));
+            let parted = |other: &Rc<Edit>| {
+                let ops: Vec<OpId> = other.ops.iter().copied().filter(is_other).collect();
+                let is_whole = ops == other.ops && ops.iter().all(|&op| now.standing(op) == now.standing(ops[0]));
+                if is_whole { vec![other.clone()] } else { self.edits(&ops, |op| now.standing(op)) }
+            };
+            let edits: Vec<_> = seen
+                .edits
+                .iter()
+                .chain(held)
+                .flat_map(parted)
+                .map(|it| self.read_apart(&it, std::slice::from_ref(edit)))
+                .collect();
             let mut atoms: Vec<_> = edits.iter().flat_map(|it| it.atoms.iter().map(move |atom| (it, atom))).collect();
             let is_met =
                 |it: &mut (_, &Atom)| own.iter().any(|own| overlap(&it.1.span(&edit.order), &own.span(&edit.order)));
@@ -164,35 +161,20 @@ impl History {
                 pins.push((Some(theirs.clone()), atom.as_in(seen)));
             }
             let slots = own.iter().flat_map(|it| &edit.order.slots[it.span(&edit.order)]);
-            let marks = slots.flat_map(|&slot| self.marks(slot)).filter(|mark| ops.contains(&mark.0));
+            let marks = slots.flat_map(|&slot| self.marks(slot)).filter(|mark| is_other(&mark.0));
             pins.push((None, marks.map(|mark| (mark, seen.acts(mark))).collect()));
         }
         pins
     }
 
-    /// If an atom only sets its run's letters apart from those of others in one word: those two groups of slots.
-    pub(crate) fn parting(&self, atom: &Atom) -> Option<[Vec<SlotId>; 2]> {
-        let (run, [old]) = (self.ops[atom.marks[0].0].run, &atom.old[..]) else { return None };
-        let is_own = |slot: &SlotId| self.ops[self.slots[*slot].writer].run == run;
-        let is_pure = |word: &Word| word.slots.iter().all(|slot| is_own(slot) == is_own(&word.slots[0]));
-        let (own, others): (Vec<SlotId>, Vec<SlotId>) = old.slots.iter().copied().partition(is_own);
-        let is_kept = old.slots.iter().all(|slot| atom.new.iter().any(|word| word.slots.contains(slot)));
-        (!own.is_empty() && !others.is_empty() && is_kept && atom.new.len() > 1 && atom.new.iter().all(is_pure))
-            .then_some([own, others])
-    }
-
-    /// Once a word is parted so, the edits that made it hold nothing across that place.
-    fn is_let_go(&self, holder: &Edit, held: RunId, (by, sides): &(OpId, [Vec<SlotId>; 2])) -> bool {
-        let has = |side: &Vec<SlotId>| holder.side(true).any(|word| word.slots.iter().any(|it| side.contains(it)));
-        let wrote = |side: usize, run| sides[side].iter().any(|&slot| self.ops[self.slots[slot].writer].run == run);
-        let is_across = wrote(0, holder.run) && wrote(1, held) || wrote(1, holder.run) && wrote(0, held);
-        is_across && sides.iter().all(has) && (*by == holder.last() || !self.saw(holder.last(), *by))
-    }
-
-    fn site_holds(&self, edit: &Edit) -> Vec<Hold> {
+    fn site_holds(&self, edit: &Rc<Edit>) -> Vec<Hold> {
         let seen = &self.ops[edit.last()].seen;
-        let others = seen.edits.iter().filter(|it| it.run != edit.run || seen.is_out(it.last()));
-        let sites = self.sites(others, |op| seen.standing(op));
+        let others = seen
+            .edits
+            .iter()
+            .filter(|it| (it.run != edit.run || seen.is_out(it.last())) && !edit.beside.contains(&it.last()));
+        let others: Vec<_> = others.map(|it| self.read_apart(it, std::slice::from_ref(edit))).collect();
+        let sites = self.sites(others.iter(), |op| seen.standing(op));
         let meetings = sites.iter().flat_map(|site| [true, false].map(|new| Meeting::new(self, edit, site, new)));
         let meetings: Vec<Meeting> = meetings.flatten().collect();
         let holds =
@@ -373,10 +355,15 @@ impl<'a> Meeting<'a> {
             true => (ends.rfind(|it| it.span(order).end() < span.start())?, self.edit.side(true).next()?),
             false => (ends.find(|it| it.span(order).start() > span.end())?, self.edit.side(true).next_back()?),
         };
-        let mut met = self.edit.flanks().into_iter().flatten().chain(self.edit.side(false));
-        let is_inside = self.history.ops[self.site.edits[0].last()].change > 0
-            && met.any(|word| near.contains(&word) && word != end);
-        let is_added = self.far.is_empty() && near.contains(&end) && !any.is_empty() && !is_end(&own);
+        let is_inside = {
+            let (first, last) = self.site.span(order).into_inner();
+            overlap(&(first - usize::from(!leads && first > 0)..=last + usize::from(leads)), &span)
+        };
+        let is_added = self.site.edits[0].last() > 0
+            && self.far.is_empty()
+            && near.contains(&end)
+            && !any.is_empty()
+            && !is_end(&own);
         (is_inside && is_added).then(|| Hold::new(Vec::new(), any, self.pins(|it| it.side(self.new).contains(end))))
     }
 

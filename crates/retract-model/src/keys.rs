@@ -27,7 +27,8 @@ impl History {
                 // It goes on the far side of any hidden text, so that typing may go anywhere in that.
                 let free = self.gap(&seen, &seen.order, &cells[..at], &cells[at..]).free();
                 let after = seen.order.slots[..if at < range.start { free.start } else { free.end }].last().copied();
-                cells[at].slot = Some(self.write(op, after, ' ', Form::Soft, Lean::Free));
+                let sides = [at - 1, at + 1].map(|at| cells[at].slot.expect("a derived space is between two slots"));
+                cells[at].slot = Some(self.write(op, after, ' ', Form::Soft(sides), Lean::Free));
             }
         }
         cells[range.clone()].iter().filter_map(|cell| cell.slot).for_each(|slot| self.delete(op, slot));
@@ -35,7 +36,7 @@ impl History {
         cells.splice(range.clone(), typed);
         let typed = range.start..range.start + splice.insert.chars().count();
         self.place(op, &mut cells, typed.clone());
-        (self.ops[op].caret, self.ops[op].half) = (cells[..typed.end].last().and_then(|cell| cell.slot), half);
+        (self.ops[op].caret, self.ops[op].half) = (sides(&cells, typed.end), half);
         self.ops[op].members = self.ops[op].row.clone();
         self.mend(op);
         self.tie(op);
@@ -60,7 +61,8 @@ impl History {
             }
             for (&was, &is) in retyped.filter(|it| !old.slots.contains(it.1)) {
                 self.delete(op, is);
-                self.ops[op].caret = self.ops[op].caret.map(|caret| if caret == is { was } else { caret });
+                self.ops[op].caret =
+                    self.ops[op].caret.map(|side| side.map(|side| if side == is { was } else { side }));
             }
         }
     }
@@ -75,35 +77,42 @@ impl History {
         let is_nothing = |op: &OpId| seen.edits.iter().any(|edit| edit.atoms.is_empty() && edit.ops.contains(op));
         let last = (0..self.ops.len()).rfind(|&op| seen.has(op) && self.ops[op].run == run && !is_nothing(&op))?;
         let is_at_caret = [splice.delete, splice.delete.saturating_sub(1)].into_iter().any(|by| {
-            let before = &seen.cells[..seen.cells_of(splice.at + by..splice.at + by).start];
-            before.last().map(|cell| cell.slot) == self.ops[last].caret.map(Some)
+            let sides = sides(&seen.cells, seen.cells_of(splice.at + by..splice.at + by).start);
+            sides.iter().zip(self.ops[last].caret).any(|(side, was)| side.is_some() && *side == was)
         });
         let is_whole = self.ops[last].members.iter().all(|&op| seen.standing(op) == Standing::InEffect);
-        let goes_on =
-            is_at_caret && !self.is_singled_out(&seen.version, last) && self.ops[last].how == How::Typed && is_whole;
-        (goes_on && self.is_undisturbed(&self.edit_at(last), seen, &[])).then_some(last)
+        if !is_at_caret || !is_whole || self.ops[last].how != How::Typed || self.is_singled_out(&seen.version, last) {
+            return None;
+        }
+        // A hold that bites may lapse only because a key frees the word that it was typed against.
+        let edit = seen.edits.iter().find(|edit| edit.last() == last)?;
+        let bites = seen.held.holders.contains(&last) && (splice.delete > 0 || edit.types_back());
+        (!bites && !self.is_entered(edit, seen, &[])).then_some(last)
     }
 
-    /// Whether an edit may be read anew with later keys: it is a change, nobody has since worked inside it, it reads as
-    /// it did, and no hold of its own bites. The keys of `row` do not count.
+    /// Whether another edit has since written or deleted within an atom's own marks, or built on it and been taken back.
+    fn is_entered(&self, edit: &Edit, seen: &View, row: &[OpId]) -> bool {
+        let rank = |mark: &Mark| seen.order.rank[mark.1];
+        let enters = |atom: &Atom, own: &Atom| match atom.acts(seen) {
+            true => atom
+                .marks
+                .iter()
+                .filter(|mark| !self.saw(edit.last(), mark.0))
+                .map(rank)
+                .any(|at| own.marks.iter().any(|it| rank(it) <= at) && own.marks.iter().any(|it| rank(it) >= at)),
+            false => overlap(&own.span(&seen.order), &atom.span(&seen.order)),
+        };
+        let others = seen.edits.iter().filter(|it| !self.saw(edit.last(), it.last()) && !row.contains(&it.last()));
+        others.flat_map(|it| &it.atoms).any(|atom| edit.atoms.iter().any(|own| enters(atom, own)))
+    }
+
+    /// Whether an edit may be read anew with a later row: it reads as it did, and no hold of its own bites.
     fn is_undisturbed(&self, edit: &Edit, seen: &View, row: &[OpId]) -> bool {
         let slots = |edit: &Edit| edit.atoms.iter().flat_map(Atom::slots).collect::<Vec<_>>();
-        let is_inside = |other: &Rc<Edit>| {
-            let is_new = !self.saw(edit.last(), other.last()) && !row.contains(&other.last());
-            is_new
-                && edit
-                    .span(&seen.order)
-                    .is_some_and(|span| other.atoms.iter().any(|it| overlap(&it.span(&seen.order), &span)))
-        };
-        let change = self.ops[edit.last()].change;
-        let is_news = |it: usize| it != change && seen.version.has(it) && !self.changes[change].base.has(it);
-        let is_latest = seen.ops.last() == Some(&edit.last()) && !(0..self.changes.len() - 1).any(is_news);
-        edit.changes().next().is_some()
-            && !edit.changes().any(|atom| self.parting(atom).is_some())
-            && !seen.held.holders.contains(&edit.last())
+        !seen.held.holders.contains(&edit.last())
             && edit.changes().all(|atom| atom.acts(seen))
-            && (is_latest
-                || !seen.edits.iter().any(is_inside) && slots(&self.read(&edit.ops, seen, row)) == slots(edit))
+            && !self.is_entered(edit, seen, row)
+            && slots(&self.read(&edit.ops, seen, row)) == slots(edit)
     }
 
     /// A row absorbs the undisturbed edits of its run whose values it changes, or that are the other half of a cut and
@@ -115,30 +124,31 @@ impl History {
         let mut ties = Vec::new();
         let is_other = |it: &&OpId| self.ops[**it].run == row.run && !row.ops.contains(it);
         let others: Vec<OpId> = seen.ops.iter().filter(is_other).copied().collect();
-        let others = self.edits(&others, |op| seen.standing(op));
+        let others: Vec<_> =
+            self.edits(&others, |op| seen.standing(op)).iter().map(|it| self.read_apart(it, &seen.edits)).collect();
+        let biting = row.ops.iter().nth_back(1).filter(|key| seen.held.holders.contains(key));
+        let is_held = |other: &Edit| biting.is_some_and(|&key| self.ops[key].members.contains(&other.last()));
         let previous = others.iter().rfind(|edit| !edit.atoms.is_empty()).map(|edit| edit.last());
         for other in others.iter().filter(|it| !seen.is_out(it.last())) {
             let Some(span) = other.span(&row.order).filter(|_| row.changes().next().is_some()) else { continue };
             let is_changed = row.values(false).any(|word| other.values(true).any(|it| it == word));
-            let is_against = row.flanks().iter().flatten().any(|&word| other.values(true).any(|it| it == word));
+            let is_against = row
+                .flanks()
+                .iter()
+                .flatten()
+                .any(|&word| other.values(true).any(|it| it.slots.iter().any(|slot| word.slots.contains(slot))));
             let is_beside =
                 (is_against || overlap(&row.reach(), &span)) && !adds_a_sentence(other) && !adds_a_sentence(&row);
             let is_only = |edit: &Edit, new: bool| edit.has_values(new) && !edit.has_values(!new);
             let is_pair = is_beside
-                && (is_only(other, false) && is_only(&row, true) && self.has_same_flanks(other, &row)
+                && (is_only(other, false) && is_only(&row, true) && other.flanks() == row.flanks()
                     || is_only(other, true) && is_only(&row, false) && previous == Some(other.last()));
             let is_one_change = self.ops[other.last()].change == self.ops[op].change;
-            let is_erased = |&(by, slot): &Mark| {
-                self.slots[slot].writer == by
-                    && row.side(false).any(|it| it.slots.contains(&slot))
-                    && !row.side(true).any(|it| it.slots.contains(&slot))
-            };
-            let is_erased = other.changes().flat_map(|atom| &atom.marks).all(is_erased)
-                && !seen.held.holders.contains(&other.last());
             let is_typed = [op, other.last()].iter().all(|&it| self.ops[it].how != How::Pasted);
             if self.is_singled_out(&seen.version, other.last()) {
                 ties.extend(is_changed.then_some(other.last()));
-            } else if is_typed && (is_erased || (is_changed || is_pair) && self.is_undisturbed(other, &seen, &row.ops))
+            } else if is_held(other)
+                || is_typed && (is_changed || is_pair) && self.is_undisturbed(other, &seen, &row.ops)
             {
                 members.extend(&other.ops);
                 ties.extend(&self.ops[other.last()].ties);
@@ -151,10 +161,11 @@ impl History {
         self.ops[op].edit = if members == row.ops { OnceCell::from(row) } else { OnceCell::new() };
         (self.ops[op].members, self.ops[op].ties) = (members, ties);
     }
+}
 
-    fn has_same_flanks(&self, one: &Edit, other: &Edit) -> bool {
-        one.flanks() == other.flanks()
-    }
+/// The slots on the two sides of a place.
+fn sides(cells: &[Cell], at: usize) -> [Option<SlotId>; 2] {
+    [cells[..at].last(), cells.get(at)].map(|cell| cell?.slot)
 }
 
 fn adds_a_sentence(edit: &Edit) -> bool {

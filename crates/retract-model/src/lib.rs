@@ -90,8 +90,10 @@ struct Op {
     half: Option<moves::Half>,
     /// All that follows is derived from the fields above and from this.
     seen: Rc<View>,
-    /// The slot that it left before its caret.
-    caret: Option<SlotId>,
+    /// The slots on the two sides of the caret that it left.
+    caret: [Option<SlotId>; 2],
+    /// The slot after which the next word of its row goes. Only the origin needs this.
+    home: Option<SlotId>,
     /// Its keys in a row, and those with the earlier edits that they absorbed. Both end with this step.
     row: Vec<OpId>,
     members: Vec<OpId>,
@@ -104,8 +106,8 @@ struct Op {
 #[derive(Clone, Copy, PartialEq)]
 enum Form {
     Text,
-    /// A space that only parted two words, until someone typed beside it.
-    Soft,
+    /// A space that only parted these two slots, until someone typed beside it.
+    Soft([SlotId; 2]),
     /// Where moved lines, or sentences, open, close or arrive.
     Marker {
         opens: bool,

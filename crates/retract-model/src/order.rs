@@ -5,16 +5,18 @@ use crate::{Form, History, OpId, Slot, SlotId};
 /// How slots sort that were written at one place by people who had not seen each other.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lean {
-    /// It goes on with the word before it.
+    /// It goes on from the key before it in its row.
+    GoesOn,
+    /// It joins the word before it.
     EndsWord,
     /// It replaces the text before it, or is whole lines.
     Left,
     Marker,
     Free,
-    /// It replaces the text after it.
-    Right,
     /// It is the start of the word after it.
     StartsWord,
+    /// It replaces the text after it.
+    Right,
 }
 
 /// Slots in order, hidden ones too.

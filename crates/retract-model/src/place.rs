@@ -27,6 +27,29 @@ pub(crate) struct Gap<'a> {
     right: Option<char>,
 }
 
+/// Letters that join a word stay against it. Whole lines go between lines, and the rest in the sentence at the caret.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Head,
+    Lines,
+    Body,
+    Tail,
+}
+
+fn kinds(cells: &[Cell], range: Range<usize>) -> Vec<Kind> {
+    let text: Vec<char> = cells.iter().map(|cell| cell.letter).collect();
+    let across = |at: usize| split(&text).into_iter().find(|word| word.start < at && at < word.end);
+    let (head, tail) = (across(range.start), across(range.end));
+    let starts_line = text[..range.start].last().is_none_or(|&it| is_line_end(it));
+    let kind = |at: usize| match at {
+        _ if tail.as_ref().is_some_and(|word| word.contains(&at)) => Kind::Tail,
+        _ if head.as_ref().is_some_and(|word| word.contains(&at)) => Kind::Head,
+        _ if starts_line && text[at..range.end].iter().any(|&it| is_line_end(it)) => Kind::Lines,
+        _ => Kind::Body,
+    };
+    range.clone().map(kind).collect()
+}
+
 impl History {
     /// Whether the slot at a place ends a line, or a sentence. A marker does, as its move takes lines or sentences.
     pub(crate) fn ends(&self, order: &Order, at: usize, line: bool) -> bool {
@@ -37,55 +60,73 @@ impl History {
             (_, letter) => is_stop(letter) && !(letter == '.' && is_digit(at.wrapping_sub(1)) && is_digit(at + 1)),
         }
     }
-    /// Places all that a row has typed as if it came in one splice. If a key shows that earlier letters belong on the
-    /// other side of hidden text, it deletes them and writes them there.
+
+    /// Places a key's letters as if all that its row has typed came in one splice. If the key shows that earlier letters
+    /// are of another kind, and so belong on the other side of hidden text, it deletes them and writes them there.
     pub(crate) fn place(&mut self, op: OpId, cells: &mut [Cell], typed: Range<usize>) {
         let (seen, row) = (self.ops[op].seen.clone(), self.ops[op].row.clone());
         let is_own = |slot: SlotId| row.contains(&self.slots[slot].writer) && self.slots[slot].form == Form::Text;
         let own = cells[..typed.start].iter().rev().take_while(|cell| cell.slot.is_some_and(is_own)).count();
-        let (text, range): (Vec<char>, _) = (cells.iter().map(|it| it.letter).collect(), typed.start - own..typed.end);
-        let order = self.order(|it| it == op || seen.has(it), |it| !seen.is_out(it));
+        let (range, order) =
+            (typed.start - own..typed.end, self.order(|it| it == op || seen.has(it), |it| !seen.is_out(it)));
+        let were = kinds(
+            &seen.cells,
+            range.start..typed.start + self.ops[op].deleted.iter().filter(|&&it| is_own(it)).count(),
+        );
         let mut gap = self.gap(&seen, &order, &cells[..range.start], &cells[range.end..]);
-
         gap.row = &row;
         let is_cut = |&at: &usize| self.slots[order.slots[at]].deleters.iter().any(|it| row.contains(it));
         let others = gap.places.clone().filter(|&at| !is_own(order.slots[at]));
         gap.hidden = others.filter(|at| is_cut(at) || gap.hidden.contains(at)).collect();
         let cut: Vec<usize> = gap.hidden.iter().copied().filter(is_cut).collect();
 
-        // Letters that join a word stay against it. Whole lines go between lines, and the rest in the sentence.
-        let pieces = split(&text);
-        let head = pieces.iter().find(|it| it.start < range.start && range.start < it.end).map_or(0, |it| it.end);
-        let tail =
-            pieces.iter().find(|it| it.start < range.end && range.end < it.end).map_or(usize::MAX, |it| it.start);
-        let lines = text[range.clone()].iter().rposition(|&it| is_line_end(it)).map_or(0, |at| range.start + at + 1);
-        let body = gap.beside_cut(&cut).unwrap_or_else(|| (gap.in_sentence(text.get(range.start)), Lean::Free));
-        let body = (body.0.clamp(gap.free().start, gap.free().end), body.1);
-        let places: Vec<(usize, Lean)> = (range.clone())
-            .map(|at| match at {
-                _ if at < head => (gap.places.start, Lean::EndsWord),
-                _ if at >= tail => (gap.places.end, Lean::StartsWord),
-                _ if at < lines && body.1 == Lean::Free && gap.left.is_none_or(is_line_end) => {
-                    (gap.between(true).min(body.0), Lean::Left)
-                }
-                _ => body,
-            })
-            .collect();
+        // The place of the body is chosen at the first letter, so that nothing which happens meanwhile moves it.
+        let first = cells[range.clone()].first().map(|cell| cell.letter);
+        let (body, lean) = gap.beside_cut(&cut).unwrap_or_else(|| (gap.in_sentence(first), Lean::Free));
+        let is_against =
+            lean == Lean::Free && [gap.left, first].iter().all(|it| it.is_some_and(|it| !it.is_whitespace()));
+        let earlier = row.iter().nth_back(1).filter(|_| own > 0).map(|&key| self.ops[key].home);
+        let slot_before = |place: usize| order.slots[..place].last().copied();
+        let mut home = earlier.unwrap_or(slot_before(body.clamp(gap.free().start, gap.free().end)));
+        let head = cut.first().filter(|&&at| !gap.slot(at).letter.is_whitespace()).map_or(gap.places.start, |&at| at);
+        let lines = if lean == Lean::Free { gap.between(true).min(body) } else { body };
+        let (end, hidden, then) = (gap.places.end, gap.hidden, self.ops[row[0]].seen.clone());
 
-        let hidden = gap.hidden;
-        let side = |place: usize| hidden.partition_point(|&at| at < place);
-        let mut last: Option<(usize, SlotId)> = None;
-        let mut is_rewriting = false;
-        for (cell, (place, lean)) in cells[range].iter_mut().zip(places) {
-            is_rewriting |= cell.slot.is_none_or(|slot| side(order.rank[slot]) != side(place));
+        let place_after = |slot: Option<SlotId>| slot.map_or(0, |slot| order.rank[slot] + 1);
+        // The kind, slot and place of the letter before.
+        let (mut last, mut is_rewriting) = (None::<(Kind, SlotId, usize)>, false);
+        let body = place_after(home);
+        for (index, kind) in kinds(cells, range.clone()).into_iter().enumerate() {
+            let (cell, was) = (&mut cells[range.start + index], were.get(index).filter(|_| index < own));
+            let (mut place, mut lean) = match kind {
+                Kind::Head => (head, Lean::EndsWord),
+                Kind::Lines => (lines, Lean::Left),
+                Kind::Body => (body, if is_against { Lean::EndsWord } else { lean }),
+                Kind::Tail => (end, Lean::StartsWord),
+            };
+            // Text that the row was begun beside lies between two places, and nothing newer shows there.
+            let are_apart = |one: usize, other: usize| {
+                let writer = |at: usize| self.slots[order.slots[at]].writer;
+                let between = || (one.min(other)..one.max(other)).filter(|&at| !row.contains(&writer(at)));
+                between().any(|at| then.has(writer(at)) && (hidden.contains(&at) || seen.shows(order.slots[at])))
+                    && between().all(|at| then.has(writer(at)) || !seen.shows(order.slots[at]))
+            };
+            let mut after = slot_before(place);
+            if let Some((_, slot, at)) = last.filter(|it| it.0 == kind || !are_apart(it.2, place)) {
+                (after, place, lean) = (Some(slot), at, Lean::GoesOn);
+            }
+            let is_changed = was.is_some_and(|&was| was != kind && (was, kind) != (Kind::Tail, Kind::Head));
+            is_rewriting |= cell.slot.is_none_or(|slot| is_changed && are_apart(place, order.rank[slot]));
             if is_rewriting {
                 cell.slot.into_iter().for_each(|slot| self.delete(op, slot));
-                let after = last.filter(|it| it.0 == side(place)).map(|it| it.1);
-                let after = after.or(order.slots[..place].last().copied());
                 cell.slot = Some(self.write(op, after, cell.letter, Form::Text, lean));
+            } else {
+                place = place_after(cell.slot);
             }
-            last = cell.slot.map(|slot| (side(place), slot));
+            last = cell.slot.map(|slot| (kind, slot, place));
+            home = if kind == Kind::Body { cell.slot } else { home };
         }
+        self.ops[op].home = home;
     }
 
     pub(crate) fn gap<'a>(&'a self, seen: &'a View, order: &'a Order, before: &[Cell], after: &[Cell]) -> Gap<'a> {
@@ -147,13 +188,12 @@ impl Gap<'_> {
         matches!(self.slot(at).form, Form::Marker { opens: true, .. })
     }
 
-    /// A replacement goes after what it cut. If that opens a sentence and leaves its stop, it goes before, so that words
-    /// which are stranded in it later stand between sentences.
+    /// A replacement goes before what it cut, so that words which are stranded in it later stand before a sentence that
+    /// returns. It goes after a cut that has a stop, or that ends with the space before the next word.
     fn beside_cut(&self, cut: &[usize]) -> Option<(usize, Lean)> {
         let (&first, &last) = (cut.first()?, cut.last()?);
-        let has_stop = cut.iter().any(|&at| self.ends(at, false));
-        let opens = !self.begun[1] && !has_stop && self.slot(first).letter != ' ' && self.slot(last).letter != ' ';
-        let place = if opens { (first, Lean::Right) } else { (last + 1, Lean::Left) };
+        let is_after = cut.iter().any(|&at| self.ends(at, false)) || self.slot(last).letter == ' ';
+        let place = if is_after { (last + 1, Lean::Left) } else { (first, Lean::Right) };
         cut.iter().any(|&at| is_letter(self.slot(at).letter)).then_some(place)
     }
 
@@ -177,7 +217,7 @@ impl Gap<'_> {
 
     /// Text stays in the line and the sentence that show at the caret. Within those it goes after all hidden text if
     /// it is typed against what is before it, and else before.
-    fn in_sentence(&self, first: Option<&char>) -> usize {
+    fn in_sentence(&self, first: Option<char>) -> usize {
         let (mut hidden, mut places) = (&self.hidden[..], self.places.clone());
         // Hidden text that ends against the next word is what that word replaced, and stays with it.
         while self.right.is_some_and(is_letter) && self.left.is_none_or(char::is_whitespace) {
@@ -205,6 +245,12 @@ impl Gap<'_> {
         let follows_hidden = places.start > self.places.start && first.is_some_and(|it| !it.is_whitespace());
         match hidden.first() {
             _ if self.begun[1] && self.left.is_some_and(|it| !it.is_whitespace()) => places.end,
+            _ if self.right.is_some_and(is_letter)
+                && self.begun[1]
+                && hidden.last().is_some_and(|&at| self.slot(at).letter == ' ') =>
+            {
+                places.end
+            }
             Some(&at) if follows_hidden && self.slot(at).letter == ' ' => at + 1,
             _ => places.start,
         }

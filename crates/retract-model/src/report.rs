@@ -42,7 +42,8 @@ impl History {
         let is_withdrawn = |op: OpId| view.standing(op) == Standing::Withdrawn;
         let ops: Vec<OpId> =
             view.ops.iter().copied().filter(|&op| self.names(target, op) && !is_withdrawn(op)).collect();
-        let mut sites = self.sites(self.edits(&ops, |_| ()).iter(), |_| ());
+        let edits: Vec<_> = self.edits(&ops, |_| ()).iter().map(|edit| self.read_apart(edit, &view.edits)).collect();
+        let mut sites = self.sites(edits.iter(), |_| ());
         sites.sort_by_key(|site| *site.span(&view.order).start());
         sites
     }
@@ -82,6 +83,10 @@ impl History {
         for site in self.sites_of(view, target) {
             let (op, is_decided) =
                 (site.edits[0].last(), decided.iter().any(|it| site.ops().any(|op| it.1.ops.contains(&op))));
+            if view.is_out(op) != is_out {
+                // Another revert has it, and reports on it.
+                continue;
+            }
             let [goes, returns] = [is_out, !is_out]
                 .map(|new| site.side(new, &view.order).iter().flat_map(|word| word.slots.clone()).collect::<Vec<_>>());
             // What others did with the revert in view is news only to its undo, and the other way round.
@@ -90,7 +95,7 @@ impl History {
             let saw_it_out = |by: OpId| self.ops[by].seen.is_out(op);
             let is_removed = |slot: SlotId| deleters(slot).any(|by| is_out || saw_it_out(by));
             let is_held = |slot: SlotId| match is_out {
-                true => !deleters(slot).any(|by| saw_it_out(by) && self.ops[by].seen.shows(slot)),
+                true => !deleters(slot).any(|by| saw_it_out(by) && !view.is_out(by) && self.ops[by].seen.shows(slot)),
                 false => view.held.marks.iter().any(|mark| mark.1 == slot),
             };
             let mut slots: Vec<(KeptKind, SlotId)> = Vec::new();
@@ -148,9 +153,9 @@ impl History {
         let (Some(first), Some(last)) = (went.first(), went.last()) else { return BTreeSet::new() };
         let span = *first.span(&plain).start()..=*last.span(&plain).end();
         let mut slots = BTreeSet::new();
-        for edit in view.edits.iter().filter(|edit| self.is_later(edit, site)) {
+        for (edit, atom) in self.later(view, site) {
             let replaces = edit.values(false).any(|word| goes.contains(&word));
-            let words = edit.side(true).filter(|word| replaces || overlap(&word.span(&plain), &span));
+            let words = atom.new.iter().filter(|word| replaces || overlap(&word.span(&plain), &span));
             slots.extend(
                 words.flat_map(|word| &word.slots).filter(|&&slot| self.ops[self.slots[slot].writer].run != site.run()),
             );

@@ -38,8 +38,8 @@ pub struct View {
     pub(crate) ops: Vec<OpId>,
     pub(crate) edits: Vec<Rc<Edit>>,
     pub(crate) held: Held,
-    /// The soft spaces of edits that came to nothing.
-    idle: BTreeSet<SlotId>,
+    /// The soft spaces that no longer stand between the text that they parted.
+    outlived: Vec<SlotId>,
     /// The slots between which a space is derived.
     pub(crate) parted: BTreeSet<[SlotId; 2]>,
     pub(crate) order: Order,
@@ -125,14 +125,15 @@ impl History {
         }
         let is_read = |&op: &OpId| !matches!(view.standing(op), Standing::Absent | Standing::Restated);
         view.ops = (0..self.ops.len()).filter(is_read).collect();
-        view.edits = self.edits(&view.ops, |op| view.standing(op));
+        let edits = self.edits(&view.ops, |op| view.standing(op));
+        view.edits = edits.iter().map(|edit| self.read_apart(edit, &edits)).collect();
         view.order = self.order(|op| view.has(op), |op| !view.is_out(op));
         view.held = self.holds(&view);
-        for edit in &view.edits {
-            let wrote = edit.ops.iter().flat_map(|&op| &self.ops[op].wrote).filter(|_| edit.atoms.is_empty());
-            view.idle.extend(wrote.filter(|&&slot| self.slots[slot].form == Form::Soft));
-        }
         view.shown = self.shown(&view, &view.order, |mark| view.acts(mark) && !self.is_spent(mark));
+        let spare: Vec<SlotId> =
+            view.order.slots.iter().copied().filter(|&slot| self.is_outlived(&view, slot)).collect();
+        spare.iter().for_each(|&slot| view.shown[slot] = false);
+        view.outlived = spare;
         view.parted = self.parted(&view);
         view.cells = self.cells(&view.parted, &view.order, &view.shown);
         view.page = (0..view.cells.len()).filter(|&at| !self.is_spare_space(&view, at)).collect();
@@ -159,7 +160,7 @@ impl History {
             let slot = &self.slots[id];
 
             shown[id] = !matches!(slot.form, Form::Marker { .. })
-                && !view.idle.contains(&id)
+                && !view.outlived.contains(&id)
                 && [id].into_iter().chain(slot.styles).all(|it| acts((self.slots[it].writer, it)))
                 && self.deleters(id, &acts).next().is_none();
         }
@@ -177,6 +178,20 @@ impl History {
         cells
     }
 
+    /// A soft space goes once the text on its two sides, or between them, comes or goes other than by keys that saw it.
+    fn is_outlived(&self, view: &View, soft: SlotId) -> bool {
+        let (Form::Soft([left, right]), writer) = (self.slots[soft].form, self.slots[soft].writer) else {
+            return false;
+        };
+        let (then, rank) = (&self.ops[writer].seen, &view.order.rank);
+        let is_changed = |&slot: &SlotId| match (then.shows(slot), view.shows(slot)) {
+            (true, false) => !self.deleters(slot, |mark| view.acts(mark)).any(|op| self.saw(op, writer)),
+            (false, true) => then.has(self.slots[slot].writer),
+            _ => false,
+        };
+        rank[left] > rank[right] || view.order.slots[rank[left]..=rank[right]].iter().any(is_changed)
+    }
+
     /// By slot, its word: that of the newest atom that acts and has it.
     pub(crate) fn words_by_slot<'a>(&self, view: &'a View) -> Vec<Option<(&'a Word, OpId)>> {
         let mut words = vec![None; self.slots.len()];
@@ -192,12 +207,17 @@ impl History {
     fn parted(&self, view: &View) -> BTreeSet<[SlotId; 2]> {
         let slots: Vec<SlotId> = view.order.slots.iter().copied().filter(|&slot| view.shows(slot)).collect();
         let (words, mut parted, mut text) = (self.words_by_slot(view), BTreeSet::new(), Vec::new());
-        let shown = |slot: SlotId| words[slot].map_or(&[][..], |it| &it.0.slots).iter().filter(|&&it| view.shows(it));
+        // Letters that a racing key deleted still count, so that keys which race in one word merge.
+        let word = |slot: SlotId| {
+            let slots = words[slot].map_or(&[][..], |it| &it.0.slots).iter().copied();
+            slots.filter(|&it| view.acts((self.slots[it].writer, it))).collect::<Vec<_>>()
+        };
         for (at, &slot) in slots.iter().enumerate() {
-            let starts = shown(slot).next().is_none_or(|&first| first == slot);
-            if at > 0 && starts && shown(slots[at - 1]).next_back().is_none_or(|&last| last == slots[at - 1]) {
-                let len = shown(slot).count().max(1);
-                let next: Vec<char> = slots[at..].iter().take(len).map(|&it| self.slots[it].letter).collect();
+            if at > 0
+                && words[slot].is_some_and(|it| it.0.slots[0] == slot || word(slot)[0] == slot)
+                && word(slots[at - 1]).last() == Some(&slots[at - 1])
+            {
+                let next: Vec<char> = word(slot).iter().map(|&it| self.slots[it].letter).collect();
                 if self.slots[slot].letter != ' ' && text.last() != Some(&' ') && is_joined(&text, &next) {
                     parted.insert([slots[at - 1], slot]);
                     text.push(' ');
@@ -208,13 +228,24 @@ impl History {
         parted
     }
 
-    /// A space after a space is hidden, unless an edit in effect left them so, or two people typed them there at once.
+    /// A space after a space is hidden if a level has brought them together, and no edit in effect has left them so.
     fn is_spare_space(&self, view: &View, at: usize) -> bool {
         let space = |at: usize| view.cells.get(at).filter(|cell| cell.letter == ' ')?.slot;
         let (Some(first), Some(second)) = (space(at.wrapping_sub(1)), space(at)) else { return false };
-        let is_typed_so = |edit: &Rc<Edit>| !view.is_out(edit.last()) && edit.doubled.contains(&[first, second]);
-        let is_race = self.raced(self.slots[first].writer, self.slots[second].writer)
-            && view.order.rank[first] + 1 == view.order.rank[second];
-        !is_race && !view.edits.iter().any(is_typed_so)
+        let is_typed_so =
+            |edit: &Rc<Edit>| edit.doubled.contains(&[first, second]) && edit.atoms.iter().any(|it| it.acts(view));
+        let slots = &view.order.slots[view.order.rank[first]..=view.order.rank[second]];
+        let marks = || slots.iter().flat_map(|&slot| self.marks(slot));
+        let bears = |mark: Mark| {
+            let then = &self.ops[self.ops[mark.0].row[0]].seen;
+            let was_out = marks().any(|(op, _)| self.ops[op].seen.is_out(mark.0));
+            let were_so = then.shows(first)
+                && then.shows(second)
+                && then.offset(first) + 1 == then.offset(second)
+                && !then.hides([first, second]);
+            (!view.acts(mark) || was_out || self.ops[mark.0].moved.is_some()) && !were_so
+        };
+        let is_soft = [first, second].iter().any(|&it| self.slots[it].form != Form::Text);
+        !view.edits.iter().any(is_typed_so) && (is_soft || marks().any(bears))
     }
 }

@@ -155,7 +155,7 @@ impl<'a> Story<'a> {
                 (_, way) => way,
             };
             patterns.iter().fold(text, |text, pattern| {
-                let keys = locate(&text, pattern).into_iter().flat_map(|splice| way.keys(&splice, false));
+                let keys = locate(&text, pattern).into_iter().flat_map(|splice| way.keys(&splice, None));
                 keys.fold(text, |_, key| send(vec![Step::Typed(key)]))
             });
         }

@@ -27,8 +27,7 @@ fn play(start: &str, steps: &[&Table]) -> Result<(), String> {
             let (run, changes) = runs.entry(name).or_insert((next, Vec::new()));
             let way = if step.contains_key("keys") { Way::Backspace } else { Way::Splice };
             let text = history.view(base).text();
-            let keys =
-                way.keys(locate(&text, pattern).first().ok_or(format!("{pattern:?} is not in {text:?}"))?, false);
+            let keys = way.keys(locate(&text, pattern).first().ok_or(format!("{pattern:?} is not in {text:?}"))?, None);
             made.extend(keys.into_iter().map(|key| history.edit(base, *run, &[Step::Typed(key)])));
             changes.extend(&made);
         } else if let Some((run, changes)) = string(step, "revert").map(|name| &runs[name]) {
