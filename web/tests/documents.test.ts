@@ -46,11 +46,22 @@ test("files come back byte for byte, and typing keeps Windows line ends", async 
   expect((await exported(ana, "More")).toString()).toBe(windows.replace("Wales.", "Wales.!\r\nCAB"));
 });
 
-test("a file that is not UTF-8 is refused by name", async () => {
+test("the peer says which files are text, and those that are not are refused by name", async () => {
   const ana = await world.open("Ana", 0);
-  await ana.upload(["old.txt", Buffer.from("café", "latin1")]);
-  await ana.shows("“old.txt” was not imported. It is not UTF-8 text");
+  const refused: [string, string | Buffer, string][] = [
+    ["old.txt", Buffer.from("café", "latin1"), "Line 1 is not UTF-8"],
+    ["wide.txt", Buffer.from("Pay.", "utf16le"), "It holds NUL bytes"],
+    ["rich.txt", "{\\rtf1 Pay.}", "It is a .rtf file"],
+    ["page.html", "<p>Pay.</p>", "It is a .html file"],
+  ];
+  for (const [name, content, why] of refused) {
+    await ana.upload([name, content]);
+    await ana.shows(`“${name}” was not imported. ${why}`);
+  }
   await ana.shows("No documents yet");
+  await ana.upload(["notepad.txt", Buffer.from("\uFEFFPay €9.\r\n", "utf16le")]);
+  await ana.saved();
+  expect(await ana.text()).toBe("Pay €9.\r\n");
 });
 
 test("a document is made, renamed, found from every peer, and restricted", async () => {

@@ -43,7 +43,7 @@ test("editor-30: a file that fails after its user has left the home page is name
   const ana = await world.open("Ana", 0);
   const files: [string, string | Buffer][] = [
     ["One.md", "1"],
-    ["Two.md", Buffer.from([0xff, 0xfe])],
+    ["Two.md", Buffer.from([0xff, 0xff])],
   ];
   const release = await ana.hold("/v1/docs", () => ana.upload(...files));
   await ana.page.getByRole("link", { name: "Cluster" }).click();

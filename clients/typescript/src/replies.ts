@@ -369,9 +369,14 @@ export interface Replica {
   url: string;
 }
 export interface DocCreated {
+  /**
+   * The length of its text, in characters.
+   */
+  chars?: number;
   id: string;
   replicas: Replica[];
   saved: boolean;
+  title?: string;
   version: string;
 }
 /**

@@ -9,10 +9,15 @@ use crate::{AuthorKind, Excerpt, Hunk, Replica};
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateDoc {
+    /// With `file`, the default is the heading that it starts with, or else its name.
     #[schema(max_length = 1000)]
+    #[serde(default)]
     pub title: String,
     #[serde(default)]
     pub text: String,
+    /// In place of `text`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file: Option<File>,
     /// How many peers hold it. The default is 3.
     #[schema(minimum = 3, maximum = 7)]
     pub replicas: Option<u8>,
@@ -22,9 +27,26 @@ pub struct CreateDoc {
     pub wait_ms: Option<u64>,
 }
 
+/// A plain text or Markdown file. The peer reads it, or says why it cannot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct File {
+    #[serde(default)]
+    pub name: String,
+    /// Its bytes, in base64.
+    pub data: String,
+    /// Such as `windows-1252`. The default is UTF-8, and a byte-order mark outranks either.
+    pub encoding: Option<String>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DocCreated {
     pub id: String,
+    #[serde(default)]
+    pub title: String,
+    /// The length of its text, in characters.
+    #[serde(default)]
+    pub chars: usize,
     pub version: String,
     pub saved: bool,
     pub replicas: Vec<Replica>,

@@ -16,13 +16,25 @@ use super::failure::{Failure, Result};
 use super::handle::{Handle, saved, written};
 use super::message::{IntoResponse, Response};
 use super::relay::is_guest;
-use super::{Api, sharing, views};
+use super::{Api, files, sharing, views};
 
-pub(super) async fn create(api: Api, caller: Caller, Body(request): Body<CreateDoc>) -> Result<Reply<DocCreated>> {
+pub(super) async fn create(api: Api, caller: Caller, Body(mut request): Body<CreateDoc>) -> Result<Reply<DocCreated>> {
     caller.require_writer()?;
     caller.require_unlimited()?;
+    if let Some(file) = request.file.take() {
+        if !request.text.is_empty() {
+            return Err(Failure::bad("send `text` or `file`, not both"));
+        }
+        let name = file.name.clone();
+        let read = api.pace.turn(&caller).await.off_loop(move || files::text_of(&file));
+        request.text = read.await?.map_err(Failure::bad)?;
+        if request.title.is_empty() {
+            request.title = files::title_of(&request.text, &name);
+        }
+    }
     check_name("title", &request.title)?;
-    check_size(0, request.text.chars().count())?;
+    let chars = request.text.chars().count();
+    check_size(0, chars)?;
     check_wide_rows(std::iter::once(request.text.as_str()))?;
     let replicas = request.replicas.unwrap_or(MIN_REPLICAS as u8);
     if !(MIN_REPLICAS..=MAX_REPLICAS).contains(&replicas.into()) {
@@ -59,10 +71,8 @@ pub(super) async fn create(api: Api, caller: Caller, Body(request): Body<CreateD
     };
     let saved = saved(&api, doc, change, wait).await?;
     let replicas = api.core.with(|node, now| views::replicas(node, now, doc));
-    Reply::created(
-        saved,
-        DocCreated { id: doc.to_string(), version: Version::from(change).to_string(), saved, replicas },
-    )
+    let (id, version) = (doc.to_string(), Version::from(change).to_string());
+    Reply::created(saved, DocCreated { id, title: content.title, chars, version, saved, replicas })
 }
 
 /// Refuses a text that would grow past the limit. One that merges or reverts have pushed past it can still shrink.

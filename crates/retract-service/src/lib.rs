@@ -13,6 +13,7 @@ mod docs;
 mod edits;
 mod extract;
 mod failure;
+pub mod files;
 mod forwarding;
 mod guard;
 mod handle;

@@ -5,16 +5,6 @@ import { list } from "../ui/format";
 import { notify, warn } from "../ui/notices";
 import { Dialog } from "../ui/parts";
 
-/** A file's text exactly, with its line ends and any byte order mark. */
-export async function readText(file: File): Promise<string> {
-  const bytes = await file.arrayBuffer();
-  try {
-    return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
-  } catch {
-    throw new Error("It is not UTF-8 text. Save it as Markdown or plain text, in UTF-8, and import that.");
-  }
-}
-
 export function download(title: string, text: string): void {
   const name = /\.(md|markdown|txt)$/i.test(title) ? title : `${title || "Untitled"}.md`;
   const url = URL.createObjectURL(new Blob([text], { type: "text/markdown;charset=utf-8" }));

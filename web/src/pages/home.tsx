@@ -93,7 +93,7 @@ function Start(props: { client: Client; show: (dialog?: VNode) => void; report: 
   };
   const blank = async (title: string) => {
     const form = document.querySelector<HTMLDialogElement>("dialog[open]")!;
-    const doc = await create(client, title, "");
+    const doc = await create(client, title);
     if (form.open && form.isConnected) go({ doc });
     else if (!client.isClosed) notify(`Created “${title}”.`);
   };

@@ -3,13 +3,28 @@
 import { signal } from "@preact/signals";
 import { type Client, messageOf } from "../api/client";
 import type { DocCreated } from "../api/types";
-import { readText, warnIfUnsaved } from "./files";
+import { warnIfUnsaved } from "./files";
 
 /** The file that is on its way. */
 export const importing = signal<{ client: Client; name: string } | undefined>(undefined);
 
-export async function create(client: Client, title: string, text: string): Promise<string> {
-  const created = await client.write<DocCreated>("/docs", { title, text });
+/** As in docs/limits.md. */
+const FILE_MIB = 23;
+
+/** A file's bytes as the peer takes them. It alone decides what they say, for the commands too. */
+async function packed(file: File): Promise<{ name: string; data: string }> {
+  if (file.size > FILE_MIB << 20) throw new Error(`It is over ${FILE_MIB} MiB.`);
+  const url = await new Promise<string>((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(reader.result as string);
+    reader.onerror = () => reject(reader.error!);
+    reader.readAsDataURL(file);
+  });
+  return { name: file.name, data: url.slice(url.indexOf(",") + 1 || url.length) };
+}
+
+export async function create(client: Client, title: string, file?: File): Promise<string> {
+  const created = await client.write<DocCreated>("/docs", { title, file: file && (await packed(file)) });
   warnIfUnsaved(created);
   return created.id;
 }
@@ -20,7 +35,7 @@ export async function importFiles(client: Client, files: File[]): Promise<{ docs
     if (client.isClosed) break;
     importing.value = { client, name: file.name };
     try {
-      docs.push(await create(client, file.name.replace(/\.(md|markdown)$/i, ""), await readText(file)));
+      docs.push(await create(client, file.name.replace(/\.(md|markdown)$/i, ""), file));
     } catch (error) {
       failures.push(`“${file.name}” was not imported. ${messageOf(error)}`);
     }

@@ -233,6 +233,8 @@ class DocCreated:
     version: str
     saved: bool
     replicas: list[Replica]
+    chars: int | None
+    title: str | None
 
 
 @dataclass(frozen=True)

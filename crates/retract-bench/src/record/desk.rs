@@ -86,7 +86,7 @@ impl Desk {
         });
         while !recorder.stopped() {
             let reply = recorder.reviewer.http.post(recorder.target.any_url(), "docs", &request).await;
-            if let Ok(api::DocCreated { id, version, saved: true, replicas }) = reply {
+            if let Ok(api::DocCreated { id, version, saved: true, replicas, .. }) = reply {
                 return Some(Arc::new(Self {
                     recorder: recorder.clone(),
                     id,

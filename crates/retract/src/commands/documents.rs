@@ -7,84 +7,40 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use encoding_rs::Encoding;
+use base64::Engine as _;
+use base64::prelude::BASE64_STANDARD;
 use retract_client::api;
+use retract_service::files::other_format;
 
 use super::{Action, Context, DocName, render};
 use crate::connect::{all_docs, short};
 use crate::draft::write_whole;
 use crate::terminal::{self, brief, count, line, say};
 
-/// Endings that promise a format which is neither read nor written.
-const OTHER_FORMATS: [&str; 12] =
-    ["doc", "docm", "docx", "dotm", "dotx", "htm", "html", "odt", "pages", "pdf", "rtf", "wpd"];
+/// Base64 makes a file a third larger, and the request has other fields.
+const FILE_BYTES: usize = api::limits::REQUEST_BYTES / 4 * 3 - (1 << 20);
 
-fn other_format(path: &Path) -> Option<String> {
-    Some(path.extension()?.to_string_lossy().to_lowercase()).filter(|ending| OTHER_FORMATS.contains(&&**ending))
-}
-
-/// A file's text, with its line ends unchanged. `-` is standard input.
-pub fn read_text(path: &Path, encoding: &'static Encoding) -> Result<String> {
+/// A file as the peer takes it. `-` is standard input.
+pub fn read_file(path: &Path, encoding: Option<String>) -> Result<api::File> {
     let read = || {
         let file: Box<dyn Read> = if path == "-" { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
         let mut bytes = Vec::new();
-        file.take(api::limits::REQUEST_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-        ensure!(bytes.len() <= api::limits::REQUEST_BYTES, "it is over {} MiB", api::limits::REQUEST_BYTES >> 20);
-        if let Some(format) = other_format(path).or(bytes.starts_with(br"{\rtf").then(|| "rtf".into())) {
-            bail!("it is a .{format} file; save it as plain text or Markdown, in a file that ends in .txt or .md");
-        }
-        decode(&bytes, encoding)
+        file.take(FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        ensure!(bytes.len() <= FILE_BYTES, "it is over {} MiB", FILE_BYTES >> 20);
+        Ok(BASE64_STANDARD.encode(bytes))
     };
-    read().with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// A byte-order mark outranks `encoding`. That of UTF-8 is kept, so that an export gives the same bytes.
-fn decode(bytes: &[u8], encoding: &'static Encoding) -> Result<String> {
-    let (text, encoding, malformed) = encoding.decode(bytes);
-    ensure!(
-        !text.contains('\0'),
-        "it holds NUL bytes. If it is a Word file or a PDF, save it as plain text or Markdown in UTF-8. \
-         If it is UTF-16 without a byte-order mark, import it with `--encoding utf-16le`"
-    );
-    ensure!(
-        !malformed,
-        "line {} is not {}. Word saves plain text in the code page of Windows, which for western languages is \
-         Windows-1252: import that with `--encoding windows-1252`, or save it again as UTF-8",
-        text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default().split('\n').count(),
-        encoding.name()
-    );
-    Ok(if bytes.starts_with("\u{feff}".as_bytes()) { format!("\u{feff}{text}") } else { text.into() })
-}
-
-fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
-    Encoding::for_label_no_replacement(label.as_bytes()).ok_or("use a name such as windows-1252, utf-16le or shift_jis")
-}
-
-/// The heading that the text starts with, or else the file's name.
-pub fn title_of(text: &str, path: &Path) -> String {
-    let text = text.trim_start_matches('\u{feff}').trim_start();
-    let mut lines = text.split(['\n', '\r']).filter(|line| !line.is_empty());
-    let first = lines.next().unwrap_or_default().trim_end();
-    let is_underlined =
-        lines.next().is_some_and(|below| below.starts_with("==") && below.trim_end().trim_matches('=').is_empty());
-    let heading = first.strip_prefix('#').filter(|rest| rest.starts_with(char::is_whitespace));
-    let heading = heading.map(|open| open.trim_end_matches('#').strip_suffix(' ').unwrap_or(open));
-    let heading =
-        heading.or(is_underlined.then_some(first)).map(|it| it.trim_matches(|c: char| c == '*' || c.is_whitespace()));
-    match heading.filter(|heading| !heading.is_empty() && heading.chars().count() <= api::limits::NAME_CHARS) {
-        Some(heading) => heading.into(),
-        None if path == "-" => "Untitled".into(),
-        None => path.file_stem().unwrap_or_default().to_string_lossy().into(),
-    }
+    let data = read().with_context(|| format!("cannot read {}", path.display()))?;
+    let name = path.file_name().filter(|_| path != "-").unwrap_or_default().to_string_lossy().into();
+    Ok(api::File { name, data, encoding })
 }
 
 #[derive(clap::Args)]
 pub struct Import {
     /// A plain text or Markdown file, or - for standard input
     file: PathBuf,
-    /// The file's encoding, such as windows-1252, unless it starts with a byte-order mark
-    #[arg(long, default_value = "utf-8", value_parser = parse_encoding)]
-    encoding: &'static Encoding,
+    /// The file's encoding, such as windows-1252, unless it starts with a byte-order mark [default: utf-8]
+    #[arg(long)]
+    encoding: Option<String>,
     /// [default: the heading that the file starts with, or else its name]
     #[arg(long)]
     title: Option<String>,
@@ -98,12 +54,13 @@ pub struct Import {
 
 impl Action for Import {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let text = read_text(&self.file, self.encoding)?;
-        let title = self.title.unwrap_or_else(|| title_of(&text, &self.file));
-        let summary = format!("“{}” ({})", line(&title), count(text.chars().count(), "character"));
-        let request = api::CreateDoc { title, text, replicas: self.replicas, authors: self.only, ..Default::default() };
-        let (_, created) = context.client.create(request).await?;
-        context.receipt(&created, created.saved, |created| say!("Imported {summary} as {}", short(&created.id)))
+        let (file, title) = (Some(read_file(&self.file, self.encoding)?), self.title.unwrap_or_default());
+        let request = api::CreateDoc { title, file, replicas: self.replicas, authors: self.only, ..Default::default() };
+        let created = context.client.create(request).await;
+        let (_, created) = created.with_context(|| format!("cannot import {}", self.file.display()))?;
+        context.receipt(&created, created.saved, |api::DocCreated { id, title, chars, .. }| {
+            say!("Imported “{}” ({}) as {}", line(title), count(*chars, "character"), short(id))
+        })
     }
 }
 

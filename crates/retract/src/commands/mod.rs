@@ -20,7 +20,7 @@ use retract_client::{Client, Doc, api};
 
 use crate::connect::{Connection, find_doc};
 use crate::terminal::{self, say};
-pub use documents::{read_text, title_of};
+pub use documents::read_file;
 
 /// The exit code of a command that did its work, but found something unsaved, unsafe or unfinished.
 pub const NOT_SAFE: u8 = 3;

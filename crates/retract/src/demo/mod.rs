@@ -12,8 +12,9 @@ use retract_client::api;
 use retract_client::live::Session;
 use retract_client::{Client, Doc};
 use retract_peer::access::Kind;
+use retract_service::files::{text_of, title_of};
 
-use crate::commands::{marks, read_text, render, title_of};
+use crate::commands::{marks, read_file, render};
 use crate::connect::short;
 use crate::operate::{self, ClusterFile, LocalCluster};
 use crate::terminal::{self, FAINT, GOOD, STRONG, brief, count, line, paint, say};
@@ -41,11 +42,11 @@ pub struct Demo {
 }
 
 pub fn run(demo: Demo) -> Result<()> {
-    let text = demo
-        .file
-        .as_deref()
-        .map_or_else(|| Ok(include_str!("sample.md").into()), |file| read_text(file, encoding_rs::UTF_8))?;
-    let title = title_of(&text, &demo.file.unwrap_or_default());
+    let read = |path: &std::path::Path| {
+        text_of(&read_file(path, None)?).map_err(|why| anyhow::anyhow!("cannot read {}: {why}", path.display()))
+    };
+    let text = demo.file.as_deref().map_or_else(|| Ok(include_str!("sample.md").into()), read)?;
+    let title = title_of(&text, &demo.file.unwrap_or_default().to_string_lossy());
     let script = Script::new(&text)?;
     let temporary = (demo.exit && demo.dir.is_none()).then(tempfile::tempdir).transpose()?;
     let dir = demo.dir.or(temporary.as_ref().map(|dir| dir.path().into())).unwrap_or_else(operate::default_dir);
