@@ -76,9 +76,10 @@ async function inAMillion() {
   return { text, doc, ana, take: await timeFrom(ana, "keydown", ".cm-content") };
 }
 
-test("a keystroke in a million characters", async () => {
+test.for(["plain", "bold"])("a keystroke in a million characters, %s", async (style) => {
   const { ana, take } = await inAMillion();
-  await typeAndTime(ana, "Keystroke, alone", take, "racing");
+  if (style === "bold") await ana.press("Control+b");
+  await typeAndTime(ana, `Keystroke, alone, ${style}`, take, "racing");
 });
 
 test.for(["racing", "ordinary"] as const)("a keystroke beside an agent, %s", async (pace) => {

@@ -1,19 +1,9 @@
 import { expect, test } from "vitest";
 import { type Content, type Tab, World } from "./browser";
+import { generator, SEED } from "./seeded";
 
 const world = World.forEachTest();
-const SEED = Number(process.env.SEED ?? 1);
 const STEPS = Number(process.env.STEPS ?? 400);
-
-function generator(seed: number): (below: number) => number {
-  let state = Math.imul(seed, 0x9e3779b9) | 1;
-  return (below) => {
-    state ^= state << 13;
-    state ^= state >>> 17;
-    state ^= state << 5;
-    return (state >>> 0) % below;
-  };
-}
 
 /** Types characters that nobody else ever types, and deletes only its own, so the right final text is known. */
 class Typist {

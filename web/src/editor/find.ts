@@ -158,12 +158,11 @@ export class FindPanel implements Panel {
 
   private replace(places: { from: number; to: number }[]): void {
     const { doc } = this.view.state;
-    const changes = places.map(({ from, to }) => {
-      const [before, after] = [doc.sliceString(Math.max(0, from - REACH), from), doc.sliceString(to, to + REACH)];
-      const found = doc.sliceString(from, to);
-      const { insert, left, right } = replacementFor([before, found, after], this.words.value, this.replacement.value);
-      return { from: from - left, to: to + right, insert };
-    });
+    const changes = places.map(({ from, to }) => ({
+      from,
+      to,
+      insert: replacementFor(doc.sliceString(from, to), this.words.value, this.replacement.value),
+    }));
     this.view.dispatch({ changes, userEvent: "input.replace" });
   }
 

@@ -3,7 +3,6 @@
 import type { Text } from "@codemirror/state";
 import { clausesOf } from "./outline/clauses";
 
-export const HEADING = /^\uFEFF?(#{1,6}) +/;
 /** For styling a line alone: `14.`, `**14.2**.` or `14.2 `. */
 export const CLAUSE_NUMBER = /^\s{0,12}\**(\d{1,4}(?:\.\d{1,3})+|\d{1,4}(?=\**\.))[.*]*\s/;
 

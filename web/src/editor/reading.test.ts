@@ -1,4 +1,6 @@
+import { EditorState } from "@codemirror/state";
 import { expect, test } from "vitest";
+import { pairing } from "./markup/pairing";
 import { isInsideWord, readerPattern, replacementFor } from "./reading";
 
 const finds = (text: string, words: string) => new RegExp(readerPattern(words), "iu").test(text);
@@ -68,16 +70,28 @@ test.for(["_", "*", "`", "_*", "\u200b"])("many of %j that lead nowhere are give
   expect(finds(marks.repeat(120), `${marks.repeat(60)}%`)).toBe(false),
 );
 
+/** Angle brackets mark the match. */
+function replaced(text: string, typed: string, words: string): string {
+  const [, before = "", found = "", after = ""] = /^(.*?)<(.*?)>(.*)$/.exec(text)!;
+  const state = EditorState.create({ doc: before + found + after, extensions: pairing });
+  const changes = {
+    from: before.length,
+    to: before.length + found.length,
+    insert: replacementFor(found, typed, words),
+  };
+  return state.update({ changes, userEvent: "input.replace" }).newDoc.toString();
+}
+
 test.for([
-  ["of _a ____", "of a ____", "of 5", "_of 5"],
-  ["the [Terms", "the Terms", "our Rules", "[our Rules"],
-  ["Use](a_b) too", "Use too", "Sale also", "Sale also](a_b)"],
-  ["the [Terms](a_b) now", "the Terms now", "our Terms soon", "our [Terms](a_b) soon"],
-  ["the **[Terms", "the Terms", "Rules", "**[Rules"],
-  ["pay [30]", "pay [30]", "owe 45", "owe 45"],
-  ["**Fee**", "**Fee**", "Sum", "Sum"],
-])("%j, found by %j and replaced by %j, becomes %j", ([found, typed, words, result]) =>
-  expect(replacementFor(["", found!, ""], typed!, words!).insert).toBe(result),
+  ["<of *a ____>*", "of a ____", "of 5", "*of 5*"],
+  ["<the [Terms> of Use](a)", "the Terms", "our Rules", "[our Rules of Use](a)"],
+  ["[Terms of <Use](a_b) too>", "Use too", "Sale also", "[Terms of Sale also](a_b)"],
+  ["<the [Terms](a_b) now>", "the Terms now", "our Terms soon", "our [Terms](a_b) soon"],
+  ["<the **[Terms>](a)**", "the Terms", "Rules", "**[Rules](a)**"],
+  ["<pay [30]>", "pay [30]", "owe 45", "owe 45"],
+  ["<**Fee**>", "**Fee**", "Sum", "Sum"],
+])("%j, found by %j and replaced by %j, becomes %j", ([text, typed, words, result]) =>
+  expect(replaced(text!, typed!, words!)).toBe(result),
 );
 
 test.for([
@@ -88,14 +102,10 @@ test.for([
   ["The _<Fees_ and **Taxes> and Dues** are due", "Charges", "The _Charges_ **and Dues** are due"],
   ["See [<Terms](a) and [Policy>](b).", "Rules", "See [Rules](a)."],
   ["It is **<not>** due", "", "It is  due"],
-  ["It is **_<not>_ yet** due", "", "It is ** yet** due"],
+  ["It is **_<not>_ yet** due", "", "It is  **yet** due"],
   ["It is **<not** yet> due", "", "It is  due"],
   ["It is <not **yet>** due", "", "It is  due"],
   ["See [<Terms>](a), 2*<3>*4", "", "See , 2*<3>*4"],
   ["On ____</>____ now", "", "On ________ now"],
   ["It is 2*<3>*4", "", "It is 2**4"],
-])("in %j, %j leaves %j", ([text, words, result]) => {
-  const [, before = "", found = "", after = ""] = /^(.*?)<(.*?)>(.*)$/.exec(text!)!;
-  const { insert, left, right } = replacementFor([before, found, after], "", words!);
-  expect(before.slice(0, before.length - left) + insert + after.slice(right)).toBe(result);
-});
+])("in %j, %j leaves %j", ([text, words, result]) => expect(replaced(text!, "", words!)).toBe(result));

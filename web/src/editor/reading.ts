@@ -1,4 +1,4 @@
-// Patterns that find words as a reader sees them, and replacements that keep the emphasis around them whole.
+// Patterns that find words as a reader sees them, and their replacements.
 
 const ADDRESS = String.raw`\([^\s()]+\)`;
 const LINK_OPENS = String.raw`\[(?=[^\][]+\]${ADDRESS})`;
@@ -8,9 +8,7 @@ const LINE = "____";
 const EMPHASIS = String.raw`[*\x60]|_(?!_{0,3}(?<=${LINE}))`;
 /** One of Markdown's marks or an invisible character. Those may stand between any two that are seen. */
 const UNSEEN = String.raw`[*_\x60\xAD\u200B-\u200F\u202A-\u202E\u2060-\u2069\uFEFF]|${LINK_OPENS}|${LINK_CLOSES}`;
-/** A whole link with its words, or half of one, or a mark of emphasis. */
-const MARKS = new RegExp(String.raw`\[([^\][]+)${LINK_CLOSES}|\[|${LINK_CLOSES}|(?:${EMPHASIS})+`, "g");
-const OPEN_AT_END = new RegExp(String.raw`(?<=^|[\s("“‘])(?:${EMPHASIS}|\[)+$`);
+const LINKS = new RegExp(String.raw`\[([^\][]+)${LINK_CLOSES}`, "g");
 const PIECES = new RegExp(String.raw`\s+|${LINE}+|f(?:f[il]?|[il])(?!\p{M})|\.\.\.|\P{M}\p{M}*`, "giu");
 const LOOK_ALIKES = ["'‘’‚‛′ʼ", '"“”„‟″', "-‐‑‒–—―−"];
 const BLANK = String.raw`[^\S\r\n]`;
@@ -55,53 +53,14 @@ export function isInsideWord(line: string, at: number): boolean {
   return marks !== undefined && (marks !== "*" || line.replaceAll("**", "").split("*").length % 2 === 1);
 }
 
-/** The length of what closes `mark` at the start of `text`, or 0. */
-function closerLength(mark: string, text: string): number {
-  if (mark === "[") return new RegExp(`^${LINK_CLOSES}`).exec(text)?.[0].length ?? 0;
-  return text.startsWith([...mark].reverse().join("")) ? mark.length : 0;
-}
-
 /**
- * What takes the place of `found`: `words`, with the marks whose other halves are outside it. A whole link stays if
- * its words do. Marks that would be left around nothing go, so it also takes `left` and `right` of the text beside it.
+ * What takes the place of `found`: `words`, in its style of quotation mark. A whole link stays if its words do, unless
+ * its marks were typed. The editor keeps all other marks paired, as in any edit.
  */
-export function replacementFor([before, found, after]: [string, string, string], typed: string, words: string) {
-  const [opening, closing]: [string[], string[]] = [[], []];
-  const typedMarks = typed.replace(new RegExp(`${LINE}+`, "g"), "");
-  for (const { 0: mark, 1: linked, index } of found.matchAll(MARKS)) {
-    // The user has seen a mark that they typed, and the replacement says what becomes of it.
-    if (typedMarks.includes(mark[0]!)) continue;
-    if (linked) words = words.replace(linked, () => mark);
-    else if (mark === "[") opening.push(mark);
-    else if (mark[0] === "]") closing.push(mark);
-    else if (opening.at(-1) === mark) opening.pop();
-    else if (/[\s(["“‘]/.test(found[index - 1] ?? " ")) opening.push(mark);
-    else closing.push(mark);
-  }
+export function replacementFor(found: string, typed: string, words: string): string {
+  if (!typed.includes("["))
+    for (const [link, linked] of found.matchAll(LINKS)) words = words.replace(linked!, () => link);
   const apostrophe = found.includes("’") ? "’" : "'";
   const styled = /[“”]/.test(found) ? words.replace(/(?<=^|[\s([])"/g, "“").replaceAll('"', "”") : words;
-  const kept = styled.replace(/(?<=\p{L})'/gu, apostrophe);
-  if (kept && !closing.length) return { insert: opening.join("") + kept, left: 0, right: 0 };
-  let [left, right] = [0, 0];
-  const takesCloser = (mark?: string) => {
-    const length = mark ? closerLength(mark, after.slice(right)) : 0;
-    right += length;
-    return length > 0;
-  };
-  // Two stretches with like marks become one.
-  while (opening[0] && opening[0] !== "[" && opening[0] === closing.at(-1)) {
-    opening.shift();
-    closing.pop();
-  }
-  while (takesCloser(opening.at(-1))) opening.pop();
-  const open = kept ? [] : [...(OPEN_AT_END.exec(before)?.[0] ?? "")];
-  for (let rest = closing.join(""); open.length; left++) {
-    const mark = open.pop()!;
-    const length = closerLength(mark, rest);
-    if (!length && (rest || opening.length || !takesCloser(mark))) break;
-    closing.splice(0, Infinity, (rest = rest.slice(length)));
-  }
-  // A mark opens nothing before a space.
-  const spaces = opening.length ? /^ */.exec(after.slice(right))![0] : "";
-  return { insert: kept + closing.join("") + spaces + opening.join(""), left, right: right + spaces.length };
+  return styled.replace(/(?<=\p{L})'/gu, apostrophe);
 }

@@ -18,11 +18,14 @@ import { type Follow, LEAST_CUT } from "../sync/moves";
 import { notify } from "../ui/notices";
 import { bookmarked, keepBookmark } from "./bookmark";
 import { carriedCaret, carrySelection, shieldDrag } from "./carry";
-import { toggleBold, toggleItalic } from "./emphasis";
 import { FindPanel, UNDO_SCOPE } from "./find";
 import { withinLimits } from "./limit";
 import { lineEnds } from "./lineEnds";
-import { markdown } from "./markdown";
+import { composing } from "./markup/composing";
+import { display } from "./markup/display";
+import { formatKeys } from "./markup/format";
+import { besideCaret, pairing } from "./markup/pairing";
+import { places } from "./markup/places";
 import { richPaste } from "./paste";
 import { dispatchSteadily } from "./steady";
 
@@ -47,8 +50,10 @@ const ALONE = ["input.paste", "input.drop", "input.replace", "delete.cut", "move
 /** What the live page and a past version have in common. */
 function page(label: string): Extension {
   return [
+    // Filters of transactions run from the last to the first, and those of the clipboard from the first.
+    places,
     lineEnds,
-    markdown,
+    display,
     search({
       createPanel: (view) => new FindPanel(view),
       scrollToMatch: (range) => EditorView.scrollIntoView(range, { y: "center" }),
@@ -108,7 +113,9 @@ function sendTyping(doc: LiveDocument, update: ViewUpdate): void {
     if (!tr.docChanged || tr.annotation(fromPeer)) continue;
     const isCut = tr.isUserEvent("delete.selection") && tr.changes.length - tr.changes.newLength >= LEAST_CUT;
     const alone = isCut || ALONE.some((kind) => tr.isUserEvent(kind));
-    doc.session.type(tr.changes, alone, tr.isUserEvent("delete.cut"));
+    const { head: from } = tr.startState.selection.main;
+    const caret = tr.annotation(besideCaret) ? { from, to: tr.newSelection.main.head } : undefined;
+    doc.session.type(tr.changes, alone, tr.isUserEvent("delete.cut"), caret);
   }
 }
 
@@ -134,17 +141,15 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
     doc: text,
     ...bookmarked(doc.id, text),
     extensions: [
-      keymap.of([
-        { key: "Enter", run: newLine, shift: newLine },
-        { key: "Mod-b", run: toggleBold },
-        { key: "Mod-i", run: toggleItalic },
-      ]),
+      keymap.of([{ key: "Enter", run: newLine, shift: newLine }, ...formatKeys]),
       lastTyped,
       awaitingUndo,
       carriedCaret,
       keepBookmark(doc.id),
       richPaste,
       withinLimits,
+      pairing,
+      composing,
       ownUndo(doc),
       shieldComposition(doc),
       shieldDrag(doc.session),

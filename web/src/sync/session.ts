@@ -140,8 +140,8 @@ export class Session implements LinkEvents {
     this.wire.drop();
   }
 
-  type(changes: ChangeSet, alone = false, cut = false): void {
-    this.outbox.add(changes, Object.assign(this.history.stepFor(changes, Date.now(), alone), { cut }));
+  type(changes: ChangeSet, alone = false, cut = false, caret?: { from: number; to: number }): void {
+    this.outbox.add(changes, Object.assign(this.history.stepFor(changes, Date.now(), alone, caret), { cut }));
     this.awaitLulls(LULLS);
     // Later, since the editor is in the middle of an update. Catching up takes a timer, so that the key shows first.
     if (this.mirror && this.mirror.lag > MOST_UNSEEN) setTimeout(() => this.advance());

@@ -27,16 +27,17 @@ export class UndoStack {
 
   constructor(private readonly outbox: Outbox) {}
 
-  /** The step that this typing belongs to. `alone` is for a paste and the like. */
-  stepFor(changes: ChangeSet, time: number, alone: boolean): UndoStep {
+  /** The step that this typing belongs to. `alone` is for a paste and the like, and `caret` for typing that moves marks. */
+  stepFor(changes: ChangeSet, time: number, alone: boolean, caret?: { from: number; to: number }): UndoStep {
     const { open } = this;
-    const continues = open && !alone && time - open.time < PAUSE_MS && changes.touchesRange(open.step.at);
+    const isThere = open && (open.step.at === caret?.from || changes.touchesRange(open.step.at));
+    const continues = isThere && !alone && time - open.time < PAUSE_MS;
     this.follow(changes);
     const step = continues ? open.step : { spans: [], sent: false, at: 0, alone };
     if (!continues && this.done.push(step) > MOST_STEPS) this.done.shift();
     this.undone = [];
     this.open = alone ? undefined : { step, time };
-    changes.iterChangedRanges((_from, _to, _start, end) => (step.at = end));
+    changes.iterChangedRanges((_from, _to, _start, end) => (step.at = caret?.to ?? end));
     return step;
   }
 

@@ -1,0 +1,100 @@
+// Styles Markdown in place, and hides its marks. Only the lines on screen are read.
+
+import type { Line, Range } from "@codemirror/state";
+import { Decoration, type DecorationSet, EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
+import { CLAUSE_NUMBER } from "../outline";
+import { addressOf } from "./format";
+import { besideCaret } from "./pairing";
+import { type Kind, LONGEST_LINE, type Reading, readLine } from "./read";
+
+const markClass = (name: string) => Decoration.mark({ class: name });
+const lineClass = (name: string) => Decoration.line({ class: name });
+/** Squeezed, not replaced: a browser may break a line at a replaced stretch, and would part a quote from its word. */
+const hidden = markClass("md-hidden");
+const carriageReturn = Decoration.replace({});
+const htmlTag = markClass("md-tag");
+const number = markClass("md-number");
+const STYLES: Record<Exclude<Kind, "link">, Decoration> = {
+  bold: markClass("md-strong"),
+  italic: markClass("md-emphasis"),
+  struck: markClass("md-struck"),
+  code: markClass("md-code"),
+};
+
+const RULE = /^\s{0,3}([-*_])\1{2,}\s*$/;
+const BULLET = /^\s*[-*+] /;
+const LETTERED = /^\s*\**\((?:[a-z]{1,4}|\d{1,2})\)/;
+const UNDER_HEADINGS = /^\|[\s|:-]*-[\s|:-]*$/;
+
+function styleBlock(line: Line, { heading }: Reading, ranges: Range<Decoration>[]): void {
+  const add = (decoration: Decoration, length = 0) => ranges.push(decoration.range(line.from, line.from + length));
+  const start = line.text.slice(0, 200);
+  const clause = CLAUSE_NUMBER.exec(start);
+  if (heading) add(lineClass(`md-heading md-h${Math.min(heading.length - 1, 3)}`));
+  else if (RULE.test(start) || UNDER_HEADINGS.test(start)) add(lineClass("md-rule"));
+  else if (clause) {
+    add(lineClass(clause[1]!.includes(".") ? "md-subclause" : "md-clause"));
+    add(number, clause[0].trimEnd().length);
+  } else if (LETTERED.test(start) || BULLET.test(start)) add(lineClass("md-item"));
+  else if (start.startsWith(">")) add(lineClass("md-quote"));
+  else if (!start.trim()) add(lineClass("md-blank"));
+  if (line.text.endsWith("\r")) ranges.push(carriageReturn.range(line.to - 1, line.to));
+}
+
+function styleInline(line: Line, reading: Reading, ranges: Range<Decoration>[]): void {
+  const add = (decoration: Decoration, from: number, to: number) =>
+    ranges.push(decoration.range(line.from + from, line.from + to));
+  for (const { from, to } of reading.hidden) add(hidden, from, to);
+  for (const { from, to } of reading.tags) add(htmlTag, from, to);
+  for (const span of reading.spans) {
+    const link = () => Decoration.mark({ class: "md-link", attributes: { title: addressOf(span) } });
+    add(span.kind === "link" ? link() : STYLES[span.kind], span.from + span.open.length, span.to - span.close.length);
+  }
+}
+
+/**
+ * Each cell of a table's row gets an equal share of the line, so that it stands under its heading. A longer one pushes
+ * on those behind it: if cells wrapped side by side, CodeMirror would put clicks in the wrong place.
+ */
+function styleCells(line: Line, ranges: Range<Decoration>[]): void {
+  const cells = line.text.startsWith("|") ? [...line.text.matchAll(/\|(?:\\.|[^|\\])+(?=\|)(?:\| *(?=\r?$))?/g)] : [];
+  const cell = Decoration.mark({ class: "md-cell", attributes: { style: `min-width: ${99 / cells.length}%` } });
+  for (const { index, 0: text } of cells) ranges.push(cell.range(line.from + index, line.from + index + text.length));
+}
+
+function style({ state: { doc }, viewport }: EditorView) {
+  const [ranges, cells]: [Range<Decoration>[], Range<Decoration>[]] = [[], []];
+  for (let at = viewport.from; at <= viewport.to;) {
+    const line = doc.lineAt(at);
+    const reading = readLine(line.text);
+    styleBlock(line, reading, ranges);
+    styleInline(line, reading, ranges);
+    if (line.length <= LONGEST_LINE) styleCells(line, cells);
+    at = line.to + 1;
+  }
+  return { inline: Decoration.set(ranges, true), cells: Decoration.set(cells) };
+}
+
+export const display = ViewPlugin.fromClass(
+  class {
+    sets: { inline: DecorationSet; cells: DecorationSet };
+    private isStale = false;
+
+    constructor(view: EditorView) {
+      this.sets = style(view);
+    }
+
+    update({ view, changes, docChanged, viewportChanged, transactions }: ViewUpdate): void {
+      this.isStale ||= docChanged || viewportChanged;
+      // Redrawing the line under an input method would end its composition.
+      if (view.composing && !transactions.some((tr) => tr.annotation(besideCaret))) {
+        this.sets = { inline: this.sets.inline.map(changes), cells: this.sets.cells.map(changes) };
+      } else if (this.isStale) [this.sets, this.isStale] = [style(view), false];
+    }
+  },
+  {
+    decorations: ({ sets }) => sets.inline,
+    // Outermost, so that nothing else that is drawn in a cell splits it.
+    provide: (plugin) => EditorView.outerDecorations.of((view) => view.plugin(plugin)?.sets.cells ?? Decoration.none),
+  },
+);
