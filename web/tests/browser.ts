@@ -138,12 +138,16 @@ export class Tab {
     );
   }
 
-  async paste(text: string): Promise<void> {
-    await this.content.evaluate((content, text) => {
-      const clipboardData = new DataTransfer();
-      clipboardData.setData("text/plain", text);
-      content.dispatchEvent(new ClipboardEvent("paste", { clipboardData, bubbles: true, cancelable: true }));
-    }, text);
+  async paste(plain: string, html = ""): Promise<void> {
+    await this.content.evaluate(
+      (content, [plain, html]) => {
+        const clipboardData = new DataTransfer();
+        clipboardData.setData("text/plain", plain);
+        if (html) clipboardData.setData("text/html", html);
+        content.dispatchEvent(new ClipboardEvent("paste", { clipboardData, bubbles: true, cancelable: true }));
+      },
+      [plain, html] as const,
+    );
   }
 
   press(keys: string): Promise<void> {

@@ -99,7 +99,7 @@ test("a paste from a web page keeps its numbers, nesting, headings and emphasis"
     '<ol style="list-style-type: upper-roman" start="4"><li>Four<li>Five</ol>': "IV. Four\nV. Five",
     '<b style="font-weight:normal"><p>Plain <span style="font-weight:700">Term</span></p><p>Next</p></b>':
       "Plain **Term**\n\nNext",
-    "<table><tr><th>Fee<th>Sum<tr><td><p>Hire</p><td>£5</table>": "Fee\tSum\nHire\t£5",
+    "<table><tr><th>Fee<th>Sum<tr><td><p>Hire</p><td>£5</table>": "| Fee | Sum |\n| --- | --- |\n| Hire | £5 |",
     "<p><b>Tag</b> &lt;img src=x style=y&gt;</p>": "**Tag** <img src=x style=y>",
     "<pre>a  b\n  <b>**c**</b></pre>": "a  b\n  **c**",
   };
@@ -110,7 +110,8 @@ test("editor-9: struck words and footnote marks in a paste do not join the numbe
   const { ana } = await opened("");
   const pages = {
     "<p>In <del>30</del><ins>45</ins> days</p>": "In ~~30~~45 days",
-    '<p>In <span style="text-decoration: line-through">30 long</span> 45 **days**</p>': "In ~~30 long~~ 45 **days**",
+    '<p>In <span style="text-decoration: line-through">30 long</span> 45 **days**</p>':
+      "In ~~30 long~~ 45 \\*\\*days\\*\\*",
     "<p>At most 10<sup>-3</sup> faults</p>": "At most 10^-3^ faults",
     "<p>Pay 500<sup><a href=#n>1</a></sup> by the 3<sup>rd</sup></p>": "Pay 500¹ by the 3rd",
     '<p>Pay 500<span style="vertical-align: super">a</span> for CO<sub>2</sub></p>': "Pay 500^a^ for CO₂",
