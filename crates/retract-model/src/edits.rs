@@ -1,7 +1,7 @@
 //! What keys add up to. Only the page before them and the page after them are read, so the way of typing cannot matter.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
@@ -161,7 +161,11 @@ impl History {
                 false if ignored.contains(&mark.0) => is_own_soft(mark) && view.has(mark.0),
                 false => view.acts(mark) && !self.is_spent(mark),
             };
-            self.cells(&parted, &order, &self.shown(view, &order, acts))
+            let shown = self.shown(view, &order, acts);
+            // Without the keys, words may meet that never did.
+            let is_seen = with || ops.len() == 1 && !view.has(last) && ignored.is_empty();
+            let own = (!is_seen).then(|| self.parted(view, &order, &shown, &[ops, ignored].concat()));
+            self.cells(own.as_ref().unwrap_or(&parted), &order, &shown)
         };
         let pages = [page(false), page(true)];
         let [before, after] = pages.each_ref().map(|cells| self.words(cells));
@@ -229,32 +233,46 @@ impl History {
         deleters.iter().chain([writer]).chain(menders.iter().map(|it| &it[0])).map(move |&op| (op, slot))
     }
 
-    /// An edit that ran into a row which someone was still typing is read without that row, if they then share no word.
+    /// An edit that ran into a row which someone was still typing is read without that row, once they share no word.
     /// So it does not matter whose keys came first.
-    pub(crate) fn read_apart(&self, edit: &Rc<Edit>, all: &[Rc<Edit>]) -> Rc<Edit> {
+    pub(crate) fn read_apart(&self, edit: &Rc<Edit>, known: impl Fn(OpId) -> bool) -> Rc<Edit> {
         let mut apart = edit.clone();
-        for other in all.iter().filter(|other| self.ran_into(edit.last(), other)) {
-            let beside = [&apart.beside[..], &self.ops[other.last()].row].concat();
-            let read = self.read(&edit.ops, &self.ops[edit.last()].seen, &beside);
-            if !self.meet(&read, other) {
-                apart = Rc::new(Edit { doubled: [&read.doubled[..], &edit.doubled].concat(), ..read });
+        for (seen, later) in
+            self.rows_met(edit.last(), edit.last(), known).into_iter().filter(|it| !edit.beside.contains(&it.0[0]))
+        {
+            let read = self.read(&edit.ops, &self.ops[edit.last()].seen, &[&apart.beside[..], &seen].concat());
+            if self.is_clear_of(&read, &later) {
+                apart = Rc::new(Edit { doubled: edit.doubled.clone(), ..read });
             }
         }
         apart
     }
 
-    /// Whether a key came in the middle of another run's row, which went on with the key's own row in view.
-    pub(crate) fn ran_into(&self, key: OpId, other: &Edit) -> bool {
-        let (row, last) = (&self.ops[other.last()].row, other.last());
-        other.run != self.ops[key].run
-            && self.saw(key, row[0])
-            && !self.saw(key, last)
-            && self.saw(last, self.ops[key].row[0])
+    /// Others' rows that a key came in the middle of: the keys that it saw, and the later ones that saw its own row
+    /// or that the `last` key of its edit saw.
+    pub(crate) fn rows_met(&self, key: OpId, last: OpId, known: impl Fn(OpId) -> bool) -> Vec<(Vec<OpId>, Vec<OpId>)> {
+        let mut rows = BTreeMap::<Vec<OpId>, Vec<OpId>>::new();
+        for (id, op) in self.ops.iter().enumerate().filter(|it| it.1.run != self.ops[key].run && it.1.row.len() > 1) {
+            if self.saw(key, op.row[0])
+                && !self.saw(key, id)
+                && known(id)
+                && (self.saw(id, self.ops[key].row[0]) || self.saw(last, id))
+            {
+                rows.entry(op.row.iter().copied().filter(|&it| self.saw(key, it)).collect()).or_default().push(id);
+            }
+        }
+        rows.into_iter().collect()
     }
 
-    pub(crate) fn meet(&self, one: &Edit, other: &Edit) -> bool {
+    /// Whether one of some keys left its row with no atom that overlaps the edit's.
+    pub(crate) fn is_clear_of(&self, edit: &Edit, keys: &[OpId]) -> bool {
         let order = self.slot_order(|_| true);
-        one.atoms.iter().any(|a| other.atoms.iter().any(|b| overlap(&a.span(&order), &b.span(&order))))
+        let meets = |atom: &Atom| edit.atoms.iter().any(|own| overlap(&own.span(&order), &atom.span(&order)));
+        let has_deleted = |key: OpId| {
+            let mut deleted = edit.ops.iter().flat_map(|&op| &self.ops[op].deleted);
+            deleted.any(|&slot| self.ops[key].row.contains(&self.slots[slot].writer))
+        };
+        keys.iter().any(|&key| !has_deleted(key) && !self.edit_at(key).atoms.iter().any(meets))
     }
 
     /// The edit that ends with a step.

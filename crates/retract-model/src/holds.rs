@@ -93,7 +93,16 @@ impl History {
             let of_sites = edit.holds.get_or_init(|| self.site_holds(&edit)).iter().filter(counts);
             let mut wanted: Vec<_> =
                 self.word_holds(&edit, &acting, now).into_iter().map(|it| (it, Force::Word)).collect();
-            wanted.extend(of_sites.flat_map(|hold| hold.pins.iter().map(|it| (it.clone(), hold.force))));
+            // What another run was still typing is held only if that run left it so.
+            let typing = self.rows_met(edit.last(), edit.last(), |op| now.has(op));
+            let is_left = |(_, marks): &&(_, Vec<(Mark, bool)>)| {
+                let (op, _) = marks[0].0;
+                let mut rows =
+                    typing.iter().filter(|it| it.0.contains(&op)).map(|it| self.edit_at(it.1[it.1.len() - 1]));
+                rows.all(|row| row.atoms.iter().any(|atom| atom.marks.iter().eq(marks.iter().map(|it| &it.0))))
+            };
+            wanted
+                .extend(of_sites.flat_map(|hold| hold.pins.iter().filter(is_left).map(|it| (it.clone(), hold.force))));
             for ((theirs, marks), force) in wanted {
                 for (mark, acts) in marks.into_iter().filter(|it| now.standing(it.0.0) != Standing::Restated) {
                     let new = Pin { acts, force, by: Some(edit.last()) };
@@ -133,9 +142,11 @@ impl History {
         let mut pins = Vec::new();
         for own in acting.chunk_by(|a, b| a.date == b.date) {
             let seen = &self.ops[own[0].date].seen;
-            let beside = now.edits.iter().filter(|it| self.ran_into(own[0].date, it) && !self.meet(edit, it));
-            let beside: Vec<OpId> =
-                beside.flat_map(|it| &self.ops[it.last()].row).chain(&edit.beside).copied().collect();
+            let met = self
+                .rows_met(own[0].date, edit.last(), |op| now.has(op))
+                .into_iter()
+                .filter(|it| self.is_clear_of(edit, &it.1));
+            let beside: Vec<OpId> = met.flat_map(|it| it.0).chain(edit.beside.iter().copied()).collect();
             let is_other = |op: &OpId| seen.has(*op) && !edit.ops.contains(op) && !beside.contains(op);
             let held = seen.held.counted.iter().filter(|it| seen.is_out(it.last()));
             let parted = |other: &Rc<Edit>| {
@@ -143,12 +154,13 @@ impl History {
                 let is_whole = ops == other.ops && ops.iter().all(|&op| now.standing(op) == now.standing(ops[0]));
                 if is_whole { vec![other.clone()] } else { self.edits(&ops, |op| now.standing(op)) }
             };
+
             let edits: Vec<_> = seen
                 .edits
                 .iter()
                 .chain(held)
                 .flat_map(parted)
-                .map(|it| self.read_apart(&it, std::slice::from_ref(edit)))
+                .map(|it| self.read_apart(&it, |op| now.has(op)))
                 .collect();
             let mut atoms: Vec<_> = edits.iter().flat_map(|it| it.atoms.iter().map(move |atom| (it, atom))).collect();
             let is_met =
@@ -167,13 +179,21 @@ impl History {
         pins
     }
 
+    /// An edit meets sites as they were once its last row had made its cut and written its first letter.
+    fn sight(&self, edit: &Edit) -> &View {
+        let row = self.ops[edit.last()].row.iter().filter(|op| edit.ops.contains(op));
+        let cuts = |op: &&OpId| self.ops[**op].deleted.iter().any(|&it| !edit.ops.contains(&self.slots[it].writer));
+        let writes = |op: &&OpId| self.ops[**op].wrote.iter().any(|&it| is_letter(self.slots[it].letter));
+        &self.ops[*row.clone().rfind(cuts).max(row.clone().find(writes)).unwrap_or(&edit.last())].seen
+    }
+
     fn site_holds(&self, edit: &Rc<Edit>) -> Vec<Hold> {
-        let seen = &self.ops[edit.last()].seen;
+        let seen = self.sight(edit);
         let others = seen
             .edits
             .iter()
             .filter(|it| (it.run != edit.run || seen.is_out(it.last())) && !edit.beside.contains(&it.last()));
-        let others: Vec<_> = others.map(|it| self.read_apart(it, std::slice::from_ref(edit))).collect();
+        let others: Vec<_> = others.map(|it| self.read_apart(it, |op| self.saw(edit.last(), op))).collect();
         let sites = self.sites(others.iter(), |op| seen.standing(op));
         let meetings = sites.iter().flat_map(|site| [true, false].map(|new| Meeting::new(self, edit, site, new)));
         let meetings: Vec<Meeting> = meetings.flatten().collect();
@@ -198,7 +218,7 @@ struct Meeting<'a> {
 
 impl<'a> Meeting<'a> {
     fn new(history: &'a History, edit: &'a Edit, site: &'a Site, new: bool) -> Option<Self> {
-        let seen = &*history.ops[edit.last()].seen;
+        let seen = history.sight(edit);
         let [near, far] = [new, !new].map(|side| site.values(side, &edit.order));
         site.atoms().any(|it| it.1.acts(seen) == new).then_some(Self { history, seen, edit, site, new, near, far })
     }
@@ -207,19 +227,28 @@ impl<'a> Meeting<'a> {
         // What was hidden by others who did not know of the site is not held.
         let was_seen =
             |word: &Word| !self.near.contains(&word) || self.edit.before.contains(word) || self.struck(word).is_some();
-        let is_as_seen = |atom: &Atom| atom.acts(self.seen) == self.new && atom.side(self.new).iter().all(was_seen);
+        let views = [self.seen, &self.history.ops[self.edit.last()].seen];
+        let is_as_seen = |atom: &Atom| {
+            views.iter().all(|view| atom.acts(view) == self.new) && atom.side(self.new).iter().all(was_seen)
+        };
         let atoms = self.site.atoms().filter(|it| is_as_seen(it.1) && wanted(it.1));
         atoms.map(|(edit, atom)| (Some(edit.clone()), atom.as_in(self.seen))).collect()
     }
 
     /// A mark by which the edit changed or deleted a word, of a key that saw the site as its last key did.
     fn cut(&self, word: &Word) -> Option<Mark> {
-        let (first, atom) = self.site.atoms().next()?;
         let saw_it_so = |&(op, _): &Mark| {
             let then = &self.history.ops[op].seen;
-            then.has(first.ops[0]) && (atom.acts(then) == atom.acts(self.seen) || !then.has(first.last()))
+            let mut atoms = self.site.atoms().filter(|it| then.has(it.0.last()));
+            then.has(self.site.edits[0].ops[0]) && atoms.all(|(_, atom)| atom.acts(then) == atom.acts(self.seen))
         };
-        self.edit.changes().find(|atom| atom.old.contains(word))?.marks.iter().copied().find(saw_it_so)
+        self.edit
+            .changes()
+            .find(|atom| atom.old.iter().any(|old| word.slots.iter().all(|it| old.slots.contains(it))))?
+            .marks
+            .iter()
+            .copied()
+            .find(saw_it_so)
     }
 
     /// The same, or by which another run had done so that knew of the site.
@@ -241,7 +270,13 @@ impl<'a> Meeting<'a> {
 
     /// A mark for each value that the edit wrote.
     fn written(&self) -> Vec<Mark> {
-        self.edit.changes().filter(|it| it.new.iter().any(Word::is_value)).map(|atom| atom.marks[0]).collect()
+        let is_since = |atom: &&Atom| self.history.saw(atom.date, self.site.edits[0].ops[0]);
+        self.edit
+            .changes()
+            .filter(|it| it.new.iter().any(Word::is_value))
+            .filter(is_since)
+            .map(|atom| atom.marks[0])
+            .collect()
     }
 
     /// Writing over a value of a short replacement, or over the last value left of a long one, holds all of it.

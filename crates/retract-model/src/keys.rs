@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 
-use retract_prose::Splice;
+use retract_prose::{Splice, is_letter};
 
 use crate::edits::{Atom, Edit, overlap};
 use crate::order::Lean;
@@ -28,7 +28,13 @@ impl History {
                 let free = self.gap(&seen, &seen.order, &cells[..at], &cells[at..]).free();
                 let after = seen.order.slots[..if at < range.start { free.start } else { free.end }].last().copied();
                 let sides = [at - 1, at + 1].map(|at| cells[at].slot.expect("a derived space is between two slots"));
-                cells[at].slot = Some(self.write(op, after, ' ', Form::Soft(sides), Lean::Free));
+                cells[at].slot = Some(self.write(
+                    op,
+                    after,
+                    ' ',
+                    Form::Soft(sides),
+                    if at < range.start { Lean::GoesOn } else { Lean::Right },
+                ));
             }
         }
         cells[range.clone()].iter().filter_map(|cell| cell.slot).for_each(|slot| self.delete(op, slot));
@@ -50,7 +56,9 @@ impl History {
     fn mend(&mut self, op: OpId) {
         let edit = self.edit_at(op);
         for atom in &edit.atoms {
-            let ([old], [new]) = (&atom.old[..], &atom.new[..]) else { continue };
+            let [old, new] =
+                [false, true].map(|side| atom.side(side).iter().filter(|it| it.is_value()).collect::<Vec<_>>());
+            let ([old], [new]) = (&old[..], &new[..]) else { continue };
             let retyped = old.slots.iter().zip(&new.slots).filter(|_| old.text == new.text);
             for (&old, _) in retyped.clone().filter(|it| !new.slots.contains(it.0)) {
                 let slot = &mut self.slots[old];
@@ -84,22 +92,26 @@ impl History {
         if !is_at_caret || !is_whole || self.ops[last].how != How::Typed || self.is_singled_out(&seen.version, last) {
             return None;
         }
-        // A hold that bites may lapse only because a key frees the word that it was typed against.
+        // A hold that bites may lapse only because a key frees the word that it was typed against. So a key that
+        // deletes ends the row, unless it only shortens a word that the row typed.
         let edit = seen.edits.iter().find(|edit| edit.last() == last)?;
-        let bites = seen.held.holders.contains(&last) && (splice.delete > 0 || edit.types_back());
-        (!bites && !self.is_entered(edit, seen, &[])).then_some(last)
+        let own = |at: usize| seen.slots().nth(at).flatten().filter(|&it| edit.ops.contains(&self.slots[it].writer));
+        let is_slip = splice.delete == 1
+            && own(splice.at).is_some()
+            && own(splice.at.wrapping_sub(1)).is_some_and(|it| is_letter(self.slots[it].letter))
+            && !edit.values(true).any(|word| word.text.contains(char::is_whitespace));
+        let bites = seen.held.holders.contains(&last) && (splice.delete > 0 && !is_slip || edit.types_back());
+        (!bites && !self.is_entered(edit, &self.ops[last].row, seen, &[])).then_some(last)
     }
 
     /// Whether another edit has since written or deleted within an atom's own marks, or built on it and been taken back.
-    fn is_entered(&self, edit: &Edit, seen: &View, row: &[OpId]) -> bool {
+    fn is_entered(&self, edit: &Edit, ops: &[OpId], seen: &View, row: &[OpId]) -> bool {
         let rank = |mark: &Mark| seen.order.rank[mark.1];
         let enters = |atom: &Atom, own: &Atom| match atom.acts(seen) {
-            true => atom
-                .marks
-                .iter()
-                .filter(|mark| !self.saw(edit.last(), mark.0))
-                .map(rank)
-                .any(|at| own.marks.iter().any(|it| rank(it) <= at) && own.marks.iter().any(|it| rank(it) >= at)),
+            true => atom.marks.iter().filter(|mark| !self.saw(edit.last(), mark.0)).map(rank).any(|at| {
+                let own = || own.marks.iter().filter(|it| ops.contains(&it.0)).map(rank);
+                own().any(|it| it <= at) && own().any(|it| it >= at)
+            }),
             false => overlap(&own.span(&seen.order), &atom.span(&seen.order)),
         };
         let others = seen.edits.iter().filter(|it| !self.saw(edit.last(), it.last()) && !row.contains(&it.last()));
@@ -111,7 +123,7 @@ impl History {
         let slots = |edit: &Edit| edit.atoms.iter().flat_map(Atom::slots).collect::<Vec<_>>();
         !seen.held.holders.contains(&edit.last())
             && edit.changes().all(|atom| atom.acts(seen))
-            && !self.is_entered(edit, seen, row)
+            && !self.is_entered(edit, &edit.ops, seen, row)
             && slots(&self.read(&edit.ops, seen, row)) == slots(edit)
     }
 
@@ -124,8 +136,11 @@ impl History {
         let mut ties = Vec::new();
         let is_other = |it: &&OpId| self.ops[**it].run == row.run && !row.ops.contains(it);
         let others: Vec<OpId> = seen.ops.iter().filter(is_other).copied().collect();
-        let others: Vec<_> =
-            self.edits(&others, |op| seen.standing(op)).iter().map(|it| self.read_apart(it, &seen.edits)).collect();
+        let others: Vec<_> = self
+            .edits(&others, |op| seen.standing(op))
+            .iter()
+            .map(|it| self.read_apart(it, |op| seen.has(op)))
+            .collect();
         let biting = row.ops.iter().nth_back(1).filter(|key| seen.held.holders.contains(key));
         let is_held = |other: &Edit| biting.is_some_and(|&key| self.ops[key].members.contains(&other.last()));
         let previous = others.iter().rfind(|edit| !edit.atoms.is_empty()).map(|edit| edit.last());

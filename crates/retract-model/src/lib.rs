@@ -193,6 +193,14 @@ impl History {
         if is_long(&text[splice.at..splice.at + splice.delete]) && is_long(&new) {
             let wanted = retract_prose::apply(&seen.text(), std::slice::from_ref(splice));
             self.compared(base, run, compare(&seen.text(), &wanted, Styles::Take), How::Pasted);
+        } else if let Some(end) = splice.insert.find(' ').filter(|&end| {
+            end > 0 && spelling::is_joined(&text[..splice.at], &text[splice.at..splice.at + splice.delete])
+        }) {
+            // The rest of a word comes first, since it may be a mend.
+            let (head, rest) = splice.insert.split_at(end);
+            self.splice(seen, run, &Splice { insert: head.into(), ..splice.clone() }, How::Typed);
+            let rest = Splice { at: splice.at + head.chars().count(), delete: 0, insert: rest.into() };
+            self.splice(self.view(base), run, &rest, How::Typed);
         } else if !self.completes_move(base, &seen, run, splice) {
             self.splice(seen, run, splice, How::Typed);
         }

@@ -112,8 +112,14 @@ impl History {
                     && between().all(|at| then.has(writer(at)) || !seen.shows(order.slots[at]))
             };
             let mut after = slot_before(place);
-            if let Some((_, slot, at)) = last.filter(|it| it.0 == kind || !are_apart(it.2, place)) {
-                (after, place, lean) = (Some(slot), at, Lean::GoesOn);
+            if let Some((_, slot, at)) = last.filter(|it| it.0 == kind || it.2 >= place || !are_apart(it.2, place)) {
+                let is_erased =
+                    |it: &SlotId| row.contains(&self.slots[*it].writer) && is_letter(self.slots[*it].letter);
+                let replaces = self.slots[slot].letter == ' '
+                    && order.slots.get(at).is_some_and(is_erased)
+                    && cell.slot.is_none()
+                    && at == place_after(Some(slot).filter(|&it| it < order.rank.len()));
+                (after, place, lean) = (Some(slot), at, if replaces { Lean::Right } else { Lean::GoesOn });
             }
             let is_changed = was.is_some_and(|&was| was != kind && (was, kind) != (Kind::Tail, Kind::Head));
             is_rewriting |= cell.slot.is_none_or(|slot| is_changed && are_apart(place, order.rank[slot]));
@@ -244,7 +250,7 @@ impl Gap<'_> {
         }
         let follows_hidden = places.start > self.places.start && first.is_some_and(|it| !it.is_whitespace());
         match hidden.first() {
-            _ if self.begun[1] && self.left.is_some_and(|it| !it.is_whitespace()) => places.end,
+            _ if self.begun[1] && (self.left.is_some_and(|it| !it.is_whitespace()) || first == Some(' ')) => places.end,
             _ if self.right.is_some_and(is_letter)
                 && self.begun[1]
                 && hidden.last().is_some_and(|&at| self.slot(at).letter == ' ') =>

@@ -42,7 +42,8 @@ impl History {
         let is_withdrawn = |op: OpId| view.standing(op) == Standing::Withdrawn;
         let ops: Vec<OpId> =
             view.ops.iter().copied().filter(|&op| self.names(target, op) && !is_withdrawn(op)).collect();
-        let edits: Vec<_> = self.edits(&ops, |_| ()).iter().map(|edit| self.read_apart(edit, &view.edits)).collect();
+        let edits: Vec<_> =
+            self.edits(&ops, |_| ()).iter().map(|edit| self.read_apart(edit, |op| view.has(op))).collect();
         let mut sites = self.sites(edits.iter(), |_| ());
         sites.sort_by_key(|site| *site.span(&view.order).start());
         sites
@@ -171,7 +172,7 @@ impl History {
 
     /// The values that racing edits formed, and the spellings that they left side by side.
     pub fn merged(&self, view: &View) -> Vec<Range<usize>> {
-        let (words, by_slot) = (self.words(&view.cells), self.words_by_slot(view));
+        let (words, by_slot) = (self.words(&view.cells), self.words_by_slot(view, &[]));
         let range =
             |first: &Word, last: &Word| view.offset(first.slots[0])..view.offset(last.slots[last.slots.len() - 1]) + 1;
         let is_formed =

@@ -126,7 +126,7 @@ impl History {
         let is_read = |&op: &OpId| !matches!(view.standing(op), Standing::Absent | Standing::Restated);
         view.ops = (0..self.ops.len()).filter(is_read).collect();
         let edits = self.edits(&view.ops, |op| view.standing(op));
-        view.edits = edits.iter().map(|edit| self.read_apart(edit, &edits)).collect();
+        view.edits = edits.iter().map(|edit| self.read_apart(edit, |op| view.has(op))).collect();
         view.order = self.order(|op| view.has(op), |op| !view.is_out(op));
         view.held = self.holds(&view);
         view.shown = self.shown(&view, &view.order, |mark| view.acts(mark) && !self.is_spent(mark));
@@ -134,7 +134,7 @@ impl History {
             view.order.slots.iter().copied().filter(|&slot| self.is_outlived(&view, slot)).collect();
         spare.iter().for_each(|&slot| view.shown[slot] = false);
         view.outlived = spare;
-        view.parted = self.parted(&view);
+        view.parted = self.parted(&view, &view.order, &view.shown, &[]);
         view.cells = self.cells(&view.parted, &view.order, &view.shown);
         view.page = (0..view.cells.len()).filter(|&at| !self.is_spare_space(&view, at)).collect();
         Rc::new(view)
@@ -184,18 +184,19 @@ impl History {
             return false;
         };
         let (then, rank) = (&self.ops[writer].seen, &view.order.rank);
-        let is_changed = |&slot: &SlotId| match (then.shows(slot), view.shows(slot)) {
-            (true, false) => !self.deleters(slot, |mark| view.acts(mark)).any(|op| self.saw(op, writer)),
-            (false, true) => then.has(self.slots[slot].writer),
-            _ => false,
+        let is_changed = |&slot: &SlotId| {
+            let is_written =
+                view.acts((self.slots[slot].writer, slot)) && !self.is_spent((self.slots[slot].writer, slot));
+            let shows = is_written && self.deleters(slot, |mark| view.acts(mark)).all(|op| self.saw(op, writer));
+            then.has(self.slots[slot].writer) && self.slots[slot].form == Form::Text && shows != then.shows(slot)
         };
         rank[left] > rank[right] || view.order.slots[rank[left]..=rank[right]].iter().any(is_changed)
     }
 
     /// By slot, its word: that of the newest atom that acts and has it.
-    pub(crate) fn words_by_slot<'a>(&self, view: &'a View) -> Vec<Option<(&'a Word, OpId)>> {
+    pub(crate) fn words_by_slot<'a>(&self, view: &'a View, without: &[OpId]) -> Vec<Option<(&'a Word, OpId)>> {
         let mut words = vec![None; self.slots.len()];
-        for edit in &view.held.counted {
+        for edit in view.held.counted.iter().filter(|edit| !without.contains(&edit.last())) {
             for word in edit.atoms.iter().filter(|atom| atom.acts(view)).flat_map(|atom| &atom.new) {
                 word.slots.iter().for_each(|&slot| words[slot] = Some((word, edit.last())));
             }
@@ -204,13 +205,18 @@ impl History {
     }
 
     /// A space is derived between the end of one word and the start of another, if they would read as one.
-    fn parted(&self, view: &View) -> BTreeSet<[SlotId; 2]> {
-        let slots: Vec<SlotId> = view.order.slots.iter().copied().filter(|&slot| view.shows(slot)).collect();
-        let (words, mut parted, mut text) = (self.words_by_slot(view), BTreeSet::new(), Vec::new());
+    pub(crate) fn parted(&self, view: &View, order: &Order, shown: &[bool], without: &[OpId]) -> BTreeSet<[SlotId; 2]> {
+        let slots: Vec<SlotId> = order.slots.iter().copied().filter(|&slot| shown[slot]).collect();
+        let (words, mut parted, mut text) = (self.words_by_slot(view, without), BTreeSet::new(), Vec::new());
         // Letters that a racing key deleted still count, so that keys which race in one word merge.
         let word = |slot: SlotId| {
             let slots = words[slot].map_or(&[][..], |it| &it.0.slots).iter().copied();
             slots.filter(|&it| view.acts((self.slots[it].writer, it))).collect::<Vec<_>>()
+        };
+        // Two who type side by side, and know of it, see their letters meet, as they would without the race.
+        let are_typing = |a: SlotId, b: SlotId| {
+            let [Some((_, a)), Some((_, b))] = [words[a], words[b]] else { return false };
+            self.raced(a, b) && (self.saw(a, self.ops[b].row[0]) || self.saw(b, self.ops[a].row[0]))
         };
         for (at, &slot) in slots.iter().enumerate() {
             if at > 0
@@ -218,7 +224,11 @@ impl History {
                 && word(slots[at - 1]).last() == Some(&slots[at - 1])
             {
                 let next: Vec<char> = word(slot).iter().map(|&it| self.slots[it].letter).collect();
-                if self.slots[slot].letter != ' ' && text.last() != Some(&' ') && is_joined(&text, &next) {
+                if self.slots[slot].letter != ' '
+                    && text.last() != Some(&' ')
+                    && is_joined(&text, &next)
+                    && !are_typing(slots[at - 1], slot)
+                {
                     parted.insert([slots[at - 1], slot]);
                     text.push(' ');
                 }
