@@ -143,6 +143,28 @@ async def test_a_rewrite_is_stale_only_if_its_own_clause_changed(cluster: Cluste
         assert [(each["original"], each["written"]) for each in changes] == [("greater", "lesser"), ("24", "12")]
 
 
+async def test_a_rewrite_deletes_only_the_pages_that_were_read(cluster: Cluster) -> None:
+    terms = "".join(f"“Term {n}” means the thing numbered {n} in the order form, as amended.\n\n" for n in range(400))
+    async with agent_on(cluster, "http", f"## 1. Terms\n\n{terms}## 2. Fees\n\nPay.\n\nAdd tax.\n") as agent:
+        run, pages = await agent.start(), [await agent.call("read", clause="1")]
+        while "next_from" in pages[-1]:
+            pages.append(await agent.call("read", clause="1", **{"from": pages[-1]["next_from"]}))
+        skipped = await agent.call("read", clause="1", **{"from": 24_000})
+        for page, text in [(pages[0], pages[0]["text"]), (pages[1], ""), (skipped, "")]:
+            refusal = await agent.refused("rewrite_clause", run=run, clause="1", text=text, version=page["version"])
+            assert refusal["error"] == "ambiguous" and "read the whole clause" in refusal["message"]
+        await agent.refused("rewrite_clause", run=run, clause="2", text="", version=pages[-1]["version"])
+
+        cluster.command("Lee", "edit", agent.doc, "numbered 7 ", "marked 7 ")
+        stale = await agent.refused("rewrite_clause", run=run, clause="1", text="", version=pages[-1]["version"])
+        assert stale["error"] == "no_match" and not {"passages", "version"} & stale.keys()
+        page = await agent.call("read", clause="1")
+        while "next_from" in page:
+            page = await agent.call("read", clause="1", **{"from": page["next_from"]})
+        await agent.call("rewrite_clause", run=run, clause="1", text="None.", version=page["version"])
+        assert (await agent.call("read"))["text"] == "## 1. Terms\n\nNone.\n\n## 2. Fees\n\nPay.\n\nAdd tax.\n"
+
+
 async def test_every_name_in_the_outline_finds_its_own_clause(cluster: Cluster) -> None:
     text = (
         "# Terms\n\n1. Fees. One.\n\n# Exhibit A\n\n1. Fees. Two.\n\n# Exhibit A\n\n1. Fees. Three.\n\n2. Tax. Four.\n"

@@ -213,6 +213,10 @@ export interface ClauseText {
  */
 export interface Clause {
   at: number;
+  /**
+   * It is a heading without a number, a part or an attachment, rather than a clause proper.
+   */
+  gathers: boolean;
   len: number;
   /**
    * 1 for the outermost.
@@ -223,6 +227,10 @@ export interface Clause {
    * it is longer, as in `Exhibit B > 1.1`.
    */
   name: string;
+  /**
+   * As a lawyer would cite it, such as `14.2(a)` or `Exhibit B`.
+   */
+  number: string | null;
   title: string;
 }
 /**

@@ -1,5 +1,5 @@
 import { Refused, RetractError, Unsaved } from "./errors.js";
-import type { ClauseText, Doc, EditReply, RunClosed } from "./replies.js";
+import type { ClauseText, Doc, EditReply, Extent, RunClosed } from "./replies.js";
 
 /** A clause with its sub-clauses, or a quote that occurs once, or with both a quote in that clause. */
 export type Named = { clause: string; find?: string } | { clause?: string; find: string };
@@ -13,7 +13,7 @@ export type Placement<T = Named> = { before: T; after?: never } | { after: T; be
 export type Edit =
   | { at: number; delete?: number; insert?: string }
   | { find: string; replace: string; clause?: string }
-  | { text: string; clause?: string }
+  | { text: string; clause?: string; read?: Extent }
   | { move: { at: number; len: number; to: number } }
   | ({ move: Named } & Placement);
 
@@ -63,8 +63,9 @@ export class Run {
 
   /** Replaces a text that was read, without undoing what others have written since. */
   rewrite(seen: Doc | ClauseText, text: string, options: { key?: string } = {}): Promise<EditReply> {
-    const clause = "clause" in seen ? seen.clause.name : undefined;
-    return this.edit([{ text, clause }], { base: seen.version, key: options.key });
+    const clause = "clause" in seen ? seen.clause : undefined;
+    const read = clause && { at: clause.at, len: clause.len };
+    return this.edit([{ text, clause: clause?.name, read }], { base: seen.version, key: options.key });
   }
 
   /** Moves a clause or a quote, which keeps its authors. A string is a clause's number or title. None is renumbered. */

@@ -170,7 +170,15 @@ pub struct Clause {
     /// What to call it in a request: its number, such as `14.2`, or else its heading. Where that stands twice,
     /// it is longer, as in `Exhibit B > 1.1`.
     pub name: String,
+    /// As a lawyer would cite it, such as `14.2(a)` or `Exhibit B`.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub number: Option<String>,
     pub title: String,
+    /// It is a heading without a number, a part or an attachment, rather than a clause proper.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub gathers: bool,
     /// 1 for the outermost.
     pub level: u32,
     pub at: u32,
@@ -182,6 +190,18 @@ pub struct ClauseText {
     pub version: String,
     pub clause: Clause,
     pub text: String,
+}
+
+impl ClauseText {
+    /// The edit that gives this clause a new text. Send it with this `version` as its `base`.
+    pub fn rewrite(&self, text: impl Into<String>) -> crate::Edit {
+        let Clause { ref name, at, len, .. } = self.clause;
+        crate::Edit::Rewrite(crate::Rewrite {
+            text: text.into(),
+            clause: Some(name.clone()),
+            read: Some(crate::Extent { at, len }),
+        })
+    }
 }
 
 /// The parameters of [`crate::Read`] apply too.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::common::is_default;
-use crate::{Signed, Unit};
+use crate::{Extent, Signed, Unit};
 
 /// Replaces `delete` units at `at` with `insert`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -77,13 +77,18 @@ pub struct Rewrite {
     pub text: String,
     #[serde(default, skip_serializing_if = "is_default")]
     pub clause: Option<String>,
+    /// With `clause`: the stretch that the writer has read, such as the `at` and `len` that came with the clause's text. No
+    /// paragraph outside it is dropped. Without it, only paragraphs are that the numbering proves to be the clause's.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub read: Option<Extent>,
 }
 
 /// One edit. It sees the text as the edits before it in the request left it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(
     untagged,
-    expecting = "an edit is {at, delete, insert}, {find, replace, clause?}, {text, clause?}, {move: {at, len, to}} \
+    expecting = "an edit is {at, delete, insert}, {find, replace, clause?}, {text, clause?, read?}, {move: {at, len, to}} \
                  or {move: {clause?, find?}, before or after: {clause?, find?}}"
 )]
 pub enum Edit {

@@ -4,16 +4,15 @@ use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::extent::Extent;
 use crate::heading::{LONGEST_RUN_IN, split_caption, with_heading, words};
-use crate::outline::{Line, Marker, lines, with_first_items};
+use crate::outline::{Line, Marker, Next, lines, with_first_items};
 use crate::span::Ruler;
 use crate::{Clause, Difference, Excerpt, Styles, compare_in, outline};
 
 const MOST_NAMED: usize = 8;
 /// How many bytes of a passage name it in a refusal.
 const OPENING: usize = 160;
-/// What follows the number of a clause that was put in later.
-const INSERTED: [&str; 4] = ["bis", "ter", "quater", "quinquies"];
 const LIST_ENDINGS: [&str; 3] = ["in each case", "in either case", "in every case"];
 /// Nobody wraps lines at fewer bytes.
 const NARROWEST_WRAP: usize = 50;
@@ -27,6 +26,12 @@ pub enum RewriteError {
         "the new text leaves out these passages, which may not be part of the clause; include them, or first delete them by quote"
     )]
     DropsDoubtful(Vec<Excerpt>),
+    #[error(
+        "the new text leaves out these passages, which you may not have seen; read the whole clause, and then send the edit again"
+    )]
+    DropsUnread(Vec<Excerpt>),
+    #[error("the new text leaves out these definitions or comments, which the rest of the text needs; include them")]
+    DropsNeeded(Vec<Excerpt>),
     #[error("the new text has the heading of another clause; name the one that you mean")]
     OtherClause(Vec<Excerpt>),
     #[error(
@@ -35,14 +40,26 @@ pub enum RewriteError {
     UnclearHeading(Vec<Excerpt>),
 }
 
+impl RewriteError {
+    pub fn passages(&self) -> &[Excerpt] {
+        use RewriteError::*;
+        let (DropsParts(it) | DropsDoubtful(it) | DropsUnread(it) | DropsNeeded(it) | OtherClause(it)
+        | UnclearHeading(it)) = self;
+        it
+    }
+}
+
 /// The steps that give `clause`, one of `clauses`, the text `new`. An empty text deletes it with its sub-clauses.
 ///
-/// The clause keeps its heading unless `new` begins with one.
+/// The clause keeps its heading unless `new` begins with one. `read` is the bytes of the text that the writer has been
+/// shown, if it says so. No paragraph outside those is dropped, but for the first of a clause that it has not read at all.
+/// Without `read`, the same holds for paragraphs that the clauses' numbers do not prove to be the clause's.
 pub fn rewrite_clause(
     text: &str,
     clauses: &[Clause],
     clause: &Clause,
     new: &str,
+    read: Option<Range<usize>>,
 ) -> Result<Vec<Difference>, RewriteError> {
     let excerpts = |places| openings(text, places);
     let Some(whole) = with_heading(text, clauses, clause, new) else {
@@ -56,22 +73,35 @@ pub fn rewrite_clause(
     if !dropped.is_empty() {
         return Err(RewriteError::DropsParts(excerpts(dropped)));
     }
-    let doubtful = dropped_in_doubt(text, clauses, clause, &whole, &kept);
+    let extent = Extent::new(text, clauses, clause);
+    let doubtful = dropped_in_doubt(text, clauses, (clause, &extent), &whole, &kept);
     if !doubtful.is_empty() {
         return Err(RewriteError::DropsDoubtful(excerpts(doubtful)));
     }
-    Ok(compare_in(text, &clause.span, &whole, Styles::Keep))
+    let needed = extent.needed_asides(&whole);
+    if !needed.is_empty() {
+        return Err(RewriteError::DropsNeeded(excerpts(needed)));
+    }
+    let steps = compare_in(text, &clause.span, &whole, Styles::Keep);
+    let unread = extent.unread(&steps, read);
+    if unread.is_empty() { Ok(steps) } else { Err(RewriteError::DropsUnread(excerpts(unread))) }
 }
 
 /// The starts of the passages in a clause that may not be part of it, and so must not move with it unasked.
 pub fn doubtful_parts(text: &str, clauses: &[Clause], clause: &Clause) -> Vec<Excerpt> {
-    openings(text, dropped_in_doubt(text, clauses, clause, "", &Wording::new("")))
+    let extent = Extent::new(text, clauses, clause);
+    let mut doubtful = dropped_in_doubt(text, clauses, (clause, &extent), "", &Wording::new(""));
+    if doubtful.is_empty() && clause.next == Next::Missing {
+        let rest = text[extent.certain_end()..clause.span.bytes.end].trim_start();
+        doubtful.extend((!rest.is_empty()).then(|| clause.span.bytes.end - rest.len()..clause.span.bytes.end));
+    }
+    openings(text, doubtful)
 }
 
 fn openings(text: &str, places: Vec<Range<usize>>) -> Vec<Excerpt> {
     let mut ruler = Ruler::new(text);
     let opening = |place: Range<usize>| place.start..text.floor_char_boundary(place.end.min(place.start + OPENING));
-    places.into_iter().map(opening).map(|place| ruler.excerpt(place.clone(), place)).collect()
+    places.into_iter().take(MOST_NAMED).map(opening).map(|place| ruler.excerpt(place.clone(), place)).collect()
 }
 
 /// The other clause whose number and title the new text has.
@@ -128,10 +158,16 @@ fn dropped_parts(text: &str, clauses: &[Clause], clause: &Clause, new: &str, kep
 
 /// What the new text leaves out that the outline may have misjudged: a line that looks like a clause of its own, and
 /// the last paragraph of the last clause, which may close the whole document.
-fn dropped_in_doubt(text: &str, clauses: &[Clause], clause: &Clause, new: &str, kept: &Wording) -> Vec<Range<usize>> {
+fn dropped_in_doubt(
+    text: &str,
+    clauses: &[Clause],
+    (clause, extent): (&Clause, &Extent),
+    new: &str,
+    kept: &Wording,
+) -> Vec<Range<usize>> {
     let span = &clause.span.bytes;
     let starts: FxHashSet<usize> = clauses.iter().map(|clause| clause.span.bytes.start).collect();
-    let own: Vec<Line> = lines(&text[span.clone()]).collect();
+    let own: Vec<Line> = lines(&text[span.clone()]).filter(|line| !line.aside).collect();
     let place = |line: &Line| span.start + line.bytes.start..span.start + line.bytes.end;
     let is_clause = |line: &Line| starts.contains(&place(line).start);
     // A fence that is never closed hides the rest of the text.
@@ -180,6 +216,7 @@ fn dropped_in_doubt(text: &str, clauses: &[Clause], clause: &Clause, new: &str, 
     {
         doubtful.push(place(&own[last]).start..span.end);
     }
+    doubtful.extend(extent.lost_headings());
     doubtful.sort_by_key(|place| place.start);
     doubtful.dedup_by_key(|place| place.start);
     doubtful.into_iter().filter(|place| !kept.holds(&text[place.clone()])).take(MOST_NAMED).collect()
@@ -193,14 +230,12 @@ fn is_bare_heading(above: &Line, line: &Line, below: Option<&Line>) -> bool {
     alone && line.marker.is_none() && !line.is_stopped() && (is_phrase || line.is_caption())
 }
 
-/// A number like the clause's `own` in a form that the outline does not read: `[2.`, `> 2.` or `1 bis`.
+/// A number like the clause's `own` in a form that the outline does not read: `[2.` or `> 2.`.
 fn hides_sibling(own: &Line, line: &Line) -> bool {
     let plain = line.text.trim_start_matches(['[', '>', ' ']);
     let Some((own, marker)) = own.marker.as_deref().zip(Marker::parse(plain, true)) else { return false };
-    let word = marker.rest.trim_start().split(|c: char| !c.is_alphabetic()).next().unwrap_or_default();
-    let is_inserted = INSERTED.iter().any(|known| known.eq_ignore_ascii_case(word));
     let is_wrapped = plain.len() < line.text.len() && Marker::parse(plain, false).is_some();
-    line.apart && marker.is_sibling_of(own) && (is_inserted || is_wrapped)
+    line.apart && marker.is_sibling_of(own) && is_wrapped
 }
 
 /// Words below an `item` that may go with its whole list: the line above was not full, or they say so.

@@ -16,6 +16,7 @@ mod clause;
 mod compare;
 mod diff;
 pub mod distance;
+mod extent;
 mod fold;
 mod heading;
 mod links;

@@ -27,7 +27,7 @@ pub fn around_number(line: &str) -> (&str, Option<&str>) {
 /// What a line says after a number that an outline would weigh and [`clause_number`] does not believe, as in `2.3.4 any
 /// loss`. Lines that share it are the same but for their numbers, unless one of them is still there as it was.
 pub fn after_doubtful_number(line: &str) -> Option<&str> {
-    let marker = lines(line).next()?.marker?;
+    let marker = lines(line).next().filter(|line| !line.veiled)?.marker?;
     let is_doubtful = !marker.has_word() && around_number(line).1.is_none();
     Some(marker.rest.trim()).filter(|rest| is_doubtful && rest.contains(char::is_alphabetic))
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::numbers::{NUMBER_REACH, clause_number};
-use crate::outline::level_words;
+use crate::outline::level_word;
 use crate::words::{is_blank, is_letter, is_line_end, is_unspaced, spells, values};
 
 /// These stand before what they qualify, so their stop never ends a sentence.
@@ -132,7 +132,7 @@ fn is_abbreviation(text: &[char], next: &[char]) -> bool {
         return false;
     }
     let label = trim_end(earlier, is_blank);
-    if word.len() == 1 && level_words().any(|known| spells(&label[trim_end(label, is_letter).len()..], known)) {
+    if word.len() == 1 && level_word(&label[trim_end(label, is_letter).len()..]).is_some() {
         return false;
     }
     let is_initial = |part: &[char]| matches!(part, [letter] if letter.is_alphabetic());

@@ -5,7 +5,7 @@ use retract_prose::{ClauseError, RewriteError, apply, find_clause_to_write, outl
 fn rewritten(text: &str, name: &str, new: &str) -> Result<String, RewriteError> {
     let clauses = outline(text);
     let clause = find_clause_to_write(&clauses, name).unwrap_or_else(|error| panic!("{name}: {error}"));
-    Ok(apply(text, &rewrite_clause(text, &clauses, clause, new)?))
+    Ok(apply(text, &rewrite_clause(text, &clauses, clause, new, Some(clause.span.bytes.clone()))?))
 }
 
 #[test]
@@ -108,7 +108,13 @@ fn a_section_without_a_number_is_not_deleted_with_the_clause_above_it() {
 
 #[test]
 fn what_may_belong_to_a_neighbour_is_not_deleted() {
-    for stray in ["General provisions", "**General provisions**", "1 bis. Tax", "[2. Tax. It is extra.]", "> 2. Tax."] {
+    for stray in [
+        "General provisions",
+        "**General provisions**",
+        "x2. Tax. It is extra.",
+        "Check this: 2. Tax. It is extra.",
+        "> 2. Tax.",
+    ] {
         let text = format!("1. Fees\nPay.\n\n{stray}\n\n3. Law\nEnglish law.\n");
         let Err(RewriteError::DropsDoubtful(lost)) = rewritten(&text, "1", "Pay more.") else { panic!("{stray}") };
         assert_eq!(lost[0].text, stray);
@@ -182,10 +188,12 @@ fn no_rewrite_reaches_outside_its_clause() {
             _ = find_clause_to_write(&clauses, &new);
             let own = &text[clause.span.bytes.clone()];
             assert!(
-                !matches!(rewrite_clause(&text, &clauses, clause, own), Ok(splices) if !splices.is_empty()),
+                !matches!(rewrite_clause(&text, &clauses, clause, own, None), Ok(splices) if !splices.is_empty()),
                 "seed {seed}"
             );
-            let Ok(splices) = rewrite_clause(&text, &clauses, clause, &new) else { continue };
+            let Ok(splices) = rewrite_clause(&text, &clauses, clause, &new, Some(clause.span.bytes.clone())) else {
+                continue;
+            };
             let (after, span) = (apply(&text, &splices), &clause.span.bytes);
             assert!(
                 after.starts_with(&text[..span.start]) && after.ends_with(&text[span.end..]),
@@ -199,7 +207,7 @@ fn no_rewrite_reaches_outside_its_clause() {
 fn an_underlined_caption_does_not_make_its_whole_line_a_heading() {
     let text = "     1.  Loans.  Subject to these terms the\n         -----\nBank lends.\n\n     2.  Law.  English.\n";
     let clauses = retract_prose::outline(text);
-    let steps = retract_prose::rewrite_clause(text, &clauses, &clauses[0], "Nobody lends.").unwrap();
+    let steps = retract_prose::rewrite_clause(text, &clauses, &clauses[0], "Nobody lends.", None).unwrap();
     assert_eq!(retract_prose::apply(text, &steps), "     1.  Loans.  Nobody lends.\n\n     2.  Law.  English.\n");
 }
 
@@ -289,4 +297,34 @@ fn an_item_on_its_clauses_own_line_is_rewritten_like_any_other() {
     let new = text.replace("Buyer pays", "Nothing is owed");
     assert_eq!(rewritten(text, "1(a)", "Nothing is owed."), Ok(new.clone()));
     assert_eq!(rewritten(text, "1", "1. Fees. (a) Nothing is owed.\n(b) Seller ships."), Ok(new));
+}
+
+#[test]
+fn what_the_rest_of_the_text_needs_outlives_a_clause() {
+    let text = |fees: &str| format!("## Fees\n\n{fees}\n\n## Law\n\nSee [the rates][r].\n");
+    for aside in ["[r]: https://example.com/rates", "[^1]: Net of tax.", "<!--\n## Audit\n\nNone.\n-->"] {
+        assert_eq!(
+            rewritten(&text(&format!("Pay.\n\n{aside}")), "Fees", "Owe."),
+            Ok(text(&format!("Owe.\n\n{aside}")))
+        );
+    }
+    let inside = text("Pay.\n\n[R]: https://example.com/rates\n\nSoon.");
+    assert!(matches!(rewritten(&inside, "Fees", "Owe."), Err(RewriteError::DropsNeeded(_))));
+    assert_eq!(rewritten(&inside.replace("[r]", ""), "Fees", "Owe."), Ok(text("Owe.").replace("[r]", "")));
+}
+
+#[test]
+fn paragraphs_go_only_if_they_were_read_or_their_numbers_prove_that_they_belong() {
+    let text = "1. Fees. Pay now.\n\nAdd all tax.\n\n2. Term. One year.\n\nIt renews yearly.\n\n4. Law. Ours.\n";
+    let clauses = outline(text);
+    let is_refused = |index: usize, new, read| {
+        matches!(rewrite_clause(text, &clauses, &clauses[index], new, read), Err(RewriteError::DropsUnread(_)))
+    };
+    for (index, clause) in clauses[..2].iter().enumerate() {
+        let (span, is_beside_gap) = (clause.span.bytes.clone(), index == 1);
+        assert!(!is_refused(index, "", Some(span.clone())));
+        assert!(is_refused(index, "", Some(span.start..span.end - 9)) && is_refused(index, "", Some(0..0)));
+        assert_eq!([None, Some(0..text.len())].map(|read| is_refused(index, "", read)), [is_beside_gap; 2]);
+    }
+    assert!(!is_refused(1, "Two years.\n\nIt renews monthly or yearly.", Some(0..0)));
 }

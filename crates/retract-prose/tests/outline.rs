@@ -105,7 +105,7 @@ fn a_place_belongs_to_its_innermost_clause() {
 }
 
 #[test]
-fn the_cases_shared_with_the_editor_hold() {
+fn each_case_has_its_outline_with_every_kind_of_line_end() {
     for case in include_str!("outlines.txt").split("\n>>> ").skip(1) {
         let (name, case) = case.split_once('\n').unwrap();
         let (text, wanted) = case.split_once("<<<\n").unwrap();

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use retract_api::{Code, Edit, Move, Quote, Rewrite};
+use retract_api::{Code, Edit, Extent, Move, Quote, Rewrite};
 use retract_prose::{Difference, Excerpt, QuoteError, RewriteError, Span, Splice, Styles};
 use retract_text::{Step, Unit};
 
@@ -202,16 +202,27 @@ fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Placed> {
 
 fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
     let Some(name) = &rewrite.clause else {
+        if rewrite.read.is_some() {
+            return Err(Failure::bad("`read` goes with `clause`; a whole text replaces all that its `base` has"));
+        }
         return Ok((retract_prose::compare(text, &rewrite.text, Styles::Keep), Vec::new()));
     };
     let outline = retract_prose::outline(text);
     let clause = find_clause_to_write(text, &outline, name, unit)?;
-    let splices = retract_prose::rewrite_clause(text, &outline, clause, &rewrite.text).map_err(|error| {
-        let (RewriteError::DropsParts(excerpts)
-        | RewriteError::DropsDoubtful(excerpts)
-        | RewriteError::UnclearHeading(excerpts)
-        | RewriteError::OtherClause(excerpts)) = &error;
-        with_passages(Failure::new(Code::Ambiguous, error.to_string()), text, excerpts, unit)
+    // Earlier edits of the request may have made the text shorter.
+    let byte = |offset: u32| {
+        let mut units = 0;
+        let is_there = |&(_, c): &(usize, char)| {
+            units += if unit == Unit::Utf16 { c.len_utf16() } else { 1 };
+            units > offset as usize
+        };
+        text.char_indices().find(is_there).map_or(text.len(), |(at, _)| at)
+    };
+    let read = rewrite.read.map(|Extent { at, len }| byte(at)..byte(at.saturating_add(len)));
+    let splices = retract_prose::rewrite_clause(text, &outline, clause, &rewrite.text, read).map_err(|error| {
+        let is_unsaid = matches!(error, RewriteError::DropsUnread(_)) && rewrite.read.is_none();
+        let advice = if is_unsaid { ", with the clause's `at` and `len` as `read`" } else { "" };
+        with_passages(Failure::new(Code::Ambiguous, format!("{error}{advice}")), text, error.passages(), unit)
     })?;
     Ok((splices, vec![(Naming::Rewritten, clause.span.chars.clone())]))
 }
@@ -289,7 +300,7 @@ mod tests {
     #[test]
     fn words_that_take_the_documents_style_say_so_if_offsets_would_miss() {
         let rewrite = |clause: Option<&str>, text: &str| {
-            Edit::Rewrite(Rewrite { clause: clause.map(Into::into), text: text.into() })
+            Edit::Rewrite(Rewrite { clause: clause.map(Into::into), text: text.into(), read: None })
         };
         let text = "1. Fees. Pay the “Fee” **now**.\r\n2. Cap. It is low.  Add tax.\r\n3. Law. Ours.\r\n";
         for (edit, is_restyled) in [

@@ -319,7 +319,8 @@ impl Text {
         let Span { chars, .. } = &clause.span;
         let at = self.offset(chars.start, unit);
         let (title, level) = (clause.title.clone(), clause.depth as u32 + 1);
-        api::Clause { name: clause.name.clone(), title, level, at, len: self.offset(chars.end, unit) - at }
+        let (name, number, gathers) = (clause.name.clone(), clause.number.clone(), clause.gathers);
+        api::Clause { name, number, title, gathers, level, at, len: self.offset(chars.end, unit) - at }
     }
 
     /// Passages of one run, in document order.

@@ -1,7 +1,8 @@
-// A document's headings and numbered clauses, read from the text on screen so that they follow typing.
+// A document's headings and numbered clauses. The peer finds them, and their places follow the typing in between.
 
-import type { Text } from "@codemirror/state";
-import { clausesOf } from "./outline/clauses";
+import { type ChangeDesc, MapMode } from "@codemirror/state";
+import type { ViewUpdate } from "@codemirror/view";
+import type { Clause } from "../api/types";
 
 /** For styling a line alone: `14.`, `**14.2**.` or `14.2 `. */
 export const CLAUSE_NUMBER = /^\s{0,12}\**(\d{1,4}(?:\.\d{1,3})+|\d{1,4}(?=\**\.))[.*]*\s/;
@@ -15,20 +16,39 @@ export interface Section {
 }
 
 const TITLE_LENGTH = 60;
+/** A number and the part of a title that shows lie within so many characters of their line's start. */
+const HEADING_REACH = 100;
 
 export function withoutMarkers(text: string): string {
   return text.replace(/\*\*|(?<!\S)\*(?=\S)|(?<=\S)\*(?!\S)/g, "");
 }
 
-/** The whole text is read each time, since whether a number begins a clause depends on those around it. */
-export function outlineOf(doc: Text): Section[] {
+export function sectionsOf(clauses: Clause[]): Section[] {
   const enclosing: Section[] = [];
-  return clausesOf(doc.toString()).map(({ at, number = "", title, depth, gathers }) => {
+  return clauses.map(({ at, number, title, level, gathers }) => {
     const letters = [...title];
     if (letters.length > TITLE_LENGTH) title = `${letters.slice(0, TITLE_LENGTH).join("").trim()}…`;
-    const level = gathers ? 0 : enclosing[depth - 1]?.depth ? 2 : 1;
-    return (enclosing[depth] = { at, depth: level, number, title: title === number ? "" : title });
+    const depth = gathers ? 0 : enclosing[level - 1]?.depth ? 2 : 1;
+    return (enclosing[level] = { at, depth, number: number ?? "", title: title === number ? "" : title });
   });
+}
+
+/** Without those whose first character has gone. */
+export function sectionsAfter(sections: Section[], way: ChangeDesc): Section[] {
+  return sections.flatMap((section) => {
+    const at = way.mapPos(section.at, 1, MapMode.TrackAfter);
+    return at === null ? [] : { ...section, at };
+  });
+}
+
+/** Most typing is deep inside a paragraph, where it changes no number and no title. */
+export function mayChangeOutline({ changes, startState }: ViewUpdate): boolean {
+  let may = false;
+  changes.iterChanges((from, to, _from, _to, inserted) => {
+    const line = startState.doc.lineAt(from);
+    may ||= from - line.from < HEADING_REACH || to > line.to || inserted.lines > 1;
+  });
+  return may;
 }
 
 /** The index of the section that holds an offset, or -1 before the first. */

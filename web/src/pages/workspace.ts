@@ -2,11 +2,12 @@
 
 import type { Text } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import { signal } from "@preact/signals";
+import { type Signal, signal } from "@preact/signals";
 import type { Doc, Writer } from "../api/types";
 import { Authors } from "../editor/authors";
 import { Company } from "../editor/company";
-import { outlineOf, type Section, sectionIndex } from "../editor/outline";
+import { type Section, sectionIndex } from "../editor/outline";
+import { Outliner } from "../editor/outliner";
 import { liveView } from "../editor/view";
 import { labelOf } from "../review/cards";
 import { Review } from "../review/review";
@@ -17,24 +18,17 @@ import type { LiveDocument } from "../sync/document";
 import { shorten } from "../ui/format";
 import { attempt, notify } from "../ui/notices";
 
-/** Drawing the outline takes time in proportion to its length, so it waits for a pause, but not for ever. */
-const PAUSE_MS = 400;
-const OUTLINE_MS = 5000;
-
 export class Workspace {
   readonly view: EditorView;
   readonly runs: Runs;
   readonly review: Review;
   readonly company: Company;
   readonly authors: Authors;
-  readonly sections = signal<Section[]>([]);
+  readonly sections: Signal<Section[]>;
   /** The index of the section at the top of the window. */
   readonly reading = signal(-1);
   readonly past = signal<{ text: Text; moment: string } | undefined>(undefined);
-  /** When the text first changed after `sections` was read. */
-  private unoutlined?: number;
-  private glimpsed?: Text;
-  private readonly outlining = setInterval(() => this.outlineIfDue(), PAUSE_MS);
+  private readonly outliner: Outliner;
 
   constructor(
     readonly doc: LiveDocument,
@@ -47,11 +41,12 @@ export class Workspace {
       offer: (writer) => this.offer(writer),
       select: (run) => this.review.select(run),
     });
-    const parts = [this.review, this.company, this.authors];
+    this.outliner = new Outliner(doc);
+    this.sections = this.outliner.sections;
+    const parts = [this.review, this.company, this.authors, this.outliner];
     const scrolling = EditorView.domEventObservers({ scroll: () => this.noteReading() });
-    const changing = EditorView.updateListener.of((update) => update.docChanged && (this.unoutlined ??= Date.now()));
-    this.view = liveView(doc, [changing, parts.map((part) => part.extension), scrolling]);
-    this.sections.value = outlineOf(this.view.state.doc);
+
+    this.view = liveView(doc, [parts.map((part) => part.extension), scrolling]);
     for (const part of parts) part.start(this.view);
     this.review.study.subscribe(() => this.outline());
     doc.onMessage.add(({ change }) => {
@@ -60,8 +55,7 @@ export class Workspace {
   }
 
   stop(): void {
-    for (const part of [this.runs, this.review, this.company, this.authors]) part.stop();
-    clearInterval(this.outlining);
+    for (const part of [this.runs, this.review, this.company, this.authors, this.outliner]) part.stop();
     this.doc.onChange.clear();
     this.doc.onMessage.clear();
     this.view.destroy();
@@ -69,15 +63,7 @@ export class Workspace {
 
   /** The sections of the text as it is at this instant. */
   outline(): Section[] {
-    if (this.unoutlined) this.sections.value = outlineOf(this.view.state.doc);
-    this.unoutlined = undefined;
-    return this.sections.peek();
-  }
-
-  private outlineIfDue(): void {
-    const { doc } = this.view.state;
-    if (doc === this.glimpsed || (this.unoutlined && Date.now() - this.unoutlined > OUTLINE_MS)) this.outline();
-    this.glimpsed = doc;
+    return this.outliner.now();
   }
 
   private noteReading(): void {

@@ -123,7 +123,9 @@ class Clause:
     """A heading or a numbered clause, with all that is under it."""
 
     name: str
+    number: str | None
     title: str
+    gathers: bool
     level: int
     at: int
     len: int

@@ -8,7 +8,7 @@ from typing import Self
 
 from .decoding import decode
 from .errors import Refused, RetractError, Unsaved
-from .replies import ClauseText, Doc, EditReply, RunClosed
+from .replies import ClauseText, Doc, EditReply, Extent, RunClosed
 from .transport import Json
 
 
@@ -27,6 +27,8 @@ class Rewrite:
 
     text: str
     clause: str | None = None
+    read: Extent | None = None
+    """With `clause`, the stretch that was read. No paragraph outside it is dropped."""
 
 
 @dataclass(frozen=True)
@@ -99,8 +101,10 @@ class Run:
 
     def rewrite(self, seen: Doc | ClauseText, text: str, *, key: str | None = None) -> EditReply:
         """Replaces a text that was read, without undoing what others have written since."""
-        clause = seen.clause.name if isinstance(seen, ClauseText) else None
-        return self.edit([Rewrite(text, clause)], base=seen.version, key=key)
+        edit = Rewrite(text)
+        if isinstance(seen, ClauseText):
+            edit = Rewrite(text, seen.clause.name, Extent(seen.clause.at, seen.clause.len))
+        return self.edit([edit], base=seen.version, key=key)
 
     def move(
         self,

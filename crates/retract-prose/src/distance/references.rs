@@ -8,9 +8,9 @@ use rustc_hash::FxHashMap;
 use super::numbering::{self, Changes, Number};
 use super::{Scene, Window, overlap, shifted};
 use crate::numbers::is_numeral;
-use crate::outline::{ATTACHMENTS, level_words};
+use crate::outline::{level_word, names_attachment};
 use crate::sentences::trim_start;
-use crate::words::{is_blank, is_letter, spells};
+use crate::words::{is_blank, is_letter};
 
 /// What joins the numbers of one citation.
 const LINKS: [&str; 7] = [",", "-", "–", "and", "or", "to", "through"];
@@ -55,9 +55,8 @@ fn stale(scene: &Scene, citations: impl Iterator<Item = Citation>, gone: &[Numbe
             .is_some_and(|above| above.name == clause)
     };
     let is_stale = |Citation { label, clause, items, .. }: &Citation| {
-        let same_kind = |number: &&Number| {
-            number.label == *label || !ATTACHMENTS.contains(label) && !ATTACHMENTS.contains(&number.label.as_str())
-        };
+        let same_kind =
+            |number: &&Number| number.label == *label || !names_attachment(label) && !names_attachment(&number.label);
         let mut levels = clause.match_indices('.').map(|(dot, _)| &clause[..dot]).chain([clause.as_str()]);
         levels.any(|level| named(level).any(same_kind))
             || items.iter().any(|item| named(item).any(|number| clause.is_empty() || is_under(number, clause)))
@@ -93,7 +92,7 @@ fn citations(text: &[char]) -> Vec<Citation> {
         let (mut start, first) = (at, word(at));
         at += first.len();
         let singular = first.strip_suffix(&['s']).unwrap_or(first);
-        let label = level_words().find(|label| spells(singular, label)).or((first == ['§']).then_some("section"));
+        let label = level_word(singular).or((first == ['§']).then_some("section"));
         let Some(label) = label else { continue };
         let mut next = after_blanks(at);
         while let Some((clause, items, len)) = cited(&text[next..]) {

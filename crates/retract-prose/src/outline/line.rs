@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::asides::{Comments, defined_label, marks_page_break, unveiled};
 use super::marker::{EMPHASIS, Marker};
 
 /// A line longer than this was not wrapped by hand, so it is a whole paragraph.
@@ -14,7 +15,6 @@ const LONGEST_CAPTION: usize = 12;
 pub(crate) const LONGEST_PLAIN_CAPTION: usize = 50;
 /// In lines.
 const LONGEST_FRONT_MATTER: usize = 200;
-const PAGE_BREAKS: [&str; 3] = ["\\newpage", "\\pagebreak", "<!-- pagebreak -->"];
 const SMALL_WORDS: [&str; 8] = ["with", "from", "upon", "into", "under", "that", "this", "these"];
 /// No heading ends in one of these.
 const JOINING_WORDS: [&str; 12] = ["a", "an", "the", "of", "to", "and", "or", "by", "for", "is", "that", "with"];
@@ -53,6 +53,10 @@ pub(crate) struct Line<'a> {
     pub apart: bool,
     pub heading: Option<usize>,
     pub fenced: bool,
+    /// A comment, with all its lines, or the definition of a link or a footnote. It is not read where it stands.
+    pub aside: bool,
+    /// Its number stands behind a bracket, a note or a tag.
+    pub veiled: bool,
     /// The line below goes on in lower case.
     pub continued: bool,
     /// Boxed, since most lines have none and all of a text's lines are held at once.
@@ -93,7 +97,7 @@ impl Line<'_> {
 
     /// A number after this line completes a cross-reference.
     pub fn cites(&self) -> bool {
-        !self.is_caption() && CITING.iter().any(|word| word.eq_ignore_ascii_case(self.last_word()))
+        !self.is_caption() && is_citing(self.last_word())
     }
 
     /// It may be the first line of a signature block, or of whatever else ends the terms.
@@ -107,6 +111,11 @@ impl Line<'_> {
         let goes_on = words.starts_with(char::is_lowercase) && !self.text.starts_with('[');
         !self.fenced && !goes_on && (worded || blank)
     }
+}
+
+/// Whether a number after this word is a cross-reference.
+pub(crate) fn is_citing(word: &str) -> bool {
+    CITING.iter().any(|known| known.eq_ignore_ascii_case(word))
 }
 
 /// A few words in capitals or title case, with no sentence after them.
@@ -177,7 +186,7 @@ fn is_page_break(text: &str, stands_alone: bool) -> bool {
     let is_number = |text: &str| (1..=3).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit());
     let begins = |word: &str| text.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
     let is_footer = begins("page ") && text["page ".len()..].splitn(2, " of ").all(is_number);
-    let is_tag = begins("<PAGE>") && text.len() < 16 || PAGE_BREAKS.contains(&text);
+    let is_tag = begins("<PAGE>") && text.len() < 16 || marks_page_break(text);
     stands_alone && is_number(text.trim_matches(['-', ' '])) || is_footer || is_tag
 }
 
@@ -256,7 +265,7 @@ impl Scanner {
 
 pub(crate) fn lines(whole: &str) -> impl Iterator<Item = Line<'_>> {
     let (mut scanner, mut next, mut after_break) = (Scanner::default(), front_matter(whole), true);
-    let mut lines = split(&whole[next..]).peekable();
+    let (mut lines, mut comments) = (split(&whole[next..]).peekable(), Comments::new(whole));
     std::iter::from_fn(move || {
         let mut after_page = false;
         loop {
@@ -283,10 +292,38 @@ pub(crate) fn lines(whole: &str) -> impl Iterator<Item = Line<'_>> {
                 after_page = true;
                 continue;
             }
+            let comment = (!fenced).then(|| comments.end_of(text)).flatten();
+            let is_comment = comment.is_some() && text.starts_with("<!--");
+            if let Some(end) = comment {
+                // What follows a comment that has its own lines is a line too.
+                let rest = split(&whole[end..]).next().unwrap_or_default();
+                let is_own_line = is_comment && !rest.trim().is_empty();
+                bytes.end = if is_own_line { end } else { end + rest.trim_end().len() };
+                next = end + if is_own_line { rest.len() - rest.trim_start().len() } else { rest.len() };
+                lines = split(&whole[next..]).peekable();
+            }
+            if is_comment || !fenced && defined_label(text).is_some() {
+                let (apart, fenced, continued) = (after_break, false, false);
+                let (heading, marker) = (None, None);
+                return Some(Line {
+                    bytes,
+                    indent,
+                    text,
+                    apart,
+                    heading,
+                    fenced,
+                    aside: true,
+                    veiled: false,
+                    continued,
+                    marker,
+                });
+            }
             // A sentence goes on over the end of a page.
             after_break &=
                 !(after_page && text.starts_with(char::is_lowercase) && Marker::parse(text, false).is_none());
-            let (mut heading, text) = if fenced { (None, text) } else { split_heading(text) };
+            // A note that was typed before a heading's marks leaves it a heading.
+            let behind = unveiled(text).filter(|rest| split_heading(rest).0.is_some()).unwrap_or(text);
+            let (mut heading, text) = if fenced { (None, text) } else { split_heading(behind) };
             let level = |below: &&str| underline_level(text, below);
             let may_be_underlined = after_break && !fenced && heading.is_none() && !text.ends_with(['.', ';']);
             if let Some(below) = lines.next_if(|below| may_be_underlined && level(below).is_some()) {
@@ -295,14 +332,17 @@ pub(crate) fn lines(whole: &str) -> impl Iterator<Item = Line<'_>> {
             }
             let bulleted = text.strip_prefix(['-', '*', '+', '•']).filter(|rest| rest.starts_with([' ', '\t']));
             let text = bulleted.map_or(text, str::trim_start);
-            let marker = if fenced { None } else { Marker::parse(text, heading.is_some()).map(Box::new) };
-            let marker = marker.filter(|marker| !is_page_number(marker, indent));
+            let parse = |text| Marker::parse(text, heading.is_some()).filter(|it| !is_page_number(it, indent));
+            let open = if fenced { None } else { parse(text) };
+            let veiled = !fenced && open.is_none();
+            let marker = if veiled { unveiled(text).and_then(parse) } else { open }.map(Box::new);
+            let veiled = veiled && marker.is_some();
             let apart =
                 std::mem::replace(&mut after_break, heading.is_some()) || heading.is_some() || bulleted.is_some();
             let below = lines.peek().map_or("", |below| below.trim_start());
             let continued =
                 !below.starts_with('(') && below.chars().find(|c| c.is_alphabetic()).is_some_and(char::is_lowercase);
-            return Some(Line { bytes, indent, text, apart, heading, fenced, continued, marker });
+            return Some(Line { bytes, indent, text, apart, heading, fenced, aside: false, veiled, continued, marker });
         }
     })
 }

@@ -1,21 +1,26 @@
 //! The headings and numbered clauses of a contract in Markdown or plain text.
 //!
 //! A line's looks only make it a candidate ([`line`], [`marker`]). The numbers after it ([`sequence`]) and the lists
-//! that are open before it ([`nesting`]) decide. The editor has the same rules in `web/src/editor/outline/`, and
-//! `tests/outlines.txt` holds both to one answer.
+//! that are open before it ([`nesting`]) decide. The editor shows this outline too.
 
+mod asides;
 mod footers;
 mod inline;
+mod levels;
 mod line;
 mod marker;
 mod nesting;
+mod numerals;
 mod sequence;
+mod shown;
 
+pub(crate) use asides::defined_label;
 pub(crate) use inline::with_first_items;
-pub(crate) use line::{LONGEST_PLAIN_CAPTION, Line, is_caption, lines};
-use marker::Counting;
-pub(crate) use marker::{ATTACHMENTS, Marker, is_digit, level_words};
-use nesting::{Candidate, Open};
+pub(crate) use levels::{level_word, names_attachment};
+pub(crate) use line::{LONGEST_PLAIN_CAPTION, Line, is_caption, is_citing, lines};
+pub(crate) use marker::Marker;
+use nesting::{Candidate, LONGEST_GAP, Open, Taken};
+pub(crate) use numerals::is_digit;
 use sequence::Reading;
 
 use crate::Span;
@@ -37,8 +42,21 @@ pub struct Clause {
     pub title: String,
     /// How many clauses enclose it.
     pub depth: usize,
+    /// A heading without a number, a part or an attachment, rather than a clause proper.
+    pub gathers: bool,
     /// From the start of its first line to the end of its last sub-clause, without the blank space after that.
     pub span: Span,
+    pub(crate) next: Next,
+}
+
+/// What a clause's list has of the number after its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Next {
+    Follows,
+    /// It skips that number or repeats this one, so another clause may be hidden in this one.
+    Missing,
+    /// The clause is the last, or has no number.
+    None,
 }
 
 struct Builder<'a, 'b> {
@@ -46,6 +64,7 @@ struct Builder<'a, 'b> {
     clauses: Vec<Clause>,
     /// The clauses that enclose the present line, outermost first.
     open: Vec<Open<'a, 'b>>,
+    taken: Taken<'a>,
     /// Where the last text ended, but for a caption that stands over what follows.
     end: usize,
     /// Where the last sentence or heading ended. A signature block often begins with bare names after that.
@@ -59,20 +78,28 @@ pub fn can_outline(text: &str) -> bool {
 
 /// The headings and numbered clauses of a text, in document order. There are none unless it [`can_outline`].
 pub fn outline(text: &str) -> Vec<Clause> {
-    let lines: Vec<Line> = lines(text).take(MOST_OUTLINED_LINES + 1).collect();
+    let mut lines: Vec<Line> = lines(text).take(MOST_OUTLINED_LINES + 1).collect();
     if lines.len() > MOST_OUTLINED_LINES {
         return Vec::new();
     }
+    lines.retain(|line| !line.aside);
+    shown::count_on(&mut lines);
     let lines = with_first_items(text, footers::without_footers(lines));
     let readings = sequence::readings(&lines);
     let last_heading = lines.iter().rposition(|line| line.heading.is_some() && line.marker.is_none()).unwrap_or(0);
-    let mut builder = Builder { ruler: Ruler::new(text), clauses: Vec::new(), open: Vec::new(), end: 0, prose_end: 0 };
+    let mut builder = Builder {
+        ruler: Ruler::new(text),
+        clauses: Vec::new(),
+        open: Vec::new(),
+        taken: Taken::default(),
+        end: 0,
+        prose_end: 0,
+    };
     for (index, (line, readings)) in lines.iter().zip(&readings).enumerate() {
         let (above, below) = (lines[..index].last(), lines.get(index + 1));
-        let place = line
-            .marker
-            .as_deref()
-            .and_then(|marker| Candidate { line, marker, readings, above, open: &builder.open }.place());
+        let place = line.marker.as_deref().and_then(|marker| {
+            Candidate { line, marker, readings, above, open: &builder.open, taken: &builder.taken }.place()
+        });
         match (place, line.heading) {
             (Some((reading, depth)), _) => builder.begin(line, Some(reading), depth, below),
             (None, Some(level)) => {
@@ -84,6 +111,7 @@ pub fn outline(text: &str) -> Vec<Clause> {
         }
     }
     builder.close_from(0, builder.end);
+    builder.note_sequels();
     crate::lookup::name_clauses(&mut builder.clauses);
     builder.clauses
 }
@@ -92,6 +120,16 @@ impl<'a, 'b> Builder<'a, 'b> {
     /// The depth just inside the innermost open clause that `stays`.
     fn depth_within(&self, stays: impl Fn(&Open) -> bool) -> usize {
         self.open.iter().rposition(stays).map_or(0, |depth| depth + 1)
+    }
+
+    fn note_sequels(&mut self) {
+        for (&(outer, style, place), clauses) in &self.taken {
+            let gap = (0..=LONGEST_GAP).find(|gap| self.taken.contains_key(&(outer, style, place + 1 + gap)));
+            let next = gap.map_or(Next::None, |gap| if gap == 0 { Next::Follows } else { Next::Missing });
+            // Where a list starts again, the heading of its second parent may be lost.
+            let next = if clauses.len() > 1 { Next::Missing } else { next };
+            clauses.iter().for_each(|&index| self.clauses[index].next = next);
+        }
     }
 
     fn close_from(&mut self, depth: usize, end: usize) {
@@ -108,11 +146,12 @@ impl<'a, 'b> Builder<'a, 'b> {
         let parent = self.open.last().filter(|open| open.reading.is_some() && !open.is_division());
         let marker = line.marker.as_deref().zip(reading);
         let item = marker.is_some_and(|(marker, reading)| is_item(line, marker, &reading, parent));
+        let label = |marker: &Marker| marker.shown.map_or_else(|| marker.label.to_owned(), |shown| shown.to_string());
         let number =
             marker.map(|(marker, _)| match parent.and_then(|open| self.clauses[open.clause].number.as_ref()) {
-                parent if item => format!("{}({})", parent.map_or("", String::as_str), marker.label),
+                parent if item => format!("{}({})", parent.map_or("", String::as_str), label(marker)),
                 _ if marker.is_division() => marker.cited.split_whitespace().collect::<Vec<_>>().join(" "),
-                _ => marker.label.to_owned(),
+                _ => label(marker),
             });
         let mut title = title(marker.map_or(line.text, |(marker, _)| marker.rest), line.is_caption());
         if title.is_empty() && marker.is_some() {
@@ -124,8 +163,13 @@ impl<'a, 'b> Builder<'a, 'b> {
             title = self::title(caption.map(|below| below.text).or(cited).unwrap_or_default(), true);
         }
         let span = self.ruler.span(line.bytes.start..line.bytes.start);
+        if let Some(Reading { style, place, .. }) = reading {
+            let outer = self.open.last().map(|open| open.clause);
+            self.taken.entry((outer, style, place)).or_default().push(self.clauses.len());
+        }
+        let gathers = marker.is_none_or(|(marker, _)| marker.is_division());
         self.open.push(Open { clause: self.clauses.len(), line, reading, item });
-        self.clauses.push(Clause { name: String::new(), number, title, depth, span });
+        self.clauses.push(Clause { name: String::new(), number, title, depth, gathers, span, next: Next::None });
         (self.end, self.prose_end) = (line.bytes.end, line.bytes.end);
     }
 
@@ -175,9 +219,11 @@ impl<'a, 'b> Builder<'a, 'b> {
 
 /// `(a)` always is. `1.` and `A.` are inside a clause, but `1.` is not inside `ARTICLE II`, where it is cited alone.
 fn is_item(line: &Line, marker: &Marker, reading: &Reading, parent: Option<&Open>) -> bool {
-    let digits = reading.style.counting == Counting::Digits;
+    let digits = reading.style.counting.is_numeric();
     let listed = match parent {
-        Some(open) => !digits || open.item || open.reading.is_some_and(|own| own.style.counting == Counting::Digits),
+        Some(open) => {
+            !digits || open.item || open.reading.is_some_and(|own| own.style.counting == numerals::Counting::Digits)
+        }
         None => !digits && !line.is_caption(),
     };
     !marker.has_word()

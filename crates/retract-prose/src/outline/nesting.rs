@@ -1,13 +1,20 @@
 //! Whether a number begins a clause, and inside which, judged by the lists that are open where it stands.
 
+use rustc_hash::FxHashMap;
+
+use super::levels::BARE;
 use super::line::{Line, WRAP_WIDTH};
-use super::marker::{BARE, Counting, Marker, places};
+use super::marker::{Marker, Style};
+use super::numerals::{Counting, places};
 use super::sequence::Reading;
 
 /// Deeper clauses become siblings, which bounds the work for each line and the length of a name.
 const DEEPEST: usize = 24;
 /// How many numbers a list may skip without other evidence, as when clauses were struck out.
-const LONGEST_GAP: u32 = 3;
+pub(super) const LONGEST_GAP: u32 = 3;
+
+/// The numbers of the clauses so far, each with the index of its parent. Each leads to the clauses that have it.
+pub(super) type Taken<'a> = FxHashMap<(Option<usize>, Style<'a>, u32), Vec<usize>>;
 
 /// A clause that encloses the present line.
 pub(super) struct Open<'a, 'b> {
@@ -40,12 +47,16 @@ pub(super) struct Candidate<'a, 'b> {
     pub readings: &'b [Reading<'a>],
     pub above: Option<&'b Line<'a>>,
     pub open: &'b [Open<'a, 'b>],
+    pub taken: &'b Taken<'a>,
 }
 
 impl<'a> Candidate<'a, '_> {
     /// How its number counts and how many of the open clauses enclose it, if it begins a clause.
     pub fn place(&self) -> Option<(Reading<'a>, usize)> {
         let (reading, depth) = self.as_next().or_else(|| self.as_other())?;
+        // Behind a bracket or a note, only its place in a sequence shows that a number is a clause's.
+        let is_expected = || reading.goes_on || self.as_next().is_some();
+        (!self.line.veiled || is_expected() && !reading.rivalled).then_some(())?;
         Some((reading, depth.min(DEEPEST)))
     }
 
@@ -65,6 +76,36 @@ impl<'a> Candidate<'a, '_> {
         self.line.heading.is_none() && self.marker.is_unmarked() && (lower || !self.marker.label.contains('.'))
     }
 
+    /// Whether it has left the list at this depth, because it is set like the members of an outer one and not like these.
+    fn has_left(&self, depth: usize, reading: &Reading) -> bool {
+        let setting = |line: &Line| (line.heading, line.indent);
+        let (own, inner) = (self.line, self.open[depth].line);
+        let is_further_out = own.indent + 1 < inner.indent || own.heading.is_some() && own.heading != inner.heading;
+        let is_its = |outer: &Open| {
+            outer.reading.is_some_and(|it| it.style == reading.style) && setting(outer.line) == setting(own)
+        };
+        is_further_out && self.open[..depth].iter().any(is_its)
+    }
+
+    /// Whether the list at this depth has had a number.
+    fn has_had(&self, depth: usize, reading: &Reading<'a>, place: u32) -> bool {
+        self.taken.contains_key(&(self.open[..depth].last().map(|parent| parent.clause), reading.style, place))
+    }
+
+    /// Whether it is a member of the list at this depth that is only out of order, as after a move.
+    fn is_displaced(&self, depth: usize, reading: &Reading<'a>) -> bool {
+        let has_had = |place| self.has_had(depth, reading, place);
+        let is_unique = !reading.recurs && !has_had(reading.place);
+        let has_neighbour = reading.neighboured || has_had(reading.place.wrapping_sub(1)) || has_had(reading.place + 1);
+        let begins_paragraph =
+            self.joined().is_none_or(|above| above.is_stopped() || above.is_long() || above.is_caption());
+        let sibling = &self.open[depth];
+        let is_alike = sibling.line.indent == self.line.indent
+            && sibling.line.heading == self.line.heading
+            && sibling.marker().is_some_and(|it| it.is_unmarked() == self.marker.is_unmarked());
+        is_unique && has_neighbour && begins_paragraph && is_alike
+    }
+
     /// The next number of an open list.
     fn as_next(&self) -> Option<(Reading<'a>, usize)> {
         // (i) after (h) is a letter, unless (ii) follows.
@@ -73,10 +114,11 @@ impl<'a> Candidate<'a, '_> {
         for (depth, open) in self.open.iter().enumerate().filter(|_| !begins_list) {
             let follows = |own: &&Reading| {
                 open.reading.is_some_and(|before| {
-                    before.style == own.style && before.place + u32::from(!self.marker.is_inserted()) == own.place
+                    before.style == own.style && before.place + u32::from(!self.marker.inserted) == own.place
                 })
             };
-            found.extend(self.readings.iter().find(follows).map(|reading| (*reading, depth)));
+            let next = self.readings.iter().find(follows).filter(|reading| !self.has_left(depth, reading));
+            found.extend(next.map(|reading| (*reading, depth)));
         }
         // Of two lists that it continues it joins the one that looks like it, else the inner if the outer can wait.
         let likeness = |(reading, depth): &(Reading, usize)| {
@@ -98,8 +140,10 @@ impl<'a> Candidate<'a, '_> {
 
     /// The first of a list, or a number out of sequence.
     fn as_other(&self) -> Option<(Reading<'a>, usize)> {
-        let sibling =
-            |own: &Reading| self.open.iter().rposition(|open| open.reading.is_some_and(|it| it.style == own.style));
+        let sibling = |own: &Reading| {
+            let is_alike = |depth: usize| self.open[depth].reading.is_some_and(|it| it.style == own.style);
+            (0..self.open.len()).rfind(|&depth| is_alike(depth) && !self.has_left(depth, own))
+        };
         let lowest = self.readings.first().filter(|reading| reading.place <= 1);
         let reading = *lowest
             .or_else(|| self.readings.iter().find(|own| own.place <= 26 && sibling(own).is_some()))
@@ -107,6 +151,12 @@ impl<'a> Candidate<'a, '_> {
         let sibling = sibling(&reading);
         if let Some(depth) = self.list_begun_inline(&reading).filter(|_| sibling.is_none()) {
             return Some((reading, depth + 1));
+        }
+        if let Some(depth) = sibling.filter(|&depth| self.is_displaced(depth, &reading)) {
+            return Some((reading, depth));
+        }
+        if let Some(depth) = self.list_resumed(&reading).filter(|_| sibling.is_none()) {
+            return Some((reading, depth));
         }
         let before = sibling.and_then(|depth| self.open[depth].reading).filter(|_| reading.place > 1);
         let believed = self.line.heading.is_some()
@@ -118,13 +168,25 @@ impl<'a> Candidate<'a, '_> {
                 (Some(outer), inner) => inner.is_none_or(|inner| outer < inner),
                 (None, _) => {
                     self.line.indent > outer.line.indent + 1
-                        || reading.place <= 1 && (introduced || outer.goes_on() && reading.goes_on)
+                        || reading.place <= 1
+                            && (introduced || outer.goes_on() && reading.goes_on && !reading.has_parts)
                 }
             };
             below && !self.marker.has_word() && reading.style.stem.is_empty()
         };
         believed
             .then(|| (reading, sibling.filter(|depth| !nested(depth)).unwrap_or_else(|| self.depth_of_list(&reading))))
+    }
+
+    /// The depth of a list that it goes on with, after a paragraph that has closed that: perhaps a damaged item.
+    fn list_resumed(&self, reading: &Reading<'a>) -> Option<usize> {
+        let depth = self.open.len();
+        let has_had =
+            |back: u32| reading.place.checked_sub(back).is_some_and(|place| self.has_had(depth, reading, place));
+        // The first item may be the damaged one.
+        let is_second = reading.place == 2 && reading.style.form == ")" && depth > 0 && self.line.apart;
+        let is_clear = !self.mid_sentence() && !self.may_be_quantity() && !has_had(0);
+        (is_clear && (has_had(1) || has_had(2) || is_second)).then_some(depth)
     }
 
     /// For a second item that begins a paragraph, the open clause that has the first on its own line: `1. Fees. (a)`.
@@ -136,6 +198,7 @@ impl<'a> Candidate<'a, '_> {
             Counting::Capitals => " (A) ",
             Counting::Roman => " (i) ",
             Counting::CapitalRoman => " (I) ",
+            Counting::Ideographs | Counting::Alphabet(_) => return None,
         };
         let begins = |marker: &Marker| marker.rest[..marker.rest.floor_char_boundary(WRAP_WIDTH)].contains(first);
         self.open.iter().rposition(|open| open.marker().is_some_and(begins))
@@ -193,8 +256,19 @@ impl<'a> Candidate<'a, '_> {
 
     /// How many of the open clauses enclose a list that begins here.
     fn depth_of_list(&self, reading: &Reading) -> usize {
+        // `13.` begins no list inside `12.3`. It is a sibling of the `12.` that is missing.
+        let is_clause = (reading.place > 1 || reading.has_parts)
+            && reading.style.counting == Counting::Digits
+            && reading.style.form != ")";
+        let is_part = |open: &Open| {
+            open.reading
+                .is_some_and(|it| !it.style.stem.is_empty() || it.style.counting == Counting::Letters && !it.goes_on)
+                && self.line.indent <= open.line.indent + 1
+        };
+        let first_part = self.open.iter().position(is_part).filter(|_| is_clause && reading.style.stem.is_empty());
+        let outer = &self.open[..first_part.unwrap_or(self.open.len())];
         let parent =
-            self.parent_by_number(reading).or_else(|| self.open.iter().rposition(|open| self.is_inside(reading, open)));
+            self.parent_by_number(reading).or_else(|| outer.iter().rposition(|open| self.is_inside(reading, open)));
         parent.map_or(0, |depth| depth + 1)
     }
 

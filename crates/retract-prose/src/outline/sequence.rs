@@ -3,7 +3,8 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::line::{Line, is_caption};
-use super::marker::{Counting, Marker, Style};
+use super::marker::{Marker, Style};
+use super::numerals::Counting;
 
 const CONTENTS: [&str; 7] =
     ["contents", "table of contents", "index", "inhalt", "inhaltsverzeichnis", "sommaire", "目次"];
@@ -20,6 +21,12 @@ pub(super) struct Reading<'a> {
     pub goes_on: bool,
     /// This number comes again before either of its neighbours does, so one of the two is out of place.
     pub rivalled: bool,
+    /// This number comes again at its indent before another list of its kind begins there.
+    pub recurs: bool,
+    /// So does the number before it, or the one after.
+    pub neighboured: bool,
+    /// The next number extends it, as `2.1` does `2`. No item of a list inside a clause has such parts.
+    pub has_parts: bool,
 }
 
 /// For each line, the readings of its number. A line has none if it only cites a clause, or lists it in a table.
@@ -27,20 +34,28 @@ pub(super) fn readings<'a>(lines: &[Line<'a>]) -> Vec<Vec<Reading<'a>>> {
     let mut listed = contents(lines);
     note_mentions(lines, &mut listed);
     let mut next: FxHashMap<(Style, u32), usize> = FxHashMap::default();
-    let mut all = vec![Vec::new(); lines.len()];
+    let mut alike: FxHashMap<(Style, usize, u32), usize> = FxHashMap::default();
+    let (mut all, mut below) = (vec![Vec::new(); lines.len()], None::<&Marker>);
     for (index, line) in lines.iter().enumerate().rev() {
         let cited = index > 0 && !line.apart && lines[index - 1].cites();
         let Some(marker) = line.marker.as_deref().filter(|marker| !listed[index] && !cited && opens(line, marker))
         else {
             continue;
         };
+        let has_parts = below.replace(marker).is_some_and(|below| below.extends(marker));
         all[index].reserve_exact(marker.readings.len());
         for &(style, place) in &marker.readings {
             let at = |place| next.get(&(style, place)).copied().unwrap_or(usize::MAX);
             let (before, same, after) = (at(place.wrapping_sub(1)), at(place), at(place + 1));
-            all[index].push(Reading { style, place, goes_on: after < same, rivalled: same < after.min(before) });
-            if !marker.is_inserted() {
+            let (goes_on, rivalled) = (after < same, same < after.min(before));
+            let at = |place| alike.get(&(style, line.indent, place)).copied().unwrap_or(usize::MAX);
+            // A `1` begins another list, unless it is this list's own and was moved down.
+            let end = if at(2) < usize::MAX && at(1) < at(2) && place != 1 { at(1) } else { usize::MAX };
+            let (recurs, neighboured) = (at(place) < end, at(place.wrapping_sub(1)).min(at(place + 1)) < end);
+            all[index].push(Reading { style, place, goes_on, rivalled, recurs, neighboured, has_parts });
+            if !marker.inserted {
                 next.insert((style, place), index);
+                alike.insert((style, line.indent, place), index);
             }
         }
     }

@@ -131,7 +131,7 @@ pub struct RewriteClause {
     pub clause: String,
     /// The whole new clause, with its sub-clauses. Its heading stays if you leave it out. Empty deletes the clause.
     pub text: String,
-    /// The `version` of the reply in which you read this clause.
+    /// The `version` of the reply in which you read this clause, or its last page. Nothing that you have not read is deleted.
     pub version: String,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
     pub key: Option<String>,

@@ -7,6 +7,7 @@ mod reading;
 mod repeats;
 mod reviewing;
 mod settling;
+mod shown;
 mod stdio;
 mod transport;
 mod writing;

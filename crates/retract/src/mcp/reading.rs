@@ -8,7 +8,7 @@ use rmcp::{tool, tool_router};
 use serde_json::json;
 
 use super::paging::{Start, next_from, page, page_of};
-use super::{BUDGET, Tools, arguments, excerpt, hunk, reply};
+use super::{BUDGET, Tools, arguments, excerpt, hunk, reply, shown};
 
 /// More entries than fit on a page.
 const FETCHED: u32 = 400;
@@ -44,17 +44,22 @@ impl Tools {
     }
 
     /// Read one clause with its sub-clauses, or the whole document, up to 12,000 characters at a time.
+    /// Its `version` also says how much you have read, so send that of the last page with a rewrite.
     #[tool(annotations(read_only_hint = true))]
     async fn read(&self, Parameters(call): Parameters<arguments::Read>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, about| {
             let Start { skip, seen } = call.from.unwrap_or_default();
             let is_continued = seen.is_some();
-            let Reading { clause, version, text } = text_at(&doc, call.clause.as_deref(), seen).await?;
+            let (seen, before) = seen.as_deref().map(shown::split).unzip();
+            let Reading { clause, version, at, text } = text_at(&doc, call.clause.as_deref(), seen).await?;
             let (part, length) = (text.chars().skip(skip).take(BUDGET).collect::<String>(), text.chars().count());
-            let next = (skip + BUDGET < length).then(|| next_from(skip + BUDGET, &version));
             let note = (is_continued && version != about.version).then_some(
                 "This page is from the same version as the first. The document has changed since; changes_since says how.",
             );
+            let [start, end] = [skip, skip + BUDGET].map(|offset| at + offset.min(length) as u32);
+            let start = before.filter(|it| it.at.checked_add(it.len) == Some(start)).map_or(start, |it| it.at);
+            let version = shown::version_showing(&version, api::Extent { at: start, len: end - start });
+            let next = (skip + BUDGET < length).then(|| next_from(skip + BUDGET, &version));
             Ok(json!({ "clause": clause, "version": version, "length": length, "text": part, "next_from": next, "note": note }))
         })
         .await
@@ -80,7 +85,11 @@ impl Tools {
     #[tool(annotations(read_only_hint = true))]
     async fn changes_since(&self, Parameters(call): Parameters<arguments::ChangesSince>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
-            let query = api::ReadChanges { since: call.version, skip: None, limit: Some(fetched(call.from.as_ref())) };
+            let query = api::ReadChanges {
+                since: shown::plain(call.version),
+                skip: None,
+                limit: Some(fetched(call.from.as_ref())),
+            };
             let api::Changes { version, hunks, total } = doc.changes_with(&query).await?;
             let changes = page_of(BUDGET, total as usize, hunks.iter().map(hunk), call.from.as_ref());
             Ok(json!({ "version": version, "changes": changes }))
@@ -98,6 +107,8 @@ pub(super) struct Reading {
     /// Its name in the outline.
     clause: Option<String>,
     version: String,
+    /// Where it starts in the document.
+    pub at: u32,
     pub text: String,
 }
 
@@ -105,14 +116,20 @@ pub(super) struct Reading {
 pub(super) async fn text_at(doc: &Doc, clause: Option<&str>, at: Option<String>) -> Result<Reading> {
     if let (Some(name), None) = (clause, &at) {
         let read = doc.clause(name).await?;
-        return Ok(Reading { clause: Some(read.clause.name), version: read.version, text: read.text });
+        return Ok(Reading {
+            clause: Some(read.clause.name),
+            version: read.version,
+            at: read.clause.at,
+            text: read.text,
+        });
     }
     let api::Doc { version, text, .. } = doc.read_with(&api::ReadDoc { at, ..Default::default() }).await?;
-    let Some(name) = clause.map(str::to_owned) else { return Ok(Reading { clause: None, version, text }) };
+    let Some(name) = clause.map(str::to_owned) else { return Ok(Reading { clause: None, version, at: 0, text }) };
     let find = move || {
         let outline = retract_prose::outline(&text);
         let found = retract_prose::find_clause(&outline, &name)?;
-        Ok(Reading { clause: Some(found.name.clone()), version, text: text[found.span.bytes.clone()].to_owned() })
+        let (at, text) = (found.span.chars.start as u32, text[found.span.bytes.clone()].to_owned());
+        Ok(Reading { clause: Some(found.name.clone()), version, at, text })
     };
     // At `/mcp` this is the peer's event loop.
     tokio::task::spawn_blocking(find).await?

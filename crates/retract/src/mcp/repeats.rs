@@ -16,17 +16,23 @@ pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditR
         if !reply.undone {
             return Ok(reply);
         }
-        request.base = version_as_read(doc, &request).await?.or(request.base);
+        catch_up(doc, &mut request).await?;
         key = key_of(&(key, &reply.change, request.base.as_ref().filter(|_| is_rewrite)));
     }
 }
 
-/// The present version, if the clause to rewrite is back to what the agent read, so that the rewrite is not stale.
-async fn version_as_read(doc: &Doc, request: &api::EditRequest) -> Result<Option<String>> {
-    let [api::Edit::Rewrite(api::Rewrite { clause: Some(clause), .. })] = &request.edits[..] else { return Ok(None) };
+/// Takes the present version if the clause to rewrite is back to what the agent read, so that the rewrite is not stale.
+async fn catch_up(doc: &Doc, request: &mut api::EditRequest) -> Result<()> {
+    let [api::Edit::Rewrite(api::Rewrite { clause: Some(clause), read, .. })] = &mut request.edits[..] else {
+        return Ok(());
+    };
     let (then, now) =
         (super::reading::text_at(doc, Some(clause), request.base.clone()).await?, doc.clause(clause).await?);
-    Ok((then.text == now.text).then_some(now.version))
+    if then.text == now.text {
+        request.base = Some(now.version);
+        read.iter_mut().for_each(|read| read.at = read.at.saturating_add(now.clause.at).saturating_sub(then.at));
+    }
+    Ok(())
 }
 
 /// The keys for a revert, an undo or a settlement, one for each time that the agent has meant it.

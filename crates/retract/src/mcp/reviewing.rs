@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::paging::{Start, page, page_in, share_warning};
 use super::repeats::Decision;
-use super::{BUDGET, Tools, arguments, clipped, hunk, settling, with_advice};
+use super::{BUDGET, Tools, arguments, clipped, hunk, settling, shown, with_advice};
 use crate::connect::{find_revert, find_run};
 
 const RELATED: &str = "The `related` changes are in other clauses and would stay. If one is the other half of a line that the run \
@@ -77,6 +77,7 @@ impl Tools {
         self.on_doc(&doc, async |doc, _| {
             let run = Some(find_run(&doc, &run).await?);
             let request = api::RevertRequest { run, clause, passages, include_unseen, ..Default::default() };
+            let previewed = previewed.map(shown::plain);
             let request = api::RevertRequest { contested, choices, previewed, reason, ..request };
             let preview = api::RevertRequest { dry_run: true, ..request.clone() };
             if dry_run {

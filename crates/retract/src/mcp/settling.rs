@@ -32,7 +32,7 @@ impl Tools {
             let request = api::Settle { action: call.action.into(), whole_spot: true, ..Default::default() };
             let mut decision = Decision::new(&doc, &self.author, call.key, &(&call.place, &request)).await?;
             loop {
-                let (key, previewed) = (Some(decision.key.clone()), call.previewed.clone());
+                let (key, previewed) = (Some(decision.key.clone()), call.previewed.clone().map(super::shown::plain));
                 let keyed = api::Settle { key, previewed, ..request.clone() };
                 let api::Settled { version, saved, revert, .. } = doc.settle(&call.place, keyed).await?;
                 if !decision.is_meant_again(Some(&revert), false) {

@@ -7,7 +7,7 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{Tools, arguments, page, repeats, reviewing, with_advice};
+use super::{BUDGET, Tools, arguments, page, repeats, reviewing, shown, with_advice};
 use crate::connect::find_run;
 
 #[tool_router(router = writing, vis = "pub(super)")]
@@ -39,14 +39,15 @@ impl Tools {
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn rewrite_clause(&self, Parameters(call): Parameters<arguments::RewriteClause>) -> CallToolResult {
         let result = self.on_doc(&call.doc, async |doc, _| {
-            let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause) })];
-            self.write(&doc, &call.run, edits, call.version, call.key).await
+            let read = Some(shown::split(&call.version).1);
+            let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause), read })];
+            self.write(&doc, &call.run, edits, call.version, call.key).await.map_err(showing_clause)
         });
         with_advice(result.await, rewrite_advice)
     }
 
     /// Move a clause, or quoted words, keeping their authors and whatever others are typing in them.
-    /// No number changes. Renumber next with `edit`, by quote alone: a clause out of sequence may not be found by name.
+    /// No number changes. Renumber next with `edit`.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn move_clause(&self, Parameters(call): Parameters<arguments::MoveClause>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, about| {
@@ -93,7 +94,7 @@ impl Tools {
         base: String,
         key: Option<String>,
     ) -> Result<Value> {
-        let (run, base) = (Some(find_run(doc, run).await?), Some(base));
+        let (run, base) = (Some(find_run(doc, run).await?), Some(shown::plain(base)));
         let request = api::EditRequest { edits, run, base, key, ..Default::default() };
         let reply = if request.key.is_some() { doc.edit(request).await? } else { repeats::edit(doc, request).await? };
         let note = match reply {
@@ -117,6 +118,20 @@ impl Tools {
             "taken_back": self.taken_back(&reply.run, &reply.reverted_by),
         }))
     }
+}
+
+/// A stale rewrite gets the clause as it is now, which counts as a read. One that does not fit a reply has to be read.
+fn showing_clause(failure: anyhow::Error) -> anyhow::Error {
+    let mut error = crate::as_api_error(&failure);
+    let Some(clause) = error.passages.first().filter(|_| error.code == api::Code::NoMatch) else { return failure };
+    let shown = api::Extent { at: clause.at, len: clause.text.chars().count() as u32 };
+    if shown.len as usize <= BUDGET {
+        error.version = error.version.map(|version| shown::version_showing(&version, shown));
+    } else {
+        (error.passages, error.version) = (Vec::new(), None);
+        error.message = "this clause has changed since you read it, and is too long to show here".into();
+    }
+    retract_client::Error::Peer(Box::new(error)).into()
 }
 
 /// The usual advice for these errors is about quotes, and a rewrite has none.

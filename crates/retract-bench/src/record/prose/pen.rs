@@ -84,7 +84,7 @@ impl Pen {
         let mut draft = recorded(text, place, &(lead.to_owned() + &words.join(" ")));
         let Splice { deleted: find, inserted: replace, .. } = draft.splices[0].clone();
         match self.dice.u8(..3) {
-            0 if is_free => draft.edits = vec![api::Edit::Quote(api::Quote { find, replace, clause: None })],
+            0 if is_free => draft.edits = vec![api::Edit::Quote(api::Quote { find, replace, ..Default::default() })],
             1 if is_free => draft.edits = vec![whole(text)],
             _ => {}
         }
@@ -197,7 +197,7 @@ fn splice(text: &mut Vec<char>, place: Range<usize>, insert: &str) -> api::Edit 
 }
 
 fn whole(text: &[char]) -> api::Edit {
-    api::Edit::Rewrite(api::Rewrite { text: text.iter().collect(), clause: None })
+    api::Edit::Rewrite(api::Rewrite { text: text.iter().collect(), ..Default::default() })
 }
 
 /// A splice within a line, for the API and for the record.
