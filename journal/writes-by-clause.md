@@ -52,6 +52,9 @@ rename the clauses of plain text that has a gap, so only lists that write one nu
 The 5 are three damages, one of them `PPENDIX C`. Not counted are Markdown sections whose heading's whole line was deleted: every reader takes those for a part of
 the section above. The clauses that leave are nearly all the one other item of a list. The labelled outlines are as right as before, 13 of the 15 at hand.
 
+Of the 1,168 clauses of the intact contracts, the deletion of 30 is refused to a caller who has read them, as before. It is 74 for one who does not say so, and a move
+is refused for 48, against 30. The outline of 935 KB takes 15.7 to 16.8 ms, against 11.8 to 16.9 (three runs each in turn, on a busy machine).
+
 ## The editor
 
 `web/src/editor/outline/` repeated these rules by hand in 750 lines. It is gone, and the editor asks its peer. It asks only after a change within 100 characters of a

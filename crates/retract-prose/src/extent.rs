@@ -48,11 +48,8 @@ impl<'a> Extent<'a> {
         let is_wrapped = self.lines.windows(2).any(|pair| pair[0].runs_on() && !pair[1].apart && pair[0].continued);
         let begins = |&at: &usize| {
             let (above, line) = (&self.lines[at - 1], &self.lines[at]);
-            line.apart
-                || line.aside
-                || above.aside
-                || !above.runs_on() && !(is_wrapped && above.is_stopped() && !above.is_long())
-                || self.is_listed(line)
+            let goes_on = above.runs_on() || is_wrapped && above.is_stopped() && !above.is_long();
+            line.apart || line.aside || above.aside || !goes_on || self.is_listed(line)
         };
         let mut start = 0;
         let ends = (1..self.lines.len()).filter(begins).chain([self.lines.len()]);

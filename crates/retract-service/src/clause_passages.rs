@@ -12,6 +12,11 @@ use super::handle::Handle;
 use super::reading::{Outlined, find_clause_to_write};
 use super::views::Text;
 
+/// A line in which only one phrase of so many words has changed is taken for the line that stood there, not for one that moved.
+const LONGEST_PHRASE: usize = 3;
+/// The same for scripts without spaces.
+const LONGEST_PHRASE_CHARS: usize = 24;
+
 /// A run's passages, and how they stand to one clause.
 pub struct InClause {
     passages: Vec<Passage>,
@@ -62,22 +67,23 @@ impl InClause {
             shown.is_some_and(|clause| chars.any(|(c, at)| !c.is_whitespace() && !clause.contains(&at)))
         };
         let standing = || selected.iter().map(|&index| (index, &passages[index])).filter(|(_, it)| !it.reverted);
-        let crosses = standing()
-            .any(|(index, it)| it.moved_from.is_some() || clauses.sticks_out(index, &span) || shows_outside(it));
-        let (has_lines, has_deletion) =
-            (standing().any(|(_, it)| changes_lines(&present.text, it)), standing().any(|(_, it)| deletes_words(it)));
+        let crosses = |(index, it): (usize, &Passage)| match it.moved_from {
+            Some(_) => !clauses.holds_an_end(index, &span),
+            None => clauses.sticks_out(index, &span) || shows_outside(it),
+        };
+        let halves = Vec::from_iter((0..passages.len()).map(|index| Half::of(&present.text, &passages, index)));
+        let has_lines = standing().any(|(index, _)| halves[index].changes_lines);
+        let has_deletion = standing().any(|(index, _)| halves[index].deletes_words);
         // A heading that moves takes over all the text that it passes.
         let reach = |it: &Passage| it.moved_from.map(|from| from.min(it.at)..=from.max(it.at + it.len));
         let moves: Vec<_> = standing().filter_map(|(_, it)| reach(it)).collect();
         let is_related = |&index: &usize| {
-            let other = &passages[index];
+            let (other, Half { changes_lines, deletes_words }) = (&passages[index], halves[index]);
             let was_passed = || moves.iter().any(|reach| reach.contains(&other.at));
-            !other.reverted
-                && (has_lines && deletes_words(other)
-                    || has_deletion && changes_lines(&present.text, other)
-                    || was_passed())
+            !other.reverted && (has_lines && deletes_words || has_deletion && changes_lines || was_passed())
         };
         let related: Vec<usize> = outside.into_iter().filter(is_related).collect();
+        let crosses = standing().any(crosses);
         Ok(Self { is_in_doubt: crosses || !related.is_empty(), passages, selected, related })
     }
 
@@ -109,17 +115,34 @@ impl InClause {
     }
 }
 
-/// Whether it adds or removes a line. Its line end may have come or gone with another passage.
-fn changes_lines(text: &Text, Passage { at, len, original, written, .. }: &Passage) -> bool {
-    let is_edge = |at: usize| text.slice(at..at + 1).chars().all(is_line_end);
-    let fills_line = || (at.chars as usize).checked_sub(1).is_none_or(is_edge) && is_edge((*at + *len).chars as usize);
-    original.matches(is_line_end).count() != written.matches(is_line_end).count()
-        || (original.is_empty() || written.is_empty()) && fills_line()
+/// The ways in which a passage may be one half of a line that was moved and reworded.
+#[derive(Clone, Copy)]
+struct Half {
+    /// It adds or removes a line. That one's line end may have come or gone with another passage.
+    changes_lines: bool,
+    /// It deletes more than a number, or than the one short phrase that its line has lost.
+    deletes_words: bool,
 }
 
-/// A new number alone deletes none.
-fn deletes_words(passage: &Passage) -> bool {
-    passage.original.contains(char::is_alphabetic)
+impl Half {
+    fn of(text: &Text, passages: &[Passage], index: usize) -> Self {
+        let Passage { at, len, original, written, .. } = &passages[index];
+        let (start, end) = (at.chars as usize, (*at + *len).chars as usize);
+        let is_edge = |at: usize| text.slice(at..at + 1).chars().all(is_line_end);
+        let fills_line = || start.checked_sub(1).is_none_or(is_edge) && is_edge(end);
+        let changes_lines = original.matches(is_line_end).count() != written.matches(is_line_end).count()
+            || (original.is_empty() || written.is_empty()) && fills_line();
+        let shares_line = |pair: &[Passage]| {
+            let between = (pair[0].at + pair[0].len).chars as usize..pair[1].at.chars as usize;
+            between.is_empty() || !text.slice(between).contains(is_line_end)
+        };
+        let is_alone = || !passages[index.saturating_sub(1)..passages.len().min(index + 2)].windows(2).any(shares_line);
+        let is_short = |words: &&String| {
+            words.split_whitespace().count() <= LONGEST_PHRASE && words.chars().count() <= LONGEST_PHRASE_CHARS
+        };
+        let is_phrase = !changes_lines && [original, written].iter().all(is_short) && !fills_line() && is_alone();
+        Self { changes_lines, deletes_words: original.contains(char::is_alphabetic) && !is_phrase }
+    }
 }
 
 #[cfg(test)]

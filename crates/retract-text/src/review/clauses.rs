@@ -114,6 +114,11 @@ impl<'a> Clauses<'a> {
         here == there && (here.start < clause.start || clause.end < here.end)
     }
 
+    /// Whether all the text of a move is in some characters of the full text, at one of its two places.
+    pub fn holds_an_end(&self, passage: usize, clause: &Range<usize>) -> bool {
+        self.spans[passage].iter().any(|end| clause.start <= end.start && end.end <= clause.end)
+    }
+
     /// The innermost and the outermost clause of an outline that hold an offset.
     pub fn holding(outline: &[Clause], at: usize) -> Option<[&Clause; 2]> {
         let (inner, begun) = (clause_at(outline, at)?, outline.partition_point(|it| it.span.chars.start <= at));
