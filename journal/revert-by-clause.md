@@ -37,11 +37,17 @@ The port of that trial (`clause_passages/tests.rs`, another generator) has 1,704
   not enough, since the run's later edits then showed as passages that were taken back: the target is cut at the version too. For the
   same reason a dry run selects and previews on one copy. Comparing versions and trying again would never end under a streaming agent.
 
+## Asking less
+
+Four drafting stories revert a clause with no preview, and all four were asked: a clause is deleted while `New York` becomes `Texas` in another, or a clause is moved
+and nothing else happens. Neither can lose a line. So a phrase of up to three words that is its line's only change is no half of a line, and a move is in doubt only if it
+is larger than the clause or has related passages. Only sizes are read, still no wording. In the ported trial the questions fell from 735 to 723 or fewer, with nothing wrong.
+What this gives up: a line that is moved over another which differs from it in one short phrase counts as a deletion and an amendment.
+
 ## The invariant
 
 Each edit of a run is in exactly one passage (`tests/partition.rs`). The test found one exception in 2,000 stories: a paste over
-other words is one edit, and is listed both as their deletion and as a move. The two stand at one place and a move is always in
-doubt, so no revert by clause can part them.
+other words is one edit, and is listed both as their deletion and as a move. The two stand at one place so no revert by clause can part them.
 
 ## Costs
 

@@ -134,7 +134,11 @@ impl Half {
             || (original.is_empty() || written.is_empty()) && fills_line();
         let shares_line = |pair: &[Passage]| {
             let between = (pair[0].at + pair[0].len).chars as usize..pair[1].at.chars as usize;
-            between.is_empty() || !text.slice(between).contains(is_line_end)
+            let is_parted = [&pair[0].original, &pair[0].written]
+                .iter()
+                .all(|it| it.is_empty() || it.ends_with(is_line_end))
+                || [&pair[1].original, &pair[1].written].iter().all(|it| it.is_empty() || it.starts_with(is_line_end));
+            !is_parted && (between.is_empty() || !text.slice(between).contains(is_line_end))
         };
         let is_alone = || !passages[index.saturating_sub(1)..passages.len().min(index + 2)].windows(2).any(shares_line);
         let is_short = |words: &&String| {
