@@ -38,6 +38,8 @@ a drag lasts, as they do for an input method.
 
 ## An adjusted paste
 
+[Exact patches](exact-patches.md) have since replaced the two reads that this section describes.
+
 A paste can arrive with changes made since the cut, so the typing after it refers to a text that no version has. Usually the
 screen catches up at once, and the drafts are rebased by a diff. It cannot while they must keep their base, or while a stored
 outbox is replayed without its text. Then the editor reads the text at the paste's base and at its change, and rebases by the

@@ -29,6 +29,8 @@ one chain: a version, the frozen requests, then the drafts, each relative to the
 
 ## When the answer comes
 
+[Exact patches](exact-patches.md) have since replaced what this section describes.
+
 The screen shows a prediction, and the peer may have put the edit elsewhere among concurrent ones. For each answer the editor tries both
 orders for ties, and keeps one if it gives the peer's text with the edit at the answer's offsets. Otherwise it diffs the stretches
 that differ around those offsets (`crossing.ts`). The text is the peer's either way. Only the caret and the unsent letters depend on the guess.

@@ -10,7 +10,7 @@ import { SweepPage } from "./pages/sweep";
 import { replace, route } from "./route";
 import "./styles/index.css";
 import { Shelf } from "./sync/shelf";
-import { guardDoubleClicks } from "./ui/clicks";
+import { guardClicks } from "./ui/aim";
 import { Notices } from "./ui/notices";
 
 const signingIn = signal(false);
@@ -26,7 +26,7 @@ function Page() {
   return <HomePage key={who.client.token} account={who} />;
 }
 
-guardDoubleClicks();
+guardClicks();
 if (!route.value.token) resume();
 
 effect(() => {

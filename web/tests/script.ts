@@ -2,12 +2,15 @@
 
 import { type ChangeSpec, Text } from "@codemirror/state";
 import { vi } from "vitest";
-import type { ClientMessage, Patch, PeerMessage } from "../src/api/live";
+import type { Change, ClientMessage, Edit, Patch, PeerMessage } from "../src/api/live";
 import type { Code, Splice } from "../src/api/types";
 import { changeSet } from "../src/sync/changes";
-import type { Follow } from "../src/sync/moves";
+import { type Follow, toPatches } from "../src/sync/moves";
 import { Outbox } from "../src/sync/outbox";
 import { Session } from "../src/sync/session";
+import { between, patched, type Slot, slotsOf, spelt } from "./slots";
+
+type Sent = { n: number; base: string; splices?: Edit[] };
 
 export class Script {
   screen = Text.empty;
@@ -18,8 +21,9 @@ export class Script {
   /** Just after what was typed last. */
   caret = 0;
   readonly kept: [text: string, version: string][] = [];
-  /** What the peer gives for a past version. */
-  texts: Record<string, string> = {};
+  /** The peer's text, and that of each version which it has named. */
+  private present: Slot[] = [];
+  private readonly versions = new Map<string, Slot[]>();
   /** If set, the writes that the disk has yet to finish. */
   slowDisk?: (() => void)[];
 
@@ -41,7 +45,6 @@ export class Script {
         this.follow = follow;
         this.caret = changes.mapPos(this.caret, -1);
       },
-      textAt: (version) => Promise.resolve(this.texts[version]!),
       heard: nothing,
       moved: nothing,
       store: (stored) => (this.slowDisk ? this.slowDisk.push(stored) : stored()),
@@ -62,17 +65,37 @@ export class Script {
   }
 
   welcome(text: string, version: string, peer = "first"): this {
+    this.versions.set(version, (this.present = this.versions.get(version) ?? slotsOf(text)));
     return this.hear({
       welcome: { text, version, patches: [], title: "", authors: null, replicas: [], peer, read_only: false },
     });
   }
 
   other(version: string, ...patches: Patch[]): this {
+    this.versions.set(version, (this.present = patched(this.present, patches)));
     return this.hear({ change: { version, patches, run: "other", author: "Ben" } });
   }
 
-  answer(id: string, version: string, ...patches: Splice[]): this {
-    return this.hear({ change: { n: this.edit.n, id, version, patches, run: "r", author: "Ana" } });
+  answer(id: string, version: string, ...patches: Patch[]): this {
+    return this.answerWith({}, id, version, ...patches);
+  }
+
+  /** Answers the last request, or the one numbered `n`. Unless it is given, `rest` follows from where its keys went. */
+  answerWith(given: Pick<Change, "n" | "own" | "rest">, id: string, version: string, ...patches: Patch[]): this {
+    const all = this.sent.flatMap(
+      (sent) => ("edit" in sent ? [sent.edit] : "undo" in sent ? [sent.undo] : []) as Sent[],
+    );
+    const { n, base, splices = [] } = all.findLast((sent) => sent.n === (given.n ?? sent.n))!;
+    const seen = this.versions.get(base);
+    const own = this.versions.get(id) ?? (seen && patched(seen, given.own ?? toPatches(splices)));
+    const written = own?.filter((slot) => !seen?.includes(slot)) ?? [];
+    const supply = (text: string) => (spelt(written).startsWith(text) ? written.splice(0, text.length) : slotsOf(text));
+    this.versions.set(version, (this.present = patched(this.present, patches, supply)));
+    if (own) this.versions.set(id, own);
+    const rest = given.rest ?? (own && between(own, this.present));
+    return this.hear({
+      change: { ...given, n, id, version, patches, rest, rest_omitted: !rest, run: "r", author: "Ana" },
+    });
   }
 
   refuse(code: Code): this {
@@ -103,13 +126,15 @@ export class Script {
   }
 }
 
+const TERMS = "cap $10 in all,\nnet";
+
 /** Ana makes an edit and presses Ctrl-Z. Before its answer she types, and a colleague's change is held back. */
 export async function typeBehindUndo(edit: Required<Splice>, keys: Splice, theirs: Splice, undo: Splice) {
-  const script = new Script().welcome("cap $10 in all, net", "v0");
+  const script = new Script().welcome(TERMS, "v0");
   await script.change({ from: edit.at, to: edit.at + edit.delete, insert: edit.insert }, false);
   script.answer("c1", "v1", edit).session.undo(false);
   await Promise.resolve();
   await script.type(keys.at, keys.insert!);
-  const change = { n: script.edit.n + 1, id: "c2", version: "v3", patches: [undo], run: "r", author: "Ana" };
-  return script.other("v2", theirs).hear({ change });
+  const own = [{ at: edit.at, delete: edit.insert.length, insert: TERMS.slice(edit.at, edit.at + edit.delete) }];
+  return script.other("v2", theirs).answerWith({ own }, "c2", "v3", undo);
 }

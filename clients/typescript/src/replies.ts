@@ -104,10 +104,12 @@ export type Report = Revert & {
    * This reviewer's choices that lost to one made at the same time.
    */
   outvoted: Outvoted[];
+  overruled_by?: Revert;
   /**
    * The unsettled entries of `kept` and `check`, gathered and ranked.
    */
   spots: Spot[];
+  tally?: Tally;
   /**
    * The document's version, which the offsets refer to.
    */
@@ -898,6 +900,16 @@ export interface Outvoted {
   passage: string;
   stands: Choice;
 }
+/**
+ * What has become of the passages that a revert selected. Those that others had taken back before are in neither count.
+ */
+export interface Tally {
+  /**
+   * Those that read as they did: by a choice, or since others had written over them.
+   */
+  kept: number;
+  taken_back: number;
+}
 export interface RevertList {
   /**
    * The `cursor` of the next page. Null on the last.
@@ -939,6 +951,10 @@ export interface RevertReply {
    */
   outvoted: Outvoted[];
   /**
+   * It changed nothing, since an earlier one had done the same.
+   */
+  redundant?: boolean;
+  /**
    * For the same, the run's passages in other clauses that may be the other half of a moved line. They stay.
    */
   related?: Passage[];
@@ -960,6 +976,7 @@ export interface RevertReply {
    */
   spots: Spot[];
   state: State;
+  tally?: Tally;
   undone_by?: Signed;
   /**
    * For `{author}`: the replicas that could not be asked. Runs that only they hold are not taken back. A retry also names
@@ -1027,6 +1044,7 @@ export interface Settled {
    * Not empty if a concurrent reviewer decided otherwise, and their decision stands.
    */
   outvoted?: Outvoted[];
+  overruled_by?: Revert;
   /**
    * Names the settlement among the reverts, for its undo.
    */

@@ -194,7 +194,16 @@ export class Transport {
       const began = performance.now();
       const pulse = tried < peers && url === this.#last.url ? this.#last.pulse : PULSE_MS;
       const limit = tried < peers ? pulse : Math.max(PULSE_MS, Math.ceil((deadline - began) / peers));
-      const answer = await this.#attempt(url, route, body, probes, { pulse, limit, dueMs }).catch((error: unknown) => {
+      // A browser cannot tell a refused connection from a lost reply, which would put a write in doubt that no peer took.
+      const isDown =
+        lacking &&
+        body !== undefined &&
+        !(await answers(probes.ask(url), Math.max(PULSE_MS, ROUND_TRIPS * this.#line.roundTripMs)));
+      const attempt = async () =>
+        isDown
+          ? new Lost("it does not answer", false)
+          : this.#attempt(url, route, body, probes, { pulse, limit, dueMs });
+      const answer = await attempt().catch((error: unknown) => {
         throw unsaved ?? (error instanceof RetractError ? new RetractError(error.message, uncertain) : error);
       });
       let cause = "not saved";
@@ -293,6 +302,18 @@ export class Transport {
     this.#urls = [...new Set(urls)];
     if (this.#urls.some((url, at) => url !== before[at])) this.#options.onPeers?.(this.#urls);
   }
+}
+
+function answers(probe: Promise<unknown>, withinMs: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(resolve, withinMs, false);
+    void probe
+      .then(
+        () => resolve(true),
+        () => resolve(false),
+      )
+      .finally(() => clearTimeout(timer));
+  });
 }
 
 async function textOf(response: Response, onPart: () => void): Promise<string> {

@@ -171,7 +171,7 @@ impl Typist {
             let (pressed, n) = (Instant::now(), self.echoes.len() as u64);
             let splices = vec![api::Splice { at: 0, delete: 0, insert: " ".into() }.into()];
             let (run, base) = (Some(self.run.clone()), Some(self.version.clone()));
-            let edit = ClientMessage::Edit(LiveEdit { n, run, base, merge: false, splices });
+            let edit = ClientMessage::Edit(LiveEdit { n, run, base, splices, ..LiveEdit::default() });
             while let Err(error) = self.echo(&edit).await {
                 ensure!(pressed.elapsed() < Duration::from_secs(60), error);
                 let (_, sender, receiver) =

@@ -196,7 +196,7 @@ async fn type_keys(doc: Doc, me: usize, start: Instant, keys: usize) -> Result<[
         tokio::select! {
             () = sleep_until(due(start, me, pressed)), if pressed < keys => {
                 let (base, splices) = (Some(version.clone()), vec![api::Splice { at: 0, delete: 0, insert: " ".into() }.into()]);
-                let edit = LiveEdit { n: pressed as u64 + 1, run: None, base, merge: pressed > 0, splices };
+                let edit = LiveEdit { n: pressed as u64 + 1, run: None, base, merge: pressed > 0, splices, ..LiveEdit::default() };
                 sender.send([&ClientMessage::Edit(edit)]).await?;
                 pressed += 1;
             }

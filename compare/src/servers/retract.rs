@@ -90,6 +90,7 @@ impl Link for Typist {
             base: Some(self.version.clone()),
             merge: self.lines[self.line] < self.pressed,
             splices: vec![api::Splice { at: at as u32, delete: 0, insert: key.into() }.into()],
+            ..LiveEdit::default()
         };
         self.pressed += 1;
         Ok(self.sender.send([&ClientMessage::Edit(edit)]).await?)

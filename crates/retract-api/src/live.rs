@@ -96,6 +96,11 @@ pub struct Hello {
     /// see that a frame is arriving, as in a browser.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub pieces: bool,
+    // Lets a client place its caret and waiting keys without comparing texts. Off because each answer that crossed other
+    // changes then costs the peer a step over those. Turn it on in an editor. See journal/exact-patches.md.
+    /// Each answer also has `own` and `rest`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub exact: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -204,6 +209,12 @@ pub struct LiveEdit {
     #[serde(default, skip_serializing_if = "is_default")]
     pub merge: bool,
     pub splices: Vec<LiveStep>,
+    /// The last splice pastes what this change of the client's cut. That text moves there, whatever the splice inserts.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub cut: Option<String>,
+    /// Another request will build on this one, so its answer needs no `rest`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub more: bool,
 }
 
 /// Ctrl-Z or redo of the client's own changes `first` to `last`, which are in one run. `run` and `base` are as in an
@@ -218,6 +229,9 @@ pub struct LiveUndo {
     pub last: String,
     #[serde(default)]
     pub redo: bool,
+    /// Another request will build on this one, so its answer needs no `rest`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub more: bool,
 }
 
 /// One change that the peer applied: an edit, a revert, an undo, or anything else that moved its version.
@@ -239,6 +253,16 @@ pub struct Change {
     /// Only with `n`: the words that a Ctrl-Z left, since someone else has changed the value that they are part of.
     #[serde(default, skip_serializing_if = "is_default")]
     pub kept: Vec<String>,
+    /// Only with `n` and `exact`: the way from the request's base to `id`. Absent if that is the edit's splices.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub own: Option<Vec<Patch>>,
+    /// Only with `n` and `exact`: the way from `id` to `version`, which is what crossed the request.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rest: Vec<Patch>,
+    /// There may be a `rest`, but the request said `more`, or tens of thousands of changes crossed it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rest_omitted: bool,
     /// The peer's version with this change applied. Absent where a `sparse` connection skips it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub version: String,

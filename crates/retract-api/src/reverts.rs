@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::common::is_default;
 use crate::{AuthorKind, Hunk, Passage, Removal, Signed, Time, Unit};
@@ -53,6 +53,7 @@ pub struct RevertRequest {
     pub dry_run: bool,
     /// The `version` of the dry run that the reviewer saw. The reply's `moved` compares with it,
     /// `original` deletes nothing that was written since, and `clause` takes the passages that it had then.
+    /// Passages take along what their agent has streamed on there since.
     #[serde(skip_serializing_if = "is_default")]
     pub previewed: Option<String>,
     /// Why. History shows it, and the run's writer is told.
@@ -148,9 +149,35 @@ pub struct RevertReply {
     /// The affected text changed between `previewed` and this revert.
     #[serde(default, skip_serializing_if = "is_default")]
     pub moved: bool,
+    /// It changed nothing, since an earlier one had done the same.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub redundant: bool,
+    /// Given for a revert of one run, or of a part, that named `previewed`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub tally: Option<Tally>,
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]
     pub undone_by: Option<Signed>,
+}
+
+/// What has become of the passages that a revert selected. Those that others had taken back before are in neither count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Tally {
+    pub taken_back: u32,
+    /// Those that read as they did: by a choice, or since others had written over them.
+    pub kept: u32,
+}
+
+/// The parameters of [`crate::Read`] apply too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct ReportQuery {
+    // Off because it reads the run's redline. Turn it on for a receipt. See journal/receipts.md.
+    /// Counts the passages too.
+    #[serde(skip_serializing_if = "is_default")]
+    pub tally: bool,
 }
 
 /// A revert, a settlement or an undo, as history lists it.
@@ -223,6 +250,14 @@ pub struct Report {
     #[serde(default)]
     #[schema(required = true)]
     pub outvoted: Vec<Outvoted>,
+    /// For a settlement: another of the same place, by which the text reads as it does.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub overruled_by: Option<Revert>,
+    /// Given if it was asked for, for a revert of one run or of a part.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub tally: Option<Tally>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -434,6 +469,10 @@ pub struct Settled {
     /// Not empty if a concurrent reviewer decided otherwise, and their decision stands.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub outvoted: Vec<Outvoted>,
+    /// Another settlement of the same place, by which the text reads as it does.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub overruled_by: Option<Revert>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

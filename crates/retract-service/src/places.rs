@@ -87,12 +87,15 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     let saved = handle.saved(change, wait_ms(request.wait_ms)).await?;
     let (version, revert) = (Version::from(change).to_string(), change.run.to_string());
     let lost = move |document: &mut Document| match document.revert_info(change.run) {
-        Some(_) => Ok(views::outvoted(document, document.report(change.run)?.outvoted)),
+        Some(_) => Ok((
+            views::outvoted(document, document.report(change.run)?.outvoted),
+            views::overruled_by(document, change.run),
+        )),
         // A settlement of the first release is no vote.
-        None => Ok(Vec::new()),
+        None => Ok((Vec::new(), None)),
     };
-    let outvoted = handle.review(&[change.run], lost).await?;
-    Reply::written(saved, Settled { version, saved, revert, outvoted })
+    let (outvoted, overruled_by) = handle.review(&[change.run], lost).await?;
+    Reply::written(saved, Settled { version, saved, revert, outvoted, overruled_by })
 }
 
 /// Where finding the place would hold up typing, the change is made on a copy. It is then as if made on another peer.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use http::request::Parts;
 use http::{Method, Request, StatusCode, header};
+use retract_api::RevertRequest;
 use retract_sync::{DocId, Node, PeerId};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -26,7 +27,7 @@ pub(super) async fn pass_on(api: &Api, parts: &Parts, body: &Bytes) -> Result<Op
     let doc = doc?;
     let route = api.core.peek(|node| node.route(doc));
     if route.local {
-        return Ok(None);
+        return pass_to_writer(api, doc, call, parts, body).await;
     }
     if parts.extensions.get::<Forwarded>().is_some() {
         return Ok(Some(StatusCode::MISDIRECTED_REQUEST.into_response()));
@@ -36,6 +37,23 @@ pub(super) async fn pass_on(api: &Api, parts: &Parts, body: &Bytes) -> Result<Op
     let is_on_laptop = api.core.profile().owner.is_some() && api.core.peek(|node| node.summary(doc).is_some());
     let response = forward(api, &route.peers, request, repeat(&parts.method, call, body)).await?;
     Ok(response.filter(|response| !(is_on_laptop && response.status() == StatusCode::NOT_FOUND)))
+}
+
+/// A revert of passages in which an agent may be streaming is made where the agent writes. Anywhere else, the words that
+/// it streams while the revert travels would stay.
+async fn pass_to_writer(api: &Api, doc: DocId, call: &str, parts: &Parts, body: &Bytes) -> Result<Option<Response>> {
+    if call != "reverts" || parts.extensions.get::<Forwarded>().is_some() {
+        return Ok(None);
+    }
+    let Ok(RevertRequest { run: Some(run), previewed: Some(_), dry_run: false, passages, clause, .. }) =
+        serde_json::from_slice(body)
+    else {
+        return Ok(None);
+    };
+    let run = run.parse().ok().filter(|_| passages.is_some() || clause.is_some());
+    let Some(writer) = run.and_then(|run| api.core.peek(|node| node.streaming_at(doc, run))) else { return Ok(None) };
+    let request = Request::from_parts(parts.clone(), with_key(api, call, body).unwrap_or_else(|| body.clone()));
+    Ok(forward(api, &[writer], request, Repeat::Safe).await?.filter(|reply| !reply.status().is_server_error()))
 }
 
 /// Whether this is a laptop, which learns of documents with its owner's rights, and the caller has others.

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use retract_api::{Choice, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
+use retract_api::{
+    Choice, Effect, Kept, Page, Report, ReportQuery, RevertList, RevertReply, RevertRequest, State, Tally, UndoRevert,
+};
 use retract_sync::{
     AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by, undo_request, undone_with,
 };
@@ -20,6 +22,8 @@ use super::handle::Handle;
 use super::reading::Outlined;
 use super::views::{self, Side, Text};
 use super::{clause_passages, rights, runs, sweeps};
+
+const PREVIEW_WAIT_MS: u64 = 300;
 
 pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Result<Reply<RevertReply>> {
     check_name("reason", &request.reason)?;
@@ -55,7 +59,7 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     let first = handle.first_copy(key).await?;
     let change = match first {
         Some(first) => Some(first),
-        None => write(&handle, &request, choices.clone(), key).await?,
+        None => write(&handle, &request, (choices.clone(), previewed.as_ref()), key).await?,
     };
     let mut unreachable: Vec<String> = unreachable();
     if let Some(first) = first.filter(|_| by_author)
@@ -91,7 +95,7 @@ async fn origins_missed_by(handle: &Handle, revert: ChangeId, work: &AuthorWork)
 async fn write(
     handle: &Handle,
     request: &RevertRequest,
-    choices: Choices,
+    (choices, previewed): (Choices, Option<&Version>),
     key: Option<Key>,
 ) -> Result<Option<ChangeId>> {
     let selected = async {
@@ -108,12 +112,22 @@ async fn write(
         // The first copy may have arrived meanwhile.
         Err(failure) => return handle.first_copy(key).await?.map(Some).ok_or(failure),
     };
-    if let Some(selection) = &selection
+    if let (Some(Selection::Passages { .. }), Some(previewed)) = (&selection, previewed) {
+        // The preview may have been made on a peer that was a moment ahead.
+        handle.await_version(previewed, PREVIEW_WAIT_MS).await.ok();
+    }
+    // An agent may stream on until the very write, so this is asked again there.
+    let to_its_end = |document: &mut Document| match (&selection, previewed) {
+        (Some(selection), Some(previewed)) => Ok(Some(document.with_rest_of_stream(selection, previewed)?)),
+        _ => Ok(selection.clone()),
+    };
+    if let Some(selection) = &handle.read(to_its_end).await?
         && let Some(change) = write_if_slow(handle, selection, &choices, &request.reason, key).await?
     {
         return Ok(Some(change));
     }
     let write = |node: &mut Node, now| {
+        let selection = node.read(now, handle.doc, to_its_end)??;
         let signature = node.sign(now, &handle.caller.writer(), &request.reason);
         // The key alone is stored, or a retry would take back the runs begun since.
         let key_alone = |document: &mut Document| document.set_attributes(&[], &signature, key);
@@ -360,6 +374,8 @@ fn no_revert(document: &Document) -> RevertReply {
         changed: false,
         hunks: None,
         moved: false,
+        redundant: false,
+        tally: None,
         undone_by: None,
     }
 }
@@ -383,7 +399,7 @@ async fn receipt(
         if let Some(choices) = choices.as_ref().filter(|_| outvoted.is_empty()) {
             outvoted = views::outvoted(document, document.overtaken(change.run, choices)?);
         }
-        let retract_api::Revert { revert, state, runs, undone_by, .. } = revert;
+        let retract_api::Revert { revert, state, runs, redundant, undone_by, .. } = revert;
         let others = companions(document, change.run);
         let needs_effect = !surely_changed || previewed.is_some();
         let effect = if needs_effect { document.effect_with(change.run, &others)? } else { Vec::new() };
@@ -396,6 +412,7 @@ async fn receipt(
             }
             None => false,
         };
+        let tally = previewed.as_ref().and_then(|_| tally(document, change.run));
         Ok(RevertReply {
             revert: Some(revert),
             state,
@@ -407,6 +424,8 @@ async fn receipt(
             runs,
             changed,
             moved,
+            redundant,
+            tally,
             undone_by,
             ..no_revert(document)
         })
@@ -464,10 +483,19 @@ pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Optio
     handle.with(undo).await
 }
 
-pub async fn report(handle: Handle, name: Name) -> Result<Reply<Report>> {
+pub async fn report(handle: Handle, name: Name, Params(query): Params<ReportQuery>) -> Result<Reply<Report>> {
     let (id, unit) = (name.run()?, handle.unit);
     handle.await_run(id, wait_ms(None)).await?;
-    Reply::ok(handle.review(&[id], move |document| report_on(document, id, unit)).await?)
+    let report = move |document: &mut Document| {
+        Ok(Report { tally: query.tally.then(|| tally(document, id)).flatten(), ..report_on(document, id, unit)? })
+    };
+    Reply::ok(handle.review(&[id], report).await?)
+}
+
+/// A run too large for a redline has none, and its revert still gets its receipt.
+fn tally(document: &mut Document, revert: RunId) -> Option<Tally> {
+    let retract_text::Tally { taken_back, kept } = document.tally(revert).ok()??;
+    Some(Tally { taken_back, kept })
 }
 
 fn report_on(document: &Document, revert: RunId, unit: Unit) -> Result<Report> {
@@ -479,6 +507,8 @@ fn report_on(document: &Document, revert: RunId, unit: Unit) -> Result<Report> {
         check: check.into_iter().map(|check| views::check(check, unit)).collect(),
         spots: views::spots(spots, &[], unit),
         outvoted: views::outvoted(document, outvoted),
+        overruled_by: views::overruled_by(document, revert),
+        tally: None,
     })
 }
 

@@ -79,7 +79,7 @@ fn taking_back(table: &mut Table) {
     table.call("GET /v1/docs/{doc}/reverts", "listReverts", reverts::list)
         .about("List reverts and undos, newest first").query::<Page>().reply::<RevertList>();
     table.call("GET /v1/docs/{doc}/reverts/{revert}", "readReport", reverts::report)
-        .about("A revert's state and what it kept").reply::<Report>();
+        .about("A revert's state and what it kept").query::<ReportQuery>().reply::<Report>();
     table.call("GET /v1/docs/{doc}/reverts/{revert}/effect", "readEffect", reverts::effect)
         .about("What a revert removed and restored").reply::<Effect>();
     table.call("POST /v1/docs/{doc}/reverts/{revert}/undo", "undoRevert", reverts::undo)

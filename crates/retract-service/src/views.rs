@@ -224,6 +224,10 @@ fn removals(removes: Vec<(String, String)>) -> Vec<api::Removal> {
     removes.into_iter().map(|(author, text)| api::Removal { author, text }).collect()
 }
 
+pub fn overruled_by(document: &Document, settlement: RunId) -> Option<api::Revert> {
+    revert(document, document.overruled_by(settlement)?).ok()
+}
+
 pub fn outvoted(document: &Document, all: Vec<Outvoted>) -> Vec<api::Outvoted> {
     let view = |choice| match choice {
         Choice::Exact => api::Choice::Exact,

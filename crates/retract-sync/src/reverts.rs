@@ -1,6 +1,8 @@
 //! When a revert, or anything else that names changes, has to wait or be refused.
 
-use retract_text::{ChangeId, Choices, Document, Key, Patch, RunId, Selection, Signature, Version, Written};
+use retract_text::{
+    AuthorKind, ChangeId, Choices, Document, Key, Patch, RunId, Selection, Signature, Version, Written,
+};
 
 use crate::catch_up::Poll;
 use crate::exchanges::Consulted;
@@ -78,6 +80,15 @@ impl Node {
 
     fn step_change(&mut self, doc: DocId, request: &Request, change: ChangeId) -> Step {
         self.step_version(doc, request, &change.into())
+    }
+
+    /// The other server on which an agent's open run is being written, if that is in reach.
+    pub fn streaming_at(&self, doc: DocId, run: RunId) -> Option<PeerId> {
+        let loaded = self.loaded(doc)?;
+        let is_open =
+            loaded.document.signature(run)?.kind == AuthorKind::Agent && loaded.document.check_open(run).is_ok();
+        let is_near = |peer: &PeerId| self.links.open.contains_key(peer) && !self.links.is_laptop(*peer);
+        loaded.activity.writer(run).filter(|peer| is_open && is_near(peer))
     }
 
     /// Ends once this peer holds the run's end, or all that its writer had when the request came.

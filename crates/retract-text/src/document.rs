@@ -82,10 +82,7 @@ impl Document {
     /// The patches that lead from the text of `old`, all of which this document must hold, to the present one.
     pub fn patches_from(&mut self, old: &Self) -> Result<Patches, Error> {
         let cuts = self.cuts_by_length(old).map_or_else(|| self.cuts_at(&old.version()), Ok)?;
-        self.present.look_at(&self.history, cuts, &mut Watch::Nothing);
-        let mut patches = Patches::new();
-        self.present.look_at(&self.history, Cuts::new(), &mut Watch::patches(&mut patches));
-        Ok(patches)
+        Ok(self.patches_beyond(cuts))
     }
 
     /// What `old` lacks, without a walk over the backlog. `None` if it has only a part of a run that forked.

@@ -7,11 +7,12 @@ use crate::codec::Bytes;
 use crate::draft::Draft;
 use crate::history::graph::Lvs;
 use crate::history::{Cuts, History, Namer, Path};
-use crate::local::{ChainIx, Effect, Link, Op, Operation, RunIx, Slot};
+use crate::local::{ChainIx, Effect, Link, Op, Operation, RunIx};
 use crate::pool::Seat;
 use crate::receive::Resolved;
 use crate::resend::spells;
-use crate::{AuthorKind, Change, Document, Edit, Error, Key, Patches, Step, Version, Written, rules};
+use crate::streams::Stop;
+use crate::{Change, Document, Edit, Error, Key, Patches, Step, Version, Written, rules};
 
 /// Where a change goes. While one is held, the checkout at `seat` shows `parents`.
 pub(crate) struct Footing {
@@ -64,7 +65,7 @@ impl Document {
         footing: &Footing,
         edit: &Edit,
         allowed: Result<(), Error>,
-        stopped_at: Option<Slot>,
+        stopped_at: Option<Stop>,
     ) -> Result<Option<crate::ChangeId>, Error> {
         let (base, run) = (self.base(footing), footing.path.run);
         // The run may stand taken back at the base though it does not now. The edit would then be hidden in the
@@ -79,7 +80,7 @@ impl Document {
         let may_be_held = footing.path.forks() && edit.key.is_none();
         allowed.clone().or_else(|refusal| if may_be_held { Ok(()) } else { Err(refusal) })?;
         base.check_steps(edit.steps, edit.unit)?;
-        let goes_on = stopped_at.is_some_and(|slot| goes_on_from(base, slot, edit));
+        let goes_on = stopped_at.is_some_and(|stop| stop.refuses(base, edit));
         let first = match (may_be_held, is_format_1) {
             (false, _) => None,
             (true, false) => footing.first_copy(base, edit)?,
@@ -90,19 +91,6 @@ impl Document {
             None if goes_on => Err(Error::RunReverted(edit.run)),
             None => allowed.map(|()| None),
         }
-    }
-
-    /// The last character that an agent's run wrote, if a revert of a part of the run has taken that back.
-    #[inline(always)]
-    fn stopped_at(&self, run: RunIx) -> Option<Slot> {
-        let (history, held) = (&self.history, self.history.run(run));
-        if held.targets.is_empty() || held.opening.signature.kind != AuthorKind::Agent {
-            return None;
-        }
-        let ops = std::iter::successors(Some(self.view().tip(run)), |&op| history.prev(op));
-        let last = ops.into_iter().find(|&op| !history.is_aside(op))?;
-        let written = history.written(last.into());
-        (!written.is_empty() && self.present.standing(last) == Standing::Reverted).then(|| written.last())
     }
 
     #[inline(never)]
@@ -153,9 +141,9 @@ impl Document {
         steps: &[Step],
         unit: crate::Unit,
     ) -> Result<bool, Error> {
-        let Some(slot) = self.stopped_at(self.find_edit_run(run)?) else { return Ok(false) };
+        let Some(stop) = self.stopped_at(self.find_edit_run(run)?) else { return Ok(false) };
         let edit = Edit { run, base, steps, unit, key: None };
-        let goes_on = |view: View| view.check_steps(steps, unit).map(|()| goes_on_from(view, slot, &edit));
+        let goes_on = |view: View| view.check_steps(steps, unit).map(|()| stop.refuses(view, &edit));
         match base {
             Some(base) => self.at(base, goes_on)?,
             None => goes_on(self.view()),
@@ -259,16 +247,6 @@ impl Document {
 pub(crate) fn by_other_rules(allowed: Result<(), Error>, run: crate::RunId) -> Result<(), Error> {
     allowed.or_else(|refusal| if refusal == Error::RunClosed(run) { Ok(()) } else { Err(refusal) })?;
     Err(Error::OtherRules(run))
-}
-
-/// Whether an edit begins by inserting directly after a slot, as the rest of a streamed sentence does.
-fn goes_on_from(base: View, slot: Slot, edit: &Edit) -> bool {
-    // A spare checkout may not even have a place for a slot that the base lacks.
-    if base.history.writer(slot).seq >= base.cut(slot.chain) {
-        return false;
-    }
-    let first = edit.steps.first().and_then(|&step| base.in_scalars(step, edit.unit).splice().copied());
-    first.is_some_and(|splice| splice.delete == 0 && splice.at == base.offset_of(base.point_after(slot)).chars as usize)
 }
 
 impl View<'_> {

@@ -3,7 +3,7 @@
 use compact_str::CompactString;
 use smallvec::SmallVec;
 
-use crate::{Change, ChangeId, RunId, Version};
+use crate::{Change, ChangeId, Head, RunId, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum AuthorKind {
@@ -116,6 +116,8 @@ pub enum Step<'a> {
     Typed(Splice<'a>),
     /// What [`retract_prose`] has found to differ in a quote or a whole text.
     Compared(Splice<'a>),
+    /// A paste of what an earlier change cut. That moves, if it can, whatever the splice's text is.
+    Pasted(Splice<'a>, Head),
     /// `to` is an offset into the text before the move, and is not inside what moves.
     Move { at: usize, len: usize, to: usize },
 }
@@ -123,7 +125,7 @@ pub enum Step<'a> {
 impl<'a> Step<'a> {
     pub fn splice(&self) -> Option<&Splice<'a>> {
         match self {
-            Self::Typed(splice) | Self::Compared(splice) => Some(splice),
+            Self::Typed(splice) | Self::Compared(splice) | Self::Pasted(splice, _) => Some(splice),
             Self::Move { .. } => None,
         }
     }
@@ -133,6 +135,7 @@ impl<'a> Step<'a> {
         match self {
             Self::Typed(Splice { at, delete, .. }) => Step::Typed(Splice { at, delete, insert }),
             Self::Compared(Splice { at, delete, .. }) => Step::Compared(Splice { at, delete, insert }),
+            Self::Pasted(Splice { at, delete, .. }, cut) => Step::Pasted(Splice { at, delete, insert }, cut),
             Self::Move { at, len, to } => Step::Move { at, len, to },
         }
     }

@@ -30,6 +30,10 @@ impl Footing {
                 Step::Typed(Splice { at, delete, insert }) | Step::Compared(Splice { at, delete, insert }) => {
                     ([0, at, delete, insert.len()], insert)
                 }
+                Step::Pasted(Splice { at, delete, insert }, cut) => {
+                    hasher.update(&cut.tag.to_le_bytes());
+                    ([2, at, delete, insert.len()], insert)
+                }
                 Step::Move { at, len, to } => ([1, at, len, to], ""),
             };
             hasher.update(numbers.map(|number| (number as u64).to_le_bytes()).as_flattened()).update(text.as_bytes());
@@ -89,10 +93,10 @@ pub(crate) fn spells(history: &History, op: Op, splice: &Splice) -> bool {
 }
 
 impl View<'_> {
-    /// An edit's splice in scalar values, if that is all of it.
+    /// An edit's splice in scalar values, if that is all of it. A paste that names its cut is more.
     #[inline(always)]
     pub fn only_splice<'a>(&self, edit: &Edit<'a>) -> Option<Splice<'a>> {
-        let [step] = edit.steps else { return None };
+        let [step @ (Step::Typed(_) | Step::Compared(_))] = edit.steps else { return None };
         self.in_scalars(*step, edit.unit).splice().copied()
     }
 
@@ -107,6 +111,7 @@ impl View<'_> {
         match step {
             Step::Typed(typed) => Step::Typed(splice(typed)),
             Step::Compared(compared) => Step::Compared(splice(compared)),
+            Step::Pasted(pasted, cut) => Step::Pasted(splice(pasted), cut),
             Step::Move { at, len, to } => {
                 Step::Move { at: scalar(at), len: scalar(at + len) - scalar(at), to: scalar(to) }
             }

@@ -16,9 +16,9 @@ impl View<'_> {
         let (mut len, mut bytes) = (self.size().get(unit) as usize, 0);
         for (edit, step) in steps.iter().enumerate() {
             let (end, delete, insert) = match *step {
-                Step::Typed(Splice { at, delete, insert }) | Step::Compared(Splice { at, delete, insert }) => {
-                    (at.saturating_add(delete), delete, insert)
-                }
+                Step::Typed(Splice { at, delete, insert })
+                | Step::Compared(Splice { at, delete, insert })
+                | Step::Pasted(Splice { at, delete, insert }, _) => (at.saturating_add(delete), delete, insert),
                 Step::Move { at, len, to } if at < to && to - at < len => {
                     return Err(Error::MovedIntoItself { edit });
                 }
@@ -56,9 +56,9 @@ impl View<'_> {
         let (mut len, mut head, mut tail) = (base, base, base);
         for (edit, step) in steps.iter().enumerate() {
             let (offsets, deleted) = match *step {
-                Step::Typed(Splice { at, delete, .. }) | Step::Compared(Splice { at, delete, .. }) => {
-                    ([at, at + delete, at], delete)
-                }
+                Step::Typed(Splice { at, delete, .. })
+                | Step::Compared(Splice { at, delete, .. })
+                | Step::Pasted(Splice { at, delete, .. }, _) => ([at, at + delete, at], delete),
                 Step::Move { at, len, to } => ([at, at + len, to], 0),
             };
             for offset in offsets {
@@ -92,13 +92,13 @@ impl View<'_> {
 /// Where an offset was before a step. If the step made that place, whether it is inside a surrogate pair.
 fn offset_before(offset: usize, step: &Step, insert: &[u16]) -> Result<usize, bool> {
     match *step {
-        Step::Typed(Splice { at, delete, .. }) | Step::Compared(Splice { at, delete, .. }) => {
-            match offset.checked_sub(at) {
-                None => Ok(offset),
-                Some(inside) if inside < insert.len() => Err((0xdc00..0xe000).contains(&insert[inside])),
-                Some(_) => Ok(offset - insert.len() + delete),
-            }
-        }
+        Step::Typed(Splice { at, delete, .. })
+        | Step::Compared(Splice { at, delete, .. })
+        | Step::Pasted(Splice { at, delete, .. }, _) => match offset.checked_sub(at) {
+            None => Ok(offset),
+            Some(inside) if inside < insert.len() => Err((0xdc00..0xe000).contains(&insert[inside])),
+            Some(_) => Ok(offset - insert.len() + delete),
+        },
         Step::Move { at, len, to } => {
             let (start, middle, end) = if to <= at { (to, at, at + len) } else { (at, at + len, to) };
             Ok(if (start..end).contains(&offset) {

@@ -1,6 +1,6 @@
 // The messages of the live WebSocket. `docs/live.md` describes the protocol.
 
-import type { AuthorKind, Failure, Replica, Run, Splice } from "./types";
+import type { AuthorKind, Failure, Replica, Revert, Run, Splice } from "./types";
 
 export interface Cursor {
   anchor: number;
@@ -25,11 +25,14 @@ export type Edit = Splice | { move: Move };
 /** A splice, or with `to` a move. */
 export type Patch = Splice & Partial<Move>;
 
+/** How the editor wants to be spoken to. */
+export const DIALECT = { unit: "utf16", sparse: true, moves: true, pieces: true, exact: true } as const;
+
 export type ClientMessage =
-  | { hello: { token: string; unit: "utf16"; since?: string; stale: boolean; sparse: true; moves: true; pieces: true } }
+  | { hello: { token: string; since?: string; stale: boolean } & typeof DIALECT }
   | { open: { n: number; automatic: true } }
-  | { edit: { n: number; run: string; base: string; splices: Edit[] } }
-  | { undo: Span & { n: number; run: string; base: string; redo: boolean } }
+  | { edit: { n: number; run: string; base: string; splices: Edit[]; cut?: string; more?: true } }
+  | { undo: Span & { n: number; run: string; base: string; redo: boolean; more?: true } }
   | { cursor: Cursor | null }
   | { ping: object };
 
@@ -58,8 +61,11 @@ export interface Change {
   run: string;
   author: string;
   patches: Patch[];
-  /** The edit pasted text that others had changed since it was cut, and it arrived with their changes. */
-  adjusted?: boolean;
+  /** From the request's base to `id`, unless that is just what an edit spelt out. */
+  own?: Patch[];
+  /** From `id` to the peer's version: what crossed the request. */
+  rest?: Patch[];
+  rest_omitted?: boolean;
   /** The words that a Ctrl-Z left, since someone else has changed the value that they are part of. */
   kept?: string[];
 }
@@ -80,7 +86,7 @@ export interface PeerMessage {
   saved?: { n: number };
   error?: Failure & { n: number | null };
   run?: Run;
-  revert?: object;
+  revert?: Revert;
   attributes?: Attributes;
   presence?: Presence;
   pong?: { unsaved_ms?: number };

@@ -13,7 +13,7 @@ import type { Obstacle } from "../sync/session";
 import { Shelf } from "../sync/shelf";
 import { wordsIn } from "../sync/words";
 import { count, list } from "../ui/format";
-import { Dialog, Icon } from "../ui/parts";
+import { Act, Dialog, Icon } from "../ui/parts";
 import { download, LOST_CHANGES, mayLack } from "./files";
 import { PutBack } from "./putBack";
 
@@ -104,7 +104,11 @@ function Refusal({ doc, obstacle }: { doc: LiveDocument; obstacle: Obstacle }) {
   const waiting = doc.waiting.value;
   return (
     <Banner text={obstacle.lacking ? LACKING : messageOf(obstacle)}>
-      {obstacle.lacking && doc.ready.value && <button onClick={() => doc.sendAfresh()}>Send as new edits</button>}
+      {obstacle.lacking && doc.ready.value && (
+        <Act about="send afresh" onClick={() => doc.sendAfresh()}>
+          Send as new edits
+        </Act>
+      )}
       {waiting > 0 && <Download doc={doc} />}
       {waiting > 0 && <button onClick={() => (discarding.value = true)}>Discard…</button>}
       {discarding.value && (
@@ -165,7 +169,9 @@ export function Obstacles({ doc, view }: { doc: LiveDocument; view?: EditorView 
         <Banner
           text={`This text lacks changes that are only on ${machines}. They come back when it does, so do not make them again.`}
         >
-          <button onClick={() => doc.safety.forget()}>It is gone for good</button>
+          <Act about={machines} onClick={() => doc.safety.forget()}>
+            It is gone for good
+          </Act>
         </Banner>
       )}
       {elsewhere > 0 && (

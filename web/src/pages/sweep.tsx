@@ -8,13 +8,16 @@ import type { Sweep, SweptDoc } from "../api/types";
 import { cardsOf, tally } from "../review/spots";
 import { href, replace, route } from "../route";
 import { count } from "../ui/format";
-import { Problem, Table } from "../ui/parts";
+import { notifyBusy } from "../ui/notices";
+import { Act, Problem, Table } from "../ui/parts";
 import { Frame } from "./frame";
 
 /** The peer answers after this long with its progress, and the work goes on. */
 const PROGRESS_MS = 500;
 /** Only an undo's own reply says why it left a document alone, so that is waited for. */
 const UNDO_MS = 60_000;
+/** A sweep that has ended is still asked after, since a colleague can undo it, or a part of it. */
+const ENDED_MS = 2000;
 
 interface Scope {
   author: string;
@@ -100,7 +103,7 @@ function Documents({ docs }: { docs: SweptDoc[] }) {
   );
 }
 
-function Confirm({ sweep: { docs, unreachable }, start }: { sweep: Sweep; start: (reason: string) => void }) {
+function Confirm({ sweep: { docs, unreachable, preview }, start }: { sweep: Sweep; start: (reason: string) => void }) {
   const reason = useSignal("");
   const where = unreachable.length ? ", on the peers that answered" : "";
   if (!docs.length) return <p class="empty">That author has nothing to take back in that time{where}.</p>;
@@ -113,7 +116,7 @@ function Confirm({ sweep: { docs, unreachable }, start }: { sweep: Sweep; start:
         Reason (optional)
         <input maxLength={1000} onInput={(event) => (reason.value = event.currentTarget.value)} />
       </label>
-      <button class="primary" onClick={() => start(reason.value)}>
+      <Act class="primary" about={preview} onClick={() => start(reason.value)}>
         Take back{" "}
         {count(
           total((doc) => doc.runs.length),
@@ -122,7 +125,7 @@ function Confirm({ sweep: { docs, unreachable }, start }: { sweep: Sweep; start:
         in {count(docs.length, "document")}
         {lifts > 0 && `, undo ${count(lifts, "revert")} of theirs`}
         {kept > 0 && `, keep ${count(kept, "place")}`}
-      </button>
+      </Act>
     </div>
   );
 }
@@ -139,51 +142,78 @@ function Progress(props: { sweep: Sweep; undoing: boolean; act: (action: Action)
         <strong role="status">
           {undoing || (restored && !reverted)
             ? `Restored in ${restored} of ${all}`
-            : `Taken back in ${reverted} of ${all}`}
+            : `Taken back in ${reverted} of ${all}${restored ? `, and restored in ${restored}` : ""}`}
         </strong>
         {!complete && !undoing && <progress aria-label="Progress" value={reverted + restored} max={docs.length} />}
       </div>
-      {!complete && !undoing && <button onClick={() => act("resume")}>Resume</button>}
-      {(reverted > 0 || (undoing && !complete)) && <button onClick={() => act("undo")}>Undo in all documents</button>}
+      {!complete && !undoing && (
+        <Act about={sweep.sweep} onClick={() => act("resume")}>
+          Resume
+        </Act>
+      )}
+      {(reverted > 0 || (undoing && !complete)) && (
+        <Act about={sweep.sweep} onClick={() => act("undo")}>
+          Undo in all documents
+        </Act>
+      )}
       <a href={href({ page: "sweep" })}>Start another</a>
     </div>
   );
+}
+
+/** Only an undo's own reply says why it left a document alone. That holds until the document is restored. */
+function withReasons(now: Sweep, before: Sweep): Sweep {
+  const failed = new Map(before.docs.filter(({ error }) => error).map((doc) => [doc.doc, doc]));
+  const docs = now.docs.map((doc) => (doc.state === "restored" ? doc : (failed.get(doc.doc) ?? doc)));
+  return { ...now, docs, complete: before.complete };
 }
 
 export function SweepPage({ account }: { account: Account }) {
   const { client } = account;
   const id = route.value.sweep;
   const [problem, busy] = [useSignal(""), useSignal(false)];
+  /** Why the page may be out of date. */
+  const silence = useSignal("");
   const sweep = useSignal<Sweep | undefined>(undefined);
   const scope = useSignal<Scope | undefined>(undefined);
   const last = useSignal<Action>("resume");
   useEffect(() => void (last.value = "resume"), [id]);
   const latest = useRef<Promise<Sweep>>(undefined);
+  const isPolling = useRef(false);
   /** Shows the reply, unless another call has begun since. */
-  const follow = (call: Promise<Sweep>) => {
-    [latest.current, problem.value] = [call, ""];
+  const follow = (call: Promise<Sweep>, trouble = problem) => {
+    latest.current = call;
     call
       .then((reply) => {
         if (call !== latest.current) return;
+        silence.value = "";
         // A preview of a form that has changed since must not be confirmed.
         if (reply.sweep ?? scope.value) sweep.value = reply;
         if (reply.sweep && route.value.page === "sweep") replace({ page: "sweep", sweep: reply.sweep });
       })
-      .catch((error: unknown) => call === latest.current && (problem.value = messageOf(error)))
+      .catch((error: unknown) => call === latest.current && (trouble.value = messageOf(error)))
       .finally(() => call === latest.current && (busy.value = false));
   };
   const ask = (call: () => Promise<Sweep>) => {
-    if (busy.value) return;
-    busy.value = true;
+    if (busy.value) return notifyBusy();
+    [busy.value, problem.value] = [true, ""];
     follow(call());
   };
   const shown = (sweep.value?.sweep ?? undefined) === id ? sweep.value : undefined;
   useEffect(() => {
-    // Asking again would lose the reasons why an undo failed.
-    if (!id || shown?.complete || (shown && last.value === "undo")) return undefined;
-    const poll = () => busy.value || follow(client.get(path`/sweeps/${id}`));
-    const timer = setTimeout(poll, shown ? PROGRESS_MS : 0);
-    return () => clearTimeout(timer);
+    if (!id) return undefined;
+    const poll = () => {
+      if (busy.value || isPolling.current || document.hidden) return;
+      isPolling.current = true;
+      const asking = client.get<Sweep>(path`/sweeps/${id}`).finally(() => (isPolling.current = false));
+      follow(
+        asking.then((now) => (shown && last.value === "undo" ? withReasons(now, shown) : now)),
+        silence,
+      );
+    };
+    if (!shown) poll();
+    const timer = setInterval(poll, shown?.complete || last.value === "undo" ? ENDED_MS : PROGRESS_MS);
+    return () => clearInterval(timer);
   }, [id, shown]);
   const preview = (chosen: Scope) => ask(() => client.post("/sweeps", { ...(scope.value = chosen), dry_run: true }));
   const changed = () => (scope.value = sweep.value = undefined);
@@ -204,7 +234,7 @@ export function SweepPage({ account }: { account: Account }) {
         open. Everyone else's text stays. You see a preview first, and can undo it afterwards.
       </p>
       {!id && <ScopeForm preview={preview} changed={changed} />}
-      <Problem text={problem.value} />
+      <Problem text={problem.value || silence.value} />
       {busy.value && last.value === "undo" && <progress aria-label="Undoing" />}
       {shown &&
         (id ? (

@@ -1,43 +1,19 @@
-// What a reviewer does: taking back, settling and undoing, one at a time, each with its receipt or its refusal.
+// What a reviewer does: taking back, settling and undoing, in the order of the clicks, each with its receipt or its refusal.
 
 import { signal } from "@preact/signals";
 import { codeOf, InDoubt, messageOf, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
-import type { Passage, Report, RevertReply, Run, Settled, Settlement } from "../api/types";
+import type { Report, RevertReply, Run, Settled, Settlement } from "../api/types";
 import type { LiveDocument } from "../sync/document";
-import { Refresher } from "../ui/refresher";
+import { noteNews } from "../ui/aim";
+import { notifyBusy } from "../ui/notices";
+import { type Facts, Receipts, type Settling } from "./receipts";
 import type { Card } from "./spots";
+import { deedOf } from "./wording";
 
-/** How many of this tab's reverts are watched for a choice that loses a race, which can be known much later. */
-const WATCHED = 5;
 /** Of the runs that an undo names, so many are asked whether other reverts hold them. */
 const MOST_RUNS = 100;
-
-export interface Receipt {
-  reply: RevertReply;
-  /** What was taken back, in words. */
-  subject: string;
-  /** Whether it was meant to leave the edits taken back. */
-  reverting: boolean;
-  /** It marked spots at the time. `reply` has those of now. */
-  markedAny: boolean;
-  /** The run's passages as they were previewed. */
-  passages?: Passage[];
-  /** The run was still being written, and the revert kept just what its preview did. */
-  outrun?: boolean;
-  /** The reviewer chose to keep something as it read, so a revert that changes no text was not redundant. */
-  keeping?: boolean;
-  /** After an undo, other reverts still hold parts of what it names. */
-  partlyHeld?: boolean;
-}
-
-export interface SettlementReceipt extends Settled {
-  card: Card;
-  action: Settlement;
-  undone: boolean;
-  /** Another reviewer's settlement, made at the same time, stands in its place. */
-  lost?: boolean;
-}
+const UNMARKED = { kept: [], check: [], spots: [], runs: [], outvoted: [] };
 
 /** Why the last request failed, and how to insist if that is possible. */
 export interface Refusal {
@@ -45,52 +21,29 @@ export interface Refusal {
   insist?: () => void;
 }
 
+/** Only a dry run, and a take-back of an author, can have no name. */
+export function factsOf(reply: RevertReply): Facts {
+  return { ...reply, revert: reply.revert! };
+}
+
 export class Actions {
-  readonly receipt = signal<Receipt | undefined>(undefined);
-  readonly settled = signal<SettlementReceipt | undefined>(undefined);
+  readonly receipts: Receipts;
   readonly refusal = signal<Refusal | undefined>(undefined);
   readonly busy = signal(false);
-  private watched: Receipt[] = [];
-  private readonly reporting = new Refresher(600, () => this.loadReports());
+  /** What the steps that wait or are under way are about. */
+  private readonly pending = new Set<string>();
+  private turn = Promise.resolve();
 
   constructor(private readonly doc: LiveDocument) {
+    this.receipts = new Receipts(doc);
     doc.onMessage.add((message) => this.hear(message));
   }
 
-  stop(): void {
-    this.reporting.stop();
-  }
-
-  private hear({ welcome, revert, attributes }: PeerMessage): void {
-    if (welcome ?? revert ?? attributes) this.reporting.poke();
-  }
-
-  /** Keeps receipts true as others undo and settle. One whose choice has lost a race opens again. */
-  private async loadReports(): Promise<void> {
-    const { client, route } = this.doc;
-    const report = (revert: string) => client.get<Report>(route + path`/reverts/${revert}`);
-    const settled = this.settled.value;
-    const now = settled && (await report(settled.revert));
-    if (now && settled === this.settled.value)
-      this.settled.value = { ...settled, undone: now.state === "restored", lost: now.outvoted.length > 0 };
-    for (const receipt of this.watched) {
-      const { reply } = receipt;
-      const { state, kept, check, spots, undone_by, ...now } = await report(reply.revert!);
-      // A choice that came too late is stored nowhere, so only the first reply knows of it.
-      const outvoted = reply.changed || now.outvoted.length ? now.outvoted : reply.outvoted;
-      receipt.reply = { ...reply, state, kept, check, spots, outvoted, undone_by: undone_by ?? undefined };
-      if (this.receipt.value?.reply.revert === reply.revert || outvoted.length > reply.outvoted.length)
-        this.receipt.value = { ...receipt };
-    }
-  }
-
-  show(receipt: Omit<Receipt, "markedAny">): void {
-    const shown = { ...receipt, markedAny: receipt.reply.spots.length > 0 };
-    [this.receipt.value, this.settled.value] = [shown, undefined];
-    const racing = this.watched.filter(({ passages }) => passages?.some(({ contested }) => contested));
-    this.watched = (shown.reply.revert ? [...racing, { ...shown }] : racing).slice(-WATCHED);
-    // The news of a rival may have come before this reply did.
-    this.reporting.poke();
+  private hear({ revert }: PeerMessage): void {
+    if (!revert) return;
+    if (revert.author !== this.doc.author && !revert.redundant) noteNews(`${revert.author} ${deedOf(revert)}`);
+    // It may have said that something was done already.
+    if (revert.undoes && !this.refusal.value?.insist) this.refusal.value = undefined;
   }
 
   private sendUndo(revert: string): Promise<RevertReply> {
@@ -99,10 +52,10 @@ export class Actions {
 
   /** `reverting` says whether this undo takes the edits back again, as undoing an undo does. */
   undo(revert: string, subject: string, reverting: boolean): void {
-    this.act(async () => {
+    this.act(revert, async () => {
       const reply = await this.sendUndo(revert);
       const partlyHeld = !reverting && (await this.isPartlyHeld(reply).catch(() => false));
-      this.show({ reply, subject, reverting, partlyHeld });
+      this.receipts.issue({ subject, reverting, partlyHeld }, factsOf(reply));
     });
   }
 
@@ -116,31 +69,29 @@ export class Actions {
 
   settle(card: Card, action: Settlement, previewed: string | undefined, done: () => void): void {
     const { client, route } = this.doc;
-    this.act(async () => {
-      const reply = await client.write<Settled>(route + path`/places/${card.ids[0]!}/settle`, {
-        action,
-        whole_spot: true,
-        previewed,
-      });
-      this.settled.value = { ...reply, card, action, undone: false, lost: Boolean(reply.outvoted?.length) };
+    this.act(card.ids[0]!, async () => {
+      const body = { action, whole_spot: true, previewed };
+      const reply = await client.write<Settled>(route + path`/places/${card.ids[0]!}/settle`, body);
+      this.receipts.issue({ action, card }, { ...UNMARKED, state: "reverted", ...reply });
       done();
-      this.reporting.poke(true);
     });
   }
 
-  /** For a settlement, or for the undo of one. */
-  undoSettlement(revert: string): void {
-    this.act(async () => {
-      const { saved } = await this.sendUndo(revert);
-      const shown = this.settled.value;
-      this.settled.value = shown?.revert === revert ? { ...shown, saved, undone: true } : undefined;
+  /** For a settlement, or for the undo of one. Its receipt goes on being about that. */
+  undoSettlement(revert: string, { action, card }: Settling): void {
+    this.act(revert, async () => {
+      const { saved, state } = await this.sendUndo(revert);
+      this.receipts.issue({ action, card }, { ...UNMARKED, revert, saved, state });
     });
   }
 
-  act(work: () => Promise<void>, insist?: () => void): void {
-    if (this.busy.value) return;
+  /** A second step about the same thing was chosen without the first one's result, so it is not taken. */
+  act(about: string, work: () => Promise<void>, insist?: () => void): void {
+    if (this.pending.has(about)) return notifyBusy();
+    this.pending.add(about);
     [this.busy.value, this.refusal.value] = [true, undefined];
-    work()
+    this.turn = this.turn
+      .then(work)
       .catch((error: unknown) => {
         const waiting = codeOf(error) === "missing_changes";
         // The button below says what the peer's hint to programs does.
@@ -148,6 +99,9 @@ export class Actions {
         const message = waiting && !(error instanceof InDoubt) ? `Nothing was changed. ${why}` : why;
         this.refusal.value = { message, insist: waiting ? insist : undefined };
       })
-      .finally(() => (this.busy.value = false));
+      .finally(() => {
+        this.pending.delete(about);
+        this.busy.value = this.pending.size > 0;
+      });
   }
 }

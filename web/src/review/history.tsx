@@ -5,33 +5,14 @@ import { useEffect } from "preact/hooks";
 import { path } from "../api/client";
 import type { Effect, Hunk, Outvoted, Report, Revert } from "../api/types";
 import type { Workspace } from "../pages/workspace";
-import { count, list, when } from "../ui/format";
+import { when } from "../ui/format";
 import { attempt } from "../ui/notices";
-import { Avatar } from "../ui/parts";
+import { Act, Avatar } from "../ui/parts";
 import { Difference } from "./cards";
-import { Lines, lostChoice } from "./receipt";
-import { SETTLED } from "./settling";
+import { Lines } from "./receipt";
+import { deedOf, lostChoice, subjectOf } from "./wording";
 
 const MOST_HUNKS = 200;
-
-export function subjectOf(revert: Revert): string {
-  const authors = list(revert.run_authors);
-  const what = !revert.whole ? "part of a run" : revert.runs.length === 1 ? "a run" : count(revert.runs.length, "run");
-  const runs = authors ? `${what} by ${authors}` : what;
-  if (!revert.lifts?.length) return runs;
-  const steps = count(revert.lifts.length, "review step");
-  return revert.runs.length ? `${runs}, with ${steps}` : steps;
-}
-
-function deedOf(revert: Revert): string {
-  if (revert.redundant && revert.undoes && !revert.takes_back)
-    return `undid a step on ${subjectOf(revert)}, which changed no text`;
-  if (revert.settlement) return `${revert.takes_back ? "" : "undid a settlement that "}${SETTLED[revert.settlement]}`;
-  const subject = subjectOf(revert);
-  // Other reverts may hold the same edits, so an undo need not have restored them.
-  if (!revert.redundant) return `${revert.takes_back ? "took back" : "undid the revert of"} ${subject}`;
-  return revert.takes_back ? `changed nothing: ${subject} was already taken back` : "found nothing to take back";
-}
 
 function Effect({ space: { doc }, revert }: { space: Workspace; revert: Revert }) {
   const hunks = useSignal<Hunk[] | undefined>(undefined);
@@ -87,7 +68,9 @@ function Entry({ space, revert, all }: { space: Workspace; revert: Revert; all: 
   const undoer = revert.undone_by && (all.findLast(({ undoes }) => undoes === revert.revert) ?? revert.undone_by);
   const { actions } = space.review;
   const undo = () =>
-    revert.settlement ? actions.undoSettlement(revert.revert) : actions.undo(revert.revert, subject, !reverting);
+    revert.settlement
+      ? actions.undoSettlement(revert.revert, { action: revert.settlement })
+      : actions.undo(revert.revert, subject, !reverting);
   return (
     <li class="card stack">
       <div class="run">
@@ -106,7 +89,11 @@ function Entry({ space, revert, all }: { space: Workspace; revert: Revert; all: 
       <Effect space={space} revert={revert} />
       <div class="row">
         <button onClick={() => space.showPast(revert.change, moment)}>Show as it was</button>
-        {standing && !space.doc.readOnly.value && <button onClick={undo}>Undo</button>}
+        {standing && !space.doc.readOnly.value && (
+          <Act about={revert.revert} onClick={undo}>
+            Undo
+          </Act>
+        )}
       </div>
     </li>
   );

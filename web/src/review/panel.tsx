@@ -1,9 +1,11 @@
 // The right of the review screen. Places to settle come first, then the runs.
 
 import { useSignal } from "@preact/signals";
+import { useLayoutEffect, useRef } from "preact/hooks";
 import type { Run } from "../api/types";
 import type { Workspace } from "../pages/workspace";
-import { Switch } from "../ui/parts";
+import { Act, Switch } from "../ui/parts";
+import { keepStill } from "../ui/still";
 import { RunSummary } from "./cards";
 import { History } from "./history";
 import { ReceiptCard } from "./receipt";
@@ -51,16 +53,22 @@ export function ReviewPanel({ space }: { space: Workspace }) {
   const tab = useSignal<keyof typeof TABS>("runs");
   const { actions } = review;
   const selected = review.selected.value;
-  const [receipt, settled, refusal] = [actions.receipt.value, actions.settled.value, actions.refusal.value];
-  const press = ({ key, ctrlKey, metaKey, shiftKey }: KeyboardEvent) => {
-    if (key === "Escape") space.closeRun();
-    if (key === "z" && (ctrlKey || metaKey) && !shiftKey && settled && !settled.undone)
-      actions.undoSettlement(settled.revert);
+  const { taking, settling } = actions.receipts;
+  const [receipt, settled, refusal] = [taking.value, settling.value, actions.refusal.value];
+  const panel = useRef<HTMLElement>(null);
+  useLayoutEffect(() => keepStill(panel.current!), []);
+  const press = ({ key, ctrlKey, metaKey, shiftKey, target }: KeyboardEvent) => {
+    // In a field these keys are about its text. Escape leaves the field, and keeps the choices.
+    const isInField = (target as Element).matches("input:not([type])");
+    if (key === "Escape" && isInField) panel.current!.querySelector<HTMLElement>(".confirm .primary")?.focus();
+    else if (key === "Escape") space.closeRun();
+    if (key === "z" && (ctrlKey || metaKey) && !shiftKey && !isInField)
+      panel.current!.querySelector<HTMLElement>(".settled [data-about]")?.click();
   };
   return (
-    <aside class="review" aria-label="Review" onKeyDown={press}>
+    <aside class="review" aria-label="Review" ref={panel} onKeyDown={press}>
       <h2 class="unseen">Review</h2>
-      {receipt && <ReceiptCard actions={actions} receipt={receipt} />}
+      {receipt && <ReceiptCard review={review} receipt={receipt} />}
       {selected ? (
         <StudyPanel key={selected} space={space} />
       ) : (
@@ -73,11 +81,15 @@ export function ReviewPanel({ space }: { space: Workspace }) {
           </div>
         </>
       )}
-      {settled && <SettlementCard review={review} settled={settled} />}
+      {settled && <SettlementCard review={review} receipt={settled} />}
       {refusal && (
         <div class="refusal stack" role="alert">
           <p>{refusal.message}</p>
-          {refusal.insist && <button onClick={refusal.insist}>Take it back now, with any edits not seen here</button>}
+          {refusal.insist && (
+            <Act about={refusal.message} onClick={refusal.insist}>
+              Take it back now, with any edits not seen here
+            </Act>
+          )}
         </div>
       )}
     </aside>

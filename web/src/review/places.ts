@@ -8,7 +8,7 @@ import { Marks } from "../editor/marks";
 import type { LiveDocument } from "../sync/document";
 import { Refresher } from "../ui/refresher";
 import { cardMarks } from "./redline";
-import { type Card, cardsOf, onScreen } from "./spots";
+import { type Card, cardsOf, cardsOnScreen } from "./spots";
 
 const layer = new Marks();
 
@@ -61,6 +61,8 @@ export class Places {
       layer.set(this.view, cardMarks(cards));
     };
     if (!reply.spots.length) return (show([]), true);
-    return this.doc.at([reply.version], ([way]) => show(onScreen(cardsOf({ ...reply, kept: reply.places }), way!)));
+    return this.doc.at([reply.version], ([way]) =>
+      show(cardsOnScreen(cardsOf({ ...reply, kept: reply.places }), way!, this.view.state.doc)),
+    );
   }
 }

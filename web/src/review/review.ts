@@ -10,11 +10,11 @@ import { Marks } from "../editor/marks";
 import { reveal } from "../editor/view";
 import type { LiveDocument } from "../sync/document";
 import { Refresher } from "../ui/refresher";
-import { Actions } from "./actions";
+import { Actions, factsOf } from "./actions";
 import { Choices, type Contested } from "./choices";
 import { Places } from "./places";
 import { cardMarks, previewMarks, runMarks } from "./redline";
-import { type Card, cardsOf, onScreen } from "./spots";
+import { type Card, cardsOf, cardsOnScreen, onScreen } from "./spots";
 
 export const MODES = { now: "Now", redline: "Redline", after: "After revert" };
 export type Mode = keyof typeof MODES;
@@ -29,6 +29,8 @@ export interface Study {
   cards: Card[];
   /** The version that the preview saw. */
   version: string;
+  /** The one at which the passages were read. */
+  passagesVersion: string;
   /** Names what the preview would keep. */
   keptIds: string;
   /** If the run is taken back, the revert that holds it. That may hold other runs too. */
@@ -85,7 +87,7 @@ export class Review {
   }
 
   stop(): void {
-    for (const part of [this.studying, this.places, this.actions]) part.stop();
+    for (const part of [this.studying, this.places, this.actions.receipts]) part.stop();
   }
 
   private hear({ welcome, change, revert, attributes, run }: PeerMessage): void {
@@ -95,13 +97,13 @@ export class Review {
 
   select(run: string | undefined): void {
     if (run === this.selected.value) return;
-    const { receipt, settled, refusal } = this.actions;
+    const { receipts, refusal } = this.actions;
     batch(() => {
       this.selected.value = run;
       this.reason.value = "";
       this.choices.clear();
       this.study.value = refusal.value = undefined;
-      if (run) receipt.value = settled.value = undefined;
+      if (run) receipts.close();
     });
     for (const layer of [runLayer, previewLayer]) layer.set(this.view, Decoration.none);
     this.show("redline");
@@ -175,7 +177,7 @@ export class Review {
     const { hunks = [], version } = preview;
     const [mode, old] = [this.mode.value, this.study.value];
     const passages = onScreen(redline.passages, way);
-    const cards = run.reverted ? [] : onScreen(cardsOf(preview), previewWay);
+    const cards = run.reverted ? [] : cardsOnScreen(cardsOf(preview), previewWay, this.view.state.doc);
     const open = (preview.contested ?? []).filter((passage): passage is Contested => passage.readings !== undefined);
     const contested = ranked(onScreen(open, previewWay), cards, old?.contested ?? []);
     const marks =
@@ -184,7 +186,16 @@ export class Review {
     const marked = new Set(this.places.cards.value.flatMap(({ ids }) => ids));
     previewLayer.set(this.view, cardMarks(cards.filter(({ ids }) => mode !== "now" && !marked.has(ids[0]!))));
     batch(() => {
-      this.study.value = { run, version, passages, contested, cards, keptIds: idsOf(preview.kept), holder };
+      this.study.value = {
+        run,
+        version,
+        passagesVersion: redline.version,
+        passages,
+        contested,
+        cards,
+        keptIds: idsOf(preview.kept),
+        holder,
+      };
       if (old && this.choices.carry(onScreen(old.contested, this.sinceStudy!), contested, passages))
         this.studying.poke(true);
       this.sinceStudy = this.view.state.changes().desc;
@@ -209,36 +220,37 @@ export class Review {
     reveal(this.view, at, "center");
   }
 
-  takeBack(selection: Selection, subject: string): void {
+  /** `clause` is the title of the one that some passages are in. */
+  takeBack(selection: Selection, clause?: string): void {
     const study = this.study.value!;
     const selected = selection.passages && new Set(selection.passages);
     const choices = this.choices.for(study.contested.filter(({ id }) => selected?.has(id) ?? true));
-    this.send({ ...selection, choices, reason: this.reason.value, previewed: study.version }, subject, study);
+    // The peer adds what an agent has streamed on since, so that must count from where the passages end.
+    const previewed = selected && study.run.open ? study.passagesVersion : study.version;
+    const body = { ...selection, choices, reason: this.reason.value, previewed };
+    this.send(body, study, clause);
   }
 
-  private send<Body extends Selection & { choices: Record<string, Choice> }>(
-    body: Body,
-    subject: string,
-    study: Study,
-  ): void {
-    const insist = body.passages ? undefined : () => this.send({ ...body, include_unseen: true }, subject, study);
-    this.actions.act(async () => {
-      const { client, route } = this.doc;
-      const reply = await client.write<RevertReply>(`${route}/reverts`, body);
-      if (!body.passages) this.select(undefined);
-      const outrun = study.run.open && !body.passages && study.keptIds === idsOf(reply.kept);
-      const keeping = Object.values(body.choices).includes("keep");
-      // The preview's count holds only if nothing has changed since.
-      const counted = body.passages ?? !(study.run.open || reply.moved);
-      const taken = counted ? subject : `the run by ${study.run.author}`;
-      this.actions.show({
-        reply,
-        subject: taken,
-        reverting: true,
-        passages: study.passages,
-        outrun,
-        keeping,
-      });
-    }, insist);
+  private send(body: Selection & { reason: string }, study: Study, clause?: string): void {
+    const insist = body.passages ? undefined : () => this.send({ ...body, include_unseen: true }, study);
+    this.actions.act(
+      body.passages?.join() ?? body.run,
+      async () => {
+        const { client, route } = this.doc;
+        const [reply, { run, passages }] = [await client.write<RevertReply>(`${route}/reverts`, body), study];
+        // The reviewer may have gone on to another run, or to another reason, meanwhile.
+        if (this.selected.value === run.run && this.reason.value === body.reason) this.reason.value = "";
+        if (this.selected.value === run.run && !body.passages) this.select(undefined);
+        const whose = `by ${run.author}${clause ? ` in ${clause}` : ""}`;
+        const subject = body.passages
+          ? `the ${body.passages.length > 1 ? "changes" : "change"} ${whose}`
+          : `the run ${whose}`;
+        const outrun = run.open && study.keptIds === idsOf(reply.kept);
+        // More of an open run may yet arrive and go, so no count of it is final.
+        const counted = run.open && !body.passages ? {} : { whose };
+        this.actions.receipts.issue({ subject, ...counted, reverting: true, passages, outrun }, factsOf(reply));
+      },
+      insist,
+    );
   }
 }

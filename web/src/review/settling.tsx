@@ -5,12 +5,13 @@ import { useId } from "preact/hooks";
 import type { Settlement } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { count } from "../ui/format";
-import { Icon, IconButton } from "../ui/parts";
-import type { SettlementReceipt } from "./actions";
+import { Act, Icon, IconButton } from "../ui/parts";
 import { isWholePassage, SpotCard } from "./cards";
 import { whoseWords } from "./choices";
+import type { Receipt, Settling } from "./receipts";
 import type { Review } from "./review";
-import { type Card, cited, quoted } from "./spots";
+import { type Card, quoted } from "./spots";
+import { lossOf, settlementLine } from "./wording";
 
 const FIRST_CARDS = 50;
 const BUTTONS: Record<Settlement, string> = {
@@ -24,14 +25,10 @@ const IN_LONG_PASSAGE: Partial<Record<Settlement, string>> = {
   restore: "For this whole long passage.",
 };
 
-const LOST = "Your settlement did not stand. Someone else settled this place otherwise at the same time.";
-
-export const SETTLED: Record<Settlement, string> = {
-  leave: "left a place as it reads",
-  remove: "removed the words that were kept at a place",
-  keep: "kept a place as it read before the revert",
-  restore: "put the original back at a place",
-};
+/** All that a card says of one of its buttons. */
+function aboutOf({ ids, present, outcomes }: Card, action: Settlement): unknown {
+  return [action, ids, present, outcomes.find((outcome) => outcome.action === action)];
+}
 
 /** A button, with how the place would then read. In a long passage that is not all that changes. */
 function Offer({ card, action, onClick }: { card: Card; action: Settlement; onClick: (event: Event) => void }) {
@@ -40,9 +37,9 @@ function Offer({ card, action, onClick }: { card: Card; action: Settlement; onCl
   const removes = outcome?.removes ?? [];
   return (
     <>
-      <button onClick={onClick} aria-describedby={id}>
+      <Act about={aboutOf(card, action)} onClick={onClick} aria-describedby={id}>
         {BUTTONS[action]}
-      </button>
+      </Act>
       <span id={id}>
         {!isWholePassage(card) && IN_LONG_PASSAGE[action] && <span class="note">{IN_LONG_PASSAGE[action]} </span>}
         {outcome && (
@@ -78,7 +75,9 @@ function Buttons({ review, card }: { review: Review; card: Card }) {
   const offered = (Object.keys(BUTTONS) as Settlement[]).filter((action) => card.actions.includes(action));
   return (
     <div class="outcomes">
-      <button onClick={settle("leave")}>{BUTTONS.leave}</button>
+      <Act about={aboutOf(card, "leave")} onClick={settle("leave")}>
+        {BUTTONS.leave}
+      </Act>
       {offered.map((action) => (
         <Offer key={action} card={card} action={action} onClick={settle(action)} />
       ))}
@@ -106,24 +105,32 @@ export function PlaceList({ space: { review, doc } }: { space: Workspace }) {
 }
 
 /** At the foot of the panel, so that the list does not move under the pointer. */
-export function SettlementCard({ review, settled }: { review: Review; settled: SettlementReceipt }) {
+export function SettlementCard({ review, receipt }: { review: Review; receipt: Receipt<Settling> }) {
   const { actions, places } = review;
-  const { card, action, undone, lost, revert, saved } = settled;
-  const marked = places.cards.value.some(({ ids }) => ids.some((id) => card.ids.includes(id)));
-  const deed = card.present ? SETTLED[action].replace("a place", () => cited([card.present])) : SETTLED[action];
+  const { revert, state, saved } = receipt.facts;
+  const isMarked = places.cards.value.some(({ ids }) => ids.some((id) => receipt.card?.ids.includes(id)));
   return (
-    <section class="settled" aria-label="Settlement" tabIndex={-1}>
+    <section class={lossOf(receipt) ? "settled lost" : "settled"} aria-label="Settlement" tabIndex={-1}>
       <div class="row">
         <span class="grow" role="status">
-          {lost ? LOST : undone ? `Undone.${marked ? " The place is marked again." : ""}` : `You ${deed}.`}
+          {settlementLine(receipt, isMarked)}
           {!saved && " That is on one machine only so far."}
         </span>
-        {!undone && (
-          <button aria-label="Undo the settlement" onClick={() => actions.undoSettlement(revert)}>
+        {state === "reverted" && (
+          <Act
+            key={revert}
+            about={revert}
+            aria-label="Undo the settlement"
+            onClick={() => actions.undoSettlement(revert, receipt)}
+          >
             <Icon name="undo" /> Undo
-          </button>
+          </Act>
         )}
-        <IconButton icon="close" label="Close this receipt" onClick={() => (actions.settled.value = undefined)} />
+        <IconButton
+          icon="close"
+          label="Close this receipt"
+          onClick={() => (actions.receipts.settling.value = undefined)}
+        />
       </div>
     </section>
   );

@@ -1,6 +1,6 @@
 // The spots that the peer marks, in a lawyer's words. A spot is one card, and names its entries of `kept` and `check`.
 
-import type { ChangeDesc } from "@codemirror/state";
+import type { ChangeDesc, Text } from "@codemirror/state";
 import type { Check, Extent, Kept, Spot, Why } from "../api/types";
 import { withoutMarkers } from "../editor/outline";
 import { list, shorten } from "../ui/format";
@@ -9,6 +9,8 @@ import { list, shorten } from "../ui/format";
 export interface Card extends Spot {
   kept: Kept[];
   check: Check[];
+  /** Words that a revert would restore stand there already, or right beside it. */
+  isTypedBack?: boolean;
 }
 
 export interface Reason {
@@ -31,6 +33,27 @@ export function cardsOf(reply: { spots: Spot[]; kept: Kept[]; check: Check[] }):
     kept: spot.ids.flatMap((id) => kept.get(id) ?? []),
     check: spot.ids.flatMap((id) => check.get(id) ?? []),
   }));
+}
+
+/** Puts cards where they are in the screen's text, and reads it there. */
+export function cardsOnScreen(cards: readonly Card[], way: ChangeDesc, text: Text): Card[] {
+  const wordsOf = (words: string) => ` ${(words.match(/[\p{L}\p{N}]+/gu) ?? []).join(" ")} `;
+  return onScreen(cards, way).map((card) => {
+    const isBack = ({ text: words }: Kept) => {
+      const reach = words.length + 2;
+      const [before, after] = [
+        text.sliceString(Math.max(0, card.at - reach), card.at),
+        text.sliceString(card.at + card.len, card.at + card.len + reach),
+      ];
+      const wanted = wordsOf(words);
+      return (
+        wanted.trim() !== "" &&
+        (wordsOf(card.present) === wanted || wordsOf(before).endsWith(wanted) || wordsOf(after).startsWith(wanted))
+      );
+    };
+    const away = card.kept.filter(({ kind }) => kind === "not_restored");
+    return { ...card, isTypedBack: away.length > 0 && away.every(isBack) };
+  });
 }
 
 /** How many cards keep something, and how many others are only to be read. */
@@ -65,14 +88,15 @@ function what(entries: readonly (Kept | Check)[]): string {
   return cited(entries.map(({ text }) => text));
 }
 
-function keptReasons({ kept, present }: Card): Reason[] {
+function keptReasons({ kept, present, isTypedBack }: Card): Reason[] {
   const of = (kind: Kept["kind"]) => kept.filter((entry) => entry.kind === kind);
   const [away, gone, held, stranded] = [of("not_restored"), of("already_removed"), of("not_removed"), of("stranded")];
   const reasons: Reason[] = [];
   const add = (entries: Kept[], label: string, words: string) =>
     entries.length && reasons.push({ label, words: `${who(entries)} ${words}` });
   add(held, "Value kept", `changed this value, so ${what(held)} stays.`);
-  if (!gone.length) add(away, "Not restored", `changed this place, so ${what(away)} does not come back.`);
+  if (isTypedBack) add(away, "Typed back", `has already typed ${what(away)} back, so it is not put in twice.`);
+  else if (!gone.length) add(away, "Not restored", `changed this place, so ${what(away)} does not come back.`);
   else if (present.trim()) add(away, "Overwritten", `wrote over ${what(gone)}, so ${what(away)} does not come back.`);
   else add(away, "Not restored", `deleted ${what(gone)}, so ${what(away)} does not come back.`);
   add(stranded, "Stranded", `wrote ${what(stranded)} in text that is taken back. That stays.`);

@@ -7,27 +7,39 @@ import { clauseAt, nameOf, type Section, sectionIndex } from "../editor/outline"
 import type { Workspace } from "../pages/workspace";
 import { href } from "../route";
 import { count, when } from "../ui/format";
-import { Icon, IconButton, Switch } from "../ui/parts";
+import { Act, Icon, Switch } from "../ui/parts";
 import { Change, RunSummary, SpotCard } from "./cards";
 import { type Choices, whoseWords } from "./choices";
 import { ContestedList } from "./contested";
-import { subjectOf } from "./history";
 import { MODES, type Review, type Study } from "./review";
 import { isImport } from "./runs";
 import { tally } from "./spots";
+import { subjectOf } from "./wording";
 
 const FIRST_ROWS = 100;
 
+/** A passage with a key that, unlike its ID, stays while the run writes on in it. */
+type Row = Passage & { key: string };
+
 interface Group {
   name: string;
-  passages: Passage[];
+  passages: Row[];
+}
+
+function rowsOf(passages: Passage[]): Row[] {
+  const counts = new Map<string | null, number>();
+  return passages.map((passage) => {
+    const index = counts.get(passage.clause) ?? 0;
+    counts.set(passage.clause, index + 1);
+    return { ...passage, key: `${passage.clause} ${index}` };
+  });
 }
 
 /** The peer names each passage's clauses. They are listed by the outermost, or by its parts if there is only one. */
 function byClause(passages: Passage[], sections: Section[]): Group[] {
   const level = new Set(passages.map(({ section }) => section)).size > 1 ? "section" : "clause";
   const groups: Group[] = [];
-  for (const [index, passage] of passages.entries()) {
+  for (const [index, passage] of rowsOf(passages).entries()) {
     const name = passage[level];
     if (index && name === passages[index - 1]![level]) groups.at(-1)!.passages.push(passage);
     else groups.push({ name: titled(name, passage.at, sections), passages: [passage] });
@@ -55,32 +67,45 @@ function Changes({
   rows: number;
   editable: boolean;
 }) {
-  const takeBack = (passages: Passage[]) =>
-    review.takeBack(
-      { run: run.run, passages: passages.map(({ id }) => id) },
-      `${count(passages.length, "change")} by ${run.author} in ${group.name}`,
-    );
+  const takeBack = (passages: Row[]) =>
+    review.takeBack({ run: run.run, passages: passages.map(({ id }) => id) }, group.name);
+  const lapsed = (passages: Row[]) => passages.filter(({ id }) => review.choices.lapsed.value.has(id)).length;
+  // What an agent streams on there is no other thing to take back. A change that comes in above is.
+  const aboutOne = (row: Row) => [run.open ? [row.key, row.original.slice(0, 20), row.before] : row.id, lapsed([row])];
   const standing = group.passages.filter((passage) => !passage.reverted);
   return (
     <section class="changes">
       <div class="row">
         <h4 class="grow">{group.name}</h4>
         {editable && standing.length > 0 && (
-          <button class="link" aria-label={`Take back clause ${group.name}`} onClick={() => takeBack(standing)}>
+          <Act
+            class="link"
+            about={[group.passages[0]!.key, group.passages.length - standing.length, lapsed(standing)]}
+            aria-label={`Take back clause ${group.name}`}
+            onClick={() => takeBack(standing)}
+          >
             Take back clause
-          </button>
+          </Act>
         )}
       </div>
       <ul>
         {group.passages.slice(0, rows).map((passage) => (
-          <li key={passage.id} class={passage.reverted ? "row reverted" : "row"}>
+          <li key={passage.key} class={passage.reverted ? "row reverted" : "row"}>
             <button class="plain grow" title="Show on the page" onClick={() => review.goTo(passage.at)}>
               <Change passage={passage} />
             </button>
             {passage.reverted
               ? !run.reverted && <span class="badge">Taken back</span>
               : editable && (
-                  <IconButton icon="undo" label="Take back this change" onClick={() => takeBack([passage])} />
+                  <Act
+                    class="quiet square"
+                    about={aboutOne(passage)}
+                    aria-label="Take back this change"
+                    title="Take back this change"
+                    onClick={() => takeBack([passage])}
+                  >
+                    <Icon name="undo" />
+                  </Act>
                 )}
           </li>
         ))}
@@ -118,9 +143,9 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
           {others > 0 && `, in one revert with ${count(others, "other run")}`}. {when(holder.time_ms)}
           {holder.reason && `: “${holder.reason}”`}
         </p>
-        <button onClick={() => review.actions.undo(holder.revert, subject, false)}>
+        <Act about={holder.revert} onClick={() => review.actions.undo(holder.revert, subject, false)}>
           <Icon name="undo" /> Undo the revert{others > 0 && ` of all ${others + 1} runs`}
-        </button>
+        </Act>
       </div>
     );
   }
@@ -129,7 +154,7 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
   const changes = count(taken, "change");
   const submit = (event: Event) => {
     event.preventDefault();
-    review.takeBack({ run: run.run }, `${changes} by ${run.author}`);
+    review.takeBack({ run: run.run });
   };
   return (
     <form class="confirm" onSubmit={submit}>
@@ -156,9 +181,13 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
         value={review.reason}
         onInput={(event) => (review.reason.value = event.currentTarget.value)}
       />
-      <button class="primary" aria-disabled={review.actions.busy.value}>
+      <Act
+        class="primary"
+        about={[run.run, run.reverted_by.map(({ revert }) => revert), lapsed]}
+        busy={review.actions.busy.value}
+      >
         {review.actions.busy.value ? "Taking back…" : `Take back ${changes}${kept ? `, keep ${kept}` : ""}`}
-      </button>
+      </Act>
     </form>
   );
 }
@@ -208,7 +237,7 @@ function Preview({ space, study }: { space: Workspace; study: Study }) {
         return (
           left > 0 && (
             <Changes
-              key={group.passages[0]!.id}
+              key={group.passages[0]!.key}
               review={review}
               run={run}
               group={group}

@@ -7,6 +7,9 @@ import type { Splice } from "../api/types";
 /** Past it a diff gives coarser stretches, never wrong ones. */
 const BUDGET = { timeout: 300 };
 
+/** Stands for a unit of text that is not known. Nobody can type half a surrogate pair. */
+export const BLANK = "\uD800";
+
 export function textOf(text: string): Text {
   return Text.of(text.split("\n"));
 }
@@ -37,13 +40,6 @@ export function toSplices(changes: ChangeSet): Splice[] {
   const splices: Splice[] = [];
   changes.iterChanges((from, to, at, _end, text) => splices.push({ at, delete: to - from, insert: text.toString() }));
   return splices;
-}
-
-/** Whether changes put text into a stretch, or at one of its ends. */
-export function insertsIn(changes: ChangeSet, from: number, to: number): boolean {
-  let inserts = false;
-  changes.iterChangedRanges((fromA, toA, fromB, toB) => (inserts ||= toB > fromB && fromA <= to && toA >= from));
-  return inserts;
 }
 
 /** The same result as `changes`, without rewriting characters that it deletes and inserts again. */

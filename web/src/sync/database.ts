@@ -52,6 +52,18 @@ export function transact<Results extends unknown[] = []>(
   });
 }
 
+let hasAsked = false;
+
+/**
+ * For when the browser has the only copy of something, which it may otherwise evict when the disk runs low. Some
+ * browsers put the question to the user, so it is asked only then, and once. Plain HTTP has no way to ask.
+ */
+export function askToPersist(): void {
+  if (hasAsked || !isSecureContext) return;
+  hasAsked = true;
+  navigator.storage.persist().catch(String);
+}
+
 export function prefixOf(...parts: string[]): string {
   return parts.map((part) => `${encodeURIComponent(part)}:`).join("");
 }

@@ -4,12 +4,14 @@ import type { ChangeDesc, ChangeSet } from "@codemirror/state";
 import { batch, signal } from "@preact/signals";
 import { type Client, messageOf, path } from "../api/client";
 import { digestOf, type PeerMessage } from "../api/live";
-import type { Doc } from "../api/types";
+import { perTab } from "../storage";
 import { Ahead, type OwnVersion } from "./ahead";
 import type { Courier } from "./courier";
 import { Currency } from "./currency";
+import { askToPersist } from "./database";
 import { Link } from "./link";
 import type { Follow } from "./moves";
+import type { Cut } from "./outbox";
 import { isLate, Safety, type SaveState, SAVING_MS } from "./safety";
 import { type Obstacle, Session } from "./session";
 import { Shelf } from "./shelf";
@@ -17,6 +19,8 @@ import { Shelf } from "./shelf";
 /** "Saving" stays up this long after the last save, so that the label does not flicker with each key. */
 const STEADY_MS = 400;
 const VERSION_PATIENCE_MS = 2000;
+/** A cut outlives its saving, and so its shelf, until it is pasted. */
+const CUT = "retract.cut.v1:";
 
 export class LiveDocument {
   readonly title = signal("");
@@ -54,6 +58,7 @@ export class LiveDocument {
     const client = (this.client = courier.client);
     this.route = path`/docs/${id}`;
     this.title.value = shelf.copy?.title ?? "";
+    shelf.outbox.cut ??= perTab.read<Cut>(CUT + id) ?? undefined;
     this.safety = new Safety(client, id, courier.author, () => this.refresh());
     this.ahead = new Ahead(client, id, courier.author, () => this.refresh());
     this.currency = new Currency(
@@ -70,7 +75,6 @@ export class LiveDocument {
       {
         ready: () => (this.ready.value = true),
         changed: (...change) => this.onChange.forEach((listener) => listener(...change)),
-        textAt: (at) => client.get<Doc>(this.route, { at }).then(({ text }) => text),
         heard: (message) => this.hear(message),
         moved: () => this.refresh(),
         store: (stored) => void shelf.flush().then(stored),
@@ -84,6 +88,10 @@ export class LiveDocument {
     this.unsubscribe = courier.heads.subscribe(() => this.refresh());
     addEventListener("pagehide", this.part);
     addEventListener("beforeunload", this.warn);
+  }
+
+  get author(): string {
+    return this.courier.author;
   }
 
   get shelfName(): string {
@@ -158,6 +166,7 @@ export class LiveDocument {
       .filter(({ doc, name, unsaved }) => doc === this.id && name !== shelf.name && unsaved);
     const late = others.map(({ unanswered }) => unanswered).filter(isLate);
     shelf.touch();
+    if (isLate(outbox.unanswered) || (unreachable && !outbox.isEmpty) || ahead.versions.peek().length) askToPersist();
     if (!online) safety.lost();
     else if (safety.isInDoubt) session.askSoon();
     const own = safety.state(session, others, ahead);
@@ -221,6 +230,9 @@ export class LiveDocument {
   close(forget = false): Promise<void> {
     if (this.closing) return this.closing;
     this.closedOnline = this.session.online;
+    const { cut } = this.session.outbox;
+    if (cut) perTab.write(CUT + this.id, JSON.stringify(cut));
+    else perTab.remove(CUT + this.id);
     this.safety.lost();
     this.session.close();
     this.safety.stop();

@@ -2,48 +2,27 @@
 //
 //            behind                    `shown` is the peer's text when the screen last caught up.
 //   shown ------------> latest         `behind` is what the peer has applied since, this tab's edits included.
-//     | ahead                          `ahead` is what this tab has sent since.
-//   sent                               The screen is `sent` with the unsent drafts on top.
+//     | ahead             ^            `ahead` is what this tab has sent since.
+//   sent -----------------'            `rest` is the peer's own account of what crossed that, and all that came after.
+//             rest                     The screen is `sent` with the unsent drafts on top.
 
 import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import { digestOf, type Patch } from "../api/live";
-import { composeAll, insertsIn, narrowed, replacement, textOf } from "./changes";
-import { crossed, type Way } from "./crossing";
-import { carry, cuts, endOf, type Follow, fromPatches, hasMoves, type Place } from "./moves";
+import { composeAll, narrowed, replacement, textOf } from "./changes";
+import { carry, type Follow, fromPatches, hasMoves, LEAST_CUT } from "./moves";
 
 /** How many versions back an offset from an HTTP reply can be mapped: a few seconds of the busiest document. */
 const TRAIL = 4000;
-/** The word at a place and the next on its line. The peer's rules reach over a space, as in "$2 million". */
-const [WORDS_BEFORE, WORDS_AFTER] = [/\S*[^\S\n]*\S*$/, /^\S*[^\S\n]*\S*/];
-const LONGEST_WORDS = 64;
-
-type Answers = "edit" | "resent edit" | "undo";
 
 interface Step {
   /** Of the version that it led to. */
   digest: number;
   changes: ChangeSet;
-  own: boolean;
-  /** Missing where the step stands for a whole text or for very many changes. */
-  patches?: readonly Patch[];
-  /** It answers an edit that the screen has shown. */
-  predicted?: boolean;
-  /** That edit had been answered before, so this says nothing of the one in flight. */
-  resent?: boolean;
 }
 
-function isSurprisingMove({ patches = [], predicted }: Step): boolean {
-  return !predicted && hasMoves(patches);
-}
-
-function isUndo({ own, predicted, patches }: Step): boolean {
-  return own && !predicted && patches !== undefined;
-}
-
-function through(steps: readonly Step[], place: Place): Place {
-  for (const { patches, changes } of steps)
-    place = patches ? carry(place, patches) : { ...place, at: changes.mapPos(place.at, place.side) };
-  return place;
+interface Leg {
+  changes: ChangeSet;
+  patches: readonly Patch[];
 }
 
 export class Mirror {
@@ -52,10 +31,8 @@ export class Mirror {
   private ahead: ChangeSet;
   private behind: Step[] = [];
   private trail: Step[] = [];
-  /** What `sent` was at the last answer, the way from that past the first `steps` of `behind`, and what was sent `since`. */
-  private answered!: Way & { text: Text; steps: number; since: ChangeSet };
-  /** The stretch of `sent` that the last edit wrote, if it was a single splice. */
-  private typed?: { from: number; to: number };
+  /** Not known while a request is unanswered, nor after a peer has given a whole text in its place. */
+  private rest?: Leg[] = [];
   sent: Text;
 
   /** `version` is that of `latest`. A copy from storage has none. */
@@ -65,8 +42,7 @@ export class Mirror {
   ) {
     this.shown = this.latest = this.sent = text;
     this.ahead = ChangeSet.empty(text.length);
-    this.forgetAnswers();
-    if (version) this.trail.push({ digest: digestOf(version), changes: this.ahead, own: false });
+    if (version) this.trail.push({ digest: digestOf(version), changes: this.ahead });
   }
 
   /** Of the version of `latest`. */
@@ -80,166 +56,115 @@ export class Mirror {
   }
 
   /** The peer may give a digest alone, but never for the last change before another message or a frame's end. */
-  patch(patches: readonly Patch[], name: { version?: string; digest?: number }, answers?: Answers): void {
+  patch(patches: readonly Patch[], name: { version?: string; digest?: number }): void {
     this.version = name.version;
-    const [digest, changes] = [name.digest ?? digestOf(name.version!), fromPatches(patches, this.latest)];
-    const [own, resent] = [answers !== undefined, answers === "resent edit"];
-    this.advance({ digest, changes, patches, own, predicted: resent || answers === "edit", resent });
+    const changes = fromPatches(patches, this.latest);
+    this.rest?.push({ changes, patches });
+    this.advance({ digest: name.digest ?? digestOf(name.version!), changes });
   }
 
-  /** For a peer that cannot say how its text came from the mirror's. Catching up will compare the two. */
+  /** For a peer that cannot say how its text came from the mirror's. */
   replace(text: string, version: string): void {
-    this.version = version;
-    this.advance({ digest: digestOf(version), changes: replacement(this.latest, textOf(text)), own: true });
-    this.trail = [];
+    [this.version, this.rest, this.trail] = [version, undefined, []];
+    this.advance({ digest: digestOf(version), changes: replacement(this.latest, textOf(text)) });
   }
 
   private advance(step: Step): void {
     this.latest = step.changes.apply(this.latest);
-    // An edit that the peer had already is answered with no change.
-    if (step.predicted && !step.resent && !step.changes.empty) this.match(step.changes);
     if (this.behind.push(step) < TRAIL) return;
-    this.behind = [{ digest: step.digest, changes: this.compose(this.behind), own: true }];
-    this.forgetAnswers();
+    this.behind = [{ digest: step.digest, changes: compose(this.behind, this.shown) }];
+    this.rest &&= [{ changes: compose(this.rest, this.sent), patches: this.rest.flatMap(({ patches }) => patches) }];
   }
 
-  /** Each answer is matched with its own edit, however many the screen is behind. */
-  private match(answer: ChangeSet): void {
-    const [{ text, since }, unseen] = [this.answered, this.unseen()];
-    const { changes, rough } = crossed(text, since, unseen.changes, answer, this.latest);
-    const rest = { text: this.sent, steps: this.behind.length + 1, since: ChangeSet.empty(this.sent.length) };
-    this.answered = { changes, rough: rough || unseen.rough, ...rest };
-  }
-
-  private forgetAnswers(): void {
-    const text = this.shown;
-    this.answered = { changes: ChangeSet.empty(text.length), rough: false, text, steps: 0, since: this.ahead };
-  }
-
-  /** The way from what `sent` was at the last answer to `latest`. */
-  private unseen(): Way {
-    const { changes, rough, steps } = this.answered;
-    const later = this.behind.slice(steps);
-    return {
-      changes: changes.compose(this.compose(later, changes.newLength)),
-      rough: rough || later.some((step) => step.own),
-    };
-  }
-
-  /** Records a change to `sent` that the peer has not answered. */
+  /** Records a change to `sent`. The way from there is unknown until `crossed` gives it. */
   predict(changes: ChangeSet): void {
-    this.ahead = this.ahead.compose(changes);
-    this.answered.since = this.answered.since.compose(changes);
-    this.sent = changes.apply(this.sent);
-    let parts = 0;
-    changes.iterChangedRanges((_from, _to, from, to) => (this.typed = parts++ ? undefined : { from, to }));
+    [this.ahead, this.sent, this.rest] = [this.ahead.compose(changes), changes.apply(this.sent), undefined];
   }
 
-  /** Text has moved, and the screen does not know. */
-  get hasMoves(): boolean {
-    return this.behind.some(isSurprisingMove);
+  /** Takes the peer's word on the way from `sent` to `latest`, or its lack. */
+  crossed(patches?: readonly Patch[]): void {
+    this.rest = patches && [{ changes: fromPatches(patches, this.sent), patches }];
   }
 
-  /** Someone has cut the text around this place in `sent`, and nothing has been moved since. */
-  isCut(at: number): boolean {
-    let place: Place = { at: this.ahead.invertedDesc.mapPos(at), side: -1 };
-    let cut = false;
-    for (const step of this.behind) {
-      cut = !isSurprisingMove(step) && (cut || (!step.own && cuts(step.patches ?? [], place.at)));
-      place = through([step], place);
-    }
-    return cut;
+  private get hasMoves(): boolean {
+    return this.rest?.some(({ patches }) => hasMoves(patches)) ?? false;
   }
 
-  /** Others' changes that the screen has yet to show touch a word that these changes to `sent` touch, or the next. */
-  meets(unsent: ChangeSet): boolean {
-    if (unsent.empty || this.behind.every((step) => step.predicted || isUndo(step))) return false;
-    const [unseen, { sent }, undoing] = [this.correction(), this, this.behind.some(isUndo)];
-    const isOthers = (step: Step, from: number, to: number) =>
-      !step.predicted && !isUndo(step) && step.changes.touchesRange(from, to) !== false;
-    let meets = false;
+  /** The way to the peer's text is known, and a change set can hold it. */
+  get canCarryDrafts(): boolean {
+    return this.rest !== undefined && !this.hasMoves;
+  }
+
+  /** What the screen has yet to show touches a line that these changes to `sent` touch. */
+  touchesLinesOf(unsent: ChangeSet): boolean {
+    if (unsent.empty) return false;
+    const [way, { sent }] = [this.way(), this];
+    let touches = false;
     unsent.iterChangedRanges((from, to) => {
-      from -= WORDS_BEFORE.exec(sent.sliceString(Math.max(0, from - LONGEST_WORDS), from))![0].length;
-      to += WORDS_AFTER.exec(sent.sliceString(to, to + LONGEST_WORDS))![0].length;
-      meets ||= unseen.touchesRange(from, to) !== false && (!undoing || this.someStep(from, to, isOthers));
+      touches ||= way.touchesRange(sent.lineAt(from).from, sent.lineAt(to).to) !== false;
     });
-    return meets;
+    return touches;
   }
 
-  /** An own Ctrl-Z or redo that the screen has yet to show restores text just where this change to `sent` is. */
-  restoresAt(unsent: ChangeSet): boolean {
-    const restores = (step: Step, from: number, to: number) => isUndo(step) && insertsIn(step.changes, from, to);
-    let found = false;
-    unsent.iterChangedRanges((from, to) => (found ||= this.someStep(from, to, restores)));
-    return found;
-  }
-
-  /** Tests each step of `behind`, with where a stretch of `sent` was just before it. */
-  private someStep(from: number, to: number, test: (step: Step, from: number, to: number) => boolean): boolean {
-    let way = this.ahead.invertedDesc;
-    return this.behind.some((step) => {
-      [from, to, way] = [way.mapPos(from, -1), way.mapPos(to, 1), step.changes];
-      return test(step, from, to);
+  /** It takes a sentence's worth of text from the line at this place in `sent`, and moves nothing. */
+  cutsLineAt(at: number): boolean {
+    if (!this.canCarryDrafts) return false;
+    const line = this.sent.lineAt(at);
+    let taken = 0;
+    this.way().iterChangedRanges((from, to, start, end) => {
+      if (start === end && from <= line.to && to > line.from) taken += to - from;
     });
+    return taken >= LEAST_CUT;
   }
 
   /** The way for places in `sent` to the peer's text, if text has moved. Ask just before catching up. */
   follow(): Follow | undefined {
-    if (!this.hasMoves) return undefined;
-    const [steps, back, { typed }] = [[...this.behind], this.ahead.invertedDesc, this];
-    const last = steps.findLastIndex((step) => step.predicted);
-    const [answer, ...others] = steps[last]?.patches ?? [];
-    return ({ at, side }) => {
-      // The answer says exactly where the last keys went, also at the very edge of what moved.
-      if (typed && answer && !others.length && at >= typed.from && at <= typed.to)
-        return through(steps.slice(last + 1), { at: Math.max(0, endOf(answer) - (typed.to - at)), side });
-      return through(steps, { at: back.mapPos(at, side), side });
-    };
+    const patches = this.hasMoves && this.rest!.flatMap(({ patches }) => patches);
+    return patches ? (place) => carry(place, patches) : undefined;
   }
 
-  /** Replaces every prediction with what the peer did. Returns the way from the old `sent` to the new. */
+  /** Makes `sent` the peer's text. Returns the way from the old one. */
   catchUp(): ChangeSet {
-    const correction = this.correction();
-    this.show(this.behind.splice(0), this.latest);
-    return correction;
+    const way = this.way();
+    this.show(this.behind.splice(0), this.latest, []);
+    return way;
   }
 
-  /** Shows others' changes only as far as a version. Nothing if that has not arrived. Needs all predictions replaced. */
+  /** The screen differs from the peer's text by nothing but the changes that have come since it caught up. */
+  get isPlain(): boolean {
+    return this.ahead.empty && this.rest?.length === this.behind.length;
+  }
+
+  /** Shows others' changes only as far as a version. Nothing if that has not arrived. Needs `isPlain`. */
   stepTo(digest: number): ChangeSet | undefined {
     const steps = this.behind.splice(0, this.behind.findIndex((step) => step.digest === digest) + 1);
     if (!steps.length) return undefined;
-    const changes = this.compose(steps);
-    this.show(steps, changes.apply(this.shown));
+    const changes = compose(steps, this.shown);
+    this.show(steps, changes.apply(this.shown), this.rest!.slice(steps.length));
     return changes;
   }
 
-  /** The screen differs from the peer's text only by others' changes. */
-  get isPlain(): boolean {
-    return this.ahead.empty && !this.behind.some((step) => step.own);
-  }
-
-  private show(steps: Step[], text: Text): void {
-    this.trail.push(...steps.map(({ digest, changes, own }) => ({ digest, changes, own })));
-    this.typed = undefined;
+  private show(steps: Step[], text: Text, rest: Leg[]): void {
+    this.trail.push(...steps);
     if (this.trail.length > 2 * TRAIL) this.trail = this.trail.slice(-TRAIL);
-    this.shown = this.sent = text;
-    this.ahead = ChangeSet.empty(text.length);
-    this.forgetAnswers();
+    [this.shown, this.sent, this.ahead, this.rest] = [text, text, ChangeSet.empty(text.length), rest];
   }
 
-  private correction(): ChangeSet {
-    const [{ text, since }, { changes, rough }] = [this.answered, this.unseen()];
-    return since.empty && !rough ? changes : narrowed(since.invert(text).compose(changes), this.sent);
-  }
-
-  private compose(steps: readonly Step[], length = this.shown.length): ChangeSet {
-    const sets = steps.map((step) => step.changes);
-    return composeAll(sets, length);
+  /** Texts are compared only where no peer has the version on screen, or can reach it in reasonable time. */
+  private way(): ChangeSet {
+    if (this.rest) return compose(this.rest, this.sent);
+    return narrowed(this.ahead.invert(this.shown).compose(compose(this.behind, this.shown)), this.sent);
   }
 
   /** The way from the text at a version to `sent`, if the screen has passed through that version lately. */
   since(digest: number): ChangeDesc | undefined {
     const index = this.trail.findLastIndex((step) => step.digest === digest);
-    return index < 0 ? undefined : this.compose(this.trail.slice(index + 1)).composeDesc(this.ahead);
+    return index < 0 ? undefined : compose(this.trail.slice(index + 1), this.shown).composeDesc(this.ahead);
   }
+}
+
+/** `text` is what no steps at all apply to. */
+function compose(steps: readonly { changes: ChangeSet }[], text: Text): ChangeSet {
+  const sets = steps.map((step) => step.changes);
+  return composeAll(sets, text.length);
 }

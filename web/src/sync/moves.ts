@@ -4,7 +4,7 @@
 
 import type { ChangeSet, Text } from "@codemirror/state";
 import type { Edit, Move, Patch } from "../api/live";
-import { changeSet, composeAll, fromSplices, narrowed, replacement, textOf, toSplices } from "./changes";
+import { changeSet, composeAll, fromSplices, toSplices } from "./changes";
 
 /** A deletion of fewer characters is someone's correction, and not a sentence on its way elsewhere. */
 export const LEAST_CUT = 12;
@@ -68,18 +68,6 @@ export function carry(place: Place, patches: readonly Patch[]): Place {
   return { at, side: place.side, trip };
 }
 
-/** Whether patches only delete, and take a sentence's worth of text that a caret at `at` was typing in. */
-export function cuts(patches: readonly Patch[], at: number): boolean {
-  if (patches.some(({ insert, to }) => insert || to !== undefined)) return false;
-  if (patches.reduce((sum, patch) => sum + (patch.delete ?? 0), 0) < LEAST_CUT) return false;
-  return patches.some((patch, index) => {
-    // Keys that raced the cut stay, so it comes in two parts, and the second begins at the caret.
-    const taken = patch.at < at + Math.min(index, 1) && at <= patch.at + (patch.delete ?? 0);
-    ({ at } = carry({ at, side: -1 }, [patch]));
-    return taken;
-  });
-}
-
 /** A change as a request. One that deletes text and inserts the same elsewhere, as a drag does, is a move. */
 export function toEdits(changes: ChangeSet, text?: Text): Edit[] {
   const parts: { from: number; to: number; insert: string }[] = [];
@@ -110,37 +98,6 @@ export function takenBy(changes: ChangeSet, text: Text): string | undefined {
   return taken && changes.length - changes.newLength === taken.length ? taken : undefined;
 }
 
-/** Deletes what has been left between the parts of a cut. The peer takes only one stretch for the half of a move. */
-export function restOf(cut: ChangeSet): ChangeSet {
-  const parts = toSplices(cut);
-  return changeSet({ from: parts[0]?.at ?? 0, to: parts.at(-1)?.at ?? 0 }, cut.newLength);
-}
-
-/** A cut that took other words in the end than the screen showed, and the clipboard holds. */
-export interface Recut {
-  shown: string;
-  taken: string;
-}
-
-/** If a change pastes what was shown, the way from its result to that of pasting what was taken. */
-export function repasted(paste: ChangeSet, text: Text, { shown, taken }: Recut): ChangeSet | undefined {
-  const [only, ...others] = toSplices(paste);
-  if (!only?.insert?.includes(shown) || others.length || only.insert.replace(shown, "").trim()) return undefined;
-  const from = only.at + only.insert.indexOf(shown);
-  return narrowed(changeSet({ from, to: from + shown.length, insert: taken }, paste.newLength), paste.apply(text));
-}
-
-/** A paste that the peer `adjusted`: the text at `id` is not the text at `base` with these edits. */
-export interface Misfit {
-  base: string;
-  edits: Edit[];
-  id: string;
-}
-
-/** The way from the text that the paste spelt out to the text that it left. */
-export async function adjustment(misfit: Misfit, textAt: (version: string) => Promise<string>): Promise<ChangeSet> {
-  const [before, after] = (await Promise.all([misfit.base, misfit.id].map(textAt))).map(textOf);
-  const patches = misfit.edits.map((edit) => ("move" in edit ? edit.move : edit));
-  const expected = fromPatches(patches, before!).apply(before!);
-  return narrowed(replacement(expected, after!), expected);
+export function toPatches(edits: readonly Edit[]): Patch[] {
+  return edits.map((edit) => ("move" in edit ? edit.move : edit));
 }

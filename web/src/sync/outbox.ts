@@ -5,9 +5,9 @@
 // relative to the text that the one before it left, so it can be replayed without the document's text.
 
 import { ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
-import type { Edit, Span } from "../api/live";
-import { composeAll, narrowed, replacement, toSplices } from "./changes";
-import { type Misfit, type Recut, redragged, repasted, restOf, takenBy, toEdits } from "./moves";
+import { digestOf, type Edit, type Patch, type Span } from "../api/live";
+import { BLANK, composeAll, narrowed, replacement, textOf, toSplices } from "./changes";
+import { fromPatches, redragged, toEdits, toPatches } from "./moves";
 
 /** A peer that is alone never saves. Past this many, the oldest requests are left to that peer's disk. */
 const MOST_REQUESTS = 500;
@@ -21,8 +21,6 @@ export interface UndoStep {
   at: number;
   /** A cut, a paste, a drag or the like. */
   alone?: boolean;
-  /** It went to the clipboard. */
-  cut?: boolean;
 }
 
 export interface Keys {
@@ -31,18 +29,28 @@ export interface Keys {
   time: number;
 }
 
-/**
- * `stored` says that the disk may hold it, in a form that would go out as a new edit. `shown` is what a cut took
- * before it was first rebased.
- */
+/** `stored` says that the disk may hold it, in a form that would go out as a new edit. `cut` marks what it cut. */
 export type Draft = Keys & { stored?: boolean } & (
-    { changes: ChangeSet; step?: UndoStep; shown?: string } | { undo: UndoStep; redo: boolean; done: number }
+    { changes: ChangeSet; step?: UndoStep; cut?: string } | { undo: UndoStep; redo: boolean; done: number }
   );
+
+/** Tells the paste of a cut from any other, without keeping the words. */
+export function markOf(text: string): string {
+  return `${text.length}:${digestOf(text)}`;
+}
+
+/** What this tab last cut, and the change that this became. */
+export interface Cut {
+  mark: string;
+  id: string;
+}
 
 export interface Request extends Keys {
   run: string;
   base: string;
-  body: { splices: Edit[] } | (Span & { redo: boolean });
+  body: { splices: Edit[]; cut?: string } | (Span & { redo: boolean });
+  /** Marks what it cut. */
+  cut?: string;
   /** It must not leave until the disk has it, since the disk has the same typing in another form. */
   withheld?: boolean;
   /** A peer has applied it. */
@@ -71,14 +79,16 @@ interface Stored {
   base?: string;
   run?: string;
   confirmed?: string;
-  misfit?: Misfit;
+  cut?: Cut;
+  /** Earlier editors left this for a paste that arrived changed, while the drafts did not fit it yet. */
+  misfit?: { base: string; edits: Edit[]; id: string };
   epoch: number;
   undone?: string;
   /** Those that a waiting Ctrl-Z or redo is about. The entries name them by their index. */
   steps?: UndoStep[];
   requests: (Omit<Request, "inverse" | "later" | "time" | "step"> &
     StoredEntry & { inverse?: unknown; later?: unknown })[];
-  drafts: (StoredEntry & ({ changes: unknown } | { redo: boolean; done: number }))[];
+  drafts: (StoredEntry & ({ changes: unknown; cut?: string } | { redo: boolean; done: number }))[];
 }
 
 interface StoredEntry {
@@ -104,14 +114,12 @@ export class Outbox {
   run?: string;
   /** The latest version that this tab knows to have been saved. */
   confirmed?: string;
-  /** While this is set, the drafts apply to another text than the one that `base` names. */
-  misfit?: Misfit;
+  /** Until its paste, which names it. */
+  cut?: Cut;
   /** Counts changes of the text that the drafts apply to, so that a stored copy of it can be told from a stale one. */
   epoch = 0;
   /** The last Ctrl-Z or redo, while `base` lacks it. The next one builds on it, or a redo would find nothing undone. */
   private undone?: string;
-  /** The last cut that was sent, until its paste. Like all deleted words, it is not stored. */
-  private recut?: Recut;
 
   get isEmpty(): boolean {
     return !this.requests.length && !this.drafts.length;
@@ -141,36 +149,18 @@ export class Outbox {
     return this.typing.some(({ step }) => step?.alone);
   }
 
-  /** No cut or drag is among the drafts. */
-  get takesNothing(): boolean {
-    return this.typing.every(({ step, changes }) => !step?.alone || toSplices(changes).every((it) => !it.delete));
-  }
-
-  add(changes: ChangeSet, step: UndoStep, stored = false): void {
+  add(changes: ChangeSet, step: UndoStep, { stored = false, cut }: { stored?: boolean; cut?: string }): void {
     const last = this.drafts.at(-1);
     if (last && "changes" in last && last.step === step) {
       last.changes = last.changes.compose(changes);
       last.count++;
-    } else this.drafts.push({ changes, count: 1, time: Date.now(), step, stored });
+    } else this.drafts.push({ changes, count: 1, time: Date.now(), step, stored, cut });
   }
 
   /** All the drafts as one change to a text of this length. */
   unsent(length: number): ChangeSet {
     const sets = this.typing.map((draft) => draft.changes);
     return composeAll(sets, length);
-  }
-
-  /**
-   * If the first draft pastes an altered cut, has it paste what that took, or it would be no move. `text` is what it
-   * applies to. Returns the change to the screen.
-   */
-  fitPaste(text: Text): ChangeSet | undefined {
-    const paste = this.drafts[0]!;
-    if (!this.recut || !("changes" in paste) || !paste.step?.alone) return undefined;
-    const [fit, pasted] = [repasted(paste.changes, text, this.recut), paste.changes.apply(text)];
-    if (!fit) return undefined;
-    [paste.changes, this.recut] = [paste.changes.compose(fit), undefined];
-    return this.mapDrafts(1, fit, pasted);
   }
 
   /** Turns the first draft into a request, unless it adds up to nothing. `text` is what it applies to, if known. */
@@ -189,15 +179,23 @@ export class Outbox {
       );
     }
     this.drafts.shift();
-    const { changes, step, shown, stored: withheld } = draft;
-    const taken = shown && text && takenBy(changes, text);
-    if (shown && taken?.trim() && taken !== shown) this.recut = { shown, taken };
-    else if (step?.cut) this.recut = undefined;
+    const { changes, step, cut, stored: withheld } = draft;
+    if (cut) this.cut = undefined;
     if (changes.empty) return undefined;
     if (step) step.sent = true;
     this.epoch++;
-    const body = { splices: toEdits(changes, text) };
-    return { request: this.push({ ...common, body, step, withheld, inverse: text && changes.invert(text) }), changes };
+    const body = { splices: toEdits(changes, text), ...this.pasted(changes) };
+    const inverse = text && changes.invert(text);
+    return { request: this.push({ ...common, body, step, withheld, inverse, cut }), changes };
+  }
+
+  /** Names the last cut, if these changes paste it. A second paste is a copy. */
+  private pasted(changes: ChangeSet): { cut: string } | undefined {
+    const [only, ...others] = this.cut ? toSplices(changes) : [];
+    if (!only || others.length || markOf(only.insert!) !== this.cut!.mark) return undefined;
+    const { id } = this.cut!;
+    this.cut = undefined;
+    return { cut: id };
   }
 
   private push(request: Request): Request {
@@ -205,16 +203,14 @@ export class Outbox {
     return request;
   }
 
-  answer(request: Request, id: string, adjusted = false): void {
+  /** Without `isShown`, the drafts do not know what a Ctrl-Z did, and go on from the base that it had. */
+  answer(request: Request, id: string, isShown: boolean): void {
     request.refused = undefined;
     request.id = id;
     if (request.answered) return;
     request.answered = true;
-    // The drafts do not know what an undo did to the text, so they go on from the base that it had.
-    this.undone = "splices" in request.body ? undefined : id;
-    if (!("splices" in request.body)) return;
-    this.base = id;
-    if (adjusted) this.misfit = { base: request.base, edits: request.body.splices, id };
+    [this.base, this.undone] = isShown ? [id, undefined] : [this.base, id];
+    if (request.cut) this.cut = { mark: request.cut, id };
     const span = request.step?.spans.at(-1);
     if (span?.run === request.run) span.last = id;
     else request.step?.spans.push({ run: request.run, first: id, last: id });
@@ -226,38 +222,39 @@ export class Outbox {
   }
 
   /**
-   * Moves the drafts past a change to the text under them. Returns that change as it applies on top of them.
-   * Given that `text`, a drag, or a cut whose paste waits, takes whatever it now covers. `earlier` says that the user asked for the
-   * change before typing the drafts, so they go on after it.
+   * The way from the text that a request spelt out to the one that `own` makes of its base. `sent` is the first of
+   * those. Where it is not known, blanks do for moving the drafts.
+   */
+  surprise({ body, inverse }: Request, own: readonly Patch[], sent?: Text): ChangeSet | undefined {
+    const length = sent?.length ?? this.typing[0]?.changes.length;
+    if (length === undefined) return undefined;
+    const asked = "splices" in body ? toPatches(body.splices) : [];
+    const growth = asked.reduce((sum, { delete: deleted = 0, insert = "" }) => sum + insert.length - deleted, 0);
+    const blanks = () => textOf(BLANK.repeat(length - growth));
+    if (!asked.length) return fromPatches(own, sent ?? blanks());
+    const base = sent ? (inverse ?? fromPatches(asked, blanks()).invert(blanks())).apply(sent) : blanks();
+    // No version holds a paste as it was spelt, so only its words can say where a key within it belongs.
+    const spelt = fromPatches(asked, base);
+    return narrowed(spelt.invert(base).compose(fromPatches(own, base)), spelt.apply(base));
+  }
+
+  /**
+   * Moves the drafts past a change to the text under them. Returns that change as it applies on top of them. Given that
+   * `text`, a drag takes whatever it now covers. `earlier` says that the user asked for the change before typing the
+   * drafts, so they go on after it.
    */
   rebase(changes: ChangeSet, base: string, text?: Text, earlier = false): ChangeSet {
-    [this.base, this.misfit, this.undone] = [base, undefined, undefined];
+    [this.base, this.undone] = [base, undefined];
     if (changes.empty) return changes;
     this.epoch++;
     const last = this.requests.at(-1);
     if (last) last.later = last.later?.composeDesc(changes) ?? changes.desc;
-    return this.mapDrafts(0, changes, text, earlier);
-  }
-
-  private pastesAfter(cut: Draft, words: string): boolean {
-    const later = this.drafts.slice(this.drafts.indexOf(cut) + 1);
-    const pastes = later.flatMap((it) => ("changes" in it && it.step?.alone ? toSplices(it.changes) : []));
-    return pastes.some(({ insert }) => insert?.trim() === words.trim());
-  }
-
-  private mapDrafts(first: number, changes: ChangeSet, text?: Text, earlier = false): ChangeSet {
-    for (const draft of this.typing.slice(first)) {
-      if (text && draft.step?.alone) draft.shown ??= takenBy(draft.changes, text);
+    for (const draft of this.typing) {
       const [drag, shown] = text ? [redragged(draft.changes, text, changes), draft.changes.apply(text)] : [];
       if (drag)
         [draft.changes, changes] = [drag, narrowed(replacement(shown!, drag.apply(changes.apply(text!))), shown!)];
       // Otherwise own typing goes first at a tie, so that it continues the word that it belongs to.
       else [draft.changes, changes] = [draft.changes.map(changes, !earlier), changes.map(draft.changes, earlier)];
-      // A cut that is never pasted must not delete words that its author has not seen.
-      if (text && draft.step?.cut && draft.shown && this.pastesAfter(draft, draft.shown)) {
-        const rest = restOf(draft.changes);
-        [draft.changes, changes] = [draft.changes.compose(rest), changes.compose(rest)];
-      }
       text = shown;
     }
     return changes;
@@ -275,7 +272,7 @@ export class Outbox {
       for (const entry of others ? lifts : [])
         [entry.lift, others] = [entry.lift.map(others!), others!.mapDesc(entry.lift, true)];
     }
-    this.run = this.base = this.misfit = this.undone = undefined;
+    this.run = this.base = this.cut = this.undone = undefined;
     this.epoch++;
     const { length } = text;
     for (const { lift, count, time } of lifts) {
@@ -300,7 +297,7 @@ export class Outbox {
 
   /** As plain data, without the words that it deleted. From now on the drafts count as stored. */
   toStore(): Stored {
-    const { base, run, confirmed, misfit, epoch, undone } = this;
+    const { base, run, confirmed, cut, epoch, undone } = this;
     const steps = [...new Set(this.drafts.flatMap((draft) => ("undo" in draft ? [draft.undo] : [])))];
     const indexOf = (step?: UndoStep) => (step && steps.includes(step) ? steps.indexOf(step) : undefined);
     const requests = this.requests.map(({ later, step, ...request }) => ({
@@ -312,13 +309,19 @@ export class Outbox {
     const drafts = this.drafts.map(({ count, time, ...draft }) =>
       "undo" in draft
         ? { count, time, step: indexOf(draft.undo), redo: draft.redo, done: draft.done }
-        : { count, time, step: indexOf(draft.step), changes: draft.changes.toJSON() as unknown },
+        : { count, time, step: indexOf(draft.step), cut: draft.cut, changes: draft.changes.toJSON() as unknown },
     );
-    return { base, run, confirmed, misfit, epoch, undone, steps: structuredClone(steps), requests, drafts };
+    return { base, run, confirmed, cut, epoch, undone, steps: structuredClone(steps), requests, drafts };
   }
 
   static fromJSON(json: unknown): Outbox {
-    const { steps = [], ...stored } = json as Stored;
+    const { steps = [], misfit, ...stored } = json as Stored;
+    if (misfit) {
+      // Sent again, the paste is answered with the way that the drafts have to go.
+      const [{ base, edits: splices, id }, run] = [misfit, stored.run!];
+      const again = { run, base, body: { splices }, count: 1, answered: false, holders: [] };
+      Object.assign(stored, { base, requests: [...stored.requests.filter((each) => each.id !== id), again] });
+    }
     return Object.assign(new Outbox(), stored, {
       requests: stored.requests.map(({ inverse, later, time = 0, step = -1, ...request }) => ({
         ...request,
@@ -329,7 +332,7 @@ export class Outbox {
       })),
       drafts: stored.drafts.map(({ count, time = 0, step = -1, ...draft }) => ({
         ...("changes" in draft
-          ? { changes: ChangeSet.fromJSON(draft.changes), step: steps[step] }
+          ? { changes: ChangeSet.fromJSON(draft.changes), step: steps[step], cut: draft.cut }
           : { ...draft, undo: steps[step] }),
         count,
         time,

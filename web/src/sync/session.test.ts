@@ -1,13 +1,14 @@
 // The session against a scripted peer, for the orders of messages that a real cluster cannot be made to produce at will.
 
 import { expect, test, vi } from "vitest";
-import { stillFails } from "../../tests/browser";
 import { Script, typeBehindUndo } from "../../tests/script";
-import type { Splice } from "../api/types";
+import type { Revert, Splice } from "../api/types";
 import { fromSplices, textOf } from "./changes";
 import { Outbox } from "./outbox";
 
 vi.useFakeTimers();
+
+const stored = (outbox: Outbox) => Outbox.fromJSON(JSON.parse(JSON.stringify(outbox.toStore())));
 
 test.for([
   ["after", 1, "[aX]"],
@@ -22,14 +23,15 @@ test.for([
 });
 
 test.for([
-  ["in her word", 7, "c1", 8, "one to ab"],
-  ["elsewhere", 0, "v2", 9, "Xone to ab"],
-] as const)("a waiting key keeps its base only for an unseen change %s", async ([, theirs, base, at, screen]) => {
-  const script = new Script().welcome("one to ", "v0");
+  ["in her word", 7, "c1", 8, "one\nto ab"],
+  ["on her line", 4, "c1", 8, "one\nto ab"],
+  ["on another", 0, "v2", 9, "Xone\nto ab"],
+] as const)("a waiting key keeps its base only for an unseen change %s", async ([where, theirs, base, at, screen]) => {
+  const script = new Script().welcome("one\nto ", "v0");
   await script.type(7, "a");
   await script.type(8, "b");
   script.other("v1", { at: theirs, insert: "X" }).answer("c1", "v2", { at: 8, insert: "a" });
-  expect(script.screen.toString()).toBe(screen);
+  expect(script.screen.toString(), where).toBe(screen);
   expect(script.edit).toMatchObject({ base, splices: [{ at, insert: "b" }] });
   expect(script.answer("c2", "v3", { at: 9, insert: "b" }).screen.toString()).toContain("X");
 });
@@ -43,7 +45,7 @@ test("while one types, others' edits show after the next key or at a pause, and 
   expect(script.edit).toMatchObject({ base: "v1", splices: [{ at: 2, insert: "b" }] });
   expect(script.answer("c2", "v3", { at: 3, insert: "b" }).screen.toString()).toBe("X[ab]");
 
-  script.other("v4", { at: 0, delete: 1 }).hear({ revert: {} });
+  script.other("v4", { at: 0, delete: 1 }).hear({ revert: {} as Revert });
   script.other("v5", { at: 0, insert: "Y" });
   expect(script.screen.toString()).toBe("[ab]");
   vi.advanceTimersByTime(250);
@@ -66,6 +68,7 @@ test("a peer's result that no prediction matches replaces the prediction, and un
   await script.type(5, "0");
   await script.type(16, "!");
   script.other("v1", { at: 4, delete: 2, insert: "thirty" }).answer("c1", "v2", { at: 7, insert: "0" });
+  script.answer("c2", "v3", { at: 20, insert: "!" });
   expect(script.screen.toString()).toBe("pay thi0rty days net!");
 });
 
@@ -77,7 +80,7 @@ test("after a failover the unsaved requests go again unchanged, and offline typi
   script.session.lost();
   await script.type(1, "b");
   script.welcome("Z", "w0");
-  expect(script.edit).toEqual({ ...first, n: 2 });
+  expect(script.edit).toEqual({ ...first, n: 2, more: true });
   script.answer("c1", "w1", { at: 1, insert: "a" });
   expect(script.edit).toMatchObject({ base: "v1", splices: [{ at: 1, insert: "b" }] });
   expect(script.screen.toString()).toBe("ab");
@@ -97,7 +100,7 @@ test("after a failover the key in flight is not mistaken for an equal one that g
   script.welcome("[]", "v0", "second");
   for (const [index, key] of keys.entries()) {
     const { n } = script.sent.filter((message) => "edit" in message)[index]!.edit;
-    script.hear({ change: { n, id: `c${key.at}`, version: `v${key.at}`, patches: [key], run: "r", author: "Ana" } });
+    script.answerWith({ n }, `c${key.at}`, `v${key.at}`, key);
   }
   expect([script.screen.toString(), script.caret]).toEqual(["[that]", 5]);
 });
@@ -106,8 +109,8 @@ test("a stored outbox is replayed without the document's text", async () => {
   const before = new Script().welcome("x", "v0");
   await before.type(1, "a");
   await before.type(2, "b");
-  const after = new Script(Outbox.fromJSON(JSON.parse(JSON.stringify(before.outbox.toStore())))).welcome("xa", "v1");
-  expect(after.edit).toEqual(before.edit);
+  const after = new Script(stored(before.outbox)).welcome("xa", "v1");
+  expect(after.edit).toEqual({ ...before.edit, more: true });
   expect(after.answer("c1", "v1").edit).toMatchObject({ base: "c1", splices: [{ at: 2, insert: "b" }] });
   expect(after.answer("c2", "v2", { at: 2, insert: "b" }).screen.toString()).toBe("xab");
 });
@@ -239,7 +242,7 @@ test.for([
 test.for([
   ["before", 4, "c1"],
   ["after", 10, "c1"],
-  ["two words before", 0, "v2"],
+  ["two words before", 0, "c1"],
   ["on the next line", 13, "v2"],
 ] as const)("keys that wait behind a space, and an unseen change to a word %s", async ([, at, base]) => {
   const script = new Script().welcome("cap $2 net\nof tax", "v0");
@@ -252,35 +255,53 @@ test.for([
 test.for([
   ["elsewhere", 19],
   ["in the same word", 7],
-] as const)("keys behind a Ctrl-Z %s keep their base for a colleague's change to their word", async ([, at]) => {
+] as const)("keys behind a Ctrl-Z %s see that, and not a colleague's change to their word", async ([, at]) => {
   const [edit, undo] = [
     { at, delete: 0, insert: "s" },
     { at: at + 1, delete: 1 },
   ];
   const script = await typeBehindUndo(edit, { at: 7, insert: ",000" }, { at: 5, delete: 2, insert: "250" }, undo);
-  expect(script.edit).toMatchObject({ base: "v1", splices: [{ at: 7, insert: ",000" }] });
+  expect(script.edit).toMatchObject({ base: "c2", splices: [{ at: 7, insert: ",000" }] });
 });
 
 test.for([
-  ["far away", 16, 7],
-  ["in the next word", 0, 8],
-] as const)("keys go after what a Ctrl-Z restores, with a colleague's change %s", async ([, theirs, at]) => {
+  ["on the next line", 16, "v3", 4],
+  ["in the next word", 0, "c2", 5],
+] as const)("keys go after what a Ctrl-Z restores, with a colleague's change %s", async ([, theirs, base, at]) => {
   const [edit, keys] = [
     { at: 4, delete: 3, insert: "" },
     { at: 4, insert: "k" },
   ];
-  const script = await typeBehindUndo(edit, keys, { at: theirs, insert: "X" }, { at: at - 3, insert: "$10" });
-  expect(script.edit).toMatchObject({ base: "v3", splices: [{ at, insert: "k" }] });
+  const script = await typeBehindUndo(edit, keys, { at: theirs, insert: "X" }, { at, insert: "$10" });
+  expect(script.edit).toMatchObject({ base, splices: [{ at: 7, insert: "k" }] });
 });
 
-test("open: keys just where a Ctrl-Z restores text are not moved past a colleague's change to their word", async () => {
+test("keys just where a Ctrl-Z restores text are not moved past a colleague's change to their word", async () => {
   const [edit, theirs] = [
     { at: 6, delete: 1, insert: "" },
     { at: 5, delete: 1, insert: "25" },
   ];
   const script = await typeBehindUndo(edit, { at: 6, insert: ",000" }, theirs, { at: 7, insert: "0" });
-  expect(script.edit.splices).toMatchObject([{ insert: ",000" }]);
-  stillFails(() => expect(script.edit.base).not.toBe("v3"));
+  expect(script.edit).toMatchObject({ base: "c2", splices: [{ at: 7, insert: ",000" }] });
+});
+
+test("keys in text that a waiting Ctrl-Z moves go at the base before it, so that the peer takes them along", async () => {
+  const script = new Script().welcome("One.\nTwo.\n", "v0");
+  await script.change(
+    [
+      { from: 0, to: 5 },
+      { from: 10, insert: "One.\n" },
+    ],
+    true,
+  );
+  script.answer("c1", "v1", { at: 0, len: 5, to: 10 }).session.undo(false);
+  await Promise.resolve();
+  await script.type(8, "s");
+  const back = [{ at: 5, len: 5, to: 0 }];
+  script.answerWith({ own: back }, "c2", "v2", ...back);
+  expect(script.edit).toMatchObject({ base: "v1", splices: [{ at: 8, insert: "s" }] });
+  script.answerWith({ rest: [{ at: 5, len: 6, to: 0 }] }, "c3", "v3", { at: 3, insert: "s" });
+  expect([script.screen.toString(), script.follow!({ at: 9, side: -1 }).at]).toEqual(["Ones.\nTwo.\n", 4]);
 });
 
 const CLAUSES = "Pay in 30 days.\nGive notice.\n";
@@ -289,9 +310,10 @@ test("typing in text that a colleague drags goes at its own base, and the caret 
   const script = new Script().welcome(CLAUSES, "v0");
   await script.type(15, " A");
   await script.type(17, "b ");
-  script.other("v1", { at: 0, len: 16, to: 29 }).answer("c1", "v2", { at: 28, insert: " A" });
+  script.other("v1", { at: 0, len: 16, to: 29 });
+  script.answerWith({ rest: [{ at: 0, len: 18, to: 31 }] }, "c1", "v2", { at: 28, insert: " A" });
   expect(script.edit).toMatchObject({ base: "c1", splices: [{ at: 17, insert: "b " }] });
-  script.answer("c2", "v3", { at: 30, insert: "b " });
+  script.answerWith({ rest: [{ at: 0, len: 20, to: 33 }] }, "c2", "v3", { at: 30, insert: "b " });
   expect(script.screen.toString()).toBe("Give notice.\nPay in 30 days. Ab \n");
   expect([19, 4].map((at) => script.follow!({ at, side: -1 }).at)).toEqual([32, 17]);
 });
@@ -311,7 +333,7 @@ test.for([
     const script = new Script().welcome(CLAUSES, "v0");
     await script.type(10, "c");
     script.answer("c1", "v1", { at: 10, insert: "c" }).other("v2", ...cut);
-    if (revert) script.hear({ revert: {} });
+    if (revert) script.hear({ revert: {} as Revert });
     vi.advanceTimersByTime(900);
     expect(script.screen.toString().includes("Pay")).toBe(!revert);
     expect(script.pause().screen.toString()).toBe(`${left}Give notice.\n`);
@@ -338,17 +360,20 @@ test.for([false, true])("typing after an adjusted paste is placed in what arrive
   let script = new Script().welcome("End.", "v0");
   await script.type(0, "Pay in 6 days. ", true);
   await script.type(19, "!");
-  if (reloaded) {
-    script = new Script(Outbox.fromJSON(JSON.parse(JSON.stringify(script.outbox.toStore())))).welcome("End.", "v0");
-    script.texts = { v0: "End.", c1: "Pay in 300 days. End." };
-  }
-  const patches = [{ at: 0, insert: "Pay in 300 days. " }];
-  script.hear({
-    change: { n: script.edit.n, id: "c1", version: "v1", patches, adjusted: true, run: "r", author: "Ana" },
-  });
-  await vi.advanceTimersByTimeAsync(1);
+  if (reloaded) script = new Script(stored(script.outbox)).welcome("End.", "v0");
+  const own = [{ at: 0, insert: "Pay in 300 days. " }];
+  script.answerWith({ own }, "c1", "v1", ...own);
   expect(script.edit).toMatchObject({ base: reloaded ? "c1" : "v1", splices: [{ at: 21, insert: "!" }] });
   expect(script.answer("c2", "v2", { at: 21, insert: "!" }).screen.toString()).toBe("Pay in 300 days. End.!");
+});
+
+test("an earlier editor's outbox, left while its drafts did not fit an adjusted paste, is sent in place", () => {
+  const misfit = { base: "v0", edits: [{ at: 0, insert: "Pay in 6 days. " }], id: "c1" };
+  const drafts = [{ count: 1, changes: [19, [0, "!"]] }];
+  const script = new Script(Outbox.fromJSON({ base: "c1", run: "r", epoch: 1, misfit, requests: [], drafts }));
+  expect(script.welcome("Pay in 300 days. End.", "v1").edit).toMatchObject({ base: "v0", splices: misfit.edits });
+  script.answerWith({ own: [{ at: 0, insert: "Pay in 300 days. " }] }, "c1", "v1");
+  expect(script.edit).toMatchObject({ base: "c1", splices: [{ at: 21, insert: "!" }] });
 });
 
 test("a drag that follows an adjusted paste leaves behind the words that the paste took along", async () => {
@@ -361,15 +386,11 @@ test("a drag that follows an adjusted paste leaves behind the words that the pas
     ],
     true,
   );
-  script.texts = { v0: "late Give notice.\nEnd.\n", c1: "Give notice.\nEnd.\nPay late now.\n" };
-  const patches = [
+  const own = [
     { at: 0, delete: 5 },
     { at: 18, insert: "Pay late now.\n" },
   ];
-  script.hear({
-    change: { n: script.edit.n, id: "c1", version: "v1", patches, adjusted: true, run: "r", author: "Ana" },
-  });
-  await vi.advanceTimersByTimeAsync(1);
+  script.answerWith({ own }, "c1", "v1", ...own);
   expect(script.edit).toMatchObject({ base: "c1", splices: [{ move: { at: 0, len: 13, to: 32 } }] });
   expect(script.screen.toString()).toBe("End.\nPay late now.\nGive notice.\n");
 });
@@ -380,20 +401,29 @@ async function removeDuringPaste(from: number, to: number, cut: boolean) {
   await script.type(8, "abc", true);
   const clipboard = script.screen.sliceString(from, to);
   await script.change({ from, to }, true, cut);
-  script.texts = { v0: "[Xdefghi]", c1: "[defghiaXbc]" };
-  /** Answers every request, and gives the peer's text. */
-  let text = script.texts.c1!;
-  const settle = async () => {
-    const patches = [
+  let text = "[defghiaXbc]";
+  /** Where the cut's first deletion and its last end were, with the text that it was made in. */
+  let hole = { text, from: 0, to: 0, left: 0 };
+  /** Answers every request as a peer does, and gives its text. */
+  const settle = () => {
+    const own = [
       { at: 1, delete: 1 },
       { at: 7, insert: "aXbc" },
     ];
-    if (script.edit.n === 1)
-      script.hear({ change: { n: 1, id: "c1", version: "v1", patches, adjusted: true, run: "r", author: "Ana" } });
-    for (await vi.advanceTimersByTimeAsync(1); script.outbox.flight;) {
-      const splices = script.edit.splices as Splice[];
+    if (script.edit.n === 1) script.answerWith({ own }, "c1", "v1", ...own);
+    while (script.outbox.flight) {
+      const { n, cut } = script.edit;
+      let splices = script.edit.splices as Splice[];
+      const [first, last] = [splices[0]!.at, splices.at(-1)!.at];
+      const taken = splices.reduce((sum, splice) => sum + (splice.delete ?? 0), 0);
+      if (n === 2) hole = { text, from: first, to: last + taken, left: last - first };
+      if (cut === "c2")
+        splices = [
+          { at: hole.from, delete: hole.left },
+          { at: 0, insert: hole.text.slice(hole.from, hole.to) },
+        ];
       text = fromSplices(splices, text.length).apply(textOf(text)).toString();
-      script.answer(`c${script.edit.n}`, `v${script.edit.n}`, ...splices);
+      script.answerWith({ own: cut ? splices : undefined }, `c${n}`, `v${n}`, ...splices);
     }
     expect(script.screen.toString()).toBe(text);
     return text;
@@ -405,40 +435,31 @@ test.for([true, false])("any cut during an adjusted paste is pasted as it was ta
   for (let from = 1; from < 10; from++)
     for (let to = from + 2; to <= 11; to++) {
       const { script, clipboard, settle } = await removeDuringPaste(from, to, true);
-      if (!early) await settle();
+      if (!early) settle();
       await script.type(0, clipboard, true);
       await script.type(script.caret, "!");
-      const text = await settle();
       const covered = clipboard.replace("X", "").replace("ab", "aXb");
-      const [taken, left] = early || !covered.includes("X") ? [covered, ""] : [covered.replace("X", ""), "X"];
-      expect(text).toBe(`${taken}!${"[defghiaXbc]".replace(covered, left)}`);
+      const text = settle();
+      expect(text).toBe(`${covered}!${"[defghiaXbc]".replace(covered, "")}`);
       await script.type(0, clipboard, true);
-      expect(await settle(), "a second paste is the clipboard's").toBe(clipboard + text);
+      expect(settle(), "a second paste is the clipboard's").toBe(clipboard + text);
     }
 });
 
-test("open: a cut during an adjusted paste is pasted as it was taken, also after a reload", async () => {
+test("a paste names its cut also after a reload, and the outbox holds none of the cut's words", async () => {
   const { script, clipboard, settle } = await removeDuringPaste(1, 5, true);
-  const text = await settle();
+  const text = settle();
   script.hear({ saved: { n: script.edit.n } });
-  const reloaded = new Script(Outbox.fromJSON(JSON.parse(JSON.stringify(script.outbox.toStore())))).welcome(text, "v2");
-  await reloaded.type(0, clipboard, true);
-  const { splices } = reloaded.edit;
-  expect(splices).toMatchObject([{ at: 0 }]);
-  stillFails(() => expect(splices).toMatchObject([{ insert: "def" }]));
-});
-
-test("open: a cut that is pasted only after an adjusted paste's answer takes along what that brought", async () => {
-  const { script, clipboard, settle } = await removeDuringPaste(8, 11, true);
-  await settle();
-  await script.type(0, clipboard, true);
-  const text = await settle();
-  expect([...text].sort().join("")).toBe("X[]abcdefghi");
-  stillFails(() => expect(text).toBe("aXbc[defghi]"));
+  expect(JSON.stringify(script.outbox.toStore())).not.toContain("def");
+  const reloaded = new Script(stored(script.outbox)).welcome(text, "v2");
+  await reloaded.type(0, "other words", true);
+  expect(reloaded.edit.cut).toBeUndefined();
+  await reloaded.answer("c3", "v3", { at: 0, insert: "other words" }).type(0, clipboard, true);
+  expect(reloaded.edit).toMatchObject({ cut: "c2", splices: [{ at: 0 }] });
 });
 
 test.for([false, true])("a deletion, or a cut (%s), spares the words that a paste brought along", async (cut) => {
-  expect(await (await removeDuringPaste(8, 11, cut)).settle()).toBe("[defghiX]");
+  expect((await removeDuringPaste(8, 11, cut)).settle()).toBe("[defghiX]");
 });
 
 test.for([1, 2])("a word goes on after one's own space, when that and a colleague's land at %i", async (landed) => {

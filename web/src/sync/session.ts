@@ -1,16 +1,17 @@
 // Keeps one screen and one document in step, through any replica.
 //
 // One request is in flight at a time, and others' changes are held back from the screen until it is answered. So all
-// that is unsaved forms one chain from one version, which any replica can replay exactly. See journal/editor-sync.md.
+// that is unsaved forms one chain from one version, which any replica can replay exactly. The screen is always
+// a named version with the drafts on top. See journal/editor-sync.md and journal/exact-patches.md.
 
-import type { ChangeDesc, ChangeSet, Text } from "@codemirror/state";
-import { type Change, type Cursor, digestOf, type PeerMessage, type Welcome } from "../api/live";
+import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
+import { type Change, type Cursor, DIALECT, digestOf, type Patch, type PeerMessage, type Welcome } from "../api/live";
 import type { Failure } from "../api/types";
 import { textOf } from "./changes";
 import type { LinkEvents, Wire } from "./link";
 import { Mirror } from "./mirror";
-import { adjustment, type Follow, type Misfit } from "./moves";
-import { isEdit, type Outbox, type Request } from "./outbox";
+import { carry, type Follow, hasMoves, takenBy } from "./moves";
+import { isEdit, markOf, type Outbox, type Request } from "./outbox";
 import { UndoStack } from "./undo";
 
 /** How long to wait for a new run to be saved. Typing in an unsaved run can carry on only at that peer. */
@@ -25,7 +26,6 @@ const LULLS = 4;
 const LULL_MS = 250;
 /** A key goes at the version on screen, which costs the peer a step back over each edit since. This bounds that. */
 const MOST_UNSEEN = 50;
-const REFIT_AGAIN_MS = 1000;
 const PASSING = new Set(["catching_up", "unavailable", "internal", "rate_limited"]);
 
 export interface SessionEvents {
@@ -33,7 +33,6 @@ export interface SessionEvents {
   ready(text: Text): void;
   /** To apply to the screen. `own` is for Ctrl-Z and redo. `follow` is given if text has moved. */
   changed(changes: ChangeSet, own: boolean, follow?: Follow): void;
-  textAt(version: string): Promise<string>;
   /** Any message, after the session has dealt with it. */
   heard(message: PeerMessage): void;
   /** The outbox or the connection changed. */
@@ -75,10 +74,8 @@ export class Session implements LinkEvents {
   private recovering = false;
   private holding = false;
   private stop?: string | null;
-  private undoing = false;
   /** A revert is among the changes that the screen has yet to show. */
   private reverted = false;
-  private refitting?: Misfit;
   private timer?: ReturnType<typeof setTimeout>;
   private typing?: ReturnType<typeof setTimeout>;
   private waiters: (() => void)[] = [];
@@ -141,7 +138,8 @@ export class Session implements LinkEvents {
   }
 
   type(changes: ChangeSet, alone = false, cut = false, caret?: { from: number; to: number }): void {
-    this.outbox.add(changes, Object.assign(this.history.stepFor(changes, Date.now(), alone, caret), { cut }));
+    const taken = cut ? takenBy(changes, this.text!) : undefined;
+    this.outbox.add(changes, this.history.stepFor(changes, Date.now(), alone, caret), { cut: taken && markOf(taken) });
     this.awaitLulls(LULLS);
     // Later, since the editor is in the middle of an update. Catching up takes a timer, so that the key shows first.
     if (this.mirror && this.mirror.lag > MOST_UNSEEN) setTimeout(() => this.advance());
@@ -234,9 +232,7 @@ export class Session implements LinkEvents {
   opened(): void {
     const stale = (this.acceptsStale = this.wire.exhausted);
     const since = this.mirror?.version;
-    this.wire.send({
-      hello: { token: this.token, unit: "utf16", since, stale, sparse: true, moves: true, pieces: true },
-    });
+    this.wire.send({ hello: { token: this.token, since, stale, ...DIALECT } });
   }
 
   lost(): void {
@@ -302,15 +298,35 @@ export class Session implements LinkEvents {
     return n === this.unanswered[0]?.n ? this.unanswered.shift() : undefined;
   }
 
-  private change({ n, id, patches, adjusted, ...name }: Change): void {
-    const request = this.answered(n);
-    const edit = request?.answered ? "resent edit" : "edit";
-    this.mirror!.patch(patches, name, request && ("redo" in request.body ? "undo" : edit));
+  private change({ n, id, patches, own, rest = [], rest_omitted, ...name }: Change): void {
+    const [request, { outbox }, mirror] = [this.answered(n), this, this.mirror!];
+    mirror.patch(patches, name);
     if (!request) return;
-    this.undoing ||= "redo" in request.body && !request.answered;
-    this.outbox.answer(request, id!, adjusted);
-    // Now, because later messages of this frame would make the answer harder to match with its prediction.
+    // Keys in text that a Ctrl-Z moves can go along only at the peer, and a word that is being composed must be left alone.
+    const carries = hasMoves(own ?? []) && outbox.typing.length > 0;
+    const mustRace = carries || this.holding || request.base !== outbox.base;
+    const [isNews, isShown] = [!request.answered, isEdit(request) || !mustRace];
+    outbox.answer(request, id!, isShown);
+    if (own && isNews && isShown) this.showOwn(request, own);
+    if (this.showing && outbox.base === id && !outbox.flight) mirror.crossed(rest_omitted ? undefined : rest);
     this.catchUp();
+  }
+
+  /** Takes the screen to the version that a request led to, where that is not what it showed. */
+  private showOwn(request: Request, own: Patch[]): void {
+    const [{ outbox, sent }, isUndo] = [this, !isEdit(request)];
+    const step = outbox.surprise(request, own, sent);
+    if (!step || step.empty) return;
+    const changes = outbox.rebase(step, request.id!, sent, isUndo);
+    if (!this.showing) return;
+    this.mirror!.predict(step);
+    this.showChanges(changes, isUndo, isUndo && hasMoves(own) ? (place) => carry(place, own) : undefined);
+  }
+
+  private showChanges(changes: ChangeSet, own: boolean, follow?: Follow): void {
+    if (changes.empty) return;
+    this.history.map(changes, follow);
+    this.events.changed(changes, own, follow);
   }
 
   private runOpened(run: string): void {
@@ -382,7 +398,11 @@ export class Session implements LinkEvents {
     this.unanswered.push(request);
     request.sentAt = performance.now();
     request.sentTo = this.peer.name;
-    this.wire.send("splices" in body ? { edit: { n, run, base, ...body } } : { undo: { n, run, base, ...body } });
+    // Each answer of a long replay would otherwise bring all that the tab has missed.
+    const { requests, drafts } = this.outbox;
+    const more = request !== requests.at(-1) || (this.recovering && drafts.length > 0);
+    const head = { n, run, base, ...(more && { more }) };
+    this.wire.send("splices" in body ? { edit: { ...head, ...body } } : { undo: { ...head, ...body } });
   }
 
   private after(wait: number, action?: () => void): void {
@@ -405,10 +425,6 @@ export class Session implements LinkEvents {
 
   private sendDrafts(due = false): void {
     while (this.idle && !this.opening && this.outbox.drafts.length) {
-      if (this.outbox.misfit) {
-        void this.refit(this.outbox.misfit);
-        break;
-      }
       if (!this.outbox.run) this.openRun();
       else if (due || this.recovering || this.outbox.requests.length < ALONE_REQUESTS) this.sendDraft(this.outbox.run);
       else {
@@ -421,48 +437,23 @@ export class Session implements LinkEvents {
   }
 
   private sendDraft(run: string): void {
-    const fit = this.sent && this.outbox.fitPaste(this.sent);
     const frozen = this.outbox.freeze(run, this.sent);
     if (frozen?.changes && this.showing) this.mirror!.predict(frozen.changes);
-    if (fit) this.correct(fit);
     if (frozen) this.sendFirst(frozen.request);
-  }
-
-  /** Moves the drafts onto the text that an adjusted paste left, for when the screen cannot catch up instead. */
-  private async refit(misfit: Misfit): Promise<void> {
-    if (this.refitting === misfit) return;
-    this.refitting = misfit;
-    const step = await adjustment(misfit, (version) => this.events.textAt(version)).catch(() => undefined);
-    this.refitting = undefined;
-    if (this.outbox.misfit !== misfit || !this.online) return;
-    if (!step) return this.after(REFIT_AGAIN_MS);
-    const changes = this.outbox.rebase(step, this.outbox.base!, this.sent);
-    if (this.showing) {
-      this.mirror!.predict(step);
-      this.correct(changes);
-    }
-    this.advance();
-  }
-
-  private correct(changes: ChangeSet): void {
-    this.history.map(changes);
-    this.events.changed(changes, false);
   }
 
   /** Whether the next edit must build on the last, which keeps others' changes off the screen. */
   private get chaining(): boolean {
-    const { outbox, mirror } = this;
+    const [{ outbox }, mirror] = [this, this.mirror!];
     if (this.holding) return true;
-    // At its old base, a paste that follows a redo would land before what that restored.
-    const keepsBase = outbox.mustKeepBase && !(this.undoing && outbox.takesNothing);
-    if (outbox.drafts.length && (this.recovering || keepsBase || mirror!.hasMoves)) return true;
+    if (outbox.drafts.length && (this.recovering || outbox.mustKeepBase || !mirror.canCarryDrafts)) return true;
+    if (!this.showing || !mirror.lag) return false;
+    const unsent = outbox.unsent(mirror.sent.length);
     // Rebased, they would pass for a correction of words that their author has not seen.
-    const meets = this.showing && mirror!.meets(outbox.unsent(mirror!.sent.length));
-    // At their old base, though, keys would land before what a Ctrl-Z has just restored there.
-    if (meets && !(this.undoing && mirror!.restoresAt(outbox.typing[0]!.changes))) return true;
+    if (mirror.touchesLinesOf(unsent)) return true;
     // Keys that are typed on into text that a colleague has just cut arrive with their paste.
-    const at = this.isTyping && this.showing && !this.reverted && mirror!.lag ? this.history.typingAt : undefined;
-    return at !== undefined && mirror!.isCut(outbox.unsent(mirror!.sent.length).invertedDesc.mapPos(at));
+    const at = this.isTyping && !this.reverted ? this.history.typingAt : undefined;
+    return at !== undefined && mirror.cutsLineAt(unsent.invertedDesc.mapPos(at));
   }
 
   private catchUp(): void {
@@ -475,13 +466,10 @@ export class Session implements LinkEvents {
     const follow = stop === undefined && !this.outbox.drafts.length ? mirror.follow() : undefined;
     const step = stop === undefined ? mirror.catchUp() : stop && mirror.stepTo(digestOf(stop));
     if (!step) return;
-    const changes = this.outbox.rebase(step, stop ?? mirror.version!, undefined, this.undoing);
-    if (!this.showing) this.show();
-    else if (!changes.empty) {
-      this.history.map(changes, follow);
-      this.events.changed(changes, this.undoing, follow);
-    }
-    this.undoing = false;
+    // An outbox that was replayed without its text has no drafts left, and never lay on what this leads from.
+    const changes = this.outbox.rebase(this.showing ? step : ChangeSet.empty(0), stop ?? mirror.version!);
+    if (this.showing) this.showChanges(changes, false, follow);
+    else this.show();
     for (const waiter of this.waiters.splice(0)) waiter();
   }
 }

@@ -93,7 +93,7 @@ export class UndoStack {
     // Earlier steps that were undone and redone since have changed nothing, which narrowing finds.
     const { changes, text, since } = entry.unsent;
     const fitted = changes.map(narrowed(since, text), true);
-    this.outbox.add(fitted, entry.step, true);
+    this.outbox.add(fitted, entry.step, { stored: true });
     return this.follow(fitted);
   }
 

@@ -1,13 +1,12 @@
-// Open bugs of typing beside changes that the screen has yet to show, against a scripted peer.
+// Typing beside changes that the screen has yet to show, against a scripted peer.
 
 import { expect, test, vi } from "vitest";
-import { stillFails } from "../../tests/browser";
 import { Script, typeBehindUndo } from "../../tests/script";
 import type { Splice } from "../api/types";
 
 vi.useFakeTimers();
 
-test("open: a Ctrl-Z shows while one types on before a word that a colleague has changed", async () => {
+test("a Ctrl-Z shows while one types on before a word that a colleague has changed", async () => {
   const typeOn = async (theirs: number) => {
     const [edit, undo] = [
       { at: 7, delete: 0, insert: "9" },
@@ -21,13 +20,11 @@ test("open: a Ctrl-Z shows while one types on before a word that a colleague has
     }
     return script.screen.toString();
   };
-  expect(await typeOn(20)).toBe("cap $10 or any other agreed sum in all, netX");
-  const screen = await typeOn(10);
-  expect(screen).toContain(" or any other agreed sum i");
-  stillFails(() => expect(screen).not.toContain("$109"));
+  expect(await typeOn(20)).toBe("cap $10 or any other agreed sum in all,\nnetX");
+  expect(await typeOn(10)).toContain("cap $10 or any other agreed sum i");
 });
 
-test("open: keys behind a Ctrl-Z in their word do not race it for a colleague's change to the next word", async () => {
+test("keys behind a Ctrl-Z in their word do not race it for a colleague's change to the next word", async () => {
   const [edit, undo] = [
     { at: 7, delete: 0, insert: "9" },
     { at: 7, delete: 1 },
@@ -35,13 +32,11 @@ test("open: keys behind a Ctrl-Z in their word do not race it for a colleague's 
   const sent = async (at: number) =>
     (await typeBehindUndo(edit, { at: 8, insert: ",000" }, { at, insert: "X" }, undo)).edit;
   expect(await sent(20)).toMatchObject({ base: "v3", splices: [{ at: 7, insert: ",000" }] });
-  const { base, splices } = await sent(10);
-  expect(splices).toMatchObject([{ insert: ",000" }]);
   // The peer marks a number as merged if two changes to it have not seen each other.
-  stillFails(() => expect(base).not.toBe("v1"));
+  expect(await sent(10)).toMatchObject({ base: "c2", splices: [{ at: 7, insert: ",000" }] });
 });
 
-test("open: the caret stays out of a colleague's sentence if the socket drops with a key in flight", async () => {
+test("the caret stays out of a colleague's sentence if the socket drops with a key in flight", async () => {
   const his = "The Buyer pays. ";
   const script = new Script().welcome("[]", "v0");
   await script.type(1, "T");
@@ -50,8 +45,9 @@ test("open: the caret stays out of a colleague's sentence if the socket drops wi
   const patches = [{ at: 1, insert: his + "T" }];
   const rest = { title: "", authors: null, replicas: [], peer: "first", read_only: false };
   script.hear({ welcome: { text: null, version: "v2", patches, ...rest } });
-  script.answer("c1", "v2").answer("c2", "v3", { at: 2 + his.length, insert: "he " });
+  const crossed = { rest: [{ at: 1, insert: his }] };
+  script.answerWith(crossed, "c1", "v2").answerWith(crossed, "c2", "v3", { at: 2 + his.length, insert: "he " });
   expect(script.screen.toString()).toBe(`[${his}The ]`);
   await script.type(script.caret, "Seller ships. ");
-  stillFails(() => expect(script.screen.toString()).toBe(`[${his}The Seller ships. ]`));
+  expect(script.screen.toString()).toBe(`[${his}The Seller ships. ]`);
 });

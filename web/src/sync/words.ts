@@ -2,12 +2,9 @@
 
 import { type ChangeDesc, Text } from "@codemirror/state";
 import type { Patch } from "../api/live";
-import { textOf, toSplices } from "./changes";
-import { fromPatches } from "./moves";
+import { BLANK, textOf, toSplices } from "./changes";
+import { fromPatches, toPatches } from "./moves";
 import type { Outbox } from "./outbox";
-
-/** Stands for a unit of text that is not known. Nobody can type half a surrogate pair. */
-const BLANK = "\uD800";
 
 function blanksFor(others: ChangeDesc): Patch[] {
   const patches: Patch[] = [];
@@ -30,7 +27,7 @@ function apply(text: Text, patches: Patch[]): Text {
 /** As they would read, in the document's order, with an empty line where other text stands between them. */
 export function wordsIn({ requests, typing }: Outbox): string {
   const sent = requests.flatMap(({ body, later }) => [
-    "splices" in body ? body.splices.map((edit) => ("move" in edit ? edit.move : edit)) : [],
+    "splices" in body ? toPatches(body.splices) : [],
     later ? blanksFor(later) : [],
   ]);
   const text = [...sent, ...typing.map(({ changes }) => toSplices(changes))].reduce(apply, Text.empty);

@@ -15,6 +15,11 @@ export function notify(text: string): void {
   timer = setTimeout(() => (notice.value = ""), SHOWN_MS);
 }
 
+/** For a click that is not acted on, since it repeats one whose request is under way. */
+export function notifyBusy(): void {
+  notify("Your last request has not been answered yet, so that click did nothing.");
+}
+
 /** For bad news that has no other place on the page. It stays until it is closed. */
 export function warn(text: string): void {
   warnings.value = [...new Set([...warnings.value, text])];

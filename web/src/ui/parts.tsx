@@ -1,13 +1,14 @@
 // Small pieces that several screens use.
 
 import { useSignal } from "@preact/signals";
-import type { ComponentChildren } from "preact";
+import type { ButtonHTMLAttributes, ComponentChildren } from "preact";
 import { useId, useLayoutEffect, useRef } from "preact/hooks";
 import { account } from "../account";
 import { messageOf } from "../api/client";
 import type { AuthorKind } from "../api/types";
+import { watch } from "./aim";
 import { hueOf } from "./format";
-import { warn } from "./notices";
+import { notifyBusy, warn } from "./notices";
 
 const ICONS = {
   back: "M15 5l-7 7 7 7",
@@ -44,6 +45,20 @@ export function IconButton(props: { icon: keyof typeof ICONS; label: string; pre
       <Icon name={props.icon} />
     </button>
   );
+}
+
+/**
+ * Every button that writes. `about` names all that it would do, so that a click counts only if that has stood still.
+ * With `busy` it says that it is waiting.
+ */
+export function Act({
+  about,
+  busy,
+  ...rest
+}: { about: unknown; busy?: boolean } & Omit<ButtonHTMLAttributes, "about">) {
+  const button = useRef<HTMLButtonElement>(null);
+  useLayoutEffect(() => watch(button.current!), []);
+  return <button {...rest} ref={button} data-about={JSON.stringify(about)} data-busy={busy || undefined} />;
 }
 
 export function Avatar({ author, kind }: { author: string; kind: AuthorKind }) {
@@ -120,7 +135,8 @@ export function Dialog(props: {
   useLayoutEffect(() => dialog.current!.showModal(), []);
   const submit = (event: Event) => {
     event.preventDefault();
-    if (busy.value || !props.submit) return;
+    if (busy.value) return notifyBusy();
+    if (!props.submit) return;
     [busy.value, problem.value] = [true, ""];
     const owner = account.peek();
     const fail = (error: unknown) => {
@@ -147,9 +163,9 @@ export function Dialog(props: {
             {props.action ? "Cancel" : "Close"}
           </button>
           {props.action && (
-            <button class="primary" aria-disabled={busy.value}>
+            <Act class="primary" about={props.title} busy={busy.value}>
               {props.action}
-            </button>
+            </Act>
           )}
         </div>
       </form>

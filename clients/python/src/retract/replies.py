@@ -552,6 +552,38 @@ class Outvoted:
 
 
 @dataclass(frozen=True)
+class Revert:
+    """A revert, a settlement or an undo, as history lists it."""
+
+    revert: str
+    change: str
+    author: str
+    kind: AuthorKind
+    reason: str
+    time_ms: int
+    state: State
+    runs: list[str]
+    whole: bool
+    run_authors: list[str]
+    takes_back: bool
+    redundant: bool
+    undoes: str | None
+    undone_by: Signed | None
+    lifts: list[str]
+    settlement: Settlement | None
+
+
+@dataclass(frozen=True)
+class Tally:
+    """What has become of the passages that a revert selected. Those that others had taken back before are in neither
+    count.
+    """
+
+    taken_back: int
+    kept: int
+
+
+@dataclass(frozen=True)
 class Report:
     """A revert with what it leaves alone as things stand now. An undo's report is that of the revert it undoes."""
 
@@ -576,28 +608,8 @@ class Report:
     check: list[Check]
     spots: list[Spot]
     outvoted: list[Outvoted]
-
-
-@dataclass(frozen=True)
-class Revert:
-    """A revert, a settlement or an undo, as history lists it."""
-
-    revert: str
-    change: str
-    author: str
-    kind: AuthorKind
-    reason: str
-    time_ms: int
-    state: State
-    runs: list[str]
-    whole: bool
-    run_authors: list[str]
-    takes_back: bool
-    redundant: bool
-    undoes: str | None
-    undone_by: Signed | None
-    lifts: list[str]
-    settlement: Settlement | None
+    overruled_by: Revert | None
+    tally: Tally | None
 
 
 @dataclass(frozen=True)
@@ -622,8 +634,10 @@ class RevertReply:
     hunks: list[Hunk]
     lifts: list[str]
     moved: bool
+    redundant: bool
     related: list[Passage]
     selected: list[Passage]
+    tally: Tally | None
     undone_by: Signed | None
     unreachable: list[str]
 
@@ -665,6 +679,7 @@ class Settled:
     saved: bool
     revert: str
     outvoted: list[Outvoted]
+    overruled_by: Revert | None
 
 
 @dataclass(frozen=True)

@@ -196,7 +196,8 @@ impl Author {
         }
         let splices = self.pen.edits(self.script.kind, splices, self.start).into_iter().map(Into::into).collect();
         self.n += 1;
-        let edit = LiveEdit { n: self.n, run: base.as_ref().map(|_| run.to_owned()), base, merge: false, splices };
+        let edit =
+            LiveEdit { n: self.n, run: base.as_ref().map(|_| run.to_owned()), base, splices, ..LiveEdit::default() };
         self.visit.waits().edits_due(run, dues_us);
         self.unsaved.push_back(Unsaved { edit: edit.clone(), due_us, sent_us: now_us(), answered_us: None, id: None });
         self.socket().send(&ClientMessage::Edit(edit)).await

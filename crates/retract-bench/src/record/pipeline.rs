@@ -136,8 +136,8 @@ impl Pipeline {
                 n: edit.n,
                 run,
                 base,
-                merge: false,
                 splices: edit.request.iter().map(live_step).collect(),
+                ..LiveEdit::default()
             }));
         }
         if messages.is_empty() { Ok(()) } else { socket.send(messages).await }

@@ -115,8 +115,8 @@ impl Session {
             n: self.saved + index as u64 + 1,
             run: (index == 0).then(|| self.run.clone()),
             base: (index == 0).then(|| self.base.clone()),
-            merge: false,
             splices: self.unsaved[index].splices.clone(),
+            ..LiveEdit::default()
         })
     }
 

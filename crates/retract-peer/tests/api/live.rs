@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{CONTRACT, Cluster, column, string};
+use crate::support::{CONTRACT, Cluster, Live, column, string};
 
 /// One edit for each character, typed from `at` on. The first names its run and base.
 fn typing(first_n: u64, run: &str, base: &str, mut at: usize, text: &str) -> Vec<Value> {
@@ -248,4 +248,53 @@ fn a_large_paste_reaches_every_client_between_the_keys_around_it() {
         live.catch_up(&version);
         assert!(live.text() == text);
     }
+}
+
+fn patched(text: &str, patches: &Value) -> String {
+    let mut text = text.to_owned();
+    for patch in patches.as_array().into_iter().flatten() {
+        let [at, delete] = ["at", "delete"].map(|field| patch[field].as_u64().unwrap_or(0) as usize);
+        text.replace_range(at..at + delete, patch["insert"].as_str().unwrap_or(""));
+    }
+    text
+}
+
+#[test]
+fn an_exact_answer_leads_from_its_base_to_its_change_and_on_to_the_mirror_also_when_resent() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document("a a");
+    let (mut ben, mut first) = (cluster.person(1, "ben").live(&doc), cluster.person(0, "ada").live(&doc));
+    let (his, run) = (ben.open_run(0), first.open_run(0));
+    let edits = typing(1, &run, &first.version, 1, &"a".repeat(30));
+    first.send(&edits[..20]);
+    first.await_saved(20);
+    let ada = cluster.person(1, "ada");
+    let mut live = ada.socket(&doc);
+    live.send(&[json!({"hello": {"token": ada.token, "exact": true}})]);
+    live.expect("welcome");
+    let his = typing(1, &his, &ben.version, 1, &"a".repeat(90));
+    let answer = |live: &mut Live| loop {
+        let change = live.expect("change");
+        if !change["n"].is_null() {
+            let own = string(&ada.get(&format!("{doc}?at={}", string(&change["id"]))).ok()["text"]);
+            assert!(change["rest_omitted"] == true || patched(&own, &change["rest"]) == live.text(), "{change}");
+            break (change, own);
+        }
+    };
+    let mut last = Value::Null;
+    for (edit, his) in edits.iter().zip(his.chunks(3)) {
+        // His keys arrive while each of hers is being answered.
+        live.send(std::slice::from_ref(edit));
+        ben.send(his);
+        last = answer(&mut live).0;
+        assert!(last["own"].is_null() && last["rest_omitted"].is_null());
+    }
+    assert!(last["rest"].is_array());
+    live.send(&[json!({"undo": {"n": 31, "first": last["id"], "last": last["id"], "more": true}})]);
+    let (undo, own) = answer(&mut live);
+    assert_eq!(patched(&("a".repeat(31) + " a"), &undo["own"]), own);
+    assert_eq!((own.len(), &undo["rest_omitted"]), (32, &json!(true)));
+
+    live.send(&[json!({"edit": {"n": 32, "cut": last["id"], "splices": []}})]);
+    assert_eq!(live.expect("error")["code"], "bad_request");
 }

@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use retract_api::live::Hello;
 use retract_sync::Ticket;
-use retract_text::ChangeId;
+use retract_text::{ChangeId, Version};
 
 use super::lines::{self, Dialect, Own};
 use super::outbox::Outbox;
 use super::post::Urgency;
 use crate::extract::Caller;
-use crate::views;
 
 pub struct Client {
     pub outbox: Arc<Outbox>,
@@ -44,7 +43,7 @@ impl Client {
         Self {
             outbox,
             caller,
-            dialect: Dialect { unit: views::unit(hello.unit), moves: hello.moves },
+            dialect: Dialect::of(hello),
             sparse: hello.sparse,
             write_only: hello.write_only,
             answers: VecDeque::new(),
@@ -57,6 +56,15 @@ impl Client {
     pub fn tell(&self, urgency: Urgency, line: &str) {
         if !self.write_only {
             self.outbox.push(urgency, line);
+        }
+    }
+
+    /// Sends the answers whose `rest` leads to the version that the mirror is about to leave.
+    pub fn send_answers_at(&mut self, version: &Version, field: &str) {
+        let is_due =
+            |answer: &Answer| matches!(answer, Answer::Change(Own { exact: Some(it), .. }) if it.version == *version);
+        if let Some(last) = self.answers.iter().rposition(is_due) {
+            self.send_answers(last + 1, field);
         }
     }
 

@@ -19,6 +19,16 @@ pub struct Own {
     pub id: ChangeId,
     pub adjusted: bool,
     pub kept: Vec<String>,
+    pub exact: Option<Exact>,
+}
+
+/// What a client that asked for `exact` is told besides.
+#[derive(Clone)]
+pub struct Exact {
+    /// `own` and `rest`, as [`exact_fields`] gives them.
+    pub fields: String,
+    /// They are true of a mirror at this version, so the answer must come just there.
+    pub version: Version,
 }
 
 /// How a client wants its patches.
@@ -28,12 +38,18 @@ pub struct Dialect {
     pub moves: bool,
 }
 
+impl Dialect {
+    pub fn of(hello: &live::Hello) -> Self {
+        Self { unit: crate::views::unit(hello.unit), moves: hello.moves }
+    }
+}
+
 pub fn line(message: &PeerMessage) -> String {
     serde_json::to_string(message).expect("the API's types are plain data")
 }
 
 /// Replaces what `out` held.
-pub fn own_fields(out: &mut String, Own { n, id, adjusted, kept }: Own, repeated: bool) {
+pub fn own_fields(out: &mut String, Own { n, id, adjusted, kept, exact }: Own, repeated: bool) {
     out.clear();
     write!(out, r#""n":{n},"id":"{id}","#).expect("a string takes any length");
     if repeated {
@@ -45,6 +61,23 @@ pub fn own_fields(out: &mut String, Own { n, id, adjusted, kept }: Own, repeated
     if !kept.is_empty() {
         write!(out, r#""kept":{},"#, serde_json::Value::from(kept)).expect("a string takes any length");
     }
+    out.extend(exact.map(|exact| exact.fields));
+}
+
+/// `rest` is `None` if it is omitted.
+pub fn exact_fields(run: RunId, own: Option<&[Patch]>, rest: Option<&[Patch]>, dialect: Dialect) -> String {
+    let mut out = Vec::new();
+    for (name, patches) in [(r#""own":"#, own), (r#""rest":"#, rest.filter(|rest| !rest.is_empty()))] {
+        if let Some(patches) = patches {
+            out.extend_from_slice(name.as_bytes());
+            write_patches(&mut out, run, patches, dialect);
+            out.push(b',');
+        }
+    }
+    if rest.is_none() {
+        out.extend_from_slice(br#""rest_omitted":true,"#);
+    }
+    String::from_utf8(out).expect("JSON is UTF-8")
 }
 
 pub fn version_field(scratch: &mut String, version: &Version) -> Arc<str> {
@@ -69,6 +102,18 @@ pub fn change_fields<'o>(
     patches: &[Patch],
     dialect: Dialect,
 ) -> &'o str {
+    out.clear();
+    out.extend_from_slice(br#""run":""#);
+    out.extend((0..16).rev().map(|digit| b"0123456789abcdef"[(run.0 >> (4 * digit)) as usize & 15]));
+    out.extend_from_slice(br#"","author":"#);
+    serde_json::to_writer(&mut *out, author).expect("a vector takes any length");
+    out.extend_from_slice(br#","patches":"#);
+    write_patches(out, run, patches, dialect);
+    out.extend_from_slice(b"}}");
+    str::from_utf8(out).expect("JSON is UTF-8")
+}
+
+fn write_patches(out: &mut Vec<u8>, run: RunId, patches: &[Patch], dialect: Dialect) {
     #[derive(Default, Serialize)]
     struct Borrowed<'a> {
         at: u32,
@@ -86,12 +131,6 @@ pub fn change_fields<'o>(
     fn is_zero(count: &u32) -> bool {
         *count == 0
     }
-    out.clear();
-    out.extend_from_slice(br#""run":""#);
-    out.extend((0..16).rev().map(|digit| b"0123456789abcdef"[(run.0 >> (4 * digit)) as usize & 15]));
-    out.extend_from_slice(br#"","author":"#);
-    serde_json::to_writer(&mut *out, author).expect("a vector takes any length");
-    out.extend_from_slice(br#","patches":"#);
     let Dialect { unit, moves } = dialect;
     let patches = patches.chunk_by(|_, next| moves && next.moved && next.writer.is_some()).map(|patches| {
         let (patch, at, delete) = (&patches[0], patches[0].at.get(unit), patches[0].delete.get(unit));
@@ -107,8 +146,6 @@ pub fn change_fields<'o>(
     });
     serde::Serializer::collect_seq(&mut serde_json::Serializer::new(&mut *out), patches)
         .expect("a vector takes any length");
-    out.extend_from_slice(b"}}");
-    str::from_utf8(out).expect("JSON is UTF-8")
 }
 
 /// Hunks all count in the older text, while each patch sees the text as those before it left it.
@@ -139,7 +176,9 @@ mod tests {
         let (mut buffer, mut own, mut digest) = (Vec::new(), String::new(), String::new());
         let fields =
             change_fields(&mut buffer, id.run, "o\"neil", &patches, Dialect { unit: Unit::Utf16, moves: true });
-        own_fields(&mut own, Own { n: 5, id, adjusted: true, kept: vec!["\"a".into()] }, true);
+        let exact = exact_fields(id.run, Some(&[]), Some(&patches[1..2]), Dialect { unit: Unit::Utf16, moves: true });
+        let exact = Some(Exact { fields: exact, version: id.into() });
+        own_fields(&mut own, Own { n: 5, id, adjusted: true, kept: vec!["\"a".into()], exact }, true);
         digest_field(&mut digest, r#""version":"foobar","#);
         let version = version_field(&mut String::new(), &id.into());
         let expected = PeerMessage::Change(live::Change {
@@ -148,6 +187,9 @@ mod tests {
             repeated: true,
             adjusted: true,
             kept: vec!["\"a".into()],
+            own: Some(Vec::new()),
+            rest: vec![live::Patch { at: 2, delete: 2, ..Default::default() }],
+            rest_omitted: false,
             version: Version::from(id).to_string(),
             digest: Some(0xbf9c_f968),
             run: id.run.to_string(),

@@ -60,7 +60,8 @@ struct Scratch {
 
 struct Room {
     clients: Vec<Client>,
-    /// The version that every client's mirror has reached, as a field of a change.
+    /// The version that every client's mirror has reached, and the same as a field of a change.
+    reached: Version,
     version: Arc<str>,
 }
 
@@ -135,7 +136,7 @@ impl Rooms {
     pub(crate) fn flush(&self) {
         let State { rooms, answering, .. } = &mut *self.state();
         for doc in answering.drain(..) {
-            let Some(Room { clients, version }) = rooms.get_mut(&doc) else { continue };
+            let Some(Room { clients, version, .. }) = rooms.get_mut(&doc) else { continue };
             clients.iter_mut().for_each(|client| client.send_answers(client.answers.len(), version));
         }
     }
@@ -198,7 +199,11 @@ impl Rooms {
     pub(super) fn join(&self, doc: DocId, version: &Version, client: Client) {
         let State { rooms, scratch, first_expiry_ms, .. } = &mut *self.state();
         *first_expiry_ms = client.caller.0.expires_ms.min(*first_expiry_ms);
-        let new = || Room { clients: Vec::new(), version: lines::version_field(&mut scratch.text, version) };
+        let new = || Room {
+            clients: Vec::new(),
+            reached: version.clone(),
+            version: lines::version_field(&mut scratch.text, version),
+        };
         let Room { clients, .. } = rooms.entry(doc).or_insert_with(new);
         clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.tell(Urgency::Cursor, line));
         clients.push(client);
@@ -285,8 +290,11 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &m
         if client.sparse && digest.is_empty() {
             lines::digest_field(digest, &version);
         }
+        client.send_answers_at(&room.reached, &room.version);
+        // If the peer wrote more in the same step, the change goes as news, and its answer follows as a repeat.
+        let is_here = |asked: &lines::Own| asked.exact.as_ref().is_none_or(|it| it.version == changed.version);
         let own = client.answers.iter().enumerate().find_map(|(index, answer)| match answer {
-            Answer::Change(asked) if asked.id == *id => Some((index, asked.clone())),
+            Answer::Change(asked) if asked.id == *id && is_here(asked) => Some((index, asked.clone())),
             _ => None,
         });
         match own {
@@ -307,6 +315,7 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &m
         }
         notices.iter().for_each(|notice| client.tell(urgency, notice));
     }
+    room.reached.clone_from(&changed.version);
     room.version = version;
 }
 

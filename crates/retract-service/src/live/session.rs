@@ -10,9 +10,10 @@ use retract_api::live::{
 };
 use retract_api::{Code, limits};
 use retract_sync::{EditRequest, Need, Node, Time, Writer};
-use retract_text::{ChangeId, OwnUndo, RunId, Version};
+use retract_text::{ChangeId, Document, OwnUndo, RunId, Step, Version};
 
 use super::client::{Answer, Client, Unsaved};
+use super::lines::Dialect;
 use super::outbox::Outbox;
 use super::socket::{self, Frames};
 use super::{PULSE_MS, lines, with_pulse};
@@ -39,6 +40,8 @@ pub struct Session {
     /// Names this connection in presence messages.
     name: String,
     shows_cursor: bool,
+    /// Given if the client asked for exact answers.
+    exact: Option<Dialect>,
     run: Option<RunId>,
     /// The last edit, unless it failed or was adjusted.
     previous: Option<ChangeId>,
@@ -102,6 +105,7 @@ impl Session {
             writer,
             name,
             shows_cursor: false,
+            exact: (hello.exact && !hello.write_only).then(|| Dialect::of(&hello)),
             run: None,
             previous: None,
             written: Vec::new(),
@@ -219,7 +223,14 @@ impl Session {
         let moves = edit.splices.iter().filter(|step| matches!(step, LiveStep::Move(_)));
         edits::check_count(edit.splices.len(), moves.count())?;
         let (run, base) = self.place(edit.run.as_deref(), edit.base.as_deref(), edit.merge, previous)?;
-        let splices: Vec<_> = edit.splices.iter().map(step).collect();
+        let mut splices: Vec<_> = edit.splices.iter().map(step).collect();
+        if let Some(cut) = &edit.cut {
+            let cut = parse_change("cut", cut)?.head();
+            let Some(Step::Typed(paste)) = splices.pop() else {
+                return Err(Failure::bad("an edit that names its `cut` must end in the splice that pastes it"));
+            };
+            splices.push(Step::Pasted(paste, cut));
+        }
         let (doc, unit) = (self.handle.doc, self.handle.unit);
         let request = EditRequest { run: Some(run), base: Some(&base), steps: &splices, unit, key: None };
         let builds_on = previous.filter(|_| edit.base.is_none() || edit.merge);
@@ -230,7 +241,7 @@ impl Session {
         let draft = write::draft(&self.handle, &request).await?;
         let make =
             |node: &mut Node, now, writer: &Writer| write::commit(node, now, doc, writer, &request, draft.as_deref());
-        self.write(edit.n, (run, &base), builds_on, None, make).await
+        self.write((edit.n, edit.more), (run, &base), builds_on, None, make).await
     }
 
     async fn undo(&mut self, undo: &LiveUndo) -> Result<()> {
@@ -243,7 +254,7 @@ impl Session {
         let draft = write::draft_undo(&self.handle, [first, last], undo.redo, |_, _| Ok(request)).await?;
         let make =
             |node: &mut Node, now, writer: &Writer| edits::apply_undo(node, now, doc, writer, &request, draft.as_ref());
-        self.write(undo.n, (run, &base), None, Some([first, last]), make).await
+        self.write((undo.n, undo.more), (run, &base), None, Some([first, last]), make).await
     }
 
     /// The run and the base of a request, from what it names and what came before it.
@@ -276,7 +287,7 @@ impl Session {
     /// `undone` has the ends of what a Ctrl-Z or a redo names.
     async fn write(
         &mut self,
-        n: u64,
+        (n, more): (u64, bool),
         (run, base): (RunId, &Version),
         builds_on: Option<ChangeId>,
         undone: Option<[ChangeId; 2]>,
@@ -285,11 +296,15 @@ impl Session {
         let (handle, writer, outbox) = (&self.handle, &self.writer, &self.outbox);
         let make = |node: &mut Node, now| {
             let id = make(node, now, writer)?;
-            let (adjusted, kept) = node.read(now, handle.doc, |document| {
+            let own = node.read(now, handle.doc, |document| {
                 let kept = undone.and_then(|[first, last]| document.left_by_undo(&first, &last).ok());
-                (document.is_adjusted(&id), kept.unwrap_or_default())
-            })?;
-            handle.api.core.rooms().answer(handle.doc, outbox, Answer::Change(lines::Own { n, id, adjusted, kept }));
+                let adjusted = document.is_adjusted(&id);
+                let surprise = (adjusted || undone.is_some()).then_some(base);
+                let exact = self.exact.map(|dialect| exact(document, id, surprise, more, dialect)).transpose()?;
+                Ok::<_, Failure>(lines::Own { n, id, adjusted, kept: kept.unwrap_or_default(), exact })
+            })??;
+            let adjusted = own.adjusted;
+            handle.api.core.rooms().answer(handle.doc, outbox, Answer::Change(own));
             Ok((id, adjusted))
         };
         let (change, adjusted) = handle.write((Some(run), Some(base)), wait_ms(None), make).await?;
@@ -314,7 +329,25 @@ impl Session {
     }
 }
 
-fn step(step: &LiveStep) -> retract_text::Step<'_> {
+/// `base` is given if the change did something else there than the request spelt out.
+fn exact(
+    document: &mut Document,
+    id: ChangeId,
+    base: Option<&Version>,
+    more: bool,
+    dialect: Dialect,
+) -> Result<lines::Exact> {
+    let own = base.map(|base| document.patches_at(base, &id)).transpose()?;
+    let (written, version) = (Version::from(id), document.version());
+    let rest = match written == version {
+        true => Some(Default::default()),
+        false if more || document.is_far_back(&written) => None,
+        false => Some(document.patches_since(&written)?),
+    };
+    Ok(lines::Exact { fields: lines::exact_fields(id.run, own.as_deref(), rest.as_deref(), dialect), version })
+}
+
+fn step(step: &LiveStep) -> Step<'_> {
     match step {
         LiveStep::Splice(splice) => edits::splice(splice),
         LiveStep::Move(edit) => edits::moved(edit),

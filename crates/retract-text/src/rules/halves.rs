@@ -191,7 +191,7 @@ pub(super) fn own(sight: Sight, last: Op, cuts: bool, text: &str) -> Option<Half
 }
 
 /// Whether a run's cuts and copies count in its author's next. Any other is a piece of work that is taken back by itself.
-fn flows_on(signature: &Signature) -> bool {
+pub(super) fn flows_on(signature: &Signature) -> bool {
     signature.automatic && signature.kind != AuthorKind::Agent
 }
 

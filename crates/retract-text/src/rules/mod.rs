@@ -18,6 +18,7 @@ mod keystroke;
 mod leans;
 mod line_ends;
 mod moves;
+mod named_cut;
 mod open_cuts;
 mod original;
 mod parts;
@@ -51,8 +52,12 @@ use crate::{Splice, Step};
 pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
     match step {
         Step::Move { at, len, to } => moves::write(draft, at as u32..(at + len) as u32, to as u32, true),
-        Step::Typed(splice) => write_splice(draft, &splice, true, is_last),
+        Step::Pasted(splice, cut) if is_last && named_cut::write(draft, &splice, &cut) => {}
+        Step::Typed(splice) | Step::Pasted(splice, _) => write_splice(draft, &splice, true, is_last),
         Step::Compared(splice) => write_splice(draft, &splice, false, is_last),
+    }
+    if draft.is_adjusted {
+        draft.write(&Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Adjusted, 0)]));
     }
 }
 
@@ -71,8 +76,5 @@ fn write_splice(draft: &mut Draft, splice: &Splice, is_typed: bool, may_adjust: 
     }
     if let Some(veto) = veto.filter(|_| !draft.ops_since(start).is_empty()) {
         draft.write(&veto);
-    }
-    if draft.is_adjusted {
-        draft.write(&Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Adjusted, 0)]));
     }
 }

@@ -9,14 +9,16 @@ fn plain(text: &str, steps: &[Step]) -> Result<(), Error> {
     let mut units: Vec<u16> = text.encode_utf16().collect();
     for (edit, step) in steps.iter().enumerate() {
         let offsets = match *step {
-            Step::Typed(Splice { at, delete, .. }) | Step::Compared(Splice { at, delete, .. }) => [at, at + delete, at],
+            Step::Typed(Splice { at, delete, .. })
+            | Step::Compared(Splice { at, delete, .. })
+            | Step::Pasted(Splice { at, delete, .. }, _) => [at, at + delete, at],
             Step::Move { at, len, to } => [at, at + len, to],
         };
         if offsets.iter().any(|&offset| units.get(offset).is_some_and(|unit| (0xdc00..0xe000).contains(unit))) {
             return Err(Error::SplitsCharacter { edit });
         }
         match *step {
-            Step::Typed(splice) | Step::Compared(splice) => {
+            Step::Typed(splice) | Step::Compared(splice) | Step::Pasted(splice, _) => {
                 units.splice(offsets[0]..offsets[1], splice.insert.encode_utf16());
             }
             Step::Move { at, len, to } if to <= at => units[to..at + len].rotate_right(len),

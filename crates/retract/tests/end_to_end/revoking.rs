@@ -173,7 +173,7 @@ async fn wake_to_a_revoked_tokens_typing(peers: usize) {
     let revoked = cluster.only(0, "admin").revoke(&api::Revoke { token, ..Default::default() }).await.unwrap();
     assert_eq!(revoked.saved, peers > 2);
     let (base, splices) = (Some(run.base.clone()), vec![splice(0, 0, "Never ").into()]);
-    let edit = LiveEdit { n: 1, run: Some(run.id.clone()), base, splices, merge: false };
+    let edit = LiveEdit { n: 1, run: Some(run.id.clone()), base, splices, ..LiveEdit::default() };
     sender.send([&ClientMessage::Edit(edit)]).await.unwrap();
     cluster.thaw(sleeper);
     tokio::time::timeout(SOON, async { while receiver.next().await.is_ok() {} }).await.unwrap();

@@ -1,0 +1,48 @@
+//! A paste that names the change that was its cut. It brings what that change deleted, whatever its own text says.
+
+use super::cuts::can_move;
+use super::halves::{Half, deleted, flows_on};
+use super::pasting::paste;
+use super::splice;
+use crate::checkout::View;
+use crate::draft::Draft;
+use crate::local::{Op, Ops, RunIx};
+use crate::{Head, Splice};
+
+/// Writes nothing, and says so, if the paste is ordinary typing after all.
+pub(super) fn write(draft: &mut Draft, pasted: &Splice, cut: &Head) -> bool {
+    let Some(cut) = standing_cut(draft.view(), draft.run(), cut) else { return false };
+    let (Splice { at, delete, insert }, text) = (*pasted, cut.text(draft.view()));
+    let moves = can_move(&text);
+    // A few words are typed anew. Some of those on the clipboard may have left before the cut reached them.
+    if !moves && text.len() >= insert.len() {
+        return false;
+    }
+    if delete > 0 {
+        splice::write(draft, &Splice { at, delete, insert: "" });
+    }
+    let has_moved = moves && paste(draft, cut, at as u32, true);
+    // The size of the document was checked with the request's text.
+    let arrives = if has_moved || text.len() < insert.len() { &text } else { insert };
+    if !has_moved {
+        splice::write(draft, &Splice { at, delete: 0, insert: arrives });
+    }
+    draft.is_adjusted |= arrives != insert;
+    true
+}
+
+/// A change of this author's that did nothing but delete, and that has been neither undone nor pasted.
+fn standing_cut(view: View, run: RunIx, cut: &Head) -> Option<Half> {
+    let history = view.history;
+    let (last, _) = history.find_head(cut).ok().filter(|(last, _)| last.seq < view.cut(last.chain))?;
+    let [own, its] = [history.run(run), history.run_of(last.chain)].map(|run| &run.opening.signature);
+    let is_own = history.chain(last.chain).run == run || (own.author == its.author && flows_on(own) && flows_on(its));
+    let (chain, end) = (last.chain, last.seq + 1);
+    let start = (end - history.change_of(last).len() as u32..end).find(|&seq| !history.is_aside(Op { chain, seq }))?;
+    let cut = Half { ops: Ops { chain, start, end }, len: 0, goes_on: false };
+    let only_deletes =
+        |op: Op| history.written(op.into()).is_empty() && history.effects(op).iter().any(|it| deleted(it).is_some());
+    let stands = || cut.each_line(view).all(|line| line.stands(view) || line.has_yielded(view));
+    (is_own && history.chain(chain).format > 1 && cut.edits(view).all(only_deletes) && stands())
+        .then(|| Half { len: cut.each_line(view).map(|line| line.len).sum(), ..cut })
+}
