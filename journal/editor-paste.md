@@ -36,6 +36,9 @@ Taking LibreOffice's own numbers gives `1.1.1` where its HTML says only "first i
 - A page header that the plain text lacks, `ORDER FORM`, was found again in the first cell of a table, which then disagreed and came as
   plain lines. A line is now looked for further on only if the next one is not at hand. That file went from 20 table rows and 95 bold spans to 37 and 131.
 
+A last round of 26 odd clipboards, written to break it, found three more: a table made by `display: table` lost its empty cells, a box of fixed
+width joined its number to the next word (Chromium's plain text does too), and a table with another inside it was taken for layout.
+
 Word's and Google Docs' clipboards are generated from their known shapes. Neither program was at hand.
 
 Time grows in step with size, on a machine with a load of 35 on 32 cores: 2,000 paragraphs take 0.5 s and 20,000 (a million characters) 2.8 s, and a

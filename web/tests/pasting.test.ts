@@ -110,6 +110,22 @@ test("what a page's styles set apart stays apart, and a few words join the line 
       "‸",
       "Terms\n\n| A | B | C |\n| --- | --- | --- |\n|  | 5 | 200 |\n\nEnd",
     ],
+    [
+      `<p>Terms</p>${grid}${spans("A", "B", "C")}<span style="grid-column:span 2">All</span>${spans("9")}</div><p>End</p>`,
+      "‸",
+      "Terms\n\n| A | B | C |\n| --- | --- | --- |\n| All |  | 9 |\n\nEnd",
+    ],
+    [
+      `<style>.t {display:table} .t div {display:table-row} .t span {display:table-cell}</style><p>Terms</p><div class=t><div>${spans("A", "B")}</div><div>${spans("", "2")}</div></div><p>End</p>`,
+      "‸",
+      "Terms\n\n| A | B |\n| --- | --- |\n|  | 2 |\n\nEnd",
+    ],
+    [
+      "<table><tr><td>A<td>B<tr><td>x<td><table><tr><td>1<td>2</table></table>",
+      "‸",
+      "| A | B |\n| --- | --- |\n| x | 1 2 |",
+    ],
+    ['<p><span style="display:inline-block; width:40px">4.1</span>30 days</p>', "‸", "4.1 30 days"],
     ['<p><span style="margin-right:1em">4.1</span>30 days</p>', "‸", "4.1 30 days"],
     ["<h2>12. <span id=part>Liability</span></h2>", "See ‸ below.", /^See (\*\*)?Liability\1 below\.$/],
     ["<p id=part>a <b>bold</b> word</p>", "**One ‸ more**", "**One a bold word more**"],

@@ -6,7 +6,7 @@ import type { Look, Span } from "../markup/read";
 import { BOLD, ITALIC, linkTo, STRUCK } from "../markup/write";
 import { markersOf } from "./lists";
 import { Styles } from "./styles";
-import { gridOf, widthOf } from "./tables";
+import { gridOf, MOST_COLUMNS, widthOf } from "./tables";
 
 /** How a piece of text looked. */
 export interface Dress {
@@ -142,41 +142,74 @@ class Tidier {
       element.setAttribute("marker", marker);
     }
     if (element.localName === "table" && !this.hasWords) element.setAttribute("first", "");
-    const [items, isOnlyItems] = [[...element.children], [...element.childNodes].every(isItemOrSpace)];
     this.children(element, context);
-    this.lay(element, isOnlyItems ? items.filter(({ parentNode }) => parentNode) : [...element.children]);
+    this.lay(element);
   }
 
   /** Says with elements what the styles say about lines and cells. */
-  private lay(element: Element, items: Element[]): void {
+  private lay(element: Element): void {
+    if (element.matches("table, tr, td, th, tbody, thead, tfoot")) return;
     const of = (property: string) => this.styles.of(element, property);
     const display = of("display");
+    const items = [...element.children];
     const isRow = display === "table-row" || (display.includes("flex") && !of("flex-direction").includes("column"));
     const columns = display.includes("grid") ? columnsOf(of("grid-template-columns")) || items.length : 0;
     const isSimple = () => items.every((item) => item.querySelectorAll(BLOCK).length < 2);
-    if (element.closest("table") && element.matches("tr, td, th, tbody, thead, tfoot")) return;
-    if (columns > 1 && items.length > columns && isSimple()) {
-      const table = this.page.createElement("table");
-      let row: HTMLTableRowElement;
-      for (const [index, item] of items.entries())
-        (index % columns ? row! : (row = table.insertRow())).insertCell().append(item);
-      element.replaceChildren(table);
-    } else if ((isRow || columns > 1) && isSimple()) {
+    const rows =
+      display === "table" ? this.rowsOf(element) : columns > 1 && isSimple() ? this.wrapped(items, columns) : [];
+    if (rows.length > 1) element.replaceChildren(this.tableOf(rows));
+    else if ((isRow || columns > 1) && isSimple()) {
       element.setAttribute("row", "");
       for (const item of items) item.after(" ");
     } else if (/flex|grid/.test(display)) for (const item of items) this.asLine(item);
-    const isApart = (side: string) =>
-      ["margin", "padding"].some(
-        (it) =>
-          /^([3-9]|\d\d)|^0?\.[2-9]\d*r?em|^\d+r?em/.test(of(`${it}-${side}`)) && parseFloat(of(`${it}-${side}`)) > 0,
-      );
-    const isPadded = /^(code|kbd|mark)$/.test(element.localName);
     if (/^(block|flex|grid|list-item|table|table-row)$/.test(display)) this.asLine(element);
-    else if (display === "table-cell" || /left|right/.test(of("float"))) element.after(" ");
-    if (!isPadded && isApart("left")) element.before(" ");
-    if (!isPadded && isApart("right")) element.after(" ");
+    this.setApart(element, display);
     if (display.startsWith("inline") && element.matches("div, p") && !element.querySelector(BLOCK))
       element.replaceWith(...element.childNodes);
+  }
+
+  /** A gap that a margin or a box leaves between two words is a space. */
+  private setApart(element: Element, display: string): void {
+    if (element.matches("code, kbd, mark")) return;
+    const of = (property: string) => this.styles.of(element, property);
+    const isWide = (length: string) => parseFloat(length) >= (length.endsWith("em") ? 0.2 : 3);
+    const hasGap = (side: string) => isWide(of(`margin-${side}`)) || isWide(of(`padding-${side}`));
+    const isSized = display.startsWith("inline-") && (isWide(of("width")) || isWide(of("min-width")));
+    const isBox = isSized || display === "table-cell" || /left|right/.test(of("float"));
+    if (isBox || hasGap("left")) element.before(" ");
+    if (isBox || hasGap("right")) element.after(" ");
+  }
+
+  /** The cells of a table that is one only by its styles. */
+  private rowsOf(table: Element): Element[][] {
+    const rows = [...table.querySelectorAll("*")].filter((it) => this.styles.of(it, "display") === "table-row");
+    return rows.map((row) => [...row.children]);
+  }
+
+  private spanOf(item: Element, columns: number): number {
+    const place = this.styles.of(item, "grid-column");
+    const [from, to] = place.split("/").map(Number) as [number, number];
+    return Number(/span (\d+)/.exec(place)?.[1]) || (to < 0 ? columns + 2 + to : to) - from || 1;
+  }
+
+  /** A grid's items, row by row. A place that an item spans is empty. */
+  private wrapped(items: Element[], columns: number): (Element | undefined)[][] {
+    const rows: (Element | undefined)[][] = [[]];
+    for (const item of items) {
+      const span = Math.max(1, Math.min(this.spanOf(item, columns), columns, MOST_COLUMNS));
+      if (rows.at(-1)!.length + span > columns) rows.push([]);
+      rows.at(-1)!.push(item, ...Array<undefined>(span - 1));
+    }
+    return rows;
+  }
+
+  private tableOf(rows: (Element | undefined)[][]): Element {
+    const table = this.page.createElement("table");
+    for (const cells of rows) {
+      const row = table.appendChild(this.page.createElement("tr"));
+      for (const cell of cells) row.appendChild(this.page.createElement("td")).append(cell ?? "");
+    }
+    return table;
   }
 
   private asLine(element: Element): void {
@@ -186,8 +219,6 @@ class Tidier {
     line.append(element);
   }
 }
-
-const isItemOrSpace = (node: Node) => !(node instanceof Text) || !node.data.trim();
 
 /** How many tracks a grid's template has, or 0 if that depends on its width. */
 function columnsOf(template: string): number {
@@ -247,8 +278,8 @@ function converter(): TurndownService {
     const table = node as HTMLTableElement;
     const grid = gridOf(table);
     const width = widthOf(grid);
-    const isLayout = width < 2 || table.matches("[role=presentation]") || content.includes(ROW);
-    if (isLayout && !(width > 1 && table.querySelector(":scope > * > tr > th"))) return `\n\n${content}\n\n`;
+    const isLayout = width < 2 || table.matches("[role=presentation]") || (content.includes(ROW) && grid.length < 2);
+    if (isLayout) return `\n\n${content}\n\n`;
     // A copy that begins within a row lacks the cells before.
     const lacking = table.hasAttribute("first") && !table.rows[0]!.querySelector("th") ? width - grid[0]!.length : 0;
     grid[0]!.unshift(...Array<undefined>(lacking));

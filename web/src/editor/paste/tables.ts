@@ -1,7 +1,7 @@
 // Tables, as a grid in which each cell is under its heading.
 
 /** As browsers limit a span. */
-const MOST_COLUMNS = 1000;
+export const MOST_COLUMNS = 1000;
 
 /** A merged cell is in the first of its places, and the others are empty. */
 export function gridOf({ rows }: HTMLTableElement): (Element | undefined)[][] {
