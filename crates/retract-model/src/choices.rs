@@ -100,14 +100,18 @@ impl History {
         !self.contested(view, target).is_empty()
     }
 
-    /// The atoms of other runs that a site was begun without.
+    /// The atoms of other runs that a site was begun without, and has not itself built on.
     pub(crate) fn later<'a>(&self, view: &'a View, site: &Site) -> impl Iterator<Item = (&'a Edit, &'a Atom)> {
         let atoms = view
             .edits
             .iter()
             .filter(|it| it.run != site.run())
             .flat_map(|it| it.changes().map(move |atom| (&**it, atom)));
-        atoms.filter(|it| !site.ops().all(|op| self.saw(op, it.1.date)))
+        let is_built_on = |atom: &Atom| {
+            site.atoms()
+                .any(|(_, it)| self.saw(it.date, atom.date) && overlap(&it.span(&view.order), &atom.span(&view.order)))
+        };
+        atoms.filter(move |it| !site.ops().all(|op| self.saw(op, it.1.date)) && !is_built_on(it.1))
     }
 
     /// A site, and all against it up to the nearest older text that shows.

@@ -164,7 +164,7 @@ impl History {
             let shown = self.shown(view, &order, acts);
             // Without the keys, words may meet that never did.
             let is_seen = with || ops.len() == 1 && !view.has(last) && ignored.is_empty();
-            let own = (!is_seen).then(|| self.parted(view, &order, &shown, &[ops, ignored].concat()));
+            let own = (!is_seen).then(|| &parted | &self.parted(view, &order, &shown, &[ops, ignored].concat()));
             self.cells(own.as_ref().unwrap_or(&parted), &order, &shown)
         };
         let pages = [page(false), page(true)];
@@ -190,14 +190,17 @@ impl History {
     }
 
     fn atoms(&self, ops: &[OpId], order: &Order, pages: [&[Word]; 2]) -> Vec<Atom> {
-        let lists = pages.map(|words| words.iter().map(|word| &word.slots).collect::<BTreeSet<_>>());
         let differing = |side: usize| {
-            let lists = &lists;
-            pages[side].iter().filter(move |word| !lists[1 - side].contains(&word.slots)).map(move |word| (word, side))
+            let is_in_other = move |word: &Word| {
+                let at = pages[1 - side].binary_search_by_key(word.span(order).start(), |it| *it.span(order).start());
+                at.is_ok_and(|at| pages[1 - side][at] == *word)
+            };
+            pages[side].iter().filter(move |word| !is_in_other(word)).map(move |word| (word, side))
         };
         let mut words: Vec<(&Word, usize)> = differing(0).chain(differing(1)).collect();
         words.sort_by_key(|(word, _)| *word.span(order).start());
-        let [old, new] = [0, 1].map(|side| differing(side).flat_map(|it| &it.0.slots).collect::<BTreeSet<_>>());
+        let [old, new] = [0, 1]
+            .map(|side| words.iter().filter(|it| it.1 == side).flat_map(|it| &it.0.slots).collect::<BTreeSet<_>>());
         let (mut atoms, mut open) = (Vec::<Atom>::new(), None);
         for (word, side) in words {
             let ends = [word.slots[0], word.slots[word.slots.len() - 1]];
@@ -253,9 +256,9 @@ impl History {
     pub(crate) fn rows_met(&self, key: OpId, last: OpId, known: impl Fn(OpId) -> bool) -> Vec<(Vec<OpId>, Vec<OpId>)> {
         let mut rows = BTreeMap::<Vec<OpId>, Vec<OpId>>::new();
         for (id, op) in self.ops.iter().enumerate().filter(|it| it.1.run != self.ops[key].run && it.1.row.len() > 1) {
-            if self.saw(key, op.row[0])
-                && !self.saw(key, id)
+            if !self.ops[key].seen.has(id)
                 && known(id)
+                && self.ops[key].seen.has(op.row[0])
                 && (self.saw(id, self.ops[key].row[0]) || self.saw(last, id))
             {
                 rows.entry(op.row.iter().copied().filter(|&it| self.saw(key, it)).collect()).or_default().push(id);

@@ -5,6 +5,7 @@ mod edits;
 mod holds;
 mod keys;
 mod levels;
+mod meetings;
 mod moves;
 mod order;
 mod place;

@@ -138,12 +138,19 @@ impl History {
         let stretches = if to == range.start || to == range.end { Vec::new() } else { self.stretches(&seen, inside) };
 
         let (op, plain) = (self.add_op(run, How::Moved, seen.clone()), self.slot_order(|op| seen.has(op)));
-        let mut marker = |after, opens| self.write(op, after, '\0', Form::Marker { opens, by_lines }, Lean::Marker);
+        let mut marker = |after, opens, lean| self.write(op, after, '\0', Form::Marker { opens, by_lines }, lean);
         // Each marker goes directly after its slot, so of those at one place, the later written comes first.
-        let opens: Vec<_> =
-            stretches.iter().map(|it| marker(plain.slots[..plain.rank[it[0]]].last().copied(), true)).collect();
-        let to = marker(order.slots[..place].last().copied(), false);
-        let parts = opens.into_iter().zip(&stretches).map(|(open, it)| [open, marker(Some(it[1]), false)]).collect();
+        let opens: Vec<_> = stretches
+            .iter()
+            .map(|it| marker(plain.slots[..plain.rank[it[0]]].last().copied(), true, Lean::Marker))
+            .collect();
+        let to =
+            marker(order.slots[..place].last().copied(), false, if by_lines { Lean::EndsWord } else { Lean::Marker });
+        let parts = opens
+            .into_iter()
+            .zip(&stretches)
+            .map(|(open, it)| [open, marker(Some(it[1]), false, Lean::Marker)])
+            .collect();
         self.ops[op].moved = Some(Moved { parts, to, restates });
     }
 

@@ -113,8 +113,7 @@ impl History {
             };
             let mut after = slot_before(place);
             if let Some((_, slot, at)) = last.filter(|it| it.0 == kind || it.2 >= place || !are_apart(it.2, place)) {
-                let is_erased =
-                    |it: &SlotId| row.contains(&self.slots[*it].writer) && is_letter(self.slots[*it].letter);
+                let is_erased = |it: &SlotId| row.contains(&self.slots[*it].writer) && self.slots[*it].letter != ' ';
                 let replaces = self.slots[slot].letter == ' '
                     && order.slots.get(at).is_some_and(is_erased)
                     && cell.slot.is_none()

@@ -84,15 +84,11 @@ impl History {
         for site in self.sites_of(view, target) {
             let (op, is_decided) =
                 (site.edits[0].last(), decided.iter().any(|it| site.ops().any(|op| it.1.ops.contains(&op))));
-            if view.is_out(op) != is_out {
-                // Another revert has it, and reports on it.
-                continue;
-            }
             let [goes, returns] = [is_out, !is_out]
                 .map(|new| site.side(new, &view.order).iter().flat_map(|word| word.slots.clone()).collect::<Vec<_>>());
             // What others did with the revert in view is news only to its undo, and the other way round.
             let deleters =
-                |slot: SlotId| self.deleters(slot, |mark| view.acts(mark)).filter(|&by| self.ops[by].run != site.run());
+                |slot: SlotId| self.deleters(slot, |mark| view.acts(mark)).filter(|&by| !self.names(target, by));
             let saw_it_out = |by: OpId| self.ops[by].seen.is_out(op);
             let is_removed = |slot: SlotId| deleters(slot).any(|by| is_out || saw_it_out(by));
             let is_held = |slot: SlotId| match is_out {
@@ -100,7 +96,8 @@ impl History {
                 false => view.held.marks.iter().any(|mark| mark.1 == slot),
             };
             let mut slots: Vec<(KeptKind, SlotId)> = Vec::new();
-            for step in site.ops().filter(|_| !is_decided).map(|op| &self.ops[op]) {
+            // A step that another revert has taken back is in the report of that one.
+            for step in site.ops().filter(|&op| !is_decided && view.is_out(op) == is_out).map(|op| &self.ops[op]) {
                 let [hides, shows] = if is_out { [&step.wrote, &step.deleted] } else { [&step.deleted, &step.wrote] };
                 let is_text = |it: &&SlotId| {
                     self.slots[**it].form == Form::Text
@@ -114,7 +111,12 @@ impl History {
                     |&&it: &&SlotId| returns.contains(&it) && !goes.contains(&it) && !view.shows(it) && is_held(it);
                 slots.extend(shows.iter().filter(is_away).map(|&slot| (KeptKind::NotRestored, slot)));
             }
-            slots.extend(self.stranded(view, &site, is_out).into_iter().map(|slot| (KeptKind::Stranded, slot)));
+            slots.extend(
+                self.stranded(view, &site, is_out)
+                    .into_iter()
+                    .filter(|_| view.is_out(op) == is_out)
+                    .map(|slot| (KeptKind::Stranded, slot)),
+            );
             kept.extend(self.entries(view, slots, Some(op)));
         }
         for &op in view.order.skipped.iter().filter(|_| is_out) {
@@ -172,7 +174,8 @@ impl History {
 
     /// The values that racing edits formed, and the spellings that they left side by side.
     pub fn merged(&self, view: &View) -> Vec<Range<usize>> {
-        let (words, by_slot) = (self.words(&view.cells), self.words_by_slot(view, &[]));
+        let (mut words, by_slot) = (self.words(&view.cells), self.words_by_slot(view, &[]));
+        words.retain(|word| self.slots[word.slots[0]].form == Form::Text);
         let range =
             |first: &Word, last: &Word| view.offset(first.slots[0])..view.offset(last.slots[last.slots.len() - 1]) + 1;
         let is_formed =
@@ -180,7 +183,7 @@ impl History {
         let are_rivals = |pair: &&[Word]| {
             let seam = [pair[0].slots[pair[0].slots.len() - 1], pair[1].slots[0]];
             let [Some((_, one)), Some((_, other))] = seam.map(|slot| by_slot[slot]) else { return false };
-            view.parted.contains(&seam) && self.raced(one, other)
+            pair.iter().all(Word::is_value) && self.raced(one, other)
         };
         let formed = words.iter().filter(is_formed).map(|word| range(word, word));
         formed.chain(words.windows(2).filter(are_rivals).map(|pair| range(&pair[0], &pair[1]))).collect()

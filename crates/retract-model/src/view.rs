@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
-use crate::edits::{Edit, Word};
+use crate::edits::{Atom, Edit, Word};
 use crate::holds::Held;
 use crate::order::Order;
 use crate::spelling::is_joined;
@@ -196,8 +196,9 @@ impl History {
     /// By slot, its word: that of the newest atom that acts and has it.
     pub(crate) fn words_by_slot<'a>(&self, view: &'a View, without: &[OpId]) -> Vec<Option<(&'a Word, OpId)>> {
         let mut words = vec![None; self.slots.len()];
-        for edit in view.held.counted.iter().filter(|edit| !without.contains(&edit.last())) {
-            for word in edit.atoms.iter().filter(|atom| atom.acts(view)).flat_map(|atom| &atom.new) {
+        for edit in &view.held.counted {
+            let counts = |atom: &&Atom| atom.acts(view) && !atom.marks.iter().any(|mark| without.contains(&mark.0));
+            for word in edit.atoms.iter().filter(counts).flat_map(|atom| &atom.new) {
                 word.slots.iter().for_each(|&slot| words[slot] = Some((word, edit.last())));
             }
         }
@@ -242,20 +243,22 @@ impl History {
     fn is_spare_space(&self, view: &View, at: usize) -> bool {
         let space = |at: usize| view.cells.get(at).filter(|cell| cell.letter == ' ')?.slot;
         let (Some(first), Some(second)) = (space(at.wrapping_sub(1)), space(at)) else { return false };
-        let is_typed_so =
-            |edit: &Rc<Edit>| edit.doubled.contains(&[first, second]) && edit.atoms.iter().any(|it| it.acts(view));
+        let is_typed_so = |edit: &Rc<Edit>| {
+            edit.doubled.contains(&[first, second])
+                && (!view.is_out(edit.last()) || edit.atoms.iter().any(|it| it.acts(view)))
+        };
         let slots = &view.order.slots[view.order.rank[first]..=view.order.rank[second]];
         let marks = || slots.iter().flat_map(|&slot| self.marks(slot));
         let bears = |mark: Mark| {
             let then = &self.ops[self.ops[mark.0].row[0]].seen;
-            let was_out = marks().any(|(op, _)| self.ops[op].seen.is_out(mark.0));
+            let was_out = marks().any(|(op, _)| self.ops[op].seen.has(mark.0) && !self.ops[op].seen.acts(mark));
             let were_so = then.shows(first)
                 && then.shows(second)
                 && then.offset(first) + 1 == then.offset(second)
                 && !then.hides([first, second]);
             (!view.acts(mark) || was_out || self.ops[mark.0].moved.is_some()) && !were_so
         };
-        let is_soft = [first, second].iter().any(|&it| self.slots[it].form != Form::Text);
+        let is_soft = [first, second].iter().all(|&it| self.slots[it].form != Form::Text);
         !view.edits.iter().any(is_typed_so) && (is_soft || marks().any(bears))
     }
 }
