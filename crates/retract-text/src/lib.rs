@@ -66,6 +66,7 @@ mod tally;
 mod tests;
 mod undo;
 mod views;
+mod words;
 
 pub use anchor::{Anchor, AnchorRange, Side};
 pub use change::{Change, Label};

@@ -80,11 +80,17 @@ impl Checkout {
             }
         }
         self.insert(history, (written, &operation.text, forms), operation.origins, in_effect, watch);
+        if history.has_words && present && (!in_effect || forms.soft_edges != 0 || self.may_have_raced(history)) {
+            self.note_arrival(op);
+        }
     }
 
     /// Does what the operations that were just applied left to do.
     #[inline(always)]
     pub fn finish(&mut self, history: &History, unsettled: Unsettled, watch: &mut Watch) {
+        if !self.arrived.is_empty() {
+            self.read_arrivals(history, watch);
+        }
         if !unsettled.is_empty() {
             self.settle(history, unsettled, watch);
         } else if !self.stirred.is_empty() {

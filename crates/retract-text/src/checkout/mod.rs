@@ -13,6 +13,7 @@ mod moves;
 mod order;
 mod pieces;
 mod rearrange;
+mod regions;
 mod restore;
 mod rewrites;
 mod settle;
@@ -46,7 +47,7 @@ pub(crate) use view::View;
 pub(crate) use watch::{Trail, Watch};
 
 use crate::history::{Cuts, History};
-use crate::local::{Lv, Op, Slot, Slots};
+use crate::local::{Lv, Op, Ops, Slot, Slots};
 use crate::{Hunk, Size};
 
 #[derive(Clone, Debug, Default)]
@@ -74,6 +75,10 @@ pub(crate) struct Checkout {
     lapsed: FxHashSet<Op>,
     /// Slots beside which a soft space may have to come or go. Empty between calls.
     stirred: Vec<Slots>,
+    /// Operations that have just been applied, and whose regions may have to be read. Empty between calls.
+    arrived: Vec<Ops>,
+    /// Some fragment is parted, or has been.
+    has_parted: bool,
     /// An edit is being drafted, and until its pins are written every soft space stays as it is.
     holds_spaces: bool,
     /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.
@@ -119,6 +124,11 @@ impl Checkout {
         self.tree.fragments()
     }
 
+    #[inline]
+    pub fn has_parted(&self) -> bool {
+        self.has_parted
+    }
+
     pub fn has_guessed(&self) -> bool {
         self.guessed
     }
@@ -150,7 +160,10 @@ impl Checkout {
             spans.dedup_by(|next, last| last.1 == next.1 && last.0.join(next.0));
             spans
         };
-        slots(self) == slots(other) && self.pieces().map(|own| own.shown()) == other.pieces().map(|own| own.shown())
+        let parted = |checkout: &Self| {
+            Vec::from_iter(checkout.tree.fragments().filter(|one| one.has(Fragment::PARTED)).map(|one| one.slots.last()))
+        };
+        slots(self) == slots(other) && parted(self) == parted(other) && self.pieces().map(|own| own.shown()) == other.pieces().map(|own| own.shown())
     }
 
     /// Panics unless this is what its history and version add up to. Costs as much as the history.

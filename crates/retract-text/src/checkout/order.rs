@@ -71,7 +71,11 @@ impl Checkout {
             fragment.set(Fragment::WIDE, rest.as_bytes()[0] >= 0xf0);
             fragment.set(Fragment::HAS_RIGHT, end < slots.end);
             let watched = after.filter(|_| fragment.visible() && watch.is_on());
-            let at = watched.map_or_else(Default::default, |(at, n)| self.tree.remember_position(at, n + 1));
+            let at = watched.map_or_else(Default::default, |(at, n)| {
+                let left = self.tree.get(at);
+                self.tree.remember_position(at, n + 1)
+                    + if n + 1 == left.slots.end { left.parting() } else { Default::default() }
+            });
             self.note_insertion(after.map(|(at, n)| Slot { chain: self.tree.get(at).slots.chain, n }));
             self.tree.insert(after, fragment);
             if fragment.visible() {

@@ -156,6 +156,7 @@ impl Restoring {
         let Self { mut checkout, fragments, by_slot, depths, linked, needs, held: mut unsettled, has_counted, .. } =
             self;
         checkout.tree = Tree::from_fragments(&fragments, &by_slot);
+        checkout.has_parted = fragments.iter().any(|fragment| fragment.has(Fragment::PARTED));
         checkout.marks.trim();
         (0..history.targets.len() as u32).for_each(|target| checkout.read_level(history, target, &mut unsettled));
         unsettled.retain(|ops| has_counted[ops.chain as usize]);
@@ -171,7 +172,7 @@ impl Restoring {
             linked.iter().for_each(|&op| arrangement.add_move(history, &checkout.tree, op));
             checkout.arrangement = Some(Box::new(arrangement));
         }
-        checkout.affected(history, unsettled);
+        checkout.affected(history, &mut unsettled);
         checkout.rearrange(history, &mut Watch::Nothing);
         checkout.stirred.clear();
         checkout.standings.iter_mut().for_each(Standings::shrink_to_fit);

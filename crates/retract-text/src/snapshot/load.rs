@@ -49,7 +49,7 @@ pub(super) fn document(from: Columns<Reader>, format: u8) -> Result<Document, Er
     let mut history = loader.history;
     let present = index(&mut history, fragments)?;
     history.chains.iter_mut().for_each(Chain::rest);
-    Ok(Document { history, present, pool: Default::default() })
+    Ok(Document { history, present, ..Document::default() })
 }
 
 impl Loader<'_> {
@@ -184,6 +184,11 @@ impl Loader<'_> {
             ends.note(place, fragment.slots);
             fragments.push(fragment);
         }
+        let mut index = 0_usize;
+        for _ in 0..if self.history.has_words { from.tables.count()? } else { 0 } {
+            index = index.saturating_add(from.tables.u32()? as usize);
+            fragments.get_mut(index).ok_or(DAMAGED)?.set(Fragment::PARTED, true);
+        }
         Ok(fragments)
     }
 }
@@ -207,7 +212,8 @@ fn check_chain(history: &History, own: ChainIx) -> Result<Vec<(Op, Effect)>, Err
                             | Effect::Keep(_)
                             | Effect::Excuse(_)
                             | Effect::Right(_)
-                            | Effect::Number(..)
+                            | Effect::Number(Link::Lean | Link::Aside | Link::NextLine, _)
+                            | Effect::Number(Link::Soft, ..4)
                             | Effect::Op(Link::Judges, _)
                     )
                 };

@@ -27,6 +27,7 @@ mod review;
 mod rules;
 mod spans;
 mod splices;
+mod words;
 mod work;
 
 use std::cell::Cell;

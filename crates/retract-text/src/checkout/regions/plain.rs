@@ -1,0 +1,145 @@
+//! Turns a region's strips into the plain data that the rule reads.
+
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::survey::Strip;
+use crate::checkout::{Form, MarkKind, Standing, View};
+use crate::history::History;
+use crate::local::{Effect, Link, Lv, Op, Ops, Slot};
+use crate::words::{Cell, Key, KeyIx, PASTED, Region, Sight};
+
+/// A region, with the names that its cells and keys have in the history.
+pub(crate) struct Gathered {
+    pub region: Region,
+    pub slots: Vec<Slot>,
+    pub ops: Vec<Op>,
+    pub(super) strips: Vec<Strip>,
+    /// The text goes on after it.
+    pub(super) is_cut: bool,
+}
+
+/// An operation that has touched the region, or that turns one which has.
+#[derive(Clone, Copy)]
+struct Event {
+    clock: u32,
+    op: Op,
+    lv: Lv,
+    is_switch: bool,
+}
+
+/// For each chain with older events that one had not seen, the first of those.
+type Unseen = SmallVec<[(u32, KeyIx); 2]>;
+
+impl Gathered {
+    /// What is older than `since` is taken as one given text. If a part of that raced anything, its time is the error.
+    pub(super) fn new(view: View, strips: &[Strip], since: u32, is_cut: bool) -> Result<Self, u32> {
+        let history = view.history;
+        let is_present = |op: &Op| op.seq < view.cut(op.chain);
+        let (mut marked, mut ops) = (Vec::<(Slot, Op, SmallVec<[Op; 1]>)>::new(), Vec::new());
+        for strip in strips.iter().filter(|strip| strip.form != Form::Marker) {
+            for slot in strip.slots.each() {
+                let Some(writer) = Some(history.writer(slot)).filter(is_present) else { break };
+                let cutters = view.marks().of_kind(strip.marks, slot.n, MarkKind::Delete).filter(is_present);
+                marked.push((slot, writer, cutters.collect()));
+                ops.extend((ops.last() != Some(&writer)).then_some(writer));
+                ops.extend(&marked[marked.len() - 1].2);
+            }
+        }
+        let mut events = events_of(view, ops);
+        let ground = events.partition_point(|event| event.clock < since);
+        let unseen = unseen_by_each(history, &events);
+        if let Some(first) = unseen.iter().flatten().map(|it| it.1 as usize).min().filter(|&first| first < ground) {
+            return Err(events[first].clock);
+        }
+        events.drain(..ground);
+        let index: FxHashMap<Op, KeyIx> = events.iter().map(|event| event.op).zip(0..).collect();
+        let (mut cells, mut slots) = (Vec::with_capacity(marked.len()), Vec::with_capacity(marked.len()));
+        for (slot, writer, cutters) in marked {
+            // What the given text had lost already, no key has seen.
+            let Some(cutters) = cutters.iter().map(|op| index.get(op).copied()).collect() else { continue };
+            let (ch, writer) = (history.char(slot), index.get(&writer).copied());
+            cells.push(Cell { ch, writer, cutters, is_soft: ch == ' ' && history.is_soft(slot.into()) });
+            slots.push(slot);
+        }
+        let unseen = unseen.into_iter().skip(ground).map(|all| all.iter().map(|it| (it.0, it.1 - ground as KeyIx)).collect());
+        let keys = keys_of(history, &events, unseen, &index);
+        let out = events.iter().map(|event| view.standing(event.op) != Standing::InEffect).collect();
+        let now = Sight { before: events.len() as KeyIx, unseen: Unseen::new(), out };
+        let ops = events.iter().map(|event| event.op).collect();
+        Ok(Self { region: Region { cells, keys, now }, slots, ops, strips: strips.to_vec(), is_cut })
+    }
+}
+
+/// Some operations and their switches, oldest first.
+fn events_of(view: View, ops: Vec<Op>) -> Vec<Event> {
+    let (history, spans) = (view.history, Ops::normalize(ops.into_iter().map(Ops::from)));
+    let mut switches = history.switches_among(&spans);
+    switches.retain(|op| op.seq < view.cut(op.chain));
+    let event = |op: Op, is_switch| Event { clock: history.clock(op), op, lv: history.lv(op), is_switch };
+    let ops = spans.iter().flat_map(|ops| (ops.start..ops.end).map(|seq| Op { chain: ops.chain, seq }));
+    let mut events = Vec::from_iter(switches.into_iter().map(|op| event(op, true)).chain(ops.map(|op| event(op, false))));
+    events.sort_by(|a, b| a.clock.cmp(&b.clock).then_with(|| history.by_age(&a.op, &b.op)));
+    events.dedup_by_key(|event| event.op);
+    events
+}
+
+/// An event saw all that the newest one which it saw did. So where nothing races, each costs one question at most.
+fn unseen_by_each(history: &History, events: &[Event]) -> Vec<Unseen> {
+    let mut next_in_chain = vec![KeyIx::MAX; events.len()];
+    let (mut all, mut last_in_chain) = (Vec::<Unseen>::with_capacity(events.len()), FxHashMap::default());
+    for (index, event) in events.iter().enumerate() {
+        if let Some(last) = last_in_chain.insert(event.op.chain, index) {
+            next_in_chain[last] = index as KeyIx;
+        }
+        let saw = |other: &Event| other.op.chain == event.op.chain || history.saw_at(event.lv, other.lv);
+        let (mut unseen, mut newest) = (Unseen::new(), index);
+        while newest > 0 && !saw(&events[newest - 1]) {
+            newest -= 1;
+            unseen.retain(|it| it.0 != events[newest].op.chain);
+            unseen.push((events[newest].op.chain, newest as KeyIx));
+        }
+        for &(chain, mut first) in newest.checked_sub(1).map_or(&[][..], |newest| &all[newest]) {
+            while (first as usize) < newest && saw(&events[first as usize]) {
+                first = next_in_chain[first as usize];
+            }
+            if (first as usize) < newest {
+                unseen.retain(|it| it.0 != chain);
+                unseen.push((chain, first));
+            }
+        }
+        unseen.sort_unstable();
+        all.push(unseen);
+    }
+    all
+}
+
+fn keys_of(
+    history: &History,
+    events: &[Event],
+    unseen: impl Iterator<Item = Unseen>,
+    index: &FxHashMap<Op, KeyIx>,
+) -> Vec<Key> {
+    let switches = Vec::from_iter((0..).zip(events).filter(|(_, event)| event.is_switch).map(|(key, _)| key));
+    let mut outs = FxHashMap::<SmallVec<[KeyIx; 4]>, Rc<[bool]>>::default();
+    let mut out_for = |before: KeyIx, unseen: &Unseen| {
+        let knows = |key: KeyIx| key < before && !unseen.iter().any(|it| it.0 == events[key as usize].op.chain && it.1 <= key);
+        // The newest switch that it knows, and the older ones that it does not, name the whole set.
+        let older = &switches[..switches.partition_point(|&key| key < before)];
+        let lacked = older.iter().copied().filter(|&key| !unseen.is_empty() && !knows(key));
+        let has = |op: Op| index.get(&op).is_some_and(|&key| knows(key));
+        let out = || history.out_among(events.iter().map(|event| event.op), &has).collect();
+        outs.entry([older.len() as KeyIx].into_iter().chain(lacked).collect()).or_insert_with(out).clone()
+    };
+    let key = |((before, event), unseen): ((KeyIx, &Event), Unseen)| Key {
+        run: history.chain(event.op.chain).run,
+        lane: event.op.chain,
+        change: history.graph.change_of(event.lv).start,
+        follows: history.prev(event.op).and_then(|prev| index.get(&prev).copied()),
+        is_pasted: history.effects(event.op).contains(&Effect::Number(Link::Soft, PASTED)),
+        saw: Sight { before, out: out_for(before, &unseen), unseen },
+    };
+    (0..).zip(events).zip(unseen).map(key).collect()
+}

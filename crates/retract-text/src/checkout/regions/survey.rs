@@ -1,0 +1,353 @@
+//! Says where a region ends, and whether it needs reading at all.
+//!
+//! A region ends at a *fence* on each side: more words than any edit reads, which no level has ever named and which
+//! were there before everything that matters inside. So the result does not depend on which fence is taken.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
+
+use super::plain::Gathered;
+use super::{ByChain, Cause};
+use crate::checkout::{Cursor, Form, Fragment, MarkKind, MarkList, Standing, View};
+use crate::local::{ChainIx, Effect, Op, Ops, RunIx, Slots};
+use crate::words::Reach;
+
+/// Some slots of one fragment, present or absent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Strip {
+    pub slots: Slots,
+    pub marks: MarkList,
+    pub form: Form,
+    pub visible: bool,
+    pub parted: bool,
+}
+
+impl Strip {
+    pub(super) fn of(fragment: Fragment, slots: Slots) -> Self {
+        let parted = fragment.has(Fragment::PARTED) && slots.end == fragment.slots.end;
+        Self { slots, marks: fragment.marks(), form: fragment.form(), visible: fragment.visible(), parted }
+    }
+}
+
+/// Walks away from a fragment, and hands out long ones a few words at a time.
+struct Walker {
+    forward: bool,
+    at: Cursor,
+    /// What is left of the fragment at `at`.
+    rest: Slots,
+}
+
+impl Walker {
+    fn new(view: View, at: Cursor, forward: bool) -> Self {
+        let slots = view.fragment(at).slots;
+        Self { forward, at, rest: Slots { end: slots.start, ..slots } }
+    }
+
+    /// All that is left of the next fragment. `None` at the end of the text.
+    #[inline]
+    fn peek(&mut self, view: View) -> Option<Strip> {
+        if self.rest.is_empty() {
+            self.at = if self.forward { view.next(self.at) } else { view.prev(self.at) }?;
+            self.rest = view.fragment(self.at).slots;
+        }
+        Some(Strip::of(view.fragment(self.at), self.rest))
+    }
+
+    fn take_all(&mut self) {
+        self.rest.end = self.rest.start;
+    }
+
+    /// Takes as much as a fence still needs.
+    #[inline]
+    fn take_for(&mut self, view: View, fence: &mut Reach) -> Strip {
+        let (mut taken, chain) = (self.rest, view.history.chain(self.rest.chain));
+        while !self.rest.is_empty() && !fence.is_passed() {
+            if self.forward {
+                fence.pass(chain.char(self.rest.start));
+                self.rest.start += 1;
+            } else {
+                self.rest.end -= 1;
+                fence.pass(chain.char(self.rest.end));
+            }
+        }
+        if self.forward { taken.end = self.rest.start } else { taken.start = self.rest.end }
+        Strip::of(view.fragment(self.at), taken)
+    }
+}
+
+/// What can stand in a fence, or lie hidden in one, for a survey that only asks whether to read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Fence,
+    /// It is harmless, but what lies beyond it may still matter.
+    Passed,
+    Met,
+}
+
+pub(super) struct Surveyor<'a> {
+    view: View<'a>,
+    /// The operations that some level or Ctrl-Z has named, in any version, or that are supposed out of effect.
+    named: ByChain<SmallVec<[Ops; 1]>>,
+    /// For the seed in hand, by chain: whether it had seen all of that, of which no level has named any.
+    plainly_older: ByChain<bool>,
+    /// The fragments that have been read, and those that the seed in hand has found unmet.
+    read: FxHashSet<Cursor>,
+    unmet: FxHashSet<Cursor>,
+}
+
+impl<'a> Surveyor<'a> {
+    pub fn new(view: View<'a>) -> Self {
+        let (named, plainly_older, read, unmet) = Default::default();
+        Self { view, named, plainly_older, read, unmet }
+    }
+
+    fn fragments_of(&self, ops: Ops) -> Vec<Cursor> {
+        let (view, mut all) = (self.view, Vec::new());
+        let mut add = |mut slots: Slots| {
+            while !slots.is_empty() {
+                let at = view.point_before(slots.first()).at;
+                slots.start = view.fragment(at).slots.end;
+                all.push(at);
+            }
+        };
+        add(view.history.written(ops));
+        view.history.chain(ops.chain).each_effect(ops.start..ops.end, |_, effect| {
+            if let Effect::Delete(slots) = effect {
+                add(slots);
+            }
+        });
+        all
+    }
+
+    /// Visits the regions of some operations in which the rule for slots may not do.
+    pub fn each_region(&mut self, ops: Ops, cause: Cause, visit: &mut dyn FnMut(Gathered)) {
+        self.plainly_older.clear();
+        self.unmet.clear();
+        for at in self.fragments_of(ops) {
+            if !self.read.contains(&at) && !self.unmet.contains(&at) && self.is_met(at, ops, cause) {
+                visit(self.gather(at, ops.chain));
+            }
+        }
+    }
+
+    pub fn all_regions(&mut self, ops: Ops, visit: &mut dyn FnMut(Gathered)) {
+        for at in self.fragments_of(ops) {
+            if !self.read.contains(&at) {
+                visit(self.gather(at, ops.chain));
+            }
+        }
+    }
+
+    /// Spans that hold the operations which wrote or deleted a strip, absent ones too.
+    fn ops_in(&self, strip: &Strip) -> SmallVec<[Ops; 2]> {
+        let (history, slots) = (self.view.history, strip.slots);
+        let between = |a: Op, b: Op| Ops { chain: a.chain, start: a.seq.min(b.seq), end: a.seq.max(b.seq) + 1 };
+        let cuts = self.view.marks().iter(strip.marks).filter(|mark| mark.kind == MarkKind::Delete);
+        let cuts = cuts.map(|mark| between(mark.op(slots.start), mark.op(slots.end - 1)));
+        [between(history.writer(slots.first()), history.writer(slots.last()))].into_iter().chain(cuts).collect()
+    }
+
+    fn named_in(&mut self, chain: ChainIx) -> &[Ops] {
+        let (view, history) = (self.view, self.view.history);
+        self.named.entry(chain).or_insert_with(|| {
+            let held = history.chain(chain);
+            let all = Ops { chain, start: held.first_seq, end: held.next_seq };
+            let targets = history.targets_in(held.run).map(|target| &history.targets[target as usize]);
+            let is_out = |(standing, _): &(Standing, Ops)| matches!(standing, Standing::Reverted | Standing::Withdrawn);
+            let named = targets.flat_map(|target| history.target_ops(target)).filter(|ops| ops.chain == chain);
+            Ops::normalize(named.chain(view.standings_of(all).filter(is_out).map(|(_, ops)| ops)))
+        })
+    }
+
+    fn is_named(&mut self, ops: Ops) -> bool {
+        let named = self.named_in(ops.chain);
+        named.get(named.partition_point(|span| span.end <= ops.start)).is_some_and(|span| span.start < ops.end)
+    }
+
+    /// Whether anything within the fences could make the rule for words differ, now that `seed` has come, gone or turned.
+    fn is_met(&mut self, at: Cursor, seed: Ops, cause: Cause) -> bool {
+        let (view, own) = (self.view, self.view.fragment(at));
+        if self.kind(&Strip::of(own, own.slots), seed, cause) == Kind::Met {
+            return true;
+        }
+        let mut passed = SmallVec::<[Cursor; 8]>::new();
+        for forward in [false, true] {
+            let (mut walker, mut fence) = (Walker::new(view, at, forward), Reach::of_fence());
+            while let Some(strip) = walker.peek(view).filter(|_| !fence.is_passed()) {
+                match self.kind(&strip, seed, cause) {
+                    Kind::Met => return true,
+                    Kind::Fence if strip.visible => _ = walker.take_for(view, &mut fence),
+                    Kind::Fence => walker.take_all(),
+                    Kind::Passed => {
+                        fence = Reach::of_fence();
+                        passed.push(walker.at);
+                        walker.take_all();
+                    }
+                }
+            }
+        }
+        self.unmet.extend(passed);
+        false
+    }
+
+    #[inline]
+    fn kind(&mut self, strip: &Strip, seed: Ops, cause: Cause) -> Kind {
+        let (view, history) = (self.view, self.view.history);
+        if strip.parted || strip.form != Form::Text || history.is_soft(strip.slots) {
+            return Kind::Met;
+        }
+        let first = Op { chain: seed.chain, seq: seed.start.max(1).min(seed.end - 1) };
+        let chains = view.marks().iter(strip.marks).map(|mark| mark.chain).chain([strip.slots.chain]);
+        let (mut is_own, mut is_plain) = (false, true);
+        for chain in chains {
+            is_own |= chain == seed.chain;
+            is_plain &= match self.plainly_older.get(&chain) {
+                Some(&known) => known,
+                None => {
+                    let is_plain = self.is_plainly_older(chain, first, cause);
+                    *self.plainly_older.entry(chain).or_insert(is_plain)
+                }
+            };
+        }
+        if is_plain {
+            return if is_own { Kind::Passed } else { Kind::Fence };
+        }
+        let (all, mut kind) = (self.ops_in(strip), if is_own { Kind::Passed } else { Kind::Fence });
+        for ops in all {
+            let last = Op { chain: ops.chain, seq: ops.end - 1 };
+            if ops.chain == seed.chain && self.plainly_older[&ops.chain] {
+                continue;
+            }
+            if self.is_named(ops) {
+                // A key that knew how all of this stood changes nothing about it.
+                if cause == Cause::Turned || !history.switches_of(ops).into_iter().all(|op| history.saw(first, op)) {
+                    return Kind::Met;
+                }
+                kind = Kind::Passed;
+            }
+            if history.chain(ops.chain).run == history.chain(seed.chain).run {
+                kind = Kind::Passed;
+            }
+            if ops.chain != seed.chain && !history.saw(first, last) {
+                let is_later = || {
+                    history.saw(Op { seq: ops.start, ..last }, Op { seq: seed.end - 1, ..first })
+                };
+                // Edits that came after the seed have come or gone with it, unless it was a level that turned it.
+                if cause == Cause::Arrived || self.is_named(seed) || !is_later() {
+                    return Kind::Met;
+                }
+                kind = Kind::Passed;
+            }
+        }
+        kind
+    }
+
+    /// For the seed's own chain: whether all of it stands or falls together.
+    fn is_plainly_older(&mut self, chain: ChainIx, seed: Op, cause: Cause) -> bool {
+        let (history, held) = (self.view.history, self.view.history.chain(chain));
+        let is_unnamed = self.named_in(chain).is_empty();
+        if held.forked {
+            return false;
+        }
+        if chain != seed.chain {
+            return is_unnamed && history.saw(seed, Op { chain, seq: held.next_seq - 1 });
+        }
+        let is_whole = |target: u32| history.targets[target as usize].edits.is_empty();
+        let all = Ops { chain, start: held.first_seq, end: held.next_seq };
+        let is_alike = self.view.standings_of(all).filter(|it| it.0 != Standing::Absent).count() <= 1;
+        is_unnamed || cause == Cause::Turned && history.targets_in(held.run).all(is_whole) && is_alike
+    }
+
+    /// The region around a fragment in which a chain has something.
+    fn gather(&mut self, at: Cursor, chain: ChainIx) -> Gathered {
+        let (view, own) = (self.view, self.view.fragment(at));
+        let mut strips = VecDeque::from([Strip::of(own, own.slots)]);
+        let mut walkers = [false, true].map(|forward| Walker::new(view, at, forward));
+        let mut unrest = Unrest { since: u32::MAX, runs: SmallVec::from_slice(&[view.history.chain(chain).run]) };
+        let (mut fences, mut inside) = ([Some(0); 2], vec![at]);
+        self.is_calm(&strips[0], &mut unrest);
+        loop {
+            for (walker, fence) in walkers.iter_mut().zip(&mut fences) {
+                let side = |strips: &VecDeque<Strip>, index: usize| {
+                    strips[if walker.forward { strips.len() - 1 - index } else { index }]
+                };
+                let Some(len) = *fence else { continue };
+                if len > 0 && (0..len).all(|index| self.is_calm(&side(&strips, index), &mut unrest)) {
+                    continue;
+                }
+                // A fence that has failed is followed by as much again, so that all the tries cost as much as the last.
+                let least = if len == 0 { 0 } else { strips.len() / 2 };
+                *fence = self.extend(walker, least, &mut strips, &mut unrest, &mut inside);
+            }
+            let before = (unrest.since, unrest.runs.len());
+            strips.iter().for_each(|strip| _ = self.is_calm(strip, &mut unrest));
+            if before != (unrest.since, unrest.runs.len()) || !self.fences_hold(&strips, fences, &mut unrest) {
+                continue;
+            }
+            match Gathered::new(view, strips.make_contiguous(), unrest.since, fences[1].is_some()) {
+                Ok(gathered) => {
+                    self.read.extend(inside);
+                    return gathered;
+                }
+                Err(race) => unrest.since = race,
+            }
+        }
+    }
+
+    fn fences_hold(&mut self, strips: &VecDeque<Strip>, [left, right]: [Option<usize>; 2], unrest: &mut Unrest) -> bool {
+        let ends = strips.iter().take(left.unwrap_or(0)).chain(strips.iter().rev().take(right.unwrap_or(0)));
+        ends.into_iter().all(|strip| self.is_calm(strip, unrest))
+    }
+
+    /// Adds at `least` so many strips, and then up to the end of a fence. Says how many that has, unless the text ended.
+    fn extend(
+        &mut self,
+        walker: &mut Walker,
+        mut least: usize,
+        strips: &mut VecDeque<Strip>,
+        unrest: &mut Unrest,
+        inside: &mut Vec<Cursor>,
+    ) -> Option<usize> {
+        let (view, mut fence, mut len) = (self.view, Reach::of_fence(), 0);
+        while !fence.is_passed() {
+            let mut strip = walker.peek(view)?;
+            let is_calm = self.is_calm(&strip, unrest);
+            let stands = |mark: crate::checkout::Mark| mark.kind != MarkKind::Delete;
+            let is_there = strip.slots.end <= view.cut_char(strip.slots.chain) && strip.form == Form::Text;
+            if is_calm && is_there && view.marks().iter(strip.marks).all(stands) {
+                strip = walker.take_for(view, &mut fence);
+            } else {
+                walker.take_all();
+            }
+            inside.extend((!is_calm).then_some(walker.at));
+            len += 1;
+            if !is_calm || least > 0 {
+                (fence, len, least) = (Reach::of_fence(), 0, least.saturating_sub(1));
+            }
+            if walker.forward { strips.push_back(strip) } else { strips.push_front(strip) }
+        }
+        Some(len)
+    }
+
+    /// Whether all that has touched a strip is older than the unrest. Whatever is not becomes part of that.
+    fn is_calm(&mut self, strip: &Strip, unrest: &mut Unrest) -> bool {
+        let (history, mut is_calm) = (self.view.history, true);
+        for ops in self.ops_in(strip) {
+            let (run, clock) = (history.chain(ops.chain).run, |seq| history.clock(Op { chain: ops.chain, seq }));
+            let is_restless = unrest.runs.contains(&run);
+            if is_restless || self.is_named(ops) || clock(ops.end - 1) >= unrest.since {
+                unrest.runs.extend((!is_restless).then_some(run));
+                (unrest.since, is_calm) = (unrest.since.min(clock(ops.start)), false);
+            }
+        }
+        is_calm
+    }
+}
+
+/// The part of a region's past that has to be replayed: all from one Lamport time on, and with it whole runs.
+struct Unrest {
+    since: u32,
+    runs: SmallVec<[RunIx; 8]>,
+}
