@@ -7,7 +7,8 @@ use retract_traffic::signature;
 
 use super::{Engine, Splice, Update};
 
-pub struct Retract {
+/// `WORDS` puts it under the rules for words.
+pub struct Retract<const WORDS: bool = false> {
     document: Document,
     author: u64,
     /// Counts this author's runs and reverts, and serves as their time.
@@ -17,8 +18,9 @@ pub struct Retract {
     outbox: Option<Vec<Update>>,
 }
 
-impl Retract {
+impl<const WORDS: bool> Retract<WORDS> {
     fn with(document: Document, author: u64) -> Self {
+        let document = if WORDS { document.on_words() } else { document };
         Self { document, author, clock: 0, run: None, last_revert: None, outbox: None }
     }
 
@@ -55,7 +57,7 @@ impl Retract {
     }
 }
 
-impl Engine for Retract {
+impl<const WORDS: bool> Engine for Retract<WORDS> {
     type Run = Option<RunId>;
 
     fn create() -> Self {

@@ -244,7 +244,11 @@ impl<'v> View<'v> {
                 fragment.slots.start = n.max(fragment.slots.start);
                 point = self.next(at).map(|at| Point { at, n: 0 });
                 if fragment.size().chars > left {
-                    (fragment.slots.end, point) = (fragment.slots.start + left, None);
+                    fragment.set(Fragment::PARTED, false);
+                    point = None;
+                    if fragment.visible() {
+                        fragment.slots.end = fragment.slots.start + left;
+                    }
                 }
                 left -= fragment.size().chars;
                 if !fragment.slots.is_empty() {
