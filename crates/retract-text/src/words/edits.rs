@@ -1,333 +1,326 @@
-//! Replays a region's keys as edits. What an edit is depends only on what it saw, and on which of its keys are out now.
+//! What keys add up to. Only the page before them and the page after them are read, so the way of typing cannot matter.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use rustc_hash::FxHashMap;
+use retract_prose::is_letter;
 use smallvec::SmallVec;
 
-use super::holds::{Hold, holds_of};
-use super::net::{Net, Word};
-use super::page::{Bond, Held, Mark, Page};
-use super::region::{CellIx, KeyIx, Region};
+use super::holds::Hold;
+use super::region::{CellIx, How, KeyIx, Mark, Region, Standing};
+use super::rows::{PieceIx, Pieces, Reading};
+use super::spelling::{Reach, is_stop, split};
+use super::view::{Glyph, StandIn, View};
 
-pub(super) type EditIx = u32;
-pub(super) type AtomIx = u32;
+pub(super) type Span = Range<CellIx>;
 
-/// The net change of a row of keys, together with that of the earlier edits of its run which it makes one replacement with.
-pub(super) struct Edit {
-    /// In order. Those of its own row are `row`.
-    pub keys: Vec<KeyIx>,
-    row: Vec<KeyIx>,
-    /// What it became when its row went on, and the later edits that took it in.
-    pub next: Option<EditIx>,
-    pub merged_into: SmallVec<[EditIx; 1]>,
-    merges: SmallVec<[EditIx; 1]>,
-    pub atoms: Range<AtomIx>,
-    pub flanks: [Option<Word>; 2],
-    /// The cells between those, and the ones that it left lit there.
-    pub extent: Range<CellIx>,
-    left_lit: Vec<CellIx>,
-    pub holds: Vec<Hold>,
+pub(super) fn overlap(one: &Span, other: &Span) -> bool {
+    one.start < other.end && other.start < one.end
 }
 
-impl Edit {
-    pub fn last(&self) -> KeyIx {
-        self.keys[self.keys.len() - 1]
+/// A value, or one other character.
+#[derive(Clone, Debug)]
+pub(super) struct Word {
+    pub cells: SmallVec<[CellIx; 10]>,
+    /// If one of those was typed again by a mend: all of them, with the cell that it stands in for in its place.
+    mended: Option<Box<[CellIx]>>,
+    pub is_value: bool,
+    pub is_stop: bool,
+}
+
+impl PartialEq for Word {
+    fn eq(&self, other: &Self) -> bool {
+        self.letters() == other.letters()
     }
 }
 
-/// Old and new words of one edit that share or enclose letters.
+impl Word {
+    pub fn letters(&self) -> &[CellIx] {
+        self.mended.as_deref().unwrap_or(&self.cells)
+    }
+
+    pub fn span(&self) -> Span {
+        self.cells[0]..self.cells[self.cells.len() - 1] + 1
+    }
+
+    pub fn text<'a>(&'a self, region: &'a Region) -> impl Iterator<Item = char> + 'a {
+        self.cells.iter().map(|&cell| region.cell(cell).ch)
+    }
+
+    pub fn is_spelt_as(&self, other: &Self, region: &Region) -> bool {
+        self.text(region).eq(other.text(region))
+    }
+}
+
+/// Old and new words of one edit that share or enclose cells. An atom comes and goes whole.
 pub(super) struct Atom {
-    pub edit: EditIx,
-    pub span: Range<CellIx>,
     pub old: SmallVec<[Word; 1]>,
     pub new: SmallVec<[Word; 1]>,
-    /// The oldest comes first.
-    pub marks: SmallVec<[Mark; 4]>,
-    /// It only typed part of a word again.
+    pub marks: SmallVec<[Mark; 6]>,
+    pub span: Span,
+    /// Part of a word was typed again as it was, or text was pasted in another style. That is no change.
     pub is_mend: bool,
 }
 
-/// A letter that was erased, and the same letter typed in its place.
-#[derive(Clone, Copy)]
-pub(super) struct Mend {
-    pub edit: EditIx,
-    pub old: CellIx,
-    pub new: CellIx,
+impl Atom {
+    pub fn side(&self, new: bool) -> &[Word] {
+        if new { &self.new } else { &self.old }
+    }
+
+    pub fn acts(&self, view: &View) -> bool {
+        self.marks.iter().all(|&mark| view.acts(mark))
+    }
 }
 
-/// The text that every key saw.
-pub(super) struct Given {
-    pub cells: Vec<CellIx>,
-    pub text: Vec<char>,
+/// The net change of some keys of one run, as if they had been made at once, at the last of them.
+pub(super) struct Edit {
+    pub pieces: Pieces,
+    pub last_key: KeyIx,
+    pub run: u32,
+    pub atoms: Vec<Atom>,
+    /// The words within reach on the page without it.
+    pub before: Vec<Word>,
+    /// The spaces that it put side by side.
+    pub doubled: Vec<[CellIx; 2]>,
+    pub stand_ins: Vec<StandIn>,
+    /// The cells that were read, and those from its first change to its last.
+    pub window: Span,
+    pub span: Option<Span>,
+    pub holds: OnceCell<Vec<Hold>>,
 }
 
-pub(crate) struct Reading<'a> {
-    pub(super) region: &'a Region,
-    pub(super) given: Given,
-    /// By key, its cells in order, and whether it is out in any version.
-    pub(super) marked: Vec<SmallVec<[CellIx; 2]>>,
-    pub(super) is_ever_out: Vec<bool>,
-    pub(super) edits: Vec<Edit>,
-    atoms: Vec<Atom>,
-    /// The edits that hold something.
-    pub(super) holders: Vec<EditIx>,
-    /// By cell, oldest first: the atoms that span it, and how they left its right or its left side.
-    atoms_at: Vec<SmallVec<[AtomIx; 2]>>,
-    pub(super) bonds: Vec<SmallVec<[(AtomIx, bool, Bond); 2]>>,
-    pub(super) mends: FxHashMap<CellIx, Vec<Mend>>,
+impl Edit {
+    pub fn last(&self) -> PieceIx {
+        self.pieces[self.pieces.len() - 1]
+    }
+
+    pub fn has_key(&self, reading: &Reading, key: KeyIx) -> bool {
+        self.pieces.binary_search(&reading.piece_of[key as usize]).is_ok()
+    }
+
+    pub fn changes(&self) -> impl DoubleEndedIterator<Item = &Atom> + Clone {
+        self.atoms.iter().filter(|atom| !atom.is_mend)
+    }
+
+    /// Its atoms that overlap some cells, mends too.
+    pub fn atoms_over(&self, cells: Span) -> impl Iterator<Item = &Atom> {
+        let from = self.atoms.partition_point(|atom| atom.span.end <= cells.start);
+        self.atoms[from..].iter().take_while(move |atom| atom.span.start < cells.end)
+    }
+
+    /// The change that ends a word, or that begins it.
+    pub fn change_with(&self, new: bool, word: &Word) -> Option<&Atom> {
+        let letters = word.letters().iter().chain(&word.cells);
+        let span = *letters.clone().min()?..*letters.max()? + 1;
+        self.atoms_over(span).find(|atom| !atom.is_mend && atom.side(new).contains(word))
+    }
+
+    /// Its new words, or its old ones.
+    pub fn side(&self, new: bool) -> impl DoubleEndedIterator<Item = &Word> + Clone {
+        self.changes().flat_map(move |atom| atom.side(new))
+    }
+
+    pub fn values(&self, new: bool) -> impl Iterator<Item = &Word> + Clone {
+        self.side(new).filter(|word| word.is_value)
+    }
+
+    pub fn has_values(&self, new: bool) -> bool {
+        self.values(new).next().is_some()
+    }
+
+    /// The nearest value or stop on each side that it left as it was.
+    pub fn flanks(&self) -> [Option<&Word>; 2] {
+        let Some(span) = &self.span else { return [None; 2] };
+        let mut solid = self.before.iter().filter(|word| word.is_value || word.is_stop);
+        [solid.clone().rfind(|word| word.span().end <= span.start), solid.find(|word| word.span().start >= span.end)]
+    }
+
+    /// All that lies between its flanks.
+    pub fn reach(&self) -> Span {
+        let [left, right] = self.flanks().map(|word| Some(word?.span()));
+        left.map_or(self.window.start, |it| it.end)..right.map_or(self.window.end, |it| it.start)
+    }
+
+    /// The same with the flanks.
+    pub fn surroundings(&self) -> Span {
+        let [left, right] = self.flanks().map(|word| Some(word?.span()));
+        left.map_or(self.window.start, |it| it.start)..right.map_or(self.window.end, |it| it.end)
+    }
 }
 
-/// Keys in a row that have not been read yet, and the edit of the keys before them.
-struct Row {
-    keys: Vec<KeyIx>,
-    earlier: Option<EditIx>,
+impl View<'_> {
+    pub fn words(&self, glyphs: &[Glyph]) -> Vec<Word> {
+        let region = self.reading.region;
+        let (mut text, mut cells) = (Vec::with_capacity(glyphs.len()), Vec::with_capacity(glyphs.len()));
+        for glyph in glyphs {
+            text.push(region.cell(glyph.cell).ch);
+            cells.push(Some(glyph.cell));
+            if glyph.parted {
+                text.push(' ');
+                cells.push(None);
+            }
+        }
+        let word = |cells: &[Option<CellIx>]| {
+            let cells = SmallVec::<[CellIx; 10]>::from_iter(cells.iter().flatten().copied());
+            let is_mended = cells.iter().any(|&cell| self.letter(cell) != cell);
+            let mended = is_mended.then(|| cells.iter().map(|&cell| self.letter(cell)).collect());
+            let text = || cells.iter().map(|&cell| region.cell(cell).ch);
+            let (is_value, is_stop) = (text().any(is_letter), text().all(is_stop));
+            (!cells.is_empty()).then_some(Word { cells, mended, is_value, is_stop })
+        };
+        // A derived space always parts two words.
+        let mut words = Vec::with_capacity(text.len() / 2);
+        split(&text).flat_map(|piece| cells[piece].split(Option::is_none)).filter_map(word).for_each(|it| words.push(it));
+        words
+    }
+
+    /// Reads some pieces here, where the last of them may be still to come. All else stays as it is.
+    pub fn read(&self, pieces: &[PieceIx]) -> Edit {
+        let (reading, region, last) = (self.reading, self.reading.region, pieces[pieces.len() - 1]);
+        let is_own = |key: KeyIx| pieces.binary_search(&reading.piece_of[key as usize]).is_ok();
+        let acts = |with: bool, mark: Mark| match is_own(mark.0) {
+            true if region.cell(mark.1).is_soft && region.cell(mark.1).writer == Some(mark.0) => {
+                !(with && region.is_spent(mark))
+            }
+            true => with && (self.standing(mark.0) == Standing::Absent || self.acts(mark)),
+            false => self.acts(mark) && !region.is_spent(mark),
+        };
+        let marked = || pieces.iter().map(|&piece| &reading.piece(piece).marked);
+        let own = marked().map(|it| it.start).min().unwrap_or(0)..marked().map(|it| it.end).max().unwrap_or(0);
+        let edge = |cells: &mut dyn Iterator<Item = CellIx>| {
+            let mut reach = Reach::of_edit();
+            cells.filter(|&cell| self.shows(cell)).find(|&cell| {
+                reach.pass(region.cell(cell).ch);
+                reach.is_passed()
+            })
+        };
+        let window = edge(&mut (0..own.start).rev()).unwrap_or(0)
+            ..edge(&mut (own.end..region.end())).map_or(region.end(), |cell| cell + 1);
+
+        let seen = self.glyphs(window.clone());
+        let parted = Vec::from_iter(seen.windows(2).filter(|it| it[0].parted).map(|it| [it[0].cell, it[1].cell]));
+        let pages = [false, true].map(|with| {
+            let cells = window.clone().filter(|&cell| self.shows_if(cell, &|mark| acts(with, mark)));
+            let mut glyphs = Vec::from_iter(cells.map(|cell| Glyph { cell, parted: false }));
+            for at in (1..glyphs.len()).filter(|_| !parted.is_empty()) {
+                glyphs[at - 1].parted = parted.binary_search(&[glyphs[at - 1].cell, glyphs[at].cell]).is_ok();
+            }
+            glyphs
+        });
+        let [before, after] = pages.each_ref().map(|glyphs| self.words(glyphs));
+        let [was, mut doubled] = pages.each_ref().map(|glyphs| {
+            let pairs = glyphs.windows(2).filter(|pair| pair.iter().all(|glyph| region.cell(glyph.cell).ch == ' '));
+            Vec::from_iter(pairs.map(|pair| [pair[0].cell, pair[1].cell]))
+        });
+        doubled.retain(|pair| was.binary_search(pair).is_err());
+
+        let is_restyled = region.key(reading.piece(pieces[0]).keys.start).how == How::Restyled;
+        let atoms = atoms(region, [&before, &after], &is_own, is_restyled);
+        let changes = || atoms.iter().filter(|atom| !atom.is_mend);
+        let span = changes().next().zip(changes().next_back()).map(|(first, last)| first.span.start..last.span.end);
+        let (last_key, pieces, (stand_ins, holds)) = (reading.piece(last).keys.end - 1, pieces.into(), Default::default());
+        let run = region.key(last_key).run;
+        let mut edit = Edit { pieces, last_key, run, atoms, before, doubled, stand_ins, window, span, holds };
+        edit.stand_ins = self.stand_ins(&edit);
+        edit
+    }
+
+    /// Whether a piece is read here at all.
+    pub fn has(&self, piece: PieceIx) -> bool {
+        matches!(self.standing(self.reading.piece(piece).keys.start), Standing::Out | Standing::InEffect)
+    }
+
+    pub fn standing_of(&self, piece: PieceIx) -> Standing {
+        self.standing(self.reading.piece(piece).keys.start)
+    }
+
+    /// The edit that a key is part of. Edits are parted where their keys differ in standing.
+    pub fn edit_with(&self, key: KeyIx) -> Option<Rc<Edit>> {
+        let piece = self.reading.piece_of[key as usize];
+        self.reading.edit_among(piece, &|piece| self.has(piece).then(|| self.standing_of(piece)))
+    }
+
+    /// The edits that have touched some cells, and perhaps more, oldest first.
+    pub fn edits_among(&self, cells: Span) -> Vec<Rc<Edit>> {
+        self.reading.edits_among(cells, &|piece| self.has(piece).then(|| self.standing_of(piece)))
+    }
 }
 
-impl<'a> Reading<'a> {
-    pub fn of(region: &'a Region) -> Self {
-        let mut reading = Self::empty(region);
-        // A key that some other was the first to miss. That other saw its row as it was before it.
-        let mut is_watched = vec![false; region.keys.len()];
-        region.keys.iter().flat_map(|key| &key.saw.unseen).for_each(|it| is_watched[it.1 as usize] = true);
-        let (mut row, mut held, mut edit_of) = (None::<Row>, Held::default(), vec![None; region.keys.len()]);
-        for (index, key) in (0..).zip(&region.keys) {
-            // Where a key saw just what the one before it left, the same is held.
-            let is_next = index > 0 && {
-                let last = &region.key(index - 1).saw;
-                last.unseen == key.saw.unseen && Rc::ptr_eq(&last.out, &key.saw.out)
-            };
-            let goes_on = is_next && !is_watched[index as usize] && key.follows == Some(index - 1);
-            let page = Page { reading: &reading, sight: &key.saw, without: &[], held: &held };
-            if let Some(row) = row.as_mut().filter(|_| goes_on && reading.is_at_caret(page, index - 1, index)) {
-                row.keys.push(index);
+fn atoms(region: &Region, pages: [&[Word]; 2], is_own: &dyn Fn(KeyIx) -> bool, is_restyled: bool) -> Vec<Atom> {
+    let (mut atoms, [mut before, mut after]) = (Vec::<Atom>::new(), pages);
+    loop {
+        let (word, is_new) = match (before.first(), after.first()) {
+            (Some(old), Some(new)) if old.cells == new.cells => {
+                (before, after) = (&before[1..], &after[1..]);
                 continue;
             }
-            if let Some(row) = row.take() {
-                let last = row.keys[row.keys.len() - 1];
-                edit_of[last as usize] = Some(reading.add_edit(row, &held));
-            }
-            if !is_next || !region.knows(&key.saw, index - 1) {
-                held = reading.held_in(&key.saw, &[]);
-            }
-            if reading.marked[index as usize].is_empty() {
-                continue;
-            }
-            let page = Page { reading: &reading, sight: &key.saw, without: &[], held: &held };
-            let last = reading.key_before(index).filter(|&last| reading.is_at_caret(page, last, index));
-            let earlier = last.and_then(|last| edit_of[last as usize]);
-            let earlier = earlier.filter(|&edit| reading.edit(edit).next.is_none() && reading.can_go_on(page, edit));
-            let keys = earlier.map_or(&[][..], |edit| &reading.edit(edit).row).iter().copied().chain([index]);
-            row = Some(Row { keys: keys.collect(), earlier });
-        }
-        row.map(|row| reading.add_edit(row, &held));
-        reading
-    }
-
-    fn empty(region: &'a Region) -> Self {
-        let (mut marked, mut given) = (vec![SmallVec::new(); region.keys.len()], Given { cells: Vec::new(), text: Vec::new() });
-        for (index, cell) in (0..).zip(&region.cells) {
-            // A soft space showed before it was written, so it is no part of an edit.
-            let keys = cell.writer.iter().filter(|_| !cell.is_soft).chain(&cell.cutters);
-            keys.for_each(|&key| marked[key as usize].push(index));
-            if cell.writer.is_none() {
-                given.cells.push(index);
-                given.text.push(cell.ch);
-            }
-        }
-        let (mut is_ever_out, mut last) = (region.now.out.to_vec(), &region.now.out);
-        for out in region.keys.iter().map(|key| &key.saw.out) {
-            if !Rc::ptr_eq(std::mem::replace(&mut last, out), out) {
-                is_ever_out.iter_mut().zip(out.iter()).for_each(|(ever, out)| *ever |= out);
-            }
-        }
-        let (atoms_at, bonds) = (vec![SmallVec::new(); region.cells.len()], vec![SmallVec::new(); region.cells.len()]);
-        let (edits, atoms, holders, mends) = Default::default();
-        Self { region, given, marked, is_ever_out, edits, atoms, holders, atoms_at, bonds, mends }
-    }
-
-    pub(super) fn edit(&self, edit: EditIx) -> &Edit {
-        &self.edits[edit as usize]
-    }
-
-    pub(super) fn atom(&self, atom: AtomIx) -> &Atom {
-        &self.atoms[atom as usize]
-    }
-
-    /// The atoms that span any of some cells, each once.
-    pub(super) fn atoms_among(&self, cells: Range<CellIx>) -> impl Iterator<Item = AtomIx> {
-        let start = cells.start;
-        let starting = move |cell: CellIx| {
-            let all = self.atoms_at[cell as usize].iter().copied();
-            all.filter(move |&atom| cell == start || self.atom(atom).span.start == cell)
+            (Some(old), new) if new.is_none_or(|new| old.cells[0] <= new.cells[0]) => (old, false),
+            (_, Some(new)) => (new, true),
+            (_, None) => break,
         };
-        cells.flat_map(starting)
-    }
-
-    /// The edits of a page that have atoms among some cells, oldest first.
-    pub(super) fn edits_among(&self, page: Page, cells: Range<CellIx>) -> Vec<EditIx> {
-        let mut edits = Vec::from_iter(self.atoms_among(cells).map(|atom| self.atom(atom).edit));
-        edits.sort_unstable();
-        edits.dedup();
-        edits.retain(|&edit| page.has(edit));
-        edits
-    }
-
-    /// What a key's run did directly before it, soft spaces aside.
-    fn key_before(&self, key: KeyIx) -> Option<KeyIx> {
-        let mut all = std::iter::successors(self.region.key(key).follows, |&key| self.region.key(key).follows);
-        let is_soft = |key: KeyIx, next: KeyIx| self.marked[key as usize].is_empty() && self.region.key(key).change == self.region.key(next).change;
-        all.find(|&last| !is_soft(last, key))
-    }
-
-    /// Whether a key types or erases where the one before it left the caret, and the two are in or out together.
-    fn is_at_caret(&self, page: Page, last: KeyIx, key: KeyIx) -> bool {
-        let (region, [earlier, own]) = (self.region, [last, key].map(|key| &self.marked[key as usize]));
-        let typed = earlier.iter().rfind(|&&cell| region.cell(cell).writer == Some(last));
-        let (Some(&caret), Some(&first), Some(&end)) = (typed.or(earlier.first()), own.first(), own.last()) else {
-            return false;
-        };
-        let between = if caret < first { caret + 1..first } else { end + 1..caret + 1 };
-        region.now.out[last as usize] == region.now.out[key as usize]
-            && !page.sight.out[last as usize]
-            && !region.key(key).is_pasted
-            && !region.key(last).is_pasted
-            && !between.into_iter().any(|cell| page.is_lit(cell))
-    }
-
-    /// Whether an edit can be read anew with more keys, and the page stay as it is: nothing has changed between its
-    /// flanks, and nothing rests on its holds.
-    fn can_go_on(&self, page: Page, edit: EditIx) -> bool {
-        let own = self.edit(edit);
-        let is_undisturbed = own.extent.clone().filter(|&cell| page.is_lit(cell)).eq(own.left_lit.iter().copied());
-        page.has(edit) && own.keys.iter().all(|&key| !page.sight.out[key as usize]) && is_undisturbed && {
-            let all = own.merges.iter().chain([&edit]).flat_map(|&edit| &self.edit(edit).holds);
-            let is_idle = |&(mark, acts): &(Mark, bool)| acts != page.sight.out[mark.1 as usize] && !page.held.contains_key(&mark);
-            let lacking = |keys: &[KeyIx]| {
-                let mut without = [keys, page.without].concat();
-                without.sort_unstable();
-                self.held_in(page.sight, &without) == *page.held
-            };
-            all.flat_map(|hold| &hold.marks).all(is_idle) || lacking(&own.keys) && lacking(&own.row)
-        }
-    }
-
-    /// Whether a row changes the words of an earlier edit of its run, or writes against them. Or the two are side by
-    /// side, and either in one change, or a cut and an insertion of which one directly followed the other.
-    fn is_one_site(&self, earlier: &Edit, row: &[KeyIx], net: &Net) -> bool {
-        let (region, atoms) = (self.region, || earlier.atoms.clone().map(|atom| self.atom(atom)));
-        let (old, new) = (|| atoms().flat_map(|atom| &atom.old), || atoms().flat_map(|atom| &atom.new));
-        let is_its = |word: &Word| new().any(|own| own.shares_with(word));
-        let (cuts, writes) = (
-            [old().any(|word| word.is_value), net.old().any(|word| word.is_value)],
-            [new().any(|word| word.is_value), net.new_words().any(|word| word.is_value)],
-        );
-        let is_against = net.flanks().into_iter().flatten().any(|word| word.is_value && is_its(word));
-        let extent = net.extent(region);
-        let is_within = atoms().any(|atom| atom.span.start < extent.end && extent.start < atom.span.end);
-        let is_pair = self.key_before(row[0]) == Some(earlier.last()) && cuts[0] != cuts[1] && writes[0] != writes[1] && cuts[0] != writes[0];
-        let is_one_change = region.key(row[0]).change == region.key(earlier.last()).change;
-        let is_beside = is_against && writes[1] || (is_pair || is_one_change) && (is_against || is_within);
-        let adds_a_sentence = !cuts[0] && new().any(|word| word.is_stop) || !cuts[1] && net.new_words().any(|word| word.is_stop);
-        net.old().any(is_its) || is_beside && !adds_a_sentence
-    }
-
-    fn add_edit(&mut self, Row { keys: row, earlier }: Row, held: &Held) -> EditIx {
-        let (region, index, last) = (self.region, self.edits.len() as EditIx, row[row.len() - 1]);
-        let page = Page { reading: self, sight: &region.key(last).saw, without: &row, held };
-        let mut net = Net::of(page, &row);
-        let extent = net.extent(region);
-        let mut merges = self.edits_among(page, extent.start.saturating_sub(1)..(extent.end + 1).min(region.cells.len() as CellIx));
-        merges.retain(|&edit| {
-            let other = self.edit(edit).last();
-            region.key(other).run == region.key(last).run
-                && region.now.out[other as usize] == region.now.out[last as usize]
-                && self.is_one_site(self.edit(edit), &row, &net)
-                && self.can_go_on(page, edit)
-        });
-        let mut keys = Vec::from_iter(merges.iter().flat_map(|&edit| &self.edit(edit).keys).chain(&row).copied());
-        keys.sort_unstable();
-        keys.dedup();
-        let page = Page { without: &keys, ..page };
-        if !merges.is_empty() {
-            net = Net::of(page, &keys);
-        }
-        let (atoms, first) = (atoms_of(region, &net, index), self.atoms.len() as AtomIx);
-        let holds = holds_of(page, &net, &atoms, first);
-
-        let mut merges = SmallVec::<[EditIx; 1]>::from(merges);
-        merges.extend(Vec::from_iter(merges.iter().flat_map(|&edit| self.edit(edit).merges.clone())));
-        merges.iter().for_each(|&edit| self.edits[edit as usize].merged_into.push(index));
-        earlier.into_iter().for_each(|edit| self.edits[edit as usize].next = Some(index));
-        self.holders.extend((!holds.is_empty()).then_some(index));
-        atoms.into_iter().for_each(|atom| self.add_atom(atom, &net));
-        let extent = net.extent(region);
-        self.edits.push(Edit {
-            keys,
-            row,
-            next: None,
-            merged_into: SmallVec::new(),
-            merges,
-            atoms: first..self.atoms.len() as AtomIx,
-            flanks: net.flanks().map(Option::<&Word>::cloned),
-            left_lit: net.glyphs.iter().map(|glyph| glyph.cell).filter(|cell| extent.contains(cell)).collect(),
-            extent,
-            holds,
-        });
-        index
-    }
-
-    fn add_atom(&mut self, atom: Atom, net: &Net) {
-        let index = self.atoms.len() as AtomIx;
-        atom.span.clone().for_each(|cell| self.atoms_at[cell as usize].push(index));
-        let [start, end] = [atom.span.start, atom.span.end].map(|cell| net.glyphs.partition_point(|it| it.cell < cell));
-        for pair in net.glyphs[start.saturating_sub(1)..(end + 1).min(net.glyphs.len())].windows(2) {
-            let (left, right) = (pair[0].cell, pair[1].cell);
-            let is_inside = atom.new.iter().any(|word| word.first() <= left && right <= word.last());
-            let bond = |other| match (pair[0].parted, is_inside) {
-                (true, _) => Bond::Apart,
-                (false, true) => Bond::Inside,
-                (false, false) => Bond::Beside(other),
-            };
-            self.bonds[left as usize].push((index, true, bond(right)));
-            self.bonds[right as usize].push((index, false, bond(left)));
-        }
-        // Nothing was there at an end of the text.
-        let ends = [(start == 0, net.glyphs.first(), false), (end == net.glyphs.len(), net.glyphs.last(), true)];
-        for (_, glyph, side) in ends.into_iter().filter(|end| end.0) {
-            glyph.into_iter().for_each(|glyph| self.bonds[glyph.cell as usize].push((index, side, Bond::Apart)));
-        }
-        if atom.is_mend {
-            for (&old, &new) in atom.old[0].cells.iter().zip(&atom.new[0].cells).filter(|(old, new)| old != new) {
-                [old, new].into_iter().for_each(|cell| self.mends.entry(cell).or_default().push(Mend { edit: atom.edit, old, new }));
-            }
-        }
-        self.atoms.push(atom);
-    }
-}
-
-fn atoms_of(region: &Region, net: &Net, edit: EditIx) -> Vec<Atom> {
-    let mut words = Vec::from_iter(net.old().map(|word| (word, false)).chain(net.new_words().map(|word| (word, true))));
-    words.sort_by_key(|(word, _)| word.first());
-    let mut atoms = Vec::<Atom>::new();
-    for (word, is_new) in words {
-        if atoms.last().is_none_or(|atom| atom.span.end <= word.first()) {
+        if is_new { after = &after[1..] } else { before = &before[1..] }
+        if atoms.last().is_none_or(|atom| atom.span.end <= word.cells[0]) {
             let (old, new, marks) = Default::default();
-            atoms.push(Atom { edit, span: word.first()..word.first(), old, new, marks, is_mend: false });
+            atoms.push(Atom { old, new, marks, span: word.span(), is_mend: false });
         }
-        let atom = atoms.last_mut().expect("there is one by now");
-        atom.span.end = atom.span.end.max(word.last() + 1);
+        let atom = atoms.last_mut().expect("it has one now");
+        atom.span.end = atom.span.end.max(word.span().end);
         if is_new { &mut atom.new } else { &mut atom.old }.push(word.clone());
+        for &cell in &word.cells {
+            let keys = region.cell(cell).cutters.iter().chain(&region.cell(cell).writer);
+            atom.marks.extend(keys.filter(|&&key| is_own(key)).map(|&key| (key, cell)));
+        }
     }
     for atom in &mut atoms {
-        let [start, end] = [atom.span.start, atom.span.end].map(|cell| net.marks.partition_point(|mark| mark.0 < cell));
-        atom.marks = SmallVec::from_slice(&net.marks[start..end]);
-        atom.marks.sort_by_key(|mark| mark.1);
-        atom.is_mend = matches!((&atom.old[..], &atom.new[..]), ([old], [new]) if {
-            let is_in_place = |(a, b): (&CellIx, &CellIx)| a == b || !new.cells.contains(a) && !old.cells.contains(b);
-            old.shares_with(new) && old.is_spelt_as(new, region) && old.cells.iter().zip(&new.cells).all(is_in_place)
-        });
+        atom.is_mend = is_restyled || matches!((&atom.old[..], &atom.new[..]), ([old], [new]) if old.is_spelt_as(new, region));
     }
+    // A word that only its neighbour has changed the reading of is no part of the edit.
+    atoms.retain(|atom| !atom.marks.is_empty());
     atoms
+}
+
+impl Reading<'_> {
+    /// The edit that a piece is in, among the pieces that have a `standing`. It is parted where they differ in that.
+    pub(super) fn edit_among<S: PartialEq>(&self, piece: PieceIx, standing: &impl Fn(PieceIx) -> Option<S>) -> Option<Rc<Edit>> {
+        self.pieces.get(piece as usize)?.edit.get()?;
+        standing(piece)?;
+        Some(self.edit_ending(self.last_of(piece, standing), standing))
+    }
+
+    fn last_of<S: PartialEq>(&self, piece: PieceIx, standing: &impl Fn(PieceIx) -> Option<S>) -> PieceIx {
+        let (own, mut later) = (standing(piece), self.piece(piece).member_of.iter().rev().copied());
+        later.find(|&later| standing(later) == own && self.last_of(later, standing) == later).unwrap_or(piece)
+    }
+
+    fn edit_ending<S: PartialEq>(&self, last: PieceIx, standing: &impl Fn(PieceIx) -> Option<S>) -> Rc<Edit> {
+        let (whole, own) = (self.piece(last).edit.get().expect("it has been read"), standing(last));
+        if whole.pieces.iter().all(|&member| standing(member) == own) {
+            return whole.clone();
+        }
+        let members = Pieces::from_iter(whole.pieces.iter().copied().filter(|&member| standing(member) == own));
+        let known = self.parts.borrow().get(&members).cloned();
+        known.unwrap_or_else(|| {
+            let edit = Rc::new(self.seen_by(last).read(&members));
+            self.parts.borrow_mut().insert(members, edit.clone());
+            edit
+        })
+    }
+
+    pub(super) fn edits_among<S: PartialEq>(&self, cells: Span, standing: &impl Fn(PieceIx) -> Option<S>) -> Vec<Rc<Edit>> {
+        self.edits_of(self.pieces_among(cells), standing)
+    }
+
+    /// Oldest first.
+    pub(super) fn edits_of<S: PartialEq>(
+        &self,
+        pieces: impl Iterator<Item = PieceIx>,
+        standing: &impl Fn(PieceIx) -> Option<S>,
+    ) -> Vec<Rc<Edit>> {
+        let pieces = pieces.filter(|&piece| standing(piece).is_some());
+        let mut lasts = SmallVec::<[PieceIx; 8]>::from_iter(pieces.map(|piece| self.last_of(piece, standing)));
+        lasts.sort_unstable();
+        lasts.dedup();
+        lasts.into_iter().map(|last| self.edit_ending(last, standing)).collect()
+    }
 }

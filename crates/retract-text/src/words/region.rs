@@ -7,6 +7,9 @@ use smallvec::SmallVec;
 pub(crate) type CellIx = u32;
 pub(crate) type KeyIx = u32;
 
+/// That a key wrote a cell, or cut it.
+pub(crate) type Mark = (KeyIx, CellIx);
+
 pub(crate) struct Region {
     /// In the order in which they show, hidden ones too.
     pub cells: Vec<Cell>,
@@ -21,21 +24,49 @@ pub(crate) struct Cell {
     /// `None` for the given text, which every key saw.
     pub writer: Option<KeyIx>,
     pub cutters: SmallVec<[KeyIx; 1]>,
-    /// A space that only parted two words, until an edit beside it had to write it.
+    /// A space that only parted two words, until an edit near it had to write it.
     pub is_soft: bool,
+    /// The slot before it was left out, since the given text had lost that already.
+    pub follows_gap: bool,
 }
 
-/// One operation: a key, a whole splice, or one that only turns others.
+/// One step of an edit: a key, or a whole splice. Or an operation that only turns others.
 pub(crate) struct Key {
     pub run: u32,
     /// Each key of a lane saw the earlier ones.
     pub lane: u32,
     pub change: u32,
-    /// What its run did directly before, if that was in this region.
+    /// Its run's step before it, if that was in this region.
     pub follows: Option<KeyIx>,
-    /// It is what differs in a paste over several sentences.
-    pub is_pasted: bool,
+    pub how: How,
     pub saw: Sight,
+}
+
+/// What kind of splice a step is. The numbers are those of its effect `Soft`, which typing lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum How {
+    Typed = 0,
+    /// What differs in an agent's quote or whole text.
+    Compared = 8,
+    /// What differs in a paste over several sentences.
+    Pasted = 12,
+    /// The same text in another style of quotation marks, spaces or line ends.
+    Restyled = 16,
+}
+
+impl How {
+    pub fn from_number(number: u32) -> Option<Self> {
+        [Self::Compared, Self::Pasted, Self::Restyled].into_iter().find(|&how| how as u32 == number)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Absent,
+    /// A move has taken the place of this cut or copy.
+    Restated,
+    Out,
+    InEffect,
 }
 
 /// A version, as far as this region can tell.
@@ -44,8 +75,8 @@ pub(crate) struct Sight {
     /// It has the keys before this one, but for those of each lane in `unseen` from the one given there on.
     pub before: KeyIx,
     pub unseen: SmallVec<[(u32, KeyIx); 2]>,
-    /// By key, whether it is taken back or withdrawn there.
-    pub out: Rc<[bool]>,
+    /// By key: its standing if it is there, and whether a reviewer has named it other than with its whole run.
+    pub standings: Rc<[(Standing, bool)]>,
 }
 
 impl Region {
@@ -53,6 +84,14 @@ impl Region {
     pub fn knows(&self, sight: &Sight, key: KeyIx) -> bool {
         let lacks = |&(lane, first): &(u32, KeyIx)| first <= key && self.keys[key as usize].lane == lane;
         key < sight.before && !sight.unseen.iter().any(lacks)
+    }
+
+    pub fn saw(&self, later: KeyIx, earlier: KeyIx) -> bool {
+        later == earlier || self.knows(&self.key(later).saw, earlier)
+    }
+
+    pub fn raced(&self, one: KeyIx, other: KeyIx) -> bool {
+        !self.saw(one.max(other), one.min(other))
     }
 
     #[inline]
@@ -63,5 +102,15 @@ impl Region {
     #[inline]
     pub fn key(&self, key: KeyIx) -> &Key {
         &self.keys[key as usize]
+    }
+
+    pub fn end(&self) -> CellIx {
+        self.cells.len() as CellIx
+    }
+
+    /// A step that deletes a derived space first writes it, so that cell never shows.
+    #[inline]
+    pub fn is_spent(&self, (key, cell): Mark) -> bool {
+        self.cell(cell).writer == Some(key) && self.cell(cell).cutters.contains(&key)
     }
 }

@@ -1,6 +1,8 @@
 //! What a word is, and how far an edit looks for one. Both are part of the replicated rule.
 
-use retract_prose::{is_letter, joins};
+use std::ops::Range;
+
+use retract_prose::{is_letter, is_line_end, joins};
 
 /// An edit reads this many words on each side of what it changed, or this many characters if that is less.
 const WORDS: u32 = 3;
@@ -44,10 +46,23 @@ impl Reach {
 #[inline]
 pub(super) fn is_joined(before: &[char], after: &[char]) -> bool {
     let (Some(&left), Some(&right)) = (before.last(), after.first()) else { return false };
-    let solid = |c: char| is_letter(c) || matches!(c, '$' | '€' | '£' | '%');
+    if left.is_ascii_alphanumeric() && right.is_ascii_alphanumeric() {
+        return true;
+    }
+    let solid = |c: char| is_letter(c) && (c.is_ascii() || joins(&['a'], &[c])) || matches!(c, '$' | '€' | '£' | '%');
     let tie = |c: char| matches!(c, '.' | ',' | '-' | '\'' | '’');
     let is_solid = |c: Option<&char>| c.is_some_and(|&c| solid(c));
     (solid(left) && (solid(right) || tie(right) && is_solid(after.get(1))))
         || (tie(left) && solid(right) && (left == '-' || is_solid(before.iter().nth_back(1))))
         || joins(before, after)
+}
+
+/// Cuts a text into values and single other characters.
+pub(super) fn split(text: &[char]) -> impl Iterator<Item = Range<usize>> {
+    let ends = (1..=text.len()).filter(|&at| !is_joined(&text[..at], &text[at..]));
+    ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
+}
+
+pub(super) fn is_stop(c: char) -> bool {
+    matches!(c, '.' | '!' | '?' | '。' | '！' | '？') || is_line_end(c)
 }
