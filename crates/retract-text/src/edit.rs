@@ -110,11 +110,7 @@ impl Document {
         let mut draft = Draft::new(&mut self.history, checkout, footing, watch);
         for (index, &step) in edit.steps.iter().enumerate() {
             let step = draft.view().in_scalars(step, edit.unit);
-            if self.on_words {
-                words::write_step(&mut draft, step);
-            } else {
-                rules::write(&mut draft, step, index + 1 == edit.steps.len());
-            }
+            rules::write(&mut draft, step, index + 1 == edit.steps.len());
         }
         let change = draft.seal(|view| {
             let is_plain = splice.is_some_and(|(splice, around)| {

@@ -8,6 +8,7 @@ use crate::Size;
 use crate::history::History;
 use crate::local::{Effect, Link, Op, Operation, Slots};
 use crate::snug::Snug;
+use crate::words::{MORE, SOFT};
 
 impl Checkout {
     #[cold]
@@ -80,8 +81,8 @@ impl Checkout {
             }
         }
         self.insert(history, (written, &operation.text, forms), operation.origins, in_effect, watch);
-        if history.has_words && present && (!in_effect || forms.soft_edges != 0 || self.may_have_raced(history)) {
-            self.note_arrival(op);
+        if history.has_words && present {
+            self.note_arrival(history, op, !in_effect || [SOFT, MORE].contains(&forms.soft_edges));
         }
     }
 

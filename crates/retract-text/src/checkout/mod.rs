@@ -77,8 +77,8 @@ pub(crate) struct Checkout {
     stirred: Vec<Slots>,
     /// Operations that have just been applied, and whose regions may have to be read. Empty between calls.
     arrived: Vec<Ops>,
-    /// Some fragment is parted, or has been.
-    has_parted: bool,
+    /// Somewhere the text may be otherwise than the rule for slots says.
+    is_irregular: bool,
     /// An edit is being drafted, and until its pins are written every soft space stays as it is.
     holds_spaces: bool,
     /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.
@@ -122,11 +122,6 @@ impl Checkout {
     /// Every fragment in slot order, as a snapshot stores them.
     pub fn stored_fragments(&self) -> impl Iterator<Item = Fragment> {
         self.tree.fragments()
-    }
-
-    #[inline]
-    pub fn has_parted(&self) -> bool {
-        self.has_parted
     }
 
     pub fn has_guessed(&self) -> bool {

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use super::rearrange::Flip;
 use super::{Checkout, Cursor, Form, Fragment, Watch};
+use crate::change::WORD_RULES;
 use crate::history::History;
 use crate::local::{Ops, Origins, Slot, Slots};
 
@@ -161,8 +162,14 @@ impl Checkout {
 /// Only slots of one run that forked get past the number. Format 2 tries their texts before their changes' hashes,
 /// since a change is applied while it is drafted. If that does not decide, `guessed` is set.
 fn sibling_order(history: &History, a: (Slot, Origins), b: (Slot, Origins), guessed: &mut bool) -> Ordering {
-    let key =
-        |(slot, origins): (Slot, Origins)| (origins.lean, !origins.replaces, history.chain(slot.chain).name, slot.n);
+    // Under the rules for words, a key stays with the one before it.
+    let goes_on = |slot: Slot, origins: Origins| {
+        history.run_of(slot.chain).opening.rules == WORD_RULES
+            && origins.left.is_some_and(|left| origins.right.is_none() && history.follows(left.into(), Slots::from(slot)))
+    };
+    let key = |(slot, origins): (Slot, Origins)| {
+        (origins.lean, !goes_on(slot, origins), !origins.replaces, history.chain(slot.chain).name, slot.n)
+    };
     let text = |slot: Slot| {
         let end = if history.chain(slot.chain).format == 1 {
             slot.n

@@ -3,8 +3,8 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::History;
-use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Slot, Slots};
-use crate::words::SOFT;
+use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Slot, Slots, Target};
+use crate::words::{SOFT, Standing};
 
 impl History {
     /// Whether one operation's writer had seen another.
@@ -68,52 +68,66 @@ impl History {
         for target in self.targets_in(self.chain(spans[0].chain).run) {
             let edits = &self.targets[target as usize].edits;
             if (edits.is_empty() || edits.iter().any(overlaps)) && met.insert(target) {
-                all.extend(self.deciders_of(target).chain(self.ctrl_zs_of(target)));
+                let links = [Link::Withdraw, Link::Restates].into_iter().flat_map(|link| self.links_to(target, link));
+                all.extend(self.deciders_of(target).chain(links));
             }
         }
     }
 
-    fn ctrl_zs_of(&self, target: u32) -> impl Iterator<Item = Op> {
-        let withdraws = move |op: &Op| self.effects(*op).contains(&Effect::Target(Link::Withdraw, target));
-        self.uses(target).links.iter().copied().filter(withdraws)
+    /// The operations that withdraw or restate some edits.
+    fn links_to(&self, target: u32, link: Link) -> impl Iterator<Item = Op> {
+        let names_edits = !self.targets[target as usize].edits.is_empty();
+        let is_it = move |op: &Op| names_edits && self.effects(*op).contains(&Effect::Target(link, target));
+        self.uses(target).links.iter().copied().filter(is_it)
     }
 
-    /// For each of some operations, whether it is out of effect in the version that `has` some switches.
-    pub fn out_among<'a>(
+    /// For each of some operations in the version that `has` some switches: its standing, and whether a reviewer has
+    /// named it other than with its whole run.
+    pub fn standings_among<'a>(
         &'a self,
         ops: impl Iterator<Item = Op> + 'a,
         has: &'a dyn Fn(Op) -> bool,
-    ) -> impl Iterator<Item = bool> + 'a {
+    ) -> impl Iterator<Item = (Standing, bool)> + 'a {
+        let is_restated = move |target: u32| self.links_to(target, Link::Restates).any(|op| has(op) && self.lasts(op, has));
+        let is_singled_out = move |target: u32| {
+            let named = &self.targets[target as usize];
+            !named.own && !named.edits.is_empty() && self.uses(target).levels.iter().any(|it| has(it.0))
+        };
         let mut by_run = FxHashMap::default();
         ops.map(move |op| {
             let run = self.chain(op.chain).run;
-            let out = by_run.entry(run).or_insert_with(|| {
-                let held = self.targets_in(run).filter(|&target| self.is_held(target, has));
-                Ops::normalize(held.flat_map(|target| self.target_ops(&self.targets[target as usize])))
+            let spans = by_run.entry(run).or_insert_with(|| {
+                [&is_restated as &dyn Fn(u32) -> bool, &|target| self.is_held(target, has), &is_singled_out].map(|test| {
+                    let targets = self.targets_in(run).filter(|&target| test(target));
+                    Ops::normalize(targets.flat_map(|target| self.target_ops(&self.targets[target as usize])))
+                })
             });
-            let after = out.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq));
-            out.get(after).is_some_and(|ops| ops.covers(op.into()))
+            let [is_restated, is_out, is_singled_out] = spans.each_ref().map(|spans| {
+                let after = spans.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq));
+                spans.get(after).is_some_and(|ops| ops.covers(op.into()))
+            });
+            let standing = if is_out { Standing::Out } else { Standing::InEffect };
+            (if is_restated { Standing::Restated } else { standing }, is_singled_out)
         })
     }
 
     fn is_held(&self, target: u32, has: &dyn Fn(Op) -> bool) -> bool {
-        self.level_among(target, has) % 2 == 1 || self.ctrl_zs_of(target).any(|op| has(op) && self.stands(op, has))
+        self.level_among(target, has) % 2 == 1
+            || self.links_to(target, Link::Withdraw).any(|op| has(op) && !self.is_ended(op, has, |_| true))
     }
 
-    /// For a Ctrl-Z or a redo. Only later operations name one, but for a level on its whole run.
-    fn stands(&self, op: Op, has: &dyn Fn(Op) -> bool) -> bool {
-        let holds = |target: &u32| self.target_ops(&self.targets[*target as usize]).iter().any(|it| it.covers(op.into()));
-        !self.targets_in(self.chain(op.chain).run).filter(holds).any(|target| self.is_held(target, has))
-            && !self.releasing(op).any(|release| has(release) && self.stands(release, has))
-    }
-}
-
-impl History {
-    fn deciders_of(&self, target: u32) -> impl Iterator<Item = Op> {
-        self.uses(target).levels.iter().map(|it| it.0)
+    /// A move takes the place of its first half also while it is reverted.
+    fn lasts(&self, op: Op, has: &dyn Fn(Op) -> bool) -> bool {
+        !self.is_ended(op, has, |target| target.own)
     }
 
-    fn level_among(&self, target: u32, has: impl Fn(Op) -> bool) -> u32 {
-        self.uses(target).levels.iter().filter(|it| has(it.0)).map(|it| it.1).max().unwrap_or(0)
+    /// For a switch in a run of edits. Only later operations can name it, so this ends.
+    fn is_ended(&self, op: Op, has: &dyn Fn(Op) -> bool, counts: fn(&Target) -> bool) -> bool {
+        let holds = |target: &u32| {
+            let target = &self.targets[*target as usize];
+            counts(target) && self.target_ops(target).iter().any(|ops| ops.covers(op.into()))
+        };
+        self.targets_in(self.chain(op.chain).run).filter(holds).any(|target| self.is_held(target, has))
+            || self.releasing(op).any(|release| release != op && has(release) && !self.is_ended(release, has, |_| true))
     }
 }

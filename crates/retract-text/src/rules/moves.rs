@@ -97,6 +97,9 @@ impl Plan {
                 write_markers(draft, destination, &parts, [leans::opens(grain, len), closes], is_edit);
             let old_place = slot_before(draft.view(), slots[1]);
             draft.write(&operation);
+            if draft.is_on_words() {
+                return;
+            }
             let before = slot_before(draft.view(), slots[1]);
             guard_seam(draft, left, old_place, false);
             for (offset, after) in [(arrives, before), (arrives + len, Some(slots[0]))] {

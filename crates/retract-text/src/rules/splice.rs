@@ -10,6 +10,7 @@ use crate::Splice;
 use crate::change::Role;
 use crate::checkout::{Standing, would_touch};
 use crate::draft::Draft;
+use crate::words::{self, How};
 use crate::local::{Aside, Effect, Link, Operation, Origins, Slot, Slots};
 
 /// How far another run's text is followed, to see whether it ends a line.
@@ -20,6 +21,9 @@ const MOST_LINES: usize = 2_000;
 /// Writes a splice. Lines that it only inserts, or only deletes, are an operation each, so that a reviewer can take
 /// back one clause of several.
 pub(super) fn write(draft: &mut Draft, splice: &Splice) {
+    if draft.is_on_words() {
+        return write_lines(draft, splice);
+    }
     let (start, removed) = (draft.progress(), draft.view().slice(splice.at..splice.at + splice.delete));
     write_with_claims(draft, splice);
     if !draft.confirm(start, &[Wanted { at: splice.at as u32, removed: &removed, inserted: splice.insert }]) {
@@ -158,6 +162,9 @@ pub(super) fn operation<'a>(draft: &Draft, splice: &Splice<'a>) -> (Operation<'a
 
 /// Writes a splice with the pins that it needs, and nothing else.
 pub(super) fn write_bare(draft: &mut Draft, splice: &Splice, aside: Option<Aside>) {
+    if draft.is_on_words() {
+        return words::write_splice(draft, splice, How::Compared, aside.map(Aside::effect));
+    }
     let (mut operation, _) = operation(draft, splice);
     operation.effects.insert_many(0, aside.map(Aside::effect));
     draft.holding_spaces(|draft| _ = draft.write(&operation));
@@ -178,6 +185,9 @@ fn out_of_row(draft: &Draft, operation: &Operation) -> Option<Origins> {
 }
 
 fn write_one(draft: &mut Draft, splice: &Splice, note: Option<Effect>) {
+    if draft.is_on_words() {
+        return words::write_splice(draft, splice, draft.how, note);
+    }
     let (mut operation, deleted) = operation(draft, splice);
     operation.effects.extend(note);
     operation.origins = out_of_row(draft, &operation).unwrap_or(operation.origins);

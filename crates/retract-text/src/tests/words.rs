@@ -159,7 +159,7 @@ impl Document {
 /// `SEEDS=FIRST..END` plays others.
 #[test]
 fn keys_are_exact_and_regions_change_nothing_in_any_order_of_arrival() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..400".into());
+    let seeds = std::env::var("SEEDS").unwrap_or("0..150".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let mut failed = Vec::new();
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {

@@ -25,4 +25,6 @@ mod write;
 pub(crate) use region::{Cell, How, Key, KeyIx, Region, Sight, Standing};
 pub(crate) use rows::Reading;
 pub(crate) use spelling::Reach;
-pub(crate) use write::{SOFT, plain_key, write_step};
+#[cfg(test)]
+pub(crate) use view::Glyph;
+pub(crate) use write::{MORE, SOFT, plain_key, write_splice};

@@ -1,30 +1,270 @@
-//! Where new text goes among the hidden slots at its caret.
+//! Where typed text goes among hidden text. This is the origin's policy: replicas only read the slots that it chose.
 
 use std::ops::Range;
 
-use retract_prose::is_letter;
+use retract_prose::{is_letter, is_line_end};
 
-use crate::checkout::{MarkKind, OpSet, View};
-use crate::local::{Op, Origins, Slot};
-use crate::rules::gaps::origins_after;
+use super::spelling::{is_joined, is_stop, split};
+use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch, View};
+use crate::local::{ChainIx, Link, Op, Slot};
 
-pub(super) fn origins(view: View, last: Op, cut: Range<u32>, _text: &str) -> Origins {
-    let history = view.history;
-    if !cut.is_empty() {
-        return origins_after(view, Some(view.slot_at(cut.end - 1).0), true);
+/// How much of what was just typed is placed anew, and how much shown text is read on each side of it.
+const MOST_TYPED: usize = 400;
+const CONTEXT: usize = 24;
+/// How many hidden slots are read from each end of a gap. Beside a cut, only the words that touch the gap matter.
+const MOST_HIDDEN: usize = 256;
+const BESIDE_CUT: usize = 16;
+
+/// How slots sort that were written at one place by people who had not seen each other.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lean {
+    /// It ends the word before it, replaces the text before it, or is whole lines.
+    Left,
+    Free,
+    /// It replaces the text after it, or starts the word there.
+    Right,
+}
+
+/// Text that goes directly after a slot, or at the very start.
+pub(super) struct Part {
+    pub after: Option<Slot>,
+    pub lean: Lean,
+    pub text: String,
+}
+
+#[derive(Default)]
+pub(super) struct Placed {
+    /// Letters that were just typed, and now turn out to belong on the other side of hidden text.
+    pub rewritten: Vec<Slot>,
+    pub parts: Vec<Part>,
+}
+
+/// One slot between the two characters that the typing stands between.
+#[derive(Clone, Copy)]
+struct Entry {
+    slot: Slot,
+    ch: char,
+    /// For a marker: whether it opens moved text.
+    marker: Option<bool>,
+    /// The run's operations that wrote it and that cut it, as far as they are its own.
+    wrote: Option<u32>,
+    cut: Option<u32>,
+    /// The splice in hand cuts it, or it shows and stays.
+    is_cut_now: bool,
+    shows: bool,
+    /// Its writer erased it again, or a move has taken its place.
+    is_erased: bool,
+    hider: ChainIx,
+}
+
+/// A place in it is an index into `entries`, before which text goes.
+struct Gap {
+    left: Option<Slot>,
+    entries: Vec<Entry>,
+    /// The places of the hidden slots that bear on where text goes.
+    hidden: Vec<usize>,
+    before: Vec<char>,
+    after: Vec<char>,
+}
+
+/// Places all that a row has typed as if it came in one splice. `last` is the run's latest operation. The splice
+/// replaces the range `cut`, and has the slots `spaces` on its two sides if it has written any.
+pub(super) fn place(view: View, last: Op, cut: Range<u32>, text: &str, spaces: [Option<Slot>; 2]) -> Placed {
+    let (mut gap, row) = Gap::around(view, last, cut, spaces);
+    let is_in_row = |seq: Option<u32>| seq.is_some_and(|seq| seq >= row);
+    let is_cut = |entry: &Entry| !is_in_row(entry.wrote) && (entry.is_cut_now || is_in_row(entry.cut));
+    let bears = |entry: &Entry| !entry.shows && !is_in_row(entry.wrote) && (!entry.is_erased || is_stop(entry.ch));
+    let places = || 0..gap.entries.len();
+    let (own, cut) = (Vec::from_iter(places().filter(|&at| gap.entries[at].shows)), Vec::from_iter(places().filter(|&at| is_cut(&gap.entries[at]))));
+    gap.hidden = places().filter(|&at| is_cut(&gap.entries[at]) || bears(&gap.entries[at])).collect();
+
+    // Letters that join a word stay against it. Whole lines go between lines, and the rest in the sentence.
+    let typed = own.iter().map(|&at| gap.entries[at].ch).chain(text.chars());
+    let all = Vec::from_iter(gap.before.iter().copied().chain(typed).chain(gap.after.iter().copied()));
+    let range = gap.before.len()..all.len() - gap.after.len();
+    let head = (range.start..).find(|&at| !is_joined(&all[..at], &all[at..])).unwrap_or(0);
+    let tail = (0..=range.end).rfind(|&at| !is_joined(&all[..at], &all[at..])).unwrap_or(0);
+    let lines = all[range.clone()].iter().rposition(|&it| is_line_end(it)).map_or(0, |at| range.start + at + 1);
+    let (body, lean) = gap.beside_cut(&cut).unwrap_or_else(|| (gap.in_sentence(all[range.start]), Lean::Free));
+    let (free, starts_line) = (gap.free(), gap.before.last().is_none_or(|&it| is_line_end(it)));
+    let body = body.clamp(free.start, free.end);
+    let between = if lines > 0 { gap.between_lines().min(body) } else { 0 };
+    let place_of = |at: usize| match at {
+        _ if at < head => (0, Lean::Left),
+        _ if at >= tail => (gap.entries.len(), Lean::Right),
+        _ if at < lines && lean == Lean::Free && starts_line => (between, Lean::Left),
+        _ => (body, lean),
+    };
+
+    let side = |place: usize| gap.hidden.partition_point(|&at| at < place);
+    let stay = own.iter().zip(range.clone()).take_while(|&(&place, at)| side(place) == side(place_of(at).0)).count();
+    let mut placed = Placed { rewritten: own[stay..].iter().map(|&at| gap.entries[at].slot).collect(), parts: Vec::new() };
+    let mut last_side = None;
+    for at in range.start + stay..range.end {
+        let (place, lean) = place_of(at);
+        if last_side.replace(side(place)) != Some(side(place)) {
+            let goes_on = own[..stay].last().filter(|&&last| placed.parts.is_empty() && side(last) == side(place));
+            let after = goes_on.copied().or(place.checked_sub(1)).map_or(gap.left, |at| Some(gap.entries[at].slot));
+            placed.parts.push(Part { after, lean: if goes_on.is_some() { Lean::Free } else { lean }, text: String::new() });
+        }
+        placed.parts.last_mut().expect("it has one now").text.push(all[at]);
     }
-    let left = cut.start.checked_sub(1).map(|at| view.slot_at(at).0);
-    if left.is_some_and(|left| left.chain == last.chain && left.n + 1 == history.chain(last.chain).chars_before(last.seq + 1)) {
-        return origins_after(view, left, false);
+    placed
+}
+
+impl Gap {
+    /// The gap of the row that a splice belongs to, and the first operation of that row.
+    fn around(view: View, last: Op, cut: Range<u32>, [left_space, right_space]: [Option<Slot>; 2]) -> (Self, u32) {
+        let none = &OpSet::EMPTY;
+        let left = left_space.or(cut.start.checked_sub(1).map(|at| view.slot_at(at).0));
+        let right = right_space.or((cut.end < view.size().chars).then(|| view.slot_at(cut.end).0));
+        let from = left.map_or_else(|| view.start(), |left| Some(view.point_after(left)));
+        let until = right.map_or_else(|| view.end(), |right| Some(view.point_before(right)));
+        let read = |from: Option<_>, forward: bool| {
+            let stretches = from.into_iter().flat_map(move |from| view.stretches(from, forward, none));
+            stretches.flat_map(move |stretch| entries_of(view, last, stretch, forward))
+        };
+        let most = if cut.is_empty() { MOST_HIDDEN } else { BESIDE_CUT };
+        let mut entries = Vec::from_iter(read(from, true).take_while(|it| Some(it.slot) != right).take(2 * most + 1));
+        if entries.len() > 2 * most {
+            let [first, end] = [cut.start, cut.end.saturating_sub(1)].map(|at| (!cut.is_empty()).then(|| view.slot_at(at).0));
+            let around = |slot: Option<Slot>, forward| read(slot.filter(|it| !it.is_space()).map(|it| if forward { view.point_before(it) } else { view.point_after(it) }), forward).take(most);
+            entries.truncate(most);
+            entries.extend(read(until, false).take(most).chain(around(first, true)).chain(around(end, false)));
+            let order = |slot: Slot| view.order(view.point_before(slot));
+            let ends = [left, right].map(|it| it.map(order));
+            let mut keyed = Vec::from_iter(entries.into_iter().map(|it| (order(it.slot), it)));
+            keyed.retain(|it| ends[0] < Some(it.0) && ends[1].is_none_or(|end| it.0 < end));
+            keyed.sort_by_key(|it| it.0);
+            keyed.dedup_by_key(|it| it.0);
+            entries = keyed.into_iter().map(|it| it.1).collect();
+        }
+        entries.iter_mut().for_each(|it| (it.is_cut_now, it.shows) = (it.shows, false));
+
+        // The row is the run's latest operations, as far as each has typed or cut something here.
+        let is_own = |it: &Entry| !it.shows || it.wrote.is_some() && !view.history.is_soft(it.slot.into());
+        let is_recent = left.is_some_and(|it| it.chain == last.chain) && left_space.is_none();
+        let typed = Vec::from_iter(read(from.filter(|_| is_recent), false).take_while(is_own).take(MOST_TYPED));
+        let beyond = typed.last().map_or(from, |it| Some(view.point_before(it.slot)));
+        let further = Vec::from_iter(read(beyond.filter(|_| !typed.is_empty()), false).take_while(|it| !it.shows).take(most));
+        let mut seqs = Vec::from_iter(typed.iter().chain(&further).chain(&entries).flat_map(|it| [it.wrote, it.cut]).flatten());
+        seqs.sort_unstable();
+        seqs.dedup();
+        let row = seqs.iter().rev().zip((0..=last.seq).rev()).take_while(|(seq, due)| **seq == *due).last();
+        let row = row.map_or(u32::MAX, |it| it.1);
+        let all = typed.into_iter().chain(further).take_while(|it| !it.shows || it.wrote.is_some_and(|seq| seq >= row));
+        let mut all = Vec::from_iter(all);
+        let own = all.iter().filter(|it| it.shows).count() as u32;
+        let left = all.last().map_or(left, |first| view.stretch_before(view.point_before(first.slot), none).map(|it| it.slots.last()));
+        all.reverse();
+        all.extend(entries);
+        if all.iter().any(|it| it.marker.is_some()) {
+            for marker in view.markers_between(left, right).iter().filter(|it| matches!(it.role, Some((Link::Opens, _)))) {
+                all.iter_mut().filter(|it| it.slot == marker.slot).for_each(|it| it.marker = Some(true));
+            }
+        }
+        let text = |range: Range<u32>| Vec::from_iter(view.slice(range.start as usize..range.end as usize).chars());
+        let start = cut.start.saturating_sub(own);
+        let (before, after) = (text(start.saturating_sub(CONTEXT as u32)..start), text(cut.end..cut.end + CONTEXT as u32));
+        (Self { left, entries: all, hidden: Vec::new(), before, after }, row)
     }
-    let (none, start) = (OpSet::EMPTY, left.map_or_else(|| view.start(), |left| Some(view.point_after(left))));
-    let gap = start.into_iter().flat_map(|start| view.stretches(start, true, &none)).take_while(|one| !one.visible);
-    let hidden = Vec::from_iter(gap.flat_map(|one| one.slots.each().map(move |slot| (slot, one.marks))).take(4096));
-    let is_cut = |&(slot, marks): &(Slot, _)| view.marks().of_kind(marks, slot.n, MarkKind::Delete).any(|op| op.chain == last.chain && op.seq + 64 > last.seq);
-    if let Some(cut) = hidden.iter().rfind(|it| is_cut(it)) {
-        return origins_after(view, Some(cut.0), true);
+
+    /// Whether a value shows before it in its line, or in its sentence.
+    fn is_begun(&self, line: bool) -> bool {
+        let is_end = |c: char| if line { is_line_end(c) } else { is_stop(c) };
+        let words = Vec::from_iter(split(&self.before));
+        let words = words.into_iter().rev().take_while(|it| it.len() > 1 || !is_end(self.before[it.start]));
+        words.flat_map(|it| &self.before[it]).any(|&c| is_letter(c))
     }
-    let in_word = left.is_some_and(|left| is_letter(history.char(left)));
-    let rest = hidden.iter().take_while(|it| in_word && is_letter(history.char(it.0))).last();
-    origins_after(view, rest.map(|it| it.0).or(left), in_word)
+
+    /// The places that are not inside a hidden spelling of the word on either side.
+    fn free(&self) -> Range<usize> {
+        let hidden = Vec::from_iter(self.hidden.iter().map(|&at| self.entries[at].ch));
+        let (left, right) = ([&self.before[..], &hidden].concat(), [&hidden, &self.after[..]].concat());
+        let joins = |text: &[char], at: usize| is_joined(&text[..at], &text[at..]);
+        let head = (0..hidden.len()).take_while(|at| joins(&left, self.before.len() + at)).count();
+        let tail = (1..=hidden.len()).rev().take_while(|&at| joins(&right, at)).count();
+        let start = head.checked_sub(1).map_or(0, |last| self.hidden[last] + 1);
+        let end = self.hidden.get(hidden.len() - tail).copied().unwrap_or(self.entries.len());
+        if start <= end { start..end } else { 0..self.entries.len() }
+    }
+
+    /// A marker ends a sentence, and a line if it is beside the end of one.
+    fn ends(&self, at: usize, line: bool) -> bool {
+        let is_digit = |at: usize| self.entries.get(at).is_some_and(|it| it.ch.is_ascii_digit());
+        let before = || self.entries[..at].iter().rfind(|it| it.marker.is_none()).map(|it| it.ch).or(self.before.last().copied());
+        match self.entries[at] {
+            Entry { marker: Some(_), .. } => !line || before().is_none_or(is_line_end),
+            Entry { ch, .. } if line => is_line_end(ch),
+            Entry { ch, .. } => is_stop(ch) && !(ch == '.' && is_digit(at.wrapping_sub(1)) && is_digit(at + 1)),
+        }
+    }
+
+    fn opens(&self, at: usize) -> bool {
+        self.entries[at].marker == Some(true)
+    }
+
+    /// A replacement goes after what it cut. If that opens a sentence and leaves its stop, it goes before, so that words
+    /// which are stranded in it later stand between sentences.
+    fn beside_cut(&self, cut: &[usize]) -> Option<(usize, Lean)> {
+        let (&first, &last) = (cut.first()?, cut.last()?);
+        let has_stop = cut.iter().any(|&at| self.ends(at, false));
+        let opens = !self.is_begun(false) && !has_stop && self.entries[first].ch != ' ' && self.entries[last].ch != ' ';
+        let place = if opens { (first, Lean::Right) } else { (last + 1, Lean::Left) };
+        cut.iter().any(|&at| is_letter(self.entries[at].ch)).then_some(place)
+    }
+
+    /// The place between hidden lines that is outside any moved text.
+    fn between_lines(&self) -> usize {
+        self.hidden.iter().rfind(|&&at| self.ends(at, true) && !self.opens(at)).map_or(0, |at| at + 1)
+    }
+
+    /// Text stays in the line and the sentence that show at the caret. Within those it goes after all hidden text if
+    /// it is typed against what is before it, and else before.
+    fn in_sentence(&self, first: char) -> usize {
+        let (mut hidden, mut places) = (&self.hidden[..], 0..self.entries.len());
+        let is_against = self.before.last().is_some_and(|it| !it.is_whitespace());
+        // Hidden text that ends against the next word is what that word replaced, and stays with it.
+        while self.after.first().is_some_and(|&it| is_letter(it)) && !is_against {
+            let is_word = |at: &&usize| self.entries[**at].marker.is_none() && !self.entries[**at].ch.is_whitespace();
+            let Some(hider) = hidden.last().filter(is_word).map(|&at| self.entries[at].hider) else { break };
+            hidden = &hidden[..hidden.iter().rposition(|&at| self.entries[at].hider != hider).map_or(0, |at| at + 1)];
+            places.end = self.hidden[hidden.len()];
+        }
+        for line in [true, false] {
+            let is_end = |&at: &usize| self.ends(at, line);
+            if let Some(index) = hidden.iter().position(is_end).filter(|_| self.is_begun(line)) {
+                (places.end, hidden) = (hidden[index], &hidden[..index]);
+            } else if let Some(index) = hidden.iter().rposition(|at| is_end(at) && !(!line && is_against && self.opens(*at))) {
+                (places.start, hidden) = (hidden[index] + 1, &hidden[index + 1..]);
+            }
+        }
+        match hidden.first() {
+            _ if is_against && self.is_begun(false) => places.end,
+            Some(&at) if places.start > 0 && !first.is_whitespace() && self.entries[at].ch == ' ' => at + 1,
+            _ => places.start,
+        }
+    }
+}
+
+fn entries_of(view: View, last: Op, stretch: Stretch, forward: bool) -> impl Iterator<Item = Entry> {
+    let (history, slots) = (view.history, stretch.slots);
+    (0..slots.len()).map(move |index| {
+        let slot = Slot { chain: slots.chain, n: if forward { slots.start + index } else { slots.end - 1 - index } };
+        let cutters = view.marks().live_of_kind(stretch.marks, slot.n, MarkKind::Delete);
+        let cutters = cutters.filter(|&op| view.standing(op) == Standing::InEffect);
+        let is_marker = stretch.form == Form::Marker;
+        let is_restated = stretch.writer == Standing::Withdrawn && !is_marker;
+        Entry {
+            slot,
+            ch: if is_marker { '\0' } else { history.char(slot) },
+            marker: is_marker.then_some(false),
+            wrote: (slot.chain == last.chain).then(|| history.writer(slot).seq),
+            cut: cutters.clone().find(|op| op.chain == last.chain).map(|op| op.seq),
+            is_cut_now: false,
+            shows: stretch.visible,
+            is_erased: is_restated || cutters.clone().any(|op| op.chain == slot.chain),
+            hider: cutters.max_by(|a, b| history.by_age(a, b)).map_or(slot.chain, |op| op.chain),
+        }
+    })
 }

@@ -209,6 +209,14 @@ impl Reading<'_> {
         read(View { reading: self, sight: &self.region.now, held: &self.holds(&self.region.now) })
     }
 
+    /// The spaces that are hidden now only because they follow another.
+    pub(crate) fn spare_spaces(&self) -> Vec<CellIx> {
+        self.with_now(|view| {
+            let glyphs = view.glyphs(0..self.region.end());
+            glyphs.windows(2).filter(|it| view.is_spare_space(it[0].cell, it[1].cell)).map(|it| it[1].cell).collect()
+        })
+    }
+
     pub(crate) fn page_now(&self) -> Vec<Glyph> {
         self.with_now(|view| view.page())
     }

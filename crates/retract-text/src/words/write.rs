@@ -1,68 +1,132 @@
-//! Writes an edit as its splice and nothing else.
+//! Writes a splice as its slots and nothing else.
 
-use super::place::origins;
-use crate::checkout::View;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::How;
+use super::place::{Lean, Part, Placed, place};
+use crate::Splice;
+use crate::checkout::{OpSet, View};
 use crate::draft::Draft;
-use crate::local::{Effect, Link, Op, Operation};
+use crate::local::{Aside, Effect, Link, Op, Operation, Origins, Slot};
 use crate::rules::gaps::origins_after;
-use crate::{Splice, Step};
 
-/// The numbers of [`Link::Soft`] that say what kind of splice an operation is. It is a space that showed already, only
-/// to part two words. Or it is what differs in a paste over several sentences.
+/// The numbers of the effect `Soft` on an aside that is one step with the operation before it. It writes a space that
+/// showed already, only to part two words. Or it writes or deletes more of the splice.
 pub(crate) const SOFT: u32 = 4;
-pub(crate) const PASTED: u32 = 8;
+pub(crate) const MORE: u32 = 20;
 
-/// The one operation that a splice is, unless it is beside a space that has no slot. `last` is its run's latest.
+/// A derived space this near to a splice may no longer be needed after it, so it is first written as a slot.
+const NEAR: u32 = 2;
+/// Text that belongs with what follows it sorts after any that does not.
+const LEANS_RIGHT: u16 = 1;
+
+/// The one operation that a key is, unless it needs more, or could be part of a move. `last` is its run's latest.
 #[inline]
 pub(crate) fn plain_key(view: View, last: Op, splice: &Splice) -> Option<Operation<'static>> {
-    let is_plain = parted_ends(view, splice).next().is_none() && !(splice.delete > 1 && splice.insert.len() > 1 && splice.delete > 16);
-    is_plain.then(|| operation(view, last, splice))
-}
-
-/// The offsets of the spaces without a slot that a splice touches or deletes.
-fn parted_ends<'a>(view: View<'a>, splice: &Splice) -> impl Iterator<Item = u32> + 'a {
-    let (start, end) = (splice.at.saturating_sub(1) as u32, (splice.at + splice.delete + 1) as u32);
-    let mut spaces = Vec::new();
-    if view.has_parted() {
-        let mut at = start;
-        view.each_visible(start..end.min(view.size().chars), |slots| {
-            spaces.extend(slots.first().is_space().then_some(at));
-            at += slots.len();
-        });
-    }
-    spaces.into_iter()
-}
-
-fn operation(view: View, last: Op, splice: &Splice) -> Operation<'static> {
-    let (mut operation, cut) = (Operation::default(), splice.at as u32..(splice.at + splice.delete) as u32);
+    let (cut, mut chars) = (range_of(splice), splice.insert.chars());
+    let (typed, is_one) = (chars.next(), chars.next().is_none());
+    let is_key = is_one && splice.delete + usize::from(typed.is_some()) == 1;
+    (view.is_regular_at(cut.start.saturating_sub(NEAR)..cut.end + NEAR) && (is_key || is_within_words(view, splice))).then_some(())?;
+    let mut operation = Operation { continues: is_key, ..Operation::default() };
     view.each_visible(cut.clone(), |slots| operation.delete(slots));
     if !splice.insert.is_empty() {
-        operation.origins = origins(view, last, cut.clone(), splice.insert);
+        operation.origins = match left_if_plain(view, last, splice, typed.filter(|_| is_key)) {
+            Some((left, lean)) => origins(view, left, lean),
+            None => {
+                let Placed { rewritten, parts } = place(view, last, cut, splice.insert, [None; 2]);
+                let ([], [part]) = (&rewritten[..], &parts[..]) else { return None };
+                origins(view, part.after, part.lean)
+            }
+        };
         operation.text = splice.insert.to_owned().into();
     }
-    // A soft space that is hidden for want of a use must not come back for this edit.
-    view.idle_soft_spaces(cut).into_iter().for_each(|slot| operation.delete(slot.into()));
-    operation.continues = splice.delete + splice.insert.chars().take(2).count() == 1;
-    operation
+    Some(operation)
 }
 
-pub(crate) fn write_step(draft: &mut Draft, step: Step) {
-    match step {
-        Step::Typed(splice) | Step::Compared(splice) => write_splice(draft, &splice),
-        Step::Move { at, len, to } => {
-            let text = draft.view().slice(at..at + len);
-            write_splice(draft, &Splice { at, delete: len, insert: "" });
-            write_splice(draft, &Splice { at: if to <= at { to } else { to - len }, delete: 0, insert: &text });
+/// Whether a splice is too short and has too few stops to be half a move, several lines or a paste over sentences.
+fn is_within_words(view: View, splice: &Splice) -> bool {
+    const LONGEST: usize = 24;
+    let is_short = splice.delete <= LONGEST && splice.insert.len() <= LONGEST;
+    let has_stop = |text: &str| text.contains(super::spelling::is_stop);
+    is_short && !has_stop(splice.insert) && !has_stop(&view.slice(splice.at..splice.at + splice.delete))
+}
+
+/// Where a letter goes that carries on from the one that was just typed, with nothing hidden after it.
+#[inline]
+fn left_if_plain(view: View, last: Op, splice: &Splice, key: Option<char>) -> Option<(Option<Slot>, Lean)> {
+    let (history, key) = (view.history, key?);
+    let (left, point) = view.slot_at((splice.at as u32).checked_sub(1)?);
+    let is_latest = left.chain == last.chain && left.n + 1 == history.chain(last.chain).chars_before(last.seq + 1);
+    let next = view.stretch_after(crate::checkout::Point { n: point.n + 1, ..point }, &OpSet::EMPTY);
+    let is_before_word = next.is_some_and(|it| !history.char(it.slots.first()).is_whitespace());
+    let stays = key.is_alphanumeric() && history.char(left).is_alphanumeric() || key == ' ' && !is_before_word || key.is_alphanumeric() && history.char(left) == ' ';
+    (is_latest && stays && next.is_none_or(|it| it.visible)).then_some((Some(left), Lean::Free))
+}
+
+fn range_of(splice: &Splice) -> Range<u32> {
+    splice.at as u32..(splice.at + splice.delete) as u32
+}
+
+fn origins(view: View, left: Option<Slot>, lean: Lean) -> Origins {
+    Origins { lean: if lean == Lean::Right { LEANS_RIGHT } else { 0 }, ..origins_after(view, left, lean == Lean::Left) }
+}
+
+/// Writes one step. `note` goes on its first operation.
+pub(crate) fn write_splice(draft: &mut Draft, splice: &Splice, how: How, note: Option<Effect>) {
+    let (view, last, cut) = (draft.view(), draft.last(), range_of(splice));
+    if cut.is_empty() && splice.insert.is_empty() {
+        return;
+    }
+    let kind = (how != How::Typed).then_some(Effect::Number(Link::Soft, how as u32));
+    let mut first = Operation::with(note.into_iter().chain(kind));
+    let mut spaces = Vec::new();
+    let mut at = cut.start.saturating_sub(NEAR);
+    view.each_visible(at..(cut.end + NEAR).min(view.size().chars), |slots| {
+        spaces.extend(slots.first().is_space().then(|| (at, view.slot_at(at - 1).0, view.slot_at(at + 1).0)));
+        at += slots.len();
+    });
+    view.each_visible(cut.clone(), |slots| {
+        if !slots.first().is_space() {
+            first.delete(slots);
         }
-    }
-}
+    });
+    // A space that is hidden only because it follows another goes with that one.
+    let mut spare = view.spare_spaces(cut.start.saturating_sub(1)..cut.end);
+    spare.extract_if(.., |it| it.0 >= cut.start).for_each(|it| first.delete(it.1.into()));
 
-fn write_splice(draft: &mut Draft, splice: &Splice) {
-    for at in Vec::from_iter(parted_ends(draft.view(), splice)) {
-        let origins = origins_after(draft.view(), Some(draft.view().slot_at(at - 1).0), true);
-        draft.write(&Operation { text: " ".into(), origins, ..Operation::with([Effect::Number(Link::Soft, SOFT)]) });
-    }
-    if splice.delete > 0 || !splice.insert.is_empty() {
-        draft.write(&operation(draft.view(), draft.last(), splice));
+    let is_space = |offset: u32| spaces.iter().find(|it| it.0 == offset);
+    // The typing may go anywhere in the hidden text, since a space that is written goes on the far side of that.
+    let sides = [
+        cut.start.checked_sub(1).and_then(is_space).map(|it| it.1).or(spare.last().map(|it| it.1)),
+        is_space(cut.end).map(|it| it.2),
+    ];
+    let Placed { rewritten, parts } =
+        if splice.insert.is_empty() { Placed::default() } else { place(view, last, cut.clone(), splice.insert, sides) };
+    rewritten.into_iter().for_each(|slot| first.delete(slot.into()));
+    let (mut parts, mut written) = (parts.into_iter(), SmallVec::<[(Option<Slot>, Slot); 3]>::new());
+    let mut write = |draft: &mut Draft, operation: Operation<'static>, part: Option<Part>| {
+        let Some(Part { after, lean, text }) = part else {
+            draft.write(&operation);
+            return;
+        };
+        let after_own = written.iter().rfind(|it| it.0 == after).map(|it| it.1).or(after);
+        let slots = draft.write(&Operation { origins: origins(draft.view(), after_own, lean), text: text.into(), ..operation }).1;
+        written.push((after, slots.last()));
+    };
+    let aside = |number| Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Soft, number)]);
+    write(draft, first, parts.next());
+    parts.for_each(|part| write(draft, aside(MORE), Some(part)));
+    for (offset, left, right) in spaces {
+        let (view, none) = (draft.view(), OpSet::EMPTY);
+        let last_hidden = || view.stretch_before(view.point_before(right), &none).map(|it| it.slots.last());
+        let origins = origins_after(view, if offset < cut.start { Some(left) } else { last_hidden() }, false);
+        let space = draft.write(&Operation { text: " ".into(), origins, ..aside(SOFT) }).1;
+        if cut.contains(&offset) {
+            let mut operation = aside(MORE);
+            operation.delete(space);
+            draft.write(&operation);
+        }
     }
 }

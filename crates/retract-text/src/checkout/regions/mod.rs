@@ -6,6 +6,8 @@
 mod plain;
 mod survey;
 
+use std::ops::Range;
+
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -13,7 +15,7 @@ pub(crate) use plain::Gathered;
 use survey::Surveyor;
 
 use super::rearrange::Flip;
-use super::{Checkout, Form, Fragment, OpSet, View, Watch};
+use super::{Checkout, Cursor, Form, Fragment, Marks, OpSet, Standing, Stretch, View, Watch};
 use crate::Size;
 use crate::history::History;
 use crate::local::{ChainIx, Op, Ops, Slot, Slots};
@@ -37,14 +39,13 @@ struct Verdict {
 }
 
 impl Checkout {
-    /// Whether the newest change had not seen all of this version. One that is drafted on an older version has.
+    /// Notes an operation that has just been applied, unless it plainly changes the page by its splice alone.
     #[inline(always)]
-    pub(super) fn may_have_raced(&self, history: &History) -> bool {
-        self.cuts.is_empty() && history.graph.segments.last().is_some_and(|segment| !segment.leads())
-    }
-
-    pub(super) fn note_arrival(&mut self, op: Op) {
-        if !self.arrived.last_mut().is_some_and(|last| last.join(op.into())) {
+    pub(super) fn note_arrival(&mut self, history: &History, op: Op, is_unusual: bool) {
+        // One that is drafted on an older version has seen all of that.
+        let may_have_raced = self.cuts.is_empty() && history.graph.segments.last().is_some_and(|it| !it.leads());
+        let is_due = is_unusual || may_have_raced || self.is_irregular && !self.view(history).is_regular_by(op);
+        if is_due && !self.arrived.last_mut().is_some_and(|last| last.join(op.into())) {
             self.arrived.push(op.into());
         }
     }
@@ -81,12 +82,14 @@ impl Checkout {
     ) -> Vec<Slots> {
         let (mut verdicts, mut read) = (Vec::new(), Vec::new());
         let mut surveyor = Surveyor::new(self.view(history));
-        for &ops in seeds {
-            surveyor.each_region(ops, cause, &mut |gathered| {
-                gathered.decide(&mut verdicts);
-                read.extend(gathered.strips.iter().map(|strip| strip.slots));
-            });
-        }
+        let mut decide = |gathered: Gathered| {
+            gathered.decide(&mut verdicts);
+            read.extend(gathered.strips.iter().map(|strip| strip.slots));
+        };
+        seeds.iter().for_each(|&ops| surveyor.each_region(ops, cause, &mut decide));
+        // What was stirred is the seams of moves.
+        self.stirred.iter().filter(|_| cause == Cause::Turned).for_each(|seam| surveyor.region_at(seam.first(), &mut decide));
+        self.is_irregular |= !read.is_empty();
         verdicts.into_iter().for_each(|verdict| self.enforce(history, verdict, watch));
         read
     }
@@ -107,7 +110,6 @@ impl Checkout {
         let at = self.tree.find(slots.last());
         let was = self.tree.get(at);
         if parted != (was.has(Fragment::PARTED) && was.slots.end == slots.end) {
-            self.has_parted = true;
             let (space, offset) = (Slot::space(slots.chain).into(), self.tree.position_in(at, slots.end));
             self.tree.update(at, slots.last().into(), |fragment| fragment.set(Fragment::PARTED, parted));
             self.flipped(history, Flip { slots: space, size: Size::of(" "), shown: parted, at: offset }, watch);
@@ -145,30 +147,84 @@ impl Gathered {
 }
 
 impl View<'_> {
-    /// The soft spaces at the ends of a range of the text, and in it, that are hidden only because nothing needs them.
-    pub(crate) fn idle_soft_spaces(self, range: std::ops::Range<u32>) -> Vec<Slot> {
-        if !self.history.has_soft() {
-            return Vec::new();
+    /// Whether a fragment shows just as the rule for slots says.
+    #[inline]
+    fn is_regular(self, fragment: Fragment) -> bool {
+        let is_plain = |stretch: Stretch| {
+            let is_written = stretch.writer == Standing::InEffect;
+            let shows = Marks::shows_with(self.marks.live(stretch.marks), stretch.slots.start, is_written, |kind, op| self.acts(kind, op));
+            stretch.visible == shows
+        };
+        let is_untouched = fragment.marks() == 0 && fragment.visible() && self.standings[fragment.slots.chain as usize].is_plain();
+        !fragment.has(Fragment::PARTED)
+            && (is_untouched || fragment.form() != Form::Text || self.stretches_in(fragment.slots, &OpSet::EMPTY).all(is_plain))
+    }
+
+    /// The same for a range of the text, and the ends of all that is hidden in it.
+    #[inline]
+    pub(crate) fn is_regular_at(self, range: Range<u32>) -> bool {
+        let is_regular = |offset: u32| self.is_regular_around(self.slot_at(offset).1.at, 0);
+        !self.is_irregular || (range.start..range.end.min(self.size().chars)).all(is_regular)
+    }
+
+    /// The same for a fragment, and on each side up to so many blanks. Of a long hidden stretch only the start is read.
+    fn is_regular_around(self, at: Cursor, blanks: usize) -> bool {
+        const MOST_FRAGMENTS: usize = 48;
+        let side = |forward: bool| {
+            let (mut at, mut blanks) = (at, blanks as isize);
+            for _ in 0..MOST_FRAGMENTS {
+                let Some(next) = (if forward { self.next(at) } else { self.prev(at) }) else { break };
+                let fragment = self.tree.get(next);
+                if !self.is_regular(fragment) {
+                    return false;
+                }
+                if fragment.visible() {
+                    blanks -= fragment.slots.each().take(64).filter(|&slot| self.history.char(slot).is_whitespace()).take(2).count() as isize;
+                    if blanks <= 0 {
+                        break;
+                    }
+                }
+                at = next;
+            }
+            true
+        };
+        self.is_regular(self.tree.get(at)) && side(false) && side(true)
+    }
+
+    /// The same for the words that an operation has touched. A key there can let go of what the word held.
+    fn is_regular_by(self, op: Op) -> bool {
+        survey::fragments_of(self, op.into()).into_iter().all(|at| self.is_regular_around(at, 1))
+    }
+
+    /// The spaces that are hidden only because they follow one in a range of the text, each with that one's offset.
+    pub(crate) fn spare_spaces(self, range: Range<u32>) -> Vec<(u32, Slot)> {
+        let (mut spare, mut surveyor) = (Vec::new(), Surveyor::new(self));
+        let near = self.is_irregular.then(|| self.fragments_in(range.clone())).into_iter().flatten();
+        for (_, fragment) in near.filter(|it| !it.1.visible() && !it.1.slots.is_empty()) {
+            let is_due = fragment.slots.each().any(|slot| self.history.char(slot) == ' ') && !self.is_regular(fragment);
+            let mut add = |gathered: Gathered| {
+                let slots = Reading::of(&gathered.region).spare_spaces().into_iter().map(|cell| gathered.slots[cell as usize]);
+                let with_offset = slots.map(|slot| (self.offset_of(self.point_before(slot)).chars - 1, slot));
+                spare.extend(with_offset.filter(|it| range.contains(&it.0)));
+            };
+            is_due.then(|| surveyor.region_at(fragment.slots.first(), &mut add));
         }
-        let hidden = self.fragments_in(range).map(|it| it.1).filter(|one| !one.visible());
-        let soft = hidden.flat_map(|one| self.history.soft_among(one.slots).map(move |slot| (slot, one.marks())));
-        let is_there = |&(slot, marks): &(Slot, _)| self.shows_if(slot, marks, |kind, op| self.acts(kind, op));
-        soft.filter(is_there).map(|it| it.0).collect()
+        spare
     }
 
     /// The text as if the whole document were one region, with all of its past replayed.
     #[cfg(test)]
     pub(crate) fn text_by_one_reading(self) -> String {
-        let all = self.fragments_from(self.start(), u32::MAX).map(|(_, one)| survey::Strip::of(one, one.slots));
+        let all = self.fragments_from(self.start(), u32::MAX).map(|(at, one)| survey::Strip::of(self, at, one.slots));
         let region = Gathered::new(self, &Vec::from_iter(all), 0, false).expect("nothing is given").region;
         let spelt = |glyph: crate::words::Glyph| [region.cell(glyph.cell).ch].into_iter().chain(glyph.parted.then_some(' '));
         Reading::of(&region).page_now().into_iter().flat_map(spelt).collect()
     }
 
-    /// The regions around some operations, each once, whether or not anything has met them.
-    pub(crate) fn regions_of(self, seeds: &[Ops], mut visit: impl FnMut(Gathered)) {
+    /// The regions around some operations, each once, unless nothing has met them.
+    pub(crate) fn met_regions(self, seeds: &[Ops], mut visit: impl FnMut(Gathered)) {
         let mut surveyor = Surveyor::new(self);
-        seeds.iter().for_each(|&ops| surveyor.all_regions(ops, &mut visit));
+        seeds.iter().for_each(|&ops| surveyor.each_region(ops, Cause::Turned, &mut visit));
     }
 }
 

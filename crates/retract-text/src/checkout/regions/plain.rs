@@ -9,7 +9,7 @@ use super::survey::Strip;
 use crate::checkout::{Form, MarkKind, Standing, View};
 use crate::history::History;
 use crate::local::{Effect, Link, Lv, Op, Ops, Slot};
-use crate::words::{Cell, Key, KeyIx, PASTED, Region, Sight};
+use crate::words::{self, Cell, How, Key, KeyIx, MORE, Region, SOFT, Sight};
 
 /// A region, with the names that its cells and keys have in the history.
 pub(crate) struct Gathered {
@@ -43,7 +43,8 @@ impl Gathered {
             for slot in strip.slots.each() {
                 let Some(writer) = Some(history.writer(slot)).filter(is_present) else { break };
                 let cutters = view.marks().of_kind(strip.marks, slot.n, MarkKind::Delete).filter(is_present);
-                marked.push((slot, writer, cutters.collect()));
+                let writer = step_of(history, writer);
+                marked.push((slot, writer, cutters.map(|op| step_of(history, op)).collect()));
                 ops.extend((ops.last() != Some(&writer)).then_some(writer));
                 ops.extend(&marked[marked.len() - 1].2);
             }
@@ -57,20 +58,54 @@ impl Gathered {
         events.drain(..ground);
         let index: FxHashMap<Op, KeyIx> = events.iter().map(|event| event.op).zip(0..).collect();
         let (mut cells, mut slots) = (Vec::with_capacity(marked.len()), Vec::with_capacity(marked.len()));
+        let mut follows_gap = false;
         for (slot, writer, cutters) in marked {
             // What the given text had lost already, no key has seen.
-            let Some(cutters) = cutters.iter().map(|op| index.get(op).copied()).collect() else { continue };
+            let cutters: Option<_> = cutters.iter().map(|op| index.get(op).copied()).collect();
+            let follows_gap = std::mem::replace(&mut follows_gap, cutters.is_none());
+            let Some(cutters) = cutters else { continue };
             let (ch, writer) = (history.char(slot), index.get(&writer).copied());
-            cells.push(Cell { ch, writer, cutters, is_soft: ch == ' ' && history.is_soft(slot.into()) });
+            let is_soft = ch == ' ' && writer.is_some() && history.is_soft(slot.into());
+            cells.push(Cell { ch, writer, cutters, is_soft, follows_gap });
             slots.push(slot);
         }
         let unseen = unseen.into_iter().skip(ground).map(|all| all.iter().map(|it| (it.0, it.1 - ground as KeyIx)).collect());
         let keys = keys_of(history, &events, unseen, &index);
-        let out = events.iter().map(|event| view.standing(event.op) != Standing::InEffect).collect();
-        let now = Sight { before: events.len() as KeyIx, unseen: Unseen::new(), out };
+        // The checkout may only suppose that some edits are taken back, or not.
+        let has = |op: Op| index.contains_key(&op);
+        let stored = history.standings_among(events.iter().map(|event| event.op), &has);
+        let standings = stored.zip(&events).map(|((stored, is_singled_out), event)| match view.standing(event.op) {
+            Standing::InEffect => (words::Standing::InEffect, is_singled_out),
+            _ if stored == words::Standing::Restated => (stored, is_singled_out),
+            _ => (words::Standing::Out, is_singled_out),
+        });
+        let now = Sight { before: events.len() as KeyIx, unseen: Unseen::new(), standings: standings.collect() };
         let ops = events.iter().map(|event| event.op).collect();
         Ok(Self { region: Region { cells, keys, now }, slots, ops, strips: strips.to_vec(), is_cut })
     }
+}
+
+/// The first operation of the step that one belongs to.
+fn step_of(history: &History, mut op: Op) -> Op {
+    while op.seq > history.chain(op.chain).first_seq && kind_of(history, op).is_some_and(|it| it == SOFT || it == MORE) {
+        op.seq -= 1;
+    }
+    op
+}
+
+fn kind_of(history: &History, op: Op) -> Option<u32> {
+    history.effects(op).iter().find_map(|effect| if let Effect::Number(Link::Soft, kind) = *effect { Some(kind) } else { None })
+}
+
+/// A run's step before one, if it has written or deleted anything. A few Ctrl-Zs and redos between them do not count.
+fn step_before(history: &History, op: Op) -> Option<Op> {
+    const MOST_PASSED: usize = 64;
+    let is_step = |op: &Op| {
+        let turns = |effect: &Effect| matches!(effect, Effect::Target(..) | Effect::Op(Link::Release, _) | Effect::Level { .. });
+        !history.effects(*op).iter().any(turns)
+    };
+    let mut earlier = std::iter::successors(history.prev(op), |&op| history.prev(op)).take(MOST_PASSED);
+    earlier.find(is_step).map(|op| step_of(history, op))
 }
 
 /// Some operations and their switches, oldest first.
@@ -123,23 +158,23 @@ fn keys_of(
     index: &FxHashMap<Op, KeyIx>,
 ) -> Vec<Key> {
     let switches = Vec::from_iter((0..).zip(events).filter(|(_, event)| event.is_switch).map(|(key, _)| key));
-    let mut outs = FxHashMap::<SmallVec<[KeyIx; 4]>, Rc<[bool]>>::default();
+    let mut outs = FxHashMap::<SmallVec<[KeyIx; 4]>, Rc<[_]>>::default();
     let mut out_for = |before: KeyIx, unseen: &Unseen| {
         let knows = |key: KeyIx| key < before && !unseen.iter().any(|it| it.0 == events[key as usize].op.chain && it.1 <= key);
         // The newest switch that it knows, and the older ones that it does not, name the whole set.
         let older = &switches[..switches.partition_point(|&key| key < before)];
         let lacked = older.iter().copied().filter(|&key| !unseen.is_empty() && !knows(key));
         let has = |op: Op| index.get(&op).is_some_and(|&key| knows(key));
-        let out = || history.out_among(events.iter().map(|event| event.op), &has).collect();
+        let out = || history.standings_among(events.iter().map(|event| event.op), &has).collect();
         outs.entry([older.len() as KeyIx].into_iter().chain(lacked).collect()).or_insert_with(out).clone()
     };
     let key = |((before, event), unseen): ((KeyIx, &Event), Unseen)| Key {
         run: history.chain(event.op.chain).run,
         lane: event.op.chain,
         change: history.graph.change_of(event.lv).start,
-        follows: history.prev(event.op).and_then(|prev| index.get(&prev).copied()),
-        is_pasted: history.effects(event.op).contains(&Effect::Number(Link::Soft, PASTED)),
-        saw: Sight { before, out: out_for(before, &unseen), unseen },
+        follows: step_before(history, event.op).and_then(|prev| index.get(&prev).copied()),
+        how: kind_of(history, event.op).and_then(How::from_number).unwrap_or(How::Typed),
+        saw: Sight { before, standings: out_for(before, &unseen), unseen },
     };
     (0..).zip(events).zip(unseen).map(key).collect()
 }

@@ -11,12 +11,13 @@ use smallvec::SmallVec;
 use super::plain::Gathered;
 use super::{ByChain, Cause};
 use crate::checkout::{Cursor, Form, Fragment, MarkKind, MarkList, Standing, View};
-use crate::local::{ChainIx, Effect, Op, Ops, RunIx, Slots};
+use crate::local::{ChainIx, Effect, Op, Ops, RunIx, Slot, Slots};
 use crate::words::Reach;
 
 /// Some slots of one fragment, present or absent.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Strip {
+    pub at: Cursor,
     pub slots: Slots,
     pub marks: MarkList,
     pub form: Form,
@@ -25,9 +26,10 @@ pub(crate) struct Strip {
 }
 
 impl Strip {
-    pub(super) fn of(fragment: Fragment, slots: Slots) -> Self {
+    pub(super) fn of(view: View, at: Cursor, slots: Slots) -> Self {
+        let fragment = view.fragment(at);
         let parted = fragment.has(Fragment::PARTED) && slots.end == fragment.slots.end;
-        Self { slots, marks: fragment.marks(), form: fragment.form(), visible: fragment.visible(), parted }
+        Self { at, slots, marks: fragment.marks(), form: fragment.form(), visible: fragment.visible(), parted }
     }
 }
 
@@ -52,7 +54,7 @@ impl Walker {
             self.at = if self.forward { view.next(self.at) } else { view.prev(self.at) }?;
             self.rest = view.fragment(self.at).slots;
         }
-        Some(Strip::of(view.fragment(self.at), self.rest))
+        Some(Strip::of(view, self.at, self.rest))
     }
 
     fn take_all(&mut self) {
@@ -73,7 +75,7 @@ impl Walker {
             }
         }
         if self.forward { taken.end = self.rest.start } else { taken.start = self.rest.end }
-        Strip::of(view.fragment(self.at), taken)
+        Strip::of(view, self.at, taken)
     }
 }
 
@@ -103,40 +105,21 @@ impl<'a> Surveyor<'a> {
         Self { view, named, plainly_older, read, unmet }
     }
 
-    fn fragments_of(&self, ops: Ops) -> Vec<Cursor> {
-        let (view, mut all) = (self.view, Vec::new());
-        let mut add = |mut slots: Slots| {
-            while !slots.is_empty() {
-                let at = view.point_before(slots.first()).at;
-                slots.start = view.fragment(at).slots.end;
-                all.push(at);
-            }
-        };
-        add(view.history.written(ops));
-        view.history.chain(ops.chain).each_effect(ops.start..ops.end, |_, effect| {
-            if let Effect::Delete(slots) = effect {
-                add(slots);
-            }
-        });
-        all
-    }
-
     /// Visits the regions of some operations in which the rule for slots may not do.
     pub fn each_region(&mut self, ops: Ops, cause: Cause, visit: &mut dyn FnMut(Gathered)) {
         self.plainly_older.clear();
         self.unmet.clear();
-        for at in self.fragments_of(ops) {
+        for at in fragments_of(self.view, ops) {
             if !self.read.contains(&at) && !self.unmet.contains(&at) && self.is_met(at, ops, cause) {
                 visit(self.gather(at, ops.chain));
             }
         }
     }
 
-    pub fn all_regions(&mut self, ops: Ops, visit: &mut dyn FnMut(Gathered)) {
-        for at in self.fragments_of(ops) {
-            if !self.read.contains(&at) {
-                visit(self.gather(at, ops.chain));
-            }
+    pub fn region_at(&mut self, slot: Slot, visit: &mut dyn FnMut(Gathered)) {
+        let at = self.view.point_before(slot).at;
+        if !self.read.contains(&at) {
+            visit(self.gather(at, slot.chain));
         }
     }
 
@@ -169,7 +152,7 @@ impl<'a> Surveyor<'a> {
     /// Whether anything within the fences could make the rule for words differ, now that `seed` has come, gone or turned.
     fn is_met(&mut self, at: Cursor, seed: Ops, cause: Cause) -> bool {
         let (view, own) = (self.view, self.view.fragment(at));
-        if self.kind(&Strip::of(own, own.slots), seed, cause) == Kind::Met {
+        if self.kind(&Strip::of(view, at, own.slots), seed, cause) == Kind::Met {
             return true;
         }
         let mut passed = SmallVec::<[Cursor; 8]>::new();
@@ -195,7 +178,8 @@ impl<'a> Surveyor<'a> {
     #[inline]
     fn kind(&mut self, strip: &Strip, seed: Ops, cause: Cause) -> Kind {
         let (view, history) = (self.view, self.view.history);
-        if strip.parted || strip.form != Form::Text || history.is_soft(strip.slots) {
+        let is_irregular = || view.is_irregular && cause == Cause::Arrived && !view.is_regular(view.fragment(strip.at));
+        if strip.parted || strip.form != Form::Text || history.is_soft(strip.slots) || is_irregular() {
             return Kind::Met;
         }
         let first = Op { chain: seed.chain, seq: seed.start.max(1).min(seed.end - 1) };
@@ -263,7 +247,7 @@ impl<'a> Surveyor<'a> {
     /// The region around a fragment in which a chain has something.
     fn gather(&mut self, at: Cursor, chain: ChainIx) -> Gathered {
         let (view, own) = (self.view, self.view.fragment(at));
-        let mut strips = VecDeque::from([Strip::of(own, own.slots)]);
+        let mut strips = VecDeque::from([Strip::of(view, at, own.slots)]);
         let mut walkers = [false, true].map(|forward| Walker::new(view, at, forward));
         let mut unrest = Unrest { since: u32::MAX, runs: SmallVec::from_slice(&[view.history.chain(chain).run]) };
         let (mut fences, mut inside) = ([Some(0); 2], vec![at]);
@@ -351,3 +335,23 @@ struct Unrest {
     since: u32,
     runs: SmallVec<[RunIx; 8]>,
 }
+
+/// The fragments that some operations wrote or deleted.
+pub(super) fn fragments_of(view: View, ops: Ops) -> SmallVec<[Cursor; 4]> {
+        let mut all = SmallVec::new();
+        let mut add = |mut slots: Slots| {
+            while !slots.is_empty() {
+                let at = view.point_before(slots.first()).at;
+                slots.start = view.fragment(at).slots.end;
+                all.push(at);
+            }
+        };
+        add(view.history.written(ops));
+        view.history.chain(ops.chain).each_effect(ops.start..ops.end, |_, effect| {
+            if let Effect::Delete(slots) = effect {
+                add(slots);
+            }
+        });
+        all
+    }
+
