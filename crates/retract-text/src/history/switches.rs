@@ -97,17 +97,23 @@ impl History {
         ops.map(move |op| {
             let run = self.chain(op.chain).run;
             let spans = by_run.entry(run).or_insert_with(|| {
-                [&is_restated as &dyn Fn(u32) -> bool, &|target| self.is_held(target, has), &is_singled_out].map(|test| {
+                let is_held = |own: bool| move |it: u32| self.targets[it as usize].own == own && self.is_held(it, has);
+                [&is_restated as &dyn Fn(u32) -> bool, &is_held(true), &is_held(false), &is_singled_out].map(|test| {
                     let targets = self.targets_in(run).filter(|&target| test(target));
                     Ops::normalize(targets.flat_map(|target| self.target_ops(&self.targets[target as usize])))
                 })
             });
-            let [is_restated, is_out, is_singled_out] = spans.each_ref().map(|spans| {
+            let [is_restated, is_withdrawn, is_reverted, is_singled_out] = spans.each_ref().map(|spans| {
                 let after = spans.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq));
                 spans.get(after).is_some_and(|ops| ops.covers(op.into()))
             });
-            let standing = if is_out { Standing::Out } else { Standing::InEffect };
-            (if is_restated { Standing::Restated } else { standing }, is_singled_out)
+            let standing = match () {
+                _ if is_restated => Standing::Restated,
+                _ if is_withdrawn => Standing::Withdrawn,
+                _ if is_reverted => Standing::Reverted,
+                _ => Standing::InEffect,
+            };
+            (standing, is_singled_out)
         })
     }
 

@@ -1,6 +1,6 @@
 //! Reports on a text that is read by the rule for words.
 
-use crate::checkout::{OpSet, Standing, View};
+use crate::checkout::{OpSet, View};
 use crate::local::{Op, RunIx};
 use crate::words::Reading;
 use crate::{Kept, KeptKind, Report, Side};
@@ -23,10 +23,7 @@ impl View<'_> {
         let (history, mut kept) = (self.history, Vec::new());
         let by = |op: Op| (history.run_of(op.chain).opening.signature.author.clone(), history.id(history.lv(op)));
         self.met_regions(&turned.ops, |gathered| {
-            let names = |key| {
-                let op = gathered.ops[key as usize];
-                turned.holds(op) && self.standing(op) != Standing::Withdrawn
-            };
+            let names = |key| turned.holds(gathered.ops[key as usize]);
             for finding in Reading::of(&gathered.region).findings(names, is_out) {
                 let slots = Vec::from_iter(finding.cells.iter().map(|&cell| gathered.slots[cell as usize]));
                 let at = self.offset_of(self.point_before(slots[0]));

@@ -11,7 +11,7 @@ use super::holds::Hold;
 use super::region::{CellIx, How, KeyIx, Mark, Region, Standing};
 use super::rows::{PieceIx, Pieces, Reading};
 use super::spelling::{Reach, is_stop, split};
-use super::view::{Glyph, StandIn, View};
+use super::view::{Glyph, View};
 
 pub(super) type Span = Range<CellIx>;
 
@@ -20,26 +20,14 @@ pub(super) fn overlap(one: &Span, other: &Span) -> bool {
 }
 
 /// A value, or one other character.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Word {
     pub cells: SmallVec<[CellIx; 10]>,
-    /// If one of those was typed again by a mend: all of them, with the cell that it stands in for in its place.
-    mended: Option<Box<[CellIx]>>,
     pub is_value: bool,
     pub is_stop: bool,
 }
 
-impl PartialEq for Word {
-    fn eq(&self, other: &Self) -> bool {
-        self.letters() == other.letters()
-    }
-}
-
 impl Word {
-    pub fn letters(&self) -> &[CellIx] {
-        self.mended.as_deref().unwrap_or(&self.cells)
-    }
-
     pub fn span(&self) -> Span {
         self.cells[0]..self.cells[self.cells.len() - 1] + 1
     }
@@ -53,19 +41,30 @@ impl Word {
     }
 }
 
-/// Old and new words of one edit that share or enclose cells. An atom comes and goes whole.
+/// Old and new words of one edit that share letters, with the spaces and marks between them; or else one word.
+/// An atom comes and goes whole.
 pub(super) struct Atom {
     pub old: SmallVec<[Word; 1]>,
     pub new: SmallVec<[Word; 1]>,
     pub marks: SmallVec<[Mark; 6]>,
     pub span: Span,
-    /// Part of a word was typed again as it was, or text was pasted in another style. That is no change.
-    pub is_mend: bool,
+    /// Where the spans of it and the atoms before it end.
+    furthest: CellIx,
+    /// The last piece that wrote or cut in it or against it.
+    pub date: PieceIx,
 }
 
 impl Atom {
     pub fn side(&self, new: bool) -> &[Word] {
         if new { &self.new } else { &self.old }
+    }
+
+    pub fn cells(&self) -> impl Iterator<Item = CellIx> {
+        self.old.iter().chain(&self.new).flat_map(|word| &word.cells).copied()
+    }
+
+    pub fn as_in(&self, view: &View) -> Vec<(Mark, bool)> {
+        self.marks.iter().map(|&mark| (mark, view.acts(mark))).collect()
     }
 
     pub fn acts(&self, view: &View) -> bool {
@@ -83,7 +82,8 @@ pub(super) struct Edit {
     pub before: Vec<Word>,
     /// The spaces that it put side by side.
     pub doubled: Vec<[CellIx; 2]>,
-    pub stand_ins: Vec<StandIn>,
+    /// It pasted the same text in another style. That holds nothing.
+    is_restyling: bool,
     /// The cells that were read, and those from its first change to its last.
     pub window: Span,
     pub span: Option<Span>,
@@ -100,20 +100,24 @@ impl Edit {
     }
 
     pub fn changes(&self) -> impl DoubleEndedIterator<Item = &Atom> + Clone {
-        self.atoms.iter().filter(|atom| !atom.is_mend)
+        self.atoms.iter().filter(|_| !self.is_restyling)
     }
 
-    /// Its atoms that overlap some cells, mends too.
+    /// Its atoms that overlap some cells.
     pub fn atoms_over(&self, cells: Span) -> impl Iterator<Item = &Atom> {
-        let from = self.atoms.partition_point(|atom| atom.span.end <= cells.start);
-        self.atoms[from..].iter().take_while(move |atom| atom.span.start < cells.end)
+        let from = self.atoms.partition_point(|atom| atom.furthest <= cells.start);
+        let near = self.atoms[from..].iter().take_while(move |atom| atom.span.start < cells.end);
+        near.filter(move |atom| cells.start < atom.span.end)
     }
 
     /// The change that ends a word, or that begins it.
     pub fn change_with(&self, new: bool, word: &Word) -> Option<&Atom> {
-        let letters = word.letters().iter().chain(&word.cells);
-        let span = *letters.clone().min()?..*letters.max()? + 1;
-        self.atoms_over(span).find(|atom| !atom.is_mend && atom.side(new).contains(word))
+        self.atoms_over(word.span()).find(|atom| !self.is_restyling && atom.side(new).contains(word))
+    }
+
+    /// Whether a word was on the page without it.
+    pub fn saw(&self, word: &Word) -> bool {
+        self.before.binary_search_by_key(&word.cells[0], |it| it.cells[0]).is_ok_and(|at| self.before[at] == *word)
     }
 
     /// Its new words, or its old ones.
@@ -163,11 +167,9 @@ impl View<'_> {
         }
         let word = |cells: &[Option<CellIx>]| {
             let cells = SmallVec::<[CellIx; 10]>::from_iter(cells.iter().flatten().copied());
-            let is_mended = cells.iter().any(|&cell| self.letter(cell) != cell);
-            let mended = is_mended.then(|| cells.iter().map(|&cell| self.letter(cell)).collect());
             let text = || cells.iter().map(|&cell| region.cell(cell).ch);
             let (is_value, is_stop) = (text().any(is_letter), text().all(is_stop));
-            (!cells.is_empty()).then_some(Word { cells, mended, is_value, is_stop })
+            (!cells.is_empty()).then_some(Word { cells, is_value, is_stop })
         };
         // A derived space always parts two words.
         let mut words = Vec::with_capacity(text.len() / 2);
@@ -175,15 +177,18 @@ impl View<'_> {
         words
     }
 
-    /// Reads some pieces here, where the last of them may be still to come. All else stays as it is.
-    pub fn read(&self, pieces: &[PieceIx]) -> Edit {
+    /// Reads some pieces here, where the last of them may be still to come. All else stays as it is,
+    /// but for the pieces that are `ignored`.
+    pub fn read(&self, pieces: &[PieceIx], ignored: &[PieceIx]) -> Edit {
         let (reading, region, last) = (self.reading, self.reading.region, pieces[pieces.len() - 1]);
         let is_own = |key: KeyIx| pieces.binary_search(&reading.piece_of[key as usize]).is_ok();
+        let is_own_soft = |(key, cell): Mark| region.cell(cell).is_soft && region.cell(cell).writer == Some(key);
         let acts = |with: bool, mark: Mark| match is_own(mark.0) {
-            true if region.cell(mark.1).is_soft && region.cell(mark.1).writer == Some(mark.0) => {
-                !(with && region.is_spent(mark))
+            true if is_own_soft(mark) => !(with && region.is_spent(mark)),
+            true => with && !region.is_spent(mark) && (self.standing(mark.0) == Standing::Absent || self.acts(mark)),
+            false if ignored.contains(&reading.piece_of[mark.0 as usize]) => {
+                is_own_soft(mark) && self.standing(mark.0) != Standing::Absent
             }
-            true => with && (self.standing(mark.0) == Standing::Absent || self.acts(mark)),
             false => self.acts(mark) && !region.is_spent(mark),
         };
         let marked = || pieces.iter().map(|&piece| &reading.piece(piece).marked);
@@ -199,7 +204,9 @@ impl View<'_> {
             ..edge(&mut (own.end..region.end())).map_or(region.end(), |cell| cell + 1);
 
         let seen = self.glyphs(window.clone());
-        let parted = Vec::from_iter(seen.windows(2).filter(|it| it[0].parted).map(|it| [it[0].cell, it[1].cell]));
+        let is_written = |cell: CellIx| region.cell(cell).is_soft && region.cell(cell).writer.is_some_and(|key| reading.piece_of[key as usize] == last && !self.has(last));
+        let parted = seen.windows(2).filter(|it| it[0].parted && !(it[0].cell..it[1].cell).any(is_written));
+        let parted = Vec::from_iter(parted.map(|it| [it[0].cell, it[1].cell]));
         let pages = [false, true].map(|with| {
             let cells = window.clone().filter(|&cell| self.shows_if(cell, &|mark| acts(with, mark)));
             let mut glyphs = Vec::from_iter(cells.map(|cell| Glyph { cell, parted: false }));
@@ -213,22 +220,21 @@ impl View<'_> {
             let pairs = glyphs.windows(2).filter(|pair| pair.iter().all(|glyph| region.cell(glyph.cell).ch == ' '));
             Vec::from_iter(pairs.map(|pair| [pair[0].cell, pair[1].cell]))
         });
-        doubled.retain(|pair| was.binary_search(pair).is_err());
+        let was_hidden = |&[first, second]: &[CellIx; 2]| {
+            seen.windows(2).any(|it| [it[0].cell, it[1].cell] == [first, second]) && self.is_spare_space(first, second)
+        };
+        doubled.retain(|pair| was.binary_search(pair).is_err() && !was_hidden(pair));
 
-        let is_restyled = region.key(reading.piece(pieces[0]).keys.start).how == How::Restyled;
-        let atoms = atoms(region, [&before, &after], &is_own, is_restyled);
-        let changes = || atoms.iter().filter(|atom| !atom.is_mend);
-        let span = changes().next().zip(changes().next_back()).map(|(first, last)| first.span.start..last.span.end);
-        let (last_key, pieces, (stand_ins, holds)) = (reading.piece(last).keys.end - 1, pieces.into(), Default::default());
-        let run = region.key(last_key).run;
-        let mut edit = Edit { pieces, last_key, run, atoms, before, doubled, stand_ins, window, span, holds };
-        edit.stand_ins = self.stand_ins(&edit);
-        edit
+        let (atoms, last_key) = (reading.atoms(pieces, [&before, &after]), reading.piece(last).keys.end - 1);
+        let (run, is_restyling) = (region.key(last_key).run, region.key(last_key).how == How::Restyled);
+        let ends = atoms.first().zip(atoms.last()).filter(|_| !is_restyling);
+        let (span, pieces, holds) = (ends.map(|(first, last)| first.span.start..last.furthest), pieces.into(), OnceCell::new());
+        Edit { pieces, last_key, run, atoms, before, doubled, is_restyling, window, span, holds }
     }
 
     /// Whether a piece is read here at all.
     pub fn has(&self, piece: PieceIx) -> bool {
-        matches!(self.standing(self.reading.piece(piece).keys.start), Standing::Out | Standing::InEffect)
+        !matches!(self.standing_of(piece), Standing::Absent | Standing::Restated)
     }
 
     pub fn standing_of(&self, piece: PieceIx) -> Standing {
@@ -247,40 +253,60 @@ impl View<'_> {
     }
 }
 
-fn atoms(region: &Region, pages: [&[Word]; 2], is_own: &dyn Fn(KeyIx) -> bool, is_restyled: bool) -> Vec<Atom> {
-    let (mut atoms, [mut before, mut after]) = (Vec::<Atom>::new(), pages);
+/// The words that are on only one of two pages, in order, each with whether that is the second.
+fn differing([mut before, mut after]: [&[Word]; 2]) -> Vec<(&Word, bool)> {
+    let mut words = Vec::new();
     loop {
-        let (word, is_new) = match (before.first(), after.first()) {
-            (Some(old), Some(new)) if old.cells == new.cells => {
-                (before, after) = (&before[1..], &after[1..]);
-                continue;
+        match (before.first(), after.first()) {
+            (Some(old), Some(new)) if old.cells == new.cells => (before, after) = (&before[1..], &after[1..]),
+            (Some(old), new) if new.is_none_or(|new| old.cells[0] <= new.cells[0]) => {
+                words.push((old, false));
+                before = &before[1..];
             }
-            (Some(old), new) if new.is_none_or(|new| old.cells[0] <= new.cells[0]) => (old, false),
-            (_, Some(new)) => (new, true),
-            (_, None) => break,
-        };
-        if is_new { after = &after[1..] } else { before = &before[1..] }
-        if atoms.last().is_none_or(|atom| atom.span.end <= word.cells[0]) {
-            let (old, new, marks) = Default::default();
-            atoms.push(Atom { old, new, marks, span: word.span(), is_mend: false });
-        }
-        let atom = atoms.last_mut().expect("it has one now");
-        atom.span.end = atom.span.end.max(word.span().end);
-        if is_new { &mut atom.new } else { &mut atom.old }.push(word.clone());
-        for &cell in &word.cells {
-            let keys = region.cell(cell).cutters.iter().chain(&region.cell(cell).writer);
-            atom.marks.extend(keys.filter(|&&key| is_own(key)).map(|&key| (key, cell)));
+            (_, Some(new)) => {
+                words.push((new, true));
+                after = &after[1..];
+            }
+            (_, None) => return words,
         }
     }
-    for atom in &mut atoms {
-        atom.is_mend = is_restyled || matches!((&atom.old[..], &atom.new[..]), ([old], [new]) if old.is_spelt_as(new, region));
-    }
-    // A word that only its neighbour has changed the reading of is no part of the edit.
-    atoms.retain(|atom| !atom.marks.is_empty());
-    atoms
 }
 
 impl Reading<'_> {
+    fn atoms(&self, pieces: &[PieceIx], pages: [&[Word]; 2]) -> Vec<Atom> {
+        let own = |mark: Mark| Some(self.piece_of[mark.0 as usize]).filter(|piece| pieces.binary_search(piece).is_ok());
+        let is_on = |page: &[Word], cell: CellIx| {
+            page[..page.partition_point(|word| word.cells[0] <= cell)].last().is_some_and(|word| word.cells.contains(&cell))
+        };
+        let (mut atoms, mut open) = (Vec::<Atom>::new(), None);
+        for (word, is_new) in differing(pages) {
+            let is_apart = word.is_value && !word.cells.iter().any(|&cell| is_on(pages[usize::from(!is_new)], cell));
+            let at = open.filter(|&at: &usize| !is_apart && overlap(&atoms[at].span, &word.span())).unwrap_or_else(|| {
+                let (old, new, marks) = Default::default();
+                atoms.push(Atom { old, new, marks, span: word.span(), furthest: 0, date: pieces[0] });
+                atoms.len() - 1
+            });
+            open = if is_apart { open } else { Some(at) };
+            let atom = &mut atoms[at];
+            atom.span.end = atom.span.end.max(word.span().end);
+            if is_new { &mut atom.new } else { &mut atom.old }.push(word.clone());
+            atom.marks.extend(word.cells.iter().flat_map(|&cell| self.region.marks(cell)).filter(|&mark| own(mark).is_some()));
+        }
+        // A word that only its neighbour has changed the reading of is no part of the edit.
+        atoms.retain(|atom| !atom.marks.is_empty());
+        let (after, mut furthest) = (pages[1], 0);
+        for atom in &mut atoms {
+            furthest = atom.span.end.max(furthest);
+            atom.furthest = furthest;
+            if pieces.len() > 1 {
+                let start = after[..after.partition_point(|it| it.span().end <= atom.span.start)].last().map_or(0, |it| it.span().end);
+                let end = after.get(after.partition_point(|it| it.cells[0] < atom.span.end)).map_or(self.region.end(), |it| it.cells[0]);
+                atom.date = (start..end).flat_map(|cell| self.region.marks(cell)).filter_map(own).max().unwrap_or(pieces[0]);
+            }
+        }
+        atoms
+    }
+
     /// The edit that a piece is in, among the pieces that have a `standing`. It is parted where they differ in that.
     pub(super) fn edit_among<S: PartialEq>(&self, piece: PieceIx, standing: &impl Fn(PieceIx) -> Option<S>) -> Option<Rc<Edit>> {
         self.pieces.get(piece as usize)?.edit.get()?;
@@ -301,7 +327,7 @@ impl Reading<'_> {
         let members = Pieces::from_iter(whole.pieces.iter().copied().filter(|&member| standing(member) == own));
         let known = self.parts.borrow().get(&members).cloned();
         known.unwrap_or_else(|| {
-            let edit = Rc::new(self.seen_by(last).read(&members));
+            let edit = Rc::new(self.seen_by(last).read(&members, &[]));
             self.parts.borrow_mut().insert(members, edit.clone());
             edit
         })

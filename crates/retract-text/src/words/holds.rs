@@ -14,26 +14,36 @@ use super::rows::{PieceIx, Reading};
 use super::view::{Held, View};
 
 /// Marks that act as the holder saw them, each with the edit that it belongs to.
-pub(super) type Pins = Vec<(Rc<Edit>, Vec<Mark>)>;
+pub(super) type Pins = Vec<(Option<Rc<Edit>>, Vec<(Mark, bool)>)>;
 
 pub(super) struct Hold {
     /// It counts while all of these act, and one of `any` if there are some.
     pub needs: Vec<Mark>,
     pub any: Vec<Mark>,
     pub pins: Pins,
+    pub force: Force,
+}
+
+impl Hold {
+    pub fn new(needs: Vec<Mark>, any: Vec<Mark>, pins: Pins) -> Self {
+        Self { needs, any, pins, force: Force::Site }
+    }
 }
 
 /// A pin gives way only to one of a later kind here.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Force {
+pub(super) enum Force {
+    /// It only keeps words from showing twice, and makes no further hold count.
+    TypedBack,
     Site,
     Word,
 }
 
+#[derive(Clone, Copy)]
 struct Pin {
     acts: bool,
     force: Force,
-    by: PieceIx,
+    by: Option<PieceIx>,
 }
 
 /// The last key of an edit that sets its run's letters apart from others' in one word, and those two groups of cells.
@@ -51,52 +61,66 @@ impl Reading<'_> {
         let in_effect = self.holders.iter().copied().filter(|&piece| now.standing_of(piece) == Standing::InEffect);
         let standing = |piece| now.has(piece).then(|| now.standing_of(piece));
         let mut waiting = BTreeMap::from_iter(self.edits_of(in_effect, &standing).iter().map(key));
+        let mut counted = Vec::new();
         while let Some((_, edit)) = waiting.pop_last() {
-            let seen = self.seen_by(edit.last());
             let acts = |mark: &Mark| pins.get(mark).map_or(now.standing(mark.0) == Standing::InEffect, |pin| pin.acts);
-            let counts = |it: &&Hold| it.needs.iter().all(acts) && (it.any.is_empty() || it.any.iter().any(acts));
+            let builds = |mark: &Mark| acts(mark) && (!now.is_out(mark.0) || pins[mark].force != Force::TypedBack);
+            let counts = |it: &&Hold| it.needs.iter().all(builds) && (it.any.is_empty() || it.any.iter().any(builds));
             let acting = Vec::from_iter(edit.changes().filter(|atom| atom.marks.iter().all(acts)));
             if acting.is_empty() {
                 continue;
             }
+            counted.extend(now.is_out(edit.last_key).then(|| edit.clone()));
             let of_sites = edit.holds.get_or_init(|| self.site_holds(&edit)).iter().filter(counts);
-            let mut wanted = Vec::from_iter(self.word_holds(&edit, &acting, now).into_iter().map(|it| (it, Force::Word)));
-            wanted.extend(of_sites.flat_map(|hold| &hold.pins).map(|it| (it.clone(), Force::Site)));
+            let of_words = self.word_holds(&edit, &acting, now);
+            let wanted = of_words.iter().map(|it| (it, Force::Word));
+            let wanted = Vec::from_iter(wanted.chain(of_sites.flat_map(|hold| hold.pins.iter().map(|it| (it, hold.force)))));
             let partings = if wanted.is_empty() { Vec::new() } else { self.partings_in(&edit, now) };
-            wanted.retain(|((theirs, _), _)| !partings.iter().any(|it| self.is_let_go(&edit, theirs.run, it)));
+            let is_let_go = |key: KeyIx| partings.iter().any(|it| self.is_let_go(&edit, self.region.key(key).run, it));
             for ((theirs, marks), force) in wanted {
-                for mark in marks.into_iter().filter(|mark| now.standing(mark.0) != Standing::Restated) {
-                    let new = Pin { acts: seen.acts(mark), force, by: edit.last() };
-                    let wins = pins.get(&mark).is_none_or(|old| old.force < force);
-                    let contested = pins.get(&mark).filter(|old| old.acts != new.acts);
-                    holders.extend(contested.map(|old| if wins { new.by } else { old.by }));
-                    if wins && new.acts && now.is_out(mark.0) {
-                        // An edit that is held counts as it was seen, so holds chain.
-                        waiting.extend([key(&theirs)]);
-                    }
-                    pins.extend(wins.then_some((mark, new)));
+                for &(mark, acts) in marks.iter().filter(|it| now.standing(it.0.0) != Standing::Restated && !is_let_go(it.0.0)) {
+                    let new = Pin { acts, force, by: Some(edit.last()) };
+                    let pin = pins.entry(mark).or_insert(new);
+                    let winner = if pin.force < force { new } else { *pin };
+                    // Where two runs hold alike, neither's hold makes a difference. Within a run, the older one's does.
+                    let is_own = pin.by.is_some_and(|by| self.region.key(self.piece(by).keys.start).run == edit.run);
+                    holders.extend(winner.by.filter(|_| pin.acts != acts));
+                    *pin = Pin { by: if pin.acts == acts { new.by.filter(|_| is_own) } else { winner.by }, ..winner };
+                    // An edit that is held counts as it was seen, so holds chain.
+                    waiting.extend(theirs.as_ref().filter(|_| pin.acts && now.is_out(mark.0)).map(key));
                 }
             }
         }
         pins.retain(|mark, pin| pin.acts == now.is_out(mark.0));
-        holders.extend(pins.values().map(|pin| pin.by));
-        Held { marks: pins.into_keys().collect(), holders }
+        holders.extend(pins.values().filter_map(|pin| pin.by));
+        Held { marks: pins.into_keys().collect(), holders, counted }
     }
 
-    /// An atom holds all that it overlaps, and through those that did not act, all that they overlap. So words stay whole.
+    /// An atom holds all that it overlaps, and through those that did not act, all that share their letters. So words
+    /// stay whole. It holds them as its own last key saw them, in edits that are parted as they are now.
     fn word_holds(&self, edit: &Edit, acting: &[&Atom], now: View) -> Pins {
-        let seen = self.seen_by(edit.last());
-        let is_other = |piece: PieceIx| seen.has(piece) && edit.pieces.binary_search(&piece).is_err();
-        let standing = |piece: PieceIx| is_other(piece).then(|| (seen.standing_of(piece), now.standing_of(piece)));
-        let (mut spans, mut pins) = (Vec::from_iter(acting.iter().map(|atom| atom.span.clone())), Vec::new());
-        let mut met = FxHashSet::default();
-        while let Some(span) = spans.pop() {
-            for theirs in self.edits_among(span.clone(), &standing).into_iter().filter(|it| self.piece(it.last()).is_ever_out) {
-                for atom in theirs.atoms_over(span.clone()).filter(|it| !it.is_mend && met.insert((theirs.last(), it.span.start))) {
-                    spans.extend((!atom.acts(&seen)).then(|| atom.span.clone()));
-                    pins.push((theirs.clone(), atom.marks.to_vec()));
+        let mut pins = Vec::new();
+        for own in acting.chunk_by(|a, b| a.date == b.date) {
+            let seen = self.seen_by(own[0].date);
+            let is_other = |piece: PieceIx| seen.has(piece) && edit.pieces.binary_search(&piece).is_err();
+            let standing = |piece: PieceIx| is_other(piece).then(|| (seen.standing_of(piece), now.standing_of(piece)));
+            let counted = || seen.held.counted.iter().filter(|it| is_other(it.last())).cloned();
+            let mut todo = Vec::from_iter(own.iter().map(|atom| (atom.span.clone(), None::<Vec<CellIx>>)));
+            let mut met = FxHashSet::default();
+            while let Some((span, letters)) = todo.pop() {
+                let near = self.edits_among(span.clone(), &standing).into_iter().chain(counted());
+                for theirs in near.filter(|it| self.piece(it.last()).is_ever_out) {
+                    let shares = |atom: &&Atom| letters.as_ref().is_none_or(|all| atom.cells().any(|it| all.contains(&it)));
+                    for atom in theirs.atoms_over(span.clone()).filter(shares).filter(|&it| met.insert(std::ptr::from_ref(it))) {
+                        todo.extend((!atom.acts(&seen)).then(|| (atom.span.clone(), Some(atom.cells().collect()))));
+                        pins.push((Some(theirs.clone()), atom.as_in(&seen)));
+                    }
                 }
             }
+            let marks = own.iter().flat_map(|atom| atom.span.clone()).flat_map(|cell| self.region.marks(cell));
+            let is_wanted = |piece: PieceIx| is_other(piece) && self.piece(piece).is_ever_out;
+            let marks = Vec::from_iter(marks.filter(|mark| is_wanted(self.piece_of[mark.0 as usize])).map(|it| (it, seen.acts(it))));
+            pins.extend((!marks.is_empty()).then_some((None, marks)));
         }
         pins
     }
@@ -116,7 +140,7 @@ impl Reading<'_> {
         let is_own = |cell: &CellIx| self.run_of(*cell) == Some(run);
         let is_pure = |word: &Word| word.cells.iter().all(|cell| is_own(cell) == is_own(&word.cells[0]));
         let (own, others): (Vec<CellIx>, Vec<CellIx>) = old.cells.iter().copied().partition(is_own);
-        let is_kept = others.iter().all(|cell| atom.new.iter().any(|word| word.cells.contains(cell)));
+        let is_kept = old.cells.iter().all(|cell| atom.new.iter().any(|word| word.cells.contains(cell)));
         (!own.is_empty() && !others.is_empty() && is_kept && atom.new.iter().all(is_pure)).then_some([own, others])
     }
 

@@ -1,16 +1,19 @@
 //! The holds of an edit on whole replacements: rules 3 and 4 of docs/reverts.md.
 
-use retract_prose::is_line_end;
+use retract_prose::{is_letter, is_line_end};
 
 use super::edits::{Atom, Edit, Word, overlap};
-use super::holds::{Hold, Pins};
-use super::region::{CellIx, How, Mark};
+use super::holds::{Force, Hold, Pins};
+use super::region::{CellIx, How, KeyIx, Mark, Standing};
 use super::rows::{PieceIx, Reading};
 use super::sites::Site;
+use super::spelling::is_stop;
 use super::view::View;
 
 /// The most values in a replacement that one changed value holds whole.
 const SHORT: usize = 3;
+/// How many blanks and marks may stand between a sentence and the stop before it.
+const MOST_MARKS: usize = 32;
 
 impl Reading<'_> {
     pub(super) fn site_holds(&self, edit: &Edit) -> Vec<Hold> {
@@ -49,17 +52,29 @@ impl<'a> Meeting<'a> {
     }
 
     fn pins(&self, wanted: impl Fn(&Atom) -> bool) -> Pins {
-        let atoms = self.site.atoms().filter(|it| it.1.acts(&self.seen) == self.new && wanted(it.1));
-        atoms.map(|(edit, atom)| (edit.clone(), atom.marks.to_vec())).collect()
+        // What was hidden by others who did not know of the site is not held.
+        let was_seen = |word: &Word| !word.is_value || !self.near.contains(&word) || self.was_on_page(word) || self.struck(word).is_some();
+        let is_as_seen = |atom: &Atom| atom.acts(&self.seen) == self.new && atom.side(self.new).iter().all(was_seen);
+        let atoms = self.site.atoms().filter(|it| wanted(it.1) && is_as_seen(it.1));
+        atoms.map(|(edit, atom)| (Some(edit.clone()), atom.as_in(&self.seen))).collect()
     }
 
-    fn far_pins(&self) -> Pins {
-        self.pins(|atom| !atom.side(!self.new).is_empty())
+    /// Whether a word was on the page without the edit. Beyond what that read, it is enough that its letters show.
+    fn was_on_page(&self, word: &Word) -> bool {
+        let (window, span) = (&self.edit.window, word.span());
+        let is_read = window.start < span.start && span.end < window.end;
+        self.edit.saw(word) || !is_read && span.filter(|&cell| self.seen.shows(cell)).eq(word.cells.iter().copied())
     }
 
-    /// A mark by which the edit changed or deleted a word.
+    /// A mark by which the edit changed or deleted a word, of a key that saw the site as its last key did.
     fn cut(&self, word: &Word) -> Option<Mark> {
-        self.edit.change_with(false, word).map(|atom| atom.marks[0])
+        let (reading, (first, atom)) = (self.seen.reading, self.site.atoms().next()?);
+        let saw_it_so = |&(key, _): &Mark| {
+            let then = reading.seen_by(reading.piece_of[key as usize]);
+            let has = |piece: PieceIx| then.standing_of(piece) != Standing::Absent;
+            has(first.pieces[0]) && (atom.acts(&then) == atom.acts(&self.seen) || !has(first.last()))
+        };
+        self.edit.change_with(false, word)?.marks.iter().copied().find(saw_it_so)
     }
 
     /// The same, or by which another run had done so that knew of the site.
@@ -69,7 +84,8 @@ impl<'a> Meeting<'a> {
             let atom = edit.change_with(false, word).filter(|atom| edit.run != self.site.run() && atom.acts(&self.seen))?;
             self.site.keys(reading).any(|key| reading.region.saw(edit.last_key, key)).then_some(atom.marks[0])
         };
-        self.cut(word).or_else(|| self.seen.edits_among(word.span()).iter().find_map(|edit| by(edit)))
+        let earlier = || self.seen.edits_among(word.span()).iter().find_map(|edit| by(edit));
+        self.cut(word).or_else(|| (!self.was_on_page(word)).then(earlier)?)
     }
 
     fn all_struck(&self) -> Option<Vec<Mark>> {
@@ -88,15 +104,25 @@ impl<'a> Meeting<'a> {
         let needs = if is_short { vec![cut] } else { self.all_struck()? };
         let spares = is_short && self.hides_a_sentence() && !self.edit.side(true).any(|word| word.is_stop);
         let any = self.written();
-        (!any.is_empty() && !self.far.is_empty() && !spares).then(|| Hold { needs, any, pins: self.pins(|_| true) })
+        (!any.is_empty() && !self.far.is_empty() && !spares).then(|| Hold::new(needs, any, self.pins(|_| true)))
     }
 
     fn hides_a_sentence(&self) -> bool {
-        let is_edge = |side: usize| self.site.edits.iter().any(|it| it.flanks()[side].is_none_or(|word| word.is_stop));
+        let (reading, region, span) = (self.seen.reading, self.seen.reading.region, self.site.span());
+        // It is enough that a stop stood there when one of the site's rows was begun.
+        let is_edge = |side: usize| {
+            let mut rows = self.site.edits.iter().flat_map(|it| &it.pieces).map(|&it| reading.seen_by(reading.piece(it).row[0]));
+            rows.any(|then| {
+                let (mut left, mut right) = ((0..span.start).rev(), span.end..region.end());
+                let cells = std::iter::from_fn(|| if side == 0 { left.next() } else { right.next() });
+                let mut letters = cells.filter(|&cell| then.shows(cell)).map(|cell| region.cell(cell).ch).take(MOST_MARKS);
+                letters.find(|&it| is_letter(it) || is_stop(it)).is_none_or(is_stop)
+            })
+        };
         let far = self.site.side(!self.new);
         let rows = Vec::from_iter(far.split(|word| word.is_stop));
         let is_whole = |index: usize| (index > 0 || is_edge(0)) && (index + 1 < rows.len() || is_edge(1));
-        (0..rows.len()).any(|index| is_whole(index) && rows[index].iter().any(|word| word.is_value))
+        (0..rows.len()).any(|index| is_whole(index) && rows[index].iter().filter(|word| word.is_value).count() > 1)
     }
 
     /// Whether the hidden side lies where the edit worked, and nothing is left of the other.
@@ -114,7 +140,7 @@ impl<'a> Meeting<'a> {
         let left = Vec::from_iter(before.iter().rev().filter(|word| word.span().end <= place.start));
         let right = Vec::from_iter(before.iter().filter(|word| word.span().start >= place.end));
         let removed = |word: &Word| {
-            let mut atoms = self.edit.atoms_over(word.span()).filter(|atom| !atom.is_mend);
+            let mut atoms = self.edit.atoms_over(word.span());
             let is_left = atoms.any(|atom| atom.new.iter().any(|new| overlap(&new.span(), &word.span())));
             self.cut(word).filter(|_| !is_left)
         };
@@ -133,12 +159,27 @@ impl<'a> Meeting<'a> {
         let rest = Vec::from_iter(rest_left.iter().chain(rest_right).copied().chain(inner).filter(|it| it.is_value));
         let has_stop = self.site.side(!self.new).iter().any(|word| word.is_stop);
         let emptied: Option<Vec<Mark>> = rest.iter().map(|word| removed(word)).collect();
-        let is_last = !rest.is_empty() || stop.first().is_some_and(|word| removed(word).is_some());
+        // What was removed must be of its own sentence, which may end at a hidden stop.
+        let is_beside = |word: &&Word| !(word.cells[0] + 1..place.start).chain(place.end..word.cells[0]).any(|cell| self.is_stop(cell));
+        let lost_its_stop = stop.first().is_some_and(|word| is_beside(word) && removed(word).is_some());
+        let is_last = match self.hides_a_sentence() {
+            true => lost_its_stop && self.written().is_empty(),
+            false => lost_its_stop || rest.iter().any(is_beside),
+        };
         match (nearest(&left), nearest(&right)) {
             (Some(left), Some(right)) => needs.extend([left, right]),
             _ => needs.extend(emptied.filter(|_| is_last && !has_stop)?),
         }
-        Some(Hold { needs, any: Vec::new(), pins: self.pins(|_| true) })
+        Some(Hold::new(needs, Vec::new(), self.pins(|_| true)))
+    }
+
+    /// Whether a cell that the edit knew of, and did not write, ends a sentence.
+    fn is_stop(&self, cell: CellIx) -> bool {
+        let (reading, region) = (self.seen.reading, self.seen.reading.region);
+        let is_digit = |cell: CellIx| region.cells.get(cell as usize).is_some_and(|it| it.ch.is_ascii_digit());
+        let is_known = |key: KeyIx| self.seen.standing(key) != Standing::Absent && !self.edit.has_key(reading, key);
+        let own = region.cell(cell);
+        is_stop(own.ch) && own.writer.is_none_or(is_known) && !(own.ch == '.' && is_digit(cell.wrapping_sub(1)) && is_digit(cell + 1))
     }
 
     /// Typing the hidden side back keeps it away.
@@ -148,7 +189,8 @@ impl<'a> Meeting<'a> {
         let written = Vec::from_iter(self.edit.changes().flat_map(values));
         let is_far = |row: &&[(&Word, Mark)]| row.iter().zip(&self.far).all(|(new, far)| new.0.is_spelt_as(far, region));
         needs.extend(written.windows(self.far.len()).find(is_far)?.iter().map(|it| it.1));
-        Some(Hold { needs, any: Vec::new(), pins: self.far_pins() })
+        let pins = self.pins(|atom| !atom.side(!self.new).is_empty());
+        Some(Hold { force: Force::TypedBack, ..Hold::new(needs, Vec::new(), pins) })
     }
 
     /// Writing into a line that the site added keeps the line end that was added with it.
@@ -163,11 +205,11 @@ impl<'a> Meeting<'a> {
             true => ((all.start..span.start).rfind(ends)?, self.edit.side(true).next()?),
             false => ((span.end..all.end).find(ends)?, self.edit.side(true).next_back()?),
         };
-        let end = *near.iter().find(|word| word.letters() == [self.seen.letter(end)])?;
+        let end = *near.iter().find(|word| word.cells[..] == [end])?;
         let mut met = self.edit.flanks().into_iter().flatten().chain(self.edit.side(false));
         let is_inside = met.any(|word| near.contains(&word) && word != end);
         let pins = || self.pins(|it| it.side(self.new).contains(end));
-        (is_inside && !is_end(own)).then(|| Hold { needs: Vec::new(), any, pins: pins() })
+        (is_inside && !is_end(own)).then(|| Hold::new(Vec::new(), any, pins()))
     }
 
     /// A long paste that alters a run's words supplies all that run's words in the sentence, as far as it reads.
@@ -180,6 +222,6 @@ impl<'a> Meeting<'a> {
         let supplied = Vec::from_iter(sentences.filter(|it| altered.iter().any(|word| it.contains(word))).flatten());
         let is_whole = !self.near.is_empty() && self.near.iter().all(|word| supplied.contains(word));
         let pins = self.pins(|atom| is_whole || atom.side(self.new).iter().any(|word| supplied.contains(&word)));
-        Some(Hold { needs, any: Vec::new(), pins })
+        Some(Hold::new(needs, Vec::new(), pins))
     }
 }

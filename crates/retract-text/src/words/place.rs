@@ -6,7 +6,7 @@ use retract_prose::{is_letter, is_line_end};
 
 use super::spelling::{is_joined, is_stop, split};
 use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch, View};
-use crate::local::{ChainIx, Link, Op, Slot};
+use crate::local::{ChainIx, Effect, Link, Op, Slot};
 
 /// How much of what was just typed is placed anew, and how much shown text is read on each side of it.
 const MOST_TYPED: usize = 400;
@@ -37,6 +37,8 @@ pub(super) struct Placed {
     /// Letters that were just typed, and now turn out to belong on the other side of hidden text.
     pub rewritten: Vec<Slot>,
     pub parts: Vec<Part>,
+    /// The slots that it only typed again as they were, each with the run's earlier operation that erased it, if any did.
+    pub mended: Vec<(Slot, Option<u32>)>,
 }
 
 /// One slot between the two characters that the typing stands between.
@@ -97,11 +99,20 @@ pub(super) fn place(view: View, last: Op, cut: Range<u32>, text: &str, spaces: [
     };
 
     let side = |place: usize| gap.hidden.partition_point(|&at| at < place);
-    let stay = own.iter().zip(range.clone()).take_while(|&(&place, at)| side(place) == side(place_of(at).0)).count();
-    let mut placed = Placed { rewritten: own[stay..].iter().map(|&at| gap.entries[at].slot).collect(), parts: Vec::new() };
+    let [front, back] = gap.mended(&cut, &all, range.clone());
+    let is_new = range.start + front..range.end - back;
+    let stays = |&(&place, at): &(&usize, usize)| is_new.contains(&at) && side(place) == side(place_of(at).0);
+    let stay = own.iter().zip(range.clone()).take_while(stays).count();
+    let mended = cut[..front].iter().chain(&cut[cut.len() - back..]).map(|&at| gap.entries[at]);
+    let mut placed = Placed {
+        rewritten: own[stay..].iter().map(|&at| gap.entries[at].slot).collect(),
+        parts: Vec::new(),
+        mended: mended.map(|it| (it.slot, it.cut.filter(|_| !it.is_cut_now))).collect(),
+    };
     let mut last_side = None;
-    for at in range.start + stay..range.end {
+    for at in is_new.start.max(range.start + stay)..is_new.end {
         let (place, lean) = place_of(at);
+        let place = place.clamp(front.checked_sub(1).map_or(0, |last| cut[last] + 1), cut.get(cut.len() - back).map_or(usize::MAX, |&at| at));
         if last_side.replace(side(place)) != Some(side(place)) {
             let goes_on = own[..stay].last().filter(|&&last| placed.parts.is_empty() && side(last) == side(place));
             let after = goes_on.copied().or(place.checked_sub(1)).map_or(gap.left, |at| Some(gap.entries[at].slot));
@@ -150,8 +161,9 @@ impl Gap {
         let mut seqs = Vec::from_iter(typed.iter().chain(&further).chain(&entries).flat_map(|it| [it.wrote, it.cut]).flatten());
         seqs.sort_unstable();
         seqs.dedup();
-        let row = seqs.iter().rev().zip((0..=last.seq).rev()).take_while(|(seq, due)| **seq == *due).last();
-        let row = row.map_or(u32::MAX, |it| it.1);
+        let only_mends = |seq: u32| view.history.effects(Op { seq, ..last }).iter().any(|it| matches!(it, Effect::Keep(_)));
+        let earlier = (view.history.chain(last.chain).first_seq..=last.seq).rev().take(2 * MOST_TYPED);
+        let row = earlier.take_while(|&seq| seqs.pop_if(|it| *it == seq).is_some() || only_mends(seq)).last().unwrap_or(u32::MAX);
         let all = typed.into_iter().chain(further).take_while(|it| !it.shows || it.wrote.is_some_and(|seq| seq >= row));
         let mut all = Vec::from_iter(all);
         let own = all.iter().filter(|it| it.shows).count() as u32;
@@ -167,6 +179,24 @@ impl Gap {
         let start = cut.start.saturating_sub(own);
         let (before, after) = (text(start.saturating_sub(CONTEXT as u32)..start), text(cut.end..cut.end + CONTEXT as u32));
         (Self { left, entries: all, hidden: Vec::new(), before, after }, row)
+    }
+
+    /// Part of a word that is typed again as it was is no change. Says how many letters at each end of the `typed` part of
+    /// the page `all` only finish the word there as the `cut` did.
+    fn mended(&self, cut: &[usize], all: &[char], typed: Range<usize>) -> [usize; 2] {
+        if cut.is_empty() {
+            return [0; 2];
+        }
+        let old = cut.iter().map(|&at| self.entries[at].ch);
+        let old = Vec::from_iter(self.before.iter().copied().chain(old).chain(self.after.iter().copied()));
+        let parts = |text: &[char], at: usize| !is_joined(&text[..at], &text[at..]);
+        let [was, is] = [&old, all].map(|text| &text[typed.start..(typed.start..).find(|&at| parts(text, at)).unwrap_or(0)]);
+        let front = if was == is && (is.len() <= cut.len().min(typed.len()) || cut.len() == typed.len()) { is.len().min(typed.len()) } else { 0 };
+        let [was, is] = [&old, all].map(|text| {
+            let end = text.len() - self.after.len();
+            &text[(0..=end).rfind(|&at| parts(text, at)).unwrap_or(0)..end]
+        });
+        [front, if was == is && front + is.len() <= cut.len().min(typed.len()) { is.len() } else { 0 }]
     }
 
     /// Whether a value shows before it in its line, or in its sentence.

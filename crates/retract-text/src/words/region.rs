@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 pub(crate) type CellIx = u32;
 pub(crate) type KeyIx = u32;
 
-/// That a key wrote a cell, or cut it.
+/// That a key wrote a cell, cut it or mended it.
 pub(crate) type Mark = (KeyIx, CellIx);
 
 pub(crate) struct Region {
@@ -24,6 +24,8 @@ pub(crate) struct Cell {
     /// `None` for the given text, which every key saw.
     pub writer: Option<KeyIx>,
     pub cutters: SmallVec<[KeyIx; 1]>,
+    /// The keys that typed it again as it was, each with the cutter that it cancels.
+    pub menders: Vec<[KeyIx; 2]>,
     /// A space that only parted two words, until an edit near it had to write it.
     pub is_soft: bool,
     /// The slot before it was left out, since the given text had lost that already.
@@ -65,7 +67,9 @@ pub(crate) enum Standing {
     Absent,
     /// A move has taken the place of this cut or copy.
     Restated,
-    Out,
+    /// Its author's Ctrl-Z has taken it back.
+    Withdrawn,
+    Reverted,
     InEffect,
 }
 
@@ -102,6 +106,11 @@ impl Region {
     #[inline]
     pub fn key(&self, key: KeyIx) -> &Key {
         &self.keys[key as usize]
+    }
+
+    pub fn marks(&self, cell: CellIx) -> impl Iterator<Item = Mark> {
+        let Cell { writer, cutters, menders, .. } = self.cell(cell);
+        cutters.iter().chain(writer).chain(menders.iter().map(|it| &it[0])).map(move |&key| (key, cell))
     }
 
     pub fn end(&self) -> CellIx {

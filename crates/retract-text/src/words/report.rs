@@ -3,7 +3,7 @@
 use retract_prose::is_letter;
 
 use super::edits::{Edit, Word, overlap};
-use super::region::{CellIx, KeyIx};
+use super::region::{CellIx, KeyIx, Standing};
 use super::rows::{PieceIx, Reading};
 use super::sites::Site;
 use super::view::View;
@@ -20,7 +20,7 @@ pub(crate) struct Finding {
 impl Reading<'_> {
     /// The sites of the keys that a target `names`.
     fn sites_of(&self, view: View, names: &impl Fn(KeyIx) -> bool) -> Vec<Site> {
-        let standing = |piece: PieceIx| (view.has(piece) && names(self.piece(piece).keys.start)).then_some(());
+        let standing = |piece: PieceIx| (view.has(piece) && view.standing_of(piece) != Standing::Withdrawn && names(self.piece(piece).keys.start)).then_some(());
         self.sites(self.edits_of(0..self.pieces.len() as PieceIx, &standing), &standing)
     }
 
@@ -39,33 +39,33 @@ impl View<'_> {
     fn findings(&self, site: &Site, is_out: bool) -> Vec<Finding> {
         let (reading, region) = (self.reading, self.reading.region);
         let [goes, returns] = [is_out, !is_out].map(|new| {
-            let mut letters = Vec::from_iter(site.side(new).into_iter().flat_map(Word::letters).copied());
-            letters.sort_unstable();
-            letters
+            let mut cells = Vec::from_iter(site.side(new).into_iter().flat_map(|word| &word.cells).copied());
+            cells.sort_unstable();
+            cells
         });
-        let is_in = |side: &[CellIx], cell: CellIx| side.binary_search(&self.letter(cell)).is_ok();
+        let is_in = |side: &[CellIx], cell: CellIx| side.binary_search(&cell).is_ok();
         let others = Vec::from_iter(self.edits_among(site.span()).into_iter().filter(|it| self.is_later(it, site)));
-        let stand_ins = || others.iter().flat_map(|edit| &edit.stand_ins).map(|it| it.new);
-        let shown = |cell: CellIx| {
-            let mut family = [cell].into_iter().chain(stand_ins().filter(|&it| self.letter(it) == self.letter(cell)));
-            family.find(|&it| self.shows(it))
-        };
-        // An undo reports only what was done with the revert in view.
-        let is_removed = |cell: CellIx| {
-            let saw_it_out = |key: KeyIx| reading.seen_by(reading.piece_of[key as usize]).is_out(site.edits[0].last_key);
-            let is_other = |&&key: &&KeyIx| region.key(key).run != site.run() && (is_out || saw_it_out(key));
-            region.cell(cell).cutters.iter().filter(is_other).any(|&key| self.acts((key, cell)))
+        // What others did with the revert in view is news only to its undo, and the other way round.
+        let acts = |mark| self.acts(mark);
+        let cutters = |cell: CellIx| self.cutters_if(cell, &acts).filter(|&key| region.key(key).run != site.run());
+        let seen = |key: KeyIx| reading.seen_by(reading.piece_of[key as usize]);
+        let saw_it_out = |key: KeyIx| seen(key).is_out(site.edits[0].last_key);
+        let is_removed = |cell: CellIx| cutters(cell).any(|key| is_out || saw_it_out(key));
+        let is_held = |cell: CellIx| match is_out {
+            true => !cutters(cell).any(|key| saw_it_out(key) && seen(key).shows(cell)),
+            false => region.marks(cell).any(|mark| self.held.marks.contains(&mark)),
         };
         let mut cells = Vec::new();
         for (key, &cell) in site.keys(reading).flat_map(|key| reading.marked[key as usize].iter().map(move |it| (key, it))) {
-            if region.cell(cell).is_soft {
-                continue;
+            let own = region.cell(cell);
+            let [wrote, cut] = [own.writer == Some(key), own.cutters.contains(&key)];
+            let is_mended = !is_out && own.menders.iter().any(|it| region.key(it[0]).run == site.run());
+            if (if is_out { wrote } else { cut }) && !own.is_soft && !is_mended {
+                let removed = (is_in(&goes, cell) && is_removed(cell)).then_some(KeptKind::AlreadyRemoved);
+                cells.extend(self.shows(cell).then_some(KeptKind::NotRemoved).or(removed).map(|kind| (kind, cell)));
             }
-            if (region.cell(cell).writer == Some(key)) == is_out {
-                let removed = (is_in(&goes, cell) && is_removed(cell)).then_some((KeptKind::AlreadyRemoved, cell));
-                cells.extend(shown(cell).filter(|_| !is_in(&returns, cell)).map(|it| (KeptKind::NotRemoved, it)).or(removed));
-            } else if is_in(&returns, cell) && !is_in(&goes, cell) && shown(cell).is_none() {
-                cells.extend((is_out || self.held.marks.contains(&(key, cell))).then_some((KeptKind::NotRestored, cell)));
+            if (if is_out { cut } else { wrote }) && is_in(&returns, cell) && !is_in(&goes, cell) {
+                cells.extend((!self.shows(cell) && is_held(cell)).then_some((KeptKind::NotRestored, cell)));
             }
         }
         cells.extend(self.stranded(site, &others, is_out).into_iter().map(|cell| (KeptKind::Stranded, cell)));

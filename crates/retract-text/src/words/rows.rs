@@ -9,8 +9,8 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::edits::{Edit, Span, overlap};
-use super::region::{CellIx, How, KeyIx, Region, Standing};
+use super::edits::{Atom, Edit, Span, overlap};
+use super::region::{CellIx, How, KeyIx, Mark, Region, Standing};
 use super::spelling::split;
 use super::view::{Held, View};
 
@@ -28,7 +28,7 @@ pub(super) struct Piece {
     /// What was held when it began.
     held: Rc<Held>,
     /// Its keys in a row, which end with it.
-    row: Pieces,
+    pub row: Pieces,
     /// What those add up to, with the earlier edits that they absorbed.
     pub edit: OnceCell<Rc<Edit>>,
     /// The later pieces whose edits it is in.
@@ -50,7 +50,8 @@ pub(crate) struct Reading<'a> {
     pub(super) holders: Vec<PieceIx>,
     /// By cell: the pieces whose edits have changed it or spanned it, each with whether it has the cell before too.
     pieces_at: Vec<SmallVec<[(PieceIx, bool); 2]>>,
-    pub(super) is_mended: Vec<bool>,
+    /// For a cell that was pasted as another style of one, or added to that: that one.
+    pub(super) styles: FxHashMap<CellIx, CellIx>,
     /// The edits that are only a part of what a piece ends.
     pub(super) parts: RefCell<FxHashMap<Pieces, Rc<Edit>>>,
     /// The cells of the given text, and its words as ranges of those.
@@ -92,13 +93,13 @@ impl<'a> Reading<'a> {
 
     fn empty(region: &'a Region) -> Self {
         let mut marked = vec![SmallVec::<[CellIx; 4]>::new(); region.keys.len()];
-        for (index, cell) in (0..).zip(&region.cells) {
-            let cutters = cell.cutters.iter().filter(|&&key| Some(key) != cell.writer);
-            cell.writer.iter().chain(cutters).for_each(|&key| marked[key as usize].push(index));
+        for index in 0..region.end() {
+            region.marks(index).for_each(|(key, _)| marked[key as usize].push(index));
         }
+        marked.iter_mut().for_each(SmallVec::dedup);
         let (piece_of, pieces_at) = (vec![NO_PIECE; region.keys.len()], vec![SmallVec::new(); region.cells.len()]);
-        let (is_mended, (pieces, holders, parts, given)) = (vec![false; region.cells.len()], Default::default());
-        Self { region, marked, piece_of, pieces, holders, pieces_at, is_mended, parts, given }
+        let (pieces, holders, styles, parts, given) = Default::default();
+        Self { region, marked, piece_of, pieces, holders, pieces_at, styles, parts, given }
     }
 
     pub(super) fn piece(&self, piece: PieceIx) -> &Piece {
@@ -131,7 +132,7 @@ impl<'a> Reading<'a> {
     fn cut_and_typed(&self, key: KeyIx) -> [impl DoubleEndedIterator<Item = CellIx>; 2] {
         [false, true].map(|typed| {
             self.marked[key as usize].iter().copied().filter(move |&cell| match self.region.cell(cell) {
-                cell if typed => cell.writer == Some(key) && !cell.is_soft,
+                cell if typed => cell.writer == Some(key) && !cell.is_soft || cell.menders.iter().any(|it| it[0] == key),
                 cell => cell.cutters.contains(&key),
             })
         })
@@ -166,14 +167,21 @@ impl<'a> Reading<'a> {
         let (piece, is_singled_out) = (self.piece(index), seen.sight.standings[last as usize].1);
         let edit = piece.edit.get().filter(|_| piece.keys.end == last + 1 && !is_singled_out)?;
         let is_whole = edit.pieces.iter().all(|&piece| seen.standing_of(piece) == Standing::InEffect);
-        (is_whole && self.is_at(seen, key, piece.caret) && self.is_undisturbed(edit, seen)).then_some(index)
+        (is_whole && self.is_at(seen, key, piece.caret) && self.is_undisturbed(edit, seen, &[])).then_some(index)
     }
 
-    /// Whether an edit may be read anew with later keys: it is a change, it reads as it did, and no hold of its own bites.
-    fn is_undisturbed(&self, edit: &Edit, seen: View) -> bool {
+    /// Whether an edit may be read anew with later keys: it is a change, nobody has since worked inside it, it reads as
+    /// it did, and no hold of its own bites. The pieces of `row` do not count.
+    fn is_undisturbed(&self, edit: &Edit, seen: View, row: &[PieceIx]) -> bool {
+        let cells = |edit: &Edit| Vec::from_iter(edit.atoms.iter().flat_map(Atom::cells));
+        let is_inside = |span: &Span, other: &Edit| {
+            !self.region.saw(edit.last_key, other.last_key)
+                && !row.contains(&other.last())
+                && other.atoms_over(span.clone()).next().is_some()
+        };
         let reads_the_same = || {
-            let again = seen.read(&edit.pieces);
-            [false, true].into_iter().all(|new| again.side(new).map(|it| &it.cells).eq(edit.side(new).map(|it| &it.cells)))
+            !edit.span.iter().any(|span| seen.edits_among(span.clone()).iter().any(|other| is_inside(span, other)))
+                && cells(&seen.read(&edit.pieces, row)) == cells(edit)
         };
         let is_latest = seen.sight.before == edit.last_key + 1 && saw_the_same(self.region, edit.last_key + 1);
         edit.changes().next().is_some()
@@ -216,11 +224,10 @@ impl<'a> Reading<'a> {
     /// beside it in its change.
     fn tie(&mut self, piece: PieceIx) {
         let (region, seen, mut members) = (self.region, self.seen_by(piece), self.piece(piece).row.clone());
-        let (row, mut ties) = (seen.read(&members), Pieces::new());
+        let (row, mut ties) = (seen.read(&members, &[]), Pieces::new());
         let is_other = |it: PieceIx| region.key(self.piece(it).keys.start).run == row.run && !row.pieces.contains(&it);
         let standing = |it: PieceIx| (is_other(it) && seen.has(it)).then(|| seen.standing_of(it));
         let previous = region.key(self.piece(row.pieces[0]).keys.start).follows;
-        let absorbed = members.iter().nth_back(1).and_then(|&it| self.piece(it).edit.get()).map_or(&[][..], |it| &it.pieces);
         let others = self.edits_among(row.surroundings(), &standing);
         for other in others.iter().filter(|it| !seen.is_out(it.last_key) && row.span.is_some()) {
             let Some(span) = &other.span else { continue };
@@ -233,10 +240,15 @@ impl<'a> Reading<'a> {
                 && (is_only(other, false) && is_only(&row, true) && other.flanks() == row.flanks()
                     || is_only(other, true) && is_only(&row, false) && previous == Some(other.last_key));
             let is_one_change = region.key(other.last_key).change == region.key(row.last_key).change;
-            if (is_changed || is_pair)
-                && region.key(other.last_key).how != How::Pasted
-                && (absorbed.contains(&other.last()) || self.is_undisturbed(other, seen))
-            {
+            let is_erased = |&(by, cell): &Mark| {
+                let has = |new: bool| row.atoms_over(cell..cell + 1).flat_map(|it| it.side(new)).any(|it| it.cells.contains(&cell));
+                region.cell(cell).writer == Some(by) && has(false) && !has(true)
+            };
+            let is_erased = other.changes().flat_map(|atom| &atom.marks).all(is_erased) && !seen.held.holders.contains(&other.last());
+            let is_typed = [row.last_key, other.last_key].iter().all(|&key| region.key(key).how != How::Pasted);
+            if seen.sight.standings[other.last_key as usize].1 {
+                ties.extend(is_changed.then_some(other.last()));
+            } else if is_typed && (is_erased || (is_changed || is_pair) && self.is_undisturbed(other, seen, &row.pieces)) {
                 members.extend_from_slice(&other.pieces);
                 ties.extend_from_slice(&self.piece(other.last()).ties);
             } else if is_changed || is_pair || is_beside && (is_one_change || is_against && row.has_values(true)) {
@@ -245,7 +257,7 @@ impl<'a> Reading<'a> {
         }
         members.sort_unstable();
         members.dedup();
-        let edit = if members == row.pieces { row } else { seen.read(&members) };
+        let edit = if members == row.pieces { row } else { seen.read(&members, &[]) };
         self.index(piece, edit, ties);
     }
 
@@ -258,7 +270,11 @@ impl<'a> Reading<'a> {
         let spans = edit.atoms.iter().map(|atom| &atom.span);
         let span = spans.fold(marked, |all, span| all.start.min(span.start)..all.end.max(span.end));
         span.clone().for_each(|cell| self.pieces_at[cell as usize].push((piece, cell > span.start)));
-        edit.stand_ins.iter().flat_map(|it| [it.new, it.old]).for_each(|cell| self.is_mended[cell as usize] = true);
+        if self.region.key(edit.last_key).how == How::Restyled {
+            let ([cut, typed], seen) = (self.cut_and_typed(edit.last_key).map(Vec::from_iter), self.seen_by(piece));
+            let old = cut.first().copied().or_else(|| self.shown_before(seen, edit.last_key, *typed.first()?));
+            self.styles.extend(typed.into_iter().filter_map(|cell| Some((cell, old?))));
+        }
         edit.pieces.iter().filter(|&&it| it != piece).for_each(|&it| self.pieces[it as usize].member_of.push(piece));
         ties.iter().for_each(|&it| self.pieces[it as usize].tied_by.push(piece));
         let own = &mut self.pieces[piece as usize];

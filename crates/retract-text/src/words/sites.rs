@@ -30,15 +30,14 @@ impl Site {
     pub fn side(&self, new: bool) -> Vec<&Word> {
         let mut words = Vec::from_iter(self.edits.iter().flat_map(|edit| edit.side(new)));
         if self.edits.len() > 1 {
-            words.sort_by_key(|word| word.letters());
+            words.sort_by_key(|word| word.cells[0]);
             let mut is_left = vec![true; words.len()];
             for other in self.edits.iter().flat_map(|edit| edit.side(!new)) {
-                let from = words.partition_point(|word| word.letters() < other.letters());
-                let mut same = (from..words.len()).take_while(|&at| words[at] == other);
-                same.find(|&at| is_left[at]).into_iter().for_each(|at| is_left[at] = false);
+                let from = words.partition_point(|word| word.cells[0] < other.cells[0]);
+                let mut same = (from..words.len()).take_while(|&at| words[at].cells[0] == other.cells[0]);
+                same.find(|&at| is_left[at] && words[at] == other).into_iter().for_each(|at| is_left[at] = false);
             }
             words = words.into_iter().zip(is_left).filter_map(|(word, is_left)| is_left.then_some(word)).collect();
-            words.sort_by_key(|word| word.cells[0]);
         }
         words
     }
@@ -60,7 +59,7 @@ impl Reading<'_> {
         for edit in edits {
             let (mut edits, mut todo, own) = (Vec::new(), vec![edit.clone()], standing(edit.last()));
             while let Some(edit) = todo.pop() {
-                if edit.span.is_none() || !met.insert(edit.last()) {
+                if !met.insert(edit.last()) {
                     continue;
                 }
                 let is_alike = |piece: &PieceIx| standing(*piece) == own;

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::edits::Edit;
-use super::region::{CellIx, How, KeyIx, Mark, Sight, Standing};
+use super::region::{CellIx, KeyIx, Mark, Sight, Standing};
 use super::rows::{PieceIx, Reading};
 use super::spelling::is_joined;
 
@@ -18,6 +18,8 @@ pub(super) struct Held {
     pub marks: FxHashSet<Mark>,
     /// The last pieces of the edits whose holds make a difference.
     pub holders: FxHashSet<PieceIx>,
+    /// The edits that are out but held, as their holders saw them.
+    pub counted: Vec<Rc<Edit>>,
 }
 
 /// A character on the page.
@@ -36,14 +38,6 @@ pub(super) struct View<'a> {
     pub held: &'a Held,
 }
 
-/// That a cell was typed in the place of an `old` one, which a key cut. Or that it only goes with that one's writer.
-#[derive(Clone, Copy)]
-pub(super) struct StandIn {
-    pub new: CellIx,
-    pub old: CellIx,
-    pub cutter: Option<KeyIx>,
-}
-
 impl View<'_> {
     #[inline]
     pub fn standing(&self, key: KeyIx) -> Standing {
@@ -52,7 +46,7 @@ impl View<'_> {
 
     #[inline]
     pub fn is_out(&self, key: KeyIx) -> bool {
-        self.standing(key) == Standing::Out
+        matches!(self.standing(key), Standing::Withdrawn | Standing::Reverted)
     }
 
     #[inline]
@@ -65,58 +59,29 @@ impl View<'_> {
         self.shows_if(cell, &|mark| self.acts(mark) && !self.reading.region.is_spent(mark))
     }
 
-    /// A cell shows if its writer's mark acts and no cutter's does. A letter and its stand-in share both.
+    /// A cell shows if its writer's mark acts, and no cutter's does. Another style of one also goes with that one's writer.
     #[inline]
     pub fn shows_if(&self, cell: CellIx, acts: &impl Fn(Mark) -> bool) -> bool {
-        let own = self.reading.region.cell(cell);
-        own.writer.is_none_or(|key| acts((key, cell)))
-            && !own.cutters.iter().any(|&key| Some(key) != own.writer && acts((key, cell)))
+        let (reading, own) = (self.reading, self.reading.region.cell(cell));
+        let is_written = |cell: CellIx| reading.region.cell(cell).writer.is_none_or(|key| acts((key, cell)));
+        is_written(cell)
+            && self.cutters_if(cell, acts).next().is_none()
             && !(own.is_soft && self.is_idle(cell))
-            && (!self.reading.is_mended[cell as usize] || self.family_shows(cell, acts))
+            && (reading.styles.is_empty() || reading.styles.get(&cell).is_none_or(|&old| is_written(old)))
+    }
+
+    /// The keys whose cut of a cell acts, and is not mended.
+    #[inline]
+    pub fn cutters_if(&self, cell: CellIx, acts: &impl Fn(Mark) -> bool) -> impl Iterator<Item = KeyIx> {
+        let own = self.reading.region.cell(cell);
+        let is_mended = move |key: KeyIx| own.menders.iter().any(|it| it[1] == key && acts((it[0], cell)));
+        own.cutters.iter().copied().filter(move |&key| Some(key) != own.writer && acts((key, cell)) && !is_mended(key))
     }
 
     /// A soft space goes if its edit came to nothing.
     fn is_idle(&self, soft: CellIx) -> bool {
         let edit = self.reading.region.cell(soft).writer.and_then(|key| self.edit_with(key));
-        edit.is_some_and(|edit| edit.changes().next().is_none())
-    }
-
-    fn stand_ins_by(&self, key: KeyIx) -> impl Iterator<Item = StandIn> {
-        let edit = self.edit_with(key);
-        (0..).map_while(move |index| edit.as_ref()?.stand_ins.get(index).copied())
-    }
-
-    fn stands_in(&self, cell: CellIx) -> Option<StandIn> {
-        let writer = self.reading.region.cell(cell).writer.filter(|_| self.reading.is_mended[cell as usize])?;
-        self.stand_ins_by(writer).find(|it| it.new == cell)
-    }
-
-    /// The first cell that this one stands in for, or else itself.
-    #[inline]
-    pub fn letter(&self, mut cell: CellIx) -> CellIx {
-        while let Some(stand_in) = self.stands_in(cell).filter(|it| it.cutter.is_some()) {
-            cell = stand_in.old;
-        }
-        cell
-    }
-
-    fn family_shows(&self, cell: CellIx, acts: &dyn Fn(Mark) -> bool) -> bool {
-        let region = self.reading.region;
-        let is_written = |cell: CellIx| region.cell(cell).writer.is_none_or(|key| acts((key, cell)));
-        if self.stands_in(cell).is_some_and(|it| !is_written(self.letter(it.old))) {
-            return false;
-        }
-        let (mut family, mut done, mut is_cut) = (SmallVec::<[CellIx; 4]>::from_slice(&[self.letter(cell)]), 0, false);
-        while let Some(&member) = family.get(done) {
-            for &key in region.cell(member).cutters.iter().filter(|&&key| Some(key) != region.cell(member).writer) {
-                match self.stand_ins_by(key).find(|it| it.old == member && it.cutter == Some(key)) {
-                    Some(stand_in) => family.push(stand_in.new),
-                    None => is_cut |= acts((key, member)),
-                }
-            }
-            done += 1;
-        }
-        !is_cut
+        edit.is_some_and(|edit| edit.atoms.is_empty())
     }
 
     /// All that shows among some cells, with the spaces that are hidden only because they follow another.
@@ -153,11 +118,12 @@ impl View<'_> {
     /// A cell's word, which is that of the newest atom that acts and has it, and the last key of that one's edit.
     pub fn word_of(&self, cell: CellIx) -> Option<(SmallVec<[CellIx; 10]>, Option<KeyIx>)> {
         let in_edit = |edit: Rc<Edit>| {
-            let atom = edit.atoms_over(cell..cell + 1).find(|atom| atom.acts(self))?;
-            let word = atom.new.iter().find(|word| word.cells.contains(&cell))?;
+            let atoms = edit.atoms_over(cell..cell + 1).filter(|atom| atom.acts(self));
+            let word = atoms.flat_map(|atom| &atom.new).find(|word| word.cells.contains(&cell))?;
             Some((word.cells.clone(), Some(edit.last_key)))
         };
-        let newest = self.edits_among(cell..cell + 1).into_iter().rev().find_map(in_edit);
+        let all = self.edits_among(cell..cell + 1).into_iter().chain(self.held.counted.iter().cloned());
+        let newest = all.filter_map(in_edit).max_by_key(|it| it.1);
         newest.or_else(|| Some((self.reading.given_word(cell)?, None)))
     }
 
@@ -180,26 +146,6 @@ impl View<'_> {
         let (mut glyphs, mut last) = (self.glyphs(0..self.reading.region.end()), None);
         glyphs.retain(|glyph| !last.replace(glyph.cell).is_some_and(|last| self.is_spare_space(last, glyph.cell)));
         glyphs
-    }
-
-    /// The letters that a mend typed again stand in for those that it erased. What a change of style adds goes with
-    /// the writer of the text before it.
-    pub fn stand_ins(&self, edit: &Edit) -> Vec<StandIn> {
-        let (reading, region) = (self.reading, self.reading.region);
-        let cutter = |cell: CellIx| region.cell(cell).cutters.iter().copied().find(|&key| edit.has_key(reading, key));
-        if region.key(edit.last_key).how == How::Restyled {
-            let marked = || reading.marked[edit.last_key as usize].iter().copied();
-            let mut cut = marked().filter(|&cell| region.cell(cell).cutters.contains(&edit.last_key));
-            let pair = |new: CellIx| match cut.next() {
-                Some(old) => Some(StandIn { new, old, cutter: cutter(old) }),
-                None => Some(StandIn { new, old: (0..new).rfind(|&it| self.shows(it))?, cutter: None }),
-            };
-            let is_written = |cell: &CellIx| region.cell(*cell).writer == Some(edit.last_key) && !region.cell(*cell).is_soft;
-            return marked().filter(is_written).filter_map(pair).collect();
-        }
-        let pairs = edit.atoms.iter().filter(|atom| atom.is_mend).flat_map(|it| it.new[0].cells.iter().zip(&it.old[0].cells));
-        let typed = pairs.filter(|(new, _)| region.cell(**new).writer.is_some_and(|key| edit.has_key(reading, key)));
-        typed.map(|(&new, &old)| StandIn { new, old, cutter: cutter(old) }).collect()
     }
 }
 

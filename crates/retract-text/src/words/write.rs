@@ -35,8 +35,8 @@ pub(crate) fn plain_key(view: View, last: Op, splice: &Splice) -> Option<Operati
         operation.origins = match left_if_plain(view, last, splice, typed.filter(|_| is_key)) {
             Some((left, lean)) => origins(view, left, lean),
             None => {
-                let Placed { rewritten, parts } = place(view, last, cut, splice.insert, [None; 2]);
-                let ([], [part]) = (&rewritten[..], &parts[..]) else { return None };
+                let Placed { rewritten, parts, mended } = place(view, last, cut, splice.insert, [None; 2]);
+                let ([], [part], []) = (&rewritten[..], &parts[..], &mended[..]) else { return None };
                 origins(view, part.after, part.lean)
             }
         };
@@ -87,14 +87,9 @@ pub(crate) fn write_splice(draft: &mut Draft, splice: &Splice, how: How, note: O
         spaces.extend(slots.first().is_space().then(|| (at, view.slot_at(at - 1).0, view.slot_at(at + 1).0)));
         at += slots.len();
     });
-    view.each_visible(cut.clone(), |slots| {
-        if !slots.first().is_space() {
-            first.delete(slots);
-        }
-    });
     // A space that is hidden only because it follows another goes with that one.
     let mut spare = view.spare_spaces(cut.start.saturating_sub(1)..cut.end);
-    spare.extract_if(.., |it| it.0 >= cut.start).for_each(|it| first.delete(it.1.into()));
+    let cut_spare = Vec::from_iter(spare.extract_if(.., |it| it.0 >= cut.start).map(|it| it.1));
 
     let is_space = |offset: u32| spaces.iter().find(|it| it.0 == offset);
     // The typing may go anywhere in the hidden text, since a space that is written goes on the far side of that.
@@ -102,9 +97,14 @@ pub(crate) fn write_splice(draft: &mut Draft, splice: &Splice, how: How, note: O
         cut.start.checked_sub(1).and_then(is_space).map(|it| it.1).or(spare.last().map(|it| it.1)),
         is_space(cut.end).map(|it| it.2),
     ];
-    let Placed { rewritten, parts } =
+    let Placed { rewritten, parts, mended } =
         if splice.insert.is_empty() { Placed::default() } else { place(view, last, cut.clone(), splice.insert, sides) };
+    let kept = OpSet::of_slots(mended.iter().map(|it| it.0.into()));
+    view.each_visible(cut.clone(), |slots| kept.others(slots).filter(|it| !it.first().is_space()).for_each(|it| first.delete(it)));
     rewritten.into_iter().for_each(|slot| first.delete(slot.into()));
+    for (slot, seq) in mended.into_iter().filter_map(|(slot, seq)| Some((slot, seq?))) {
+        first.effects.extend([Effect::Keep(slot.into()), Effect::Excuse(Op { seq, ..last })]);
+    }
     let (mut parts, mut written) = (parts.into_iter(), SmallVec::<[(Option<Slot>, Slot); 3]>::new());
     let mut write = |draft: &mut Draft, operation: Operation<'static>, part: Option<Part>| {
         let Some(Part { after, lean, text }) = part else {
@@ -118,15 +118,18 @@ pub(crate) fn write_splice(draft: &mut Draft, splice: &Splice, how: How, note: O
     let aside = |number| Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Soft, number)]);
     write(draft, first, parts.next());
     parts.for_each(|part| write(draft, aside(MORE), Some(part)));
+    let mut unseen = aside(MORE);
+    cut_spare.into_iter().for_each(|slot| unseen.delete(slot.into()));
     for (offset, left, right) in spaces {
         let (view, none) = (draft.view(), OpSet::EMPTY);
         let last_hidden = || view.stretch_before(view.point_before(right), &none).map(|it| it.slots.last());
         let origins = origins_after(view, if offset < cut.start { Some(left) } else { last_hidden() }, false);
         let space = draft.write(&Operation { text: " ".into(), origins, ..aside(SOFT) }).1;
         if cut.contains(&offset) {
-            let mut operation = aside(MORE);
-            operation.delete(space);
-            draft.write(&operation);
+            unseen.delete(space);
         }
+    }
+    if unseen != aside(MORE) {
+        draft.write(&unseen);
     }
 }

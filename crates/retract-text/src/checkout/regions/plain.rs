@@ -38,15 +38,14 @@ impl Gathered {
     pub(super) fn new(view: View, strips: &[Strip], since: u32, is_cut: bool) -> Result<Self, u32> {
         let history = view.history;
         let is_present = |op: &Op| op.seq < view.cut(op.chain);
-        let (mut marked, mut ops) = (Vec::<(Slot, Op, SmallVec<[Op; 1]>)>::new(), Vec::new());
+        let (mut marked, mut ops) = (Vec::new(), Vec::new());
         for strip in strips.iter().filter(|strip| strip.form != Form::Marker) {
             for slot in strip.slots.each() {
                 let Some(writer) = Some(history.writer(slot)).filter(is_present) else { break };
-                let cutters = view.marks().of_kind(strip.marks, slot.n, MarkKind::Delete).filter(is_present);
-                let writer = step_of(history, writer);
-                marked.push((slot, writer, cutters.map(|op| step_of(history, op)).collect()));
+                let (writer, (cutters, menders)) = (step_of(history, writer), cutters_and_menders(view, strip, slot));
                 ops.extend((ops.last() != Some(&writer)).then_some(writer));
-                ops.extend(&marked[marked.len() - 1].2);
+                ops.extend(cutters.iter().chain(menders.iter().map(|it| &it[0])));
+                marked.push((slot, writer, cutters, menders));
             }
         }
         let mut events = events_of(view, ops);
@@ -59,14 +58,16 @@ impl Gathered {
         let index: FxHashMap<Op, KeyIx> = events.iter().map(|event| event.op).zip(0..).collect();
         let (mut cells, mut slots) = (Vec::with_capacity(marked.len()), Vec::with_capacity(marked.len()));
         let mut follows_gap = false;
-        for (slot, writer, cutters) in marked {
-            // What the given text had lost already, no key has seen.
+        for (slot, writer, mut cutters, menders) in marked {
+            // What the given text had lost already, no key has seen. A key only mends what its own run has cut.
+            cutters.retain(|op| !menders.iter().any(|it| it[1] == *op && !index.contains_key(&it[0])));
             let cutters: Option<_> = cutters.iter().map(|op| index.get(op).copied()).collect();
             let follows_gap = std::mem::replace(&mut follows_gap, cutters.is_none());
             let Some(cutters) = cutters else { continue };
+            let menders = menders.iter().filter_map(|it| Some([*index.get(&it[0])?, *index.get(&it[1])?])).collect();
             let (ch, writer) = (history.char(slot), index.get(&writer).copied());
             let is_soft = ch == ' ' && writer.is_some() && history.is_soft(slot.into());
-            cells.push(Cell { ch, writer, cutters, is_soft, follows_gap });
+            cells.push(Cell { ch, writer, cutters, menders, is_soft, follows_gap });
             slots.push(slot);
         }
         let unseen = unseen.into_iter().skip(ground).map(|all| all.iter().map(|it| (it.0, it.1 - ground as KeyIx)).collect());
@@ -77,12 +78,30 @@ impl Gathered {
         let standings = stored.zip(&events).map(|((stored, is_singled_out), event)| match view.standing(event.op) {
             Standing::InEffect => (words::Standing::InEffect, is_singled_out),
             _ if stored == words::Standing::Restated => (stored, is_singled_out),
-            _ => (words::Standing::Out, is_singled_out),
+            Standing::Withdrawn => (words::Standing::Withdrawn, is_singled_out),
+            _ => (words::Standing::Reverted, is_singled_out),
         });
         let now = Sight { before: events.len() as KeyIx, unseen: Unseen::new(), standings: standings.collect() };
         let ops = events.iter().map(|event| event.op).collect();
         Ok(Self { region: Region { cells, keys, now }, slots, ops, strips: strips.to_vec(), is_cut })
     }
+}
+
+/// The steps of this version that deleted a slot, and those that typed it again, each with the deletion that it ends.
+fn cutters_and_menders(view: View, strip: &Strip, slot: Slot) -> (SmallVec<[Op; 1]>, Vec<[Op; 2]>) {
+    let (mut cutters, mut menders, mut excused) = (SmallVec::new(), Vec::new(), SmallVec::<[Op; 1]>::new());
+    for mark in view.marks().iter(strip.marks) {
+        let (op, step) = (mark.op(slot.n), |op| step_of(view.history, op));
+        let is_present = op.seq < view.cut(op.chain);
+        match mark.kind {
+            MarkKind::Delete => cutters.extend(is_present.then(|| step(op))),
+            MarkKind::Excuse => excused.push(op),
+            MarkKind::Keep => menders.extend(excused.drain(..).filter(|_| is_present).map(|it| [step(op), step(it)])),
+            MarkKind::Cover => {}
+        }
+    }
+    cutters.sort_by(|a: &Op, b| view.history.by_age(a, b));
+    (cutters, menders)
 }
 
 /// The first operation of the step that one belongs to.

@@ -11,8 +11,8 @@ use smallvec::SmallVec;
 use super::plain::Gathered;
 use super::{ByChain, Cause};
 use crate::checkout::{Cursor, Form, Fragment, MarkKind, MarkList, Standing, View};
-use crate::local::{ChainIx, Effect, Op, Ops, RunIx, Slot, Slots};
-use crate::words::Reach;
+use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots};
+use crate::words::{MORE, Reach};
 
 /// Some slots of one fragment, present or absent.
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +109,15 @@ impl<'a> Surveyor<'a> {
     pub fn each_region(&mut self, ops: Ops, cause: Cause, visit: &mut dyn FnMut(Gathered)) {
         self.plainly_older.clear();
         self.unmet.clear();
+        // An aside that only deletes has deleted spaces that the rule for slots knows nothing of.
+        let (view, mut asides) = (self.view, SmallVec::<[Op; 2]>::new());
+        view.history.chain(ops.chain).each_effect(ops.start..ops.end, |seq, effect| {
+            asides.extend((effect == Effect::Number(Link::Soft, MORE)).then_some(Op { chain: ops.chain, seq }));
+        });
+        asides.retain(|op| view.history.written((*op).into()).is_empty());
+        for at in asides.into_iter().flat_map(|op| fragments_of(view, op.into())) {
+            self.region_at(view.fragment(at).slots.first(), visit);
+        }
         for at in fragments_of(self.view, ops) {
             if !self.read.contains(&at) && !self.unmet.contains(&at) && self.is_met(at, ops, cause) {
                 visit(self.gather(at, ops.chain));
@@ -127,7 +136,7 @@ impl<'a> Surveyor<'a> {
     fn ops_in(&self, strip: &Strip) -> SmallVec<[Ops; 2]> {
         let (history, slots) = (self.view.history, strip.slots);
         let between = |a: Op, b: Op| Ops { chain: a.chain, start: a.seq.min(b.seq), end: a.seq.max(b.seq) + 1 };
-        let cuts = self.view.marks().iter(strip.marks).filter(|mark| mark.kind == MarkKind::Delete);
+        let cuts = self.view.marks().iter(strip.marks).filter(|mark| matches!(mark.kind, MarkKind::Delete | MarkKind::Keep));
         let cuts = cuts.map(|mark| between(mark.op(slots.start), mark.op(slots.end - 1)));
         [between(history.writer(slots.first()), history.writer(slots.last()))].into_iter().chain(cuts).collect()
     }
@@ -348,7 +357,7 @@ pub(super) fn fragments_of(view: View, ops: Ops) -> SmallVec<[Cursor; 4]> {
         };
         add(view.history.written(ops));
         view.history.chain(ops.chain).each_effect(ops.start..ops.end, |_, effect| {
-            if let Effect::Delete(slots) = effect {
+            if let Effect::Delete(slots) | Effect::Keep(slots) = effect {
                 add(slots);
             }
         });
