@@ -34,6 +34,7 @@ pub(crate) use fragment::{Form, Fragment};
 pub(crate) use links::overlap;
 pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
 pub(crate) use moves::{Marker, Move};
+pub(crate) use regions::Gathered;
 pub(crate) use restore::Restoring;
 pub(crate) use rewrites::Rewrites;
 pub(crate) use settle::Unsettled;

@@ -67,7 +67,8 @@ impl Document {
     pub fn places(&self) -> Report {
         let (view, past) = (self.view(), Past::new(self.view()));
         let merged = view.merged(&past);
-        view.places(past, merged)
+        let places = view.places(past, merged);
+        if self.history.has_words { Report { kept: view.kept_by_all(), ..places } } else { places }
     }
 
     /// The same after a search, which has made that pass.
@@ -240,7 +241,7 @@ impl<'v> View<'v> {
     /// All that standing reverts found.
     fn marking(self, past: Past<'v>) -> impl Iterator<Item = Findings<'v>> {
         let all =
-            self.standing_reverts().take_while(|_| !is_spent()).flat_map(move |revert| self.findings(&past, revert));
+            self.standing_reverts().take_while(|_| !is_spent() && !self.history.has_words).flat_map(move |revert| self.findings(&past, revert));
         all.filter(|findings| findings.survey.scene.taken)
     }
 }

@@ -46,7 +46,7 @@ impl Document {
     pub fn report(&self, revert: RunId) -> Result<Report, Error> {
         let (view, run) = (self.view(), self.view().find_revert(revert)?);
         if self.history.has_words {
-            return Ok(view.report_by_words(run));
+            return Ok(Report { kept: view.kept_by_revert(run), ..Report::default() });
         }
         let past = Past::new(view);
         let findings = view.reported_by(run).into_iter().flat_map(|revert| view.findings(&past, revert));

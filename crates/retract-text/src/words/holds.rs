@@ -118,7 +118,7 @@ impl Reading<'_> {
                 }
             }
             let marks = own.iter().flat_map(|atom| atom.span.clone()).flat_map(|cell| self.region.marks(cell));
-            let is_wanted = |piece: PieceIx| is_other(piece) && self.piece(piece).is_ever_out;
+            let is_wanted = |piece: PieceIx| self.pieces.get(piece as usize).is_some_and(|it| it.is_ever_out) && is_other(piece);
             let marks = Vec::from_iter(marks.filter(|mark| is_wanted(self.piece_of[mark.0 as usize])).map(|it| (it, seen.acts(it))));
             pins.extend((!marks.is_empty()).then_some((None, marks)));
         }

@@ -23,6 +23,7 @@ mod view;
 mod write;
 
 pub(crate) use region::{Cell, How, Key, KeyIx, Region, Sight, Standing};
+pub(crate) use report::Finding;
 pub(crate) use rows::Reading;
 pub(crate) use spelling::Reach;
 #[cfg(test)]

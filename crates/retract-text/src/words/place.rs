@@ -138,10 +138,10 @@ impl Gap {
         let most = if cut.is_empty() { MOST_HIDDEN } else { BESIDE_CUT };
         let mut entries = Vec::from_iter(read(from, true).take_while(|it| Some(it.slot) != right).take(2 * most + 1));
         if entries.len() > 2 * most {
-            let [first, end] = [cut.start, cut.end.saturating_sub(1)].map(|at| (!cut.is_empty()).then(|| view.slot_at(at).0));
-            let around = |slot: Option<Slot>, forward| read(slot.filter(|it| !it.is_space()).map(|it| if forward { view.point_before(it) } else { view.point_after(it) }), forward).take(most);
+            let ends = [cut.start, cut.end.saturating_sub(1)].into_iter().filter(|_| !cut.is_empty());
+            let ends = ends.map(|at| view.slot_at(at).1).flat_map(|it| [(Some(it), false), (Some(it), true)]);
             entries.truncate(most);
-            entries.extend(read(until, false).take(most).chain(around(first, true)).chain(around(end, false)));
+            entries.extend(ends.chain([(until, false)]).flat_map(|(from, forward)| read(from, forward).take(most)));
             let order = |slot: Slot| view.order(view.point_before(slot));
             let ends = [left, right].map(|it| it.map(order));
             let mut keyed = Vec::from_iter(entries.into_iter().map(|it| (order(it.slot), it)));
@@ -158,7 +158,8 @@ impl Gap {
         let typed = Vec::from_iter(read(from.filter(|_| is_recent), false).take_while(is_own).take(MOST_TYPED));
         let beyond = typed.last().map_or(from, |it| Some(view.point_before(it.slot)));
         let further = Vec::from_iter(read(beyond.filter(|_| !typed.is_empty()), false).take_while(|it| !it.shows).take(most));
-        let mut seqs = Vec::from_iter(typed.iter().chain(&further).chain(&entries).flat_map(|it| [it.wrote, it.cut]).flatten());
+        let is_last_of = |seq: u32, slot: Slot| slot.n + 1 == view.history.chain(last.chain).chars_before(seq + 1);
+        let mut seqs = Vec::from_iter(typed.iter().chain(&further).chain(&entries).flat_map(|it| [it.wrote.filter(|&seq| is_last_of(seq, it.slot)), it.cut]).flatten());
         seqs.sort_unstable();
         seqs.dedup();
         let only_mends = |seq: u32| view.history.effects(Op { seq, ..last }).iter().any(|it| matches!(it, Effect::Keep(_)));

@@ -1,6 +1,7 @@
 //! Passages and reports. They are read from the same edits and marks as the text.
 
 use retract_prose::is_letter;
+use rustc_hash::FxHashMap;
 
 use super::edits::{Edit, Word, overlap};
 use super::region::{CellIx, KeyIx, Standing};
@@ -18,15 +19,20 @@ pub(crate) struct Finding {
 }
 
 impl Reading<'_> {
-    /// The sites of the keys that a target `names`.
-    fn sites_of(&self, view: View, names: &impl Fn(KeyIx) -> bool) -> Vec<Site> {
-        let standing = |piece: PieceIx| (view.has(piece) && view.standing_of(piece) != Standing::Withdrawn && names(self.piece(piece).keys.start)).then_some(());
-        self.sites(self.edits_of(0..self.pieces.len() as PieceIx, &standing), &standing)
-    }
-
-    /// The report on the keys that a target `names`, which is taken back if it `is_out` and else restored.
-    pub(crate) fn findings(&self, names: impl Fn(KeyIx) -> bool, is_out: bool) -> Vec<Finding> {
-        self.with_now(|view| self.sites_of(view, &names).iter().flat_map(|site| view.findings(site, is_out)).collect())
+    /// The reports on some targets. Each is a run, a test of which of its keys it names, and whether it is taken back.
+    pub(crate) fn findings<F: Fn(KeyIx) -> bool>(&self, targets: impl Iterator<Item = (u32, F, bool)>) -> Vec<Finding> {
+        let mut by_run = FxHashMap::<u32, Vec<PieceIx>>::default();
+        (0..).zip(&self.pieces).for_each(|(index, it)| by_run.entry(self.region.key(it.keys.start).run).or_default().push(index));
+        self.with_now(|view| {
+            let report = |(run, names, is_out): (u32, F, bool)| {
+                let is_named = |piece: PieceIx| names(self.piece(piece).keys.start);
+                let is_there = |piece: PieceIx| view.has(piece) && view.standing_of(piece) != Standing::Withdrawn;
+                let standing = |piece: PieceIx| (is_there(piece) && is_named(piece)).then_some(());
+                let sites = self.sites(self.edits_of(by_run.get(&run).into_iter().flatten().copied(), &standing), &standing);
+                sites.into_iter().flat_map(move |site| view.findings(&site, is_out))
+            };
+            targets.flat_map(report).collect()
+        })
     }
 }
 

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::plain::Gathered;
 use super::{ByChain, Cause};
-use crate::checkout::{Cursor, Form, Fragment, MarkKind, MarkList, Standing, View};
+use crate::checkout::{Cursor, Form, Fragment, Mark, MarkKind, MarkList, Standing, View};
 use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots};
 use crate::words::{MORE, Reach};
 
@@ -80,12 +80,48 @@ impl Walker {
 }
 
 /// What can stand in a fence, or lie hidden in one, for a survey that only asks whether to read.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     Fence,
     /// It is harmless, but what lies beyond it may still matter.
     Passed,
+    /// The same, and the seed's writer had not seen it.
+    Later,
     Met,
+}
+
+/// No word reaches past this many spaces, or past the end of a line.
+const CONTACT: u32 = 2;
+
+fn blanks_left(view: View, slots: Slots, forward: bool, mut blanks: u32) -> u32 {
+    let mut all = slots.each();
+    while let Some(slot) = if forward { all.next() } else { all.next_back() }.filter(|_| blanks > 0) {
+        blanks = match view.history.char(slot) {
+            '\n' => 0,
+            c => blanks - u32::from(c.is_whitespace()),
+        };
+    }
+    blanks
+}
+
+/// Operations of one chain whose slots are being looked at.
+struct Seed {
+    ops: Ops,
+    written: Slots,
+    /// The first that is no opening.
+    first: Op,
+    cause: Cause,
+    is_named: bool,
+}
+
+impl Seed {
+    fn has_touched(&self, view: View, strip: &Strip) -> bool {
+        let is_its = |mark: Mark| {
+            let [a, b] = [strip.slots.start, strip.slots.end - 1].map(|n| mark.op(n).seq);
+            self.ops.overlap(Ops { chain: mark.chain, start: a.min(b), end: a.max(b) + 1 }) > 0
+        };
+        self.written.overlap(strip.slots) > 0 || view.marks().iter(strip.marks).any(is_its)
+    }
 }
 
 pub(super) struct Surveyor<'a> {
@@ -97,12 +133,14 @@ pub(super) struct Surveyor<'a> {
     /// The fragments that have been read, and those that the seed in hand has found unmet.
     read: FxHashSet<Cursor>,
     unmet: FxHashSet<Cursor>,
+    /// Whether the window in hand has had something that a level named, and something that the seed raced.
+    found: [bool; 2],
 }
 
 impl<'a> Surveyor<'a> {
     pub fn new(view: View<'a>) -> Self {
-        let (named, plainly_older, read, unmet) = Default::default();
-        Self { view, named, plainly_older, read, unmet }
+        let (named, plainly_older, read, unmet, found) = Default::default();
+        Self { view, named, plainly_older, read, unmet, found }
     }
 
     /// Visits the regions of some operations in which the rule for slots may not do.
@@ -118,8 +156,10 @@ impl<'a> Surveyor<'a> {
         for at in asides.into_iter().flat_map(|op| fragments_of(view, op.into())) {
             self.region_at(view.fragment(at).slots.first(), visit);
         }
-        for at in fragments_of(self.view, ops) {
-            if !self.read.contains(&at) && !self.unmet.contains(&at) && self.is_met(at, ops, cause) {
+        let first = Op { chain: ops.chain, seq: ops.start.max(1).min(ops.end - 1) };
+        let seed = Seed { ops, written: view.history.written(ops), first, cause, is_named: self.is_named(ops) };
+        for at in fragments_of(view, ops) {
+            if !self.read.contains(&at) && !self.unmet.contains(&at) && self.is_met(at, &seed) {
                 visit(self.gather(at, ops.chain));
             }
         }
@@ -143,6 +183,9 @@ impl<'a> Surveyor<'a> {
 
     fn named_in(&mut self, chain: ChainIx) -> &[Ops] {
         let (view, history) = (self.view, self.view.history);
+        if history.targets.is_empty() && view.standings[chain as usize].is_plain() {
+            return &[];
+        }
         self.named.entry(chain).or_insert_with(|| {
             let held = history.chain(chain);
             let all = Ops { chain, start: held.first_seq, end: held.next_seq };
@@ -158,23 +201,32 @@ impl<'a> Surveyor<'a> {
         named.get(named.partition_point(|span| span.end <= ops.start)).is_some_and(|span| span.start < ops.end)
     }
 
-    /// Whether anything within the fences could make the rule for words differ, now that `seed` has come, gone or turned.
-    fn is_met(&mut self, at: Cursor, seed: Ops, cause: Cause) -> bool {
-        let (view, own) = (self.view, self.view.fragment(at));
-        if self.kind(&Strip::of(view, at, own.slots), seed, cause) == Kind::Met {
+    /// Whether anything within the fences could make the rule for words differ, now that the seed has come, gone or turned.
+    fn is_met(&mut self, at: Cursor, seed: &Seed) -> bool {
+        let (view, has_levels) = (self.view, seed.is_named || !self.view.history.targets.is_empty());
+        self.found = [false; 2];
+        if self.kind(&Strip::of(view, at, view.fragment(at).slots), seed, true) == Kind::Met {
             return true;
         }
         let mut passed = SmallVec::<[Cursor; 8]>::new();
         for forward in [false, true] {
-            let (mut walker, mut fence) = (Walker::new(view, at, forward), Reach::of_fence());
-            while let Some(strip) = walker.peek(view).filter(|_| !fence.is_passed()) {
-                match self.kind(&strip, seed, cause) {
-                    Kind::Met => return true,
+            let (mut walker, mut fence, mut blanks) = (Walker::new(view, at, forward), Reach::of_fence(), CONTACT);
+            while let Some(strip) = walker.peek(view).filter(|_| !fence.is_passed() && (has_levels || blanks > 0)) {
+                let kind = self.kind(&strip, seed, seed.is_named || blanks > 0);
+                if kind == Kind::Met {
+                    return true;
+                }
+                if seed.has_touched(view, &strip) {
+                    blanks = CONTACT;
+                    passed.push(walker.at);
+                } else if strip.visible && blanks > 0 && !seed.is_named && kind != Kind::Later {
+                    blanks = blanks_left(view, strip.slots, forward, blanks);
+                }
+                match kind {
                     Kind::Fence if strip.visible => _ = walker.take_for(view, &mut fence),
-                    Kind::Fence => walker.take_all(),
-                    Kind::Passed => {
+                    Kind::Fence | Kind::Later => walker.take_all(),
+                    _ => {
                         fence = Reach::of_fence();
-                        passed.push(walker.at);
                         walker.take_all();
                     }
                 }
@@ -184,61 +236,59 @@ impl<'a> Surveyor<'a> {
         false
     }
 
+    /// A race that no level bears on can only part two words, so it matters only `in_contact`.
     #[inline]
-    fn kind(&mut self, strip: &Strip, seed: Ops, cause: Cause) -> Kind {
-        let (view, history) = (self.view, self.view.history);
-        let is_irregular = || view.is_irregular && cause == Cause::Arrived && !view.is_regular(view.fragment(strip.at));
-        if strip.parted || strip.form != Form::Text || history.is_soft(strip.slots) || is_irregular() {
+    fn kind(&mut self, strip: &Strip, seed: &Seed, in_contact: bool) -> Kind {
+        let (view, history, own) = (self.view, self.view.history, seed.ops.chain);
+        let is_irregular = || view.is_irregular && seed.cause == Cause::Arrived && !view.is_regular(view.fragment(strip.at));
+        if in_contact && (strip.parted || strip.form != Form::Text || history.is_soft(strip.slots) || is_irregular()) {
             return Kind::Met;
         }
-        let first = Op { chain: seed.chain, seq: seed.start.max(1).min(seed.end - 1) };
-        let chains = view.marks().iter(strip.marks).map(|mark| mark.chain).chain([strip.slots.chain]);
         let (mut is_own, mut is_plain) = (false, true);
-        for chain in chains {
-            is_own |= chain == seed.chain;
-            is_plain &= match self.plainly_older.get(&chain) {
-                Some(&known) => known,
-                None => {
-                    let is_plain = self.is_plainly_older(chain, first, cause);
-                    *self.plainly_older.entry(chain).or_insert(is_plain)
-                }
-            };
+        for chain in view.marks().iter(strip.marks).map(|mark| mark.chain).chain([strip.slots.chain]) {
+            is_own |= chain == own;
+            is_plain &= self.is_plainly_older(chain, seed);
         }
-        if is_plain {
-            return if is_own { Kind::Passed } else { Kind::Fence };
-        }
-        let (all, mut kind) = (self.ops_in(strip), if is_own { Kind::Passed } else { Kind::Fence });
-        for ops in all {
-            let last = Op { chain: ops.chain, seq: ops.end - 1 };
-            if ops.chain == seed.chain && self.plainly_older[&ops.chain] {
+        let mut kind = if is_own { Kind::Passed } else { Kind::Fence };
+        for ops in if is_plain { SmallVec::new() } else { self.ops_in(strip) } {
+            if self.is_plainly_older(ops.chain, seed) {
                 continue;
             }
             if self.is_named(ops) {
                 // A key that knew how all of this stood changes nothing about it.
-                if cause == Cause::Turned || !history.switches_of(ops).into_iter().all(|op| history.saw(first, op)) {
+                if seed.cause == Cause::Turned || !history.switches_of(ops).into_iter().all(|op| history.saw(seed.first, op)) {
                     return Kind::Met;
                 }
-                kind = Kind::Passed;
+                (kind, self.found[0]) = (kind.max(Kind::Passed), true);
             }
-            if history.chain(ops.chain).run == history.chain(seed.chain).run {
-                kind = Kind::Passed;
+            if history.chain(ops.chain).run == history.chain(own).run {
+                kind = kind.max(Kind::Passed);
             }
-            if ops.chain != seed.chain && !history.saw(first, last) {
-                let is_later = || {
-                    history.saw(Op { seq: ops.start, ..last }, Op { seq: seed.end - 1, ..first })
-                };
+            if ops.chain != own && !history.saw(seed.first, Op { chain: ops.chain, seq: ops.end - 1 }) {
                 // Edits that came after the seed have come or gone with it, unless it was a level that turned it.
-                if cause == Cause::Arrived || self.is_named(seed) || !is_later() {
+                let is_later = || history.saw(Op { chain: ops.chain, seq: ops.start }, Op { chain: own, seq: seed.ops.end - 1 });
+                let is_race = seed.cause == Cause::Arrived || seed.is_named || in_contact && !is_later();
+                if is_race && in_contact {
                     return Kind::Met;
                 }
-                kind = Kind::Passed;
+                self.found[1] |= is_race;
+                kind = kind.max(Kind::Later);
             }
         }
-        kind
+        if self.found == [true; 2] { Kind::Met } else { kind }
     }
 
     /// For the seed's own chain: whether all of it stands or falls together.
-    fn is_plainly_older(&mut self, chain: ChainIx, seed: Op, cause: Cause) -> bool {
+    #[inline]
+    fn is_plainly_older(&mut self, chain: ChainIx, seed: &Seed) -> bool {
+        if let Some(&known) = self.plainly_older.get(&chain) {
+            return known;
+        }
+        let is_plain = self.work_out_plainly_older(chain, seed.first, seed.cause);
+        *self.plainly_older.entry(chain).or_insert(is_plain)
+    }
+
+    fn work_out_plainly_older(&mut self, chain: ChainIx, seed: Op, cause: Cause) -> bool {
         let (history, held) = (self.view.history, self.view.history.chain(chain));
         let is_unnamed = self.named_in(chain).is_empty();
         if held.forked {
@@ -307,7 +357,7 @@ impl<'a> Surveyor<'a> {
         while !fence.is_passed() {
             let mut strip = walker.peek(view)?;
             let is_calm = self.is_calm(&strip, unrest);
-            let stands = |mark: crate::checkout::Mark| mark.kind != MarkKind::Delete;
+            let stands = |mark: Mark| mark.kind != MarkKind::Delete;
             let is_there = strip.slots.end <= view.cut_char(strip.slots.chain) && strip.form == Form::Text;
             if is_calm && is_there && view.marks().iter(strip.marks).all(stands) {
                 strip = walker.take_for(view, &mut fence);
