@@ -157,9 +157,13 @@ impl Checkout {
             spans
         };
         let parted = |checkout: &Self| {
-            Vec::from_iter(checkout.tree.fragments().filter(|one| one.has(Fragment::PARTED)).map(|one| one.slots.last()))
+            Vec::from_iter(
+                checkout.tree.fragments().filter(|one| one.has(Fragment::PARTED)).map(|one| one.slots.last()),
+            )
         };
-        slots(self) == slots(other) && parted(self) == parted(other) && self.pieces().map(|own| own.shown()) == other.pieces().map(|own| own.shown())
+        slots(self) == slots(other)
+            && parted(self) == parted(other)
+            && self.pieces().map(|own| own.shown()) == other.pieces().map(|own| own.shown())
     }
 
     /// Panics unless this is what its history and version add up to. Costs as much as the history.

@@ -165,7 +165,9 @@ fn sibling_order(history: &History, a: (Slot, Origins), b: (Slot, Origins), gues
     // Under the rules for words, a key stays with the one before it.
     let goes_on = |slot: Slot, origins: Origins| {
         history.run_of(slot.chain).opening.rules == WORD_RULES
-            && origins.left.is_some_and(|left| origins.right.is_none() && history.follows(left.into(), Slots::from(slot)))
+            && origins
+                .left
+                .is_some_and(|left| origins.right.is_none() && history.follows(left.into(), Slots::from(slot)))
     };
     let key = |(slot, origins): (Slot, Origins)| {
         (origins.lean, !goes_on(slot, origins), !origins.replaces, history.chain(slot.chain).name, slot.n)

@@ -207,8 +207,7 @@ impl Checkout {
             bound.dedup();
             for op in bound {
                 self.heed_vetoes(history, op, unsettled);
-                let spared =
-                    self.rebind(history, op, unsettled).map(|target| history.targets[target as usize].run);
+                let spared = self.rebind(history, op, unsettled).map(|target| history.targets[target as usize].run);
                 contested.extend(spared.filter(|run| !contested.contains(run)));
             }
             done += 1;

@@ -88,7 +88,8 @@ impl History {
         ops: impl Iterator<Item = Op> + 'a,
         has: &'a dyn Fn(Op) -> bool,
     ) -> impl Iterator<Item = (Standing, bool)> + 'a {
-        let is_restated = move |target: u32| self.links_to(target, Link::Restates).any(|op| has(op) && self.lasts(op, has));
+        let is_restated =
+            move |target: u32| self.links_to(target, Link::Restates).any(|op| has(op) && self.lasts(op, has));
         let is_singled_out = move |target: u32| {
             let named = &self.targets[target as usize];
             !named.own && !named.edits.is_empty() && self.uses(target).levels.iter().any(|it| has(it.0))

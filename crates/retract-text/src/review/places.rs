@@ -240,8 +240,10 @@ impl<'v> View<'v> {
 
     /// All that standing reverts found.
     fn marking(self, past: Past<'v>) -> impl Iterator<Item = Findings<'v>> {
-        let all =
-            self.standing_reverts().take_while(|_| !is_spent() && !self.history.has_words).flat_map(move |revert| self.findings(&past, revert));
+        let all = self
+            .standing_reverts()
+            .take_while(|_| !is_spent() && !self.history.has_words)
+            .flat_map(move |revert| self.findings(&past, revert));
         all.filter(|findings| findings.survey.scene.taken)
     }
 }

@@ -15,7 +15,10 @@ impl View<'_> {
 
     /// The same for all reverts and undos that stand.
     pub(super) fn kept_by_all(self) -> Vec<Kept> {
-        self.kept_by((0..self.history.targets.len() as u32).filter(|&it| self.level(it) > 0 && !self.history.targets[it as usize].own))
+        self.kept_by(
+            (0..self.history.targets.len() as u32)
+                .filter(|&it| self.level(it) > 0 && !self.history.targets[it as usize].own),
+        )
     }
 
     /// Each region is read once, however many of the targets have edits there.
@@ -32,7 +35,8 @@ impl View<'_> {
             runs.dedup();
             let here = runs.into_iter().flat_map(|run| by_run.get(&run).into_iter().flatten().map(move |it| (run, it)));
             let ops = &gathered.ops;
-            let asked = here.map(|(run, (turned, is_out))| (run, move |key: u32| turned.holds(ops[key as usize]), *is_out));
+            let asked =
+                here.map(|(run, (turned, is_out))| (run, move |key: u32| turned.holds(ops[key as usize]), *is_out));
             kept.extend(Reading::of(&gathered.region).findings(asked).iter().map(|it| self.entry(&gathered, it)));
         });
         kept.sort_by(|a, b| (a.at.chars, &a.id, a.kind, &a.text).cmp(&(b.at.chars, &b.id, b.kind, &b.text)));

@@ -11,8 +11,8 @@ use crate::Splice;
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing};
 use crate::draft::Draft;
-use crate::words::How;
 use crate::local::{Aside, Effect, Link, Op, RunIx, Slot};
+use crate::words::How;
 
 /// How much text on each side shows the comparison which lines and values are whole, and how long a sentence can be.
 const CONTEXT: usize = 1_000;

@@ -10,8 +10,8 @@ use crate::Splice;
 use crate::change::Role;
 use crate::checkout::{Standing, would_touch};
 use crate::draft::Draft;
-use crate::words::{self, How};
 use crate::local::{Aside, Effect, Link, Operation, Origins, Slot, Slots};
+use crate::words::{self, How};
 
 /// How far another run's text is followed, to see whether it ends a line.
 const LONGEST_PASSAGE: usize = 20_000;

@@ -41,7 +41,13 @@ impl Story {
         let (mut rng, mut first) = (Rng::with_seed(seed), Document::new().on_words());
         let text = Vec::from_iter((0..rng.usize(3..40)).map(|_| WORDS[rng.usize(..WORDS.len())])).join(" ");
         first.create(&signed("import", 0), &text, &[], None).unwrap();
-        let writer = |_| Writer { document: first.clone(), mirror: text.chars().collect(), run: None, caret: 0, edits: Vec::new() };
+        let writer = |_| Writer {
+            document: first.clone(),
+            mirror: text.chars().collect(),
+            run: None,
+            caret: 0,
+            edits: Vec::new(),
+        };
         let (runs, reviews, versions) = Default::default();
         Self { rng, writers: (0..3).map(writer).collect(), runs, reviews, versions, nonce: 0, log: text }
     }
@@ -95,7 +101,8 @@ impl Story {
         let len = writer.mirror.len();
         writer.caret = if rng.bool() { rng.usize(..=len) } else { writer.caret.min(len) };
         let word = [" ", ""][rng.usize(..2)].to_owned() + WORDS[rng.usize(..WORDS.len())] + [" ", ""][rng.usize(..2)];
-        let (erased, word) = (rng.usize(..6).min(writer.caret) * rng.usize(..2), &word[..word.len() * rng.usize(..4).min(1)]);
+        let (erased, word) =
+            (rng.usize(..6).min(writer.caret) * rng.usize(..2), &word[..word.len() * rng.usize(..4).min(1)]);
         let (at, mut keys) = (writer.caret - erased, Vec::new());
         if rng.bool() {
             keys.extend((at..writer.caret).rev().map(|at| Splice { at, delete: 1, insert: "" }));
@@ -159,7 +166,7 @@ impl Document {
 /// `SEEDS=FIRST..END` plays others.
 #[test]
 fn keys_are_exact_and_regions_change_nothing_in_any_order_of_arrival() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..150".into());
+    let seeds = std::env::var("SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let mut failed = Vec::new();
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {

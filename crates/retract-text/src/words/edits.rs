@@ -173,7 +173,10 @@ impl View<'_> {
         };
         // A derived space always parts two words.
         let mut words = Vec::with_capacity(text.len() / 2);
-        split(&text).flat_map(|piece| cells[piece].split(Option::is_none)).filter_map(word).for_each(|it| words.push(it));
+        split(&text)
+            .flat_map(|piece| cells[piece].split(Option::is_none))
+            .filter_map(word)
+            .for_each(|it| words.push(it));
         words
     }
 
@@ -204,7 +207,10 @@ impl View<'_> {
             ..edge(&mut (own.end..region.end())).map_or(region.end(), |cell| cell + 1);
 
         let seen = self.glyphs(window.clone());
-        let is_written = |cell: CellIx| region.cell(cell).is_soft && region.cell(cell).writer.is_some_and(|key| reading.piece_of[key as usize] == last && !self.has(last));
+        let is_written = |cell: CellIx| {
+            region.cell(cell).is_soft
+                && region.cell(cell).writer.is_some_and(|key| reading.piece_of[key as usize] == last && !self.has(last))
+        };
         let parted = seen.windows(2).filter(|it| it[0].parted && !(it[0].cell..it[1].cell).any(is_written));
         let parted = Vec::from_iter(parted.map(|it| [it[0].cell, it[1].cell]));
         let pages = [false, true].map(|with| {
@@ -228,7 +234,8 @@ impl View<'_> {
         let (atoms, last_key) = (reading.atoms(pieces, [&before, &after]), reading.piece(last).keys.end - 1);
         let (run, is_restyling) = (region.key(last_key).run, region.key(last_key).how == How::Restyled);
         let ends = atoms.first().zip(atoms.last()).filter(|_| !is_restyling);
-        let (span, pieces, holds) = (ends.map(|(first, last)| first.span.start..last.furthest), pieces.into(), OnceCell::new());
+        let (span, pieces, holds) =
+            (ends.map(|(first, last)| first.span.start..last.furthest), pieces.into(), OnceCell::new());
         Edit { pieces, last_key, run, atoms, before, doubled, is_restyling, window, span, holds }
     }
 
@@ -276,21 +283,26 @@ impl Reading<'_> {
     fn atoms(&self, pieces: &[PieceIx], pages: [&[Word]; 2]) -> Vec<Atom> {
         let own = |mark: Mark| Some(self.piece_of[mark.0 as usize]).filter(|piece| pieces.binary_search(piece).is_ok());
         let is_on = |page: &[Word], cell: CellIx| {
-            page[..page.partition_point(|word| word.cells[0] <= cell)].last().is_some_and(|word| word.cells.contains(&cell))
+            page[..page.partition_point(|word| word.cells[0] <= cell)]
+                .last()
+                .is_some_and(|word| word.cells.contains(&cell))
         };
         let (mut atoms, mut open) = (Vec::<Atom>::new(), None);
         for (word, is_new) in differing(pages) {
             let is_apart = word.is_value && !word.cells.iter().any(|&cell| is_on(pages[usize::from(!is_new)], cell));
-            let at = open.filter(|&at: &usize| !is_apart && overlap(&atoms[at].span, &word.span())).unwrap_or_else(|| {
-                let (old, new, marks) = Default::default();
-                atoms.push(Atom { old, new, marks, span: word.span(), furthest: 0, date: pieces[0] });
-                atoms.len() - 1
-            });
+            let at =
+                open.filter(|&at: &usize| !is_apart && overlap(&atoms[at].span, &word.span())).unwrap_or_else(|| {
+                    let (old, new, marks) = Default::default();
+                    atoms.push(Atom { old, new, marks, span: word.span(), furthest: 0, date: pieces[0] });
+                    atoms.len() - 1
+                });
             open = if is_apart { open } else { Some(at) };
             let atom = &mut atoms[at];
             atom.span.end = atom.span.end.max(word.span().end);
             if is_new { &mut atom.new } else { &mut atom.old }.push(word.clone());
-            atom.marks.extend(word.cells.iter().flat_map(|&cell| self.region.marks(cell)).filter(|&mark| own(mark).is_some()));
+            atom.marks.extend(
+                word.cells.iter().flat_map(|&cell| self.region.marks(cell)).filter(|&mark| own(mark).is_some()),
+            );
         }
         // A word that only its neighbour has changed the reading of is no part of the edit.
         atoms.retain(|atom| !atom.marks.is_empty());
@@ -299,16 +311,25 @@ impl Reading<'_> {
             furthest = atom.span.end.max(furthest);
             atom.furthest = furthest;
             if pieces.len() > 1 {
-                let start = after[..after.partition_point(|it| it.span().end <= atom.span.start)].last().map_or(0, |it| it.span().end);
-                let end = after.get(after.partition_point(|it| it.cells[0] < atom.span.end)).map_or(self.region.end(), |it| it.cells[0]);
-                atom.date = (start..end).flat_map(|cell| self.region.marks(cell)).filter_map(own).max().unwrap_or(pieces[0]);
+                let start = after[..after.partition_point(|it| it.span().end <= atom.span.start)]
+                    .last()
+                    .map_or(0, |it| it.span().end);
+                let end = after
+                    .get(after.partition_point(|it| it.cells[0] < atom.span.end))
+                    .map_or(self.region.end(), |it| it.cells[0]);
+                atom.date =
+                    (start..end).flat_map(|cell| self.region.marks(cell)).filter_map(own).max().unwrap_or(pieces[0]);
             }
         }
         atoms
     }
 
     /// The edit that a piece is in, among the pieces that have a `standing`. It is parted where they differ in that.
-    pub(super) fn edit_among<S: PartialEq>(&self, piece: PieceIx, standing: &impl Fn(PieceIx) -> Option<S>) -> Option<Rc<Edit>> {
+    pub(super) fn edit_among<S: PartialEq>(
+        &self,
+        piece: PieceIx,
+        standing: &impl Fn(PieceIx) -> Option<S>,
+    ) -> Option<Rc<Edit>> {
         self.pieces.get(piece as usize)?.edit.get()?;
         standing(piece)?;
         Some(self.edit_ending(self.last_of(piece, standing), standing))
@@ -333,7 +354,11 @@ impl Reading<'_> {
         })
     }
 
-    pub(super) fn edits_among<S: PartialEq>(&self, cells: Span, standing: &impl Fn(PieceIx) -> Option<S>) -> Vec<Rc<Edit>> {
+    pub(super) fn edits_among<S: PartialEq>(
+        &self,
+        cells: Span,
+        standing: &impl Fn(PieceIx) -> Option<S>,
+    ) -> Vec<Rc<Edit>> {
         self.edits_of(self.pieces_among(cells), standing)
     }
 

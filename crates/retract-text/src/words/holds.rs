@@ -54,7 +54,11 @@ impl Reading<'_> {
         let now = View { reading: self, sight, held: &Held::default() };
         let (mut pins, mut holders) = (FxHashMap::<Mark, Pin>::default(), FxHashSet::default());
         // An edit that saw all as it stands now holds nothing by itself.
-        if self.holders.iter().all(|&piece| !now.has(piece) || Rc::ptr_eq(&self.seen_by(piece).sight.standings, &sight.standings) && self.seen_by(piece).held.marks.is_empty()) {
+        if self.holders.iter().all(|&piece| {
+            !now.has(piece)
+                || Rc::ptr_eq(&self.seen_by(piece).sight.standings, &sight.standings)
+                    && self.seen_by(piece).held.marks.is_empty()
+        }) {
             return Held::default();
         }
         let key = |edit: &Rc<Edit>| ((edit.last(), edit.pieces.clone()), edit.clone());
@@ -74,11 +78,14 @@ impl Reading<'_> {
             let of_sites = edit.holds.get_or_init(|| self.site_holds(&edit)).iter().filter(counts);
             let of_words = self.word_holds(&edit, &acting, now);
             let wanted = of_words.iter().map(|it| (it, Force::Word));
-            let wanted = Vec::from_iter(wanted.chain(of_sites.flat_map(|hold| hold.pins.iter().map(|it| (it, hold.force)))));
+            let wanted =
+                Vec::from_iter(wanted.chain(of_sites.flat_map(|hold| hold.pins.iter().map(|it| (it, hold.force)))));
             let partings = if wanted.is_empty() { Vec::new() } else { self.partings_in(&edit, now) };
             let is_let_go = |key: KeyIx| partings.iter().any(|it| self.is_let_go(&edit, self.region.key(key).run, it));
             for ((theirs, marks), force) in wanted {
-                for &(mark, acts) in marks.iter().filter(|it| now.standing(it.0.0) != Standing::Restated && !is_let_go(it.0.0)) {
+                for &(mark, acts) in
+                    marks.iter().filter(|it| now.standing(it.0.0) != Standing::Restated && !is_let_go(it.0.0))
+                {
                     let new = Pin { acts, force, by: Some(edit.last()) };
                     let pin = pins.entry(mark).or_insert(new);
                     let winner = if pin.force < force { new } else { *pin };
@@ -110,16 +117,22 @@ impl Reading<'_> {
             while let Some((span, letters)) = todo.pop() {
                 let near = self.edits_among(span.clone(), &standing).into_iter().chain(counted());
                 for theirs in near.filter(|it| self.piece(it.last()).is_ever_out) {
-                    let shares = |atom: &&Atom| letters.as_ref().is_none_or(|all| atom.cells().any(|it| all.contains(&it)));
-                    for atom in theirs.atoms_over(span.clone()).filter(shares).filter(|&it| met.insert(std::ptr::from_ref(it))) {
+                    let shares =
+                        |atom: &&Atom| letters.as_ref().is_none_or(|all| atom.cells().any(|it| all.contains(&it)));
+                    for atom in
+                        theirs.atoms_over(span.clone()).filter(shares).filter(|&it| met.insert(std::ptr::from_ref(it)))
+                    {
                         todo.extend((!atom.acts(&seen)).then(|| (atom.span.clone(), Some(atom.cells().collect()))));
                         pins.push((Some(theirs.clone()), atom.as_in(&seen)));
                     }
                 }
             }
             let marks = own.iter().flat_map(|atom| atom.span.clone()).flat_map(|cell| self.region.marks(cell));
-            let is_wanted = |piece: PieceIx| self.pieces.get(piece as usize).is_some_and(|it| it.is_ever_out) && is_other(piece);
-            let marks = Vec::from_iter(marks.filter(|mark| is_wanted(self.piece_of[mark.0 as usize])).map(|it| (it, seen.acts(it))));
+            let is_wanted =
+                |piece: PieceIx| self.pieces.get(piece as usize).is_some_and(|it| it.is_ever_out) && is_other(piece);
+            let marks = Vec::from_iter(
+                marks.filter(|mark| is_wanted(self.piece_of[mark.0 as usize])).map(|it| (it, seen.acts(it))),
+            );
             pins.extend((!marks.is_empty()).then_some((None, marks)));
         }
         pins
@@ -127,7 +140,8 @@ impl Reading<'_> {
 
     fn partings_in(&self, holder: &Edit, now: View) -> Vec<Parting> {
         let near = holder.span.iter().flat_map(|span| now.edits_among(span.clone()));
-        near.flat_map(|it| Vec::from_iter(it.changes().filter_map(|atom| Some((it.last_key, self.parting(atom)?))))).collect()
+        near.flat_map(|it| Vec::from_iter(it.changes().filter_map(|atom| Some((it.last_key, self.parting(atom)?)))))
+            .collect()
     }
 
     fn run_of(&self, cell: CellIx) -> Option<u32> {
@@ -136,7 +150,9 @@ impl Reading<'_> {
 
     /// If an atom only sets its run's letters apart from those of others in one word: those two groups of cells.
     pub(super) fn parting(&self, atom: &Atom) -> Option<[Vec<CellIx>; 2]> {
-        let (run, [old], [_, _, ..]) = (self.region.key(atom.marks[0].0).run, &atom.old[..], &atom.new[..]) else { return None };
+        let (run, [old], [_, _, ..]) = (self.region.key(atom.marks[0].0).run, &atom.old[..], &atom.new[..]) else {
+            return None;
+        };
         let is_own = |cell: &CellIx| self.run_of(*cell) == Some(run);
         let is_pure = |word: &Word| word.cells.iter().all(|cell| is_own(cell) == is_own(&word.cells[0]));
         let (own, others): (Vec<CellIx>, Vec<CellIx>) = old.cells.iter().copied().partition(is_own);

@@ -27,7 +27,8 @@ impl Reading<'_> {
         sites.retain(|site| site.edits.iter().flat_map(|it| &it.pieces).any(|&piece| self.piece(piece).is_ever_out));
         let meetings = sites.iter().flat_map(|site| [true, false].map(|new| Meeting::new(seen, edit, site, new)));
         let meetings = Vec::from_iter(meetings.flatten());
-        let holds = |it: &Meeting| [it.overwritten(), it.surrounded(), it.typed_back(), it.line_ends(), it.supplied(&meetings)];
+        let holds =
+            |it: &Meeting| [it.overwritten(), it.surrounded(), it.typed_back(), it.line_ends(), it.supplied(&meetings)];
         meetings.iter().flat_map(holds).flatten().collect()
     }
 }
@@ -53,7 +54,9 @@ impl<'a> Meeting<'a> {
 
     fn pins(&self, wanted: impl Fn(&Atom) -> bool) -> Pins {
         // What was hidden by others who did not know of the site is not held.
-        let was_seen = |word: &Word| !word.is_value || !self.near.contains(&word) || self.was_on_page(word) || self.struck(word).is_some();
+        let was_seen = |word: &Word| {
+            !word.is_value || !self.near.contains(&word) || self.was_on_page(word) || self.struck(word).is_some()
+        };
         let is_as_seen = |atom: &Atom| atom.acts(&self.seen) == self.new && atom.side(self.new).iter().all(was_seen);
         let atoms = self.site.atoms().filter(|it| wanted(it.1) && is_as_seen(it.1));
         atoms.map(|(edit, atom)| (Some(edit.clone()), atom.as_in(&self.seen))).collect()
@@ -81,7 +84,8 @@ impl<'a> Meeting<'a> {
     fn struck(&self, word: &Word) -> Option<Mark> {
         let reading = self.seen.reading;
         let by = |edit: &Edit| {
-            let atom = edit.change_with(false, word).filter(|atom| edit.run != self.site.run() && atom.acts(&self.seen))?;
+            let atom =
+                edit.change_with(false, word).filter(|atom| edit.run != self.site.run() && atom.acts(&self.seen))?;
             self.site.keys(reading).any(|key| reading.region.saw(edit.last_key, key)).then_some(atom.marks[0])
         };
         let earlier = || self.seen.edits_among(word.span()).iter().find_map(|edit| by(edit));
@@ -111,11 +115,13 @@ impl<'a> Meeting<'a> {
         let (reading, region, span) = (self.seen.reading, self.seen.reading.region, self.site.span());
         // It is enough that a stop stood there when one of the site's rows was begun.
         let is_edge = |side: usize| {
-            let mut rows = self.site.edits.iter().flat_map(|it| &it.pieces).map(|&it| reading.seen_by(reading.piece(it).row[0]));
+            let mut rows =
+                self.site.edits.iter().flat_map(|it| &it.pieces).map(|&it| reading.seen_by(reading.piece(it).row[0]));
             rows.any(|then| {
                 let (mut left, mut right) = ((0..span.start).rev(), span.end..region.end());
                 let cells = std::iter::from_fn(|| if side == 0 { left.next() } else { right.next() });
-                let mut letters = cells.filter(|&cell| then.shows(cell)).map(|cell| region.cell(cell).ch).take(MOST_MARKS);
+                let mut letters =
+                    cells.filter(|&cell| then.shows(cell)).map(|cell| region.cell(cell).ch).take(MOST_MARKS);
                 letters.find(|&it| is_letter(it) || is_stop(it)).is_none_or(is_stop)
             })
         };
@@ -160,7 +166,9 @@ impl<'a> Meeting<'a> {
         let has_stop = self.site.side(!self.new).iter().any(|word| word.is_stop);
         let emptied: Option<Vec<Mark>> = rest.iter().map(|word| removed(word)).collect();
         // What was removed must be of its own sentence, which may end at a hidden stop.
-        let is_beside = |word: &&Word| !(word.cells[0] + 1..place.start).chain(place.end..word.cells[0]).any(|cell| self.is_stop(cell));
+        let is_beside = |word: &&Word| {
+            !(word.cells[0] + 1..place.start).chain(place.end..word.cells[0]).any(|cell| self.is_stop(cell))
+        };
         let lost_its_stop = stop.first().is_some_and(|word| is_beside(word) && removed(word).is_some());
         let is_last = match self.hides_a_sentence() {
             true => lost_its_stop && self.written().is_empty(),
@@ -179,7 +187,9 @@ impl<'a> Meeting<'a> {
         let is_digit = |cell: CellIx| region.cells.get(cell as usize).is_some_and(|it| it.ch.is_ascii_digit());
         let is_known = |key: KeyIx| self.seen.standing(key) != Standing::Absent && !self.edit.has_key(reading, key);
         let own = region.cell(cell);
-        is_stop(own.ch) && own.writer.is_none_or(is_known) && !(own.ch == '.' && is_digit(cell.wrapping_sub(1)) && is_digit(cell + 1))
+        is_stop(own.ch)
+            && own.writer.is_none_or(is_known)
+            && !(own.ch == '.' && is_digit(cell.wrapping_sub(1)) && is_digit(cell + 1))
     }
 
     /// Typing the hidden side back keeps it away.
@@ -187,7 +197,8 @@ impl<'a> Meeting<'a> {
         let (mut needs, region) = (self.bare()?, self.seen.reading.region);
         let values = |atom: &'a Atom| atom.new.iter().filter(|word| word.is_value).map(|word| (word, atom.marks[0]));
         let written = Vec::from_iter(self.edit.changes().flat_map(values));
-        let is_far = |row: &&[(&Word, Mark)]| row.iter().zip(&self.far).all(|(new, far)| new.0.is_spelt_as(far, region));
+        let is_far =
+            |row: &&[(&Word, Mark)]| row.iter().zip(&self.far).all(|(new, far)| new.0.is_spelt_as(far, region));
         needs.extend(written.windows(self.far.len()).find(is_far)?.iter().map(|it| it.1));
         let pins = self.pins(|atom| !atom.side(!self.new).is_empty());
         Some(Hold { force: Force::TypedBack, ..Hold::new(needs, Vec::new(), pins) })

@@ -77,7 +77,10 @@ pub(super) fn place(view: View, last: Op, cut: Range<u32>, text: &str, spaces: [
     let is_cut = |entry: &Entry| !is_in_row(entry.wrote) && (entry.is_cut_now || is_in_row(entry.cut));
     let bears = |entry: &Entry| !entry.shows && !is_in_row(entry.wrote) && (!entry.is_erased || is_stop(entry.ch));
     let places = || 0..gap.entries.len();
-    let (own, cut) = (Vec::from_iter(places().filter(|&at| gap.entries[at].shows)), Vec::from_iter(places().filter(|&at| is_cut(&gap.entries[at]))));
+    let (own, cut) = (
+        Vec::from_iter(places().filter(|&at| gap.entries[at].shows)),
+        Vec::from_iter(places().filter(|&at| is_cut(&gap.entries[at]))),
+    );
     gap.hidden = places().filter(|&at| is_cut(&gap.entries[at]) || bears(&gap.entries[at])).collect();
 
     // Letters that join a word stay against it. Whole lines go between lines, and the rest in the sentence.
@@ -110,15 +113,22 @@ pub(super) fn place(view: View, last: Op, cut: Range<u32>, text: &str, spaces: [
         mended: mended.map(|it| (it.slot, it.cut.filter(|_| !it.is_cut_now))).collect(),
     };
     let mut last_side = None;
-    for at in is_new.start.max(range.start + stay)..is_new.end {
+    for (at, &ch) in all.iter().enumerate().take(is_new.end).skip(is_new.start.max(range.start + stay)) {
         let (place, lean) = place_of(at);
-        let place = place.clamp(front.checked_sub(1).map_or(0, |last| cut[last] + 1), cut.get(cut.len() - back).map_or(usize::MAX, |&at| at));
+        let place = place.clamp(
+            front.checked_sub(1).map_or(0, |last| cut[last] + 1),
+            cut.get(cut.len() - back).map_or(usize::MAX, |&at| at),
+        );
         if last_side.replace(side(place)) != Some(side(place)) {
             let goes_on = own[..stay].last().filter(|&&last| placed.parts.is_empty() && side(last) == side(place));
             let after = goes_on.copied().or(place.checked_sub(1)).map_or(gap.left, |at| Some(gap.entries[at].slot));
-            placed.parts.push(Part { after, lean: if goes_on.is_some() { Lean::Free } else { lean }, text: String::new() });
+            placed.parts.push(Part {
+                after,
+                lean: if goes_on.is_some() { Lean::Free } else { lean },
+                text: String::new(),
+            });
         }
-        placed.parts.last_mut().expect("it has one now").text.push(all[at]);
+        placed.parts.last_mut().expect("it has one now").text.push(ch);
     }
     placed
 }
@@ -157,28 +167,45 @@ impl Gap {
         let is_recent = left.is_some_and(|it| it.chain == last.chain) && left_space.is_none();
         let typed = Vec::from_iter(read(from.filter(|_| is_recent), false).take_while(is_own).take(MOST_TYPED));
         let beyond = typed.last().map_or(from, |it| Some(view.point_before(it.slot)));
-        let further = Vec::from_iter(read(beyond.filter(|_| !typed.is_empty()), false).take_while(|it| !it.shows).take(most));
+        let further =
+            Vec::from_iter(read(beyond.filter(|_| !typed.is_empty()), false).take_while(|it| !it.shows).take(most));
         let is_last_of = |seq: u32, slot: Slot| slot.n + 1 == view.history.chain(last.chain).chars_before(seq + 1);
-        let mut seqs = Vec::from_iter(typed.iter().chain(&further).chain(&entries).flat_map(|it| [it.wrote.filter(|&seq| is_last_of(seq, it.slot)), it.cut]).flatten());
+        let mut seqs = Vec::from_iter(
+            typed
+                .iter()
+                .chain(&further)
+                .chain(&entries)
+                .flat_map(|it| [it.wrote.filter(|&seq| is_last_of(seq, it.slot)), it.cut])
+                .flatten(),
+        );
         seqs.sort_unstable();
         seqs.dedup();
-        let only_mends = |seq: u32| view.history.effects(Op { seq, ..last }).iter().any(|it| matches!(it, Effect::Keep(_)));
+        let only_mends =
+            |seq: u32| view.history.effects(Op { seq, ..last }).iter().any(|it| matches!(it, Effect::Keep(_)));
         let earlier = (view.history.chain(last.chain).first_seq..=last.seq).rev().take(2 * MOST_TYPED);
-        let row = earlier.take_while(|&seq| seqs.pop_if(|it| *it == seq).is_some() || only_mends(seq)).last().unwrap_or(u32::MAX);
+        let row = earlier
+            .take_while(|&seq| seqs.pop_if(|it| *it == seq).is_some() || only_mends(seq))
+            .last()
+            .unwrap_or(u32::MAX);
         let all = typed.into_iter().chain(further).take_while(|it| !it.shows || it.wrote.is_some_and(|seq| seq >= row));
         let mut all = Vec::from_iter(all);
         let own = all.iter().filter(|it| it.shows).count() as u32;
-        let left = all.last().map_or(left, |first| view.stretch_before(view.point_before(first.slot), none).map(|it| it.slots.last()));
+        let left = all
+            .last()
+            .map_or(left, |first| view.stretch_before(view.point_before(first.slot), none).map(|it| it.slots.last()));
         all.reverse();
         all.extend(entries);
         if all.iter().any(|it| it.marker.is_some()) {
-            for marker in view.markers_between(left, right).iter().filter(|it| matches!(it.role, Some((Link::Opens, _)))) {
+            for marker in
+                view.markers_between(left, right).iter().filter(|it| matches!(it.role, Some((Link::Opens, _))))
+            {
                 all.iter_mut().filter(|it| it.slot == marker.slot).for_each(|it| it.marker = Some(true));
             }
         }
         let text = |range: Range<u32>| Vec::from_iter(view.slice(range.start as usize..range.end as usize).chars());
         let start = cut.start.saturating_sub(own);
-        let (before, after) = (text(start.saturating_sub(CONTEXT as u32)..start), text(cut.end..cut.end + CONTEXT as u32));
+        let (before, after) =
+            (text(start.saturating_sub(CONTEXT as u32)..start), text(cut.end..cut.end + CONTEXT as u32));
         (Self { left, entries: all, hidden: Vec::new(), before, after }, row)
     }
 
@@ -191,8 +218,13 @@ impl Gap {
         let old = cut.iter().map(|&at| self.entries[at].ch);
         let old = Vec::from_iter(self.before.iter().copied().chain(old).chain(self.after.iter().copied()));
         let parts = |text: &[char], at: usize| !is_joined(&text[..at], &text[at..]);
-        let [was, is] = [&old, all].map(|text| &text[typed.start..(typed.start..).find(|&at| parts(text, at)).unwrap_or(0)]);
-        let front = if was == is && (is.len() <= cut.len().min(typed.len()) || cut.len() == typed.len()) { is.len().min(typed.len()) } else { 0 };
+        let [was, is] =
+            [&old, all].map(|text| &text[typed.start..(typed.start..).find(|&at| parts(text, at)).unwrap_or(0)]);
+        let front = if was == is && (is.len() <= cut.len().min(typed.len()) || cut.len() == typed.len()) {
+            is.len().min(typed.len())
+        } else {
+            0
+        };
         let [was, is] = [&old, all].map(|text| {
             let end = text.len() - self.after.len();
             &text[(0..=end).rfind(|&at| parts(text, at)).unwrap_or(0)..end]
@@ -223,7 +255,9 @@ impl Gap {
     /// A marker ends a sentence, and a line if it is beside the end of one.
     fn ends(&self, at: usize, line: bool) -> bool {
         let is_digit = |at: usize| self.entries.get(at).is_some_and(|it| it.ch.is_ascii_digit());
-        let before = || self.entries[..at].iter().rfind(|it| it.marker.is_none()).map(|it| it.ch).or(self.before.last().copied());
+        let before = || {
+            self.entries[..at].iter().rfind(|it| it.marker.is_none()).map(|it| it.ch).or(self.before.last().copied())
+        };
         match self.entries[at] {
             Entry { marker: Some(_), .. } => !line || before().is_none_or(is_line_end),
             Entry { ch, .. } if line => is_line_end(ch),
@@ -266,7 +300,9 @@ impl Gap {
             let is_end = |&at: &usize| self.ends(at, line);
             if let Some(index) = hidden.iter().position(is_end).filter(|_| self.is_begun(line)) {
                 (places.end, hidden) = (hidden[index], &hidden[..index]);
-            } else if let Some(index) = hidden.iter().rposition(|at| is_end(at) && !(!line && is_against && self.opens(*at))) {
+            } else if let Some(index) =
+                hidden.iter().rposition(|at| is_end(at) && !(!line && is_against && self.opens(*at)))
+            {
                 (places.start, hidden) = (hidden[index] + 1, &hidden[index + 1..]);
             }
         }

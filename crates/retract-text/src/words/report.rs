@@ -22,13 +22,16 @@ impl Reading<'_> {
     /// The reports on some targets. Each is a run, a test of which of its keys it names, and whether it is taken back.
     pub(crate) fn findings<F: Fn(KeyIx) -> bool>(&self, targets: impl Iterator<Item = (u32, F, bool)>) -> Vec<Finding> {
         let mut by_run = FxHashMap::<u32, Vec<PieceIx>>::default();
-        (0..).zip(&self.pieces).for_each(|(index, it)| by_run.entry(self.region.key(it.keys.start).run).or_default().push(index));
+        (0..)
+            .zip(&self.pieces)
+            .for_each(|(index, it)| by_run.entry(self.region.key(it.keys.start).run).or_default().push(index));
         self.with_now(|view| {
             let report = |(run, names, is_out): (u32, F, bool)| {
                 let is_named = |piece: PieceIx| names(self.piece(piece).keys.start);
                 let is_there = |piece: PieceIx| view.has(piece) && view.standing_of(piece) != Standing::Withdrawn;
                 let standing = |piece: PieceIx| (is_there(piece) && is_named(piece)).then_some(());
-                let sites = self.sites(self.edits_of(by_run.get(&run).into_iter().flatten().copied(), &standing), &standing);
+                let sites =
+                    self.sites(self.edits_of(by_run.get(&run).into_iter().flatten().copied(), &standing), &standing);
                 sites.into_iter().flat_map(move |site| view.findings(&site, is_out))
             };
             targets.flat_map(report).collect()
@@ -62,7 +65,9 @@ impl View<'_> {
             false => region.marks(cell).any(|mark| self.held.marks.contains(&mark)),
         };
         let mut cells = Vec::new();
-        for (key, &cell) in site.keys(reading).flat_map(|key| reading.marked[key as usize].iter().map(move |it| (key, it))) {
+        for (key, &cell) in
+            site.keys(reading).flat_map(|key| reading.marked[key as usize].iter().map(move |it| (key, it)))
+        {
             let own = region.cell(cell);
             let [wrote, cut] = [own.writer == Some(key), own.cutters.contains(&key)];
             let is_mended = !is_out && own.menders.iter().any(|it| region.key(it[0]).run == site.run());
@@ -77,11 +82,19 @@ impl View<'_> {
         cells.extend(self.stranded(site, &others, is_out).into_iter().map(|cell| (KeptKind::Stranded, cell)));
         cells.sort_unstable_by_key(|it| (it.1, it.0));
         cells.dedup();
-        let is_row = |a: &(KeptKind, CellIx), b: &(KeptKind, CellIx)| a.0 == b.0 && !(a.1 + 1..b.1).any(|cell| self.shows(cell));
+        let is_row =
+            |a: &(KeptKind, CellIx), b: &(KeptKind, CellIx)| a.0 == b.0 && !(a.1 + 1..b.1).any(|cell| self.shows(cell));
         let finding = |row: &[(KeptKind, CellIx)]| {
-            let (span, acts) = (row[0].1..row[row.len() - 1].1 + 1, |edit: &Edit| edit.changes().any(|it| it.acts(self)));
-            let near = others.iter().filter(|edit| acts(edit) && (overlap(&edit.surroundings(), &span) || self.held.holders.contains(&edit.last())));
-            Finding { kind: row[0].0, cells: row.iter().map(|it| it.1).collect(), by: near.map(|it| it.last_key).collect() }
+            let (span, acts) =
+                (row[0].1..row[row.len() - 1].1 + 1, |edit: &Edit| edit.changes().any(|it| it.acts(self)));
+            let near = others.iter().filter(|edit| {
+                acts(edit) && (overlap(&edit.surroundings(), &span) || self.held.holders.contains(&edit.last()))
+            });
+            Finding {
+                kind: row[0].0,
+                cells: row.iter().map(|it| it.1).collect(),
+                by: near.map(|it| it.last_key).collect(),
+            }
         };
         cells.chunk_by(is_row).map(finding).collect()
     }
@@ -89,13 +102,18 @@ impl View<'_> {
     /// Others' text that shows between values of a site that went, or in place of one while the other side is back.
     fn stranded(&self, site: &Site, others: &[std::rc::Rc<Edit>], is_out: bool) -> Vec<CellIx> {
         let (region, goes) = (self.reading.region, site.side(is_out));
-        let is_gone = |word: &&&Word| site.edits.iter().any(|it| it.change_with(is_out, word).is_some_and(|it| it.acts(self) != is_out));
-        let (Some(first), Some(last)) = (goes.iter().find(is_gone), goes.iter().rfind(is_gone)) else { return Vec::new() };
+        let is_gone = |word: &&&Word| {
+            site.edits.iter().any(|it| it.change_with(is_out, word).is_some_and(|it| it.acts(self) != is_out))
+        };
+        let (Some(first), Some(last)) = (goes.iter().find(is_gone), goes.iter().rfind(is_gone)) else {
+            return Vec::new();
+        };
         let (span, mut cells) = (first.span().start..last.span().end, Vec::new());
         for edit in others {
             let replaces = edit.values(false).any(|word| goes.contains(&word));
             let words = edit.side(true).filter(|word| replaces || overlap(&word.span(), &span));
-            let is_theirs = |cell: &&CellIx| region.cell(**cell).writer.is_none_or(|key| region.key(key).run != site.run());
+            let is_theirs =
+                |cell: &&CellIx| region.cell(**cell).writer.is_none_or(|key| region.key(key).run != site.run());
             cells.extend(words.flat_map(|word| &word.cells).filter(is_theirs).filter(|&&cell| self.shows(cell)));
         }
         if cells.iter().any(|&cell| is_letter(region.cell(cell).ch)) { cells } else { Vec::new() }

@@ -132,7 +132,9 @@ impl<'a> Reading<'a> {
     fn cut_and_typed(&self, key: KeyIx) -> [impl DoubleEndedIterator<Item = CellIx>; 2] {
         [false, true].map(|typed| {
             self.marked[key as usize].iter().copied().filter(move |&cell| match self.region.cell(cell) {
-                cell if typed => cell.writer == Some(key) && !cell.is_soft || cell.menders.iter().any(|it| it[0] == key),
+                cell if typed => {
+                    cell.writer == Some(key) && !cell.is_soft || cell.menders.iter().any(|it| it[0] == key)
+                }
                 cell => cell.cutters.contains(&key),
             })
         })
@@ -162,7 +164,8 @@ impl<'a> Reading<'a> {
     /// A key goes on from the run's last if it types or erases where that left the caret.
     fn row_before(&self, seen: View, key: KeyIx) -> Option<PieceIx> {
         let region = self.region;
-        let last = region.key(key).follows.filter(|&last| [key, last].iter().all(|&it| region.key(it).how == How::Typed))?;
+        let last =
+            region.key(key).follows.filter(|&last| [key, last].iter().all(|&it| region.key(it).how == How::Typed))?;
         let index = Some(self.piece_of[last as usize]).filter(|&piece| piece != NO_PIECE)?;
         let (piece, is_singled_out) = (self.piece(index), seen.sight.standings[last as usize].1);
         let edit = piece.edit.get().filter(|_| piece.keys.end == last + 1 && !is_singled_out)?;
@@ -192,13 +195,21 @@ impl<'a> Reading<'a> {
     }
 
     /// Adds the piece that begins with a key, and gives the key after it.
-    fn add_piece(&mut self, first: KeyIx, earlier: Option<PieceIx>, tally: &mut Tally, starts: &[Start], held: &Rc<Held>) -> KeyIx {
+    fn add_piece(
+        &mut self,
+        first: KeyIx,
+        earlier: Option<PieceIx>,
+        tally: &mut Tally,
+        starts: &[Start],
+        held: &Rc<Held>,
+    ) -> KeyIx {
         let (region, index) = (self.region, self.pieces.len() as PieceIx);
         let row = Pieces::from_iter(earlier.iter().flat_map(|&piece| &self.piece(piece).row).copied().chain([index]));
-        let (mut end, mut marked) = (first, CellIx::MAX..0);
+        let (mut end, mut marked) = (first, self.marked[first as usize][0]..0);
         let caret = loop {
             self.piece_of[end as usize] = index;
-            let (cells, seen) = (&self.marked[end as usize], |key| View { reading: self, sight: &region.key(key).saw, held });
+            let (cells, seen) =
+                (&self.marked[end as usize], |key| View { reading: self, sight: &region.key(key).saw, held });
             marked = marked.start.min(cells[0])..marked.end.max(cells[cells.len() - 1] + 1);
             let (caret, [cut, typed]) = (self.caret_after(seen(end), end), self.cut_and_typed(end));
             // A row ends where it comes to nothing, or parts a word. It can do neither anywhere else.
@@ -209,13 +220,26 @@ impl<'a> Reading<'a> {
             }
             tally.growth -= cut.count() as i64;
             end += 1;
-            let goes_on = starts.get(end as usize).is_some_and(|start| !start.must) && !self.marked[end as usize].is_empty();
+            let goes_on =
+                starts.get(end as usize).is_some_and(|start| !start.must) && !self.marked[end as usize].is_empty();
             if !goes_on || may_part || tally.growth == 0 || !self.is_at(seen(end), end, caret) {
                 break caret;
             }
         };
-        let (held, is_ever_out, (edit, member_of, ties, tied_by)) = (held.clone(), starts[first as usize].is_ever_out, Default::default());
-        self.pieces.push(Piece { keys: first..end, marked, caret, held, row, edit, member_of, ties, tied_by, is_ever_out });
+        let (held, is_ever_out, (edit, member_of, ties, tied_by)) =
+            (held.clone(), starts[first as usize].is_ever_out, Default::default());
+        self.pieces.push(Piece {
+            keys: first..end,
+            marked,
+            caret,
+            held,
+            row,
+            edit,
+            member_of,
+            ties,
+            tied_by,
+            is_ever_out,
+        });
         end
     }
 
@@ -234,21 +258,27 @@ impl<'a> Reading<'a> {
             let is_its = |word| other.change_with(true, word).is_some();
             let is_changed = row.values(false).any(is_its);
             let is_against = row.flanks().into_iter().flatten().any(|word| word.is_value && is_its(word));
-            let is_beside = (is_against || overlap(&row.reach(), span)) && !adds_a_sentence(other) && !adds_a_sentence(&row);
+            let is_beside =
+                (is_against || overlap(&row.reach(), span)) && !adds_a_sentence(other) && !adds_a_sentence(&row);
             let is_only = |edit: &Edit, new: bool| edit.has_values(new) && !edit.has_values(!new);
             let is_pair = is_beside
                 && (is_only(other, false) && is_only(&row, true) && other.flanks() == row.flanks()
                     || is_only(other, true) && is_only(&row, false) && previous == Some(other.last_key));
             let is_one_change = region.key(other.last_key).change == region.key(row.last_key).change;
             let is_erased = |&(by, cell): &Mark| {
-                let has = |new: bool| row.atoms_over(cell..cell + 1).flat_map(|it| it.side(new)).any(|it| it.cells.contains(&cell));
+                let has = |new: bool| {
+                    row.atoms_over(cell..cell + 1).flat_map(|it| it.side(new)).any(|it| it.cells.contains(&cell))
+                };
                 region.cell(cell).writer == Some(by) && has(false) && !has(true)
             };
-            let is_erased = other.changes().flat_map(|atom| &atom.marks).all(is_erased) && !seen.held.holders.contains(&other.last());
+            let is_erased = other.changes().flat_map(|atom| &atom.marks).all(is_erased)
+                && !seen.held.holders.contains(&other.last());
             let is_typed = [row.last_key, other.last_key].iter().all(|&key| region.key(key).how != How::Pasted);
             if seen.sight.standings[other.last_key as usize].1 {
                 ties.extend(is_changed.then_some(other.last()));
-            } else if is_typed && (is_erased || (is_changed || is_pair) && self.is_undisturbed(other, seen, &row.pieces)) {
+            } else if is_typed
+                && (is_erased || (is_changed || is_pair) && self.is_undisturbed(other, seen, &row.pieces))
+            {
                 members.extend_from_slice(&other.pieces);
                 ties.extend_from_slice(&self.piece(other.last()).ties);
             } else if is_changed || is_pair || is_beside && (is_one_change || is_against && row.has_values(true)) {
@@ -302,7 +332,11 @@ struct Start {
 fn piece_starts(region: &Region) -> Vec<Start> {
     let is_typed = |key: KeyIx| region.key(key).how == How::Typed;
     let goes_on = |key: KeyIx| {
-        key > 0 && region.key(key).follows == Some(key - 1) && is_typed(key) && is_typed(key - 1) && saw_the_same(region, key)
+        key > 0
+            && region.key(key).follows == Some(key - 1)
+            && is_typed(key)
+            && is_typed(key - 1)
+            && saw_the_same(region, key)
     };
     let keys = 0..region.keys.len() as KeyIx;
     let mut starts = Vec::from_iter(keys.map(|key| Start { must: !goes_on(key), is_ever_out: false }));

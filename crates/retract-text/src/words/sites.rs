@@ -54,7 +54,11 @@ impl Site {
 
 impl Reading<'_> {
     /// The sites that some edits are in, among the pieces that have a `standing`. Edits that differ in that are not tied.
-    pub(super) fn sites<S: PartialEq>(&self, edits: Vec<Rc<Edit>>, standing: &impl Fn(PieceIx) -> Option<S>) -> Vec<Site> {
+    pub(super) fn sites<S: PartialEq>(
+        &self,
+        edits: Vec<Rc<Edit>>,
+        standing: &impl Fn(PieceIx) -> Option<S>,
+    ) -> Vec<Site> {
         let (mut sites, mut met) = (Vec::new(), FxHashSet::default());
         for edit in edits {
             let (mut edits, mut todo, own) = (Vec::new(), vec![edit.clone()], standing(edit.last()));

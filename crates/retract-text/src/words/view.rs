@@ -51,7 +51,8 @@ impl View<'_> {
 
     #[inline]
     pub fn acts(&self, mark: Mark) -> bool {
-        (self.standing(mark.0) == Standing::InEffect) != (!self.held.marks.is_empty() && self.held.marks.contains(&mark))
+        (self.standing(mark.0) == Standing::InEffect)
+            != (!self.held.marks.is_empty() && self.held.marks.contains(&mark))
     }
 
     #[inline]
@@ -87,7 +88,8 @@ impl View<'_> {
     /// All that shows among some cells, with the spaces that are hidden only because they follow another.
     pub fn glyphs(&self, cells: Range<CellIx>) -> Vec<Glyph> {
         let region = self.reading.region;
-        let mut glyphs = Vec::from_iter(cells.filter(|&cell| self.shows(cell)).map(|cell| Glyph { cell, parted: false }));
+        let mut glyphs =
+            Vec::from_iter(cells.filter(|&cell| self.shows(cell)).map(|cell| Glyph { cell, parted: false }));
         let (all, mut text) = (Vec::from_iter(glyphs.iter().map(|it| region.cell(it.cell).ch)), Vec::new());
         for at in 0..glyphs.len() {
             if at > 0 && self.may_part(glyphs[at - 1].cell, glyphs[at].cell) && is_joined(&text, &all[at..]) {

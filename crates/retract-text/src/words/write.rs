@@ -28,7 +28,8 @@ pub(crate) fn plain_key(view: View, last: Op, splice: &Splice) -> Option<Operati
     let (cut, mut chars) = (range_of(splice), splice.insert.chars());
     let (typed, is_one) = (chars.next(), chars.next().is_none());
     let is_key = is_one && splice.delete + usize::from(typed.is_some()) == 1;
-    (view.is_regular_at(cut.start.saturating_sub(NEAR)..cut.end + NEAR) && (is_key || is_within_words(view, splice))).then_some(())?;
+    (view.is_regular_at(cut.start.saturating_sub(NEAR)..cut.end + NEAR) && (is_key || is_within_words(view, splice)))
+        .then_some(())?;
     let mut operation = Operation { continues: is_key, ..Operation::default() };
     view.each_visible(cut.clone(), |slots| operation.delete(slots));
     if !splice.insert.is_empty() {
@@ -61,7 +62,9 @@ fn left_if_plain(view: View, last: Op, splice: &Splice, key: Option<char>) -> Op
     let is_latest = left.chain == last.chain && left.n + 1 == history.chain(last.chain).chars_before(last.seq + 1);
     let next = view.stretch_after(crate::checkout::Point { n: point.n + 1, ..point }, &OpSet::EMPTY);
     let is_before_word = next.is_some_and(|it| !history.char(it.slots.first()).is_whitespace());
-    let stays = key.is_alphanumeric() && history.char(left).is_alphanumeric() || key == ' ' && !is_before_word || key.is_alphanumeric() && history.char(left) == ' ';
+    let stays = key.is_alphanumeric() && history.char(left).is_alphanumeric()
+        || key == ' ' && !is_before_word
+        || key.is_alphanumeric() && history.char(left) == ' ';
     (is_latest && stays && next.is_none_or(|it| it.visible)).then_some((Some(left), Lean::Free))
 }
 
@@ -100,7 +103,9 @@ pub(crate) fn write_splice(draft: &mut Draft, splice: &Splice, how: How, note: O
     let Placed { rewritten, parts, mended } =
         if splice.insert.is_empty() { Placed::default() } else { place(view, last, cut.clone(), splice.insert, sides) };
     let kept = OpSet::of_slots(mended.iter().map(|it| it.0.into()));
-    view.each_visible(cut.clone(), |slots| kept.others(slots).filter(|it| !it.first().is_space()).for_each(|it| first.delete(it)));
+    view.each_visible(cut.clone(), |slots| {
+        kept.others(slots).filter(|it| !it.first().is_space()).for_each(|it| first.delete(it))
+    });
     rewritten.into_iter().for_each(|slot| first.delete(slot.into()));
     for (slot, seq) in mended.into_iter().filter_map(|(slot, seq)| Some((slot, seq?))) {
         first.effects.extend([Effect::Keep(slot.into()), Effect::Excuse(Op { seq, ..last })]);
@@ -112,7 +117,9 @@ pub(crate) fn write_splice(draft: &mut Draft, splice: &Splice, how: How, note: O
             return;
         };
         let after_own = written.iter().rfind(|it| it.0 == after).map(|it| it.1).or(after);
-        let slots = draft.write(&Operation { origins: origins(draft.view(), after_own, lean), text: text.into(), ..operation }).1;
+        let slots = draft
+            .write(&Operation { origins: origins(draft.view(), after_own, lean), text: text.into(), ..operation })
+            .1;
         written.push((after, slots.last()));
     };
     let aside = |number| Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Soft, number)]);

@@ -73,13 +73,7 @@ impl Checkout {
     }
 
     /// Brings up to date the regions that some operations are in. Returns all their slots.
-    fn read_regions(
-        &mut self,
-        history: &History,
-        seeds: &[Ops],
-        cause: Cause,
-        watch: &mut Watch,
-    ) -> Vec<Slots> {
+    fn read_regions(&mut self, history: &History, seeds: &[Ops], cause: Cause, watch: &mut Watch) -> Vec<Slots> {
         let (mut verdicts, mut read) = (Vec::new(), Vec::new());
         let mut surveyor = Surveyor::new(self.view(history));
         let mut decide = |gathered: Gathered| {
@@ -88,7 +82,10 @@ impl Checkout {
         };
         seeds.iter().for_each(|&ops| surveyor.each_region(ops, cause, &mut decide));
         // What was stirred is the seams of moves.
-        self.stirred.iter().filter(|_| cause == Cause::Turned).for_each(|seam| surveyor.region_at(seam.first(), &mut decide));
+        self.stirred
+            .iter()
+            .filter(|_| cause == Cause::Turned)
+            .for_each(|seam| surveyor.region_at(seam.first(), &mut decide));
         self.is_irregular |= !read.is_empty();
         verdicts.into_iter().for_each(|verdict| self.enforce(history, verdict, watch));
         read
@@ -103,7 +100,11 @@ impl Checkout {
             if was.visible() != shows {
                 let offset = if watch.is_on() { self.tree.position_in(at, part.start) } else { Size::default() };
                 self.tree.update(at, part, |fragment| fragment.set(Fragment::VISIBLE, shows));
-                self.flipped(history, Flip { slots: part, size: was.measure(part.len()), shown: shows, at: offset }, watch);
+                self.flipped(
+                    history,
+                    Flip { slots: part, size: was.measure(part.len()), shown: shows, at: offset },
+                    watch,
+                );
             }
             rest.start = part.end;
         }
@@ -130,7 +131,8 @@ impl Gathered {
                 let is_end = slot.n + 1 == strip.slots.end;
                 let was_parted = is_end && strip.parted;
                 // What follows the last slot lies outside.
-                let parted = if is_end && index == last && self.is_cut { was_parted } else { glyph.is_some_and(|it| it.1) };
+                let parted =
+                    if is_end && index == last && self.is_cut { was_parted } else { glyph.is_some_and(|it| it.1) };
                 let shows = glyph.is_some();
                 if shows == strip.visible && parted == was_parted {
                     continue;
@@ -152,12 +154,18 @@ impl View<'_> {
     fn is_regular(self, fragment: Fragment) -> bool {
         let is_plain = |stretch: Stretch| {
             let is_written = stretch.writer == Standing::InEffect;
-            let shows = Marks::shows_with(self.marks.live(stretch.marks), stretch.slots.start, is_written, |kind, op| self.acts(kind, op));
+            let shows =
+                Marks::shows_with(self.marks.live(stretch.marks), stretch.slots.start, is_written, |kind, op| {
+                    self.acts(kind, op)
+                });
             stretch.visible == shows
         };
-        let is_untouched = fragment.marks() == 0 && fragment.visible() && self.standings[fragment.slots.chain as usize].is_plain();
+        let is_untouched =
+            fragment.marks() == 0 && fragment.visible() && self.standings[fragment.slots.chain as usize].is_plain();
         !fragment.has(Fragment::PARTED)
-            && (is_untouched || fragment.form() != Form::Text || self.stretches_in(fragment.slots, &OpSet::EMPTY).all(is_plain))
+            && (is_untouched
+                || fragment.form() != Form::Text
+                || self.stretches_in(fragment.slots, &OpSet::EMPTY).all(is_plain))
     }
 
     /// The same for a range of the text, and the ends of all that is hidden in it.
@@ -179,7 +187,13 @@ impl View<'_> {
                     return false;
                 }
                 if fragment.visible() {
-                    blanks -= fragment.slots.each().take(64).filter(|&slot| self.history.char(slot).is_whitespace()).take(2).count() as isize;
+                    blanks -= fragment
+                        .slots
+                        .each()
+                        .take(64)
+                        .filter(|&slot| self.history.char(slot).is_whitespace())
+                        .take(2)
+                        .count() as isize;
                     if blanks <= 0 {
                         break;
                     }
@@ -203,7 +217,8 @@ impl View<'_> {
         for (_, fragment) in near.filter(|it| !it.1.visible() && !it.1.slots.is_empty()) {
             let is_due = fragment.slots.each().any(|slot| self.history.char(slot) == ' ') && !self.is_regular(fragment);
             let mut add = |gathered: Gathered| {
-                let slots = Reading::of(&gathered.region).spare_spaces().into_iter().map(|cell| gathered.slots[cell as usize]);
+                let slots =
+                    Reading::of(&gathered.region).spare_spaces().into_iter().map(|cell| gathered.slots[cell as usize]);
                 let with_offset = slots.map(|slot| (self.offset_of(self.point_before(slot)).chars - 1, slot));
                 spare.extend(with_offset.filter(|it| range.contains(&it.0)));
             };
@@ -217,7 +232,8 @@ impl View<'_> {
     pub(crate) fn text_by_one_reading(self) -> String {
         let all = self.fragments_from(self.start(), u32::MAX).map(|(at, one)| survey::Strip::of(self, at, one.slots));
         let region = Gathered::new(self, &Vec::from_iter(all), 0, false).expect("nothing is given").region;
-        let spelt = |glyph: crate::words::Glyph| [region.cell(glyph.cell).ch].into_iter().chain(glyph.parted.then_some(' '));
+        let spelt =
+            |glyph: crate::words::Glyph| [region.cell(glyph.cell).ch].into_iter().chain(glyph.parted.then_some(' '));
         Reading::of(&region).page_now().into_iter().flat_map(spelt).collect()
     }
 

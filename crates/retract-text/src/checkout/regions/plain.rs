@@ -70,7 +70,8 @@ impl Gathered {
             cells.push(Cell { ch, writer, cutters, menders, is_soft, follows_gap });
             slots.push(slot);
         }
-        let unseen = unseen.into_iter().skip(ground).map(|all| all.iter().map(|it| (it.0, it.1 - ground as KeyIx)).collect());
+        let unseen =
+            unseen.into_iter().skip(ground).map(|all| all.iter().map(|it| (it.0, it.1 - ground as KeyIx)).collect());
         let keys = keys_of(history, &events, unseen, &index);
         // The checkout may only suppose that some edits are taken back, or not.
         let has = |op: Op| index.contains_key(&op);
@@ -106,21 +107,27 @@ fn cutters_and_menders(view: View, strip: &Strip, slot: Slot) -> (SmallVec<[Op; 
 
 /// The first operation of the step that one belongs to.
 fn step_of(history: &History, mut op: Op) -> Op {
-    while op.seq > history.chain(op.chain).first_seq && kind_of(history, op).is_some_and(|it| it == SOFT || it == MORE) {
+    while op.seq > history.chain(op.chain).first_seq && kind_of(history, op).is_some_and(|it| it == SOFT || it == MORE)
+    {
         op.seq -= 1;
     }
     op
 }
 
 fn kind_of(history: &History, op: Op) -> Option<u32> {
-    history.effects(op).iter().find_map(|effect| if let Effect::Number(Link::Soft, kind) = *effect { Some(kind) } else { None })
+    history
+        .effects(op)
+        .iter()
+        .find_map(|effect| if let Effect::Number(Link::Soft, kind) = *effect { Some(kind) } else { None })
 }
 
 /// A run's step before one, if it has written or deleted anything. A few Ctrl-Zs and redos between them do not count.
 fn step_before(history: &History, op: Op) -> Option<Op> {
     const MOST_PASSED: usize = 64;
     let is_step = |op: &Op| {
-        let turns = |effect: &Effect| matches!(effect, Effect::Target(..) | Effect::Op(Link::Release, _) | Effect::Level { .. });
+        let turns = |effect: &Effect| {
+            matches!(effect, Effect::Target(..) | Effect::Op(Link::Release, _) | Effect::Level { .. })
+        };
         !history.effects(*op).iter().any(turns)
     };
     let mut earlier = std::iter::successors(history.prev(op), |&op| history.prev(op)).take(MOST_PASSED);
@@ -134,7 +141,8 @@ fn events_of(view: View, ops: Vec<Op>) -> Vec<Event> {
     switches.retain(|op| op.seq < view.cut(op.chain));
     let event = |op: Op, is_switch| Event { clock: history.clock(op), op, lv: history.lv(op), is_switch };
     let ops = spans.iter().flat_map(|ops| (ops.start..ops.end).map(|seq| Op { chain: ops.chain, seq }));
-    let mut events = Vec::from_iter(switches.into_iter().map(|op| event(op, true)).chain(ops.map(|op| event(op, false))));
+    let mut events =
+        Vec::from_iter(switches.into_iter().map(|op| event(op, true)).chain(ops.map(|op| event(op, false))));
     events.sort_by(|a, b| a.clock.cmp(&b.clock).then_with(|| history.by_age(&a.op, &b.op)));
     events.dedup_by_key(|event| event.op);
     events
@@ -179,7 +187,8 @@ fn keys_of(
     let switches = Vec::from_iter((0..).zip(events).filter(|(_, event)| event.is_switch).map(|(key, _)| key));
     let mut outs = FxHashMap::<SmallVec<[KeyIx; 4]>, Rc<[_]>>::default();
     let mut out_for = |before: KeyIx, unseen: &Unseen| {
-        let knows = |key: KeyIx| key < before && !unseen.iter().any(|it| it.0 == events[key as usize].op.chain && it.1 <= key);
+        let knows =
+            |key: KeyIx| key < before && !unseen.iter().any(|it| it.0 == events[key as usize].op.chain && it.1 <= key);
         // The newest switch that it knows, and the older ones that it does not, name the whole set.
         let older = &switches[..switches.partition_point(|&key| key < before)];
         let lacked = older.iter().copied().filter(|&key| !unseen.is_empty() && !knows(key));

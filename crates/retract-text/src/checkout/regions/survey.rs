@@ -74,7 +74,11 @@ impl Walker {
                 fence.pass(chain.char(self.rest.end));
             }
         }
-        if self.forward { taken.end = self.rest.start } else { taken.start = self.rest.end }
+        if self.forward {
+            taken.end = self.rest.start
+        } else {
+            taken.start = self.rest.end
+        }
         Strip::of(view, self.at, taken)
     }
 }
@@ -176,7 +180,8 @@ impl<'a> Surveyor<'a> {
     fn ops_in(&self, strip: &Strip) -> SmallVec<[Ops; 2]> {
         let (history, slots) = (self.view.history, strip.slots);
         let between = |a: Op, b: Op| Ops { chain: a.chain, start: a.seq.min(b.seq), end: a.seq.max(b.seq) + 1 };
-        let cuts = self.view.marks().iter(strip.marks).filter(|mark| matches!(mark.kind, MarkKind::Delete | MarkKind::Keep));
+        let cuts =
+            self.view.marks().iter(strip.marks).filter(|mark| matches!(mark.kind, MarkKind::Delete | MarkKind::Keep));
         let cuts = cuts.map(|mark| between(mark.op(slots.start), mark.op(slots.end - 1)));
         [between(history.writer(slots.first()), history.writer(slots.last()))].into_iter().chain(cuts).collect()
     }
@@ -240,7 +245,8 @@ impl<'a> Surveyor<'a> {
     #[inline]
     fn kind(&mut self, strip: &Strip, seed: &Seed, in_contact: bool) -> Kind {
         let (view, history, own) = (self.view, self.view.history, seed.ops.chain);
-        let is_irregular = || view.is_irregular && seed.cause == Cause::Arrived && !view.is_regular(view.fragment(strip.at));
+        let is_irregular =
+            || view.is_irregular && seed.cause == Cause::Arrived && !view.is_regular(view.fragment(strip.at));
         if in_contact && (strip.parted || strip.form != Form::Text || history.is_soft(strip.slots) || is_irregular()) {
             return Kind::Met;
         }
@@ -256,7 +262,9 @@ impl<'a> Surveyor<'a> {
             }
             if self.is_named(ops) {
                 // A key that knew how all of this stood changes nothing about it.
-                if seed.cause == Cause::Turned || !history.switches_of(ops).into_iter().all(|op| history.saw(seed.first, op)) {
+                if seed.cause == Cause::Turned
+                    || !history.switches_of(ops).into_iter().all(|op| history.saw(seed.first, op))
+                {
                     return Kind::Met;
                 }
                 (kind, self.found[0]) = (kind.max(Kind::Passed), true);
@@ -266,7 +274,8 @@ impl<'a> Surveyor<'a> {
             }
             if ops.chain != own && !history.saw(seed.first, Op { chain: ops.chain, seq: ops.end - 1 }) {
                 // Edits that came after the seed have come or gone with it, unless it was a level that turned it.
-                let is_later = || history.saw(Op { chain: ops.chain, seq: ops.start }, Op { chain: own, seq: seed.ops.end - 1 });
+                let is_later =
+                    || history.saw(Op { chain: ops.chain, seq: ops.start }, Op { chain: own, seq: seed.ops.end - 1 });
                 let is_race = seed.cause == Cause::Arrived || seed.is_named || in_contact && !is_later();
                 if is_race && in_contact {
                     return Kind::Met;
@@ -339,7 +348,12 @@ impl<'a> Surveyor<'a> {
         }
     }
 
-    fn fences_hold(&mut self, strips: &VecDeque<Strip>, [left, right]: [Option<usize>; 2], unrest: &mut Unrest) -> bool {
+    fn fences_hold(
+        &mut self,
+        strips: &VecDeque<Strip>,
+        [left, right]: [Option<usize>; 2],
+        unrest: &mut Unrest,
+    ) -> bool {
         let ends = strips.iter().take(left.unwrap_or(0)).chain(strips.iter().rev().take(right.unwrap_or(0)));
         ends.into_iter().all(|strip| self.is_calm(strip, unrest))
     }
@@ -397,20 +411,19 @@ struct Unrest {
 
 /// The fragments that some operations wrote or deleted.
 pub(super) fn fragments_of(view: View, ops: Ops) -> SmallVec<[Cursor; 4]> {
-        let mut all = SmallVec::new();
-        let mut add = |mut slots: Slots| {
-            while !slots.is_empty() {
-                let at = view.point_before(slots.first()).at;
-                slots.start = view.fragment(at).slots.end;
-                all.push(at);
-            }
-        };
-        add(view.history.written(ops));
-        view.history.chain(ops.chain).each_effect(ops.start..ops.end, |_, effect| {
-            if let Effect::Delete(slots) | Effect::Keep(slots) = effect {
-                add(slots);
-            }
-        });
-        all
-    }
-
+    let mut all = SmallVec::new();
+    let mut add = |mut slots: Slots| {
+        while !slots.is_empty() {
+            let at = view.point_before(slots.first()).at;
+            slots.start = view.fragment(at).slots.end;
+            all.push(at);
+        }
+    };
+    add(view.history.written(ops));
+    view.history.chain(ops.chain).each_effect(ops.start..ops.end, |_, effect| {
+        if let Effect::Delete(slots) | Effect::Keep(slots) = effect {
+            add(slots);
+        }
+    });
+    all
+}
