@@ -62,6 +62,8 @@ struct Entry {
 /// A place in it is an index into `entries`, before which text goes.
 struct Gap {
     left: Option<Slot>,
+    /// The first operation of the row.
+    row: u32,
     entries: Vec<Entry>,
     /// The places of the hidden slots that bear on where text goes.
     hidden: Vec<usize>,
@@ -72,61 +74,22 @@ struct Gap {
 /// Places all that a row has typed as if it came in one splice. `last` is the run's latest operation. The splice
 /// replaces the range `cut`, and has the slots `spaces` on its two sides if it has written any.
 pub(super) fn place(view: View, last: Op, cut: Range<u32>, text: &str, spaces: [Option<Slot>; 2]) -> Placed {
-    let (mut gap, row) = Gap::around(view, last, cut, spaces);
-    let is_in_row = |seq: Option<u32>| seq.is_some_and(|seq| seq >= row);
-    let is_cut = |entry: &Entry| !is_in_row(entry.wrote) && (entry.is_cut_now || is_in_row(entry.cut));
-    let bears = |entry: &Entry| !entry.shows && !is_in_row(entry.wrote) && (!entry.is_erased || is_stop(entry.ch));
-    let places = || 0..gap.entries.len();
-    let (own, cut) = (
-        Vec::from_iter(places().filter(|&at| gap.entries[at].shows)),
-        Vec::from_iter(places().filter(|&at| is_cut(&gap.entries[at]))),
-    );
-    gap.hidden = places().filter(|&at| is_cut(&gap.entries[at]) || bears(&gap.entries[at])).collect();
-
-    // Letters that join a word stay against it. Whole lines go between lines, and the rest in the sentence.
-    let typed = own.iter().map(|&at| gap.entries[at].ch).chain(text.chars());
-    let all = Vec::from_iter(gap.before.iter().copied().chain(typed).chain(gap.after.iter().copied()));
-    let range = gap.before.len()..all.len() - gap.after.len();
-    let head = (range.start..).find(|&at| !is_joined(&all[..at], &all[at..])).unwrap_or(0);
-    let tail = (0..=range.end).rfind(|&at| !is_joined(&all[..at], &all[at..])).unwrap_or(0);
-    let lines = all[range.clone()].iter().rposition(|&it| is_line_end(it)).map_or(0, |at| range.start + at + 1);
-    let (body, lean) = gap.beside_cut(&cut).unwrap_or_else(|| (gap.in_sentence(all[range.start]), Lean::Free));
-    let (free, starts_line) = (gap.free(), gap.before.last().is_none_or(|&it| is_line_end(it)));
-    let body = body.clamp(free.start, free.end);
-    let between = if lines > 0 { gap.between_lines().min(body) } else { 0 };
-    let place_of = |at: usize| match at {
-        _ if at < head => (0, Lean::Left),
-        _ if at >= tail => (gap.entries.len(), Lean::Right),
-        _ if at < lines && lean == Lean::Free && starts_line => (between, Lean::Left),
-        _ => (body, lean),
-    };
-
-    let side = |place: usize| gap.hidden.partition_point(|&at| at < place);
-    let [front, back] = gap.mended(&cut, &all, range.clone());
-    let is_new = range.start + front..range.end - back;
-    let stays = |&(&place, at): &(&usize, usize)| is_new.contains(&at) && side(place) == side(place_of(at).0);
-    let stay = own.iter().zip(range.clone()).take_while(stays).count();
-    let mended = cut[..front].iter().chain(&cut[cut.len() - back..]).map(|&at| gap.entries[at]);
-    let mut placed = Placed {
-        rewritten: own[stay..].iter().map(|&at| gap.entries[at].slot).collect(),
-        parts: Vec::new(),
-        mended: mended.map(|it| (it.slot, it.cut.filter(|_| !it.is_cut_now))).collect(),
-    };
+    let mut gap = Gap::around(view, last, cut, spaces);
+    let own = gap.entries.iter().filter(|it| it.shows);
+    let mut typed = Vec::from_iter(own.clone().map(|it| it.ch).chain(text.chars()));
+    let mut placed = Placed { rewritten: own.map(|it| it.slot).collect(), ..Placed::default() };
+    let is_mend_first = gap.take_mends(&mut typed, &mut placed);
+    let (places, side) = (gap.places_of(&typed), |place: usize| gap.hidden.partition_point(|&at| at < place));
+    let own = Vec::from_iter((0..gap.entries.len()).filter(|&at| gap.entries[at].shows && !is_mend_first));
+    let stay = own.iter().zip(&places).take_while(|(at, due)| side(**at) == side(due.0)).count();
+    placed.rewritten.drain(..stay);
     let mut last_side = None;
-    for (at, &ch) in all.iter().enumerate().take(is_new.end).skip(is_new.start.max(range.start + stay)) {
-        let (place, lean) = place_of(at);
-        let place = place.clamp(
-            front.checked_sub(1).map_or(0, |last| cut[last] + 1),
-            cut.get(cut.len() - back).map_or(usize::MAX, |&at| at),
-        );
+    for (&ch, &(place, lean)) in typed.iter().zip(&places).skip(stay) {
         if last_side.replace(side(place)) != Some(side(place)) {
             let goes_on = own[..stay].last().filter(|&&last| placed.parts.is_empty() && side(last) == side(place));
             let after = goes_on.copied().or(place.checked_sub(1)).map_or(gap.left, |at| Some(gap.entries[at].slot));
-            placed.parts.push(Part {
-                after,
-                lean: if goes_on.is_some() { Lean::Free } else { lean },
-                text: String::new(),
-            });
+            let lean = if goes_on.is_some() { Lean::Free } else { lean };
+            placed.parts.push(Part { after, lean, text: String::new() });
         }
         placed.parts.last_mut().expect("it has one now").text.push(ch);
     }
@@ -134,8 +97,62 @@ pub(super) fn place(view: View, last: Op, cut: Range<u32>, text: &str, spaces: [
 }
 
 impl Gap {
-    /// The gap of the row that a splice belongs to, and the first operation of that row.
-    fn around(view: View, last: Op, cut: Range<u32>, [left_space, right_space]: [Option<Slot>; 2]) -> (Self, u32) {
+    fn is_in_row(&self, seq: Option<u32>) -> bool {
+        seq.is_some_and(|seq| seq >= self.row)
+    }
+
+    /// The places of what the row has cut, other than its own typing.
+    fn cut(&self) -> Vec<usize> {
+        let is_cut = |it: &Entry| !self.is_in_row(it.wrote) && (it.is_cut_now || self.is_in_row(it.cut));
+        (0..self.entries.len()).filter(|&at| is_cut(&self.entries[at])).collect()
+    }
+
+    /// Takes the letters that are only mended out of the typing and the gap. Returns whether the typing began with some.
+    fn take_mends(&mut self, typed: &mut Vec<char>, placed: &mut Placed) -> bool {
+        let (cut, all) = (self.cut(), [&self.before[..], typed, &self.after].concat());
+        let [front, back] = self.mended(&cut, &all, self.before.len()..self.before.len() + typed.len());
+        let mended = cut[..front].iter().chain(&cut[cut.len() - back..]).map(|&at| self.entries[at]);
+        placed.mended.extend(mended.map(|it| (it.slot, it.cut.filter(|_| !it.is_cut_now))));
+        if back > 0 {
+            self.entries.truncate(cut[cut.len() - back]);
+            self.after.splice(..0, typed.drain(typed.len() - back..));
+        }
+        if front > 0 {
+            self.left = self.entries.drain(..=cut[front - 1]).next_back().map(|it| it.slot);
+            self.before.extend(typed.drain(..front));
+        }
+        let bears = |it: &Entry| !it.shows && !self.is_in_row(it.wrote) && (!it.is_erased || is_stop(it.ch));
+        self.hidden = Vec::from_iter((0..self.entries.len()).filter(|&at| bears(&self.entries[at])).chain(self.cut()));
+        self.hidden.sort_unstable();
+        self.hidden.dedup();
+        front > 0
+    }
+
+    /// Letters that join a word stay against it. Whole lines go between lines, and the rest in the sentence.
+    fn places_of(&self, typed: &[char]) -> Vec<(usize, Lean)> {
+        let Some(&first) = typed.first() else { return Vec::new() };
+        let (all, cut) = ([&self.before[..], typed, &self.after].concat(), self.cut());
+        let range = self.before.len()..self.before.len() + typed.len();
+        let parts = |&at: &usize| !is_joined(&all[..at], &all[at..]);
+        let [head, tail] = [(range.start..).find(parts), (0..=range.end).rfind(parts)].map(|it| it.unwrap_or(0));
+        let starts_line = self.before.last().is_none_or(|&it| is_line_end(it));
+        let lines = typed.iter().rposition(|&it| starts_line && is_line_end(it)).map_or(0, |at| range.start + at + 1);
+        let ((body, lean), free) =
+            (self.beside_cut(&cut).unwrap_or_else(|| (self.in_sentence(first), Lean::Free)), self.free());
+        let body = body.clamp(free.start, free.end);
+        let between = if lines > 0 { self.between_lines().min(body) } else { 0 };
+        let ends_word = cut.first().copied().filter(|&at| !self.entries[at].ch.is_whitespace()).unwrap_or(0);
+        let place_of = |at: usize| match at {
+            _ if at < head => (ends_word.min(body), Lean::Left),
+            _ if at >= tail => (self.entries.len(), Lean::Right),
+            _ if at < lines && lean == Lean::Free => (between, Lean::Left),
+            _ => (body, lean),
+        };
+        range.map(place_of).collect()
+    }
+
+    /// The gap of the row that a splice belongs to.
+    fn around(view: View, last: Op, cut: Range<u32>, [left_space, right_space]: [Option<Slot>; 2]) -> Self {
         let none = &OpSet::EMPTY;
         let left = left_space.or(cut.start.checked_sub(1).map(|at| view.slot_at(at).0));
         let right = right_space.or((cut.end < view.size().chars).then(|| view.slot_at(cut.end).0));
@@ -145,7 +162,11 @@ impl Gap {
             let stretches = from.into_iter().flat_map(move |from| view.stretches(from, forward, none));
             stretches.flat_map(move |stretch| entries_of(view, last, stretch, forward))
         };
-        let most = if cut.is_empty() { MOST_HIDDEN } else { BESIDE_CUT };
+        let mut has_cut = false;
+        view.history
+            .chain(last.chain)
+            .each_effect(last.seq..last.seq + 1, |_, it| has_cut |= matches!(it, Effect::Delete(_)));
+        let most = if cut.is_empty() || has_cut { MOST_HIDDEN } else { BESIDE_CUT };
         let mut entries = Vec::from_iter(read(from, true).take_while(|it| Some(it.slot) != right).take(2 * most + 1));
         if entries.len() > 2 * most {
             let ends = [cut.start, cut.end.saturating_sub(1)].into_iter().filter(|_| !cut.is_empty());
@@ -206,7 +227,7 @@ impl Gap {
         let start = cut.start.saturating_sub(own);
         let (before, after) =
             (text(start.saturating_sub(CONTEXT as u32)..start), text(cut.end..cut.end + CONTEXT as u32));
-        (Self { left, entries: all, hidden: Vec::new(), before, after }, row)
+        Self { left, row, entries: all, hidden: Vec::new(), before, after }
     }
 
     /// Part of a word that is typed again as it was is no change. Says how many letters at each end of the `typed` part of
@@ -269,13 +290,12 @@ impl Gap {
         self.entries[at].marker == Some(true)
     }
 
-    /// A replacement goes after what it cut. If that opens a sentence and leaves its stop, it goes before, so that words
-    /// which are stranded in it later stand between sentences.
+    /// A replacement goes before what it cut, so that words which are stranded in it later stand before the original,
+    /// and so between sentences. If the cut has a stop or ends in a space, it goes after.
     fn beside_cut(&self, cut: &[usize]) -> Option<(usize, Lean)> {
         let (&first, &last) = (cut.first()?, cut.last()?);
-        let has_stop = cut.iter().any(|&at| self.ends(at, false));
-        let opens = !self.is_begun(false) && !has_stop && self.entries[first].ch != ' ' && self.entries[last].ch != ' ';
-        let place = if opens { (first, Lean::Right) } else { (last + 1, Lean::Left) };
+        let is_after = cut.iter().any(|&at| self.ends(at, false)) || self.entries[last].ch == ' ';
+        let place = if is_after { (last + 1, Lean::Left) } else { (first, Lean::Right) };
         cut.iter().any(|&at| is_letter(self.entries[at].ch)).then_some(place)
     }
 
