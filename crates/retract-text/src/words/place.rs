@@ -5,7 +5,7 @@ use std::ops::Range;
 use retract_prose::{is_letter, is_line_end};
 
 use super::spelling::{is_joined, is_stop, split};
-use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch, View};
+use crate::checkout::{Form, Mark, MarkKind, OpSet, Point, Standing, Stretch, View};
 use crate::local::{ChainIx, Effect, Link, Op, Slot};
 
 /// How much of what was just typed is placed anew, and how much shown text is read on each side of it.
@@ -335,23 +335,59 @@ impl Gap {
 }
 
 fn entries_of(view: View, last: Op, stretch: Stretch, forward: bool) -> impl Iterator<Item = Entry> {
-    let (history, slots) = (view.history, stretch.slots);
+    let (history, slots, is_marker) = (view.history, stretch.slots, stretch.form == Form::Marker);
+    let acts = |mark: &Mark| mark.kind == MarkKind::Delete && view.standing(mark.op(slots.start)) == Standing::InEffect;
+    let cutters = || view.marks().live(stretch.marks).filter(acts);
+    let own_cut = cutters().find(|mark| mark.chain == last.chain);
+    let is_erased = stretch.writer == Standing::Withdrawn && !is_marker || cutters().any(|it| it.chain == slots.chain);
+    let newest = cutters().max_by(|a, b| history.by_age(&a.op(slots.start), &b.op(slots.start)));
+    let (chain, hider) = (history.chain(slots.chain), newest.map_or(slots.chain, |mark| mark.chain));
     (0..slots.len()).map(move |index| {
-        let slot = Slot { chain: slots.chain, n: if forward { slots.start + index } else { slots.end - 1 - index } };
-        let cutters = view.marks().live_of_kind(stretch.marks, slot.n, MarkKind::Delete);
-        let cutters = cutters.filter(|&op| view.standing(op) == Standing::InEffect);
-        let is_marker = stretch.form == Form::Marker;
-        let is_restated = stretch.writer == Standing::Withdrawn && !is_marker;
+        let n = if forward { slots.start + index } else { slots.end - 1 - index };
         Entry {
-            slot,
-            ch: if is_marker { '\0' } else { history.char(slot) },
+            slot: Slot { chain: slots.chain, n },
+            ch: if is_marker { '\0' } else { chain.char(n) },
             marker: is_marker.then_some(false),
-            wrote: (slot.chain == last.chain).then(|| history.writer(slot).seq),
-            cut: cutters.clone().find(|op| op.chain == last.chain).map(|op| op.seq),
+            wrote: (slots.chain == last.chain).then(|| chain.writer(n)),
+            cut: own_cut.map(|mark| mark.op(n).seq),
             is_cut_now: false,
             shows: stretch.visible,
-            is_erased: is_restated || cutters.clone().any(|op| op.chain == slot.chain),
-            hider: cutters.max_by(|a, b| history.by_age(a, b)).map_or(slot.chain, |op| op.chain),
+            is_erased,
+            hider,
         }
     })
+}
+
+/// Where the commonest splices go, without reading their gap. `None` for any other.
+#[inline]
+pub(super) fn place_plainly(view: View, last: Op, cut: Range<u32>, text: &str) -> Option<(Option<Slot>, Lean)> {
+    let (history, none, mut chars) = (view.history, &OpSet::EMPTY, text.chars());
+    let (first, end) = (chars.next()?, chars.next_back());
+    let left = cut.start.checked_sub(1).map(|at| view.slot_at(at));
+    let (left_char, next) = (left.map(|it| history.char(it.0)), history.chain(last.chain).chars_before(last.seq + 1));
+    let is_latest = left.is_some_and(|(slot, _)| slot.chain == last.chain && slot.n + 1 == next);
+    if cut.is_empty() {
+        // A letter or a space carries on from what was just typed, with nothing hidden after it.
+        let (left, point) = left.filter(|_| is_latest && end.is_none())?;
+        let right = view.stretch_after(Point { n: point.n + 1, ..point }, none);
+        let frees_word = || right.is_some_and(|it| !history.char(it.slots.first()).is_whitespace());
+        let goes_on = left_char.is_some_and(|it| it == ' ' || it.is_alphanumeric());
+        let stays = if first == ' ' { !frees_word() } else { first.is_alphanumeric() && goes_on };
+        return (stays && right.is_none_or(|it| it.visible)).then_some((Some(left), Lean::Free));
+    }
+    // Whole words without a stop are replaced by others, and the run has cut nothing before them just now.
+    let [(old, start), (old_end, _)] = [cut.start, cut.end - 1].map(|at| view.slot_at(at));
+    let mut right = view.chars_from(cut.end, true);
+    let ends_word = match right.next() {
+        Some('.' | ',') => right.next().is_none_or(char::is_whitespace),
+        Some(' ') => true,
+        next => next.is_none_or(is_line_end),
+    };
+    let before = view.stretch_before(start, none);
+    let goes_on = before
+        .is_some_and(|it| view.marks().of_kind(it.marks, it.slots.end - 1, MarkKind::Delete).any(|op| op == last));
+    let are_words =
+        [history.char(old), history.char(old_end), first, end.unwrap_or(first)].iter().all(char::is_ascii_alphanumeric);
+    (are_words && left_char.is_none_or(char::is_whitespace) && ends_word && !goes_on && !is_latest)
+        .then(|| (before.map(|it| it.slots.last()), Lean::Right))
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::How;
-use super::place::{Lean, Part, Placed, place};
+use super::place::{Lean, Part, Placed, place, place_plainly};
 use crate::Splice;
 use crate::checkout::{OpSet, View};
 use crate::draft::Draft;
@@ -33,7 +33,7 @@ pub(crate) fn plain_key(view: View, last: Op, splice: &Splice) -> Option<Operati
     let mut operation = Operation { continues: is_key, ..Operation::default() };
     view.each_visible(cut.clone(), |slots| operation.delete(slots));
     if !splice.insert.is_empty() {
-        operation.origins = match left_if_plain(view, last, splice, typed.filter(|_| is_key)) {
+        operation.origins = match place_plainly(view, last, cut.clone(), splice.insert) {
             Some((left, lean)) => origins(view, left, lean),
             None => {
                 let Placed { rewritten, parts, mended } = place(view, last, cut, splice.insert, [None; 2]);
@@ -52,20 +52,6 @@ fn is_within_words(view: View, splice: &Splice) -> bool {
     let is_short = splice.delete <= LONGEST && splice.insert.len() <= LONGEST;
     let has_stop = |text: &str| text.contains(super::spelling::is_stop);
     is_short && !has_stop(splice.insert) && !has_stop(&view.slice(splice.at..splice.at + splice.delete))
-}
-
-/// Where a letter goes that carries on from the one that was just typed, with nothing hidden after it.
-#[inline]
-fn left_if_plain(view: View, last: Op, splice: &Splice, key: Option<char>) -> Option<(Option<Slot>, Lean)> {
-    let (history, key) = (view.history, key?);
-    let (left, point) = view.slot_at((splice.at as u32).checked_sub(1)?);
-    let is_latest = left.chain == last.chain && left.n + 1 == history.chain(last.chain).chars_before(last.seq + 1);
-    let next = view.stretch_after(crate::checkout::Point { n: point.n + 1, ..point }, &OpSet::EMPTY);
-    let is_before_word = next.is_some_and(|it| !history.char(it.slots.first()).is_whitespace());
-    let stays = key.is_alphanumeric() && history.char(left).is_alphanumeric()
-        || key == ' ' && !is_before_word
-        || key.is_alphanumeric() && history.char(left) == ' ';
-    (is_latest && stays && next.is_none_or(|it| it.visible)).then_some((Some(left), Lean::Free))
 }
 
 fn range_of(splice: &Splice) -> Range<u32> {
