@@ -171,8 +171,7 @@ impl Wording<'_> {
         let (doc, since) = (self.handle.doc, self.handle.api.core.with(|node, _| node.moment()));
         self.handle.request(Need::CaughtUp { doc }, self.wait.max(wait_ms(None))).await?;
         let all_answered = |node: &mut Node, _| {
-            let unheard = node.unheard(doc, since);
-            Ok(node.placement(doc).iter().all(|replica| replica.in_touch && !unheard.contains(&replica.peer)))
+            Ok(node.unheard(doc, since).is_empty() && node.placement(doc).iter().all(|replica| replica.in_touch))
         };
         if self.handle.with(all_answered).await? {
             return Ok((version, resolved));

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use crate::catalog::Changes;
 use crate::catch_up::Turns;
 use crate::handoff::Handoffs;
+use crate::holders::Seating;
 use crate::lags::Lags;
 use crate::push::Rows;
 use crate::replica::Doing;
@@ -24,6 +25,7 @@ pub(crate) struct Agenda {
     pub lags: Lags,
     pub residency: Residency,
     pub handoffs: Handoffs,
+    pub seating: Seating,
     /// Partial copies, and documents with automatic runs that this peer left open when it stopped.
     pub mending: Turns,
     pub resuming: Turns,

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 
 use retract_text::Version;
 
-use crate::catalog::CopyRole;
 use crate::knowledge::Order;
 use crate::replica::Replica;
 use crate::wire::{Beat, Held, Listed, Message, Stamp, Vouch};
@@ -19,6 +18,8 @@ use crate::{DocId, Node, PeerId};
 const BUCKETS: usize = 64;
 /// Busy neighbours' digests always differ, and `Have` keeps them in step. They still compare this often.
 const BUSY_COMPARE_MS: u64 = 30_000;
+/// And this often, while one has a new copy of which the other has said nothing.
+const ASKED_COMPARE_MS: u64 = 2_000;
 
 fn bucket(doc: DocId) -> usize {
     doc.scrambled() as usize % BUCKETS
@@ -106,6 +107,11 @@ impl Comparison {
         (self.trusted && self.compared >= self.unbroken_since).then_some(self.compared)
     }
 
+    /// Whether a copy that joined the digests at `stamp` has yet to be compared, and it is not too soon for that.
+    pub fn is_wanted_for(&self, stamp: Stamp, now_ms: u64) -> bool {
+        self.compared < stamp && now_ms - self.compared_ms >= ASKED_COMPARE_MS
+    }
+
     fn begin(&mut self, stamp: Stamp) {
         if !std::mem::replace(&mut self.trusted, true) {
             self.unbroken_since = stamp;
@@ -128,7 +134,8 @@ impl Replica {
     }
 
     pub fn held(&self) -> Held {
-        Held { version: self.summary.version.clone(), is_whole: self.state.is_whole() }
+        let (version, former_homes) = (self.summary.version.clone(), self.servers()[self.homes().len()..].to_vec());
+        Held { version, is_whole: self.state.is_whole(), has_left: self.standing.has_left, former_homes }
     }
 }
 
@@ -140,10 +147,8 @@ impl Node {
         self.beat_soon();
     }
 
-    /// A laptop has no link to former homes, so it is given no word before they have given theirs.
-    pub(crate) fn vouch_to(&mut self, peer: PeerId) -> Vouch {
-        let is_word = self.has_read_its_disk() && (self.links.is_server(peer) || self.has_heard_former_homes());
-        Vouch { epoch: self.ring.epoch(), is_word }
+    pub(crate) fn vouch(&mut self) -> Vouch {
+        Vouch { epoch: self.ring.epoch(), is_word: self.has_read_its_disk() }
     }
 
     pub(crate) fn compare_digests(&mut self, from: PeerId, previous: Beat, beat: Beat) {
@@ -166,7 +171,7 @@ impl Node {
             self.ask_to_compare(from);
         }
         if own == beat.docs {
-            self.note_pins_compared(from, stamp);
+            self.note_compared(from, stamp);
         }
         if let Some(sent_ms) = beat.echo_ms {
             self.renew_word(from, beat.vouch, sent_ms);
@@ -188,36 +193,40 @@ impl Node {
             (0..BUCKETS).filter(|at| theirs.get(*at) != Some(&mine[*at])).fold(0, |bits, at| bits | 1 << at);
         let is_listed = |doc: DocId, replica: &Replica| {
             (differing >> bucket(doc) & 1 == 1 && replica.is_digested_for(from))
-                || (replica.part == Part::Extra && replica.homes().contains(&from))
+                || (replica.part == Part::Extra && replica.servers().contains(&from))
         };
         let mut docs = Vec::new();
         if differing != 0 || self.digests.has_extras_for(from) {
             docs.extend(self.docs.iter().filter(|(doc, it)| is_listed(**doc, it)).map(|(doc, it)| (*doc, it.held())));
         }
-        let vouch = self.vouch_to(from);
+        let vouch = self.vouch();
         self.links.send(from, &Message::Listing(Listed { stamp, asked_ms, vouch, differing, docs }));
     }
 
     pub(crate) fn on_listing(&mut self, from: PeerId, listed: Listed) {
         let Listed { stamp, asked_ms, vouch, differing, docs } = listed;
-        // A laptop can lose its own unpinning after a home has it. No home would then send it anything again.
-        let mut doubtful = Vec::new();
-        if self.own_entry().is_laptop() {
+        // A holder that has no copy may have left, or a laptop may have lost its own unpinning after a home had it.
+        let mut left_out = Vec::new();
+        if differing != 0 && self.links.is_server(from) {
             let is_left_out = |doc: &DocId| docs.binary_search_by_key(doc, |(doc, _)| *doc).is_err();
-            let pins = self.docs.iter().filter(|(_, it)| it.role == CopyRole::Pinned && it.is_digested_for(from));
-            let pins = pins.map(|(doc, _)| *doc).filter(|doc| differing >> bucket(*doc) & 1 == 1 && is_left_out(doc));
-            doubtful.extend(pins);
+            let shared =
+                self.docs.iter().filter(|(doc, it)| differing >> bucket(**doc) & 1 == 1 && it.is_digested_for(from));
+            left_out.extend(shared.map(|(doc, _)| *doc).filter(is_left_out));
         }
+        left_out.extend(docs.iter().filter(|(_, held)| held.has_left).map(|(doc, _)| *doc));
         for (doc, held) in docs {
             if self.link_may_write(from, doc) {
                 self.on_have(from, doc, held, Order::Unknown);
             }
         }
-        self.note_pins_compared(from, stamp);
-        for doc in doubtful {
-            let asked = self.stamp();
-            self.knowledge.unshared.insert((doc, from), asked);
-            self.consult(doc, from, asked);
+        self.note_compared(from, stamp);
+        for doc in left_out {
+            self.knowledge.unshared.entry((doc, from)).or_insert(stamp);
+            // No home would send it anything again.
+            if self.own_entry().is_laptop() {
+                let asked = self.stamp();
+                self.consult(doc, from, asked);
+            }
         }
         let Some(comparison) = self.links.open.get_mut(&from).map(|link| &mut link.comparison) else { return };
         comparison.trusted &= vouch.epoch == self.ring.epoch();
@@ -227,8 +236,8 @@ impl Node {
         }
     }
 
-    /// A comparison shows nothing of a pin that was not in this laptop's digest when it began.
-    fn note_pins_compared(&mut self, peer: PeerId, began: Stamp) {
+    /// A comparison shows nothing of a copy that was not in this peer's digest when it began.
+    fn note_compared(&mut self, peer: PeerId, began: Stamp) {
         let is_digested = |doc| self.docs.get(&doc).is_some_and(Replica::is_in_digests);
         self.knowledge.unshared.retain(|(doc, home), since| *home != peer || *since >= began || !is_digested(*doc));
     }
@@ -251,9 +260,16 @@ impl Node {
     }
 
     /// A peer says what it holds.
-    pub(crate) fn on_have(&mut self, from: PeerId, doc: DocId, Held { version, is_whole }: Held, order: Order) {
-        let is_server = self.links.is_server(from);
+    pub(crate) fn on_have(&mut self, from: PeerId, doc: DocId, held: Held, order: Order) {
+        let (Held { version, is_whole, has_left, former_homes }, is_server) = (held, self.links.is_server(from));
         let is_held = self.holds(doc, &version);
+        if is_server && !self.docs.contains_key(&doc) && former_homes.contains(&self.me) {
+            self.knowledge.summons.insert(doc);
+        }
+        if has_left {
+            self.knowledge.unshared.insert((doc, from), 0);
+            return;
+        }
         let order =
             if self.links.open.get(&from).is_some_and(|link| link.is_overtaken) { Order::Unknown } else { order };
         if is_server && !is_held {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::anti_entropy::Part;
 use crate::contacts::Reach;
-use crate::ids::{all_peers_of, mix};
+use crate::ids::mix;
 use crate::knowledge::{Condition, CopyState};
 use crate::placement::Peers;
 use crate::replica::{Context, Replica};
@@ -22,8 +22,6 @@ use crate::{DocId, Holder, MIN_REPLICAS, MemberState, Node, PeerId, Route, Summa
 const PARTIAL_SUMMARY: &[u8] = &[0];
 
 const NOTE_FORMAT: u8 = 2;
-/// Follows the [`Postscript`] of a summary that [has a loss](Summary::has_loss).
-const HAS_LOSS: u8 = 1;
 
 /// How often replicas are told of changed versions. Every other time, a heartbeat does it.
 const ANNOUNCE_MS: u64 = 400;
@@ -52,6 +50,8 @@ struct Postscript {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CopyRole {
     Home,
+    /// The document lists it, and the ring has other homes. Until it has left, it follows the document as they do.
+    Leaving,
     Pinned,
     /// Holds a copy only until the homes have it.
     Guest,
@@ -72,62 +72,90 @@ impl Replica {
     }
 
     pub fn homes(&self) -> &[PeerId] {
-        &self.others[..self.other_homes]
+        &self.others[..self.other_homes.into()]
+    }
+
+    /// The other homes and listed holders.
+    pub fn servers(&self) -> &[PeerId] {
+        &self.others[..self.other_servers.into()]
+    }
+
+    pub fn pins(&self) -> &[PeerId] {
+        &self.others[self.other_servers.into()..]
     }
 
     /// Works out who else holds the document, and this peer's part in it.
     pub fn place(&mut self, cx: &mut Context) {
         let mut others = cx.ring.homes(cx.doc, usize::from(self.summary.replicas).max(MIN_REPLICAS));
+        let mut former = self.former_homes(cx.roster, &others);
         let role = if others.contains(&cx.me) {
             CopyRole::Home
+        } else if former.contains(&cx.me) {
+            CopyRole::Leaving
         } else if pins_of(cx.roster, &self.summary).any(|peer| peer == cx.me) {
             CopyRole::Pinned
         } else {
             CopyRole::Guest
         };
         others.retain(|peer| *peer != cx.me);
-        let other_homes = others.len();
-        if role == CopyRole::Home {
-            self.has_stayed = true;
+        former.retain(|peer| *peer != cx.me);
+        let (other_homes, other_servers) = (others.len() as u8, (others.len() + former.len()) as u16);
+        others.append(&mut former);
+        if matches!(role, CopyRole::Home | CopyRole::Leaving) {
             others.extend(pins_of(cx.roster, &self.summary));
         }
+        self.has_stayed |= role == CopyRole::Home;
         if role == CopyRole::Guest {
             cx.agenda.handoffs.enqueue(cx.doc);
         }
-        if (role, &others) == (self.role, &self.others) {
+        // Such an answer was about a tenure that the list may no longer have.
+        self.loaded_mut().into_iter().for_each(|loaded| loaded.answers.retain(|_, answer| !answer.has_left));
+        let had_left = self.standing.has_left;
+        if (role, &others, other_homes) == (self.role, &self.others, self.other_homes) {
+            self.review_standing(cx);
+            if self.standing.has_left != had_left {
+                self.count_in_digests(cx);
+            }
             return;
         }
         // Its heartbeats stop covering the document here, which the laptop must learn before the next.
-        for peer in &self.others[self.other_homes..] {
+        for peer in self.pins() {
             if cx.links.is_shut_out(*peer, &self.summary) {
                 cx.tell(*peer, DocMessage::Refused { stamp: 0 });
             }
         }
+        let compared = Peers::from_slice(if self.is_in_digests() { self.servers() } else { &[] });
         self.set_part(cx, Part::Nothing);
         let was = std::mem::replace(&mut self.role, role);
-        (self.others, self.other_homes, self.altered) = (others, other_homes, cx.clock.stamp());
+        (self.others, self.other_homes, self.other_servers) = (others, other_homes, other_servers);
+        self.altered = cx.clock.stamp();
         if was == CopyRole::Guest && role != CopyRole::Guest {
             self.state.stop_being_guest();
-            let unaware = self.homes().iter().filter(|_| role == CopyRole::Pinned);
-            cx.knowledge.unshared.extend(unaware.map(|home| ((cx.doc, *home), self.altered)));
         }
-        self.count_in_digests(cx);
-        if role == CopyRole::Guest && was != CopyRole::Guest {
+        self.review_standing(cx);
+        self.enter_digests(cx, &compared);
+        if matches!(role, CopyRole::Guest | CopyRole::Leaving) && was != role {
             self.tell_watchers_to_check(cx);
         }
     }
 
     pub fn count_in_digests(&mut self, cx: &mut Context) {
-        let part = if self.is_sound() && self.role != CopyRole::Guest {
+        let compared = Peers::from_slice(if self.is_in_digests() { self.servers() } else { &[] });
+        self.enter_digests(cx, &compared);
+    }
+
+    /// The copy was in the digests for `compared` already.
+    fn enter_digests(&mut self, cx: &mut Context, compared: &[PeerId]) {
+        let part = if self.is_sound() && self.role != CopyRole::Guest && !self.standing.has_left {
+            for peer in self.servers().iter().filter(|peer| !compared.contains(peer)) {
+                cx.doubt_word(*peer);
+            }
             Part::Digested(fingerprint(cx.doc, &self.summary.version))
         } else if self.is_created() && !self.summary_is_old && !cx.is_on_laptop() {
             Part::Extra
         } else {
             Part::Nothing
         };
-        if !self.is_in_digests() {
-            cx.knowledge.unshared.range_mut(all_peers_of(cx.doc)).for_each(|(_, since)| *since = cx.clock.last());
-        }
         self.set_part(cx, part);
     }
 
@@ -165,9 +193,8 @@ impl Replica {
         let note = Note { summary: Cow::Borrowed(summary), unsaved_changes, open_runs };
         let earlier = summary.earlier.clone();
         let postscript = Postscript { weight: self.weight(cx), has_unsaved_pin: self.is_saving_its_pin(), earlier };
-        let mut bytes = postcard::to_extend(&(note, postscript), vec![NOTE_FORMAT]).expect("a vector takes any length");
-        bytes.extend(summary.has_loss.then_some(HAS_LOSS));
-        bytes
+        let stored = (note, postscript, summary.has_loss, &summary.tenures);
+        postcard::to_extend(&stored, vec![NOTE_FORMAT]).expect("a vector takes any length")
     }
 
     pub fn store_summary(&mut self, cx: &mut Context) {
@@ -278,7 +305,10 @@ impl Node {
         let mut replica = Replica::empty();
         (replica.summary, replica.summary_is_old) = (summary.into_owned(), summary_is_old);
         (replica.summary.earlier, replica.has_stayed) = (earlier, true);
-        replica.summary.has_loss = rest.and_then(<[u8]>::first) == Some(&HAS_LOSS);
+        // Earlier releases end before either of these.
+        let (has_loss, rest) = rest.and_then(|bytes| postcard::take_from_bytes(bytes).ok()).unwrap_or_default();
+        (replica.summary.has_loss, replica.summary.tenures) =
+            (has_loss, postcard::from_bytes(rest).unwrap_or_default());
         replica.state = CopyState::new(match partial {
             true if listed.damaged => Condition::Damaged,
             true => Condition::Arriving,
@@ -318,9 +348,9 @@ impl Node {
         let old_ring = self.note_ring();
         for doc in self.docs.keys().copied().collect::<Vec<_>>() {
             self.with(doc, |replica, cx| {
-                let before = (replica.role, Peers::from_slice(replica.homes()));
+                let before = (replica.role, Peers::from_slice(replica.servers()));
                 replica.place(cx);
-                let same_homes = (before.0, &before.1[..]) == (replica.role, replica.homes());
+                let same_homes = (before.0, &before.1[..]) == (replica.role, replica.servers());
                 old_ring.inspect(|old_ring| replica.state.follow_ring(*old_ring, same_homes));
             });
         }
@@ -343,7 +373,7 @@ impl Node {
         self.agenda.changes.announced_ms = self.now.steady_ms;
         for doc in std::mem::take(&mut self.agenda.changes.unannounced) {
             if let Some(replica) = self.docs.get(&doc).filter(|replica| replica.part != Part::Nothing) {
-                let told = if replica.part == Part::Extra { replica.homes() } else { &replica.others };
+                let told = if replica.part == Part::Extra { replica.servers() } else { &replica.others };
                 self.links.tell_each(told, doc, DocMessage::Have(replica.held()));
             }
         }

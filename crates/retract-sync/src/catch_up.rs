@@ -2,8 +2,8 @@
 //!
 //! A peer cannot tell an old disk from a current one. So after a start it gets all that each possible holder in reach
 //! has. What is saved is on two machines, so that is everything if the others are all on one. If they are on more, it
-//! needs a witness: a copy that has caught up itself, or one that is older than the doubt. A copy that was made from
-//! this one meanwhile is neither. Once all of them are marked down, any copy that is not doubtful will do.
+//! needs a witness: a copy that has caught up itself, or the whole copies of two seated holders, of which only one can be
+//! from an old disk. A copy that was made from that one alone is not seated.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -167,12 +167,12 @@ impl Node {
         }
         if !self.can_do_without(doc, &holders, &unreachable) {
             holders.retain(|peer| !unreachable.contains(peer));
-            // A holder's doubt can have ended since it last answered.
-            let after = after.max(if self.is_doubtful(doc) { asked } else { 0 });
+            // A holder can have caught up since it last answered.
+            let after = after.max(asked);
             if self.poll_peers(doc, &holders, after).waiting {
                 return CatchUp::Waiting;
             }
-            if !holders.iter().any(|peer| self.is_witness(doc, *peer, after, &unreachable)) {
+            if !self.has_witness(doc, &holders, after) {
                 return CatchUp::CutOff;
             }
         }
@@ -183,27 +183,23 @@ impl Node {
         CatchUp::CaughtUp
     }
 
-    /// Servers that are marked down may never return, so a copy that is not doubtful is served without them, and its
-    /// replies name them.
     fn can_do_without(&self, doc: DocId, holders: &[PeerId], missing: &[PeerId]) -> bool {
         let is_elsewhere = |peer: &PeerId| !missing.contains(peer) && self.count_machines(&[self.me, *peer]) == 2;
         let is_damaged = self.docs[&doc].state.condition() == Condition::Damaged;
-        let is_bearable = self.count_machines(missing) == 1 || (self.are_noted_down(missing) && !self.is_doubtful(doc));
-        missing.is_empty() || (is_bearable && holders.iter().any(is_elsewhere) && !is_damaged)
+        missing.is_empty() || (self.count_machines(missing) == 1 && holders.iter().any(is_elsewhere) && !is_damaged)
     }
 
-    fn are_noted_down(&self, peers: &[PeerId]) -> bool {
-        peers.iter().all(|peer| self.is_noted_down(*peer))
-    }
-
-    fn is_witness(&self, doc: DocId, peer: PeerId, after: Stamp, missing: &[PeerId]) -> bool {
-        let is_damaged = self.docs[&doc].state.condition() == Condition::Damaged;
-        match self.answer_of(doc, peer).filter(|answer| answer.stamp > after).and_then(|answer| answer.quality) {
-            Some(Quality::Current) => true,
-            Some(Quality::Whole) if self.are_noted_down(missing) && !is_damaged => true,
-            Some(Quality::Whole | Quality::Doubtful) => self.were_homes_together(doc, peer),
-            Some(Quality::Partial) | None => false,
-        }
+    /// The homes of a document without a list count as seated, as they will be.
+    fn has_witness(&self, doc: DocId, holders: &[PeerId], after: Stamp) -> bool {
+        let (replica, quality) =
+            (&self.docs[&doc], |peer| self.answer_of(doc, peer).filter(|it| it.stamp > after)?.quality);
+        let is_unlisted = replica.tenures(&self.roster).next().is_none();
+        let is_seated = |peer| replica.seats(&self.roster, peer) || (is_unlisted && replica.homes().contains(&peer));
+        let mut whole = holders.to_vec();
+        whole.retain(|peer| quality(*peer) == Some(Quality::Whole) && is_seated(*peer));
+        whole
+            .extend((replica.standing.is_seated || (is_unlisted && replica.role == CopyRole::Home)).then_some(self.me));
+        self.count_machines(&whole) > 1 || holders.iter().any(|peer| quality(*peer) == Some(Quality::Current))
     }
 
     /// Idle copies catch up on the holders' words alone, so that they can be served if this peer is cut off later.

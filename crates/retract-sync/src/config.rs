@@ -2,7 +2,6 @@
 
 use crate::Profile;
 use crate::member::KeyMark;
-use crate::placement::SUSPECT_ALL;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -59,8 +58,8 @@ pub struct Tuning {
     /// Every document's stored bytes are checked once in this time, so that damage to an idle one is mended before
     /// its other copies rot too. A server reads one a second anyway, and none more than two. An hour to a week.
     pub scrub_ms: u64,
-    /// Up to this many servers, a join or a drain can move the points so far that any may have been a document's home,
-    /// so all are asked. Above it, what a peer asks does not grow with the cluster. The same on every peer.
+    /// Up to this many servers, all are asked where a document has no list of holders or a gap in it, and all must answer
+    /// for a 404. Above it, what a peer asks does not grow with the cluster. The same on every peer.
     pub small_cluster: usize,
     /// An automatic run ends after this pause, or at this age.
     pub run_pause_ms: u64,
@@ -88,7 +87,7 @@ impl Default for Tuning {
             orphan_bytes: 16 << 20,
             unsynced_bytes: 64 << 20,
             scrub_ms: 86_400_000,
-            small_cluster: SUSPECT_ALL,
+            small_cluster: 64,
             run_pause_ms: 60_000,
             run_length_ms: 600_000,
         }

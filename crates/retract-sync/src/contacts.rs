@@ -307,9 +307,8 @@ impl Node {
     pub(crate) fn beat(&mut self, peer: PeerId) {
         self.announce_changes();
         let beat = Beat {
-            vouch: self.vouch_to(peer),
+            vouch: self.vouch(),
             has_extras: self.digests.has_extras_for(peer),
-            has_heard_former_homes: self.has_heard_former_homes(),
             is_behind: self.is_behind(peer),
             has_stored_receiver: self.has_stored_entry(peer),
             stored_visitors: self.stored_visitors(peer),

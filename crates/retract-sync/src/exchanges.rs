@@ -4,7 +4,7 @@ use retract_text::{Change, Head, Version};
 
 use crate::contacts::Reach;
 use crate::provenance::Verdict;
-use crate::replica::{Answer, Progress, Replica};
+use crate::replica::{Answer, Progress, Replica, Reply};
 use crate::wire::{DocMessage, Quality, Slice, Stamp};
 use crate::{DocId, Node, PeerId};
 
@@ -27,7 +27,11 @@ impl Node {
     pub(crate) fn consult(&mut self, doc: DocId, peer: PeerId, after: Stamp) -> Consulted {
         let answer = self.loaded(doc).and_then(|loaded| loaded.answers.get(&peer));
         if let Some(answer) = answer.filter(|answer| answer.stamp > after) {
-            return Consulted::Answered(*answer);
+            return if self.is_hollow(doc, peer, answer) {
+                Consulted::Unreachable
+            } else {
+                Consulted::Answered(*answer)
+            };
         }
         self.want(peer);
         match self.reach(peer) {
@@ -95,7 +99,7 @@ impl Node {
             let end = if let Progress::Ended(end, _) = progress { Some(end) } else { None };
             self.links.open.entry(from).and_modify(|link| _ = link.refused.insert(doc, end));
             // Requests that wait for the laptop's word must not wait for what will never be taken.
-            self.with(doc, |replica, cx| replica.end_pull(cx, from, stamp, Some(Quality::Partial), None));
+            self.with(doc, |replica, cx| replica.end_pull(cx, from, stamp, Quality::Partial.into()));
             return;
         }
         if matches!(&progress, Progress::Ended(end, _) if self.holds(doc, end)) {
@@ -113,12 +117,12 @@ impl Node {
         self.agenda.index.exchanging.iter().map(|doc| self.docs[doc].slices_in_flight(peer)).sum()
     }
 
-    pub(crate) fn on_absent(&mut self, from: PeerId, doc: DocId, stamp: Stamp, homes: u64, twin: Option<DocId>) {
+    pub(crate) fn on_absent(&mut self, from: PeerId, doc: DocId, stamp: Stamp, homes: u64, reply: Reply) {
         // With different rosters, this peer may be asking in the wrong place. It asks again until they agree.
         let agreed = homes == self.ring.homes_digest(doc);
         self.with(doc, |replica, cx| {
             if agreed && replica.awaits(cx, from, stamp) {
-                replica.end_pull(cx, from, stamp, None, twin);
+                replica.end_pull(cx, from, stamp, reply);
             }
         });
     }
@@ -137,7 +141,12 @@ impl Node {
         self.links.tell(
             to,
             doc,
-            DocMessage::Absent { stamp, homes: self.ring.homes_digest(doc), twin: self.twin_of(doc) },
+            DocMessage::Absent {
+                stamp,
+                homes: self.ring.homes_digest(doc),
+                twin: self.twin_of(doc),
+                has_left: self.knowledge.departures.last(doc).is_some(),
+            },
         );
     }
 

@@ -275,14 +275,10 @@ impl Node {
         // Every laptop restarts now and then, which must not have each server place its documents afresh.
         let matters = self.member(peer).is_none_or(|known| !known.is_but_for_life(&member));
         let has_new_marks = self.member(peer).is_some_and(|known| known.marks != member.marks);
-        let was_silent = self.member(peer).is_some_and(|known| known.marks.silences < member.marks.silences);
         if self.member(peer).is_none() {
             self.note_newcomer(&member);
         }
         if self.roster.merge(member.clone()) {
-            if (was_silent || member.is_silent()) && self.ring.silent.insert(peer) {
-                self.knowledge.settling.reconsider();
-            }
             self.gossip.news.insert(peer);
             self.gossip.changed_ms = self.now.steady_ms;
             self.gossip.ring_is_stale |= matters;
@@ -302,8 +298,7 @@ impl Node {
             self.announce_loss();
             self.gossip.ring_is_stale = false;
             self.gossip.next_ring_ms = now_ms + size / 4;
-            let ring = Ring::new(self.roster.iter().map(|member| &**member));
-            self.ring = ring.after(&mut self.ring, self.tuning.small_cluster);
+            self.ring = Ring::new(self.roster.iter().map(|member| &**member)).small_up_to(self.tuning.small_cluster);
             self.contacts.adjacent = self.ring.adjacent(self.me);
             self.place_all();
             self.doubt_partners();
@@ -356,24 +351,6 @@ impl Node {
         targets
     }
 
-    /// In a large cluster, a new home of a silent server's documents has no other way to learn of it.
-    fn mark_silent(&mut self, watched: &[Arc<Member>]) {
-        for member in watched.iter().filter(|member| !member.is_silent() && member.state != MemberState::Left) {
-            let (peer, now_ms, patience_ms) = (member.id(), self.now.steady_ms, self.tuning.patience_ms);
-            let silent_ms = self.links.open.get(&peer).map(|link| link.since(link.heard_ms, now_ms));
-            if self.ring.is_large() && silent_ms.unwrap_or(self.contacts.absent_ms(peer, now_ms)) >= patience_ms {
-                let (mut marked, mut own) = (Member::clone(member), self.own_entry().clone());
-                marked.marks.silences += 1;
-                self.adopt(marked);
-                // That one may be cut off from this peer alone, and so learn in no other way of the copies that wait for it.
-                if self.digests.has_extras_for(peer) {
-                    own.marks.silences += 2;
-                    self.adopt(own);
-                }
-            }
-        }
-    }
-
     /// Declares neighbours down after the grace period, and ends this peer's own drain.
     pub(crate) fn review_members(&mut self) {
         if self.own_entry().is_laptop() || !self.gossip.joined {
@@ -391,7 +368,6 @@ impl Node {
         if 2 * machines(true) <= machines(false) {
             self.gossip.outnumbered_ms = self.now.steady_ms;
         }
-        self.mark_silent(&watched);
         if self.now.steady_ms - self.gossip.outnumbered_ms >= RELINK_MS.min(self.tuning.grace_ms) {
             for member in watched {
                 if self.contacts.absent_ms(member.id(), self.now.steady_ms) >= self.tuning.grace_ms {

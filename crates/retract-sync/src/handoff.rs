@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use retract_store::Request;
 
-use crate::catalog::CopyRole;
 use crate::knowledge::Condition;
 use crate::placement::{Epoch, Peers};
 use crate::replica::{Context, DiskState, HOLD_MS, Replica};
+use crate::roster::Roster;
 use crate::wire::Stamp;
 use crate::{Action, DocId, Node, PeerId};
 
@@ -84,7 +84,7 @@ impl Node {
                 return;
             }
             let Some(doc) = self.agenda.handoffs.queue.pop_front() else { return };
-            match self.docs.get(&doc).filter(|entry| entry.role == CopyRole::Guest) {
+            match self.docs.get(&doc).filter(|entry| self.is_handing_on(entry)) {
                 None => _ = self.agenda.handoffs.known.remove(&doc),
                 Some(entry) if entry.can_be_handed_on(&self.disk) => {
                     self.agenda.handoffs.offers.insert(doc, self.now.steady_ms);
@@ -99,6 +99,7 @@ impl Node {
     pub(crate) fn on_handed_over(&mut self, from: PeerId, doc: DocId, stamp: Stamp, epoch: Epoch) {
         // On a later ring, it may have told the homes there that it has nothing more for them.
         if epoch == self.ring.epoch()
+            && self.docs.get(&doc).is_some_and(|replica| self.is_handing_on(replica))
             && self.with(doc, |it, cx| it.on_offer_taken(cx, from, stamp)) == Some(true)
             && self.keep_for_backups(doc, (from, stamp, epoch))
         {
@@ -107,6 +108,7 @@ impl Node {
             self.agenda.handoffs.known.remove(&doc);
             self.agenda.handoffs.kept.remove(&doc);
             self.counters.handoffs += 1;
+            self.end_tenure(doc);
             self.drop_copy(doc);
             self.make_offers(1);
         }
@@ -163,10 +165,13 @@ impl Replica {
         homes.iter().all(|home| offer.confirmed.contains(home)) && self.may_drop(cx)
     }
 
+    /// What was saved on two machines must stay on two.
+    pub fn has_enough_homes(&self, roster: &Roster, me: PeerId) -> bool {
+        let machine = |peer: PeerId| roster.get(peer).map(|member| &member.profile.machine);
+        self.homes().len() >= 2 || self.homes().iter().any(|home| machine(*home) == machine(me))
+    }
+
     fn may_drop(&mut self, cx: &mut Context) -> bool {
-        // What was saved on two machines must stay on two.
-        let machine = |peer: PeerId| cx.roster.get(peer).map(|member| &member.profile.machine);
-        let enough = self.homes().len() >= 2 || self.homes().iter().any(|home| machine(*home) == machine(cx.me));
         let in_use = self.loaded().is_some_and(|loaded| {
             let used = loaded.used_ms.is_some_and(|used_ms| cx.now.steady_ms - used_ms < HOLD_MS);
             used || !loaded.waiters.is_empty()
@@ -176,7 +181,7 @@ impl Replica {
         // A damaged copy may be the only one of the changes that wait for a lost one. A sound copy's alarm is in its changes.
         let is_needed =
             in_use || self.is_watched() || is_saving || self.is_loading() || cx.knowledge.damage.contains_key(&cx.doc);
-        let may_go = self.role == CopyRole::Guest && self.can_be_handed_on(cx.disk) && enough && !is_needed;
+        let may_go = self.can_be_handed_on(cx.disk) && self.has_enough_homes(cx.roster, cx.me) && !is_needed;
         may_go && (cx.disk.is_broken || !self.end_all_runs(cx))
     }
 }

@@ -254,12 +254,7 @@ impl Node {
             joined_ms: theirs.joined_ms,
             // A parent that is named would go by the clocks, and could step aside too.
             rival: if theirs.life == own.life || is_parent { own.rival } else { theirs.life.nonce },
-            marks: Marks {
-                lost: own.marks.lost.max(theirs.marks.lost),
-                silences: own.marks.silences.max(theirs.marks.silences.saturating_add(1) & !1),
-                is_known,
-                ..own.marks
-            },
+            marks: Marks { lost: own.marks.lost.max(theirs.marks.lost), is_known, ..own.marks },
             ..own
         };
         // New marks alone must not make a new ring.

@@ -75,6 +75,10 @@ impl Lags {
         self.known.contains_key(&(doc, peer))
     }
 
+    pub fn has_any_of(&self, doc: DocId) -> bool {
+        self.known.range(all_peers_of(doc)).next().is_some()
+    }
+
     /// A new link starts with a comparison, which finds every lag again.
     pub fn forget(&mut self, peer: PeerId) {
         self.known.retain(|(_, other), _| *other != peer);
@@ -220,6 +224,8 @@ impl Node {
     /// While many members change at once, a peer can be a document's home for a moment. If it turns out to be one
     /// after all, the next change of the roster leads to another comparison.
     pub(crate) fn may_belong_here(&self, doc: DocId) -> bool {
-        self.own_entry().is_laptop() || self.ring.homes(doc, MAX_REPLICAS).contains(&self.me)
+        self.own_entry().is_laptop()
+            || self.knowledge.summons.contains(&doc)
+            || self.ring.homes(doc, MAX_REPLICAS).contains(&self.me)
     }
 }

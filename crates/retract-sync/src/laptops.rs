@@ -3,6 +3,7 @@
 use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
 use crate::contacts::Reach;
+use crate::replica::Reply;
 use crate::wire::{DocMessage, Stamp};
 use crate::{DocId, Node, PeerId};
 
@@ -49,7 +50,7 @@ impl Node {
             self.ask_to_be_excused(from, doc);
             self.with(doc, |replica, cx| {
                 if replica.awaits(cx, from, stamp) {
-                    replica.end_pull(cx, from, stamp, None, None);
+                    replica.end_pull(cx, from, stamp, Reply::default());
                 }
             });
         }

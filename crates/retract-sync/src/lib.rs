@@ -11,6 +11,7 @@
 //! | Concern | In `replica/` | Around it |
 //! | --- | --- | --- |
 //! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
+//! | Which servers hold it | | `holders` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
 //! | Which clocks are off | | `clocks` |
@@ -44,6 +45,7 @@ mod exchanges;
 mod founding;
 mod gossip;
 mod handoff;
+mod holders;
 mod identity;
 mod ids;
 mod interface;
@@ -81,6 +83,7 @@ pub use containment::{contain, contained_panics, is_containing};
 pub use drain::Hindrance;
 pub use endings::{Revocation, name_digest};
 pub use founding::{ClusterId, FoundingError, Membership, found};
+pub use holders::{Stage, Tenure};
 pub use identity::Claim;
 pub use ids::{BadId, DocId, PeerId, Time};
 pub use interface::*;

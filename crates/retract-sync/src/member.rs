@@ -70,8 +70,6 @@ pub struct Marks {
     pub lost: u64,
     /// Since the loss with this number, a home on another machine has confirmed each of its copies.
     pub shown: u64,
-    /// In a large cluster, made odd by a neighbour that cannot reach the server, and even again by the server.
-    pub silences: u64,
     /// Two other machines have stored this server's entry, or all that there were.
     pub is_known: bool,
     /// It was given up because no other loss was known, so the order is void if there was one.
@@ -151,10 +149,6 @@ impl Member {
 
     pub(crate) fn is_provisionally_given_up(&self) -> bool {
         self.is_given_up() && self.marks.is_provisional
-    }
-
-    pub(crate) fn is_silent(&self) -> bool {
-        self.down || self.marks.silences % 2 == 1
     }
 
     pub(crate) fn raised(self, step: u64) -> Self {

@@ -14,10 +14,11 @@ use crate::contacts::Contacts;
 use crate::endings::Endings;
 use crate::founding::Outsiders;
 use crate::gossip::Gossip;
+use crate::holders;
 use crate::knowledge::{Knowledge, Order};
 use crate::links::Links;
 use crate::provenance::{self, Keeping, Notary};
-use crate::replica::{Clock, Context, DiskState, Loaded, Pushed, Replica};
+use crate::replica::{Clock, Context, DiskState, Loaded, Pushed, Replica, Reply};
 use crate::requests::Requests;
 use crate::roster::{self, Roster};
 use crate::survey::Surveys;
@@ -114,7 +115,6 @@ impl Node {
             node.recover_bounds(&recovered.blobs);
         }
         retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
-        node.recover_doubts(&recovered.blobs);
         node.start_membership(me, key_mark, join, &recovered.blobs);
         for entry in node.roster.revoked() {
             node.clocks.hear(entry);
@@ -229,6 +229,7 @@ impl Node {
     /// Does what replicas have asked for that concerns more than themselves.
     fn follow_agenda(&mut self) {
         self.advance_woken();
+        self.do_woken_chores();
         self.store_bounds();
         self.start_waiting_loads();
         if self.agenda.lags.due {
@@ -269,6 +270,7 @@ impl Node {
             || self.requests.is_busy()
             || self.surveys.is_busy()
             || self.knowledge.is_busy()
+            || self.agenda.seating.is_busy()
             || self.gossip.is_busy()
             || self.contacts.is_dialling();
         (self.ticked_ms + if busy { BUSY_TICK_MS } else { IDLE_TICK_MS }).min(self.next_beat_ms())
@@ -306,6 +308,7 @@ impl Node {
         self.tick_links();
         self.announce_if_due();
         self.catch_up_some();
+        self.review_lists();
         self.give_receipts();
         self.chase_unsaved();
         self.review_exchanges();
@@ -323,6 +326,7 @@ impl Node {
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
             Completion::BlobStored { name } if name == provenance::BLOB => self.on_evidence_stored(),
             Completion::BlobStored { name } if name == bounds::BLOB => self.on_bounds_stored(),
+            Completion::BlobStored { name } if name == holders::BLOB => self.on_departures_stored(),
             Completion::BlobStored { .. } => {}
             Completion::Kept { doc } => self.on_kept(DocId(doc)),
             Completion::SnapshotStored { doc, through } => self.on_snapshot_stored(DocId(doc), through),
@@ -420,7 +424,9 @@ impl Node {
             }
             DocMessage::Stored { stamp, .. } => self.on_stored(from, doc, stamp),
             DocMessage::Confirm { stamp, version } => self.on_confirm(from, doc, stamp, version),
-            DocMessage::Confirmed { stamp, epoch } => self.on_confirmed(from, doc, stamp, epoch),
+            DocMessage::Confirmed { stamp, epoch, is_at_rest } => {
+                self.on_confirmed(from, doc, stamp, epoch, is_at_rest)
+            }
             DocMessage::Have(held) => self.on_have(from, doc, held, Order::Newest),
             DocMessage::Pull { stamp, known, takes_snapshot } => self.on_pull(from, doc, stamp, &known, takes_snapshot),
             DocMessage::Bulky(version) => self.on_bulky(from, doc, version),
@@ -430,7 +436,9 @@ impl Node {
             }
             DocMessage::More { two } => _ = self.with(doc, |replica, cx| replica.on_more(cx, from, two)),
             DocMessage::Slice(slice) => self.on_slice(from, doc, slice),
-            DocMessage::Absent { stamp, homes, twin } => self.on_absent(from, doc, stamp, homes, twin),
+            DocMessage::Absent { stamp, homes, twin, has_left } => {
+                self.on_absent(from, doc, stamp, homes, Reply { quality: None, twin, has_left })
+            }
             DocMessage::Refused { stamp } => self.on_refused(from, doc, stamp),
             DocMessage::AskExcuse { stamp, saved, held } => self.on_ask_excuse(from, doc, stamp, [&saved, &held]),
             DocMessage::Excused { stamp } => self.on_shown(from, doc, stamp),

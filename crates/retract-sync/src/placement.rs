@@ -22,13 +22,10 @@ const SHORT_CUTS: u64 = 2;
 const OFFICE_WINDOW: usize = 24;
 /// Up to this many servers, a search for a document simply asks them all.
 const ASK_ALL: usize = 12;
-/// The usual [`crate::Tuning::small_cluster`].
-pub(crate) const SUSPECT_ALL: usize = 2 * SMOOTHING as usize;
-const FORMAT: u8 = 1;
 
 pub type Peers = SmallVec<[PeerId; 4]>;
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 struct Seat {
     peer: PeerId,
     /// Tells a server that was down and came back from one that never was.
@@ -48,16 +45,8 @@ pub struct Ring {
     seats: Vec<Seat>,
     points: Points,
     several_offices: bool,
-    has_down_seats: bool,
-    /// See [`crate::Tuning::small_cluster`]. It moves no document.
-    small_cluster: usize,
-    /// The servers that a neighbour cannot reach, and those that were so and still owe their word. They are no part of
-    /// the epoch.
-    pub(crate) silent: BTreeSet<PeerId>,
-    /// Digests the servers that have left.
-    departed: u64,
-    /// Digests all that decides the points, now or at any time before.
-    layout: u64,
+    /// Up to this many servers, all are linked. It moves no document.
+    ask_all: usize,
     epoch: Epoch,
 }
 
@@ -100,8 +89,7 @@ impl Ring {
         let servers = members.into_iter().filter(|member| !member.is_laptop());
         let (left, present): (Vec<_>, Vec<_>) = servers.partition(|member| member.state == MemberState::Left);
         let departed = left.iter().fold(0, |sum, member| sum ^ digest([member.id().0, member.incarnation]));
-        let silent = present.iter().filter(|member| member.is_silent()).map(|member| member.id()).collect();
-        let seats = (present.into_iter())
+        let mut seats: Vec<Seat> = (present.into_iter())
             .map(|member| Seat {
                 peer: member.id(),
                 incarnation: member.incarnation,
@@ -113,10 +101,6 @@ impl Ring {
                 down: member.down,
             })
             .collect();
-        Self { silent, ..Self::of_seats(seats, departed) }
-    }
-
-    fn of_seats(mut seats: Vec<Seat>, departed: u64) -> Self {
         seats.sort_unstable_by_key(|seat| seat.peer);
         // A document takes the nearest server of each office, so each office is evened out by itself. A server that is
         // down keeps its place, since it may be back soon. One that is draining does not, so its documents move once.
@@ -130,24 +114,12 @@ impl Ring {
         let places = seats.iter().flat_map(|seat| [seat.peer.0, seat.machine, seat.office, seat.stays.into()]);
         let layout = digest(places.chain([departed]));
         let epoch = Epoch(digest(seats.iter().flat_map(|seat| [seat.incarnation, seat.down.into()]).chain([layout])));
-        let has_down_seats = seats.iter().any(|seat| seat.down);
-        let (silent, small_cluster) = (BTreeSet::new(), SUSPECT_ALL);
-        Self { seats, points, several_offices, has_down_seats, small_cluster, silent, departed, layout, epoch }
+        Self { seats, points, several_offices, ask_all: ASK_ALL, epoch }
     }
 
-    /// For the ring that takes the place of `old` in a peer.
-    pub(crate) fn after(mut self, old: &mut Ring, small_cluster: usize) -> Self {
-        self.silent.append(&mut old.silent);
-        Self { small_cluster, ..self }
-    }
-
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(&(&self.seats, self.departed), vec![FORMAT]).expect("a vector takes any length")
-    }
-
-    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        let (seats, departed) = postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
-        Some(Self::of_seats(seats, departed))
+    /// See [`crate::Tuning::small_cluster`].
+    pub(crate) fn small_up_to(self, small_cluster: usize) -> Self {
+        Self { ask_all: self.ask_all.min(small_cluster), ..self }
     }
 
     pub(crate) fn epoch(&self) -> Epoch {
@@ -161,12 +133,7 @@ impl Ring {
 
     /// Every server is linked to every other.
     pub(crate) fn is_small(&self) -> bool {
-        self.seats.len() <= ASK_ALL.min(self.small_cluster)
-    }
-
-    /// It has too many servers to suspect them all of having been a document's home.
-    pub(crate) fn is_large(&self) -> bool {
-        self.seats.len() > self.small_cluster
+        self.seats.len() <= self.ask_all
     }
 
     /// Each with whether it is down.
@@ -179,10 +146,6 @@ impl Ring {
         digest(self.homes(doc, MAX_REPLICAS).iter().map(|peer| peer.0))
     }
 
-    fn seat(&self, peer: PeerId) -> Option<&Seat> {
-        self.seats.binary_search_by_key(&peer, |seat| seat.peer).ok().map(|at| &self.seats[at])
-    }
-
     /// Once round, starting just after `point`.
     fn walk<'a>(&'a self, points: &[(u64, u32)], point: u64) -> impl DoubleEndedIterator<Item = &'a Seat> {
         let (before, after) = points.split_at(points.partition_point(|(other, _)| *other <= point));
@@ -192,11 +155,11 @@ impl Ring {
     /// Up to `count` servers, each on its own machine, spread evenly over offices. The answer for a smaller count is
     /// a prefix of that for a larger, so the first three can be found without knowing a document's count.
     pub fn homes(&self, doc: DocId, count: usize) -> Peers {
-        self.homes_at(doc.scrambled(), count)
+        self.choose(doc.scrambled(), count, |seat| seat.can_be_home).iter().map(|seat| seat.peer).collect()
     }
 
-    fn homes_at(&self, point: u64, count: usize) -> Peers {
-        self.choose(point, count, |seat| seat.can_be_home).iter().map(|seat| seat.peer).collect()
+    pub(crate) fn homes_if_all_were_up(&self, doc: DocId, count: usize) -> Peers {
+        self.choose(doc.scrambled(), count, |seat| seat.stays).iter().map(|seat| seat.peer).collect()
     }
 
     fn choose(&self, point: u64, count: usize, suits: impl Fn(&Seat) -> bool) -> SmallVec<[&Seat; MAX_REPLICAS]> {
@@ -225,10 +188,6 @@ impl Ring {
         self.holders(doc.scrambled()).iter().map(|seat| seat.peer).collect()
     }
 
-    pub(crate) fn has_down_servers(&self) -> bool {
-        self.has_down_seats
-    }
-
     fn holders(&self, point: u64) -> Vec<&Seat> {
         let mut found = self.choose(point, MAX_REPLICAS, |seat| seat.can_be_home).into_vec();
         let mut oldest = SmallVec::<[&Seat; MIN_REPLICAS + 1]>::new();
@@ -252,82 +211,6 @@ impl Ring {
         let mut seen = BTreeSet::new();
         found.retain(|seat| seen.insert(seat.peer));
         found
-    }
-
-    /// The servers that can have been homes of the document at any time since the ring was `settled`, as far as
-    /// `peer` can tell. Where it was no home itself then, it has only the likely holders to go by. One that
-    /// they leave out offers its copy by itself, unless it is silent, so all of those count too.
-    pub(crate) fn homes_since(&self, settled: Option<&Ring>, peer: PeerId, doc: DocId, count: usize) -> Vec<PeerId> {
-        self.homes_at_since(settled, peer, doc.scrambled(), count)
-    }
-
-    /// Whether [`Self::homes_since`] can leave out a former home of the document, or with `None` of any, that is not
-    /// known to be silent.
-    pub(crate) fn may_overlook(&self, settled: Option<&Ring>, peer: PeerId, doc: Option<(DocId, usize)>) -> bool {
-        let has_stayed = |settled: &Ring, (doc, count): (DocId, usize)| {
-            settled.homes(doc, count).contains(&peer) && !self.has_moved_since(settled, doc.scrambled())
-        };
-        let is_known =
-            |settled: &Ring| settled.layout == self.layout || doc.is_some_and(|doc| has_stayed(settled, doc));
-        self.is_large() && !settled.is_some_and(is_known)
-    }
-
-    fn has_moved_since(&self, settled: &Ring, point: u64) -> bool {
-        settled.layout != self.layout && settled.homes_at(point, MAX_REPLICAS) != self.homes_at(point, MAX_REPLICAS)
-    }
-
-    fn homes_at_since(&self, settled: Option<&Ring>, peer: PeerId, point: u64, count: usize) -> Vec<PeerId> {
-        let is_tight = !self.is_large();
-        let silent = || self.silent.iter().filter_map(|peer| self.seat(*peer));
-        let likely = || if is_tight { self.seats.iter().collect() } else { self.holders(point) }.into_iter();
-        let known = settled.filter(|settled| settled.homes_at(point, count).contains(&peer));
-        let Some(settled) = known.filter(|settled| settled.layout == self.layout || !is_tight) else {
-            return BTreeSet::from_iter(likely().chain(silent()).map(|seat| seat.peer)).into_iter().collect();
-        };
-        let moved = self.has_moved_since(settled, point);
-        let window = if moved { MAX_REPLICAS } else { count };
-        // Any of the servers whose entries have changed may have been passed over for a while, and any may not.
-        let is_steady = |seat: &Seat| settled.seat(seat.peer) == Some(seat);
-        let with = |other: Option<&Seat>| {
-            self.choose(point, window, |seat| (seat.can_be_home && is_steady(seat)) || Some(seat) == other)
-        };
-        let changed = likely().filter(|seat| !is_steady(seat) && with(Some(seat)).contains(seat));
-        let former = settled.homes_at(point, count).into_iter().filter_map(|peer| self.seat(peer));
-        let found = with(None).into_iter().chain(changed).chain(former).chain(silent().filter(|_| moved));
-        BTreeSet::from_iter(found.map(|it| it.peer)).into_iter().collect()
-    }
-
-    /// As [`Self::homes_since`], for all the documents that `peer` could be a home of. A document's present homes
-    /// are left out.
-    pub(crate) fn all_homes_since(&self, settled: Option<&Ring>, peer: PeerId) -> BTreeSet<PeerId> {
-        let mut found = BTreeSet::new();
-        for point in self.arcs_before(peer) {
-            let Some(rank) = self.homes_at(point, MAX_REPLICAS).iter().position(|home| *home == peer) else { continue };
-            for count in (rank + 1).max(MIN_REPLICAS)..=MAX_REPLICAS {
-                let homes = self.homes_at(point, count);
-                let since = self.homes_at_since(settled, peer, point, count);
-                found.extend(since.into_iter().filter(|other| !homes.contains(other)));
-            }
-        }
-        found
-    }
-
-    /// Both ends of each stretch between two points from which a walk can get as far as `peer`.
-    fn arcs_before(&self, peer: PeerId) -> Vec<u64> {
-        let Some(own) = self.points.iter().position(|(_, at)| self.seats[*at as usize].peer == peer) else {
-            return Vec::new();
-        };
-        let window = if self.several_offices { OFFICE_WINDOW } else { MAX_REPLICAS };
-        let (mut ends, mut machines) = (vec![self.points[own].0.wrapping_sub(1)], BTreeSet::new());
-        for (point, at) in self.points[..own].iter().rev().chain(self.points[own..].iter().rev()) {
-            let seat = &self.seats[*at as usize];
-            ends.extend([*point, point.wrapping_sub(1)]);
-            machines.extend(seat.can_be_home.then_some(seat.machine));
-            if machines.len() >= window {
-                break;
-            }
-        }
-        ends
     }
 
     /// The nearest server on each side of a peer, on the ring and in the other orders. These links join the whole

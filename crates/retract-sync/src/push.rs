@@ -64,7 +64,7 @@ impl Node {
 
     fn send_row(&mut self, doc: DocId, stamp: Stamp, changes: &Bytes) {
         let Some(replica) = self.docs.get(&doc) else { return };
-        let confirmers = self.confirmers(replica.homes());
+        let confirmers = self.confirmers(replica);
         // If the document is not in any digest, nothing else keeps these links up.
         let needs_links = !replica.is_in_digests();
         for peer in replica.others.clone() {

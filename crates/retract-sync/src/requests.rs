@@ -323,6 +323,9 @@ impl Node {
         let (run, fresh) = (first.id.run, first.change.is_some());
         self.with(doc, |replica, cx| {
             replica.publish(cx, first);
+            if fresh && !cx.is_on_laptop() {
+                replica.found_list(cx, &[]);
+            }
             match (fresh, poll.waiting, poll.unreachable.is_empty()) {
                 (false, ..) => {}
                 // An earlier try may have been edited for years, so this copy is as good as an old disk's.

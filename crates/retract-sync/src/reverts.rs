@@ -23,8 +23,8 @@ const READY: Step = Some(Ok(Outcome::Ready));
 impl Node {
     /// Asks the servers that may hold more, and the pins that are online, for all that they have.
     pub(crate) fn poll_replicas(&mut self, doc: DocId, request: &Request) -> Poll {
-        let (mut peers, replica) = (self.holders_to_ask(doc), &self.docs[&doc]);
-        let pins = replica.others[replica.other_homes..].to_vec();
+        let (mut peers, replica) = (self.possible_holders(doc), &self.docs[&doc]);
+        let pins = replica.pins().to_vec();
         peers.extend(pins.into_iter().filter(|pin| self.links.is_laptop(*pin) && self.link_may_write(*pin, doc)));
         self.poll_peers(doc, &peers, request.asked)
     }
@@ -65,7 +65,7 @@ impl Node {
             begun.is_some_and(|begun| owner == Some(&begun.author) || begun.origin.parse().ok() == Some(*peer))
         };
         let counts =
-            |peer: &PeerId| entry.homes().contains(peer) || self.links.open.contains_key(peer) || is_writers(peer);
+            |peer: &PeerId| entry.servers().contains(peer) || self.links.open.contains_key(peer) || is_writers(peer);
         let mut silent: Vec<PeerId> = entry.others.iter().copied().filter(counts).collect();
         silent.retain(|&peer| !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_)));
         if silent.is_empty() {
@@ -135,11 +135,11 @@ impl Node {
             self.own_entry().is_laptop() && (origin == Some(self.me) || is_open() || self.has_checked_close(doc, run));
         let poll = self.poll_replicas(doc, request);
         let is_late = poll.waiting && !self.is_overdue(request);
-        let mut silent = self.holders_to_ask(doc);
+        let mut silent = self.possible_holders(doc);
         silent.retain(|&peer| {
             peer != self.me && !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_))
         });
-        if !is_late && (knows_end || (self.count_machines(&silent) <= 1 && !self.may_overlook_a_holder(doc))) {
+        if !is_late && (knows_end || self.count_machines(&silent) <= 1) {
             return READY;
         }
         self.missing(request, || {

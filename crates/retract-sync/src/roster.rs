@@ -256,8 +256,8 @@ fn early((incarnation, state, down, joined_ms, profile): EarlyMember) -> Member 
 }
 
 fn old<Search>((first, disk, life, start, rival, twin_of, (marks, _), doubts, more): OldMember<Search>) -> Member {
-    let ((lost, shown, silences, is_known, is_provisional, doubted), (awaits, asks, past_visitors)) = (marks, doubts);
-    let marks = Marks { lost, shown, silences, is_known, is_provisional, doubted };
+    let ((lost, shown, _, is_known, is_provisional, doubted), (awaits, asks, past_visitors)) = (marks, doubts);
+    let marks = Marks { lost, shown, is_known, is_provisional, doubted };
     Member { disk, life, start, rival, twin_of, marks, awaits, asks, past_visitors, more, ..early(first) }
 }
 

@@ -74,14 +74,17 @@ impl Node {
 
     /// Of more than two homes, the two whose answers are wanted at once: healthy ones, in this office if possible.
     /// With two, one that dies or stalls still costs nothing.
-    pub(crate) fn confirmers(&self, homes: &[PeerId]) -> Option<[PeerId; 2]> {
+    pub(crate) fn confirmers(&self, replica: &Replica) -> Option<[PeerId; 2]> {
+        let homes = replica.homes();
         if homes.len() <= 2 {
             return None;
         }
         let mut ranked = SmallVec::<[PeerId; MAX_REPLICAS]>::from_slice(homes);
         let office = &self.own_entry().profile.office;
         let is_far = |peer: PeerId| self.member(peer).is_none_or(|member| member.profile.office != *office);
-        ranked.retain(|peer| self.is_healthy(*peer) && self.is_second_machine(*peer));
+        ranked.retain(|peer| {
+            self.is_healthy(*peer) && self.is_second_machine(*peer) && replica.seats(&self.roster, *peer)
+        });
         ranked.sort_by_key(|peer| is_far(*peer));
         ranked.first_chunk().copied()
     }
@@ -103,7 +106,7 @@ impl Node {
     }
 
     /// A home has all that this peer held at `stamp`.
-    pub(crate) fn on_confirmed(&mut self, from: PeerId, doc: DocId, stamp: Stamp, epoch: Epoch) {
+    pub(crate) fn on_confirmed(&mut self, from: PeerId, doc: DocId, stamp: Stamp, epoch: Epoch, is_at_rest: bool) {
         if !self.clock.has_made(stamp) || !self.links.is_server(from) {
             return;
         }
@@ -111,6 +114,7 @@ impl Node {
             self.with(doc, |replica, cx| replica.on_confirmed(cx, home, stamp));
         }
         self.on_shown(from, doc, stamp);
+        self.on_list_confirmed(from, doc, stamp, epoch, is_at_rest);
         self.on_handed_over(from, doc, stamp, epoch);
     }
 
@@ -125,10 +129,13 @@ impl Node {
     }
 
     pub(crate) fn on_confirm(&mut self, from: PeerId, doc: DocId, stamp: Stamp, version: Version) {
+        // A laptop cannot list holders for itself.
+        if self.links.is_laptop(from) && self.summary(doc).is_some() && !self.is_seated(doc) && self.ensure_loaded(doc)
+        {
+            _ = self.document(doc);
+        }
         if self.holds(doc, &version) {
-            self.with(doc, |replica, cx| {
-                replica.confirm_when_durable(cx, from, DocMessage::Confirmed { stamp, epoch: cx.ring.epoch() })
-            });
+            self.with(doc, |replica, cx| replica.confirm_version(cx, from, stamp));
         } else {
             // The older question stays: under load the newest is always a little ahead.
             self.agenda.saving.unmet.entry((doc, from)).or_insert_with(|| (stamp, version.clone()));

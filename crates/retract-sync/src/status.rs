@@ -77,7 +77,9 @@ impl Node {
             short_of_copies: tally.short_of_copies,
             seen_short: tally.seen_short,
             short_examples: tally.examples,
-            handing_off: held().filter(|(_, replica)| replica.role == CopyRole::Guest).count() as u64,
+            handing_off: held()
+                .filter(|(_, replica)| matches!(replica.role, CopyRole::Guest | CopyRole::Leaving))
+                .count() as u64,
             damaged: damaged.len() as u64,
             lost: lost.into_iter().take(EXAMPLES).collect(),
             unreadable: that_are(Condition::Unreadable).count() as u64,
@@ -140,9 +142,12 @@ impl Node {
         }
         for (&doc, replica) in self.docs.iter().filter(|(_, replica)| Replica::is_created(replica)) {
             let is_home = replica.role == CopyRole::Home;
-            let (mut copies, mut is_first, mut is_first_whole) = (u8::from(is_home), is_home, is_home);
+            // A home that cannot confirm is no stand-in for a machine that dies.
+            let counts = is_home && replica.standing.is_seated && !replica.standing.has_gap;
+            let (mut copies, mut is_first, mut is_first_whole) = (u8::from(counts), is_home, is_home);
             for &home in replica.homes() {
-                let lack = self.lack(doc, home, roll_call);
+                let lack =
+                    self.lack(doc, home, roll_call).or((!replica.seats(&self.roster, home)).then_some(Lack::Changes));
                 copies += u8::from(lack.is_none());
                 is_first &= home > self.me || lack == Some(Lack::Copy);
                 is_first_whole &= home > self.me || lack.is_some();
@@ -152,7 +157,7 @@ impl Node {
                 tally.seen_short += 1;
                 tally.short_of_copies += u64::from(is_first_whole);
                 if tally.examples.len() < EXAMPLES {
-                    tally.examples.push((doc, copies + u8::from(!is_home)));
+                    tally.examples.push((doc, copies + u8::from(!counts)));
                 }
             }
         }

@@ -4,7 +4,8 @@ use retract_text::{Document, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::clocks::Date;
-use crate::{Access, PeerId};
+use crate::holders::read_tenures;
+use crate::{Access, PeerId, Tenure};
 
 /// The document attributes that this crate reads.
 pub mod attribute {
@@ -21,6 +22,8 @@ pub mod attribute {
     pub const CREATED: &str = "created";
     /// Followed by a sweep's name. See [`crate::SweepKeys::order_to_undo`].
     pub const CALLED_OFF: &str = "called-off/";
+    /// Followed by a [stage of a tenure](crate::Tenure). Empty.
+    pub const HOLDER: &str = "holder/";
     /// Followed by a version that damage has taken from every copy. Not empty until an admin accepts that.
     pub const LOST: &str = "lost/";
     /// Followed by a laptop's ID. Not empty while that laptop keeps a copy.
@@ -58,6 +61,9 @@ pub struct Summary {
     /// The document has [standing losses](standing_losses). Likewise.
     #[serde(skip)]
     pub(crate) has_loss: bool,
+    /// The list of its holders. Likewise.
+    #[serde(skip)]
+    pub(crate) tenures: Box<[Tenure]>,
 }
 
 /// The versions that servers have lost, which nobody has given up and the document still lacks.
@@ -170,8 +176,9 @@ impl Summary {
             .filter(|(_, value)| !value.is_empty())
             .filter_map(|(name, _)| name.strip_prefix(attribute::PIN)?.parse().ok())
             .collect();
-        let moved = (self.replicas, &self.access, &self.pins) != (replicas, &access, &pins);
-        (self.replicas, self.access, self.pins) = (replicas, access, pins);
+        let tenures = read_tenures(document);
+        let moved = (self.replicas, &self.access, &self.pins, &self.tenures) != (replicas, &access, &pins, &tenures);
+        (self.replicas, self.access, self.pins, self.tenures) = (replicas, access, pins, tenures);
         moved
     }
 

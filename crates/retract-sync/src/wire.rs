@@ -121,10 +121,11 @@ pub(crate) enum DocMessage<'a> {
         stamp: Stamp,
         version: Version,
     },
-    /// A home has that version on disk.
+    /// A seated holder has that version on disk.
     Confirmed {
         stamp: Stamp,
         epoch: Epoch,
+        is_at_rest: bool,
     },
     /// The sender's copy changed lately, and is now this.
     Have(Held),
@@ -160,6 +161,8 @@ pub(crate) enum DocMessage<'a> {
         stamp: Stamp,
         homes: u64,
         twin: Option<DocId>,
+        /// It has been a holder, and has left.
+        has_left: bool,
     },
     /// An editor has opened the document, so edits will follow: load it.
     Warm,
@@ -196,6 +199,10 @@ pub(crate) enum DocMessage<'a> {
 pub(crate) struct Held {
     pub version: Version,
     pub is_whole: bool,
+    /// The sender has left, and its copy lacks the change that says so.
+    pub has_left: bool,
+    /// The listed holders that are no homes. One that has no copy would not think of fetching it.
+    pub former_homes: Vec<PeerId>,
 }
 
 /// The answer to `Compare`, whose two times it echoes.
@@ -250,8 +257,8 @@ pub(crate) enum Urgency {
 pub(crate) enum Quality {
     /// Damaged, or still arriving.
     Partial,
-    /// Whole, but two silent machines may have saved more without it.
-    Doubtful,
+    /// As `Held::has_left`.
+    Outdated,
     /// Whole, but it may be from an old disk.
     Whole,
     /// It has caught up since its peer started.
@@ -269,7 +276,6 @@ pub(crate) struct Beat {
     pub vouch: Vouch,
     /// The sender has copies for the receiver that are in no digest.
     pub has_extras: bool,
-    pub has_heard_former_homes: bool,
     /// The sender lacks something that the receiver has had for a while, or cannot tell.
     pub is_behind: bool,
     /// The receiver's entry is on the sender's disk.

@@ -80,7 +80,7 @@ impl CopyState {
         }
     }
 
-    /// The ring made at `old_ring` has been replaced. What was heard under it still counts if the homes are the same.
+    /// The ring made at `old_ring` has been replaced. What was heard under it still counts if the holders are the same.
     pub fn follow_ring(&mut self, old_ring: Stamp, same_homes: bool) {
         self.doubted = same_homes.then(|| self.doubted.unwrap_or(old_ring));
     }

@@ -43,12 +43,9 @@ impl Node {
 
     fn has_heard_holders_since(&self, doc: DocId, time_ms: u64) -> bool {
         let holders = self.possible_holders(doc);
-        let is_home = |peer: &PeerId| self.docs[&doc].homes().contains(peer);
-        // A former home takes nothing more.
-        let is_heard =
-            |peer: &PeerId| self.whole_as_of_ms(doc, *peer).is_some_and(|as_of| as_of >= time_ms || !is_home(peer));
+        let is_heard = |peer: &PeerId| self.whole_as_of_ms(doc, *peer).is_some_and(|as_of| as_of >= time_ms);
         let (heard, unheard): (Vec<_>, Vec<_>) = holders.into_iter().partition(is_heard);
-        !heard.is_empty() && self.count_machines(&unheard) <= 1 && !self.may_overlook_a_holder(doc)
+        !heard.is_empty() && self.count_machines(&unheard) <= 1
     }
 
     pub(super) fn review_ends(&mut self) {

@@ -2,8 +2,8 @@
 //!
 //! | Part | Says | Kept |
 //! | --- | --- | --- |
-//! | `settling` | Who besides the homes may hold a saved change | On disk, as one ring |
-//! | A server's [`Word`] | "Up to this time, I have told you of every copy here that you are a home of" | Per server |
+//! | The document's [list](crate::holders) | Who may hold a saved change | In the document |
+//! | A server's [`Word`] | "Up to this time, I have told you of every copy here that you are a home or a holder of" | Per server |
 //! | `dues` | What it told of and is not here yet | While that lasts |
 //! | `copy` | Whether a copy is whole, and has caught up | Per copy |
 //! | `returning` | Whether it has heard the others since a sleep or a partition | Per copy in memory |
@@ -21,7 +21,6 @@ mod ends;
 mod losses;
 mod returning;
 mod roll_call;
-mod settling;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -34,12 +33,12 @@ pub(crate) use self::dues::Order;
 use self::dues::{Due, Ledger};
 use self::ends::Ends;
 pub(crate) use self::roll_call::{Calls, Lack};
-use self::settling::Settling;
 use crate::catalog::CopyRole;
-use crate::contacts::Reach;
+use crate::contacts::{DIALLED_MS, Reach};
+use crate::holders::{self, Departures};
 use crate::links::Link;
 use crate::placement::Epoch;
-use crate::replica::{Answer, Damage, Replica};
+use crate::replica::{Answer, Context, Damage};
 use crate::wire::Stamp;
 use crate::{DocId, Holder, MemberState, Node, PeerId, Time};
 
@@ -65,20 +64,23 @@ pub struct Moment(Stamp);
 
 #[derive(Default)]
 pub(crate) struct Knowledge {
-    pub settling: Settling,
+    pub departures: Departures,
     pub losses: losses::Losses,
     words: BTreeMap<PeerId, Word>,
     dues: Ledger,
     ends: Ends,
-    /// On a laptop: pinned documents that a home may not know to be pinned, so that its word leaves them out. Each has
-    /// the time after which a comparison must have begun to show otherwise.
+    /// Copies that a server is not known to hold too, or to know of, so that its word shows nothing of them. Each has the
+    /// time after which a comparison must have begun to show otherwise.
     pub unshared: BTreeMap<(DocId, PeerId), Stamp>,
+    /// When those were last looked at.
+    reviewed: Stamp,
+    /// Documents that list this server, which has no copy and is no home.
+    pub summons: BTreeSet<DocId>,
     /// On a laptop: the servers that have refused it a document, and have told it nothing of that since.
     refusals: BTreeSet<(DocId, PeerId)>,
     /// The present ring, and when it was made.
     epoch: Epoch,
     epoch_stamp: Stamp,
-    epoch_ms: u64,
     /// How long the machine has slept, during which the steady clock stands still.
     slept_ms: u64,
     returned: Option<returning::Return>,
@@ -95,9 +97,8 @@ pub(crate) struct Knowledge {
 
 impl Knowledge {
     pub fn recover(blobs: &BTreeMap<String, Vec<u8>>) -> Self {
-        let settling = Settling::recover(blobs.get(settling::BLOB).map(Vec::as_slice));
         Self {
-            settling,
+            departures: Departures::recover(blobs.get(holders::BLOB)),
             ends: Ends::recover(blobs.get(ends::BLOB)),
             losses: losses::Losses::recover(blobs),
             alarms: Alarms::recover(blobs),
@@ -130,11 +131,24 @@ impl Knowledge {
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.unchecked.is_empty() || !self.callers.is_empty()
+        !self.unchecked.is_empty() || !self.callers.is_empty() || self.departures.is_busy()
     }
 
     fn has_word_on_this_ring(&self, peer: PeerId) -> bool {
         self.words.get(&peer).is_some_and(|word| word.compared > self.epoch_stamp)
+    }
+}
+
+impl Context<'_> {
+    /// The copy is joining the digest for this server. What it has said so far leaves open whether it holds one itself.
+    pub fn doubt_word(&mut self, peer: PeerId) {
+        let (knowledge, is_heard) = (&mut *self.knowledge, self.links.open.contains_key(&peer));
+        let has_told = knowledge.dues.servers_of(self.doc).any(|other| other == peer);
+        if (is_heard || knowledge.words.contains_key(&peer))
+            && (!has_told || knowledge.unshared.contains_key(&(self.doc, peer)))
+        {
+            knowledge.unshared.insert((self.doc, peer), self.clock.stamp());
+        }
     }
 }
 
@@ -151,7 +165,7 @@ impl Node {
             return None;
         }
         let (stamp, knowledge) = (self.stamp(), &mut self.knowledge);
-        (knowledge.epoch, knowledge.epoch_ms) = (self.ring.epoch(), self.now.steady_ms);
+        knowledge.epoch = self.ring.epoch();
         let roster = &self.roster;
         knowledge.words.retain(|peer, _| roster.get(*peer).is_some_and(|member| member.state != MemberState::Left));
         Some(std::mem::replace(&mut knowledge.epoch_stamp, stamp))
@@ -191,11 +205,24 @@ impl Node {
                 Some(_) => {}
             }
         }
-        self.knowledge.unshared.retain(|(doc, _), _| self.docs.contains_key(doc));
+        self.review_unshared();
+        self.knowledge.summons.retain(|doc| self.agenda.lags.has_any_of(*doc));
         self.knowledge.refusals.retain(|(doc, _)| self.docs.contains_key(doc));
-        self.review_settling();
         self.review_ends();
         self.gather_unchecked();
+    }
+
+    /// A busy link would not be compared again for a long time.
+    fn review_unshared(&mut self) {
+        let (now, mut wanted) = (self.stamp(), BTreeSet::new());
+        let before = std::mem::replace(&mut self.knowledge.reviewed, now);
+        self.knowledge.unshared.retain(|(doc, peer), since| {
+            let is_due = |link: &Link| *since < before && link.comparison.is_wanted_for(*since, self.now.steady_ms);
+            let Some(replica) = self.docs.get(doc).filter(|it| it.servers().contains(peer)) else { return false };
+            wanted.extend((replica.is_in_digests() && self.links.open.get(peer).is_some_and(is_due)).then_some(*peer));
+            true
+        });
+        wanted.into_iter().for_each(|peer| self.ask_to_compare(peer));
     }
 
     fn is_owed(&self, doc: DocId) -> bool {
@@ -206,6 +233,19 @@ impl Node {
     }
 
     // ---- Reading ----
+
+    /// A server that knows no other machine may have a roster from before they joined.
+    pub(crate) fn has_found_its_cluster(&self) -> bool {
+        let has_company = self.ring.has_machine_besides(&self.profile().machine);
+        self.is_ready() && (has_company || !(self.expects_company() || self.waits_to_be_dialled()))
+    }
+
+    /// It has just started and knows no other machine, but its disk may be from before the others joined.
+    pub(crate) fn waits_to_be_dialled(&self) -> bool {
+        self.is_ready()
+            && self.now.steady_ms - self.started_ms < DIALLED_MS
+            && !self.ring.has_machine_besides(&self.profile().machine)
+    }
 
     /// Every summary says what the disk holds, so this peer can give its word.
     pub(crate) fn has_read_its_disk(&mut self) -> bool {
@@ -253,46 +293,6 @@ impl Node {
         self.knowledge.dues.servers_of(doc).any(|peer| self.unmet_due(doc, peer).is_some() && !self.is_down(peer))
     }
 
-    /// The servers that may hold a saved change of the document: its other homes first, and then any former ones.
-    pub(crate) fn possible_holders(&self, doc: DocId) -> Vec<PeerId> {
-        let replica = &self.docs[&doc];
-        let ever = || self.ring.homes_since(None, self.me, doc, self.home_count(doc));
-        let mut others = match replica.role {
-            _ if !replica.state.is_whole() => self.ring.likely_holders(doc),
-            CopyRole::Home => self.former_homes(doc),
-            // It takes over that home's doubt.
-            _ if self.some_home_has_heard_former_homes(doc) => {
-                let ever = self.ring.has_down_servers().then(ever);
-                ever.into_iter().flatten().filter(|peer| self.is_down(*peer)).collect()
-            }
-            _ => ever(),
-        };
-        others.retain(|peer| *peer != self.me && !replica.homes().contains(peer));
-        others.splice(..0, replica.homes().iter().copied());
-        others
-    }
-
-    /// One whose disk has failed takes nothing that they hand on.
-    fn some_home_has_heard_former_homes(&self, doc: DocId) -> bool {
-        let mut beats = self.docs[&doc].homes().iter().filter_map(|home| Some(self.links.open.get(home)?.last_beat));
-        beats.any(|beat| beat.has_heard_former_homes && !beat.disk_failed && beat.vouch.epoch == self.ring.epoch())
-    }
-
-    /// A server that is not among the [possible holders](Self::possible_holders) may have a saved change.
-    pub(crate) fn may_overlook_a_holder(&self, doc: DocId) -> bool {
-        self.docs.get(&doc).is_some_and(|replica| {
-            (self.may_overlook_former_homes(Some(doc)) || self.has_no_home_for_offers(replica))
-                && !self.is_recent(replica.state.made_ms)
-                && (replica.role == CopyRole::Home || !self.some_home_has_heard_former_homes(doc))
-        })
-    }
-
-    /// On a large ring, a former home that nobody thinks of offers its copy to the homes, and a failed disk takes none.
-    fn has_no_home_for_offers(&self, replica: &Replica) -> bool {
-        let has_failed = |home: &PeerId| self.links.open.get(home).is_some_and(|link| link.last_beat.disk_failed);
-        self.ring.is_large() && replica.role != CopyRole::Home && replica.homes().iter().all(has_failed)
-    }
-
     /// Other servers in reach that have more of the document, or guests' copies that they have yet to list. The ring
     /// does not lead to them, so nothing that is saved depends on them.
     pub(crate) fn volunteers(&self, doc: DocId) -> Vec<PeerId> {
@@ -302,21 +302,22 @@ impl Node {
         offering.map(|(peer, _)| *peer).collect()
     }
 
-    /// Only what a server, or with `None` any server, says after this counts for the copy. A former
-    /// home's word lasts as long as the ring does,
-    /// since it confirms nothing meanwhile.
+    /// Only what a server, or with `None` any server, says after this counts for the copy. What one that is not
+    /// listed has said lasts as long as the ring does.
     pub(crate) fn doubted_until(&self, doc: DocId, peer: Option<PeerId>) -> Stamp {
         let (replica, ring) = (&self.docs[&doc], self.knowledge.epoch_stamp);
         let doubted = replica.state.doubted.unwrap_or(ring);
-        if peer.is_some_and(|peer| replica.homes().contains(&peer)) { doubted } else { doubted.max(ring) }
+        if peer.is_some_and(|peer| replica.servers().contains(&peer)) { doubted } else { doubted.max(ring) }
     }
 
     /// The latest time at which the server is known to have had no more of the document than this peer has now.
     pub(crate) fn whole_as_of_ms(&self, doc: DocId, peer: PeerId) -> Option<u64> {
         let (replica, after) = (&self.docs[&doc], self.doubted_until(doc, Some(peer)));
         let answer = self.answer_of(doc, peer).filter(|answer| answer.stamp > after).map(|answer| answer.asked_ms);
-        // Servers tell a guest nothing unasked.
-        let is_told = replica.role != CopyRole::Guest
+        // Servers tell a guest nothing unasked, and one that is not listed tells only the homes.
+        let is_told = (replica.role == CopyRole::Home
+            || (replica.role != CopyRole::Guest && replica.servers().contains(&peer)))
+            && !replica.standing.has_left
             && replica.state.is_whole()
             && !self.knowledge.unshared.contains_key(&(doc, peer));
         let word = self.knowledge.words.get(&peer).filter(|word| is_told && word.compared > after);
@@ -333,7 +334,13 @@ impl Node {
     }
 
     pub(crate) fn answer_of(&self, doc: DocId, peer: PeerId) -> Option<&Answer> {
-        self.loaded(doc)?.answers.get(&peer).filter(|_| !self.knowledge.refusals.contains(&(doc, peer)))
+        let answer = self.loaded(doc)?.answers.get(&peer)?;
+        (!self.knowledge.refusals.contains(&(doc, peer)) && !self.is_hollow(doc, peer, answer)).then_some(answer)
+    }
+
+    /// It is from a holder that has left since the copy here last heard, and no longer has what it held.
+    pub(crate) fn is_hollow(&self, doc: DocId, peer: PeerId, answer: &Answer) -> bool {
+        answer.has_left && self.docs[&doc].listed(&self.roster).any(|listed| listed == peer)
     }
 
     /// For a heartbeat to the server.
@@ -351,7 +358,7 @@ impl Node {
     /// The copy has every change that this possible holder had saved two seconds ago.
     pub(crate) fn is_in_touch(&self, doc: DocId, peer: PeerId) -> bool {
         let replica = &self.docs[&doc];
-        if replica.homes().contains(&peer) {
+        if replica.servers().contains(&peer) {
             let as_of_ms = self.whole_as_of_ms(doc, peer).max(replica.state.made_ms);
             return self.reach(peer) != Reach::Unreachable && self.is_recent(as_of_ms);
         }
@@ -372,7 +379,8 @@ impl Node {
         }
         let barred = self.unreleased_pins(doc).filter(|laptop| self.is_awaited(*laptop));
         holders.extend(barred.map(|peer| Holder { peer, pinned: true, in_touch: false }));
-        if !self.has_found_its_cluster() || self.may_overlook_a_holder(doc) {
+        let is_stranger = |peer: &PeerId| self.member(*peer).is_none();
+        if !self.has_found_its_cluster() || copy.is_some_and(|copy| copy.servers().iter().any(is_stranger)) {
             // It cannot name those that it is out of touch with.
             holders.iter_mut().for_each(|holder| holder.in_touch = false);
         }
@@ -394,20 +402,9 @@ impl Node {
     /// The servers that may hold a change saved before `since` which the open copy here lacks.
     pub fn unheard(&self, doc: DocId, since: Moment) -> Vec<PeerId> {
         let has_answered = |peer: &PeerId| self.answer_of(doc, *peer).is_some_and(|answer| answer.stamp > since.0);
-        let mut peers = if self.docs.contains_key(&doc) { self.holders_to_ask(doc) } else { Vec::new() };
-        let may_overlook = self.may_overlook_a_holder(doc);
-        peers.retain(|peer| may_overlook || !has_answered(peer));
+        let mut peers = if self.docs.contains_key(&doc) { self.possible_holders(doc) } else { Vec::new() };
+        peers.retain(|peer| !has_answered(peer));
         peers
-    }
-
-    /// Those to ask for all that is saved by now: the homes, and the former homes that have yet to give their word.
-    pub(crate) fn holders_to_ask(&self, doc: DocId) -> Vec<PeerId> {
-        let replica = &self.docs[&doc];
-        let is_done = |peer: PeerId| {
-            let is_former = replica.role == CopyRole::Home && !replica.homes().contains(&peer);
-            is_former && self.has_all_of(doc, peer)
-        };
-        self.possible_holders(doc).into_iter().filter(|peer| !is_done(*peer)).collect()
     }
 
     /// What arrives from the peer was sent many seconds ago, as behind a thin link whose queue has grown.

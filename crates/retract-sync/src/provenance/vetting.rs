@@ -34,13 +34,14 @@ pub(crate) enum Verdict {
 }
 
 /// A change of access is read by what it says of its author, which must be what its signature says. Only
-/// servers say whose access has ended, and what is lost.
+/// servers say whose access has ended, what is lost, and who holds the document.
 fn is_honest((name, value): &(&str, &str), by: &Signature) -> bool {
     let matches = |change: AccessChange| {
         change.author == by.author && change.by_admin == (by.kind == AuthorKind::Admin) && by.kind != AuthorKind::Agent
     };
     !name.starts_with(LAPSE)
         && !name.starts_with(attribute::LOST)
+        && !name.starts_with(attribute::HOLDER)
         && (!name.starts_with(attribute::ACCESS_CHANGE) || AccessChange::read(name, value).is_some_and(matches))
 }
 

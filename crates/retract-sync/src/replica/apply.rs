@@ -48,6 +48,14 @@ impl Replica {
         written.id
     }
 
+    /// Logs a change just written here that nobody waits for. The others hear of it, and fetch it when they have room.
+    pub fn log_for_pulls(&mut self, cx: &mut Context, written: Written) {
+        let Some(change) = written.change else { return };
+        cx.counters.changes_written += 1;
+        let freed = self.record(cx, &change, written.patches, Some(cx.me));
+        self.finish_intake(cx, Intake { freed, grew: true });
+    }
+
     /// The changes share a row. `before` is the logical time just before they were logged.
     fn push(&mut self, cx: &mut Context, changes: &[Change], before: Stamp) {
         let mut row = cx.agenda.rows.open(cx.doc, before);
@@ -83,6 +91,15 @@ impl Replica {
         if is_whole && was_empty && self.in_memory().document.is_created() {
             // It began with the document's first change, straight from where that was made.
             self.note_whole(cx);
+            // A laptop's word on who holds it would count for nothing, so it writes no list.
+            if cx.links.is_laptop(push.origin) && self.tenures(cx.roster).next().is_none() {
+                self.found_list(cx, &[]);
+                self.confirm_when_durable(
+                    cx,
+                    push.origin,
+                    DocMessage::Stored { stamp: push.stamp, urgency: push.urgency },
+                );
+            }
         }
     }
 

@@ -46,9 +46,9 @@ pub(crate) struct Eviction {
 }
 
 impl Loaded {
-    /// An import is the text, the end of its run and, if a token made it, the attribute that names the token.
-    pub(super) fn is_only_its_import(&self) -> bool {
-        self.document.operations() <= 2 + u64::from(self.document.attribute(attribute::CREATED).is_some())
+    /// An import is the text, its holders, the end of its run and, if a token made it, the attribute that names the token.
+    fn is_only_its_import(&self) -> bool {
+        self.document.operations() <= 3 + u64::from(self.document.attribute(attribute::CREATED).is_some())
     }
 
     fn is_passing(&self) -> bool {

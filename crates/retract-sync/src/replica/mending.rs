@@ -224,6 +224,7 @@ impl Replica {
             self.tell_watchers_to_check(cx);
         }
         cx.agenda.changes.unsummed.insert(cx.doc);
+        cx.agenda.seating.wake(cx.doc);
         self.store_summary(cx);
     }
 

@@ -29,11 +29,12 @@ pub(crate) use self::context::{Clock, Context, DiskState};
 pub(crate) use self::loading::{Eviction, HOLD_MS, Inbox};
 pub(crate) use self::mending::{Damage, Shortfall};
 pub(crate) use self::merge::{MergePlan, Merged, merge};
-pub(crate) use self::pull::{Answer, Progress};
+pub(crate) use self::pull::{Answer, Progress, Reply};
 pub(crate) use self::saving::Wait;
 use crate::anti_entropy::Part;
 use crate::catalog::CopyRole;
 use crate::handoff::Offer;
+use crate::holders::Standing;
 use crate::knowledge::{Condition, CopyState};
 use crate::placement::Peers;
 use crate::wire::Stamp;
@@ -49,9 +50,11 @@ pub(crate) struct Replica {
     pub role: CopyRole,
     /// It has been a home's copy, or is from before the start. Any other is only passing through to its homes.
     pub has_stayed: bool,
-    /// The other homes, then the pins.
+    pub standing: Standing,
+    /// The other homes, then the other listed holders, then the pins.
     pub others: Peers,
-    pub other_homes: usize,
+    pub other_homes: u8,
+    pub other_servers: u16,
     pub part: Part,
     /// The ticket of the last append, and the logical time of the last change to the copy or its placement.
     pub appended: u64,
@@ -132,6 +135,8 @@ impl Replica {
             has_stayed: false,
             others: Peers::new(),
             other_homes: 0,
+            other_servers: 0,
+            standing: Standing::default(),
             part: Part::Nothing,
             appended: 0,
             altered: 0,

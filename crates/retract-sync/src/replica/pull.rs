@@ -23,6 +23,21 @@ pub(crate) struct Answer {
     /// `None` if it has no copy.
     pub quality: Option<Quality>,
     pub twin: Option<DocId>,
+    pub has_left: bool,
+}
+
+/// The part of an [`Answer`] that its peer gives.
+#[derive(Default)]
+pub(crate) struct Reply {
+    pub quality: Option<Quality>,
+    pub twin: Option<DocId>,
+    pub has_left: bool,
+}
+
+impl From<Quality> for Reply {
+    fn from(quality: Quality) -> Self {
+        Self { quality: Some(quality), twin: None, has_left: quality == Quality::Outdated }
+    }
 }
 
 /// How far a slice has brought its pull.
@@ -222,7 +237,7 @@ impl Replica {
         let Some(pull) = ongoing.pulls.get_mut(&from) else { return };
         match progress {
             Progress::Ended(end, quality) if loaded.document.holds(&end) => {
-                self.end_pull(cx, from, stamp, Some(quality), None);
+                self.end_pull(cx, from, stamp, quality.into());
             }
             // The disk is behind, so some of the slice was refused. That is no reason to back off from the sender.
             _ if !cx.is_writable() => (pull.repeat_ms, pull.refused) = (1, pull.refused.max(stamp)),
@@ -243,23 +258,13 @@ impl Replica {
         }
     }
 
-    pub fn end_pull(
-        &mut self,
-        cx: &mut Context,
-        peer: PeerId,
-        stamp: Stamp,
-        quality: Option<Quality>,
-        twin: Option<DocId>,
-    ) {
+    pub fn end_pull(&mut self, cx: &mut Context, peer: PeerId, stamp: Stamp, Reply { quality, twin, has_left }: Reply) {
         let Some(pull) = self.ongoing().pulls.remove(&peer) else { return };
-        let answer = Answer { stamp, asked_ms: pull.first_ms, quality, twin };
+        let answer = Answer { stamp, asked_ms: pull.first_ms, quality, twin, has_left };
         if let Some(loaded) = self.loaded_mut() {
             loaded.answers.insert(peer, answer);
         }
-        if quality.is_some_and(|quality| quality != Quality::Partial) && cx.links.is_server(peer) {
-            if quality == Some(Quality::Doubtful) && !self.state.is_whole() {
-                cx.knowledge.settling.doubts.insert(cx.doc);
-            }
+        if matches!(quality, Some(Quality::Whole | Quality::Current)) && cx.links.is_server(peer) {
             self.note_whole(cx);
         }
         cx.knowledge.note_answer(cx.doc, peer, stamp);
@@ -269,5 +274,6 @@ impl Replica {
         }
         self.send_pulls(cx);
         self.wake_waiters(cx);
+        cx.agenda.seating.wake(cx.doc);
     }
 }

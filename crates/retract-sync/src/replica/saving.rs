@@ -1,18 +1,19 @@
-//! The saved rule. A change is saved once it is durable here, and a home on another machine has said that it has
+//! The saved rule. A change is saved once it is durable here, and a seated holder on another machine has said that it has
 //! the change and all its ancestors on disk. No roster change, failure detector or leader is on that path.
 //!
-//! If that home loses its disk, the others must know whom else to ask. They know each other and the pins. So a change
-//! from any other peer needs two homes, and so does a pin itself, and a laptop whose visit no other machine has stored.
+//! If that holder loses its disk, the others must know whom else to ask. The document lists its holders and its pins. So a change
+//! from any other peer needs two holders, and so does a pin itself, and a laptop whose visit no other machine has stored.
 
 use std::collections::VecDeque;
 
 use retract_text::{Document, Head, Version};
 use smallvec::{SmallVec, smallvec};
 
-use super::{Context, Loaded, Replica};
+use super::{Context, Replica};
 use crate::bounds::{Confirmed, joined};
 use crate::catalog::CopyRole;
 use crate::ids::all_peers_of;
+use crate::roster::Roster;
 use crate::saving::Confirmer;
 use crate::wire::{DocMessage, Stamp};
 use crate::{DocId, Error, Outcome, PeerId, Ticket};
@@ -73,8 +74,9 @@ impl Backlog {
 
 impl Confirmer {
     /// Whether this confirmation is enough, after an earlier one of the same changes.
-    fn completes(self, first: Option<Self>, needs_two: bool) -> bool {
-        let is_second = |first: Self| first.peer != self.peer && (first.is_elsewhere || self.is_elsewhere);
+    fn completes(self, first: Option<Self>, needs_two: bool, roster: &Roster) -> bool {
+        let machine = |holder: Self| roster.get(holder.peer).map(|member| &member.profile.machine);
+        let is_second = |first: Self| machine(first) != machine(self) && (first.is_elsewhere || self.is_elsewhere);
         (self.is_elsewhere && !needs_two) || first.is_some_and(is_second)
     }
 }
@@ -203,7 +205,7 @@ impl Replica {
         }
     }
 
-    /// Asks the homes, or one of them, to confirm all that this peer holds.
+    /// Asks the holders, or one of them, to confirm all that this peer holds.
     pub fn ask_to_confirm(&mut self, cx: &mut Context, only: Option<PeerId>) {
         // The answer would be taken to cover changes that the summary does not name.
         if self.summary_is_old && self.is_loading() {
@@ -211,7 +213,7 @@ impl Replica {
         }
         self.refresh_summary(cx);
         let homes: SmallVec<[PeerId; 8]> =
-            self.homes().iter().copied().filter(|home| only.is_none_or(|only| only == *home)).collect();
+            self.servers().iter().copied().filter(|home| only.is_none_or(|only| only == *home)).collect();
         let confirm = DocMessage::Confirm { stamp: cx.clock.stamp(), version: self.summary.version.clone() };
         cx.links.tell_each(&homes, cx.doc, confirm);
         if !self.is_in_digests() {
@@ -228,20 +230,18 @@ impl Replica {
         self.pending_mut().into_iter().for_each(|pending| pending.has_pin = true);
     }
 
-    /// A server's import needs only one, since every search asks that server, and no older text can pass for it.
-    fn needs_two_homes(&self, cx: &Context, home: Confirmer) -> bool {
-        let is_import = || !cx.is_on_laptop() && self.loaded().is_some_and(Loaded::is_only_its_import);
-        self.other_homes >= 2
-            && (home.is_unwitnessed || self.is_saving_its_pin() || (self.role == CopyRole::Guest && !is_import()))
+    fn needs_two_homes(&self, home: Confirmer) -> bool {
+        let is_found = self.standing.is_seated || self.role == CopyRole::Pinned;
+        self.other_homes >= 2 && (home.is_unwitnessed || self.is_saving_its_pin() || !is_found)
     }
 
     /// A home has all that this peer held at `stamp`.
     pub fn on_confirmed(&mut self, cx: &mut Context, home: Confirmer, stamp: Stamp) {
-        let needs_two = self.needs_two_homes(cx, home);
+        let needs_two = self.needs_two_homes(home);
         let Some(pending) = self.pending_mut() else { return };
         let is_saved = |older: &mut Backlog| {
             let first = older.first_home.replace((home, stamp)).filter(|(_, stamp)| older.newest < *stamp);
-            older.newest < stamp && home.completes(first.map(|(first, _)| first), needs_two)
+            older.newest < stamp && home.completes(first.map(|(first, _)| first), needs_two, cx.roster)
         };
         let backlog = pending.older.as_mut().and_then(|it| is_saved(it).then(|| (it.newest, it.heads.clone())));
         let covered = pending.recent.iter().map(|change| change.stamp).take_while(|other| *other < stamp);
@@ -255,8 +255,11 @@ impl Replica {
 
     /// A home has the push with this stamp.
     pub fn on_stored(&mut self, cx: &mut Context, home: Confirmer, stamp: Stamp) {
-        let needs_two = self.needs_two_homes(cx, home);
-        if self.tracked(stamp).is_some_and(|change| home.completes(change.first_home.replace(home), needs_two)) {
+        let needs_two = self.needs_two_homes(home);
+        if self
+            .tracked(stamp)
+            .is_some_and(|change| home.completes(change.first_home.replace(home), needs_two, cx.roster))
+        {
             self.end_saving(cx, stamp);
         }
     }
@@ -332,6 +335,9 @@ impl Replica {
         let Some(since_ms) = pending.since_ms() else { return self.forget_if_saved() };
         if now_ms - since_ms.max(pending.asked_ms) >= CONFIRM_AFTER_MS {
             pending.asked_ms = now_ms;
+            if self.standing.has_gap {
+                self.review_standing(cx);
+            }
             self.ask_to_confirm(cx, None);
         }
     }
@@ -349,10 +355,10 @@ impl Replica {
 
     // ---- A home's side ----
 
-    /// Sends a confirmation once all that this peer holds of the document is durable. Only a home confirms: a
-    /// departing replica has stopped, and a laptop may never come back.
+    /// Sends a confirmation once all that this peer holds of the document is durable. Only a seated holder confirms:
+    /// no reader would know to ask any other.
     pub fn confirm_when_durable(&self, cx: &mut Context, peer: PeerId, message: DocMessage<'static>) {
-        if self.role != CopyRole::Home || !self.is_created() || cx.disk.failure.is_some() {
+        if !self.standing.is_seated || cx.disk.failure.is_some() {
             return;
         }
         if self.appended <= cx.disk.durable {
@@ -362,10 +368,16 @@ impl Replica {
         }
     }
 
+    /// The answer to a `Confirm` whose version is here.
+    pub fn confirm_version(&self, cx: &mut Context, peer: PeerId, stamp: Stamp) {
+        let (epoch, is_at_rest) = (cx.ring.epoch(), self.is_at_rest());
+        self.confirm_when_durable(cx, peer, DocMessage::Confirmed { stamp, epoch, is_at_rest });
+    }
+
     pub(super) fn answer_confirms(&self, cx: &mut Context) {
         let met = cx.agenda.saving.unmet.extract_if(all_peers_of(cx.doc), |_, (_, version)| self.holds(version));
         for ((_, peer), (stamp, _)) in met.collect::<Vec<_>>() {
-            self.confirm_when_durable(cx, peer, DocMessage::Confirmed { stamp, epoch: cx.ring.epoch() });
+            self.confirm_version(cx, peer, stamp);
         }
     }
 }

@@ -73,7 +73,6 @@ impl Node {
     fn is_calm(&self, (doc, laptop): (DocId, PeerId)) -> bool {
         let is_behind = |home: &PeerId| self.links.open.get(home).is_none_or(|link| link.last_beat.is_behind);
         !self.is_awaited(laptop)
-            && !self.may_overlook_a_holder(doc)
             && !self.docs[&doc].homes().iter().any(is_behind)
             && self.possible_holders(doc).into_iter().all(|peer| self.is_in_touch(doc, peer))
     }

@@ -14,12 +14,8 @@ impl Node {
             return;
         }
         let mut partners = self.neighbours();
-        if self.ring.is_large() {
-            let is_silent = |peer: &PeerId| self.member(*peer).is_some_and(|it| it.is_silent());
-            partners.extend(self.ring.all_homes_since(None, self.me).into_iter().filter(is_silent));
-        } else {
-            partners.extend(self.ring.servers().map(|(peer, _)| peer));
-        }
+        let is_small = self.ring.servers().count() <= self.tuning.small_cluster;
+        partners.extend(self.ring.servers().filter(|(_, is_down)| is_small || *is_down).map(|(peer, _)| peer));
         let machine = &self.profile().machine;
         partners.retain(|peer| self.member(*peer).is_some_and(|it| !it.is_laptop() && it.profile.machine != *machine));
         self.roster.unmet.extend(partners);

@@ -1,0 +1,145 @@
+//! What a document's list needs from this peer, and the changes that do it.
+
+use std::collections::BTreeSet;
+
+use retract_text::Signature;
+
+use super::tenure::all_stages;
+use super::{Stage, Tenure};
+use crate::catalog::CopyRole;
+use crate::replica::{Context, Replica};
+use crate::{Member, MemberState, PeerId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Chore {
+    /// Nobody is seated, as after an upgrade or a restore. The homes are listed as a create lists them.
+    Found,
+    Enter,
+    /// Once two seated machines have its `in`.
+    Seat,
+    /// It is no home any more. It stops confirming once every home is seated, and has all that it held.
+    Leave,
+    /// It has stopped, and writes `gone` once that is stored.
+    Depart,
+    NoteLost(Tenure),
+    /// Once every seated holder has the note, and every server that could know more has been heard.
+    Strike(Tenure),
+}
+
+impl Replica {
+    /// It needs only the summary.
+    pub(super) fn chore(&self, cx: &Context) -> Option<Chore> {
+        if !self.is_created() || cx.is_on_laptop() {
+            return None;
+        }
+        let (own, is_home) = (self.own_tenure(cx), self.role == CopyRole::Home);
+        let tenures = || self.tenures(cx.roster).copied();
+        if cx.knowledge.departures.is_underway(cx.doc) {
+            return Some(Chore::Depart);
+        }
+        if let Some(forsaken) = tenures().find(|it| it.stage < Stage::Lost && cx.has_forsaken(it)) {
+            return Some(Chore::NoteLost(forsaken));
+        }
+        if self.seated(cx.roster).next().is_none() && (is_home || self.is_saving()) {
+            return Some(Chore::Found);
+        }
+        match own {
+            None if is_home => return Some(Chore::Enter),
+            Some(own) if is_home && own.stage == Stage::In => return Some(Chore::Seat),
+            Some(_) if !is_home => return Some(Chore::Leave),
+            _ => {}
+        }
+        // Only a server itself knows that its disk is another: any other's roster may be behind.
+        let is_first_home = || is_home && cx.ring.homes(cx.doc, 1)[0] == cx.me;
+        let is_in_charge = |it: &Tenure| match it.stage {
+            Stage::Lost if it.peer == cx.me => is_home,
+            Stage::Lost => !self.homes().contains(&it.peer) && is_first_home(),
+            _ if it.peer == cx.me => true,
+            _ => cx.roster.get(it.peer).is_some_and(|it| it.state == MemberState::Left) && is_first_home(),
+        };
+        let lost = tenures().filter(|it| it.is_lost(cx.roster) && is_in_charge(it)).min_by_key(|it| it.stage)?;
+        Some(if lost.stage == Stage::Lost { Chore::Strike(lost) } else { Chore::NoteLost(lost) })
+    }
+
+    /// Seats the homes, and lists those that would be homes if they were not down: on their side of a cut, they may have
+    /// made the same document. `unheard` may hold it as well. Any other server has to have heard of a first home, so a
+    /// newcomer is left to enter by itself.
+    pub fn found_list(&mut self, cx: &mut Context, unheard: &[PeerId]) {
+        let count = self.summary.replicas.into();
+        let homes = cx.ring.homes(cx.doc, count);
+        let mut others = cx.ring.homes_if_all_were_up(cx.doc, count);
+        others.extend_from_slice(unheard);
+        others.retain(|peer| !homes.contains(peer));
+        let seated = homes.iter().filter_map(|home| Some(self.next_tenure(cx, *home)?.at(Stage::Seated)));
+        self.write_list(cx, seated.chain(self.entries_for(cx, &others)).collect());
+    }
+
+    pub(super) fn enter_list(&mut self, cx: &mut Context) {
+        self.write_list(cx, self.entries_for(cx, &[cx.me]).collect());
+    }
+
+    pub(super) fn take_seat(&mut self, cx: &mut Context) {
+        self.write_list(cx, Vec::from_iter(self.own_tenure(cx).map(|own| own.at(Stage::Seated))));
+    }
+
+    pub(super) fn stop_confirming(&mut self, cx: &mut Context) {
+        let own = self.tenures(cx.roster).filter(|it| it.peer == cx.me && !it.is_lost(cx.roster));
+        if let Some(number) = own.map(|it| it.number).max() {
+            cx.knowledge.departures.begin(cx.doc, number);
+            self.review_standing(cx);
+        }
+    }
+
+    pub(super) fn depart(&mut self, cx: &mut Context) {
+        let ended = self.tenures(cx.roster).filter(|it| it.stage < Stage::Lost && cx.has_ended(it));
+        self.write_list(cx, ended.map(|it| it.at(Stage::Gone)).collect());
+        cx.knowledge.departures.finish(cx.doc);
+        self.place(cx);
+    }
+
+    pub(super) fn note_lost(&mut self, cx: &mut Context, lost: Tenure) {
+        self.write_list(cx, vec![lost.at(Stage::Lost)]);
+    }
+
+    /// `unheard` may be holders that only the lost one knew of. They stay listed until they can say so.
+    pub(super) fn strike(&mut self, cx: &mut Context, lost: Tenure, unheard: &[PeerId]) {
+        self.write_list(cx, self.entries_for(cx, unheard).chain([lost.at(Stage::Gone)]).collect());
+    }
+
+    fn entries_for<'a>(&'a self, cx: &'a Context, peers: &'a [PeerId]) -> impl Iterator<Item = Tenure> + 'a {
+        peers.iter().filter_map(|peer| self.next_tenure(cx, *peer))
+    }
+
+    /// The server's present tenure, or else a new one.
+    fn next_tenure(&self, cx: &Context, peer: PeerId) -> Option<Tenure> {
+        let Member { disk, .. } = **cx.roster.get(peer).filter(|member| member.marks.is_known)?;
+        let first = Tenure { cluster: cx.roster.cluster?, peer, disk, number: 0, stage: Stage::In };
+        let over = all_stages(&self.loaded()?.document).filter(|it| it.is_of_same_disk(&first));
+        let last = over.map(|it| it.number.saturating_add((it.stage >= Stage::Lost).into())).max().unwrap_or(0);
+        let ended = cx.knowledge.departures.last(cx.doc).filter(|_| peer == cx.me);
+        Some(Tenure { number: last.max(ended.map_or(0, |it| it.saturating_add(1))), ..first })
+    }
+
+    /// In the import's name and with its time, so that no list of documents changes, and so that servers which write the same
+    /// on the same version write one change.
+    fn write_list(&mut self, cx: &mut Context, tenures: Vec<Tenure>) {
+        let Some(loaded) = self.loaded_mut() else { return };
+        let Some((_, import)) = loaded.document.runs().next() else { return };
+        let (author, (label, origin)) = (import.author.clone(), Default::default());
+        let signature = Signature { author, label, origin, nonce: 0, automatic: false, token: None, ..*import };
+        let mut names = BTreeSet::from_iter(tenures.iter().map(Tenure::name));
+        names.retain(|name| loaded.document.attribute(name).is_none());
+        if names.is_empty() {
+            return;
+        }
+        let attributes = Vec::from_iter(names.iter().map(|name| (&name[..], "")));
+        let is_in_use = loaded.used_ms.is_some();
+        match loaded.document.set_attributes(&attributes, &signature, None) {
+            // The next edit builds on it, and must not have to wait for it.
+            Ok(written) if is_in_use => _ = self.publish(cx, written),
+            // A push would make every holder load the document at once, whatever its room.
+            Ok(written) => self.log_for_pulls(cx, written),
+            Err(_) => {}
+        }
+    }
+}

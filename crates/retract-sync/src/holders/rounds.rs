@@ -1,0 +1,235 @@
+//! Whom each chore waits for, and whose turn it is. A chore loads its document only when nothing else holds it up, so
+//! thousands of them can wait for a dead machine at no cost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use super::chores::Chore;
+use super::{Stage, Tenure};
+use crate::catalog::CopyRole;
+use crate::catch_up::CatchUp;
+use crate::contacts::Reach;
+use crate::placement::{Epoch, Peers};
+use crate::replica::Replica;
+use crate::wire::Stamp;
+use crate::{DocId, Node, PeerId};
+
+/// How many waiting chores are looked at in one tick.
+const CHORES_PER_TICK: usize = 128;
+/// A holder that has not confirmed by then is asked again.
+const REPEAT_MS: u64 = 300;
+const WITNESSES: usize = 2;
+
+/// The holders that have stored all that this peer held when a chore began.
+struct Round {
+    chore: Chore,
+    epoch: Epoch,
+    began: Stamp,
+    next_ms: u64,
+    confirmed: Peers,
+}
+
+#[derive(Default)]
+pub(crate) struct Seating {
+    /// Every document with a chore.
+    waiting: BTreeSet<DocId>,
+    last: Option<DocId>,
+    /// Those to look at before the next action is handed out.
+    woken: BTreeSet<DocId>,
+    rounds: BTreeMap<DocId, Round>,
+    /// Those that are in the queue of loads for a chore.
+    loading: BTreeSet<DocId>,
+    /// The last tick got something done, so the next should not be long.
+    is_moving: bool,
+}
+
+impl Seating {
+    pub fn enqueue(&mut self, doc: DocId, at_once: bool) {
+        self.is_moving |= self.waiting.insert(doc);
+        self.woken.extend(at_once.then_some(doc));
+    }
+
+    pub fn wake(&mut self, doc: DocId) {
+        self.woken.extend(self.waiting.contains(&doc).then_some(doc));
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_moving
+    }
+}
+
+impl Node {
+    pub(crate) fn review_lists(&mut self) {
+        let seating = &mut self.agenda.seating;
+        let after = seating.waiting.range((seating.last.map_or(Unbounded, Excluded), Unbounded));
+        let turn = Vec::from_iter(after.chain(&seating.waiting).take(CHORES_PER_TICK.min(seating.waiting.len())));
+        seating.last = turn.last().map(|doc| **doc);
+        seating.woken.extend(turn);
+        seating.is_moving = false;
+        self.do_woken_chores();
+        self.store_departures();
+    }
+
+    pub(crate) fn do_woken_chores(&mut self) {
+        while let Some(doc) = self.agenda.seating.woken.pop_first() {
+            if self.loaded(doc).is_some() {
+                self.agenda.seating.loading.remove(&doc);
+            }
+            match self.with(doc, |replica, cx| replica.chore(cx)).flatten() {
+                Some(chore) => _ = self.do_chore(doc, chore),
+                None => {
+                    let seating = &mut self.agenda.seating;
+                    seating.waiting.remove(&doc);
+                    seating.loading.remove(&doc);
+                    seating.rounds.remove(&doc);
+                }
+            }
+        }
+    }
+
+    /// `None` if it has to wait.
+    fn do_chore(&mut self, doc: DocId, chore: Chore) -> Option<()> {
+        if self.disk.failure.is_some() && self.docs[&doc].role == CopyRole::Leaving {
+            self.agenda.handoffs.enqueue(doc);
+        }
+        let knows_cluster = self.has_found_its_cluster() && self.is_known(self.me) && !self.gossip.is_ring_stale();
+        (knows_cluster && self.check_writable().is_ok() && self.docs[&doc].is_sound()).then_some(())?;
+        match chore {
+            Chore::Found => {
+                let replica = &self.docs[&doc];
+                // Those that are listed unheard have to fetch the document, which only a save is worth.
+                let is_urgent = replica.is_saving() || replica.loaded().is_some_and(|it| it.used_ms.is_some());
+                let unheard = self.hear_everyone(doc, is_urgent)?;
+                self.with(doc, |replica, cx| replica.found_list(cx, &unheard));
+            }
+            Chore::Enter => {
+                self.load_for_chore(doc)?;
+                self.with(doc, Replica::enter_list);
+            }
+            Chore::Seat => {
+                self.gather_witnesses(doc)?;
+                self.with(doc, Replica::take_seat);
+            }
+            Chore::Leave => {
+                let (replica, roster) = (&self.docs[&doc], &self.roster);
+                let homes = Peers::from_slice(replica.homes());
+                let may_go = replica.is_at_rest() && replica.has_enough_homes(roster, self.me);
+                (may_go && homes.iter().all(|home| replica.seats(roster, *home))).then_some(())?;
+                // Each of them is a home of this ring, and leaves only under a later one. So somebody stays.
+                self.hear_all_confirm(doc, chore, &homes)?;
+                self.with(doc, Replica::stop_confirming);
+            }
+            Chore::Depart => {
+                self.knowledge.departures.is_stored(doc).then_some(())?;
+                self.load_for_chore(doc)?;
+                self.with(doc, Replica::depart);
+            }
+            Chore::NoteLost(lost) => {
+                self.load_for_chore(doc)?;
+                self.with(doc, |replica, cx| replica.note_lost(cx, lost));
+            }
+            Chore::Strike(lost) => self.strike(doc, lost)?,
+        }
+        self.agenda.seating.rounds.remove(&doc);
+        self.agenda.seating.is_moving = true;
+        Some(())
+    }
+
+    fn load_for_chore(&mut self, doc: DocId) -> Option<()> {
+        if self.loaded(doc).is_none() && self.agenda.seating.loading.insert(doc) {
+            self.agenda.seating.is_moving = true;
+            self.agenda.residency.to_examine.push_back(doc);
+            self.examine_some();
+        }
+        self.loaded(doc).map(drop)
+    }
+
+    fn other_seated(&self, doc: DocId) -> Peers {
+        self.docs[&doc].seated(&self.roster).filter(|peer| *peer != self.me).collect()
+    }
+
+    /// Two machines must have this peer's `in`, so that it is found after one has lost its disk. One is enough where readers
+    /// ask this peer anyway, or where no other is left: if that one is lost, its tenure is a gap.
+    fn gather_witnesses(&mut self, doc: DocId) -> Option<()> {
+        let mut seated = self.other_seated(doc);
+        let is_short = seated.iter().any(|peer| self.is_down(*peer));
+        seated.retain(|peer| !self.is_down(*peer));
+        let was_seated =
+            self.docs[&doc].tenures(&self.roster).any(|it| it.peer == self.me && it.stage == Stage::Seated);
+        let confirmed = self.canvass(doc, Chore::Seat, &seated);
+        let witnesses = self.count_machines(&confirmed);
+        (witnesses >= WITNESSES || (witnesses == 1 && (was_seated || self.count_machines(&seated) == 1)))
+            .then_some(())?;
+        self.load_for_chore(doc)?;
+        // Two seated copies vouch for each other, so this one must not be made from an old disk's.
+        (witnesses >= WITNESSES
+            || !(is_short || was_seated)
+            || self.catch_up(doc, self.chore_began(doc)) == CatchUp::CaughtUp)
+            .then_some(())
+    }
+
+    fn chore_began(&self, doc: DocId) -> Stamp {
+        self.agenda.seating.rounds.get(&doc).map_or(0, |round| round.began)
+    }
+
+    fn strike(&mut self, doc: DocId, lost: Tenure) -> Option<()> {
+        let seated = self.other_seated(doc);
+        self.docs[&doc].is_at_rest().then_some(())?;
+        self.hear_all_confirm(doc, Chore::Strike(lost), &seated)?;
+        let unheard = self.hear_everyone(doc, false)?;
+        // `gone` builds on all that they had written by then.
+        let poll = self.poll_peers(doc, &seated, self.chore_began(doc));
+        (!poll.waiting && poll.unreachable.is_empty()).then_some(())?;
+        self.with(doc, |replica, cx| replica.strike(cx, lost, &unheard))
+    }
+
+    /// Loads the document and gets all that its possible holders have. Gives those that are marked down, or if it `is_urgent`,
+    /// all that are out of reach.
+    fn hear_everyone(&mut self, doc: DocId, is_urgent: bool) -> Option<Vec<PeerId>> {
+        let mut unheard = self.possible_holders(doc);
+        unheard.retain(|peer| !self.has_all_of(doc, *peer));
+        let mut awaited = unheard.clone();
+        awaited.retain(|peer| !is_urgent && !self.is_down(*peer));
+        awaited.iter().for_each(|peer| self.want(*peer));
+        awaited.iter().all(|peer| self.reach(*peer) == Reach::InTouch).then_some(())?;
+        self.load_for_chore(doc)?;
+        let poll = self.poll_peers(doc, &unheard, self.doubted_until(doc, None));
+        (!poll.waiting && poll.unreachable.iter().all(|peer| !awaited.contains(peer))).then_some(poll.unreachable)
+    }
+
+    fn hear_all_confirm(&mut self, doc: DocId, chore: Chore, holders: &[PeerId]) -> Option<()> {
+        holders.iter().all(|peer| self.is_healthy(*peer)).then_some(())?;
+        (self.canvass(doc, chore, holders).len() == holders.len()).then_some(())
+    }
+
+    /// Those of `holders` that have confirmed since the chore began. The others are asked.
+    fn canvass(&mut self, doc: DocId, chore: Chore, holders: &[PeerId]) -> Peers {
+        let (epoch, now_ms) = (self.ring.epoch(), self.now.steady_ms);
+        let known = self.agenda.seating.rounds.remove(&doc).filter(|it| (it.chore, it.epoch) == (chore, epoch));
+        let mut round =
+            known.unwrap_or_else(|| Round { chore, epoch, began: self.stamp(), next_ms: 0, confirmed: Peers::new() });
+        let (confirmed, silent): (Peers, Peers) =
+            holders.iter().copied().partition(|peer| round.confirmed.contains(peer));
+        if now_ms >= round.next_ms {
+            round.next_ms = now_ms + REPEAT_MS + self.slowest_round_trip_ms();
+            for peer in silent {
+                self.with(doc, |replica, cx| replica.ask_to_confirm(cx, Some(peer)));
+            }
+        }
+        self.agenda.seating.rounds.insert(doc, round);
+        confirmed
+    }
+
+    /// A seated holder has on disk all that this peer held at `stamp`.
+    pub(crate) fn on_list_confirmed(&mut self, from: PeerId, doc: DocId, stamp: Stamp, epoch: Epoch, is_at_rest: bool) {
+        let Some(round) = self.agenda.seating.rounds.get_mut(&doc).filter(|round| stamp > round.began) else { return };
+        let counts = match round.chore {
+            Chore::Seat => true,
+            _ => epoch == round.epoch && is_at_rest,
+        };
+        if counts && !round.confirmed.contains(&from) {
+            round.confirmed.push(from);
+            self.agenda.seating.wake(doc);
+        }
+    }
+}
