@@ -186,7 +186,11 @@ impl Node {
     fn can_do_without(&self, doc: DocId, holders: &[PeerId], missing: &[PeerId]) -> bool {
         let is_elsewhere = |peer: &PeerId| !missing.contains(peer) && self.count_machines(&[self.me, *peer]) == 2;
         let is_damaged = self.docs[&doc].state.condition() == Condition::Damaged;
-        missing.is_empty() || (self.count_machines(missing) == 1 && holders.iter().any(is_elsewhere) && !is_damaged)
+        // Nothing says that they ever had it, and the first list will name them.
+        let is_unlisted = self.docs[&doc].tenures(&self.roster).next().is_none();
+        let is_bearable =
+            self.count_machines(missing) == 1 || (is_unlisted && missing.iter().all(|it| self.is_down(*it)));
+        missing.is_empty() || (is_bearable && holders.iter().any(is_elsewhere) && !is_damaged)
     }
 
     /// The homes of a document without a list count as seated, as they will be.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use retract_text::Signature;
+use retract_text::{Signature, Written};
 
 use super::tenure::all_stages;
 use super::{Stage, Tenure};
@@ -64,14 +64,25 @@ impl Replica {
     /// Seats the homes, and lists those that would be homes if they were not down: on their side of a cut, they may have
     /// made the same document. `unheard` may hold it as well. Any other server has to have heard of a first home, so a
     /// newcomer is left to enter by itself.
-    pub fn found_list(&mut self, cx: &mut Context, unheard: &[PeerId]) {
+    fn first_list(&self, cx: &Context, unheard: &[PeerId]) -> Vec<Tenure> {
         let count = self.summary.replicas.into();
         let homes = cx.ring.homes(cx.doc, count);
         let mut others = cx.ring.homes_if_all_were_up(cx.doc, count);
         others.extend_from_slice(unheard);
         others.retain(|peer| !homes.contains(peer));
         let seated = homes.iter().filter_map(|home| Some(self.next_tenure(cx, *home)?.at(Stage::Seated)));
-        self.write_list(cx, seated.chain(self.entries_for(cx, &others)).collect());
+        seated.chain(self.entries_for(cx, &others)).collect()
+    }
+
+    /// For a document that has just been made here. The caller logs the change. A laptop's word on who holds a document would
+    /// count for nothing, so it leaves that to the first home that takes it.
+    pub fn draft_first_list(&mut self, cx: &Context) -> Option<Written> {
+        let tenures = if cx.is_on_laptop() { Vec::new() } else { self.first_list(cx, &[]) };
+        self.draft_list(tenures)
+    }
+
+    pub fn found_list(&mut self, cx: &mut Context, unheard: &[PeerId]) {
+        self.write_list(cx, self.first_list(cx, unheard));
     }
 
     pub(super) fn enter_list(&mut self, cx: &mut Context) {
@@ -122,24 +133,24 @@ impl Replica {
 
     /// In the import's name and with its time, so that no list of documents changes, and so that servers which write the same
     /// on the same version write one change.
-    fn write_list(&mut self, cx: &mut Context, tenures: Vec<Tenure>) {
-        let Some(loaded) = self.loaded_mut() else { return };
-        let Some((_, import)) = loaded.document.runs().next() else { return };
+    fn draft_list(&mut self, tenures: Vec<Tenure>) -> Option<Written> {
+        let document = &mut self.loaded_mut()?.document;
+        let (_, import) = document.runs().next()?;
         let (author, (label, origin)) = (import.author.clone(), Default::default());
         let signature = Signature { author, label, origin, nonce: 0, automatic: false, token: None, ..*import };
         let mut names = BTreeSet::from_iter(tenures.iter().map(Tenure::name));
-        names.retain(|name| loaded.document.attribute(name).is_none());
-        if names.is_empty() {
-            return;
-        }
+        names.retain(|name| document.attribute(name).is_none());
         let attributes = Vec::from_iter(names.iter().map(|name| (&name[..], "")));
-        let is_in_use = loaded.used_ms.is_some();
-        match loaded.document.set_attributes(&attributes, &signature, None) {
+        (!attributes.is_empty()).then(|| document.set_attributes(&attributes, &signature, None).ok())?
+    }
+
+    fn write_list(&mut self, cx: &mut Context, tenures: Vec<Tenure>) {
+        match self.draft_list(tenures) {
             // The next edit builds on it, and must not have to wait for it.
-            Ok(written) if is_in_use => _ = self.publish(cx, written),
+            Some(written) if self.in_memory().used_ms.is_some() => _ = self.publish(cx, written),
             // A push would make every holder load the document at once, whatever its room.
-            Ok(written) => self.log_for_pulls(cx, written),
-            Err(_) => {}
+            Some(written) => self.log_for_pulls(cx, written),
+            None => {}
         }
     }
 }

@@ -147,7 +147,7 @@ impl Context<'_> {
         if (is_heard || knowledge.words.contains_key(&peer))
             && (!has_told || knowledge.unshared.contains_key(&(self.doc, peer)))
         {
-            knowledge.unshared.insert((self.doc, peer), self.clock.stamp());
+            knowledge.unshared.insert((self.doc, peer), self.clock.last());
         }
     }
 }
@@ -293,12 +293,16 @@ impl Node {
         self.knowledge.dues.servers_of(doc).any(|peer| self.unmet_due(doc, peer).is_some() && !self.is_down(peer))
     }
 
-    /// Other servers in reach that have more of the document, or guests' copies that they have yet to list. The ring
+    /// Other servers in reach that have more of the document, or guests' copies that they have yet to list. The list
     /// does not lead to them, so nothing that is saved depends on them.
     pub(crate) fn volunteers(&self, doc: DocId) -> Vec<PeerId> {
         let links = self.links.open.iter().filter(|(_, link)| link.is_server());
         let is_unlisted = |link: &Link| link.last_beat.has_extras && link.comparison.basis().is_none();
-        let offering = links.filter(|(peer, link)| is_unlisted(link) || self.unmet_due(doc, **peer).is_some());
+        // A holder whose disk has failed takes nothing that they hand on.
+        let replica = &self.docs[&doc];
+        let is_stranded = replica.role == CopyRole::Guest && !replica.servers().iter().any(|it| self.is_healthy(*it));
+        let offering =
+            links.filter(|(peer, link)| is_stranded || is_unlisted(link) || self.unmet_due(doc, **peer).is_some());
         offering.map(|(peer, _)| *peer).collect()
     }
 

@@ -48,6 +48,22 @@ impl Replica {
         written.id
     }
 
+    /// The first list of holders shares the import's push, since that is what seats those who are to confirm it.
+    pub fn publish_import(&mut self, cx: &mut Context, import: Written) {
+        let (before, mut changes, mut intake) = (cx.clock.last(), Vec::new(), Intake::default());
+        self.in_one_append(cx, |replica, cx| {
+            let mut next = Some(import);
+            while let Some(Written { change: Some(change), patches, .. }) = next {
+                cx.counters.changes_written += 1;
+                intake.freed.extend(replica.record(cx, &change, patches, Some(cx.me)));
+                next = changes.is_empty().then(|| replica.draft_first_list(cx)).flatten();
+                changes.push(change);
+            }
+        });
+        self.push(cx, &changes, before);
+        self.finish_intake(cx, intake);
+    }
+
     /// Logs a change just written here that nobody waits for. The others hear of it, and fetch it when they have room.
     pub fn log_for_pulls(&mut self, cx: &mut Context, written: Written) {
         let Some(change) = written.change else { return };
@@ -91,7 +107,6 @@ impl Replica {
         if is_whole && was_empty && self.in_memory().document.is_created() {
             // It began with the document's first change, straight from where that was made.
             self.note_whole(cx);
-            // A laptop's word on who holds it would count for nothing, so it writes no list.
             if cx.links.is_laptop(push.origin) && self.tenures(cx.roster).next().is_none() {
                 self.found_list(cx, &[]);
                 self.confirm_when_durable(

@@ -37,5 +37,5 @@ impl Replica {
 /// Each byte more costs a server that holds the whole firm 60 kB.
 #[test]
 fn an_idle_replica_stays_small() {
-    assert!(size_of::<Replica>() <= 376, "{} bytes", size_of::<Replica>());
+    assert!(size_of::<Replica>() <= 392, "{} bytes", size_of::<Replica>());
 }

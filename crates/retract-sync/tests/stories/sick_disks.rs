@@ -52,10 +52,10 @@ fn a_machine_whose_disk_has_failed_can_be_drained() {
     assert_eq!(cluster.read("ben", doc).unwrap(), "Pay now please");
 }
 
-/// On a large ring, a former home that the guest does not think of is heard of only through a home that takes its copy.
+/// A holder can tell what it has, whether or not it can take more.
 #[test]
-fn a_guest_on_a_large_ring_is_in_touch_only_while_some_home_can_take_a_copy() {
-    for (small_cluster, failed, is_in_touch) in [(2, 2, true), (2, 3, false), (64, 3, true)] {
+fn a_guest_is_in_touch_with_holders_whose_disks_have_failed() {
+    for (small_cluster, failed) in [(2, 2), (2, 3), (64, 3)] {
         let tuning = Tuning { small_cluster, ..Tuning::default() };
         let mut cluster = Cluster::tuned(&["ada", "ben", "cyd", "dan", "eve"], tuning);
         let doc = cluster.create("ada", "Pay");
@@ -70,7 +70,7 @@ fn a_guest_on_a_large_ring_is_in_touch_only_while_some_home_can_take_a_copy() {
         cluster.ask(guest, Need::Open { doc, stale: true }, 3_000).unwrap();
         let now = cluster.now();
         let replicas = cluster.node(guest).replicas(now, doc);
-        assert_eq!(replicas.iter().all(|it| it.in_touch), is_in_touch, "{small_cluster} {failed}");
+        assert!(replicas.iter().all(|it| it.in_touch), "{small_cluster} {failed}");
     }
 }
 
