@@ -379,6 +379,31 @@ impl World {
         })
     }
 
+    pub fn final_copy(&self, doc: DocId) -> Rc<Document> {
+        self.peers[*self.replicas(doc).first().expect("the document has been repaired")].durable(doc)
+    }
+
+    /// Has the record name `before` for the document's present version, if all that came since is about its holders.
+    pub fn overlook_new_holders(&mut self, doc: DocId, before: &Version) {
+        let document = self.final_copy(doc);
+        let since = document.next_changes(&mut document.backlog(before.heads()), usize::MAX);
+        let is_of_holders = |change: &retract_text::Change| {
+            let attributes = change.label().expect("a stored change is valid").attributes;
+            !attributes.is_empty()
+                && attributes.iter().all(|(name, _)| name.starts_with(retract_sync::attribute::HOLDER))
+        };
+        if document.holds(before) && since.iter().all(is_of_holders) {
+            let present = document.version().to_string();
+            for event in &mut self.record {
+                if let retract_check::Event::Read(read) = event
+                    && read.version == present
+                {
+                    read.version = before.to_string();
+                }
+            }
+        }
+    }
+
     /// Looks at disks, because a read would make a lagging replica catch up.
     pub fn find_divergence(&self) -> Option<String> {
         self.audit.saved.iter().find_map(|(&doc, saved)| {

@@ -184,11 +184,14 @@ impl Scenario {
         firm.check_revocation().await;
         inspector.check_dismissals().await;
 
-        // These reads count as final too, so the checker wants the same versions, runs and reports from them.
+        // These reads count as final too, so the checker wants the same versions, runs and reports from them. Only the
+        // new cluster's list of holders may have been added.
         if sim.chance(0.1) {
+            let before = Vec::from_iter(docs.iter().map(|doc| (*doc, sim.world().final_copy(*doc).version())));
             self.restore_to_new_cluster(&mut sim.world());
             self.await_repair(&sim, &docs, "a restore").await;
             read_every_replica(&sim, &desks, &firm, &docs).await;
+            before.into_iter().for_each(|(doc, version)| sim.world().overlook_new_holders(doc, &version));
         }
         if self.files > 0 {
             lose_a_machine(&sim, self.setup.tuning.grace_ms * MS).await;
