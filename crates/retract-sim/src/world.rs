@@ -131,6 +131,12 @@ impl World {
     pub fn fail(&mut self, why: String) {
         for peer in &self.peers {
             trace!(self, "{} ends with {:?}", peer.name(), peer.peek(retract_sync::Node::status));
+            for &doc in self.audit.saved.keys() {
+                let name = |it: retract_sync::Tenure| (self.owner_of(it.peer), it.disk.0 as u8, it.number, it.stage);
+                if let Some(Some(list)) = peer.peek(|node| node.summary(doc).map(|_| node.tenures(doc))) {
+                    trace!(self, "{} ends {doc} with {:?}", peer.name(), Vec::from_iter(list.into_iter().map(name)));
+                }
+            }
         }
         self.failure.get_or_insert(format!("at {} ms: {why}", self.now / MS));
     }

@@ -10,9 +10,10 @@ use std::collections::BTreeMap;
 
 use retract_text::Version;
 
+use crate::catalog::CopyRole;
 use crate::knowledge::Order;
 use crate::replica::Replica;
-use crate::wire::{Beat, Held, Listed, Message, Stamp, Vouch};
+use crate::wire::{Beat, DocMessage, Held, Listed, Message, Stamp, Vouch};
 use crate::{DocId, Node, PeerId};
 
 const BUCKETS: usize = 64;
@@ -135,7 +136,8 @@ impl Replica {
 
     pub fn held(&self) -> Held {
         let (version, former_homes) = (self.summary.version.clone(), self.servers()[self.homes().len()..].to_vec());
-        Held { version, is_whole: self.state.is_whole(), has_left: self.standing.has_left, former_homes }
+        let (has_left, is_leaving) = (self.standing.has_left, self.role == CopyRole::Leaving);
+        Held { version, is_whole: self.state.is_whole(), has_left, is_leaving, former_homes }
     }
 }
 
@@ -261,10 +263,16 @@ impl Node {
 
     /// A peer says what it holds.
     pub(crate) fn on_have(&mut self, from: PeerId, doc: DocId, held: Held, order: Order) {
-        let (Held { version, is_whole, has_left, former_homes }, is_server) = (held, self.links.is_server(from));
+        let (Held { version, is_whole, has_left, is_leaving, former_homes }, is_server) =
+            (held, self.links.is_server(from));
         let is_held = self.holds(doc, &version);
         if is_server && !self.docs.contains_key(&doc) && former_homes.contains(&self.me) {
             self.knowledge.summons.insert(doc);
+        }
+        // It takes itself for a holder, as on an old disk, and would wait for news that nobody owes it.
+        let unlisting = self.docs.get(&doc).filter(|it| it.is_in_digests() && !it.servers().contains(&from));
+        if let Some(replica) = unlisting.filter(|it| is_server && is_leaving && it.role == CopyRole::Home) {
+            self.links.tell(from, doc, DocMessage::Have(replica.held()));
         }
         if has_left {
             self.knowledge.unshared.insert((doc, from), 0);

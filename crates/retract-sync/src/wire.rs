@@ -201,7 +201,9 @@ pub(crate) struct Held {
     pub is_whole: bool,
     /// The sender has left, and its copy lacks the change that says so.
     pub has_left: bool,
-    /// The listed holders that are no homes. One that has no copy would not think of fetching it.
+    /// The sender's copy lists it, and it is no home.
+    pub is_leaving: bool,
+    /// The other listed holders that are no homes. One that has no copy would not think of fetching it.
     pub former_homes: Vec<PeerId>,
 }
 

@@ -196,7 +196,7 @@ fn two_peers_of_one_machine_save_nothing() {
 }
 
 #[test]
-fn one_home_saves_a_new_document_although_the_server_that_took_it_is_none() {
+fn a_new_document_is_saved_only_once_two_of_its_homes_have_it() {
     play(4, 0, async |sim, admin, _| {
         cut_off(sim, &[0, 1], 1);
         let mut created = Vec::new();
@@ -210,7 +210,7 @@ fn one_home_saves_a_new_document_although_the_server_that_took_it_is_none() {
         for DocCreated { id, saved, .. } in created {
             let doc: Doc = admin.require(1, &Request::get(&format!("/v1/docs/{id}"))).await.unwrap();
             let is_home = |name: &str| doc.replicas.iter().any(|replica| replica.peer == name);
-            assert_eq!(saved, is_home("p1"), "{id}");
+            assert_eq!(saved, is_home("p0") && is_home("p1"), "{id}");
             taken_by_a_guest += usize::from(!is_home("p0"));
         }
         assert!(taken_by_a_guest > 0);

@@ -2,6 +2,7 @@
 
 mod claims;
 mod clocks;
+mod holders;
 mod links;
 mod missing;
 mod paging;

@@ -76,7 +76,21 @@ impl Node {
                 self.agenda.seating.loading.remove(&doc);
             }
             match self.with(doc, |replica, cx| replica.chore(cx)).flatten() {
-                Some(chore) => _ = self.do_chore(doc, chore),
+                Some(chore) => {
+                    let done = self.do_chore(doc, chore);
+                    if std::env::var_os("HD").is_some() {
+                        let r = &self.docs[&doc];
+                        println!(
+                            "HD {} {} {doc} {chore:?} {done:?} {:?} sound={} loaded={} {:?}",
+                            self.now.steady_ms,
+                            self.profile().name,
+                            r.role,
+                            r.is_sound(),
+                            r.loaded.is_some(),
+                            self.agenda.seating.rounds.get(&doc).map(|it| &it.confirmed)
+                        );
+                    }
+                } // DEBUG
                 None => {
                     let seating = &mut self.agenda.seating;
                     seating.waiting.remove(&doc);

@@ -1,0 +1,165 @@
+//! Two sides of a cut, each with homes of its own. The judge of evidence hears every read.
+
+use fastrand::Rng;
+use retract_api::{Doc, DocCreated, EditReply};
+use retract_service::access::Kind;
+use retract_store::Options;
+use retract_sync::{DocId, Tuning};
+use serde_json::{Value, json};
+
+use super::claims::{cut_off, replace_disk};
+use super::{TERMS, pass, play_on, setup};
+use crate::audit::Written;
+use crate::calls::{Client, Request, name};
+use crate::evidence::{await_copies, expect_certainty};
+use crate::peer::Setup;
+use crate::tasks::Sim;
+use crate::world::{MS, SECOND};
+
+const PATIENCE: Option<u64> = Some(3 * SECOND);
+
+fn with_grace(grace_ms: u64) -> Setup {
+    setup(Tuning { grace_ms, ..Tuning::default() }, Options::default())
+}
+
+fn join_through(sim: &Sim, setup: &Setup, server: usize) -> usize {
+    let mut world = sim.world();
+    let machine = world.machines();
+    let peer = world.add_peer(setup, machine, &[server], |_| {});
+    world.start(peer);
+    peer
+}
+
+async fn create(sim: &Sim, peer: usize, key: usize) -> (DocId, bool) {
+    let terms = json!({"title": "Terms", "text": TERMS, "key": key.to_string(), "wait_ms": 300});
+    let ada = Client::new(sim, "ada", Kind::Person);
+    let DocCreated { id, version, saved, .. } = ada.require(peer, &Request::post("/v1/docs", terms)).await.unwrap();
+    sim.world().audit_answer(peer, name(&id), Written::Version(name(&version)), saved);
+    (name(&id), saved)
+}
+
+/// Tries an edit in each document, and counts those that are saved.
+async fn edit(sim: &Sim, peer: usize, docs: &[DocId]) -> usize {
+    let agent = Client::new(sim, "agent", Kind::Agent);
+    let body = json!({"edits": [{"at": 0, "delete": 0, "insert": "Now "}], "wait_ms": 400});
+    let edit = async |doc: &DocId| {
+        let read = agent.ask::<Doc>(peer, &Request::get_in(*doc, ""), PATIENCE).await.result.ok()?;
+        let mut body = body.clone();
+        body["base"] = read.version.into();
+        let answer = agent.ask::<EditReply>(peer, &Request::post_in(*doc, "/edits", body), PATIENCE).await;
+        let reply = answer.result.ok().filter(|reply| reply.saved)?;
+        sim.world().audit_answer(answer.by.peer, *doc, Written::Version(name(&reply.version)), true);
+        Some(())
+    };
+    futures_util::future::join_all(docs.iter().map(edit)).await.into_iter().flatten().count()
+}
+
+/// Counts the reads that call every replica in touch.
+async fn read(sim: &Sim, peers: impl IntoIterator<Item = usize>, docs: &[DocId]) -> usize {
+    let ada = Client::new(sim, "ada", Kind::Person);
+    let read = async |(peer, doc)| ada.ask::<Doc>(peer, &Request::get_in(doc, ""), PATIENCE).await.result.ok();
+    let pairs = peers.into_iter().flat_map(|peer| docs.iter().map(move |doc| (peer, *doc)));
+    let reads = futures_util::future::join_all(pairs.map(read)).await;
+    reads.into_iter().flatten().filter(|doc| doc.replicas.iter().all(|it| it.in_touch)).count()
+}
+
+async fn come_to_rest(sim: &Sim) {
+    await_copies(sim).await;
+    expect_certainty(sim).await;
+}
+
+/// The creator still has its copy when it is cut off, and hands it to those who join on its side.
+#[test]
+fn new_homes_save_nothing_that_the_old_homes_would_not_ask_them_for() {
+    play_on(5, with_grace(300_000), async |sim, _| {
+        let mut docs = Vec::new();
+        for key in 0..60 {
+            docs.push(create(sim, 3, key).await.0);
+        }
+        cut_off(sim, &[0, 1, 2], 1);
+        (0..9).for_each(|_| _ = join_through(sim, &with_grace(300_000), 3));
+        pass(sim, 8).await;
+        for peer in 3..14 {
+            edit(sim, peer, &docs).await;
+        }
+        pass(sim, 3).await;
+        assert!(read(sim, [0], &docs).await > 0, "some documents have all their holders on the first side");
+        cut_off(sim, &[0, 1, 2], -1);
+        come_to_rest(sim).await;
+    });
+}
+
+#[test]
+fn a_newcomer_alone_does_not_save_a_create_that_the_other_side_takes_too() {
+    play_on(5, with_grace(300_000), async |sim, _| {
+        cut_off(sim, &[0, 1, 2], 1);
+        join_through(sim, &with_grace(300_000), 3);
+        pass(sim, 5).await;
+        let mut docs = Vec::new();
+        for key in 0..60 {
+            create(sim, 3, key).await;
+            docs.push(create(sim, 0, key).await.0);
+        }
+        pass(sim, 3).await;
+        assert!(read(sim, [0], &docs).await > 0, "some documents have all their holders on the first side");
+        cut_off(sim, &[0, 1, 2], -1);
+        come_to_rest(sim).await;
+    });
+}
+
+/// Machines join and are drained on either side of changing cuts, and one disk is lost. With the short grace period, those
+/// that are cut off lose their documents to others.
+fn move_at_random(seed: u64) {
+    let mut rng = Rng::with_seed(seed);
+    let (grace_ms, small_cluster) = (if rng.bool() { 3_000 } else { 300_000 }, if rng.bool() { 2 } else { 64 });
+    let setup = setup(Tuning { grace_ms, small_cluster, ..Tuning::default() }, Options::default());
+    play_on(5, setup.clone(), async move |sim, _| {
+        println!("seed {seed}");
+        let (admin, mut docs, mut side) = (Client::new(sim, "operator", Kind::Admin), Vec::new(), Vec::new());
+        for key in 0..10 {
+            docs.push(create(sim, key % 5, key).await.0);
+        }
+        let (loss_round, mut saved) = (rng.usize(1..8), 0);
+        for round in 0..8 {
+            let servers = sim.world().servers();
+            let any = servers[rng.usize(..servers.len())];
+            if round == loss_round {
+                replace_disk(sim, any);
+            }
+            if round == 0 || round == loss_round || rng.u8(..3) == 0 {
+                cut_off(sim, &side, -1);
+                side = Vec::from_iter((0..16).filter(|_| rng.bool()));
+                cut_off(sim, &side, 1);
+            }
+            let room = 16 - sim.world().machines();
+            for _ in 0..rng.usize(..4).min(room) {
+                let is_beside = |it: &usize| side.contains(it) == side.contains(&sim.world().machines());
+                if let Some(server) = servers.iter().copied().find(is_beside) {
+                    join_through(sim, &setup, server);
+                }
+            }
+            if rng.u8(..4) == 0 {
+                let order = Request::post("/v1/cluster/drain", json!({"machine": format!("m{any}")}));
+                admin.ask::<Value>(any, &order, PATIENCE).await;
+            }
+            sim.sleep(0..4 * SECOND).await;
+            for _ in 0..2 {
+                saved += edit(sim, servers[rng.usize(..servers.len())], &docs).await;
+            }
+            sim.sleep_until(sim.now() + 2_100 * MS).await;
+            read(sim, servers, &docs).await;
+        }
+        cut_off(sim, &side, -1);
+        assert!(saved > 0);
+        pass(sim, 5).await;
+        come_to_rest(sim).await;
+    });
+}
+
+/// `HOLDER_SEEDS=100..300` plays others.
+#[test]
+fn holders_that_move_at_random_leave_no_reader_a_false_claim() {
+    let seeds = std::env::var("HOLDER_SEEDS").unwrap_or("0..8".into());
+    let (from, to) = seeds.split_once("..").expect("a range");
+    (from.parse().unwrap()..to.parse().unwrap()).for_each(move_at_random);
+}
