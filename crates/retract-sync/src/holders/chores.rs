@@ -40,6 +40,11 @@ impl Replica {
         if let Some(forsaken) = tenures().find(|it| it.stage < Stage::Lost && cx.has_forsaken(it)) {
             return Some(Chore::NoteLost(forsaken));
         }
+        // All upgraded clusters have one ID, so a backup of one can bring its servers' names into another.
+        let is_stranger = |it: &Tenure| it.stage < Stage::Lost && cx.roster.get(it.peer).is_none();
+        if let Some(stranger) = tenures().find(is_stranger).filter(|_| is_home) {
+            return Some(Chore::NoteLost(stranger));
+        }
         if self.seated(cx.roster).next().is_none() && (is_home || self.is_saving()) {
             return Some(Chore::Found);
         }

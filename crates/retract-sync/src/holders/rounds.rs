@@ -139,6 +139,7 @@ impl Node {
                 self.with(doc, Replica::depart);
             }
             Chore::NoteLost(lost) => {
+                (self.member(lost.peer).is_some() || self.shares_its_ring_with_all_neighbours()).then_some(())?;
                 self.load_for_chore(doc)?;
                 self.with(doc, |replica, cx| replica.note_lost(cx, lost));
             }
@@ -162,24 +163,19 @@ impl Node {
         self.docs[&doc].seated(&self.roster).filter(|peer| *peer != self.me).collect()
     }
 
-    /// Two machines must have this peer's `in`, so that it is found after one has lost its disk. One is enough where readers
-    /// ask this peer anyway, or where no other is left: if that one is lost, its tenure is a gap.
+    /// Two machines must have this peer's `in`, so that it is found after one has lost its disk. Its own counts if readers
+    /// ask it anyway, for an earlier disk. One is enough where all others are down: if that one is lost, its tenure is a gap.
     fn gather_witnesses(&mut self, doc: DocId) -> Option<()> {
-        let mut seated = self.other_seated(doc);
-        let is_short = seated.iter().any(|peer| self.is_down(*peer));
-        seated.retain(|peer| !self.is_down(*peer));
-        let was_seated =
-            self.docs[&doc].tenures(&self.roster).any(|it| it.peer == self.me && it.stage == Stage::Seated);
-        let confirmed = self.canvass(doc, Chore::Seat, &seated);
+        let (down, up): (Peers, Peers) = self.other_seated(doc).into_iter().partition(|peer| self.is_down(*peer));
+        let is_own_seat = |it: &Tenure| it.peer == self.me && it.stage == Stage::Seated;
+        let own = usize::from(self.docs[&doc].tenures(&self.roster).any(is_own_seat));
+        let confirmed = self.canvass(doc, Chore::Seat, &up);
         let witnesses = self.count_machines(&confirmed);
-        (witnesses >= WITNESSES || (witnesses == 1 && (was_seated || self.count_machines(&seated) == 1)))
-            .then_some(())?;
+        (own + witnesses >= (own + self.count_machines(&up)).clamp(1, WITNESSES)).then_some(())?;
         self.load_for_chore(doc)?;
-        // Two seated copies vouch for each other, so this one must not be made from an old disk's.
-        (witnesses >= WITNESSES
-            || !(is_short || was_seated)
-            || self.catch_up(doc, self.chore_began(doc)) == CatchUp::CaughtUp)
-            .then_some(())
+        // Two seated copies vouch for each other, so this one must not be made from an old disk's alone.
+        let is_sure = witnesses >= WITNESSES || (down.is_empty() && own == 0);
+        (is_sure || self.catch_up(doc, self.chore_began(doc)) == CatchUp::CaughtUp).then_some(())
     }
 
     fn chore_began(&self, doc: DocId) -> Stamp {

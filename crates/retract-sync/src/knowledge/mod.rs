@@ -282,6 +282,11 @@ impl Node {
         (behind.len() as u64, lag_ms.unwrap_or(0))
     }
 
+    pub(crate) fn shares_its_ring_with_all_neighbours(&self) -> bool {
+        let is_server = |peer: &PeerId| self.member(*peer).is_some_and(|member| !member.is_laptop());
+        self.neighbours().into_iter().filter(is_server).all(|peer| self.knowledge.has_word_on_this_ring(peer))
+    }
+
     /// Copies may be on their way here.
     pub(crate) fn is_filling(&self) -> bool {
         let is_unheard = |peer: &PeerId| self.links.is_server(*peer) && !self.knowledge.has_word_on_this_ring(*peer);

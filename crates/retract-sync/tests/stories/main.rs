@@ -5,6 +5,7 @@ mod catching_up;
 mod claims;
 mod cluster;
 mod damage;
+mod holders;
 mod identity;
 mod lapses;
 mod laptops;
