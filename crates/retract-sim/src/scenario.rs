@@ -330,7 +330,15 @@ fn find_unrepaired(world: &World, docs: &[DocId]) -> Option<String> {
         homes.map(|peer| peer.machine).collect::<BTreeSet<_>>().len() < 3
     };
     let short = docs.iter().find(is_short).map(|doc| format!("{doc} is on fewer than three machines"));
-    short.or_else(|| world.find_divergence())
+    let is_moving = |&&doc: &&DocId| {
+        let homes = Vec::from_iter(world.replicas(doc).into_iter().map(|peer| &world.peers[peer]));
+        let homes = Vec::from_iter(homes.into_iter().filter(|peer| !peer.is_laptop()));
+        // A dead machine stays listed until it is given up.
+        let is_exact = |node: &Node| world.audit.dead.is_some() || node.tenures(doc).len() == homes.len();
+        homes.iter().any(|home| home.peek(|node| node.is_seated(doc) && is_exact(node)) != Some(true))
+    };
+    let moving = || docs.iter().find(is_moving).map(|doc| format!("{doc} does not list just its homes as seated"));
+    short.or_else(moving).or_else(|| world.find_divergence())
 }
 
 fn find_worry(world: &World, peer: &Peer, node: &Node) -> Option<String> {

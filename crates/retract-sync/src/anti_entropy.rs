@@ -135,7 +135,9 @@ impl Replica {
     }
 
     pub fn held(&self) -> Held {
-        let (version, former_homes) = (self.summary.version.clone(), self.servers()[self.homes().len()..].to_vec());
+        // Nobody corrects a guest's list, so guests that summoned each other would never all be rid of their copies.
+        let former_homes = if self.is_in_digests() { self.servers()[self.homes().len()..].to_vec() } else { Vec::new() };
+        let version = self.summary.version.clone();
         let (has_left, is_leaving) = (self.standing.has_left, self.role == CopyRole::Leaving);
         Held { version, is_whole: self.state.is_whole(), has_left, is_leaving, former_homes }
     }
@@ -195,7 +197,7 @@ impl Node {
             (0..BUCKETS).filter(|at| theirs.get(*at) != Some(&mine[*at])).fold(0, |bits, at| bits | 1 << at);
         let is_listed = |doc: DocId, replica: &Replica| {
             (differing >> bucket(doc) & 1 == 1 && replica.is_digested_for(from))
-                || (replica.part == Part::Extra && replica.servers().contains(&from))
+                || (replica.part == Part::Extra && replica.homes().contains(&from))
         };
         let mut docs = Vec::new();
         if differing != 0 || self.digests.has_extras_for(from) {
@@ -292,7 +294,7 @@ impl Node {
         if order == Order::Newest {
             self.knowledge.note_answer(doc, from, Stamp::MAX);
         }
-        if is_server && is_whole && !self.docs[&doc].state.is_whole() {
+        if is_server && is_whole && !self.docs[&doc].state.is_whole() && !self.docs[&doc].is_unlisted(&self.roster) {
             self.with(doc, Replica::note_whole);
         }
     }

@@ -373,7 +373,7 @@ impl Node {
         self.agenda.changes.announced_ms = self.now.steady_ms;
         for doc in std::mem::take(&mut self.agenda.changes.unannounced) {
             if let Some(replica) = self.docs.get(&doc).filter(|replica| replica.part != Part::Nothing) {
-                let told = if replica.part == Part::Extra { replica.servers() } else { &replica.others };
+                let told = if replica.part == Part::Extra { replica.homes() } else { &replica.others };
                 self.links.tell_each(told, doc, DocMessage::Have(replica.held()));
             }
         }

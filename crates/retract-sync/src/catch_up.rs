@@ -187,7 +187,7 @@ impl Node {
         let is_elsewhere = |peer: &PeerId| !missing.contains(peer) && self.count_machines(&[self.me, *peer]) == 2;
         let is_damaged = self.docs[&doc].state.condition() == Condition::Damaged;
         // Nothing says that they ever had it, and the first list will name them.
-        let is_unlisted = self.docs[&doc].tenures(&self.roster).next().is_none();
+        let is_unlisted = self.docs[&doc].is_unlisted(&self.roster);
         let is_bearable =
             self.count_machines(missing) == 1 || (is_unlisted && missing.iter().all(|it| self.is_down(*it)));
         missing.is_empty() || (is_bearable && holders.iter().any(is_elsewhere) && !is_damaged)
@@ -197,12 +197,12 @@ impl Node {
     fn has_witness(&self, doc: DocId, holders: &[PeerId], after: Stamp) -> bool {
         let (replica, quality) =
             (&self.docs[&doc], |peer| self.answer_of(doc, peer).filter(|it| it.stamp > after)?.quality);
-        let is_unlisted = replica.tenures(&self.roster).next().is_none();
+        let is_unlisted = replica.is_unlisted(&self.roster);
         let is_seated = |peer| replica.seats(&self.roster, peer) || (is_unlisted && replica.homes().contains(&peer));
         let mut whole = holders.to_vec();
         whole.retain(|peer| quality(*peer) == Some(Quality::Whole) && is_seated(*peer));
         whole
-            .extend((replica.standing.is_seated || (is_unlisted && replica.role == CopyRole::Home)).then_some(self.me));
+            .extend((replica.standing.is_seated || (is_unlisted && replica.role == CopyRole::Home && replica.state.is_whole())).then_some(self.me));
         self.count_machines(&whole) > 1 || holders.iter().any(|peer| quality(*peer) == Some(Quality::Current))
     }
 

@@ -151,7 +151,9 @@ impl Replica {
 
     fn make_offer(&mut self, cx: &mut Context) {
         *self.offer() = Some(Offer { stamp: cx.clock.stamp(), confirmed: Peers::new() });
-        self.ask_to_confirm(cx, None);
+        for home in Peers::from_slice(self.homes()) {
+            self.ask_to_confirm(cx, Some(home));
+        }
     }
 
     /// Says whether the copy is to be dropped.

@@ -158,6 +158,11 @@ impl Ring {
         self.choose(doc.scrambled(), count, |seat| seat.can_be_home).iter().map(|seat| seat.peer).collect()
     }
 
+    pub(crate) fn homes_among(&self, doc: DocId, count: usize, counts: impl Fn(PeerId) -> bool) -> Peers {
+        let suits = |seat: &Seat| seat.can_be_home && counts(seat.peer);
+        self.choose(doc.scrambled(), count, suits).iter().map(|seat| seat.peer).collect()
+    }
+
     pub(crate) fn homes_if_all_were_up(&self, doc: DocId, count: usize) -> Peers {
         self.choose(doc.scrambled(), count, |seat| seat.stays).iter().map(|seat| seat.peer).collect()
     }

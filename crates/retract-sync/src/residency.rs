@@ -74,6 +74,7 @@ impl Node {
             && self.admit(Errand::Examining, doc, self.me)
         {
             self.agenda.residency.to_examine.pop_front();
+            self.agenda.seating.to_load.remove(&doc);
             self.with(doc, Replica::ensure_loaded);
         }
     }
@@ -109,6 +110,8 @@ impl Node {
         self.with(doc, Replica::send_pulls);
         self.with(doc, Replica::write_acceptance);
         self.advance_requests_for(doc);
+        // The next load may take its room.
+        self.do_woken_chores();
         self.examine_some();
     }
 

@@ -67,11 +67,11 @@ impl Replica {
     }
 
     /// Seats the homes, and lists those that would be homes if they were not down: on their side of a cut, they may have
-    /// made the same document. `unheard` may hold it as well. Any other server has to have heard of a first home, so a
-    /// newcomer is left to enter by itself.
+    /// made the same document. `unheard` may hold it as well. A newcomer that is not known yet is passed over,
+    /// and enters by itself.
     fn first_list(&self, cx: &Context, unheard: &[PeerId]) -> Vec<Tenure> {
         let count = self.summary.replicas.into();
-        let homes = cx.ring.homes(cx.doc, count);
+        let homes = cx.ring.homes_among(cx.doc, count, |peer| cx.roster.get(peer).is_some_and(|it| it.marks.is_known));
         let mut others = cx.ring.homes_if_all_were_up(cx.doc, count);
         others.extend_from_slice(unheard);
         others.retain(|peer| !homes.contains(peer));

@@ -46,6 +46,11 @@ impl Replica {
         self.summary.tenures.iter().filter(|tenure| Some(tenure.cluster) == roster.cluster)
     }
 
+    /// It is from an earlier release, another cluster or a laptop, and no home has written a list yet.
+    pub fn is_unlisted(&self, roster: &Roster) -> bool {
+        self.tenures(roster).next().is_none()
+    }
+
     /// The servers that a reader has to hear.
     pub fn listed<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = PeerId> + 'a {
         let has_left = |peer| roster.get(peer).is_some_and(|member| member.state == MemberState::Left);

@@ -10,7 +10,7 @@ use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
 use crate::contacts::Reach;
 use crate::placement::{Epoch, Peers};
-use crate::replica::Replica;
+use crate::replica::{HOLD_MS, Replica};
 use crate::wire::Stamp;
 use crate::{DocId, Node, PeerId};
 
@@ -25,6 +25,7 @@ struct Round {
     chore: Chore,
     epoch: Epoch,
     began: Stamp,
+    began_ms: u64,
     next_ms: u64,
     confirmed: Peers,
 }
@@ -38,7 +39,7 @@ pub(crate) struct Seating {
     woken: BTreeSet<DocId>,
     rounds: BTreeMap<DocId, Round>,
     /// Those that are in the queue of loads for a chore.
-    loading: BTreeSet<DocId>,
+    pub to_load: BTreeSet<DocId>,
     /// The last tick got something done, so the next should not be long.
     is_moving: bool,
 }
@@ -72,9 +73,6 @@ impl Node {
 
     pub(crate) fn do_woken_chores(&mut self) {
         while let Some(doc) = self.agenda.seating.woken.pop_first() {
-            if self.loaded(doc).is_some() {
-                self.agenda.seating.loading.remove(&doc);
-            }
             match self.with(doc, |replica, cx| replica.chore(cx)).flatten() {
                 Some(chore) => {
                     let done = self.do_chore(doc, chore);
@@ -94,7 +92,6 @@ impl Node {
                 None => {
                     let seating = &mut self.agenda.seating;
                     seating.waiting.remove(&doc);
-                    seating.loading.remove(&doc);
                     seating.rounds.remove(&doc);
                 }
             }
@@ -107,13 +104,17 @@ impl Node {
             self.agenda.handoffs.enqueue(doc);
         }
         let knows_cluster = self.has_found_its_cluster() && self.is_known(self.me) && !self.gossip.is_ring_stale();
-        (knows_cluster && self.check_writable().is_ok() && self.docs[&doc].is_sound()).then_some(())?;
+        (knows_cluster && self.check_writable().is_ok()).then_some(())?;
+        (chore == Chore::Found || self.docs[&doc].is_sound()).then_some(())?;
         match chore {
             Chore::Found => {
                 let replica = &self.docs[&doc];
                 // Those that are listed unheard have to fetch the document, which only a save is worth.
                 let is_urgent = replica.is_saving() || replica.loaded().is_some_and(|it| it.used_ms.is_some());
                 let unheard = self.hear_everyone(doc, is_urgent)?;
+                // Those that it seats vouch for each other.
+                (self.catch_up(doc, 0) == CatchUp::CaughtUp).then_some(())?;
+                (self.with(doc, |replica, cx| replica.chore(cx))? == Some(chore)).then_some(())?;
                 self.with(doc, |replica, cx| replica.found_list(cx, &unheard));
             }
             Chore::Enter => {
@@ -125,10 +126,13 @@ impl Node {
                 self.with(doc, Replica::take_seat);
             }
             Chore::Leave => {
-                let (replica, roster) = (&self.docs[&doc], &self.roster);
+                let (replica, roster, now_ms) = (&self.docs[&doc], &self.roster, self.now.steady_ms);
                 let homes = Peers::from_slice(replica.homes());
                 let may_go = replica.is_at_rest() && replica.has_enough_homes(roster, self.me);
                 (may_go && homes.iter().all(|home| replica.seats(roster, *home))).then_some(())?;
+                // A drain can be called off, and a holder that has left needs two others to seat it again.
+                let is_in_use = replica.loaded().is_some_and(|it| it.used_ms.is_some());
+                (!is_in_use || self.round(doc, chore).began_ms + HOLD_MS <= now_ms).then_some(())?;
                 // Each of them is a home of this ring, and leaves only under a later one. So somebody stays.
                 self.hear_all_confirm(doc, chore, &homes)?;
                 self.with(doc, Replica::stop_confirming);
@@ -151,7 +155,7 @@ impl Node {
     }
 
     fn load_for_chore(&mut self, doc: DocId) -> Option<()> {
-        if self.loaded(doc).is_none() && self.agenda.seating.loading.insert(doc) {
+        if self.loaded(doc).is_none() && !self.docs[&doc].is_loading() && self.agenda.seating.to_load.insert(doc) {
             self.agenda.seating.is_moving = true;
             self.agenda.residency.to_examine.push_back(doc);
             self.examine_some();
@@ -173,13 +177,10 @@ impl Node {
         let witnesses = self.count_machines(&confirmed);
         (own + witnesses >= (own + self.count_machines(&up)).clamp(1, WITNESSES)).then_some(())?;
         self.load_for_chore(doc)?;
+        let began = self.round(doc, Chore::Seat).began;
         // Two seated copies vouch for each other, so this one must not be made from an old disk's alone.
         let is_sure = witnesses >= WITNESSES || (down.is_empty() && own == 0);
-        (is_sure || self.catch_up(doc, self.chore_began(doc)) == CatchUp::CaughtUp).then_some(())
-    }
-
-    fn chore_began(&self, doc: DocId) -> Stamp {
-        self.agenda.seating.rounds.get(&doc).map_or(0, |round| round.began)
+        (is_sure || self.catch_up(doc, began) == CatchUp::CaughtUp).then_some(())
     }
 
     fn strike(&mut self, doc: DocId, lost: Tenure) -> Option<()> {
@@ -188,7 +189,8 @@ impl Node {
         self.hear_all_confirm(doc, Chore::Strike(lost), &seated)?;
         let unheard = self.hear_everyone(doc, false)?;
         // `gone` builds on all that they had written by then.
-        let poll = self.poll_peers(doc, &seated, self.chore_began(doc));
+        let began = self.round(doc, Chore::Strike(lost)).began;
+        let poll = self.poll_peers(doc, &seated, began);
         (!poll.waiting && poll.unreachable.is_empty()).then_some(())?;
         self.with(doc, |replica, cx| replica.strike(cx, lost, &unheard))
     }
@@ -212,21 +214,25 @@ impl Node {
         (self.canvass(doc, chore, holders).len() == holders.len()).then_some(())
     }
 
+    /// It begins anew with each chore and each ring.
+    fn round(&mut self, doc: DocId, chore: Chore) -> &mut Round {
+        let (epoch, began_ms, rounds) = (self.ring.epoch(), self.now.steady_ms, &mut self.agenda.seating.rounds);
+        let known = rounds.remove(&doc).filter(|it| (it.chore, it.epoch) == (chore, epoch));
+        let new = || Round { chore, epoch, began: self.clock.stamp(), began_ms, next_ms: 0, confirmed: Peers::new() };
+        rounds.entry(doc).or_insert(known.unwrap_or_else(new))
+    }
+
     /// Those of `holders` that have confirmed since the chore began. The others are asked.
     fn canvass(&mut self, doc: DocId, chore: Chore, holders: &[PeerId]) -> Peers {
-        let (epoch, now_ms) = (self.ring.epoch(), self.now.steady_ms);
-        let known = self.agenda.seating.rounds.remove(&doc).filter(|it| (it.chore, it.epoch) == (chore, epoch));
-        let mut round =
-            known.unwrap_or_else(|| Round { chore, epoch, began: self.stamp(), next_ms: 0, confirmed: Peers::new() });
-        let (confirmed, silent): (Peers, Peers) =
-            holders.iter().copied().partition(|peer| round.confirmed.contains(peer));
+        let (now_ms, repeat_ms) = (self.now.steady_ms, REPEAT_MS + self.slowest_round_trip_ms());
+        let round = self.round(doc, chore);
+        let (confirmed, silent): (Peers, Peers) = holders.iter().copied().partition(|it| round.confirmed.contains(it));
         if now_ms >= round.next_ms {
-            round.next_ms = now_ms + REPEAT_MS + self.slowest_round_trip_ms();
+            round.next_ms = now_ms + repeat_ms;
             for peer in silent {
                 self.with(doc, |replica, cx| replica.ask_to_confirm(cx, Some(peer)));
             }
         }
-        self.agenda.seating.rounds.insert(doc, round);
         confirmed
     }
 

@@ -107,7 +107,7 @@ impl Replica {
         if is_whole && was_empty && self.in_memory().document.is_created() {
             // It began with the document's first change, straight from where that was made.
             self.note_whole(cx);
-            if cx.links.is_laptop(push.origin) && self.tenures(cx.roster).next().is_none() {
+            if cx.links.is_laptop(push.origin) && self.is_unlisted(cx.roster) {
                 self.found_list(cx, &[]);
                 self.confirm_when_durable(
                     cx,

@@ -264,7 +264,9 @@ impl Replica {
         if let Some(loaded) = self.loaded_mut() {
             loaded.answers.insert(peer, answer);
         }
-        if matches!(quality, Some(Quality::Whole | Quality::Current)) && cx.links.is_server(peer) {
+        // Without a list, nothing else would tell a copy of an old disk's from a second witness.
+        let is_whole = quality == Some(Quality::Current) || (quality == Some(Quality::Whole) && !self.is_unlisted(cx.roster));
+        if is_whole && cx.links.is_server(peer) {
             self.note_whole(cx);
         }
         cx.knowledge.note_answer(cx.doc, peer, stamp);

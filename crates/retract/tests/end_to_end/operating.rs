@@ -101,7 +101,8 @@ async fn a_backup_restores_to_an_empty_cluster_with_every_run_and_revert() {
     assert_eq!(new.agreed(doc.id(), 0..5, SOON).await.text, "Pay within 45 days, by post.");
     let doc = new.client(1, "Rosa").doc(doc.id());
     assert_eq!(doc.runs(&api::Page::default()).await.unwrap().runs, runs);
-    assert_eq!(doc.report(&revert).await.unwrap(), report);
+    // The version has moved, since the new cluster lists its own holders.
+    assert_eq!(api::Report { version: report.version.clone(), ..doc.report(&revert).await.unwrap() }, report);
     doc.undo(&revert, api::UndoRevert::default()).await.unwrap();
     assert_eq!(new.agreed(doc.id(), 0..5, SOON).await.text, "Pay within 45 days, by fax.");
     new.status_where(0, |status| status.safe && status.documents == 25).await;
