@@ -136,7 +136,8 @@ impl Replica {
 
     pub fn held(&self) -> Held {
         // Nobody corrects a guest's list, so guests that summoned each other would never all be rid of their copies.
-        let former_homes = if self.is_in_digests() { self.servers()[self.homes().len()..].to_vec() } else { Vec::new() };
+        let former_homes =
+            if self.is_in_digests() { self.servers()[self.homes().len()..].to_vec() } else { Vec::new() };
         let version = self.summary.version.clone();
         let (has_left, is_leaving) = (self.standing.has_left, self.role == CopyRole::Leaving);
         Held { version, is_whole: self.state.is_whole(), has_left, is_leaving, former_homes }

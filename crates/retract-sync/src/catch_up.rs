@@ -201,8 +201,10 @@ impl Node {
         let is_seated = |peer| replica.seats(&self.roster, peer) || (is_unlisted && replica.homes().contains(&peer));
         let mut whole = holders.to_vec();
         whole.retain(|peer| quality(*peer) == Some(Quality::Whole) && is_seated(*peer));
-        whole
-            .extend((replica.standing.is_seated || (is_unlisted && replica.role == CopyRole::Home && replica.state.is_whole())).then_some(self.me));
+        whole.extend(
+            (replica.standing.is_seated || (is_unlisted && replica.role == CopyRole::Home && replica.state.is_whole()))
+                .then_some(self.me),
+        );
         self.count_machines(&whole) > 1 || holders.iter().any(|peer| quality(*peer) == Some(Quality::Current))
     }
 

@@ -74,21 +74,7 @@ impl Node {
     pub(crate) fn do_woken_chores(&mut self) {
         while let Some(doc) = self.agenda.seating.woken.pop_first() {
             match self.with(doc, |replica, cx| replica.chore(cx)).flatten() {
-                Some(chore) => {
-                    let done = self.do_chore(doc, chore);
-                    if std::env::var_os("HD").is_some() {
-                        let r = &self.docs[&doc];
-                        println!(
-                            "HD {} {} {doc} {chore:?} {done:?} {:?} sound={} loaded={} {:?}",
-                            self.now.steady_ms,
-                            self.profile().name,
-                            r.role,
-                            r.is_sound(),
-                            r.loaded.is_some(),
-                            self.agenda.seating.rounds.get(&doc).map(|it| &it.confirmed)
-                        );
-                    }
-                } // DEBUG
+                Some(chore) => _ = self.do_chore(doc, chore),
                 None => {
                     let seating = &mut self.agenda.seating;
                     seating.waiting.remove(&doc);

@@ -265,7 +265,8 @@ impl Replica {
             loaded.answers.insert(peer, answer);
         }
         // Without a list, nothing else would tell a copy of an old disk's from a second witness.
-        let is_whole = quality == Some(Quality::Current) || (quality == Some(Quality::Whole) && !self.is_unlisted(cx.roster));
+        let is_whole =
+            quality == Some(Quality::Current) || (quality == Some(Quality::Whole) && !self.is_unlisted(cx.roster));
         if is_whole && cx.links.is_server(peer) {
             self.note_whole(cx);
         }
