@@ -249,6 +249,10 @@ impl World {
         heads.any(|head| copies.iter().all(|copy| !copy.holds(&Version::from_iter([*head]))))
     }
 
+    pub fn has_dropped_since(&self, peer: usize, doc: DocId, moment: u64) -> bool {
+        self.audit.dropped.iter().any(|&(dropper, of, at_us, _)| (dropper, of) == (peer, doc) && at_us >= moment)
+    }
+
     pub fn has_lost_data(&self, peer: usize) -> bool {
         self.audit.destroyed.iter().any(|it| it.peer == peer)
     }

@@ -197,11 +197,11 @@ impl World {
         // For a change that is left on a laptop alone, naming that laptop withdraws the claim.
         let is_named = |origin| laptops.get(&origin) == Some(&false);
         // An origin has its own change while nothing happens to its disk, and until it hands its copy on.
-        let has_handed_on =
-            |origin, at_us| self.audit.dropped.iter().any(|it| (it.0, it.1) == (origin, doc) && it.2 >= at_us);
         let is_vouched = |&&Saved { origin, is_stranded, at_us, .. }: &&Saved| {
             (is_whole && !(is_stranded && is_named(origin)))
-                || (servers.get(&origin) == Some(&true) && !self.has_lost_data(origin) && !has_handed_on(origin, at_us))
+                || (servers.get(&origin) == Some(&true)
+                    && !self.has_lost_data(origin)
+                    && !self.has_dropped_since(origin, doc, at_us))
         };
         let owed = || self.saved_before(doc, sent_us.saturating_sub(TRAIL)).filter(is_vouched);
         let find_flaw = |document: &retract_text::Document| {
