@@ -71,7 +71,9 @@ impl Node {
     pub(crate) fn examine_some(&mut self) {
         while self.agenda.index.loading < BACKGROUND_LOADS
             && let Some(&doc) = self.agenda.residency.to_examine.front()
-            && self.admit(Errand::Examining, doc, self.me)
+            // A refill keeps the other two shares full.
+            && let errand = if self.agenda.seating.to_load.contains(&doc) { Errand::Fetching } else { Errand::Examining }
+            && self.admit(errand, doc, self.me)
         {
             self.agenda.residency.to_examine.pop_front();
             self.agenda.seating.to_load.remove(&doc);

@@ -117,7 +117,8 @@ impl Node {
                 let may_go = replica.is_at_rest() && replica.has_enough_homes(roster, self.me);
                 (may_go && homes.iter().all(|home| replica.seats(roster, *home))).then_some(())?;
                 // A drain can be called off, and a holder that has left needs two others to seat it again.
-                let is_in_use = replica.loaded().is_some_and(|it| it.used_ms.is_some());
+                let is_in_use =
+                    replica.loaded().and_then(|it| it.used_ms).is_some_and(|at_ms| now_ms - at_ms < HOLD_MS);
                 (!is_in_use || self.round(doc, chore).began_ms + HOLD_MS <= now_ms).then_some(())?;
                 // Each of them is a home of this ring, and leaves only under a later one. So somebody stays.
                 self.hear_all_confirm(doc, chore, &homes)?;
