@@ -14,7 +14,7 @@ use crate::replica::{HOLD_MS, Replica};
 use crate::wire::Stamp;
 use crate::{DocId, Node, PeerId};
 
-/// How many waiting chores are looked at in one tick.
+/// How many fresh chores are looked at in one tick, and how many others.
 const CHORES_PER_TICK: usize = 128;
 /// A holder that has not confirmed by then is asked again.
 const REPEAT_MS: u64 = 300;
@@ -35,6 +35,8 @@ pub(crate) struct Seating {
     /// Every document with a chore.
     waiting: BTreeSet<DocId>,
     last: Option<DocId>,
+    /// Those that have news, and need not wait their turn behind all that are held up.
+    fresh: BTreeSet<DocId>,
     /// Those to look at before the next action is handed out.
     woken: BTreeSet<DocId>,
     rounds: BTreeMap<DocId, Round>,
@@ -46,8 +48,8 @@ pub(crate) struct Seating {
 
 impl Seating {
     pub fn enqueue(&mut self, doc: DocId, at_once: bool) {
-        self.is_moving |= self.waiting.insert(doc);
-        self.woken.extend(at_once.then_some(doc));
+        self.waiting.insert(doc);
+        if at_once { &mut self.woken } else { &mut self.fresh }.insert(doc);
     }
 
     pub fn wake(&mut self, doc: DocId) {
@@ -55,7 +57,7 @@ impl Seating {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.is_moving
+        self.is_moving || !self.fresh.is_empty()
     }
 }
 
@@ -66,6 +68,7 @@ impl Node {
         let turn = Vec::from_iter(after.chain(&seating.waiting).take(CHORES_PER_TICK.min(seating.waiting.len())));
         seating.last = turn.last().map(|doc| **doc);
         seating.woken.extend(turn);
+        seating.woken.extend(std::iter::from_fn(|| seating.fresh.pop_first()).take(CHORES_PER_TICK));
         seating.is_moving = false;
         self.do_woken_chores();
         self.store_departures();
