@@ -55,7 +55,7 @@ outside the shares of memory for background work.
 
 ## What it costs
 
-COSTS
+The figures are being measured.
 
 | Availability | Before | Now |
 | --- | --- | --- |
