@@ -1,6 +1,6 @@
 // The page: CodeMirror set up for contracts, and bound to a live document.
 
-import { standardKeymap } from "@codemirror/commands";
+import { deleteCharBackwardStrict, standardKeymap } from "@codemirror/commands";
 import { search, searchKeymap } from "@codemirror/search";
 import {
   Annotation,
@@ -141,7 +141,12 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
     doc: text,
     ...bookmarked(doc.id, text),
     extensions: [
-      keymap.of([{ key: "Enter", run: newLine, shift: newLine }, ...formatKeys]),
+      keymap.of([
+        { key: "Enter", run: newLine, shift: newLine },
+        // The stock command takes two spaces at once from the start of a line.
+        { key: "Backspace", run: deleteCharBackwardStrict, shift: deleteCharBackwardStrict },
+        ...formatKeys,
+      ]),
       lastTyped,
       awaitingUndo,
       carriedCaret,
