@@ -15,7 +15,7 @@ use crate::clock::sleep_ms;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Target {
-    /// The plain HTTP addresses of some peers.
+    /// The addresses of some peers. For HTTPS with a private certificate, name that in SSL_CERT_FILE.
     #[arg(long, required = true, value_delimiter = ',', env = "RETRACT_URL")]
     pub url: Vec<String>,
     /// The cluster's key file, from which each author gets a token of their own.
@@ -46,6 +46,14 @@ impl Target {
             .with_context(|| format!("cannot run {}", program.display()))?;
         ensure!(output.status.success(), "no token: {}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+    }
+
+    pub(crate) fn tls(&self) -> Result<rustls::ClientConfig> {
+        Ok(retract_client::tls_config(self.url.iter().any(|url| url.starts_with("https://")))?)
+    }
+
+    pub(crate) fn http(&self, author: &str, kind: AuthorKind, timeout: Duration) -> Result<Http> {
+        Http::new(self.tls()?, self.token_for(author, kind)?, timeout)
     }
 
     pub(crate) fn any_url(&self) -> &str {
@@ -94,11 +102,8 @@ pub(crate) struct Http {
 }
 
 impl Http {
-    pub fn new(token: String, timeout: Duration) -> Result<Self> {
-        // reqwest wants a TLS provider even for plain HTTP. This fails only if the program has already chosen one.
-        #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+    pub fn new(tls: rustls::ClientConfig, token: String, timeout: Duration) -> Result<Self> {
+        let builder = reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls);
         Ok(Self { client: builder.pool_max_idle_per_host(16).build()?, token, timeout, obeys_rate_limits: false })
     }
 

@@ -33,4 +33,6 @@ pub use client::Client;
 pub use doc::{Doc, Run};
 pub use error::{Error, Result};
 pub use retract_api as api;
+#[doc(hidden)]
+pub use tls::config as tls_config;
 pub use transport::new_key;

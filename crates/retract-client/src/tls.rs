@@ -12,7 +12,7 @@ use rustls::{
 
 /// Reading the system's certificates takes longer than a whole command, and fails where there are none. So a client
 /// that is not `secure` trusts nothing.
-pub(crate) fn config(secure: bool) -> Result<ClientConfig, Error> {
+pub fn config(secure: bool) -> Result<ClientConfig, Error> {
     // This fails only if the program has already chosen a provider, which then serves.
     #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
     let _ = rustls::crypto::ring::default_provider().install_default();

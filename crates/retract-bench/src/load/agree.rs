@@ -24,7 +24,7 @@ pub struct AgreeOptions {
 }
 
 pub async fn agree(options: AgreeOptions) -> Result<()> {
-    let http = Http::new(options.target.token_for("reader", AuthorKind::Person)?, Duration::from_secs(1))?;
+    let http = options.target.http("reader", AuthorKind::Person, Duration::from_secs(1))?;
     let (mut apart, give_up_us) = (Corpus::read(&options.docs)?.documents, now_us() + GIVE_UP_US);
     let mut reported = usize::MAX;
     while !apart.is_empty() {

@@ -4,22 +4,30 @@
 //! edit is still timed from when it was due. With `--pipeline`, agents send every token at once, on top of the last.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use retract_api::AuthorKind;
-use retract_api::live::{ClientMessage, LiveEdit, Open, PeerMessage};
+use retract_api::live::{ClientMessage, Cursor, LiveEdit, Open, PeerMessage};
 use retract_client::live::Patience;
 
-use super::corpus::clauses;
+use super::corpus::{clauses, offsets};
 use super::results::Wait;
-use super::reviewer::take_back;
-use super::script::{Pen, Script, Step};
-use super::socket::{Notice, Socket};
+use super::reviewer::Review;
+use super::role::{Next, Role};
+use super::script::{Script, Step};
+use super::socket::{Clause, Notice, Socket};
 use super::visit::Visit;
-use crate::clock::{instant, now_us, sleep_ms};
+use crate::clock::{SECOND_US, instant, now_us, sleep_ms};
+
+/// In a shared clause, a run is opened this long before its first edit is due.
+const OPENING_US: u64 = SECOND_US;
+/// How often an author looks whether another task has done what they wait for.
+const POLL_US: u64 = 2_000;
+/// The editor sends its cursor once that has rested so long, and again at this interval.
+const CURSOR_REST_US: u64 = 120_000;
+const CURSOR_REPEAT_US: u64 = 10 * SECOND_US;
 
 struct Unsaved {
     edit: LiveEdit,
@@ -37,24 +45,24 @@ pub(super) struct Author {
     /// The step that has been taken from the script and not yet sent.
     upcoming: Option<(u64, Step)>,
     clause: usize,
-    pen: Pen,
-    /// The clause as the present run found it.
-    original: String,
+    role: Role,
     socket: Option<Socket>,
     /// The last connection's version, and where the clause is in it. The next one asks only for what came since.
-    mirror: Option<(String, Range<usize>)>,
+    mirror: Option<(String, Clause)>,
     patience: Patience,
     /// When a silent peer was asked for a sign of life.
     pinged_us: Option<u64>,
     replica: usize,
-    witness: bool,
+    witness: Option<usize>,
+    /// When the cursor is to be sent, and where it is.
+    cursor: Option<(u64, u32)>,
     /// The number of the last request.
     n: u64,
     run: Option<String>,
     /// When a run was asked for, and its name once known. It takes no edits until it is saved.
     opening: Option<(u64, Option<String>)>,
-    /// Where the clause starts in the text that the unanswered edits build on.
-    start: usize,
+    /// What to add to offsets, for the text that the unanswered edits build on.
+    origin: isize,
     unsaved: VecDeque<Unsaved>,
     last_saved: Option<String>,
 }
@@ -63,39 +71,39 @@ pub(super) struct Author {
 pub(super) struct Done {
     pub clause: usize,
     /// Nothing if the author ran out of time.
-    pub text: Option<String>,
+    pub role: Option<Role>,
     pub socket: Option<Socket>,
     pub replica: usize,
-    pub witness: bool,
+    pub witness: Option<usize>,
 }
 
 impl Author {
-    pub fn new(visit: Arc<Visit>, token: Arc<str>, script: Script, clause: usize, text: &str) -> Self {
+    pub fn new(visit: Arc<Visit>, token: Arc<str>, script: Script, clause: usize, role: Role) -> Self {
         Self {
             visit,
             token,
             script,
             upcoming: None,
             clause,
-            pen: Pen::new(text.to_owned()),
-            original: text.to_owned(),
+            role,
             socket: None,
             mirror: None,
             patience: Patience::new(Instant::now()),
             pinged_us: None,
             replica: 0,
-            witness: false,
+            witness: None,
+            cursor: None,
             n: 0,
             run: None,
             opening: None,
-            start: 0,
+            origin: 0,
             unsaved: VecDeque::new(),
             last_saved: None,
         }
     }
 
-    pub fn seat(&mut self, replica: usize, witness: bool, connection: Option<(Socket, String)>) {
-        (self.replica, self.witness) = (replica, witness && connection.is_some());
+    pub fn seat(&mut self, replica: usize, witness: Option<usize>, connection: Option<(Socket, String)>) {
+        (self.replica, self.witness) = (replica, witness.filter(|_| connection.is_some()));
         if let Some(Err(why)) = connection.map(|connection| self.adopt(connection)) {
             self.lose(&why);
         }
@@ -103,8 +111,10 @@ impl Author {
 
     /// Takes a new connection, unless its replica lacks edits that the next one would build on.
     fn adopt(&mut self, (mut socket, text): (Socket, String)) -> Result<()> {
-        socket.clause = clauses(&text).get(self.clause).context("the clause is gone")?.clone();
-        let current = self.run.is_none() || !self.unsaved.is_empty() || text[socket.clause.clone()] == self.pen.text;
+        let bytes = clauses(&text).get(self.clause).context("the clause is gone")?.clone();
+        let (body, is_shared) = (&text[bytes.clone()], self.role.desk().is_some());
+        socket.clause = Clause { range: offsets(&text, bytes), text: is_shared.then(|| body.chars().collect()) };
+        let current = self.run.is_none() || !self.unsaved.is_empty() || is_shared || body == self.role.text();
         ensure!(current, "the replica is behind");
         self.socket = Some(socket);
         Ok(())
@@ -113,7 +123,7 @@ impl Author {
     fn lose(&mut self, why: &anyhow::Error) {
         self.visit.lose(self.replica, self.witness, why);
         self.mirror = self.socket.take().map(|socket| (socket.version, socket.clause)).or(self.mirror.take());
-        (self.witness, self.opening, self.pinged_us) = (false, None, None);
+        (self.witness, self.opening, self.pinged_us) = (None, None, None);
     }
 
     pub async fn work(mut self) -> Done {
@@ -123,8 +133,8 @@ impl Author {
             results.fail(self.script.kind, due_us, step);
         }
         results.fail_all(self.script);
-        let Self { clause, socket, replica, witness, .. } = self;
-        Done { clause, text: finished.then_some(self.pen.text), socket, replica, witness }
+        let Self { clause, role, socket, replica, witness, .. } = self;
+        Done { clause, role: finished.then_some(role), socket, replica, witness }
     }
 
     async fn play(&mut self) {
@@ -143,9 +153,21 @@ impl Author {
         let Some((due_us, step)) = self.upcoming.filter(|_| self.opening.is_none()) else {
             return self.listen(u64::MAX).await;
         };
+        let (at_us, is_shared) = (now_us(), self.role.desk().is_some());
+        if let Some((cursor_us, head)) = self.cursor.filter(|(cursor_us, _)| *cursor_us < due_us && self.is_answered())
+        {
+            if at_us < cursor_us {
+                return self.listen(cursor_us).await;
+            }
+            self.cursor = Some((cursor_us + CURSOR_REPEAT_US, head));
+            return self.socket().send(&ClientMessage::Cursor(Some(Cursor { anchor: head, head }))).await;
+        }
+        let clause = &self.socket.as_ref().expect("a turn is taken only with a connection").clause;
         match (self.run.clone(), step) {
-            // A run's text is longer than what it replaced, so the length tells whether its revert has arrived.
-            (None, _) if self.socket().clause.len() != self.pen.text.len() => self.listen(u64::MAX).await,
+            (None, _) if is_shared && at_us + OPENING_US < due_us => self.listen(due_us - OPENING_US).await,
+            (None, _) if !self.role.may_begin(clause) => {
+                self.listen(if is_shared { at_us + POLL_US } else { u64::MAX }).await
+            }
             (None, _) => {
                 self.n += 1;
                 self.opening = Some((now_us(), None));
@@ -155,25 +177,39 @@ impl Author {
             (Some(_), Step::Revert | Step::NewRun) if !self.unsaved.is_empty() => self.listen(u64::MAX).await,
             (Some(run), Step::Revert | Step::NewRun) => {
                 (self.run, self.upcoming) = (None, self.script.next());
+                self.role.end(step == Step::Revert, self.last_saved.clone());
                 if step == Step::Revert {
-                    self.pen = Pen::new(self.original.clone());
-                    self.visit.waits().revert_due(&run, due_us);
-                    tokio::spawn(take_back(self.visit.clone(), self.token.clone(), self.replica, run, due_us));
+                    self.have_reviewed(run, due_us);
                 }
                 Ok(())
             }
-            (Some(_), Step::Edit(_)) if now_us() < due_us => self.listen(due_us).await,
+            (Some(_), Step::Edit(_)) if at_us < due_us => self.listen(due_us).await,
             (Some(_), Step::Edit(_)) if !self.is_answered() && !self.pipelines() => self.listen(u64::MAX).await,
             (Some(run), Step::Edit(_)) => {
-                let (mut dues_us, mut splices, at_us) = (Vec::new(), 0, now_us());
+                let (mut dues_us, mut splices) = (Vec::new(), 0);
+                let shows = clause.text.as_deref().filter(|_| self.is_answered());
                 while let Some((due_us, Step::Edit(count))) = self.upcoming.filter(|(due_us, _)| *due_us <= at_us) {
-                    dues_us.push(due_us);
-                    splices += count as usize;
+                    match self.role.next(splices, shows) {
+                        Next::Later if splices == 0 => return self.listen(u64::MAX).await,
+                        Next::Later => break,
+                        Next::Never => {}
+                        Next::Ready => {
+                            dues_us.push(due_us);
+                            splices += count as usize;
+                        }
+                    }
                     self.upcoming = self.script.next();
                 }
-                self.edit(&run, dues_us, splices).await
+                if splices == 0 { Ok(()) } else { self.edit(&run, dues_us, splices).await }
             }
         }
+    }
+
+    fn have_reviewed(&self, run: String, due_us: u64) {
+        self.visit.waits().revert_due(&run, Wait::Revert, due_us);
+        let shared = self.role.desk().map(|desk| (desk.clone(), self.script.click_us()));
+        let review = Review { visit: self.visit.clone(), run, replica: self.replica, due_us };
+        self.visit.reviews.lock().expect("no task panics").spawn(review.make(self.token.clone(), shared));
     }
 
     fn pipelines(&self) -> bool {
@@ -191,10 +227,15 @@ impl Author {
     async fn edit(&mut self, run: &str, dues_us: Vec<u64>, splices: usize) -> Result<()> {
         let (mut base, due_us) = (None, dues_us[0]);
         if self.is_answered() {
-            self.start = self.socket().clause.start;
+            let clause = self.socket().clause.range.clone();
+            self.origin = self.role.origin(&clause);
             base = Some(self.socket().version.clone());
         }
-        let splices = self.pen.edits(self.script.kind, splices, self.start).into_iter().map(Into::into).collect();
+        let splices = self.role.edits(self.script.kind, splices, self.origin);
+        let points = self.visit.bench.prose.is_real() && self.script.kind == AuthorKind::Person;
+        let caret = splices.last().filter(|_| points).map(|last| last.at + last.insert.chars().count() as u32);
+        self.cursor = caret.map(|caret| (now_us() + CURSOR_REST_US, caret));
+        let splices = splices.into_iter().map(Into::into).collect();
         self.n += 1;
         let edit =
             LiveEdit { n: self.n, run: base.as_ref().map(|_| run.to_owned()), base, splices, ..LiveEdit::default() };
@@ -233,8 +274,8 @@ impl Author {
     }
 
     fn take(&mut self, notice: Notice, at_us: u64) -> Result<()> {
-        if self.witness {
-            self.visit.witness(self.replica, &notice, at_us);
+        if let Some(witness) = self.witness {
+            self.visit.witness(witness, &notice, at_us);
         }
         match notice {
             Notice::Change(change) => {
@@ -256,7 +297,7 @@ impl Author {
         if let Some((_, Some(run))) = self.opening.take_if(|(_, run)| run.is_some() && n >= self.n) {
             self.visit.waits().begin_run(run.clone(), Wait::of_edit(self.script.kind));
             self.run = Some(run);
-            self.original.clone_from(&self.pen.text);
+            self.role.begin(&self.visit.bench);
         }
         while let Some(edit) = self.unsaved.pop_front_if(|unsaved| unsaved.edit.n <= n) {
             self.last_saved = edit.id;
@@ -275,12 +316,13 @@ impl Author {
     async fn resume(&mut self) -> Result<()> {
         let (since, clause) = self.mirror.clone().unzip();
         let (mut socket, welcome) =
-            Socket::open(&self.visit.replicas[self.replica], &self.visit.id, &self.token, since).await?;
+            Socket::open(&self.visit.bench.tls, &self.visit.replicas[self.replica], &self.visit.id, &self.token, since)
+                .await?;
         if let Some(text) = welcome.text {
             return self.adopt((socket, text));
         }
         socket.clause = clause.context("a welcome without the text")?;
-        welcome.patches.iter().for_each(|it| socket.follow(it.at as usize, it.delete as usize, it.insert.len()));
+        welcome.patches.iter().for_each(|it| socket.clause.follow(it.at as usize, it.delete as usize, &it.insert));
         self.socket = Some(socket);
         Ok(())
     }

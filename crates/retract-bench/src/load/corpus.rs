@@ -2,15 +2,17 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use retract_api::{AuthorKind, Doc, DocCreated, EditReply, RunClosed, RunOpened};
+use retract_api::{AuthorKind, Doc, DocCreated, EditReply, RevertReply, RunClosed, RunOpened};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::prose::Prose;
 use super::script::Pen;
 use crate::clock::{now_us, sleep_ms};
 use crate::cluster::{Http, Target};
@@ -27,20 +29,22 @@ const LONGEST_CHARS: f64 = 1e6;
 const BUSY_PARTS: usize = 15;
 const HISTORY_RUN: u32 = 5_000;
 
-const WORDS: &str = "the the the of of to to and and or a any in by with under such this that shall may not be is \
-    party parties agreement customer provider services fees days notice written prior consent term termination \
-    liability damages confidential information obligations rights law reasonable material breach invoice payment \
-    within including without limitation applicable pursuant warranty indemnify 10 30 60 90 hereunder, thereof. data";
-
-pub(super) fn word(rng: &mut Rng) -> &'static str {
-    static LIST: std::sync::LazyLock<Vec<&str>> = std::sync::LazyLock::new(|| WORDS.split(' ').collect());
-    LIST[rng.usize(..LIST.len())]
-}
+/// A busy document's past is this many times as long as another's.
+const BUSY_AGE: u32 = 40;
+const PAST_RUN: u32 = 1_000;
+const PAST_AUTHORS: usize = 16;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct CreateOptions {
     #[command(flatten)]
     pub target: Target,
+    /// Contracts in Markdown or plain text. The documents are made of these, and `load` is then the realistic one. With
+    /// none, both are made of a few words at random.
+    pub contracts: Vec<PathBuf>,
+    /// With contracts, the edits in each document's past. Half are an agent's, and are reverted. Busy ones get 40 times
+    /// as many.
+    #[arg(long, default_value_t = 500, requires = "contracts")]
+    pub age: u32,
     /// The file in which to list this generator's documents.
     #[arg(long)]
     pub docs: PathBuf,
@@ -71,6 +75,8 @@ pub(super) struct Corpus {
     pub shard: usize,
     pub shards: usize,
     pub documents: Vec<Document>,
+    #[serde(default)]
+    pub prose: Prose,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,21 +108,28 @@ pub(super) fn busy_count(count: usize) -> usize {
 pub async fn create(options: CreateOptions) -> Result<()> {
     let CreateOptions { count, shard, shards, .. } = options;
     ensure!(shard < shards, "--shard counts from 0 and must be below --shards");
-    let token = options.target.token_for(&format!("import-{shard}"), AuthorKind::Person)?;
-    let (http, began_us) = (Http::new(token, Duration::from_secs(20))?, now_us());
+    let prose = Arc::new(Prose::read(&options.contracts)?);
+    let http = options.target.http(&format!("import-{shard}"), AuthorKind::Person, Duration::from_secs(20))?;
+    let began_us = now_us();
     let creations =
-        stream::iter((shard..count).step_by(shards)).map(|rank| create_one(&options, &http, rank, began_us));
+        stream::iter((shard..count).step_by(shards)).map(|rank| create_one(&options, &http, &prose, rank, began_us));
     let documents: Vec<Document> = creations.buffer_unordered(32).try_collect().await?;
+    if prose.is_real() {
+        grow_old(&options, &http, &prose, &documents).await?;
+    }
     if let Some(busiest) = documents.iter().find(|document| document.rank == 0) {
         for _ in 0..options.history.div_ceil(HISTORY_RUN) {
-            write_run(&http, busiest, AuthorKind::Person, HISTORY_RUN).await?;
+            write_run(&http, &prose, busiest, AuthorKind::Person, HISTORY_RUN).await?;
         }
     }
     println!("created {} documents in {} ms", documents.len(), (now_us() - began_us) / 1000);
-    Ok(std::fs::write(&options.docs, serde_json::to_vec(&Corpus { count, shard, shards, documents })?)?)
+    Ok(std::fs::write(
+        &options.docs,
+        serde_json::to_vec(&Corpus { count, shard, shards, documents, prose: Prose::clone(&prose) })?,
+    )?)
 }
 
-async fn create_one(options: &CreateOptions, http: &Http, rank: usize, batch: u64) -> Result<Document> {
+async fn create_one(options: &CreateOptions, http: &Http, prose: &Prose, rank: usize, batch: u64) -> Result<Document> {
     let mut rng = Rng::with_seed(rank as u64);
     // Log-normal with a spread of 1, by Box and Muller's method.
     let normal = (-2.0 * (1.0 - rng.f64()).ln()).sqrt() * (std::f64::consts::TAU * rng.f64()).cos();
@@ -127,7 +140,7 @@ async fn create_one(options: &CreateOptions, http: &Http, rank: usize, batch: u6
         80..95 => 5,
         _ => 7,
     });
-    let (text, key) = (contract(parts.max(1), &mut rng), format!("{batch}-{rank}"));
+    let (text, key) = (contract(parts.max(1), prose, &mut rng), format!("{batch}-{rank}"));
     let request = json!({"title": format!("Contract {rank}"), "text": text, "replicas": replicas, "key": key});
     let mut why = String::new();
     for _ in 0..20 {
@@ -144,38 +157,80 @@ async fn create_one(options: &CreateOptions, http: &Http, rank: usize, batch: u6
     bail!("cannot create document {rank}: {why}")
 }
 
-/// Writes a whole run into some clause with one request, and returns the text from before.
-pub(super) async fn write_run(http: &Http, document: &Document, kind: AuthorKind, edits: u32) -> Result<String> {
+/// Gives each document a past of people's typing, and of agents' runs that were taken back.
+async fn grow_old(options: &CreateOptions, http: &Http, prose: &Arc<Prose>, documents: &[Document]) -> Result<()> {
+    // Authors of their own, since a peer limits the rate of each.
+    let hire = |kind: AuthorKind, index: usize| {
+        let token = options.target.token_for(&format!("past-{kind:?}-{}-{index}", options.shard), kind)?;
+        anyhow::Ok(http.with_token(token).obeying_rate_limits())
+    };
+    let staff = (0..PAST_AUTHORS).map(|index| Ok([hire(AuthorKind::Person, index)?, hire(AuthorKind::Agent, index)?]));
+    let staff: &Vec<[Http; 2]> = &staff.collect::<Result<_>>()?;
+    let age = async |document: &Document| {
+        let [person, agent] = &staff[document.rank / options.shards % PAST_AUTHORS];
+        let edits = options.age * if document.rank < busy_count(options.count) { BUSY_AGE } else { 1 };
+        let runs = edits.div_ceil(2 * PAST_RUN);
+        for _ in 0..runs {
+            let edits = edits.div_ceil(2 * runs);
+            let (_, run) = write_run(agent, prose, document, AuthorKind::Agent, edits).await?;
+            let (url, path) = (&document.replicas[0], format!("docs/{}/reverts", document.id));
+            ensure!(
+                person.post::<RevertReply>(url, &path, &json!({"run": run})).await?.saved,
+                "a revert was not saved"
+            );
+            write_run(person, prose, document, AuthorKind::Person, edits).await?;
+        }
+        Ok(())
+    };
+    stream::iter(documents.iter().map(age).collect::<Vec<_>>()).buffer_unordered(PAST_AUTHORS).try_collect().await
+}
+
+/// Writes a whole run into some clause with one request. Returns the text from before, and the run.
+pub(super) async fn write_run(
+    http: &Http,
+    prose: &Arc<Prose>,
+    document: &Document,
+    kind: AuthorKind,
+    edits: u32,
+) -> Result<(String, String)> {
     let (url, path) = (&document.replicas[0], format!("docs/{}", document.id));
     let Doc { text, version, .. } = http.get(url, &path).await?;
     let clause = fastrand::choice(clauses(&text)).context("the document has no clauses")?;
-    let splices = Pen::new(text[clause.clone()].to_owned()).edits(kind, edits as usize, clause.start);
+    let splices =
+        Pen::new(&text[clause.clone()], prose.clone()).edits(kind, edits as usize, offsets(&text, clause).start);
     let RunOpened { run, .. } = http.post(url, &format!("{path}/runs"), &json!({"label": "load"})).await?;
     let request = json!({"run": run, "base": version, "edits": splices});
     ensure!(http.post::<EditReply>(url, &format!("{path}/edits"), &request).await?.saved, "a run was not saved");
     http.post::<RunClosed>(url, &format!("{path}/runs/{run}/close"), &json!({})).await?;
-    Ok(text)
+    Ok((text, run))
 }
 
-fn contract(parts: usize, rng: &mut Rng) -> String {
-    let mut text = String::from("# Agreement\n");
+fn contract(parts: usize, prose: &Prose, rng: &mut Rng) -> String {
+    let (mut text, mut place) = (String::from("# Agreement\n"), prose.anywhere(rng));
     for clause in 0..parts * CLAUSES_PER_PART {
         text += &format!("{HEADING}{}\n", clause + 1);
         let end = text.len() + if clause.is_multiple_of(CLAUSES_PER_PART) { LONG_CLAUSE } else { SHORT_CLAUSE };
         while text.len() < end {
-            text.extend([word(rng), " "]);
+            text += prose.piece(&mut place, rng);
         }
     }
     text
 }
 
-/// Where each clause's body is. The text is ASCII, so these are also the API's offsets.
+/// The bytes of each clause's body.
 pub(super) fn clauses(text: &str) -> Vec<Range<usize>> {
     let headings: Vec<usize> = text.match_indices('#').map(|(at, _)| at.saturating_sub(1)).collect();
-    let headings: Vec<usize> = headings.into_iter().filter(|&at| text[at..].starts_with(HEADING)).collect();
+    let headings: Vec<usize> =
+        headings.into_iter().filter(|&at| text.as_bytes()[at..].starts_with(HEADING.as_bytes())).collect();
     let ends = headings.iter().skip(1).copied().chain([text.len()]);
     let body = |(&at, end): (&usize, usize)| text[at + 1..end].find('\n').map_or(end, |line| at + line + 2)..end;
     headings.iter().zip(ends).map(body).collect()
+}
+
+/// Some bytes of a text, as the API counts.
+pub(super) fn offsets(text: &str, bytes: Range<usize>) -> Range<usize> {
+    let start = text[..bytes.start].chars().count();
+    start..start + text[bytes].chars().count()
 }
 
 pub(super) fn first_difference(expected: &str, found: &str) -> String {
@@ -192,6 +247,6 @@ mod tests {
     fn clauses_are_found_without_their_headings_even_when_empty() {
         let text = "# Agreement\n\n## 1\none two \n## 2\n\n## 3\nthree";
         assert_eq!(clauses(text).into_iter().map(|body| &text[body]).collect::<Vec<_>>(), ["one two ", "", "three"]);
-        assert_eq!(clauses(&contract(3, &mut Rng::with_seed(1))).len(), 3 * CLAUSES_PER_PART);
+        assert_eq!(clauses(&contract(3, &Prose::default(), &mut Rng::with_seed(1))).len(), 3 * CLAUSES_PER_PART);
     }
 }

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use super::corpus::{Corpus, Document, busy_count};
 use super::results::Count;
 use super::script::Script;
-use super::visit::{LEAD_US, visit};
+use super::visit::{LEAD_US, Seat, visit};
 use super::{Bench, Options};
 use crate::clock::{micros, sleep_until};
 
@@ -30,6 +30,21 @@ pub(super) struct Pace {
 struct Author {
     pace: Pace,
     token: Arc<str>,
+    /// For an agent on real contracts, the token of the lawyer who corrects it.
+    lawyer: Option<Arc<str>>,
+}
+
+impl Author {
+    fn script(&self, options: &Options, progress: f64, from_us: u64) -> Script {
+        match self.lawyer {
+            Some(_) => Script::streaming(self.pace, options, progress, from_us),
+            None => Script::new(self.pace, options.run_edits, progress, from_us),
+        }
+    }
+
+    fn seat(&self, script: Script) -> Seat {
+        Seat { token: self.token.clone(), lawyer: self.lawyer.clone(), script }
+    }
 }
 
 pub(super) struct Firm {
@@ -82,7 +97,10 @@ impl Firm {
         let mut hire = |&pace: &Pace| {
             hired += 1;
             let name = format!("{:?}-{}-{hired}", pace.kind, corpus.shard).to_lowercase();
-            anyhow::Ok(Author { pace, token: options.target.token_for(&name, pace.kind)?.into() })
+            let has_lawyer = corpus.prose.is_real() && pace.kind == AuthorKind::Agent;
+            let lawyer = has_lawyer.then(|| options.target.token_for(&format!("lawyer-of-{name}"), AuthorKind::Person));
+            let (token, lawyer) = (options.target.token_for(&name, pace.kind)?.into(), lawyer.transpose()?);
+            anyhow::Ok(Author { pace, token, lawyer: lawyer.map(Into::into) })
         };
         let roamers = roamers.iter().skip(corpus.shard).step_by(corpus.shards).map(&mut hire).collect::<Result<_>>()?;
         let mut firm = Self { busy: Vec::new(), roamers, idle: VecDeque::new() };
@@ -102,8 +120,8 @@ impl Firm {
         let idle = Arc::new(Mutex::new(self.idle));
         let (mut stayers, mut roamers) = (JoinSet::new(), JoinSet::new());
         for (document, authors) in self.busy {
-            let script = |pace| Script::new(pace, bench.options.run_edits, fastrand::f64(), bench.typing_from_us);
-            let seats = authors.into_iter().map(|it| (it.token, script(it.pace).until(bench.until_us))).collect();
+            let script = |author: &Author| author.script(&bench.options, fastrand::f64(), bench.typing_from_us);
+            let seats = authors.iter().map(|it| it.seat(script(it).until(bench.until_us))).collect();
             stayers.spawn(visit(bench.clone(), document, seats, first_opening_us(bench)));
         }
         for author in self.roamers {
@@ -125,18 +143,18 @@ async fn roam(bench: Arc<Bench>, author: Author, idle: Arc<Mutex<VecDeque<Docume
     let mut visits = JoinSet::new();
     let (mut opens_us, mut from_us, mut progress) = (first_opening_us(&bench), bench.typing_from_us, fastrand::f64());
     while from_us < bench.until_us {
-        let script = Script::new(author.pace, bench.options.run_edits, progress, from_us);
+        let script = author.script(&bench.options, progress, from_us);
         let until_us = script.run_ends_us().unwrap_or(from_us + micros(bench.options.stay * (1.0 - progress)));
-        let script = script.until(until_us.min(bench.until_us));
+        let seat = author.seat(script.until(until_us.min(bench.until_us)));
         sleep_until(opens_us).await;
-        let (bench, idle, token) = (bench.clone(), idle.clone(), author.token.clone());
+        let (bench, idle) = (bench.clone(), idle.clone());
         visits.spawn(async move {
             let Some(document) = idle.lock().expect("no task panics").pop_front() else {
                 let mut results = bench.results();
                 results.count(Count::VisitFailed);
-                return results.fail_all(script);
+                return results.fail_all(seat.script);
             };
-            let document = visit(bench, document, vec![(token, script)], opens_us).await;
+            let document = visit(bench, document, vec![seat], opens_us).await;
             idle.lock().expect("no task panics").push_back(document);
         });
         (opens_us, from_us, progress) = (until_us - LEAD_US, until_us, 0.0);

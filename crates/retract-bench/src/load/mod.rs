@@ -1,14 +1,18 @@
 //! The load generator. It is open loop: every request has a due time that no answer moves, and is timed from then.
 //!
 //! Each document belongs to one generator, so all its waits are read off one clock. Each author writes in a clause of
-//! their own, so the generator knows the final text without merging anything.
+//! their own, so the generator knows the final text without merging anything. With real contracts a lawyer shares each
+//! agent's clause, by a plan that needs no merging either.
 
 mod agree;
 mod author;
 mod corpus;
 mod firm;
+mod plan;
+mod prose;
 mod results;
 mod reviewer;
+mod role;
 mod script;
 mod socket;
 mod sweep;
@@ -24,6 +28,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use retract_api::{AuthorKind, ClusterStatus, Doc};
+use tokio_rustls::TlsConnector;
 
 pub use agree::{AgreeOptions, agree};
 pub use corpus::{CreateOptions, create};
@@ -33,6 +38,7 @@ pub use sweep::{SweepOptions, sweep};
 use crate::clock::{SECOND_US, micros, now_us, sleep_ms};
 use crate::cluster::{Http, Target};
 use corpus::{Corpus, Document};
+use prose::Prose;
 use results::Count;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -54,6 +60,15 @@ pub struct Options {
     /// The edits in each run that an agent writes and a reviewer takes back.
     #[arg(long, default_value_t = 2_000)]
     pub run_edits: u32,
+    /// With real contracts, how fast an agent streams a run. It rests between runs, to keep its share of the rate.
+    #[arg(long, default_value_t = 340.0)]
+    pub tokens_per_second: f64,
+    /// With real contracts, the words of each run that a lawyer overwrites, as far as its clause has room.
+    #[arg(long, default_value_t = 20)]
+    pub corrections: u32,
+    /// With real contracts, the share of reverts that are undone, and then done again.
+    #[arg(long, default_value_t = 0.1)]
+    pub undo_share: f64,
     /// Seconds that a person spends in one of the less busy documents before opening another.
     #[arg(long, default_value_t = 60.0)]
     pub stay: f64,
@@ -92,6 +107,8 @@ struct Bench {
     options: Options,
     /// The reviewer's client.
     http: Http,
+    tls: TlsConnector,
+    prose: Arc<Prose>,
     /// By peer's URL. Empty without `--offices`.
     offices: HashMap<String, String>,
     typing_from_us: u64,
@@ -110,11 +127,15 @@ impl Bench {
 }
 
 pub async fn run(options: Options) -> Result<Results> {
-    ensure!(options.rate > 0.0 && options.stay > 0.0 && options.run_edits > 0, "the rates must be above 0");
+    ensure!(
+        options.rate > 0.0 && options.stay > 0.0 && options.run_edits > 0 && options.tokens_per_second > 0.0,
+        "the rates must be above 0"
+    );
     ensure!(0.0 < options.agent_share && options.agent_share < 1.0, "--agent-share must be between 0 and 1");
     let corpus = Corpus::read(&options.docs)?;
-    let reviewer = options.target.token_for(&format!("reviewer-{}", corpus.shard), AuthorKind::Person)?;
-    let http = Http::new(reviewer, Duration::from_secs(10))?;
+    let http =
+        options.target.http(&format!("reviewer-{}", corpus.shard), AuthorKind::Person, Duration::from_secs(10))?;
+    let (tls, prose) = (Arc::new(options.target.tls()?).into(), Arc::new(corpus.prose.clone()));
     let mut offices = HashMap::new();
     if options.offices {
         let status: ClusterStatus = http.get(options.target.any_url(), "cluster").await?;
@@ -127,7 +148,7 @@ pub async fn run(options: Options) -> Result<Results> {
     let from_us = typing_from_us + micros(options.ramp);
     let until_us = from_us + micros(options.seconds);
     let results = Mutex::new(Results::measuring(from_us, until_us));
-    let bench = Arc::new(Bench { options, http, offices, typing_from_us, until_us, results });
+    let bench = Arc::new(Bench { options, http, tls, prose, offices, typing_from_us, until_us, results });
 
     let documents = firm.work(&bench).await;
     stream::iter(documents).for_each_concurrent(16, |document| check_text(&bench, document)).await;

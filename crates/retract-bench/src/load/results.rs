@@ -19,6 +19,8 @@ pub(super) enum Wait {
     Revert,
     Keystroke,
     AgentEdit,
+    Preview,
+    Undo,
     Open,
     /// In a document that had just lost a connection to a replica.
     RevertAfterLoss,
@@ -56,6 +58,8 @@ impl Wait {
             Self::Revert => "revert, saved and shown",
             Self::Keystroke => "keystroke, saved and shown",
             Self::AgentEdit => "agent's edit, saved and shown",
+            Self::Preview => "preview",
+            Self::Undo => "undo, saved and shown",
             Self::Open => "open a document",
             Self::RevertAfterLoss => "revert near a lost replica",
             Self::EditAfterLoss => "edit near a lost replica",
@@ -80,6 +84,10 @@ pub(super) enum Count {
     /// The documents whose text cannot be foretold, because an edit or a revert in them failed.
     TextUnknown,
     TextRight,
+    /// The reverts and undos in shared clauses whose text was read at once, and was right.
+    ReviewRight,
+    /// What the reverts' reports listed as kept or to be checked.
+    ReportEntries,
     TextWrong,
     /// Not the expected text, on replicas that do not hold the same changes.
     TextBehind,
@@ -188,7 +196,13 @@ impl Results {
     }
 
     pub(super) fn count(&mut self, count: Count) {
-        *self.counts.entry(count).or_default() += 1;
+        self.count_by(count, 1);
+    }
+
+    pub(super) fn count_by(&mut self, count: Count, more: u64) {
+        if more > 0 {
+            *self.counts.entry(count).or_default() += more;
+        }
     }
 
     pub(super) fn note(&mut self, count: Count, note: String) {
@@ -222,6 +236,14 @@ impl Results {
 
     pub fn failures(&self) -> u64 {
         self.waits.values().map(Waits::failures).sum()
+    }
+
+    pub fn undos(&self) -> u64 {
+        self.waits.get(&Wait::Undo).map_or(0, |waits| waits.0.len())
+    }
+
+    pub fn report_entries(&self) -> u64 {
+        self.counts.get(&Count::ReportEntries).copied().unwrap_or(0)
     }
 
     pub fn reverts(&self) -> u64 {

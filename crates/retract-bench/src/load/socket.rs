@@ -1,4 +1,4 @@
-//! One live connection. It mirrors only where one clause is, which is all that an author needs for their offsets.
+//! One live connection. It mirrors only one clause, which is all that an author needs for their offsets.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -8,8 +8,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{SinkExt, StreamExt};
 use retract_api::live::{ClientMessage, Hello, PeerMessage, Welcome};
 use serde::Deserialize;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{timeout, timeout_at};
+use tokio_rustls::TlsConnector;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
@@ -56,29 +58,70 @@ impl<'a> Notice<'a> {
     }
 }
 
+trait Line: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Line for T {}
+
+/// Where a clause is in the peer's text.
+#[derive(Clone, Default)]
+pub(super) struct Clause {
+    pub range: Range<usize>,
+    /// What it reads, if it is shared.
+    pub text: Option<Vec<char>>,
+}
+
+impl Clause {
+    /// Headings part the clauses, so a patch is wholly before this one, in it, or after it.
+    pub fn follow(&mut self, at: usize, deleted: usize, inserted: &str) {
+        let Range { start, end } = self.range;
+        let shift = |offset: usize| (offset + inserted.chars().count()).saturating_sub(deleted);
+        if at < start {
+            self.range = shift(start)..shift(end);
+        } else if at <= end {
+            self.range.end = shift(end);
+            if let Some(text) = &mut self.text {
+                text.splice(at - start..(at + deleted).min(end) - start, inserted.chars());
+            }
+        }
+    }
+}
+
 pub(super) struct Socket {
-    stream: WebSocketStream<TcpStream>,
+    stream: WebSocketStream<Box<dyn Line>>,
     /// What came in the welcome's frame after it.
     early: Option<Utf8Bytes>,
     pub heard_us: u64,
-    /// The peer's version, and where the clause is in its text.
+    /// The peer's version, and the clause at that.
     pub version: String,
-    pub clause: Range<usize>,
+    pub clause: Clause,
 }
 
 impl Socket {
-    pub async fn open(url: &str, doc: &str, token: &str, since: Option<String>) -> Result<(Self, Welcome)> {
-        let address = url.strip_prefix("http://").context("the generator speaks only plain HTTP")?;
+    pub async fn open(
+        tls: &TlsConnector,
+        url: &str,
+        doc: &str,
+        token: &str,
+        since: Option<String>,
+    ) -> Result<(Self, Welcome)> {
+        let url = reqwest::Url::parse(url)?;
+        let host = url.host_str().context("a peer's address has no host")?;
+        let address = format!("{host}:{}", url.port_or_known_default().context("a peer's address has no port")?);
         let connect = async {
-            let stream = TcpStream::connect(address).await?;
+            let stream = TcpStream::connect(&address).await?;
             stream.set_nodelay(true)?;
+            let stream: Box<dyn Line> = match url.scheme() {
+                "https" => Box::new(tls.connect(host.trim_matches(['[', ']']).to_owned().try_into()?, stream).await?),
+                _ => Box::new(stream),
+            };
             // The library clears its whole buffer for each read, and 128 KiB of that outweighs parsing a keystroke.
             let config = Some(WebSocketConfig::default().read_buffer_size(4096));
             let request = format!("ws://{address}/v1/docs/{doc}/live");
             anyhow::Ok(tokio_tungstenite::client_async_with_config(request, stream, config).await?.0)
         };
         let stream = timeout(CONNECT, connect).await.context("no connection")??;
-        let mut this = Self { stream, early: None, heard_us: now_us(), version: String::new(), clause: 0..0 };
+        let mut this =
+            Self { stream, early: None, heard_us: now_us(), version: String::new(), clause: Clause::default() };
         this.send(&ClientMessage::Hello(Hello { token: token.into(), since, sparse: true, ..Hello::default() }))
             .await?;
         let welcome = timeout(WELCOME, this.welcome()).await.context("no welcome")??;
@@ -129,16 +172,6 @@ impl Socket {
         if let Some(version) = change.version {
             version.clone_into(&mut self.version);
         }
-        change.patches.iter().for_each(|patch| self.follow(patch.at, patch.delete, patch.insert.len()));
-    }
-
-    /// Headings part the clauses, so a patch is wholly before this one, in it, or after it.
-    pub fn follow(&mut self, at: usize, deleted: usize, inserted: usize) {
-        let shift = |offset: usize| (offset + inserted).saturating_sub(deleted);
-        if at < self.clause.start {
-            self.clause = shift(self.clause.start)..shift(self.clause.end);
-        } else if at <= self.clause.end {
-            self.clause.end = shift(self.clause.end);
-        }
+        change.patches.iter().for_each(|patch| self.clause.follow(patch.at, patch.delete, &patch.insert));
     }
 }

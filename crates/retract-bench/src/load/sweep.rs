@@ -1,6 +1,7 @@
 //! Times taking one agent back in many documents at once.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -10,7 +11,7 @@ use serde_json::json;
 
 use super::corpus::{Corpus, first_difference, write_run};
 use crate::clock::{now_us, sleep_ms};
-use crate::cluster::{Http, Target};
+use crate::cluster::Target;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct SweepOptions {
@@ -26,13 +27,15 @@ pub struct SweepOptions {
 
 pub async fn sweep(options: SweepOptions) -> Result<()> {
     let SweepOptions { target, docs, run_edits } = options;
-    let documents = Corpus::read(&docs)?.documents;
+    let Corpus { documents, prose, .. } = Corpus::read(&docs)?;
+    let prose = Arc::new(prose);
     let since = now_us() / 1000;
-    let agent = Http::new(target.token_for(&format!("agent-{since}"), AuthorKind::Agent)?, Duration::from_secs(70))?;
+    let agent = target.http(&format!("agent-{since}"), AuthorKind::Agent, Duration::from_secs(70))?;
     let reviewer = agent.with_token(target.token_for("reviewer", AuthorKind::Person)?);
     let author = agent.get::<Me>(target.any_url(), "me").await?.author;
-    let writes = stream::iter(&documents).map(|document| write_run(&agent, document, AuthorKind::Agent, run_edits));
-    let originals: Vec<String> = writes.buffered(4).try_collect().await?;
+    let writes =
+        stream::iter(&documents).map(|document| write_run(&agent, &prose, document, AuthorKind::Agent, run_edits));
+    let originals: Vec<(String, String)> = writes.buffered(4).try_collect().await?;
     sleep_ms(2_000).await;
 
     let began_us = now_us();
@@ -47,7 +50,7 @@ pub async fn sweep(options: SweepOptions) -> Result<()> {
     ensure!(sweep.complete && reverted == documents.len(), "the sweep is incomplete: {:?}", sweep.unreachable);
 
     sleep_ms(1_000).await;
-    for (document, original) in documents.iter().zip(&originals) {
+    for (document, (original, _)) in documents.iter().zip(&originals) {
         for url in &document.replicas {
             let text = reviewer.get::<Doc>(url, &format!("docs/{}", document.id)).await?.text;
             ensure!(text == *original, "{} on {url}: {}", document.id, first_difference(original, &text));

@@ -1,6 +1,7 @@
 //! Follows each edit and revert of one visit until it is saved and every connected replica has shown it.
 //!
-//! One live connection to each replica is its *witness*. A witness that loses its connection is no longer waited for,
+//! A *witness* is a live connection that is waited for: each one with real contracts, and otherwise one to each replica.
+//! They are numbered round the replicas. A witness that loses its connection is no longer waited for,
 //! and the document's waits around that time are kept apart.
 
 use std::collections::{HashMap, VecDeque};
@@ -12,7 +13,8 @@ use crate::clock::{SECOND_US, now_us};
 
 pub(super) const MOST_REPLICAS: usize = 7;
 /// The bit of `owed` that stands for the saved notice. Lower bits stand for witnesses.
-const SAVED: u8 = 1 << MOST_REPLICAS;
+pub(super) const MOST_WITNESSES: usize = 127;
+const SAVED: u128 = 1 << MOST_WITNESSES;
 const AFTER_LOSS_US: u64 = 10 * SECOND_US;
 /// A keystroke that is due this soon after a revert in its document is also counted apart.
 const DURING_REVERT_US: u64 = 20_000;
@@ -21,13 +23,13 @@ const KEYSTROKE_TARGET_US: u64 = 20_000;
 struct Pending {
     /// Of each edit in the request.
     dues_us: Vec<u64>,
-    owed: u8,
+    owed: u128,
     /// When the latest word came, and from which replica.
     latest: (u64, usize),
 }
 
 impl Pending {
-    fn hear(&mut self, bit: u8, replica: usize, at_us: u64) {
+    fn hear(&mut self, bit: u128, replica: usize, at_us: u64) {
         if self.owed & bit != 0 {
             self.owed &= !bit;
             self.latest = self.latest.max((at_us, replica));
@@ -40,26 +42,32 @@ struct Run {
     wait: Wait,
     pending: VecDeque<Pending>,
     finished: usize,
-    heard: [usize; MOST_REPLICAS + 1],
+    /// By each witness, and last how many are saved.
+    heard: Vec<usize>,
     revert: Option<Pending>,
+    /// Whether that is a revert or an undo.
+    review: Wait,
 }
 
 pub(super) struct Waits {
     bench: Arc<Bench>,
     rank: usize,
     replicas: Vec<String>,
-    witnesses: u8,
+    witnesses: u128,
+    /// How many there were at first.
+    seated: usize,
     lost_us: Option<u64>,
     last_revert_us: u64,
     runs: HashMap<String, Run>,
 }
 
 impl Waits {
-    pub fn new(bench: Arc<Bench>, rank: usize, replicas: Vec<String>) -> Self {
+    pub fn new(bench: Arc<Bench>, rank: usize, replicas: Vec<String>, seated: usize) -> Self {
         Self {
             bench,
             rank,
-            witnesses: (1 << replicas.len()) - 1,
+            witnesses: (1 << seated) - 1,
+            seated,
             replicas,
             lost_us: None,
             last_revert_us: 0,
@@ -68,8 +76,11 @@ impl Waits {
     }
 
     pub fn begin_run(&mut self, run: String, wait: Wait) {
-        let heard = [0; MOST_REPLICAS + 1];
-        self.runs.insert(run, Run { wait, pending: VecDeque::new(), finished: 0, heard, revert: None });
+        let heard = vec![0; self.seated + 1];
+        self.runs.insert(
+            run,
+            Run { wait, pending: VecDeque::new(), finished: 0, heard, revert: None, review: Wait::Revert },
+        );
     }
 
     fn pending(&self, dues_us: Vec<u64>) -> Pending {
@@ -81,23 +92,29 @@ impl Waits {
         self.runs.get_mut(run).expect("a run begins before its edits").pending.push_back(pending);
     }
 
-    pub fn revert_due(&mut self, run: &str, due_us: u64) {
+    pub fn revert_due(&mut self, run: &str, review: Wait, due_us: u64) {
         self.last_revert_us = due_us;
-        self.runs.get_mut(run).expect("a run begins before its revert").revert = Some(self.pending(vec![due_us]));
+        let pending = self.pending(vec![due_us]);
+        let run = self.runs.get_mut(run).expect("a run begins before its revert");
+        (run.revert, run.review) = (Some(pending), review);
+    }
+
+    pub fn awaits_revert(&self, run: &str) -> bool {
+        self.runs[run].revert.is_some()
     }
 
     pub fn edit_shown(&mut self, run: &str, witness: usize, at_us: u64) {
-        self.hear(run, witness, witness, at_us);
+        self.hear(run, witness, witness % self.replicas.len(), at_us);
     }
 
     pub fn edit_saved(&mut self, run: &str, replica: usize, at_us: u64) {
-        self.hear(run, MOST_REPLICAS, replica, at_us);
+        self.hear(run, self.seated, replica, at_us);
     }
 
     fn hear(&mut self, name: &str, source: usize, replica: usize, at_us: u64) {
         let Some(run) = self.runs.get_mut(name) else { return };
         if let Some(pending) = run.heard[source].checked_sub(run.finished).and_then(|it| run.pending.get_mut(it)) {
-            pending.hear(1 << source, replica, at_us);
+            pending.hear(if source == self.seated { SAVED } else { 1 << source }, replica, at_us);
         }
         run.heard[source] += 1;
         if run.pending.front().is_some_and(|pending| pending.owed == 0) {
@@ -130,8 +147,8 @@ impl Waits {
 
     /// A reviewer has the document open, so they are not on a replica whose connections have been given up.
     pub fn any_connected(&self) -> usize {
-        let connected = (0..self.replicas.len()).filter(|replica| self.witnesses & 1 << replica != 0);
-        fastrand::choice(connected.collect::<Vec<_>>()).unwrap_or(0)
+        let connected = (0..self.seated).filter(|witness| self.witnesses & 1 << witness != 0);
+        fastrand::choice(connected.collect::<Vec<_>>()).unwrap_or(0) % self.replicas.len()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -173,7 +190,7 @@ impl Waits {
             }
         }
         if let Some(revert) = run.revert.take_if(over) {
-            let wait = if near_loss(revert.dues_us[0]) { Wait::RevertAfterLoss } else { Wait::Revert };
+            let wait = if near_loss(revert.dues_us[0]) { Wait::RevertAfterLoss } else { run.review };
             results.record(wait, revert.dues_us[0], done_us(&revert));
         }
     }

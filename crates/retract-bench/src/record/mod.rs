@@ -203,7 +203,7 @@ pub async fn run(options: Options) -> Result<()> {
 impl Recorder {
     async fn new(options: &Options) -> Result<Self> {
         let target = &options.target;
-        let http = Http::new(String::new(), TIMEOUT)?;
+        let http = Http::new(options.target.tls()?, String::new(), TIMEOUT)?;
         let hire = async |name: &str, kind| hire(target, &http, name, kind).await;
         let (mut agents, mut people) = (Vec::new(), Vec::new());
         for number in 0..4 * (options.documents + options.prose).max(2) {

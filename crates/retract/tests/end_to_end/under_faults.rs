@@ -218,3 +218,19 @@ async fn every_disk_and_then_every_machine_is_replaced_under_load_and_nothing_is
     assert!(tally.passed() && tally.failures.is_empty(), "{tally}");
     assert!(tally.saved_edits > 0 && tally.lists.whole > 0 && tally.sweeps.whole > 0, "{tally}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lawyers_correct_streaming_agents_in_real_text_and_every_review_is_right_though_a_peer_is_killed() {
+    let mut cluster = Cluster::start(3).await;
+    let text = cluster.dir.path().join("contract.md");
+    std::fs::write(&text, include_str!("../../../../docs/reverts.md").replace('\'', "’")).unwrap();
+    let create = format!("--count 60 --mean-chars 8000 --replicas 3 --age 100 {}", text.display());
+    load::create(options(&cluster, "--docs", &create)).await.unwrap();
+    let load = "--rate 300 --authors 30 --run-edits 120 --corrections 4 --undo-share 1 --stay 4 --ramp 1 --seconds 14";
+    let loading = tokio::spawn(load::run(options(&cluster, "--docs", load)));
+    sleep(Duration::from_secs(12)).await;
+    inflict(&mut cluster, FaultKind::Kill, &[1], Duration::from_secs(1)).await;
+    let results = loading.await.unwrap().unwrap();
+    assert!(results.text_is_right() && results.failures() == 0, "{results}");
+    assert!(results.reverts() > 0 && results.undos() > 0 && results.report_entries() > 0, "{results}");
+}

@@ -1,0 +1,43 @@
+# A load with the hard cases in it
+
+## The problem
+
+The load generator left out what makes the main job hard. Every author had a clause of their own, so no report had anything in it.
+Documents were 60 words drawn at random, with no past. Agents trickled at 50 edits a second, after opening with half a run in one
+request. There were no previews, undos, cursors or TLS, and one connection on each replica was timed, so holding back the others'
+notices would have improved the score. The difficulty in mending that is the check: the generator must still know what every
+document has to say, without an engine of its own.
+
+## How a corrected run can be foretold
+
+| Option | Why not, or why |
+| --- | --- |
+| Link the engine or the model into the generator | The check would share the engine's mistakes, could not be run against an older release, and the model takes milliseconds for each key |
+| Compare only the replicas with each other | Replicas that agree may all be wrong |
+| Let lawyers correct at random, and judge with the ledger of `retract-traffic` | It needs every word to be unique, and has room for 128 edits |
+| **Plan each run so that the rules fix its outcome** | Chosen |
+
+A run replaces stretches of one to five words, at least two words apart, from left to right. A lawyer overwrites one word in some
+of them. If the replacement has up to three words it stays as corrected. Otherwise the original returns, and the word is stranded
+before, after or inside it. So the clause after the revert is a pattern with a few free choices. The reviewer reads the clause, checks it
+against the pattern and adopts it, and the next run is planned on that. After an undo the text is known exactly.
+
+The lawyer works only to the left of the agent's caret. So the agent counts offsets from the clause's end and the lawyer from
+its start, and neither transforms anything. Each keeps a mirror of the clause, and sends an edit only once its replica shows what the edit
+builds on. That wait is part of the edit's time, as it would be for a person. Corrections begin when three quarters of a run are
+streamed, and are for words in its first half, so on a healthy cluster nobody waits.
+
+What it does not try: corrections that race the revert or each other, and deletions around a replacement. `retract-traffic` has those.
+
+## Other choices
+
+- **The contracts choose the load.** They are stored in the list of documents, so no flag of `load` can mismatch its corpus, and the
+  old command lines give the old load.
+- **Agents rest.** 300 agents at 340 tokens a second would be twice the firm's ceiling. They stream a run at that speed, and rest to
+  keep their share. At the ceiling a run takes 6 s of each 40.
+- **Every connection is a witness.** The set of those who still owe a notice grew from 8 bits to 128.
+- **One review of a run is followed at a time,** since a notice names the run and not the step. A late undo is still timed from when it was due.
+
+## Figures
+
+@FIG@
