@@ -28,6 +28,12 @@ pub trait Engine {
     /// Lets one replica hold just what another does.
     fn mirror(&mut self, from: Peer, to: Peer);
 
+    /// Whether an edit was answered as `adjusted`, so that its client reads the text anew. `None` for an engine that
+    /// gives no answers.
+    fn is_adjusted(&self, _peer: Peer, _change: ChangeNo) -> Option<bool> {
+        None
+    }
+
     fn text(&self, peer: Peer) -> String;
     /// A run's redline, in document order.
     fn passages(&self, peer: Peer, run: ChangeNo) -> Result<Vec<Passage>, Refusal>;

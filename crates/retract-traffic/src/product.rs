@@ -116,6 +116,10 @@ impl Engine for Product {
         self.replicas[to] = self.replicas[from].clone();
     }
 
+    fn is_adjusted(&self, peer: Peer, change: ChangeNo) -> Option<bool> {
+        Some(self.replicas[peer].is_adjusted(&self.made[change].id))
+    }
+
     fn text(&self, peer: Peer) -> String {
         self.replicas[peer].text()
     }

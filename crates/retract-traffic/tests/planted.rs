@@ -65,6 +65,10 @@ impl Engine for Planted {
         self.engine.mirror(from, to);
     }
 
+    fn is_adjusted(&self, peer: Peer, change: ChangeNo) -> Option<bool> {
+        self.engine.is_adjusted(peer, change)
+    }
+
     fn text(&self, peer: Peer) -> String {
         let is_reviewed = self.made.iter().any(|(_, it)| matches!(it, Request::Revert(_)));
         match self.plant {
@@ -155,6 +159,7 @@ fn a_half_typed_word_that_comes_back_is_noticed() {
 #[test]
 fn a_revert_that_goes_wrong_only_in_the_middle_of_a_word_is_noticed() {
     let story = r#"agent1 quote "[30|60]" / lee1 select "[extra|included]" / meanwhile 3 revert agent1"#;
+    bites(story, Plant::Shows("is includ.", "is  includ."), EditDiffers);
     bites(story, Plant::Shows("is inclu.", "is inclux."), WordFormed);
 }
 

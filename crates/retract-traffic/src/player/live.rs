@@ -304,7 +304,7 @@ impl Player {
             return if self.calm_steps.is_some() { Ok(false) } else { Err(Fault::new(FaultKind::WordFormed, word)) };
         }
 
-        // A key that frees a word which it was typed against lets the review have that word, beyond its own splice.
+        // A key that frees a word which it was typed against lets the review have that word, and is then `adjusted`.
         while typist.has_keys() {
             let (shown, stretch) = (self.text(peer), typist.stretch());
             let found = if shown == page { Some((caret, Some(0))) } else { follow(&page, caret, stretch, &shown) };
@@ -318,6 +318,9 @@ impl Player {
                 return Ok(false);
             }
             (page, caret) = self.press(&mut typist, shown, at)?;
+            if self.peers.engine.is_adjusted(peer, self.peers.made() - 1) == Some(false) {
+                self.expect(peer, &page)?;
+            }
         }
         let run = self.open(&typist.name)?;
         self.close_step(run, &typist.made, act);
