@@ -23,6 +23,9 @@ pub(super) struct Edit {
     pub at: usize,
     pub delete: usize,
     pub insert: String,
+    /// For a correction, how much of what follows its writer must have seen: the rest of the replacement, and the next
+    /// word. It would hold less of the replacement otherwise.
+    pub reach: usize,
 }
 
 impl Edit {
@@ -125,15 +128,18 @@ impl Plan {
                 let (length, replaces) = (word.chars().count(), index == 0 && !old.is_empty());
                 let (delete, insert) = if replaces { (old.len(), word.clone()) } else { (0, format!(" {word}")) };
                 let inserted = insert.chars().count();
-                self.tokens.push(Edit { at, delete, insert });
+                self.tokens.push(Edit { at, delete, insert, reach: 0 });
                 at += inserted;
                 streamed += inserted as isize - delete as isize;
                 if let Some((_, better)) = correction.as_ref().filter(|(corrected, _)| *corrected == index) {
+                    let next = self.original[old.end + 1..].iter().take_while(|c| !c.is_whitespace()).count();
+                    let reach = new[index + 1..].iter().map(|word| 1 + word.len()).sum::<usize>() + 1 + next;
                     let start = (at - length).strict_add_signed(typed);
                     self.keys.extend(better.chars().enumerate().map(|(key, letter)| Edit {
                         at: start + key,
                         delete: if key == 0 { length } else { 0 },
                         insert: letter.into(),
+                        reach,
                     }));
                     typed += better.len() as isize - length as isize;
                 }

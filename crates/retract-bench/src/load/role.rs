@@ -126,10 +126,10 @@ impl Role {
         let is_ready = match self {
             Self::Lawyer(_, text) => {
                 let Some(keys) = plan.keys.get(work.keys..=work.keys + planned) else { return Next::Never };
-                // The word, and the space after it. Earlier keys of the same request move that.
+                // Earlier keys of the same request have yet to move what this one needs.
                 let grown: isize = keys[..planned].iter().map(|key| 1 - key.delete as isize).sum();
-                let end = (keys[planned].at + keys[planned].delete + 1).saturating_add_signed(-grown);
-                shows.starts_with(&text[..end.min(text.len())])
+                let end = (keys[planned].at + keys[planned].delete + keys[planned].reach).saturating_add_signed(-grown);
+                shows.starts_with(&text[..end])
             }
             Self::Agent(_, text) => planned > 0 || shows.ends_with(&text[plan.tokens[work.tokens].at..]),
             Self::Alone(..) => true,
