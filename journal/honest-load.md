@@ -40,4 +40,23 @@ What it does not try: corrections that race the revert or each other, and deleti
 
 ## Figures
 
-@FIG@
+Three peers of release ff5ea87e with their folders in memory, on a 32-core machine that had over 100 runnable threads from other work. One run of each. So these
+show that the load works and what it finds, and **say nothing about speed**: the first two rows are the same load.
+
+| Load | Keystroke p99, ms | Agent's edit p99 | Revert p50; slowest | Entries in reports | Peers' processor, s | Generator's |
+| --- | --- | --- | --- | --- | --- | --- |
+| Plain, by the released generator: 3,000 edits/s, 260 authors, 600 documents, 40 s | 24 | 24 | 40; 85 | not counted | 52 | 13 |
+| Plain, by the new generator | 48 | 60 | 29; 139 | 0 | 46 | 11 |
+| Realistic, with TLS | 39 | 42 | 89; 186 | 949 in 13 | 56 | 18 |
+| Realistic: 8,000 edits/s, 90 authors, 200 documents, 30 s | 164 | 3,883 | 78; 2,851 | 2,519 in 34 | 51 | 10 |
+
+The last row has the known collapse: an agent in a busy document falls seconds behind. It has not been run at the firm's ceiling.
+
+## A wrong guess, and a wrong text
+
+The first version let the lawyer begin once the word to be corrected showed. Under overload, two reviews of 49 were then wrong. An edit holds only what its author saw, so a lawyer on
+a late replica had rightly held two words of three. The lawyer now waits for the whole replacement and the word after it.
+
+One review in 40 was still wrong: the first word of an original came back beside a replacement that was held. To tell whose mistake that was, we played plans straight on the engines,
+four runs in a row on one clause of 40 words. The product was wrong in 1 of 1,600 reverts, in the same way, where a run rewrote words that an earlier review had left. The model was right in all of
+2,084, that one included. So it is the known fault of runs that pile up, and a long realistic load on this engine will report it.
