@@ -91,3 +91,25 @@ test("the outline lists the clauses that the peer finds", async () => {
   const rows = () => ana.page.locator(".outline button.depth-1").allTextContents();
   await expect.poll(async () => (await rows()).map((row) => row.replace(/\s/g, ""))).toEqual(["1Fees", "2Term"]);
 });
+
+test("replace all changes no part of a number, no address and no tag", async () => {
+  const text = (sum: string, name: string, purpose: string) =>
+    `Pay ${sum} or $${sum}, not 1,500,000 or 500.50.\n\n${name} has [terms](https://acme.example/500) ` +
+    `${purpose}</span>.\n`;
+  const opening = '<span class="acme">';
+  const doc = await world.cluster.author("Ines").create("Sale", text("500", "Acme", `for the ${opening}Purpose`));
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.press("Control+f");
+  for (const [find, words, whole, count] of [
+    ["500", "600", true, "2 matches"],
+    ["acme", "Birch", false, "1 match"],
+    ["for the Purpose", "to the End", true, "1 match"],
+  ] as const) {
+    await ana.page.getByLabel("whole words").setChecked(whole);
+    await ana.page.getByRole("textbox", { name: "Find", exact: true }).fill(find);
+    await ana.page.getByRole("textbox", { name: "Replace", exact: true }).fill(words);
+    await ana.button(/^replace all$/i).click();
+    await ana.shows(`Replaced ${count}`, ".cm-count");
+  }
+  await world.agreeOn(text("600", "Birch", `${opening}to the End`), doc, [ana]);
+});

@@ -5,13 +5,19 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashSet;
+
 use crate::outline::{Line, Marker, Next, after_separator, defined_label, is_citing, lines};
 use crate::{Clause, Difference, Splice, apply};
 
 /// A damaged heading's number is looked for in this many of a paragraph's first words.
 const OPENING_WORDS: usize = 8;
+/// And in this many of its bytes. A number and its caption are read from as many.
+const OPENING_BYTES: usize = 256;
 /// In bytes, with its brackets or stop.
 const LONGEST_LABEL: usize = 10;
+/// So many comments may stand between a heading and its first words.
+const MOST_ASIDES: usize = 16;
 /// Stands for the first paragraph in a copy of the text. There are more characters from here on than an outline has lines.
 const FIRST_TAG: u32 = 0x1_0000;
 
@@ -62,7 +68,7 @@ impl<'a> Extent<'a> {
 
     /// Whether a paragraph holds a clause's first words, and so has only headings above it.
     fn opens_body(&self, paragraph: &Range<usize>) -> bool {
-        let above = self.lines[..paragraph.start].iter().rev().filter(|line| !line.aside);
+        let above = self.lines[..paragraph.start].iter().rev().take(MOST_ASIDES).filter(|line| !line.aside);
         above.take(2).take_while(|line| line.is_caption()).any(|line| self.is_listed(line))
     }
 
@@ -83,16 +89,19 @@ impl<'a> Extent<'a> {
         };
         let lost = |(index, line): (usize, &Line)| {
             let begins = index > 0 && (line.apart || !self.lines[index - 1].cites()) && !self.is_listed(line);
-            let marks = line.text.match_indices('#').map(|(at, _)| at).find(|&at| {
-                let title = line.text[at..].trim_start_matches('#');
-                let is_set = line.text.len() - at - title.len() > 1 || begins && at < LONGEST_LABEL;
-                has_headings
-                    && is_set
-                    && title.trim_start().starts_with(|c: char| c.is_alphanumeric() && !c.is_lowercase())
-            });
+            let marks =
+                line.text.match_indices('#').map(|(at, _)| at).filter(|&at| !line.text[..at].ends_with('#')).find(
+                    |&at| {
+                        let title = line.text[at..].trim_start_matches('#');
+                        let is_set = line.text.len() - at - title.len() > 1 || begins && at < LONGEST_LABEL;
+                        has_headings
+                            && is_set
+                            && title.trim_start().starts_with(|c: char| c.is_alphanumeric() && !c.is_lowercase())
+                    },
+                );
             let at = marks.or_else(|| numbers(line, begins).find(|(_, marker)| is_awaited(marker)).map(|it| it.0))?;
             let start = line.text.as_ptr().addr() - self.text.as_ptr().addr() + at;
-            let is_early = begins && line.text[..at].split_whitespace().count() < OPENING_WORDS;
+            let is_early = begins && is_early(line, at);
             let is_clause = self.clauses.binary_search_by_key(&start, |it| it.span.bytes.start).is_ok();
             (!is_clause).then_some(if is_early { line.bytes.start } else { start }..line.bytes.end)
         };
@@ -103,10 +112,11 @@ impl<'a> Extent<'a> {
     /// comment that ends outside the clause.
     pub fn needed_asides(&self, new: &str) -> Vec<Bytes> {
         let span = &self.clause.span.bytes;
-        let defined: Vec<_> = lines(new).filter_map(|line| defined_label(line.text)).map(str::to_lowercase).collect();
-        let used = std::cell::LazyCell::new(|| {
-            [&self.text[..span.start], new, &self.text[span.end..]].concat().to_lowercase()
-        });
+        let defined: FxHashSet<_> =
+            lines(new).filter_map(|line| defined_label(line.text)).map(str::to_lowercase).collect();
+        let rest = [&self.text[..span.start], new, &self.text[span.end..]];
+        let labels = || rest.iter().flat_map(|it| it.split('[').skip(1)).filter_map(|it| it.split_once(']'));
+        let used = std::cell::LazyCell::new(|| FxHashSet::from_iter(labels().map(|(label, _)| label.to_lowercase())));
         let is_needed = |line: &&Line| {
             let label = defined_label(line.text).map(str::to_lowercase);
             line.aside && label.is_some_and(|label| !defined.contains(&label) && used.contains(&label))
@@ -128,9 +138,7 @@ impl<'a> Extent<'a> {
             && (word.starts_with(['(', '[']) && word.ends_with([')', ']']) && word.contains(char::is_alphanumeric)
                 || word.contains(char::is_numeric) && word.contains(['.', ')']) && !word.contains(['$', '%'])
                 || word.len() < 4 && word.ends_with(['.', ')']));
-        let has_early = |(at, marker): (usize, Marker)| {
-            line.text[..at].split_whitespace().count() < OPENING_WORDS && is_alike(&marker)
-        };
+        let has_early = |(at, marker): (usize, Marker)| is_early(line, at) && is_alike(&marker);
         !line.fenced && !line.aside && !self.is_listed(line) && (is_label || numbers(line, true).any(has_early))
     }
 
@@ -194,6 +202,10 @@ impl<'a> Extent<'a> {
     }
 }
 
+fn is_early(line: &Line, at: usize) -> bool {
+    at < OPENING_BYTES && line.text[..at].split_whitespace().count() < OPENING_WORDS
+}
+
 /// Whether the words after a number go on with a sentence.
 fn runs_on(marker: &Marker) -> bool {
     after_separator(marker.rest).starts_with(char::is_lowercase)
@@ -219,10 +231,19 @@ fn numbers<'a>(line: &Line<'a>, begins: bool) -> impl Iterator<Item = (usize, Ma
             !words.ends_with(char::is_numeric) || before.ends_with(' ') && words.len() > LONGEST_LABEL
         });
         let is_decimal = before.strip_suffix(['.', ',']).is_some_and(|digits| digits.ends_with(char::is_numeric));
-        let is_early =
-            begins && words < OPENING_WORDS && !is_decimal && !(c == '(' && before.ends_with(char::is_alphanumeric));
-        let is_cited = || lead.rsplit(' ').next().is_some_and(is_citing);
-        let marker = (is_early || ends_sentence).then(|| Marker::parse(&text[at..], false))??;
+        let is_early = begins
+            && words < OPENING_WORDS
+            && at < OPENING_BYTES
+            && !is_decimal
+            && !(c == '(' && before.ends_with(char::is_alphanumeric));
+        let is_cited = || {
+            lead[lead.floor_char_boundary(lead.len().saturating_sub(OPENING_BYTES))..]
+                .rsplit(' ')
+                .next()
+                .is_some_and(is_citing)
+        };
+        let marker = (is_early || ends_sentence)
+            .then(|| Marker::parse(&text[at..text.floor_char_boundary(at + OPENING_BYTES)], false))??;
         (!is_cited() && (at == 0 || !marker.has_word() || !runs_on(&marker))).then_some((at, marker))
     })
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use rustc_hash::FxHashSet;
 
 use crate::fold::mark_len;
-use crate::links::links_near;
+use crate::links::{Link, links_near, tag_pairs_near};
 use crate::outline::lines;
 use crate::words::is_letter;
 
@@ -15,7 +15,7 @@ const REACH: usize = 4_096;
 /// What the marks of an emphasis or a code span are made of. Two tildes strike words through.
 const SIGNS: [char; 4] = ['*', '_', '`', '~'];
 
-/// The marks around an emphasis, a code span or a link's words.
+/// The marks around an emphasis, a code span, a link's words or an inline tag's.
 #[derive(Clone)]
 pub(crate) struct Pair {
     pub opening: Range<usize>,
@@ -30,13 +30,14 @@ pub(crate) enum Kind {
     Strike,
     Code,
     Link,
+    Tag,
 }
 
 /// The pairs that may reach into a part of a text, outer ones first.
 pub(crate) fn pairs_near(text: &str, part: &Range<usize>) -> Vec<Pair> {
-    let links = links_near(text, part).into_iter();
-    let mut pairs: Vec<Pair> =
-        links.map(|it| Pair { opening: it.opening..it.opening + 1, closing: it.closing, kind: Kind::Link }).collect();
+    let pair = |kind| move |Link { opening, closing }| Pair { opening, closing, kind };
+    let links = links_near(text, part).into_iter().map(pair(Kind::Link));
+    let mut pairs = Vec::from_iter(links.chain(tag_pairs_near(text, part).into_iter().map(pair(Kind::Tag))));
     let near = text.floor_char_boundary(part.start.saturating_sub(REACH))..text.floor_char_boundary(part.end + REACH);
     if pairs.is_empty() && !text[near.clone()].contains(SIGNS) {
         return pairs;

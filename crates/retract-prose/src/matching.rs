@@ -5,18 +5,20 @@ use std::ops::Range;
 use unicode_normalization::char::is_combining_mark;
 
 use crate::fold::Folded;
-use crate::links::{links_near, marks_in};
+use crate::links::marks_in;
 use crate::words::{VALUE_CONTEXT, is_letter, is_line_end, joins};
 
 const CHINESE_NUMERALS: &str = "〇零一二三四五六七八九十百千万萬億亿";
 /// The bytes on each side of a place that hold all that decides whether a match may end there.
-const EDGE_REACH: usize = 16 * VALUE_CONTEXT;
+pub(crate) const EDGE_REACH: usize = 16 * VALUE_CONTEXT;
 
 /// A text that is ready to be searched.
 pub(crate) struct Haystack<'a> {
     original: &'a str,
     folded: Folded,
-    /// The same without the marks of its links, if it has any. An address can be quoted too, so both are searched.
+    /// Where the marks of its links and its inline tags are.
+    hidden: Vec<Range<usize>>,
+    /// The same without those, if it has any. An address can be quoted too, so both are searched.
     unlinked: Option<Box<Self>>,
     /// A search ignores case and finds "exclusive" in "non-exclusive". A quote, which is about to be replaced, does not.
     searching: bool,
@@ -32,21 +34,43 @@ impl<'a> Haystack<'a> {
     }
 
     fn new(original: &'a str, searching: bool) -> Self {
-        let without =
-            |hidden| Self { original, folded: Folded::with(original, searching, hidden), unlinked: None, searching };
-        let marks = marks_in(&links_near(original, &(0..original.len())), &(0..original.len()));
-        Self { unlinked: (!marks.is_empty()).then(|| Box::new(without(&marks))), ..without(&[]) }
+        let without = |hidden| Self {
+            original,
+            folded: Folded::with(original, searching, hidden),
+            hidden: Vec::new(),
+            unlinked: None,
+            searching,
+        };
+        let marks = marks_in(original, &(0..original.len()));
+        let (unlinked, written) = ((!marks.is_empty()).then(|| Box::new(without(&marks))), without(&[]));
+        Self { unlinked, hidden: marks, ..written }
     }
 
     /// Each place, those that overlap too, in the original's bytes.
     pub fn find<'b>(&'b self, words: &'b str) -> impl Iterator<Item = Range<usize>> + 'b {
-        let mut written = self.find_folded(words).peekable();
+        let mut written = self.find_folded(words).filter(|place| self.is_meant(place, words)).peekable();
         let mut seen = self.unlinked.iter().flat_map(|unlinked| unlinked.find_folded(words)).peekable();
         std::iter::from_fn(move || {
             let first = written.peek().into_iter().chain(seen.peek()).map(|place| place.start).min()?;
             let is_first = |place: &Range<usize>| place.start == first;
             written.next_if(is_first).or(seen.next_if(is_first))
         })
+    }
+
+    /// Whether `words` may mean a place in the text as it is written. Mere words mean none in an address or a tag, and no
+    /// part of a word that those marks interrupt.
+    fn is_meant(&self, place: &Range<usize>, words: &str) -> bool {
+        let next = self.hidden.get(self.hidden.partition_point(|mark| mark.end < place.start));
+        let Some((mark, seen)) = next.filter(|mark| mark.start <= place.end).zip(self.unlinked.as_deref()) else {
+            return true;
+        };
+        let spells_marks = || {
+            words.contains(['/', ':', '=', '#', '_', '<', '>', '[', ']', '(', ')', '"', '?', '@'])
+                || words.trim_end_matches('.').contains('.') && words.contains(char::is_alphabetic)
+        };
+        let is_hidden = mark.start < place.end && place.start < mark.end;
+        let is_bound = |at: usize, start| seen.is_bound(seen.folded.folded_offset(at), start);
+        if is_hidden { spells_marks() } else { is_bound(place.start, true) && is_bound(place.end, false) }
     }
 
     fn find_folded<'b>(&'b self, words: &'b str) -> impl Iterator<Item = Range<usize>> + 'b {
@@ -64,13 +88,21 @@ impl<'a> Haystack<'a> {
     pub fn find_literally<'b>(&'b self, words: &'b str) -> impl Iterator<Item = Range<usize>> + 'b {
         let has_letters = words.contains(is_letter);
         let places = starts(self.original, words.to_owned()).map(|at| at..at + words.len());
-        places.filter(move |place| !has_letters || self.is_edge(place.start, true) && self.is_edge(place.end, false))
+        let is_whole = |place: &Range<usize>| self.is_edge(place.start, true) && self.is_edge(place.end, false);
+        places.filter(move |place| !has_letters || is_whole(place) && self.is_meant(place, words))
     }
 
     /// Whether a match may `start`, or else end, at this offset of the original.
     fn is_edge(&self, at: usize, start: bool) -> bool {
         let seen = self.folded.folded_offset(at);
         self.folded.end(seen) <= at && self.is_bound(seen, start)
+    }
+
+    /// Whether an excerpt that is to be quoted may `start`, or else end, here: outside any value, address or tag.
+    pub fn may_be_cut(&self, at: usize, start: bool) -> bool {
+        let is_hidden = self.hidden.iter().any(|mark| mark.start < at && at < mark.end);
+        let is_whole = |it: &Self| it.is_edge(at, start) && it.is_edge(at, !start);
+        !is_hidden && is_whole(self) && self.unlinked.as_deref().is_none_or(is_whole)
     }
 
     /// Takes in the marks and blank space that the quote has around its words. The text must have such space too.
@@ -80,7 +112,8 @@ impl<'a> Haystack<'a> {
         Some(place.start - left..place.end + trail.reach(after.chars(), trail.text.chars())?)
     }
 
-    /// Whether a match may `start`, or else end, at this folded offset.
+    /// Whether a match may `start`, or else end, at this folded offset. The editor's Find has the same rule in
+    /// `web/src/editor/values.ts`, and `tests/bounds.txt` holds both to one answer.
     fn is_bound(&self, at: usize, start: bool) -> bool {
         let text = &self.folded.text;
         // Folding made hyphens of dashes, but only a true one ties two words.
@@ -102,6 +135,9 @@ impl<'a> Haystack<'a> {
             [':' | '/', next, ..] if left.is_numeric() && next.is_numeric() => false,
             _ if matches!(before[..], [.., digit, ':' | '/'] if digit.is_numeric()) && right.is_numeric() => false,
             _ if is_between_groups(&before, &after) => false,
+            // So is a name such as `buyer_name` one word.
+            ['_', next, ..] if is_letter(left) && is_letter(next) => false,
+            _ if matches!(before[..], [.., last, '_'] if is_letter(last)) && is_letter(right) => false,
             // Korean joins particles to the end of a word.
             _ if jamo(right) && (!start || !jamo(left)) => right < '\u{1160}',
             // "Buyer" stands in "Buyer's" and "acheteur" in "l'acheteur", but "can" does not in "can't".

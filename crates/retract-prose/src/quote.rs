@@ -26,7 +26,8 @@ pub enum QuoteError {
     Marked { passage: Excerpt },
 }
 
-/// The one place where `quote` stands, in the whole text or `within` a part of it such as a clause.
+/// The one place where `quote` stands, in the whole text or `within` a part of it such as a clause, past whose
+/// edge it may reach.
 ///
 /// Whatever looks the same to a reader matches, whatever its emphasis, wrapping or Unicode form. A part of a word or number does not, so "30 days" is
 /// stale once the text says "130 days".
@@ -34,14 +35,30 @@ pub fn find_quote(text: &str, quote: &str, within: Option<&Span>) -> Result<Span
     if quote.is_empty() {
         return Err(QuoteError::Empty);
     }
-    let scope = within.map_or(0..text.len(), |span| span.bytes.clone());
+    let Some(clause) = within.map(|span| &span.bytes) else {
+        return find_in(text, quote, 0..text.len(), &(0..text.len()));
+    };
+    match find_in(text, quote, clause.clone(), clause) {
+        // The words around a match, as a search or a refusal gives them, can reach past its clause.
+        Err(missing @ QuoteError::NoMatch { .. }) => match find_in(text, quote, 0..text.len(), clause) {
+            Err(QuoteError::NoMatch { .. }) => Err(missing),
+            found => found,
+        },
+        found => found,
+    }
+}
+
+/// The one place in `scope` that has words in `named`.
+fn find_in(text: &str, quote: &str, scope: Range<usize>, named: &Range<usize>) -> Result<Span, QuoteError> {
+    let is_named =
+        |place: &Range<usize>| scope.start + place.start < named.end && named.start < scope.start + place.end;
     let part = &text[scope.clone()];
     let haystack = Haystack::for_quotes(part);
     let lone: Vec<Rows> = lone_marks(quote).into_iter().map(|mark| Rows::of(mark, part)).collect();
     let has_lone_marks = |place: &Range<usize>| lone.iter().all(|rows| rows.has_one_in(place));
-    let (mut count, mut places) = first_few(haystack.find(quote).filter(has_lone_marks));
+    let (mut count, mut places) = first_few(haystack.find(quote).filter(has_lone_marks).filter(is_named));
     if count == 0 {
-        (count, places) = first_few(haystack.find_literally(quote));
+        (count, places) = first_few(haystack.find_literally(quote).filter(is_named));
     }
     let in_text = |place: Range<usize>| scope.start + place.start..scope.start + place.end;
     let mut places = places.into_iter().map(in_text);
@@ -55,6 +72,9 @@ pub fn find_quote(text: &str, quote: &str, within: Option<&Span>) -> Result<Span
         return Ok(ruler.span(place));
     }
     drop(haystack);
+    if scope != *named {
+        return Err(QuoteError::NoMatch { nearest: Vec::new() });
+    }
     let near =
         part.find(quote).map_or_else(|| similar(part, quote), |at| std::iter::once(at..at + quote.len()).collect());
     let excerpt = |place: Range<usize>| ruler.excerpt(place.clone(), with_context(text, &place, CONTEXT, &scope));

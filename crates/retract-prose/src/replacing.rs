@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::compare::{Hunk, hunks};
 use crate::fold::Folded;
-use crate::links::{links_near, marks_in};
+use crate::links::marks_in;
 use crate::markup::{Kind, Pair, has_mark, is_escaped, pairs_near};
 use crate::span::{CONTEXT, Ruler, with_context};
 use crate::{Difference, QuoteError, Span, Styles, compare_in};
@@ -36,7 +36,7 @@ pub fn replace_match(text: &str, span: &Span, quote: &str, replacement: &str) ->
             spelt.get(spelt.partition_point(|part| part.end <= mark.start)).is_some_and(|part| part.start < mark.end)
         };
         pairs.retain(|pair| match pair.kind {
-            Kind::Link => !(spells_links && quotes(pair, found)),
+            Kind::Link | Kind::Tag => !(spells_links && quotes(pair, found)),
             Kind::Emphasis(_) | Kind::Strike | Kind::Code => !is_spelt(&pair.opening) && !is_spelt(&pair.closing),
         });
         changes.extend(placed.into_iter().map(|(change, _)| change));
@@ -75,7 +75,7 @@ fn place_changes<'a>(
     let (quoted, mut own) = (Folded::new(quote), Folded::new(found));
     let spells_links = own.text.trim() == quoted.text.trim();
     if !spells_links {
-        own = Folded::with(found, false, &marks_in(&links_near(text, bytes), bytes));
+        own = Folded::with(found, false, &marks_in(text, bytes));
     }
     let lead = |folded: &Folded| folded.text.len() - folded.text.trim_start_matches([' ', '\n']).len();
     let (quoted_lead, own_lead) = (lead(&quoted), lead(&own));
@@ -192,7 +192,7 @@ fn is_taken_over(kind: Kind, part: &Range<usize>, own: &[Pair]) -> Option<bool> 
         let covers = pair.opening.start <= part.start && part.end <= pair.closing.end;
         let is_inside = part.start <= pair.opening.start && pair.closing.end <= part.end;
         let is_around = pair.opening.end <= part.start && part.end <= pair.closing.start;
-        match pair.kind == kind {
+        match pair.kind == kind && kind != Kind::Tag {
             true => covers.then_some(true),
             false => (is_inside || is_around).then_some(is_taken),
         }

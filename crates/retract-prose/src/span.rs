@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::words::{VALUE_CONTEXT, joins};
+use crate::matching::{EDGE_REACH, Haystack};
 
 /// How many bytes an excerpt shows on either side, unless it needs more.
 pub(crate) const CONTEXT: usize = 48;
@@ -64,21 +64,18 @@ impl<'a> Ruler<'a> {
 pub(crate) fn with_context(text: &str, bytes: &Range<usize>, reach: usize, scope: &Range<usize>) -> Range<usize> {
     let mut start = text.ceil_char_boundary(bytes.start.saturating_sub(reach).max(scope.start));
     let mut end = text.floor_char_boundary((bytes.end + reach).min(scope.end));
-    // An excerpt may be quoted, so it must not begin or end inside a word, a compound or a sum.
-    let cuts = |at: usize| {
-        let mut before: Vec<char> = text[..at].chars().rev().take(VALUE_CONTEXT).collect();
-        before.reverse();
-        let after: Vec<char> = text[at..].chars().take(VALUE_CONTEXT).collect();
-        joins(&before, &after)
-            || before
-                .last()
-                .zip(after.first())
-                .is_some_and(|(left, right)| [left, right].iter().all(|c| "*_".contains(**c)))
+    // An excerpt may be quoted, so it must not begin or end inside a value, a row of marks, an address or a tag.
+    let near = text.floor_char_boundary(start.saturating_sub(EDGE_REACH))..text.floor_char_boundary(end + EDGE_REACH);
+    let around = Haystack::for_quotes(&text[near.clone()]);
+    let cuts = |at: usize, is_start| {
+        let is_mark = |c: char| "*_".contains(c);
+        text[..at].ends_with(is_mark) && text[at..].starts_with(is_mark)
+            || !around.may_be_cut(at - near.start, is_start)
     };
-    while start > scope.start && start < bytes.start && cuts(start) {
+    while start > scope.start && start < bytes.start && cuts(start, true) {
         start = text.ceil_char_boundary(start + 1);
     }
-    while end < scope.end && end > bytes.end && cuts(end) {
+    while end < scope.end && end > bytes.end && cuts(end, false) {
         end = text.floor_char_boundary(end - 1);
     }
     start..end

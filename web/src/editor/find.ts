@@ -14,10 +14,7 @@ import {
 import type { EditorState } from "@codemirror/state";
 import { type EditorView, type Panel, runScopeHandlers, type ViewUpdate } from "@codemirror/view";
 import { count } from "../ui/format";
-import { isInsideWord, readerPattern, replacementFor } from "./reading";
-
-/** How far beside a match the other halves of its marks are looked for. A link's address can be long. */
-const REACH = 2048;
+import { isWholeAt, markAround, readerPattern, replacementFor } from "./reading";
 
 /** Counting reads the whole text, so after others' edits it waits. */
 const RECOUNT_MS = 1000;
@@ -30,14 +27,21 @@ const typedFor = new WeakMap<SearchQuery, { words: string; pattern: boolean }>()
 /** The pages on which "whole words" is ticked. A query that came from the selection does not say. */
 const findsWholeWords = new WeakMap<EditorView, boolean>();
 
-/** CodeMirror's own test takes the underscores of italics for letters, and other marks for the end of a word. */
-function isWhole(found: string, { doc }: EditorState, ...ends: [number, number]): boolean {
-  const splitsWord = (at: number) => {
+/**
+ * A match begins and ends among the words that are seen: not in a link's address, nor in a tag unless it spells that.
+ * CodeMirror's own test of whole words would take the `500` of `1,500` for one.
+ */
+function isMatch(wholeWords: boolean, found: string, { doc }: EditorState, from: number, to: number): boolean {
+  const fits = (at: number, start: boolean) => {
     const line = doc.lineAt(at);
-    const from = Math.max(line.from, at - REACH);
-    return isInsideWord(doc.sliceString(from, Math.min(line.to, at + REACH)), at - from);
+    const mark = markAround(line.text, at - line.from);
+    if (mark)
+      return line.text[mark.from] === "<"
+        ? /[<>="]/.test(found)
+        : !/[\p{L}\p{N}]/u.test(line.text.slice(mark.from, mark.to));
+    return !wholeWords || isWholeAt(line.text, at - line.from, start);
   };
-  return !found || !ends.some(splitsWord);
+  return !found || (fits(from, true) && fits(to, false));
 }
 
 function element<K extends keyof HTMLElementTagNameMap>(
@@ -131,7 +135,7 @@ export class FindPanel implements Panel {
       search: typed.pattern ? typed.words : readerPattern(typed.words),
       regexp: true,
       caseSensitive: this.matchCase.checked,
-      test: this.wholeWords.checked ? isWhole : undefined,
+      test: isMatch.bind(null, this.wholeWords.checked),
       replace: this.replacement.value,
     });
     typedFor.set(query, typed);

@@ -1,7 +1,9 @@
 import { EditorState } from "@codemirror/state";
 import { expect, test } from "vitest";
 import { pairing } from "./markup/pairing";
-import { isInsideWord, readerPattern, replacementFor } from "./reading";
+import { isWholeAt, readerPattern, replacementFor } from "./reading";
+
+const isInsideWord = (line: string, at: number, start = false) => !isWholeAt(line, at, start);
 
 const finds = (text: string, words: string) => new RegExp(readerPattern(words), "iu").test(text);
 
@@ -19,6 +21,7 @@ test.for([
   ["see [Terms](https://example.com)", "example.com"],
   ["means *____________*%.", "means ____________%"],
   ["the **Customer**", "the *Customer"],
+  ['for the <span class="a">Purpose</span>;', "for the Purpose;"],
   ["costs $5 (a.k.a. [fees])", "$5 (a.k.a. [fees])"],
 ])("%j is found by %j", ([text, words]) => expect(finds(text!, words!)).toBe(true));
 
@@ -35,17 +38,20 @@ test("emphasis and links neither make nor hide the end of a word", () => {
   const styles = ["%", "_%_", "*%*", "**%**", "__%__", "**_%_**", "___%___", "`%`", "[%](a_b)", "_[%](a)_"];
   const pairs = styles.flatMap((style) => ["%", "**%**", "[%](a)"].map((other) => [style, other] as const));
   for (const [style, other] of pairs)
-    for (const beside of ["s", "é", "7", "𝐚", " s", "’s", "-s", "."]) {
+    for (const beside of ["s", "é", "7", "𝐚", " s", "’s", "."]) {
       const isLetter = /^[\p{L}\p{N}]/u.test(beside);
       const suffixed = style.replace("%", "Buyer") + other.replace("%", beside);
       expect(isInsideWord(suffixed, suffixed.indexOf("Buyer") + 5), suffixed).toBe(isLetter);
       const prefixed = other.replace("%", [...beside].reverse().join("")) + style.replace("%", "Buyer");
-      expect(isInsideWord(prefixed, prefixed.indexOf("Buyer")), prefixed).toBe(isLetter);
+      expect(isInsideWord(prefixed, prefixed.indexOf("Buyer"), true), prefixed).toBe(isLetter);
     }
 });
 
 test.for([
   ["buyer|_name", true],
+  ["**Buyer|**-side", true],
+  ["[1|](a),500", true],
+  ["<u>500|</u>.50", true],
   ["Buy|\xADer", true],
   ["Buyer|____Date", false],
   ["Date____|Buyer", false],

@@ -1,13 +1,18 @@
 // Patterns that find words as a reader sees them, and their replacements.
 
+import { readLine, type Stretch } from "./markup/read";
+import { isBound, VALUE_CONTEXT } from "./values";
+
 const ADDRESS = String.raw`\([^\s()]+\)`;
 const LINK_OPENS = String.raw`\[(?=[^\][]+\]${ADDRESS})`;
 const LINK_CLOSES = String.raw`\]${ADDRESS}`;
+/** One that only styles its words, as in retract-prose's links.rs. */
+const TAG = String.raw`<\/?(?:a|abbr|b|em|font|i|ins|mark|span|strong|u)(?: [^<>=\n]*=[^<>\n]*)?>`;
+const TAGS = new RegExp(TAG, "gi");
 /** This many underscores or more are seen: they are a line to fill in. */
 const LINE = "____";
-const EMPHASIS = String.raw`[*\x60]|_(?!_{0,3}(?<=${LINE}))`;
-/** One of Markdown's marks or an invisible character. Those may stand between any two that are seen. */
-const UNSEEN = String.raw`[*_\x60\xAD\u200B-\u200F\u202A-\u202E\u2060-\u2069\uFEFF]|${LINK_OPENS}|${LINK_CLOSES}`;
+/** One of Markdown's marks, a tag or an invisible character. Those may stand between any two that are seen. */
+const UNSEEN = String.raw`[*_\x60\xAD\u200B-\u200F\u202A-\u202E\u2060-\u2069\uFEFF]|${LINK_OPENS}|${LINK_CLOSES}|${TAG}`;
 const LINKS = new RegExp(String.raw`\[([^\][]+)${LINK_CLOSES}`, "g");
 const PIECES = new RegExp(String.raw`\s+|${LINE}+|f(?:f[il]?|[il])(?!\p{M})|\.\.\.|\P{M}\p{M}*`, "giu");
 const LOOK_ALIKES = ["'‘’‚‛′ʼ", '"“”„‟″', "-‐‑‒–—―−"];
@@ -15,9 +20,6 @@ const BLANK = String.raw`[^\S\r\n]`;
 const WRAP = String.raw`${BLANK}*\r?\n(?:>|${BLANK})*`;
 const UNSPACED = /[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}-]/u;
 const LIGATURES: Record<string, string> = { ffi: "ﬃ", ffl: "ﬄ", ff: "ﬀ", fi: "ﬁ", fl: "ﬂ", "...": "…" };
-const LETTER = String.raw`[\p{Alphabetic}\p{N}\p{M}]`;
-const IN_WORD = String.raw`(?:${EMPHASIS}|\xAD|${LINK_OPENS}|${LINK_CLOSES})*`;
-const INSIDE_WORD = new RegExp(`(?<=${LETTER}(${IN_WORD}))(${IN_WORD})${LETTER}`, "uy");
 
 const escaped = (text: string) => text.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&");
 
@@ -37,7 +39,7 @@ export function readerPattern(words: string): string {
   const pieces = plain.match(PIECES) ?? [];
   const joint = (before: string, after: string) => {
     // A typed mark takes the first that fits. With a choice, the tries would double with each one.
-    const isMark = new RegExp(`^(?:${UNSEEN}|[[\\]])`).test(after);
+    const isMark = new RegExp(`^(?:${UNSEEN}|[[\\]<])`).test(after);
     const unseen = `(?:(?!${LINE}${isMark ? `|${patternOf(after)}` : ""})(?:${UNSEEN}))*`;
     return UNSPACED.test(before) && /\S/.test(after) ? `${unseen}(?:${WRAP})?` : unseen;
   };
@@ -45,22 +47,59 @@ export function readerPattern(words: string): string {
   return parts.length ? `${parts.join("")}(?!\\p{M})` : "";
 }
 
-/** Whether a reader sees a letter or a digit on both sides of an offset in a line. */
-export function isInsideWord(line: string, at: number): boolean {
-  INSIDE_WORD.lastIndex = at;
-  const marks = INSIDE_WORD.exec(line)?.slice(1).join("");
-  // A star without a partner is seen, as in 12*30.
-  return marks !== undefined && (marks !== "*" || line.replaceAll("**", "").split("*").length % 2 === 1);
+/** What a line has that is not its words, in order. */
+function marksOf(line: string): Stretch[] {
+  if (line !== marked.line) {
+    const tags = [...line.matchAll(TAGS)].map(({ 0: tag, index }) => ({ from: index, to: index + tag.length }));
+    marked = { line, marks: [...readLine(line).hidden, ...tags].sort((one, other) => one.from - other.from) };
+  }
+  return marked.marks;
+}
+/** The last line that was asked about, since a line can have many matches. */
+let marked = { line: "", marks: [] as Stretch[] };
+
+/** The mark that an offset in a line is inside of, and not just beside. */
+export function markAround(line: string, at: number): Stretch | undefined {
+  return marksOf(line).find(({ from, to }) => from < at && at < to);
+}
+
+/** Whether a whole word or number may `start`, or else end, at an offset in a line, as a reader sees that. */
+export function isWholeAt(line: string, at: number, start: boolean): boolean {
+  const [marks, reach] = [marksOf(line), 4 * VALUE_CONTEXT];
+  let [before, after, from, to] = ["", "", at, at];
+  for (let index = marks.findLastIndex((mark) => mark.from < at); before.length < reach && from > 0; index--) {
+    before = line.slice(Math.max(marks[index]?.to ?? 0, from - reach), from) + before;
+    from = marks[index]?.from ?? 0;
+  }
+  for (let index = marks.findIndex((mark) => mark.to > at); after.length < reach && to < line.length; index++) {
+    const mark = index < 0 ? undefined : marks[index];
+    after += line.slice(to, Math.min(mark?.from ?? line.length, to + reach));
+    to = mark?.to ?? line.length;
+  }
+  return isBound(before, after, start);
+}
+
+/** The tags in a text whose partners are outside it: those that close, and those that open. */
+function loneTags(text: string): [string, string] {
+  const [closing, opening]: [string[], string[]] = [[], []];
+  for (const [tag] of text.matchAll(TAGS)) {
+    if (tag[1] !== "/") opening.push(tag);
+    else if (!opening.pop()) closing.push(tag);
+  }
+  return [closing.join(""), opening.join("")];
 }
 
 /**
  * What takes the place of `found`: `words`, in its style of quotation mark. A whole link stays if its words do, unless
- * its marks were typed. The editor keeps all other marks paired, as in any edit.
+ * its marks were typed, and so does a tag whose partner is outside. The editor keeps all other marks paired, as in any edit.
  */
 export function replacementFor(found: string, typed: string, words: string): string {
   if (!typed.includes("["))
     for (const [link, linked] of found.matchAll(LINKS)) words = words.replace(linked!, () => link);
-  const apostrophe = found.includes("’") ? "’" : "'";
-  const styled = /[“”]/.test(found) ? words.replace(/(?<=^|[\s([])"/g, "“").replaceAll('"', "”") : words;
-  return styled.replace(/(?<=\p{L})'/gu, apostrophe);
+  const seen = found.replace(TAGS, "");
+  const apostrophe = seen.includes("’") ? "’" : "'";
+  const styled = /[“”]/.test(seen) ? words.replace(/(?<=^|[\s([])"/g, "“").replaceAll('"', "”") : words;
+  const kept = styled.replace(/(?<=\p{L})'/gu, apostrophe);
+  const [closing, opening] = typed.includes("<") ? ["", ""] : loneTags(found);
+  return closing ? kept + closing + opening : opening + kept;
 }

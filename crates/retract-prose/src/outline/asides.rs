@@ -27,22 +27,35 @@ impl<'a> Comments<'a> {
         let left_open = || line.rfind("<!--").filter(|&at| !line[at..].contains("-->"));
         let by = if line.starts_with("<!--") { 0 } else { left_open()? };
         let opening = line.as_ptr().addr() - self.text.as_ptr().addr() + by;
+        let mut end = self.end_from(opening)?;
+        if by > 0 {
+            let inside = &self.text[opening..end];
+            return (inside.len() < LONGEST_INLINE && inside.lines().all(|it| !it.trim().is_empty())).then_some(end);
+        }
+        // Comments in a row are one, so that their line is read once.
+        while let rest = self.text[end..].trim_start_matches([' ', '\t'])
+            && let Some(later) = rest.starts_with("<!--").then(|| self.end_from(self.text.len() - rest.len())).flatten()
+        {
+            end = later;
+        }
+        Some(end)
+    }
+
+    fn end_from(&mut self, opening: usize) -> Option<usize> {
         if self.closing? <= opening {
             self.closing = self.text[opening..].find("-->").map(|len| opening + len);
         }
-        let inside = &self.text[opening..self.closing?];
-        let is_one_paragraph = || inside.len() < LONGEST_INLINE && inside.lines().all(|it| !it.trim().is_empty());
-        (by == 0 || is_one_paragraph()).then_some(opening + inside.len() + "-->".len())
+        Some(self.closing? + "-->".len())
     }
 }
 
-/// The `[label]` of a line that defines a link's address or a footnote.
+/// The label of a line that defines a link's address or a footnote.
 pub(crate) fn defined_label(line: &str) -> Option<&str> {
     let (label, rest) = line.strip_prefix('[')?.split_once("]:")?;
     let (address, title) = rest.trim().split_once(' ').unwrap_or((rest.trim(), ""));
     let is_address = address.trim_end_matches('.').contains(['/', ':', '#', '.'])
         && (title.is_empty() || title.trim_start().starts_with(['"', '\'', '(']));
-    (!label.contains(['[', ']']) && (is_address || label.starts_with('^'))).then(|| &line[..label.len() + 2])
+    (!label.contains(['[', ']']) && (is_address || label.starts_with('^'))).then_some(label)
 }
 
 /// `\newpage`, `[Page break]`, `<hr>`, or a tag whose style breaks the page.
