@@ -13,6 +13,7 @@ const TAGS = new RegExp(TAG, "gi");
 const LINE = "____";
 /** One of Markdown's marks, a tag or an invisible character. Those may stand between any two that are seen. */
 const UNSEEN = String.raw`[*_\x60\xAD\u200B-\u200F\u202A-\u202E\u2060-\u2069\uFEFF]|${LINK_OPENS}|${LINK_CLOSES}|${TAG}`;
+const LONE_MARKS = /(\d\n?\*+(?=\n?\d)|_{4,})|[*_]/g;
 const LINKS = new RegExp(String.raw`\[([^\][]+)${LINK_CLOSES}`, "g");
 const PIECES = new RegExp(String.raw`\s+|${LINE}+|f(?:f[il]?|[il])(?!\p{M})|\.\.\.|\P{M}\p{M}*`, "giu");
 const LOOK_ALIKES = ["'‘’‚‛′ʼ", '"“”„‟″', "-‐‑‒–—―−"];
@@ -76,7 +77,9 @@ export function isWholeAt(line: string, at: number, start: boolean): boolean {
     after += line.slice(to, Math.min(mark?.from ?? line.length, to + reach));
     to = mark?.to ?? line.length;
   }
-  return isBound(before, after, start);
+  // As at the peer, marks without a partner part no word either. A blank does, and so does the star of 12*30.
+  const bare = `${before}\n${after}`.replace(LONE_MARKS, (_marks, product?: string) => product ?? "").split("\n");
+  return isBound(before, after, start) && isBound(bare[0]!, bare[1]!, start);
 }
 
 /** The tags in a text whose partners are outside it: those that close, and those that open. */
