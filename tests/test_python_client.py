@@ -265,6 +265,18 @@ def test_a_previewed_sweep_spares_later_runs(cluster: Cluster) -> None:
     assert doc.read().text == TEXT.replace("Pay", "Settle")
 
 
+def test_a_resume_takes_what_a_sweep_is_unsure_of(cluster: Cluster) -> None:
+    # An earlier release's name for a sweep of the drafter, which has no record of what it saw.
+    name, owner = "s1AAECAwQFBgcICQoLDA0ODwdkcmFmdGVyAP___________wEBAA", lawyer(cluster)
+    doc = agent(cluster).create("Terms", TEXT)
+    with doc.run("Early") as run:
+        run.replace("post", "email")
+    asked = owner.resume_sweep(name)
+    assert not asked.complete and [work.label for work in asked.docs[0].unsure] == ["Early"]
+    assert owner.resume_sweep(name, unsure="take").complete
+    assert owner.document(doc.id).read().text == TEXT
+
+
 def test_the_reply_types_are_those_of_the_spec() -> None:
     generated = runpy.run_path(str(PACKAGE / "generate.py"))["generate"]()
     assert Path(replies.__file__).read_text(encoding="utf-8") == generated, "run clients/python/generate.py"

@@ -125,6 +125,8 @@ class User:
             status, reply = call(to, self.tok, path, body, timeout=min(1 + attempt / 2, 20))
             self.record.append(f"{to.name} {path} {body} -> {status} {reply}")
             expect("F9", status != 500, reply)
+            if status == 202 and path == "/sweeps" and any(doc["unsure"] for doc in reply["docs"]):
+                call(to, self.tok, f"/sweeps/{reply['sweep']}/resume", {"unsure": "take", "wait_ms": 400}, timeout=20)
             if status not in (0, 202, 429, 503) and code(reply) != "missing_changes":
                 return status, reply
             if time.monotonic() > end:

@@ -36,7 +36,7 @@ end(
     " and ".join(
         what
         for what, is_wrong in [
-            ("the retry is refused", reply.get("sweep") != name),
+            ("the retry is refused", code != 200 or [it["state"] for it in reply["docs"]] != ["reverted"]),
             ("the history is false", not history or "At first it was open to ada." in history),
         ]
         if is_wrong

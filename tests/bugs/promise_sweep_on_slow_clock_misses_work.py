@@ -23,6 +23,8 @@ for how in ("key", "resume"):
     heal()
     settle(P, 120)
     again = ("/sweeps", request) if how == "key" else (f"/sweeps/{name}/resume", {})
+    if not call(P[1], ADA, *again)[1].get("complete"):
+        call(P[1], ADA, f"/sweeps/{name}/resume", {"unsure": "take"})
     need(lambda: call(P[1], ADA, *again)[1].get("complete"), 120, "the sweep does not end")
     settle(P, 120)
     print(how, "- complete, and the text is:", now := text(P[1], doc))

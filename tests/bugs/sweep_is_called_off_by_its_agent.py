@@ -23,7 +23,7 @@ P[2].start()
 settle(P)
 statuses = [call(P[0], BOT, f"/sweeps/{sweep}/{step}", {})[0] for step in ("resume", "undo")]
 print("the agent's resume and undo:", statuses)
-resume = lambda: ok(P[0], BOB, f"/sweeps/{sweep}/resume", {})
+resume = lambda: ok(P[0], BOB, f"/sweeps/{sweep}/resume", {"unsure": "take"})
 need(lambda: resume()["complete"], 60, "the sweep does not end")
 resumed = resume()
 print("resume:", resumed["complete"], [it["state"] for it in resumed["docs"]], text(P[0], one), text(P[0], two))

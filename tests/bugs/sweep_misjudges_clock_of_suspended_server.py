@@ -78,5 +78,7 @@ settle(P)
 need(lambda: "high" in text(a, doc), 30, "the laptop stays away")
 time.sleep(3)
 resumed = ok(a, ADA, f"/sweeps/{sweep['sweep']}/resume", {})
+if "high" in text(a, doc) and [len(it["unsure"]) for it in resumed["docs"]] == [1]:
+    resumed = ok(a, ADA, f"/sweeps/{sweep['sweep']}/resume", {"unsure": "leave"})
 print("complete:", sweep["complete"], "resumed:", resumed["complete"], text(a, doc))
 verdict("high" not in text(a, doc) or not resumed["complete"])

@@ -2,8 +2,6 @@
 and the document stays taken back. CONTROL=1: the agent's edit was made while the laptop was online.
 """
 
-# open: sweep-of-offline-work
-
 import os
 import subprocess
 import time

@@ -23,4 +23,4 @@ print("undo:", undo["complete"], undo["unreachable"], [it["state"] for it in und
 heal()
 need(lambda: ok(P[0], L.token, doc + "/reverts")["reverts"], 120, "the laptop stays away")
 print("with the laptop back:", text(P[0], doc))
-verdict(not undo["complete"] or "60" not in text(P[0], doc))
+verdict("60" not in text(P[0], doc))

@@ -162,6 +162,20 @@ test("an author is taken back across documents, and that can be undone", async (
   for (const doc of docs) await world.agreeOn(REWRITTEN, doc, []);
 });
 
+test("a sweep asks about the work that it is unsure of", async () => {
+  const { doc } = await rewritten();
+  // An earlier release's name for a sweep of the drafter, which has no record of what it saw.
+  const ana = await world.open("Ana", 1, {
+    page: "sweep",
+    sweep: "s1AAECAwQFBgcICQoLDA0ODwdkcmFmdGVyAP___________wEBAA",
+  });
+  await ana.shows("Favour the Owner");
+  await ana.button("Take it all back").click();
+  await ana.shows("Taken back in 1 of 1 document");
+  await world.agreeOn(CONTRACT, doc, []);
+  expect(await ana.button("Leave it all").count()).toBe(0);
+});
+
 test("an agent's card is not buried by later typing, and a reader can preview it but change nothing", async () => {
   const { doc } = await rewritten();
   const ben = world.cluster.author("Ben");

@@ -51,9 +51,10 @@ export class Client {
     return this.#transport.write(["sweeps"], { author, ...options });
   }
 
-  async resumeSweep(sweep: string): Promise<Sweep> {
+  /** Does what is left. With `unsure`, it also takes or leaves the work that the sweep lists as that. */
+  async resumeSweep(sweep: string, options: { unsure?: "take" | "leave" } = {}): Promise<Sweep> {
     await this.#transport.leaveCutOffPeer();
-    return this.#transport.post(["sweeps", sweep, "resume"], {});
+    return this.#transport.post(["sweeps", sweep, "resume"], options);
   }
 
   async undoSweep(sweep: string): Promise<Sweep> {

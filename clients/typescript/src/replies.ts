@@ -1074,7 +1074,7 @@ export interface Spec {}
  */
 export interface Sweep {
   /**
-   * Every peer was asked, and no document is `pending` or `failed` or unsaved.
+   * Every peer was asked, and no document is `pending`, `failed` or unsaved, or has work that is `unsure`.
    */
   complete: boolean;
   docs: SweptDoc[];
@@ -1100,7 +1100,7 @@ export interface SweptDoc {
   error: Failure | null;
   kept: Kept[];
   /**
-   * The author's own reverts of other people's work, which are lifted.
+   * The author's own reverts, settlements and undos, which are cancelled.
    */
   lifts: string[];
   /**
@@ -1115,6 +1115,29 @@ export interface SweptDoc {
   spots: Spot[];
   state: SweptState;
   title: string;
+  /**
+   * It stays until a resume says whether to take it.
+   */
+  unsure: Unsure[];
+}
+/**
+ * Work that the sweep did not see, and that may have been on the peers that it could not reach. So it may be earlier or later.
+ */
+export interface Unsure {
+  edits: number;
+  /**
+   * A run, or if `is_revert` a revert, a settlement or an undo.
+   */
+  id: string;
+  is_revert: boolean;
+  /**
+   * A run's label, or a revert's reason.
+   */
+  label: string;
+  /**
+   * By the clock of the peer that took it.
+   */
+  started_ms: number;
 }
 export interface TokenChecked {
   /**

@@ -199,6 +199,19 @@ test("a previewed sweep spares later runs", async () => {
   expect((await doc.read()).text).toBe(TEXT.replace("Pay", "Settle"));
 });
 
+test("a resume leaves what a sweep is unsure of", async () => {
+  const { doc, lawyer } = await start();
+  // An earlier release's name for a sweep of the drafter, which has no record of what it saw.
+  const name = "s1AAECAwQFBgcICQoLDA0ODwdkcmFmdGVyAP___________wEBAA";
+  await doc.withRun("Early", (run) => run.replace("post", "email"));
+  expect(await lawyer(0).resumeSweep(name)).toMatchObject({
+    complete: false,
+    docs: [{ unsure: [{ label: "Early" }] }],
+  });
+  expect(await lawyer(1).resumeSweep(name, { unsure: "leave" })).toMatchObject({ complete: true, docs: [] });
+  expect((await doc.read()).text).toBe(TEXT.replace("post", "email"));
+});
+
 test("the packed package type-checks and runs the README", async () => {
   const cluster = await startCluster();
   const [home, cwd] = [join(import.meta.dirname, ".."), join(cluster.dir, "user")];

@@ -42,7 +42,7 @@
 //! | `GET /v1/docs/{doc}/live` | WebSocket | see [`live`] |
 //! | `POST /v1/sweeps` | [`SweepRequest`] | [`Sweep`] |
 //! | `GET /v1/sweeps/{sweep}` | | [`Sweep`] |
-//! | `POST /v1/sweeps/{sweep}/resume` | [`Wait`] | [`Sweep`] |
+//! | `POST /v1/sweeps/{sweep}/resume` | [`ResumeSweep`] | [`Sweep`] |
 //! | `POST /v1/sweeps/{sweep}/undo` | [`UndoSweep`] | [`Sweep`] |
 //! | `POST /v1/docs/{doc}/sweeps/{sweep}` | [`SweepStep`] | [`SweptDoc`] |
 //! | `GET /v1/pins` | | [`Pins`] |

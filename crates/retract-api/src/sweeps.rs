@@ -36,6 +36,42 @@ pub struct Wait {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
+pub struct ResumeSweep {
+    /// What to do with all that the sweep lists as `unsure`. That is recorded, so later calls need not repeat it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub unsure: Option<UnsureChoice>,
+    pub wait_ms: Option<u64>,
+}
+
+impl From<&Wait> for ResumeSweep {
+    fn from(wait: &Wait) -> Self {
+        Self { unsure: None, wait_ms: wait.wait_ms }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UnsureChoice {
+    Take,
+    Leave,
+}
+
+/// Work that the sweep did not see, and that may have been on the peers that it could not reach. So it may be earlier or later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unsure {
+    /// A run, or if `is_revert` a revert, a settlement or an undo.
+    pub id: String,
+    pub is_revert: bool,
+    /// A run's label, or a revert's reason.
+    pub label: String,
+    /// By the clock of the peer that took it.
+    pub started_ms: u64,
+    pub edits: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct UndoSweep {
     /// A repeat with the same key leaves what someone has taken back again since the first.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -59,7 +95,7 @@ pub struct Sweep {
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]
     pub preview: Option<String>,
-    /// Every peer was asked, and no document is `pending` or `failed` or unsaved.
+    /// Every peer was asked, and no document is `pending`, `failed` or unsaved, or has work that is `unsure`.
     pub complete: bool,
     pub docs: Vec<SweptDoc>,
     /// Peers that did not answer. Resume the sweep to cover a document that only they hold.
@@ -75,11 +111,15 @@ pub struct SweptDoc {
     #[schema(required = true)]
     pub revert: Option<String>,
     pub runs: Vec<String>,
-    /// The author's own reverts of other people's work, which are lifted.
+    /// The author's own reverts, settlements and undos, which are cancelled.
     #[serde(default)]
     #[schema(required = true)]
     pub lifts: Vec<String>,
-    /// Between peers, for a dry run: others' reverts that hold more of the author's runs.
+    /// It stays until a resume says whether to take it.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub unsure: Vec<Unsure>,
+    /// Between peers, for a dry run: the author's work that others have taken back.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(ignore)]
     pub relies_on: Vec<String>,
@@ -113,14 +153,9 @@ pub enum SweptState {
 #[serde(deny_unknown_fields)]
 pub struct SweepStep {
     pub action: SweepAction,
-    /// What existed here when the sweep began, as a time, a list, both, or a `cut`. With none, the replica looks that up.
+    /// What the sweep saw here, as the peer that takes it packs that. Without it, the replica looks that up.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub until_ms: Option<u64>,
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub only: Option<Vec<String>>,
-    /// Made by the peer that takes the sweep, where clocks disagree.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub cut: Option<String>,
+    pub scope: Option<String>,
     /// The version in which the caller was found to have access. A replica that would refuse them catches up with it first.
     #[serde(default, skip_serializing_if = "is_default")]
     pub seen: Option<String>,

@@ -114,8 +114,9 @@ impl Client {
         self.call_sweep(Request::get(&["sweeps", sweep])).await
     }
 
-    pub async fn resume_sweep(&self, sweep: &str, wait: &api::Wait) -> Result<api::Sweep> {
-        self.call_sweep(Request::post(&["sweeps", sweep, "resume"], wait)).await
+    /// Does what is left. With `unsure`, it also takes or leaves the work that the sweep lists as that.
+    pub async fn resume_sweep(&self, sweep: &str, request: impl Into<api::ResumeSweep>) -> Result<api::Sweep> {
+        self.call_sweep(Request::post(&["sweeps", sweep, "resume"], &request.into())).await
     }
 
     pub async fn undo_sweep(&self, sweep: &str, request: impl Into<api::UndoSweep>) -> Result<api::Sweep> {

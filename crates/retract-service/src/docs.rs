@@ -4,7 +4,7 @@ mod cursor;
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerClock, Query,
+    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerId, Query,
     SURVEY_PAGE, Survey, Time, attribute,
 };
 use retract_text::{ChangeId, Key, Version};
@@ -140,7 +140,7 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
         ..Filter::default()
     };
     let Found { docs: mut found, resume, unreachable, may_hide, missed, slowest_clock_ms, .. } =
-        find(&api, &caller, filter).await?;
+        find(&api, &caller, as_seen_by(&caller, filter)).await?;
     let next = Cursor::end_page(cursor, &mut found, (limit, resume), (list, slowest_clock_ms, missed))
         .map(|next| next.to_string());
     let view = |(doc, listing): (DocId, Listing)| DocSummary {
@@ -163,16 +163,21 @@ pub struct Found {
     may_hide: bool,
     /// The same peers as `unreachable`, for [`Filter::missed`].
     missed: u64,
-    pub clock_ms: u64,
-    pub clocks: Vec<PeerClock>,
+    /// And by their IDs.
+    pub silent: Vec<PeerId>,
     pub slowest_clock_ms: u64,
 }
 
-async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
+/// The filter, narrowed to what the caller may read.
+pub(super) fn as_seen_by(caller: &Caller, filter: Filter) -> Filter {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
     let only = caller.0.docs.as_ref().map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
-    let Survey { documents: mut docs, resume, mut silent, mut may_hide, clock_ms, slowest_clock_ms, clocks, .. } =
-        survey(api, caller, Query::Documents(Filter { reader, only, ..filter })).await?;
+    Filter { reader, only, ..filter }
+}
+
+async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
+    let Survey { documents: mut docs, resume, mut silent, mut may_hide, slowest_clock_ms, .. } =
+        survey(api, caller, Query::Documents(filter)).await?;
     if api.core.peek(|node| is_guest(node, caller)) {
         // No server took the call, and any that answered now did so with the owner's rights.
         api.core.peek(|node| {
@@ -184,19 +189,10 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
         });
     }
     let missed = silent.iter().fold(0, |missed, peer| missed | Filter::bit_of(*peer));
-    Ok(Found {
-        docs,
-        resume,
-        unreachable: peer_names(api, &silent),
-        may_hide,
-        missed,
-        clocks,
-        clock_ms,
-        slowest_clock_ms,
-    })
+    Ok(Found { docs, resume, unreachable: peer_names(api, &silent), may_hide, missed, silent, slowest_clock_ms })
 }
 
-/// Every document that passes the filter, fetched a page at a time. The clocks are read with the first.
+/// Every document that passes the filter, fetched a page at a time. Only [`as_seen_by`] makes that fit to show.
 pub(super) async fn find_all(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     let page = |before| find(api, caller, Filter { before, by_id: true, limit: SURVEY_PAGE as u32, ..filter.clone() });
     let mut all = page(None).await?;
@@ -207,6 +203,7 @@ pub(super) async fn find_all(api: &Api, caller: &Caller, filter: Filter) -> Resu
         next = next_of(&found);
         all.docs.extend(found.docs);
         all.unreachable.extend(found.unreachable);
+        all.silent.extend(found.silent);
         all.may_hide |= found.may_hide;
     }
     all.unreachable.sort();

@@ -248,7 +248,7 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<RevertScope>
                 rights::require_taking_back(&handle.caller, author)?;
             }
             handle.read(|document| crate::sharing::check_writer(document, author)).await?;
-            Ok(RevertScope::Author(AuthorWork { author: author.clone(), since_ms, until_ms, only: None }))
+            Ok(RevertScope::Author(AuthorWork { author: author.clone(), since_ms, until_ms }))
         }
         _ => Err(Failure::bad(
             "give one selection: {run}, {run, through}, {run, include_unseen}, {run, passages}, {run, clause}, \

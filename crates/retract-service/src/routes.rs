@@ -97,7 +97,7 @@ fn sweeping(table: &mut Table) {
     table.call("GET /v1/sweeps/{sweep}", "readSweep", sweeps::read)
         .about("A sweep's progress and report").reply::<Sweep>();
     table.call("POST /v1/sweeps/{sweep}/resume", "resumeSweep", sweeps::resume)
-        .about("Do what is left of a sweep").body::<Wait>().saves::<Sweep>(200);
+        .about("Do what is left of a sweep").body::<ResumeSweep>().saves::<Sweep>(200);
     table.call("POST /v1/sweeps/{sweep}/undo", "undoSweep", sweeps::undo)
         .about("Undo a sweep").body::<UndoSweep>().saves::<Sweep>(200);
     table.call("POST /v1/docs/{doc}/sweeps/{sweep}", "sweepDoc", sweeps::step)

@@ -29,7 +29,7 @@ const CONVERGENCE: u64 = 5 * SECOND;
 const REPAIR: u64 = 60 * SECOND;
 
 /// How far a clock is off unless it has jumped.
-pub(crate) const MOST_SKEW_MS: i64 = 2_000;
+const MOST_SKEW_MS: i64 = 2_000;
 
 /// Each seed turns only some faults on, since a rare bug hides when everything breaks at once.
 #[derive(Debug)]

@@ -10,36 +10,17 @@ pub struct AuthorWork {
     pub author: String,
     pub since_ms: u64,
     pub until_ms: u64,
-    /// Only these runs and steps.
-    pub only: Option<BTreeSet<RunId>>,
 }
 
 impl AuthorWork {
-    fn holds(&self, run: RunId, begun: &Signature) -> bool {
-        // The import has no time.
-        begun.author == self.author
-            && (self.since_ms.max(1)..=self.until_ms).contains(&begun.time_ms)
-            && self.only.as_ref().is_none_or(|only| only.contains(&run))
-    }
-
-    /// With those that are already taken back.
-    pub fn runs(&self, document: &Document) -> Vec<RunId> {
-        document.runs().filter(|(run, begun)| self.holds(*run, begun)).map(|(run, _)| run).collect()
-    }
-
-    /// Their reverts, settlements and undos, with those that are already cancelled.
-    pub fn steps(&self, document: &Document) -> Vec<RunId> {
-        document.reverts().filter(|&step| document.signature(step).is_some_and(|it| self.holds(step, it))).collect()
-    }
-
-    /// Those that still count.
-    pub fn lifts(&self, document: &Document) -> Vec<RunId> {
-        self.steps(document).into_iter().filter(|&step| !document.is_taken_back(step)).collect()
-    }
-
-    /// The runs and the steps.
+    /// Their runs and then their steps, with those that are already taken back.
     pub fn all(&self, document: &Document) -> Vec<RunId> {
-        [self.runs(document), self.steps(document)].concat()
+        // The import has no time.
+        let times = self.since_ms.max(1)..=self.until_ms;
+        let steps = document.reverts().filter_map(|step| Some((step, document.signature(step)?)));
+        let is_theirs =
+            |(_, begun): &(RunId, &Signature)| begun.author == self.author && times.contains(&begun.time_ms);
+        document.runs().chain(steps).filter(is_theirs).map(|(name, _)| name).collect()
     }
 
     /// What a revert would name, or `None` if the author did nothing in that time.

@@ -170,7 +170,11 @@ impl Replica {
             let old_ms = self.summary.changed_ms;
             self.summary.read_state(&loaded.document);
             if self.state.is_whole() {
-                self.summary.note_grown(cx.date(), loaded.document.operations());
+                self.summary.growth_mut().note(
+                    cx.clocks,
+                    loaded.vigil.grown_ms(cx.now, &loaded.document),
+                    loaded.document.operations(),
+                );
             }
             self.summary.note_learnt(old_ms, cx.agenda.changes.learning_ms(cx.now));
             self.count_in_digests(cx);

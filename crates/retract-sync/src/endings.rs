@@ -6,7 +6,6 @@ use std::str::FromStr;
 
 use retract_text::Signature;
 
-use crate::clocks::{Date, Ledger};
 use crate::{PeerId, fold_name};
 
 /// Followed by a [`Date`] and a revocation, it dates that. It spreads and is stored as one itself.
@@ -64,6 +63,15 @@ impl FromStr for Revocation {
     }
 }
 
+/// The earliest that a peer can have taken a revocation, by the cluster's time. One that did not know that time gives a later
+/// date under the same `mark` once it does.
+#[derive(Clone, Copy)]
+pub(crate) struct Date {
+    pub peer: PeerId,
+    pub mark: u32,
+    pub ms: u64,
+}
+
 fn parse_date(entry: &str) -> Option<(Date, Revocation)> {
     let (date, revocation) = entry.strip_prefix(DATE)?.split_once(':')?;
     let mut parts = date.split('/');
@@ -73,30 +81,25 @@ fn parse_date(entry: &str) -> Option<(Date, Revocation)> {
     Some((Date { peer, mark, ms }, revocation.parse().ok()?))
 }
 
-/// When a token was revoked, and when this peer heard of that or last started.
-#[derive(Clone, Copy)]
+/// When a token was revoked, and when this process heard of that if it knew the time then.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ending {
-    pub at: Date,
-    pub heard: Date,
+    pub at_ms: u64,
+    pub heard_ms: Option<u64>,
 }
 
-impl Ending {
-    /// The earliest that it was revoked and the latest that this peer heard, by the cluster's time.
-    pub fn times_ms(self, ledger: &Ledger) -> [u64; 2] {
-        let heard_ms = ledger.latest_ms(self.heard);
-        [ledger.lead(self.at).correct(self.at.ms)[0].min(heard_ms), heard_ms]
-    }
-}
+/// One revocation's endings, by the peer and the mark that dated each.
+type Dates = BTreeMap<(PeerId, u32), Ending>;
 
 /// The dated revocations. Peers that take the same one apart each give it a date.
 #[derive(Default)]
 pub(crate) struct Endings {
     count: usize,
-    by_id: BTreeMap<u64, Vec<Ending>>,
+    by_id: BTreeMap<u64, Dates>,
     /// By the digest of a name, and then by the date of the last token that is covered.
-    by_name: BTreeMap<String, BTreeMap<u64, Vec<Ending>>>,
+    by_name: BTreeMap<String, BTreeMap<u64, Dates>>,
     /// The same by the exact name.
-    by_author: BTreeMap<String, BTreeMap<u64, Vec<Ending>>>,
+    by_author: BTreeMap<String, BTreeMap<u64, Dates>>,
 }
 
 impl Endings {
@@ -114,7 +117,7 @@ impl Endings {
     }
 
     /// Takes in a new entry of the roster's, if it is a date.
-    pub fn hear(&mut self, entry: &str, heard: Date) -> Option<()> {
+    pub fn hear(&mut self, entry: &str, heard_ms: Option<u64>) -> Option<()> {
         let (at, revocation) = parse_date(entry)?;
         let known = match revocation {
             Revocation::Id(id) => self.by_id.entry(u64::from_str_radix(&id, 16).ok()?).or_default(),
@@ -125,18 +128,21 @@ impl Endings {
                 self.by_author.entry(author).or_default().entry(until_ms).or_default()
             }
         };
-        known.push(Ending { at, heard: known.first().map_or(heard, |first| first.heard) });
+        let heard_ms = known.values().next().map_or(heard_ms, |first| first.heard_ms);
+        let ending = known.entry((at.peer, at.mark)).or_insert(Ending { at_ms: at.ms, heard_ms });
+        ending.at_ms = ending.at_ms.max(at.ms);
         self.count += 1;
         Some(())
     }
 
-    /// The revocations of the token that something was signed with.
-    pub fn of(&self, by: &Signature) -> impl Iterator<Item = Ending> {
+    /// The first revocation of the token that something was signed with.
+    pub fn of(&self, by: &Signature) -> Option<Ending> {
         let by_name = by.token.map(|token| {
             let folded = if self.by_name.is_empty() { None } else { self.by_name.get(&name_digest(&by.author)) };
             let all = folded.into_iter().chain(self.by_author.get(&by.author));
             all.flat_map(move |dated| dated.range(token.issued_ms..).map(|(_, endings)| endings))
         });
-        by_name.into_iter().flatten().chain(by.token.and_then(|token| self.by_id.get(&token.id))).flatten().copied()
+        let all = by_name.into_iter().flatten().chain(by.token.and_then(|token| self.by_id.get(&token.id)));
+        all.flat_map(Dates::values).copied().min()
     }
 }

@@ -260,8 +260,6 @@ pub struct Survey {
     pub clock_ms: u64,
     /// The lowest reading among them. Each was taken after the survey began.
     pub slowest_clock_ms: u64,
-    /// Those of all that answered, slowest first.
-    pub clocks: Vec<crate::PeerClock>,
     /// The servers that did not answer, those of `doubts`, and for a search by author any laptop that
     /// [is awaited](Status::awaited). Without any, nothing that was saved is left out.
     pub silent: Vec<PeerId>,

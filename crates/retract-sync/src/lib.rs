@@ -14,7 +14,7 @@
 //! | Which servers hold it | | `holders` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
-//! | Which clocks are off | | `clocks` |
+//! | The cluster's time | | `clocks`, `growth` |
 //! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `bounds`, `runs` |
 //! | Finding what is missing | | `anti_entropy`, `lags`, `catch_up`, `handoff` |
 //! | Fetching it | `pull`, `transfer`, `merge`, `serve` | `exchanges` |
@@ -44,6 +44,7 @@ mod endings;
 mod exchanges;
 mod founding;
 mod gossip;
+mod growth;
 mod handoff;
 mod holders;
 mod identity;
@@ -76,7 +77,6 @@ mod wire;
 
 pub use access::{Access, AccessAction, AccessChange};
 pub use authors::{AuthorWork, Trial, in_force};
-pub use clocks::{CLOCK_SLACK_MS, Date, Lead, Ledger, PeerClock, Reading};
 pub use companions::{SweepKeys, companions, is_blank, lifted_by, undo_request, undone_with, without_copies};
 pub use config::{Config, Tuning};
 pub use containment::{contain, contained_panics, is_containing};

@@ -117,9 +117,9 @@ impl Node {
         retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
         node.start_membership(me, key_mark, join, &recovered.blobs);
         for entry in node.roster.revoked() {
-            node.clocks.hear(entry);
-            node.endings.hear(entry, node.clocks.date(node.me, now));
+            node.endings.hear(entry, None);
         }
+        node.review_clock();
         node.examine_some();
         node
     }
@@ -385,16 +385,13 @@ impl Node {
                 Message::Receipt { stamp, lacking } => self.on_receipt(from, stamp, lacking),
                 Message::AskRoster { buckets, revocations } => self.on_ask_roster(from, &buckets, revocations),
                 Message::Roster { members, revoked, whole_of } => self.on_roster(from, members, revoked, whole_of),
-                Message::AskRevocations { stamp, digest, count, notes } => {
-                    self.on_ask_revocations(from, stamp, [digest, notes], count)
-                }
+                Message::AskRevocations { stamp, digest, count } => self.on_ask_revocations(from, stamp, digest, count),
                 Message::Revocations { stamp, revoked } => self.on_revocations(from, stamp, revoked),
                 Message::Visitors(visitors) => self.on_visitors(from, visitors),
                 Message::AskTime { asked_ms, unix_ms } => self.on_ask_time(from, asked_ms, unix_ms),
                 Message::Time { asked_ms, unix_ms, cluster_ms, is_kept } => {
                     self.on_time(from, asked_ms, unix_ms, cluster_ms, is_kept)
                 }
-                Message::ClockNotes(notes) => self.on_clock_notes(from, notes),
                 Message::Alarms(notices) => self.on_alarms(from, notices),
                 Message::CompareAlarms { digest } => self.on_compare_alarms(from, digest),
                 Message::Survey { id, question } => self.on_survey(from, id, question),

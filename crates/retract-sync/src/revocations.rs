@@ -1,14 +1,13 @@
-//! Revoked credentials: a set that only grows, and spreads and is stored with the roster. Their dates are in it too, and
-//! so are the notes that correct dates.
+//! Revoked credentials: a set that only grows, and spreads and is stored with the roster. Their dates are in it too.
 //!
 //! A peer that has been away cannot know what was revoked meanwhile. So each link begins with a question about that, and
 //! after a start or a sleep nobody is let in until every neighbour in reach has answered. With none in reach, all are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::clocks::Ledger;
+use crate::clocks::Instant;
 use crate::contacts::Reach;
-use crate::endings::Endings;
+use crate::endings::{Date, Endings};
 use crate::roster::{self, Roster};
 use crate::wire::{Message, Stamp};
 use crate::{Action, Credential, Error, Member, Node, PeerId, Time};
@@ -35,8 +34,10 @@ pub(crate) struct Revocations {
     /// Those that are not on this disk: before the roster's write, and during it.
     unstored: BTreeSet<String>,
     storing: BTreeSet<String>,
-    /// The dates that this peer has given without knowing how far its clock is off.
+    /// The dates that this peer has given without knowing the cluster's time.
     unchecked: Vec<String>,
+    /// Their revocations, each with its date's mark, until it does.
+    undated: Vec<(String, u32, Instant)>,
     questions: BTreeMap<PeerId, Question>,
     /// From a start or a sleep until the neighbours have been heard: since when, and who has answered.
     returning: Option<(u64, BTreeSet<PeerId>)>,
@@ -77,15 +78,26 @@ impl Node {
         if self.own_revocations().1 as usize - self.endings.len() >= MAX_REVOCATIONS {
             return Err(Error::Refused("200,000 credentials have been revoked; make a new cluster key"));
         }
-        self.read_clock();
-        let date = Endings::date(credential, self.clocks.date(self.me, now)).filter(|_| !self.is_revoked(credential));
-        self.gossip
-            .revocations
-            .unchecked
-            .extend(date.clone().filter(|_| !self.clocks.is_settled() && self.has_company()));
+        self.review_clock();
+        let last_grown = || self.docs.values().filter_map(|replica| replica.summary.growth()?.last_ms()).max();
+        let (ms, mark) = (self.clocks.earliest_now(now).or_else(last_grown).unwrap_or(0), self.random() as u32);
+        let date = Endings::date(credential, Date { peer: self.me, mark, ms }).filter(|_| !self.is_revoked(credential));
+        if let Some(date) = date.clone().filter(|_| self.clocks.time_at(now.steady_ms).is_none()) {
+            self.gossip.revocations.unchecked.push(date);
+            self.gossip.revocations.undated.push((credential.to_owned(), mark, self.clocks.instant(now)));
+        }
         self.merge_revocations(date.into_iter().chain([credential.to_owned()]).collect());
         self.follow_roster();
         Ok(())
+    }
+
+    /// For when the process has come to know the cluster's time.
+    pub(crate) fn date_revocations(&mut self) {
+        let date = |(credential, mark, then): (String, u32, Instant)| {
+            Endings::date(&credential, Date { peer: self.me, mark, ms: self.clocks.earliest_at(then)? })
+        };
+        let dates = std::mem::take(&mut self.gossip.revocations.undated).into_iter().filter_map(date).collect();
+        self.merge_revocations(dates);
     }
 
     pub fn is_revoked(&self, credential: &str) -> bool {
@@ -113,15 +125,13 @@ impl Node {
         if revoked.is_empty() {
             return;
         }
+        // So that what each copy holds now is noted apart from what comes next.
+        self.refresh_summaries();
         for entry in &revoked {
-            self.clocks.hear(entry);
-            self.endings.hear(entry, self.clocks.date(self.me, self.now));
+            self.endings.hear(entry, self.clocks.time_at(self.now.steady_ms));
         }
         self.gossip.revocations.unstored.extend(revoked.iter().cloned());
         self.gossip.revocations.news.extend(revoked.iter().cloned());
-        if revoked.iter().all(|entry| Ledger::is_note(entry)) {
-            return self.gossip.store_in_time();
-        }
         self.gossip.hasten_store();
         self.actions.push_back(Action::Revoked);
         let links = self.links.open.iter();
@@ -238,18 +248,17 @@ impl Node {
         }
     }
 
-    /// The digest and the size of the set, without the notes.
+    /// The digest and the size of the set.
     fn own_revocations(&self) -> (u64, u64) {
-        let notes = &self.clocks.ledger;
-        (self.roster.revoked_digest() ^ notes.digest(), (self.roster.revoked().len() - notes.len()) as u64)
+        (self.roster.revoked_digest(), self.roster.revoked().len() as u64)
     }
 
     fn send_question(&mut self, peer: PeerId, stamp: Stamp) {
-        let ((digest, count), notes) = (self.own_revocations(), self.clocks.ledger.digest());
-        self.links.send(peer, &Message::AskRevocations { stamp, digest, count, notes });
+        let (digest, count) = self.own_revocations();
+        self.links.send(peer, &Message::AskRevocations { stamp, digest, count });
     }
 
-    pub(crate) fn on_ask_revocations(&mut self, from: PeerId, stamp: Stamp, [digest, notes]: [u64; 2], count: u64) {
+    pub(crate) fn on_ask_revocations(&mut self, from: PeerId, stamp: Stamp, digest: u64, count: u64) {
         // This comes before any edit on a new link, so the end of a partition shows a revoked token nothing new. A peer
         // that has fewer was away, and must not hold up this one's clients unless this one was too.
         let is_answered =
@@ -258,11 +267,11 @@ impl Node {
         let (own_digest, own_count) = self.own_revocations();
         let has_more = (count >= own_count || (was_alone && count > 0)) && digest != own_digest;
         self.gossip.revocations.questions.entry(from).and_modify(|question| question.has_more = has_more);
-        let revoked = self.revoked_unless(digest ^ notes);
+        let revoked = self.revoked_unless(digest);
         self.links.send(from, &Message::Revocations { stamp, revoked });
     }
 
-    /// What to tell a peer whose revocations have this digest. A mark is for good, so a date waits for its correction.
+    /// What to tell a peer whose revocations have this digest. So as to mark no honest work, a date waits for its correction.
     pub(crate) fn revoked_unless(&self, digest: u64) -> Vec<String> {
         let mut revoked = self.roster.revoked_unless(digest);
         if self.clocks.is_learning() {

@@ -4,7 +4,6 @@ use retract_text::{AuthorKind, ChangeId, Document, Edit, Key, RunId, Signature};
 
 use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
-use crate::clocks::{Date, Ledger};
 use crate::replica::Replica;
 use crate::{DocId, EditRequest, Error, Node, Time, Writer};
 
@@ -17,7 +16,7 @@ impl Node {
             label: label.to_owned(),
             origin: self.me.to_string(),
             time_ms: now.unix_ms,
-            nonce: self.nonce(now),
+            nonce: self.random(),
             automatic: false,
             token: writer.token,
         }
@@ -42,14 +41,7 @@ impl Node {
         if writer.kind != AuthorKind::Admin {
             check_author(self.document(doc)?, run, writer)?;
         }
-        self.read_clock();
-        let end_ms = end_of(
-            self.docs.get_mut(&doc).ok_or(Error::NotOpen)?.document(now)?,
-            run,
-            self.clocks.date(self.me, now),
-            &self.clocks.ledger,
-        );
-        self.write(now, doc, |document| document.close_run(run, end_ms))
+        self.write(now, doc, |document| document.close_run(run, now.unix_ms))
     }
 
     /// Only its author writes in a run.
@@ -127,12 +119,6 @@ impl Node {
             }
         }
     }
-}
-
-/// The date of a run's end. It bears no mark of its own, so it is given by the clock that dated the run's start.
-pub(crate) fn end_of(document: &Document, run: RunId, now: Date, ledger: &Ledger) -> u64 {
-    let begun = document.signature(run).filter(|begun| begun.token.is_some());
-    begun.map_or(now.ms, |begun| ledger.latest_ms(now).saturating_add_signed(ledger.lead(Date::of(begun)).0))
 }
 
 fn check_author(document: &Document, run: RunId, writer: &Writer) -> Result<(), Error> {

@@ -1,9 +1,9 @@
 //! What a peer knows about a document without loading it.
 
 use retract_text::{Document, Version};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use crate::clocks::Date;
+use crate::growth::Growth;
 use crate::holders::read_tenures;
 use crate::{Access, PeerId, Tenure};
 
@@ -37,7 +37,6 @@ pub const MAX_REPLICAS: usize = 7;
 /// How far back, and over how many runs, a list's later pages can tell where its first had the document.
 pub(crate) const EARLIER_MS: u64 = 3_600_000;
 const MOST_EARLIER: usize = 512;
-const MOST_GROWTH: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -79,39 +78,7 @@ pub(crate) struct Earlier {
     times: Vec<u64>,
     /// When by this peer's clock its copy got each of its latest values of `changed_ms`, and that value.
     learnt: Vec<(u64, u64)>,
-    /// Times at which the whole copy had grown, ever further apart. Empty if it came whole and has not grown.
-    #[serde(serialize_with = "store_growth", deserialize_with = "read_growth")]
-    growth: Vec<Growth>,
-}
-
-/// The first two are the form that had only a last time, and no count.
-#[derive(Serialize, Deserialize)]
-enum StoredGrowth<T> {
-    Never,
-    Last(u64),
-    Times(T),
-}
-
-fn store_growth<S: Serializer>(growth: &[Growth], out: S) -> Result<S::Ok, S::Error> {
-    StoredGrowth::Times(growth).serialize(out)
-}
-
-fn read_growth<'a, D: Deserializer<'a>>(stored: D) -> Result<Vec<Growth>, D::Error> {
-    Ok(if let StoredGrowth::Times(growth) = StoredGrowth::deserialize(stored)? { growth } else { Vec::new() })
-}
-
-/// By a [`Date`] of this peer's, its copy had so many operations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Growth {
-    mark: u32,
-    ms: u64,
-    pub operations: u32,
-}
-
-impl Growth {
-    pub fn date(&self, me: PeerId) -> Date {
-        Date { peer: me, mark: self.mark, ms: self.ms }
-    }
+    pub growth: Growth,
 }
 
 /// Keeps the entries of the latest period. The last one before it is the answer for its start.
@@ -231,38 +198,23 @@ impl Summary {
         if !old.learnt().is_empty() {
             self.earlier.get_or_insert_default().learnt = old.learnt().to_vec();
         }
-        if !old.growth().is_empty() {
-            self.earlier.get_or_insert_default().growth = old.growth().to_vec();
+        if let Some(growth) = old.growth() {
+            *self.growth_mut() = growth.clone();
         }
         self.note_learnt(old.changed_ms, now_ms);
     }
 
-    /// Makes room by dropping the entry whose neighbours are closest for its age.
-    pub(crate) fn note_grown(&mut self, now: Date, operations: u64) {
-        let growth = &mut self.earlier.get_or_insert_default().growth;
-        let Ok(operations) = u32::try_from(operations) else { return };
-        if growth.last().is_some_and(|last| last.operations == operations) {
-            return;
-        }
-        if growth.len() >= MOST_GROWTH {
-            let worth = |&at: &usize| {
-                let stood_ms = growth[at + 1].ms.abs_diff(growth[at - 1].ms);
-                (u128::from(stood_ms) << 20) / (u128::from(now.ms.abs_diff(growth[at].ms)) + 1)
-            };
-            let least = (1..growth.len() - 1).min_by_key(worth);
-            _ = least.map(|at| growth.remove(at));
-        }
-        growth.reserve_exact(1);
-        growth.push(Growth { mark: now.mark, ms: now.ms, operations });
+    pub(crate) fn growth(&self) -> Option<&Growth> {
+        self.earlier.as_ref().map(|earlier| &earlier.growth).filter(|growth| !growth.is_empty())
+    }
+
+    pub(crate) fn growth_mut(&mut self) -> &mut Growth {
+        &mut self.earlier.get_or_insert_default().growth
     }
 
     /// For a copy whose operations after so many are not the same as before, or not in the same order.
     pub(crate) fn forget_growth_after(&mut self, operations: u64) {
-        self.earlier.iter_mut().for_each(|it| it.growth.retain(|grown| u64::from(grown.operations) <= operations));
-    }
-
-    pub(crate) fn growth(&self) -> &[Growth] {
-        self.earlier.as_ref().map_or(&[], |earlier| &earlier.growth)
+        self.earlier.iter_mut().for_each(|it| it.growth.forget_after(operations));
     }
 
     fn learnt(&self) -> &[(u64, u64)] {

@@ -61,8 +61,6 @@ pub(crate) enum Message<'a> {
         stamp: Stamp,
         digest: u64,
         count: u64,
-        /// The digest of the notes on clocks, which the other two leave out.
-        notes: u64,
     },
     /// The sender's whole set, or nothing if the asker's is the same.
     Revocations {
@@ -92,8 +90,6 @@ pub(crate) enum Message<'a> {
         /// It has learnt that time, and has not slept or been set forward since.
         is_kept: bool,
     },
-    /// What a laptop has noted of its own clock.
-    ClockNotes(Vec<String>),
     /// Between servers: all the sender's notices of lost edits.
     Alarms(Notices),
     /// Their digest. Answered by `Alarms`, if the receiver's differs.
@@ -316,7 +312,7 @@ pub(crate) struct Report {
     /// It has no document, and has handed none on lately.
     pub is_empty: bool,
     pub authors: Names,
-    pub clock: crate::Reading,
+    pub clock_ms: u64,
     /// The sender has a copy of the document that is searched for, or has stored the revocation.
     pub holds: bool,
 }

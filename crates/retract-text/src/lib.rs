@@ -77,6 +77,6 @@ pub use ids::{ChangeId, Hash, Head, RunId, Version};
 pub use pool::{Errand, Spare};
 pub use requests::*;
 pub use review::{Clauses, Patience, Plan, Refusal, WordSearch};
-pub use stints::{LAPSE, Lapse, Revoked, Seen, Stint};
+pub use stints::{Held, LAPSE, Lapse, Seen, Stint};
 pub use tally::Tally;
 pub use views::*;

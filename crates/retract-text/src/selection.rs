@@ -128,12 +128,6 @@ impl Document {
         kept
     }
 
-    /// Whether a version that this replica holds includes the first change of a run or a revert.
-    pub fn has_begun_in(&self, version: &Version, run: RunId) -> Result<bool, Error> {
-        let (history, heads) = (&self.history, self.history.find_version(version)?);
-        Ok(history.graph.reaches(&heads, history.lv(history.opening(history.find_run(run)?))))
-    }
-
     /// Whether a version that this replica holds includes a close of a run. Costs in proportion to the run.
     pub fn has_closed_in(&self, version: &Version, run: RunId) -> Result<bool, Error> {
         let (history, heads, mut closes) = (&self.history, self.history.find_version(version)?, Vec::new());

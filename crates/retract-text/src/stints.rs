@@ -8,7 +8,10 @@
 //! | --- | --- |
 //! | `handover/RUN/NUMBER/CHANGE` | When the stint began, at the operation of that number. The attribute's writer has its token. |
 //! | `lapse/RUN/CHANGE/removed/DIGEST` | `0`, and the last changes that the removal had seen. All of these count. |
-//! | `lapse/RUN/CHANGE/revoked/HEARD/DIGEST` | When the token was revoked, and the last changes that a server held when it heard of that. What the first to hear held is trusted, and what any held that heard promptly. `-MS` or `+MS` follows if the clock that dated the run was so far behind or ahead, and the lowest of those counts. |
+//! | `lapse/RUN/CHANGE/revoked/RANK/DIGEST` | `0`, and the last changes that a server held. At rank 0 it held them at the revocation, and what any such server held is trusted. Otherwise its copy came later, with those, and only the lowest rank counts. |
+//!
+//! Earlier releases gave as the rank when their server had heard. In place of `0` they gave the revocation's time, before
+//! which a run's end is trusted, and after the changes `-MS` or `+MS` for the error of that run's clock.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +19,7 @@ use crate::anchor::short_digest;
 use crate::change::{Opening, Role};
 use crate::history::{Cuts, History, cut_of};
 use crate::local::{ChainIx, Effect, Op, Ops, RunIx};
+use crate::review::without;
 use crate::{ChangeId, Document, Error, RunId, Signature, TokenId, Version, Why, Written};
 
 const HANDOVER: &str = "handover/";
@@ -24,8 +28,10 @@ pub const LAPSE: &str = "lapse/";
 const REMOVED: &str = "removed/";
 const REVOKED: &str = "revoked/";
 
-/// A server that hears of a revocation later than this may have taken edits meanwhile.
+/// Ranks up to so much above the time in the lowest one's value count with it.
 const PROMPT_MS: u64 = 1_000;
+/// The lowest rank of a server whose copy came after the revocation. It is above any time.
+const CAME_LATER: u64 = 1 << 62;
 
 /// It fits only the document that made it, until that next changes.
 pub struct Stint {
@@ -41,24 +47,15 @@ pub struct Stint {
 /// An attribute to write: its name and its value.
 pub type Lapse = (String, String);
 
-/// What a change of access had seen.
+/// What a version holds, or a change of access had seen.
 pub struct Seen(Cuts);
 
-/// What a server knows of the end of a token.
+/// How many operations a server's copy had, as evidence that they came before a revocation.
 #[derive(Clone, Copy)]
-pub struct Revoked {
-    pub at_ms: u64,
-    pub heard_ms: u64,
-    /// When the stint began, by the same clock as those two.
-    pub began_ms: u64,
-    /// How far the clock that dated the run and its end was ahead of that one.
-    pub lead_ms: i64,
-}
-
-impl Revoked {
-    pub fn is_prompt(self) -> bool {
-        is_prompt(self.at_ms, self.heard_ms)
-    }
+pub enum Held {
+    AtRevocation(u64),
+    /// It came later, with so many. That clears no mark.
+    AtFirst(u64),
 }
 
 fn is_prompt(at_ms: u64, heard_ms: u64) -> bool {
@@ -66,7 +63,7 @@ fn is_prompt(at_ms: u64, heard_ms: u64) -> bool {
 }
 
 /// From what follows [`REVOKED`] in a lapse's name.
-fn heard_in(name: &str) -> u64 {
+fn rank_in(name: &str) -> u64 {
     name.split('/').next().and_then(|ms| ms.parse().ok()).unwrap_or(u64::MAX)
 }
 
@@ -187,6 +184,14 @@ impl History {
         stints
     }
 
+    /// An opening has no parents and a close comes by itself, and neither changes the text.
+    fn any_edits(&self, all: &[Ops]) -> bool {
+        let is_edit = |op: Op| {
+            !self.chain(op.chain).edits_text || (op.seq > 0 && !matches!(self.effects(op), [Effect::Close { .. }]))
+        };
+        all.iter().flat_map(|ops| (ops.start..ops.end).map(|seq| Op { chain: ops.chain, seq })).any(is_edit)
+    }
+
     /// The runs that a lapse names.
     pub(crate) fn lapsed_runs(&self) -> BTreeSet<RunIx> {
         self.attributes_under(LAPSE.into()).filter_map(|(name, ..)| self.run_named_in(name)).collect()
@@ -230,12 +235,16 @@ impl Stint {
 
     /// Its operations that had outlasted their access.
     pub(crate) fn lapsed(&self, history: &History) -> Vec<Ops> {
-        let under = |kind| history.attributes_under(self.prefix(history) + kind);
+        self.lapsed_by(history, &[REMOVED, REVOKED])
+    }
+
+    fn lapsed_by(&self, history: &History, kinds: &[&str]) -> Vec<Ops> {
+        let under = |kind| history.attributes_under(self.prefix(history) + kind).filter(move |_| kinds.contains(&kind));
         let read = |(name, value, _): (&str, &str, _)| {
             let mut words = value.split(' ');
             let revoked_ms: u64 = words.next()?.parse().ok()?;
             let trusted = words.filter_map(|change| Some(history.find_change(&change.parse().ok()?).ok()?.0));
-            Some((heard_in(name), revoked_ms, trusted.collect::<Vec<_>>()))
+            Some((rank_in(name), revoked_ms, trusted.collect::<Vec<_>>()))
         };
         let mut revocations = under(REVOKED).filter_map(read);
         let revocation = revocations.next().map(|(heard_ms, at_ms, mut trusted)| {
@@ -262,13 +271,13 @@ impl Stint {
     }
 }
 
-fn lapse_value(history: &History, revoked_ms: u64, trusted: &[Op]) -> String {
+fn lapse_value(history: &History, trusted: &[Op]) -> String {
     let changes: BTreeSet<String> = trusted.iter().map(|&op| history.id(history.lv(op)).to_string()).collect();
-    [revoked_ms.to_string()].into_iter().chain(changes).collect::<Vec<_>>().join(" ")
+    ["0".to_owned()].into_iter().chain(changes).collect::<Vec<_>>().join(" ")
 }
 
 impl Document {
-    /// The stints whose writers pass a test, of each run, revert or setting in which such a one has grown or begun since this
+    /// The stints whose writers pass a test, of each run, revert or setting in which such a one has grown, begun or lapsed since this
     /// replica held so many operations.
     pub fn stints_since(&self, operations: u64, test: impl Fn(&Signature) -> bool) -> Vec<(RunId, Stint)> {
         let (history, graph, mut runs) = (&self.history, &self.history.graph, BTreeSet::new());
@@ -288,29 +297,30 @@ impl Document {
         };
         for segment in &graph.segments[graph.segment_of(from)..] {
             let (op, run) = (graph.op(segment.lv.max(from)), history.chain(segment.chain).run);
-            let handed_over = |effect: &Effect| match *effect {
-                Effect::Attribute(at) => {
-                    history.run_named_in(history.attributes[at as usize].0.strip_prefix(HANDOVER)?)
-                }
+            let named = |effect: &Effect, prefix: &str| match *effect {
+                Effect::Attribute(at) => history.run_named_in(history.attributes[at as usize].0.strip_prefix(prefix)?),
                 _ => None,
             };
             // Any later stint in a segment has a handover, which comes after it.
-            runs.extend(match &*history.run(run).opening {
+            let grown = match &*history.run(run).opening {
                 Opening { role: Role::Import, .. } => None,
                 Opening { role: Role::Attributes, signature, .. } => {
+                    // Another server's lapse may mark what this one held in time.
+                    runs.extend(history.effects(op).iter().filter_map(|effect| named(effect, LAPSE)));
                     let own = || history.setting(run).map(|_| run);
-                    history.effects(op).iter().find_map(handed_over).or_else(own).filter(|_| test(signature))
+                    history
+                        .effects(op)
+                        .iter()
+                        .find_map(|effect| named(effect, HANDOVER))
+                        .or_else(own)
+                        .filter(|_| test(signature))
                 }
                 _ => Some(run).filter(|run| !runs.contains(run) && passes(*run, op)),
-            });
+            };
+            runs.extend(grown);
         }
         let stints = |run| history.stints(run).into_iter().map(move |stint| (history.run(run).id, stint));
         runs.into_iter().flat_map(stints).filter(|(_, stint)| test(&stint.by)).collect()
-    }
-
-    /// Whether this replica had all of a stint when it held so many operations.
-    pub fn held_whole(&self, stint: &Stint, held: u64) -> bool {
-        stint.ends(&self.history).into_iter().all(|(op, _)| u64::from(self.history.lv(op)) < held)
     }
 
     /// Whether a change that has just been written with a token begins a stint.
@@ -348,77 +358,53 @@ impl Document {
 
     /// Costs in proportion to the changes since.
     pub fn seen_by(&self, change: ChangeId) -> Result<Seen, Error> {
-        Ok(Seen(self.cuts_at(&Version::from(change))?))
+        self.seen_in(&Version::from(change))
+    }
+
+    /// The same for a version.
+    pub fn seen_in(&self, version: &Version) -> Result<Seen, Error> {
+        Ok(Seen(self.cuts_at(version)?))
+    }
+
+    /// Whether the first change of a run or a step is among those.
+    pub fn has_begun(&self, seen: &Seen, run: RunId) -> bool {
+        self.history.find_run(run).is_ok_and(|run| cut_of(&seen.0, self.history.opening(run).chain) > 0)
     }
 
     /// What marks the part of a stint that its writer's removal had not seen, unless all of that is marked.
     pub fn lapse_by_removal(&self, stint: &Stint, removal: &Seen) -> Option<Lapse> {
         let history = &self.history;
         let trusted = stint.last_where(|op| op.seq < cut_of(&removal.0, op.chain));
-        // An opening has no parents and a close comes by itself, and neither changes the text.
-        let is_edit = |op: Op| {
-            let chain = history.chain(op.chain);
-            match chain.edits_text {
-                true => op.seq > 0 && !matches!(history.effects(op), [Effect::Close { .. }]),
-                // Changes of access that raced have rules of their own.
-                false => !matches!(history.setting(chain.run), Some(Why::Shared | Why::Created)),
-            }
-        };
-        let unseen = stint.beyond(history, &trusted, 0);
-        unseen
-            .iter()
-            .flat_map(|ops| (ops.start..ops.end).map(|seq| Op { chain: ops.chain, seq }))
-            .find(|&op| is_edit(op))?;
-        let value = lapse_value(history, 0, &trusted);
+        // Changes of access that raced have rules of their own.
+        let is_access =
+            matches!(history.setting(history.chain(stint.first.chain).run), Some(Why::Shared | Why::Created));
+        (!is_access && history.any_edits(&stint.beyond(history, &trusted, 0))).then_some(())?;
+        let value = lapse_value(history, &trusted);
         let name = format!("{}{REMOVED}{:08x}", stint.prefix(history), short_digest(value.as_bytes()));
         self.attribute(&name).is_none().then_some((name, value))
     }
 
-    /// What marks all that a stint has gained, or will gain, since its token was revoked. This replica had `held`
-    /// operations before it could have taken any such, and last saw the run change at `changed_ms`.
-    pub fn lapse_by_revocation(
-        &self,
-        stint: &Stint,
-        revoked: Revoked,
-        held: u64,
-        changed_ms: Option<u64>,
-    ) -> Option<Lapse> {
-        let (history, Revoked { at_ms, heard_ms, began_ms, lead_ms }) = (&self.history, revoked);
+    /// What marks the edits of a revoked token that this copy did not hold, or clears those that it did. `None` if that would
+    /// change no mark, or if an earlier release has judged the stint.
+    pub fn lapse_by_revocation(&self, stint: &Stint, held: Held) -> Option<Lapse> {
+        let (history, Held::AtRevocation(count) | Held::AtFirst(count)) = (&self.history, held);
         let prefix = stint.prefix(history) + REVOKED;
-        let others = || history.attributes_under(prefix.clone());
-        let is_said = |(_, value, _): (_, &str, _)| lead_in(value).is_some();
-        let corrects = lead_ms != 0 && others().next().is_some() && !others().any(is_said);
-        if !corrects && stint.beyond(history, &[], at_ms.saturating_add_signed(lead_ms)).is_empty() {
-            return None;
-        }
-        let was_held = |op: Op| u64::from(history.lv(op)) < held && u64::from(history.lv(stint.told)) < held;
-        // The first to hear may have been behind.
-        let clears_some = || {
-            let lapsed = stint.lapsed(history);
-            stint.last_where(was_held).into_iter().any(|op| lapsed.iter().any(|ops| ops.covers(op.into())))
+        let lowest = history.attributes_under(prefix.clone()).next().map(|(name, ..)| rank_in(name));
+        let was_held = |op: Op| u64::from(history.lv(op)) < count && u64::from(history.lv(stint.told)) < count;
+        let trusted = stint.last_where(was_held);
+        let own = Ops::normalize(stint.beyond(history, &trusted, 0));
+        let marked = lowest.map_or(Vec::new(), |_| stint.lapsed_by(history, &[REVOKED]));
+        let [marks_more, clears] = [without(&own, &marked), without(&marked, &own)].map(|it| history.any_edits(&it));
+        let rank = match (held, lowest) {
+            (Held::AtRevocation(_), Some(0)) if clears => 0,
+            (Held::AtRevocation(_), None | Some(CAME_LATER..)) if marks_more || clears => 0,
+            (Held::AtFirst(_), None | Some(CAME_LATER..)) if marks_more => {
+                CAME_LATER + trusted.iter().map(|last| u64::from(last.seq) + 1).sum::<u64>()
+            }
+            _ => return None,
         };
-        let stands = |(other, _, run): (&str, _, _)| {
-            history.find_run(run).is_ok_and(|run| u64::from(history.lv(history.opening(run))) < held)
-                || heard_in(other) <= heard_ms && !(revoked.is_prompt() && clears_some())
-        };
-        let lead = if lead_ms == 0 { String::new() } else { format!(" {lead_ms:+}") };
-        let lapse = |heard_ms: u64, trusted: &[Op]| {
-            let value = lapse_value(history, at_ms, trusted) + &lead;
-            (format!("{prefix}{heard_ms:020}/{:08x}", short_digest(value.as_bytes())), value)
-        };
-        if others().any(stands) {
-            // As the last to hear, it says only how far the clock was off.
-            return corrects.then(|| lapse(u64::MAX, &[]));
-        }
-        // Edits have no time of their own. So where some came before this server heard, none of the stint is trusted.
-        let ends = stint
-            .ends(history)
-            .into_iter()
-            .filter_map(|(_, end_ms)| Some(end_ms?.saturating_add_signed(lead_ms.saturating_neg())));
-        let is_last = |ops: &Ops| ops.end == history.chain(ops.chain).next_seq;
-        let changed_ms = changed_ms.filter(|_| stint.ops.iter().any(is_last));
-        let went_on = began_ms > at_ms || ends.chain(changed_ms).any(|ms| at_ms < ms && ms <= heard_ms);
-        let trusted = if went_on && !revoked.is_prompt() { Vec::new() } else { stint.last_where(was_held) };
-        Some(lapse(heard_ms, &trusted))
+        let value = lapse_value(history, &trusted);
+        let name = format!("{prefix}{rank:020}/{:08x}", short_digest(value.as_bytes()));
+        self.attribute(&name).is_none().then_some((name, value))
     }
 }

@@ -49,7 +49,10 @@ fn play(seed: u64) {
         for (_, stint) in found {
             let (with, end) = stints[stint.by.time_ms as usize];
             assert_eq!(with, wanted, "seed {seed}");
-            assert!(document.held_whole(&stint, end) && !document.held_whole(&stint, end - 1), "seed {seed}");
+            let is_marked =
+                |held| document.lapse_by_revocation(&stint, retract_text::Held::AtRevocation(held)).is_some();
+            // A stint's handover comes after its first edit.
+            assert_eq!([is_marked(end + 1), is_marked(end - 1)], [false, end > starts[0].0], "seed {seed}");
         }
     }
 }

@@ -7,7 +7,7 @@ import { messageOf, path } from "../api/client";
 import type { Sweep, SweptDoc } from "../api/types";
 import { cardsOf, tally } from "../review/spots";
 import { href, replace, route } from "../route";
-import { count } from "../ui/format";
+import { count, when } from "../ui/format";
 import { notifyBusy } from "../ui/notices";
 import { Act, Problem, Table } from "../ui/parts";
 import { Frame } from "./frame";
@@ -168,6 +168,43 @@ function withReasons(now: Sweep, before: Sweep): Sweep {
   return { ...now, docs, complete: before.complete };
 }
 
+/** Work that may have been on peers which the sweep could not reach. Only a person can tell whether it came first. */
+function Unsure({ docs, answer }: { docs: SweptDoc[]; answer: (unsure: "take" | "leave") => void }) {
+  const all = docs.flatMap((doc) => doc.unsure.map((work) => ({ doc, work })));
+  if (!all.length) return null;
+  const about = all.map(({ work }) => work.id).join();
+  return (
+    <section class="card stack">
+      <p class="caution">
+        The sweep could not reach every peer, so it cannot tell whether this work came before it. It is still in the
+        text.
+      </p>
+      <Table label="Unsure work" columns={["Document", "Work", "Began"]}>
+        {all.map(({ doc, work }) => (
+          <tr key={doc.doc + work.id}>
+            <th scope="row">
+              <a href={href({ doc: doc.doc, run: work.is_revert ? undefined : work.id })}>{doc.title || "Untitled"}</a>
+            </th>
+            <td>
+              {work.is_revert ? "A review step" : count(work.edits, "edit")}
+              {work.label && ` “${work.label}”`}
+            </td>
+            <td>{when(work.started_ms)}</td>
+          </tr>
+        ))}
+      </Table>
+      <div class="row">
+        <Act class="primary" about={about} onClick={() => answer("take")}>
+          Take it all back
+        </Act>
+        <Act about={about} onClick={() => answer("leave")}>
+          Leave it all
+        </Act>
+      </div>
+    </section>
+  );
+}
+
 export function SweepPage({ account }: { account: Account }) {
   const { client } = account;
   const id = route.value.sweep;
@@ -219,12 +256,12 @@ export function SweepPage({ account }: { account: Account }) {
   const changed = () => (scope.value = sweep.value = undefined);
   const start = (reason: string) =>
     ask(() => client.write("/sweeps", { ...scope.value, previewed: shown!.preview, reason, wait_ms: PROGRESS_MS }));
-  const act = (action: Action) => {
+  const act = (action: Action, unsure?: "take" | "leave") => {
     // An undo does not wait for a resume.
     if (action === "undo" && last.value !== "undo") busy.value = false;
     if (!busy.value) last.value = action;
     const route = path`/sweeps/${id!}/${action}`;
-    ask(() => (action === "undo" ? client.write(route, { wait_ms: UNDO_MS }) : client.post(route, {})));
+    ask(() => (action === "undo" ? client.write(route, { wait_ms: UNDO_MS }) : client.post(route, { unsure })));
   };
   return (
     <Frame account={account} title="Take back an author">
@@ -247,6 +284,7 @@ export function SweepPage({ account }: { account: Account }) {
           {count(shown.unreachable.length, "peer")} did not answer. A document held only there is not covered.
         </p>
       )}
+      {id && shown && <Unsure docs={shown.docs} answer={(unsure) => act("resume", unsure)} />}
       {!!shown?.docs.length && <Documents docs={shown.docs} />}
     </Frame>
   );

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterator, Sequence
 from datetime import datetime
+from typing import Literal
 
 from .decoding import decode
 from .document import Document
@@ -87,9 +88,10 @@ class Client:
         )
         return decode(Sweep, reply)
 
-    def resume_sweep(self, sweep: str) -> Sweep:
+    def resume_sweep(self, sweep: str, *, unsure: Literal["take", "leave"] | None = None) -> Sweep:
+        """Does what is left. With `unsure`, it also takes or leaves the work that the sweep lists as that."""
         self._transport.leave_cut_off_peer()
-        return decode(Sweep, self._transport.post(["sweeps", sweep, "resume"]))
+        return decode(Sweep, self._transport.post(["sweeps", sweep, "resume"], unsure=unsure))
 
     def undo_sweep(self, sweep: str) -> Sweep:
         self._transport.leave_cut_off_peer()

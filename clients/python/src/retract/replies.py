@@ -692,6 +692,19 @@ class Shared:
 
 
 @dataclass(frozen=True)
+class Unsure:
+    """Work that the sweep did not see, and that may have been on the peers that it could not reach. So it may be
+    earlier or later.
+    """
+
+    id: str
+    is_revert: bool
+    label: str
+    started_ms: int
+    edits: int
+
+
+@dataclass(frozen=True)
 class SweptDoc:
     doc: str
     title: str
@@ -699,6 +712,7 @@ class SweptDoc:
     revert: str | None
     runs: list[str]
     lifts: list[str]
+    unsure: list[Unsure]
     edits: int
     kept: list[Kept]
     spots: list[Spot]

@@ -1,12 +1,13 @@
 //! Takes back one author's work across the cluster, with one revert in each document.
 //!
-//! No peer keeps a sweep's progress. Its name says what it selects, and each document's revert carries a key made from
-//! that name. So any peer can report on it, resume it or undo it, whatever became of the one that began it.
+//! No peer keeps a sweep's progress. Its name leads to a record of what it saw, and each document's revert carries a key made
+//! from that name. So any peer can report on it, resume it or undo it, whatever became of the one that began it.
 
-mod clocks;
 mod document;
 mod plan;
+mod sighting;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -15,20 +16,22 @@ use futures_util::future::OptionFuture;
 use http::{HeaderMap, Request, header};
 use http_body_util::BodyExt;
 use retract_api::{
-    Code, ErrorReply, Read, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, UndoSweep, Wait, limits,
+    Code, ErrorReply, Read, ResumeSweep, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, UndoSweep,
+    UnsureChoice, limits,
 };
-use retract_sync::{DocId, Filter, Listing, Node};
-use retract_text::Version;
+use retract_sync::{DocId, Filter};
+use retract_text::{ChangeId, Version};
 
+pub use self::document::step;
 use self::document::{failed, pending};
-pub use self::document::{missed_by, step};
-use self::plan::{Bound, Plan, Scope};
-use crate::docs::{Found, find_all};
+use self::plan::{Plan, pack_preview, pack_scope, parse_preview};
+pub use self::sighting::missed_by;
+use self::sighting::{Blind, Documents, Held, Purpose, Scope, Sighting, disguise, may_select};
+use crate::docs::{as_seen_by, find_all};
 use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::saved;
-use crate::pace::Held;
-use crate::{Api, relay, rights, sharing};
+use crate::{Api, pace, relay, rights, sharing};
 
 /// Documents in hand at once. More finishes sooner, and bunches the work that typists on the replicas wait behind.
 const AT_ONCE: usize = 48;
@@ -50,44 +53,38 @@ pub(super) async fn start(
     let stored_key = caller.key(key.as_deref(), &content)?;
     let plain_key = key.as_deref().filter(|_| previewed.is_none());
     let first_releases_key = caller.key(plain_key, &("sweep", &author, since_ms, until_ms))?;
-    let previewed = previewed.map(|preview| Scope::previewed(&author, &preview)).transpose()?;
+    let previewed = previewed.map(|preview| parse_preview(&author, &preview)).transpose()?;
     let nonce = key
         .as_ref()
         .map_or_else(|| api.core.random(), |key| DocId::for_key(caller.author(), &format!("sweep {key}")).0);
-    let plan = Plan {
-        nonce,
-        author,
-        since_ms,
-        until_ms,
-        began_ms: 0,
-        reason,
-        start: None,
-        is_reviewers: rights::is_reviewer(&caller),
-    };
+    let is_reviewers = rights::is_reviewer(&caller);
+    let plan = Plan { nonce, author, since_ms, until_ms, reason, is_reviewers, early_name: None };
     let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
-    let mut sweeper = Sweeper { is_dry_run: dry_run, ..Sweeper::new(api, caller, headers, plan, action)? };
-    let found = find(&sweeper.api, &sweeper.caller, &sweeper.plan).await?;
-    let Sweeper { api, caller, plan, .. } = &sweeper;
-    if found.docs.iter().all(|(_, listing)| listing.author_ms == 0) {
+    let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
+    let found = sweeper.survey().await?;
+    let Sweeper { api, caller, plan, .. } = &mut sweeper;
+    if !found.shows_work {
         // Otherwise a name in the wrong case would give a complete sweep of nothing.
         sharing::check_names(api, caller, std::slice::from_ref(&plan.author)).await?;
     }
+    let start = previewed.unwrap_or_else(|| found.sighting(Purpose::Start));
     if dry_run {
-        let Reply(status, sweep) = sweeper.run(found, previewed.unwrap_or(Scope::until(u64::MAX)), None).await?;
-        return Ok(Reply(status, Sweep { sweep: None, ..sweep }));
+        let author = plan.author.clone();
+        let (mut sweep, listed) = sweeper.run(found, std::slice::from_ref(&start), None).await;
+        (sweep.sweep, sweep.preview) = (None, Some(pack_preview(&author, &start.narrowed_to(&listed))));
+        return Reply::ok(sweep);
     }
-    let scope = previewed.unwrap_or_else(|| Scope::so_far(&found));
-    let (Sweeper { api, caller, plan, .. }, wait) = (&mut sweeper, wait_ms(request.wait_ms));
-    let (settled, record) = plan.settle(api, caller, scope.clone(), [stored_key, first_releases_key], wait).await?;
-    let scope = if settled.starts_as(&scope) { settled.with_all_of(&found) } else { settled };
-    let record_saved = record.map(|change| saved(api, plan.record(), change, wait));
-    let reply = sweeper.run(found, scope, request.wait_ms).await?;
-    OptionFuture::from(record_saved).await.transpose()?;
-    Ok(reply)
+    let keys = [stored_key, first_releases_key];
+    match plan.begin(api, caller, start, keys, wait_ms(request.wait_ms)).await? {
+        (sightings, None) => sweeper.go_on(found, sightings, None, request.wait_ms).await,
+        (sightings, written) => sweeper.run_and_save(found, &sightings, written, request.wait_ms).await,
+    }
 }
 
 pub(super) async fn read(api: Api, caller: Caller, headers: HeaderMap, name: Name) -> Result<Reply<Sweep>> {
-    Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Look)?.run_again(None).await
+    let sweeper = Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Look)?;
+    let (sightings, found) = (sweeper.plan.sightings(&sweeper.api).await?, sweeper.survey().await?);
+    Reply::ok(sweeper.run(found, &sightings, None).await.0)
 }
 
 pub(super) async fn resume(
@@ -95,9 +92,11 @@ pub(super) async fn resume(
     caller: Caller,
     headers: HeaderMap,
     name: Name,
-    Body(request): Body<Wait>,
+    Body(request): Body<ResumeSweep>,
 ) -> Result<Reply<Sweep>> {
-    Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Revert)?.run_again(request.wait_ms).await
+    let sweeper = Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Revert)?;
+    let (sightings, found) = (sweeper.plan.sightings(&sweeper.api).await?, sweeper.survey().await?);
+    sweeper.go_on(found, sightings, request.unsure, request.wait_ms).await
 }
 
 pub(super) async fn undo(
@@ -111,25 +110,60 @@ pub(super) async fn undo(
     // A step that a silent replica got is sent to another as well.
     let key = Some(request.key.unwrap_or_else(|| relay::new_key(&api)));
     let sweeper = Sweeper { key, ..Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Undo)? };
-    let reply = sweeper.run_again(request.wait_ms).await?;
+    // The sweep's reverts are found by their keys, so without its record it is still undone, or called off, wherever the
+    // author has work. But only the record tells of documents whose work has reached no server.
+    let (recorded, found) = (sweeper.plan.sightings(&sweeper.api).await.ok(), sweeper.survey().await?);
+    let is_recorded = recorded.is_some();
+    let (mut sweep, _) =
+        sweeper.run(found, &recorded.unwrap_or_else(|| vec![Sighting::blind()]), request.wait_ms).await;
+    sweep.complete &= is_recorded;
     let refusal = |doc: &SweptDoc| doc.error.clone().filter(|error| error.code == Code::Forbidden);
-    match reply.1.docs.iter().map(refusal).collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) {
+    match sweep.docs.iter().map(refusal).collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) {
         Some(everywhere) => Err(Failure(Box::new(everywhere))),
-        None => Ok(reply),
+        None => Reply::written(sweep.complete, sweep),
     }
 }
 
-async fn find(api: &Api, caller: &Caller, plan: &Plan) -> Result<Found> {
-    find_all(api, caller, Filter { author: Some((plan.author.clone(), plan.since_ms)), ..Filter::default() }).await
-}
-
-/// Where the sweep has only joined others' reverts, there is nothing to tell once that is saved.
+/// Where the sweep only holds what others have taken back, there is nothing to tell once that is saved.
 fn is_news(doc: &SweptDoc) -> bool {
-    !doc.runs.is_empty() || !doc.lifts.is_empty() || doc.error.is_some() || (doc.revert.is_some() && !doc.saved)
+    let names_work = !doc.runs.is_empty() || !doc.lifts.is_empty() || !doc.unsure.is_empty();
+    names_work || doc.error.is_some() || (doc.revert.is_some() && !doc.saved)
 }
 
-/// A document, what the sweep selects there, and all that the copies which listed it held.
-type Step = (DocId, Bound, Version);
+/// What a survey found of the author's work.
+struct Surveyed {
+    /// All that each document's copies held, and its title if the caller may be told of it.
+    docs: BTreeMap<DocId, (Version, Option<String>)>,
+    shows_work: bool,
+    unreachable: Vec<String>,
+    silent: BTreeSet<retract_sync::PeerId>,
+    blind: Blind,
+}
+
+impl Surveyed {
+    fn sighting(&self, purpose: Purpose) -> Sighting {
+        let mut found = Documents::default();
+        for (&doc, (seen, title)) in &self.docs {
+            match title {
+                Some(_) => found.open.insert(doc, Held::Version(seen.clone())),
+                None => found.hidden.insert(disguise(doc), Held::Version(seen.clone())),
+            };
+        }
+        Sighting { purpose, found, silent: self.silent.clone(), blind: self.blind }
+    }
+}
+
+/// A document, what the sweep has seen there, and all that the copies which listed it held.
+type Step = (DocId, Scope, Version);
+
+/// How far a pass has got in one document.
+#[derive(Clone)]
+enum Progress {
+    Told(Box<SweptDoc>),
+    /// Nothing says yet that the caller may read it, and it is not done.
+    Hidden,
+    NothingToTell,
+}
 
 /// One pass over the documents, on the peer that took the request.
 struct Sweeper {
@@ -139,10 +173,9 @@ struct Sweeper {
     headers: HeaderMap,
     plan: Plan,
     action: SweepAction,
-    is_dry_run: bool,
     /// Of an undo.
     key: Option<String>,
-    _held: Held,
+    _held: pace::Held,
 }
 
 impl Sweeper {
@@ -153,84 +186,136 @@ impl Sweeper {
         }
         let mut held = api.pace.account(&caller).hold()?;
         held.grow(SWEEP_BYTES)?;
-        Ok(Self { api, caller, headers, plan, action, is_dry_run: false, key: None, _held: held })
+        Ok(Self { api, caller, headers, plan, action, key: None, _held: held })
     }
 
-    async fn run_again(self, wait: Option<u64>) -> Result<Reply<Sweep>> {
-        let scope = match self.plan.scope(&self.api).await {
-            // An undo finds the sweep's reverts by their key, so it must not depend on a record that may be lost.
-            // The record may also be on its way, so the sweep is called off wherever the author has work.
-            Err(_) if self.action == SweepAction::Undo => Scope::until(u64::MAX),
-            scope => scope?,
+    /// Asks about every document, whoever may read it. The copies that have the author's work may be those that lack the
+    /// caller's share, and another reviewer may resume the sweep.
+    async fn survey(&self) -> Result<Surveyed> {
+        let Self { api, caller, plan, .. } = self;
+        let filter = Filter { author: Some((plan.author.clone(), plan.since_ms)), ..Filter::default() };
+        let mut all = find_all(api, caller, filter.clone()).await?;
+        let is_in_doubt = |(doc, listing): &(DocId, retract_sync::Listing)| {
+            !caller.covers(*doc) || (listing.restricted && !caller.is_admin())
         };
-        let found = find(&self.api, &self.caller, &self.plan).await?;
-        self.run(found, scope, wait).await
+        let mut docs = BTreeMap::from_iter(all.docs.iter().map(|(doc, listing)| (*doc, (listing.seen.clone(), None))));
+        if all.docs.iter().any(is_in_doubt) {
+            all.docs = find_all(api, caller, as_seen_by(caller, filter)).await?.docs;
+        }
+        let shows_work = all.docs.iter().any(|(_, listing)| listing.author_ms > 0);
+        for (doc, listing) in all.docs {
+            docs.entry(doc).and_modify(|(_, title)| *title = Some(listing.title));
+        }
+        let blind = if api.core.profile().owner.is_some() { Blind::IfRestricted } else { Blind::Nowhere };
+        Ok(Surveyed { docs, shows_work, unreachable: all.unreachable, silent: all.silent.into_iter().collect(), blind })
     }
 
-    async fn run(self, found: Found, scope: Scope, wait: Option<u64>) -> Result<Reply<Sweep>> {
-        let clocks = scope.clocks(&self.api.core.peek(Node::clock_ledger));
-        let Found { docs: mut found, unreachable, .. } = found;
-        found.sort_by(|(a, first), (b, second)| (&first.title, a).cmp(&(&second.title, b)));
-        let in_scope = |(doc, listing): (DocId, Listing)| {
-            Some(((doc, scope.bound(doc, &clocks)?, listing.seen), Some(pending(doc, listing.title))))
+    /// A later pass. It records an answer, or the first survey that everyone answered, since all work after that is later.
+    async fn go_on(
+        self,
+        found: Surveyed,
+        mut sightings: Vec<Sighting>,
+        answer: Option<UnsureChoice>,
+        wait: Option<u64>,
+    ) -> Result<Reply<Sweep>> {
+        let (now, mut written) = (found.sighting(answer.map_or(Purpose::Bound, Purpose::Answer)), None);
+        if answer.is_some() || (now.is_whole() && !sightings.iter().any(Sighting::is_whole)) {
+            written = Some(self.plan.add(&self.api, &self.caller, &now, wait_ms(wait)).await?);
+            sightings.push(now);
+        }
+        self.run_and_save(found, &sightings, written, wait).await
+    }
+
+    async fn run_and_save(
+        self,
+        found: Surveyed,
+        sightings: &[Sighting],
+        recorded: Option<ChangeId>,
+        wait: Option<u64>,
+    ) -> Result<Reply<Sweep>> {
+        let is_saved = recorded.map(|change| saved(&self.api, self.plan.record(), change, wait_ms(wait)));
+        let (sweep, _) = self.run(found, sightings, wait).await;
+        OptionFuture::from(is_saved).await.transpose()?;
+        Reply::written(sweep.complete, sweep)
+    }
+
+    /// Also gives all that the replicas said, for a preview.
+    async fn run(self, found: Surveyed, sightings: &[Sighting], wait: Option<u64>) -> (Sweep, Vec<SweptDoc>) {
+        let (Surveyed { docs: mut found, unreachable, .. }, name, action) = (found, self.plan.name(), self.action);
+        if action == SweepAction::Undo {
+            // A record can reach the servers before the work and the reverts of its documents do.
+            for &doc in sightings.iter().flat_map(|it| it.found.open.keys()) {
+                found.entry(doc).or_default();
+            }
+        }
+        let mut found = Vec::from_iter(found.into_iter().filter(|(doc, _)| self.caller.covers(*doc)));
+        found.sort_by(|(a, (_, first)), (b, (_, second))| (first, a).cmp(&(second, b)));
+        let in_scope = |(doc, (seen, title)): (DocId, (Version, Option<String>))| {
+            let scope = Some(Vec::from_iter(sightings.iter().map(|it| it.of(doc)))).filter(may_select)?;
+            Some((
+                (doc, scope, seen),
+                title.map_or(Progress::Hidden, |title| Progress::Told(pending(doc, title).into())),
+            ))
         };
         let (steps, progress): (Vec<_>, Vec<_>) = found.into_iter().filter_map(in_scope).unzip();
         let progress = Arc::new(Mutex::new(progress));
-        let (name, action) = (self.plan.name(), self.action);
-        let previewed_author = self.is_dry_run.then(|| self.plan.author.clone());
         // A task of its own goes on after the wait runs out or the client hangs up.
         let (core, account) = (self.api.core.clone(), self.api.pace.account(&self.caller));
         let visits = self.visit_all(steps, unreachable.is_empty(), progress.clone());
         let work = core.spawn(async move { account.meter(0, visits).await });
         let patience = if action == SweepAction::Look { limits::WAIT_MS } else { wait_ms(wait) };
-        let finished = core.within(Duration::from_millis(patience), work).await.is_some();
-        let mut docs: Vec<SweptDoc> =
-            progress.lock().expect("no holder of the lock panics").iter().flatten().cloned().collect();
-        let preview = previewed_author.map(|author| Scope::preview(&author, &docs));
-        docs.retain_mut(|doc| std::mem::take(&mut doc.relies_on).is_empty() || is_news(doc));
-        let is_done = |doc: &SweptDoc| match doc.state {
-            SweptState::Reverted | SweptState::Restored => doc.saved && doc.error.is_none(),
+        let mut complete = core.within(Duration::from_millis(patience), work).await.is_some() && unreachable.is_empty();
+        let mut said = Vec::new();
+        for entry in progress.lock().expect("no holder of the lock panics").iter() {
+            match entry {
+                Progress::Told(doc) => said.push(SweptDoc::clone(doc)),
+                Progress::Hidden => complete = false,
+                Progress::NothingToTell => {}
+            }
+        }
+        let shown = said.iter().filter(|doc| doc.relies_on.is_empty() || is_news(doc));
+        let docs = Vec::from_iter(shown.map(|doc| SweptDoc { relies_on: Vec::new(), ..doc.clone() }));
+        complete &= docs.iter().all(|doc| match doc.state {
+            SweptState::Reverted | SweptState::Restored => doc.saved && doc.error.is_none() && doc.unsure.is_empty(),
             SweptState::Pending | SweptState::Failed => false,
-        };
-        let complete = finished && unreachable.is_empty() && docs.iter().all(is_done);
-        Reply::written(
-            complete || action == SweepAction::Look,
-            Sweep { sweep: Some(name), preview, complete, docs, unreachable },
-        )
+        });
+        (Sweep { sweep: Some(name), preview: None, complete, docs, unreachable }, said)
     }
 
-    async fn visit_all(self, steps: Vec<Step>, heard_all: bool, progress: Arc<Mutex<Vec<Option<SweptDoc>>>>) {
+    async fn visit_all(self, steps: Vec<Step>, heard_all: bool, progress: Arc<Mutex<Vec<Progress>>>) {
         let (sweeper, progress) = (&self, &progress);
         let visit = |(index, step): (usize, Step)| async move {
             let result = sweeper.visit(step).await;
             let entry = &mut progress.lock().expect("no holder of the lock panics")[index];
-            *entry = match result {
-                Ok(mut swept) => {
+            *entry = match (result, &*entry) {
+                (Ok(mut swept), _) => {
                     // The reply names silent servers once, and not for each of their documents.
                     swept.error.take_if(|_| !heard_all && swept.state != SweptState::Failed);
-                    Some(swept).filter(|it| is_news(it) || !it.relies_on.is_empty())
+                    let matters = is_news(&swept) || !swept.relies_on.is_empty();
+                    if matters { Progress::Told(swept.into()) } else { Progress::NothingToTell }
                 }
-                // The replica holds all that the copies which listed it did, so those are from before it was restricted.
-                Err(failure) if failure.code() == Code::Forbidden => None,
-                Err(failure) => entry.take().map(|doc| failed(doc, failure)),
+                // The replica holds all that the copies which listed it did, so the caller is shut out now.
+                (Err(failure), _) if failure.code() == Code::Forbidden => Progress::NothingToTell,
+                (Err(failure), Progress::Told(doc)) => Progress::Told(failed(SweptDoc::clone(doc), failure).into()),
+                (Err(_), _) => Progress::Hidden,
             };
         };
         futures_util::stream::iter(steps.into_iter().enumerate()).for_each_concurrent(AT_ONCE, visit).await;
     }
 
-    async fn visit(&self, (doc, bound, seen): Step) -> Result<SweptDoc> {
+    async fn visit(&self, (doc, scope, seen): Step) -> Result<SweptDoc> {
         rights::require_good_token(&self.api, &self.caller)?;
         let request = Request::post(format!("/v1/docs/{doc}/sweeps/{}", self.plan.name()));
         let request = request.header(header::AUTHORIZATION, &self.headers[header::AUTHORIZATION]).body(());
         let (parts, ()) = request.expect("names are URL-safe").into_parts();
-        let (until_ms, only, cut) = match bound {
-            Bound::Until(time_ms) => (Some(time_ms), None, None),
-            Bound::Only(ids) => (None, Some(ids), None),
-            Bound::UntilAnd(time_ms, ids) => (Some(time_ms), Some(ids), None),
-            Bound::Cut(cut) => (None, None, Some(cut.pack())),
+        let seen = (!seen.heads().is_empty()).then(|| seen.to_string());
+        let step = SweepStep {
+            action: self.action,
+            scope: Some(pack_scope(&scope)),
+            seen,
+            key: self.key.clone(),
+            wait_ms: None,
         };
-        let (action, seen, key) = (self.action, Some(seen.to_string()), self.key.clone());
-        let step = SweepStep { action, until_ms, only, cut, seen, key, wait_ms: None };
         let Some(response) = relay::pass_on(&self.api, &parts, &to_json(&step).into()).await? else {
             return document::take_step(&self.api, &self.caller, (doc, &Read::default()), &self.plan, step).await;
         };

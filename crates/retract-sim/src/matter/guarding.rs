@@ -13,9 +13,9 @@ use super::Matter;
 use crate::calls::{Answer, Client, Request, name};
 use crate::faults::Fault;
 use crate::live::Editor;
-use crate::scenario::{MOST_SKEW_MS, Scenario};
+use crate::scenario::Scenario;
 use crate::tasks::Sim;
-use crate::world::{MS, SECOND};
+use crate::world::SECOND;
 
 /// Written only on top of the leaver's removal.
 const SECRET: &str = "CONFIDENTIAL";
@@ -91,10 +91,8 @@ pub(crate) struct Firm {
 
 #[derive(Clone, Copy)]
 struct Swept {
-    /// When it was first sent, and when it was first answered.
+    /// When it was first sent, and when it was first answered or last told to take what was unsure.
     began_us: [u64; 2],
-    /// Every server was heard from when it began. Otherwise only the clocks can tell earlier work from later.
-    heard_all: bool,
     is_undone: bool,
 }
 
@@ -145,16 +143,26 @@ impl Firm {
         let (sent_us, start) =
             (self.sim.now(), Request::post("/v1/sweeps", json!({"author": "rogue", "key": "sweep"})));
         let first = reviewer.ask::<Sweep>(reviewer.any_server(), &start, Some(3 * SECOND)).await.result.ok();
-        let heard_all = first.as_ref().is_some_and(|sweep| sweep.unreachable.is_empty());
         let answered = if first.is_some() { first } else { self.insist(&reviewer, &start, |_| true).await };
         let Some(Sweep { sweep: Some(name), complete, .. }) = answered else { return };
-        let began_us = [sent_us, self.sim.now()];
+        let mut began_us = [sent_us, self.sim.now()];
         let step = |step| Request::post(&format!("/v1/sweeps/{name}/{step}"), json!({}));
-        if complete || self.insist(&reviewer, &step("resume"), |sweep| sweep.complete).await.is_some() {
+        let asks = |sweep: &Sweep| sweep.unreachable.is_empty() && sweep.docs.iter().any(|doc| !doc.unsure.is_empty());
+        let mut is_complete = complete;
+        if !complete && let Some(resumed) = self.insist(&reviewer, &step("resume"), |it| it.complete || asks(it)).await
+        {
+            let take = Request { body: json!({"unsure": "take"}), ..step("resume") };
+            is_complete = resumed.complete || self.insist(&reviewer, &take, |sweep| sweep.complete).await.is_some();
+            if !resumed.complete {
+                self.sim.world().count("sweeps that asked", 1);
+                began_us[1] = self.sim.now();
+            }
+        }
+        if is_complete {
             self.sim.world().count("sweeps completed", 1);
             let is_undone = self.sim.chance(0.3);
             if !is_undone || self.insist(&reviewer, &step("undo"), |sweep| sweep.complete).await.is_some() {
-                self.swept.set(Some(Swept { began_us, heard_all, is_undone }));
+                self.swept.set(Some(Swept { began_us, is_undone }));
             }
         }
     }
@@ -206,19 +214,10 @@ impl Firm {
         }
         let runs = self.rogue_runs.borrow().clone();
         for (doc, run, [asked_us, saved_us]) in runs {
-            let Some(Swept { began_us, heard_all, is_undone }) = self.swept.get() else { break };
-            let jumps = self.scenario.faults.contains(&Fault::ClockJump);
-            let doubt_us = if heard_all {
-                0
-            } else if jumps {
-                u64::MAX
-            } else {
-                2 * MOST_SKEW_MS as u64 * MS
-            };
+            let Some(Swept { began_us, is_undone }) = self.swept.get() else { break };
             let must_go = match () {
-                () if saved_us.saturating_add(doubt_us) < began_us[0] => !is_undone,
-                // No peer can tell a later run from an earlier one if its clock has been set back.
-                () if asked_us > began_us[1].saturating_add(doubt_us) && !jumps => false,
+                () if saved_us < began_us[0] => !is_undone,
+                () if asked_us > began_us[1] => false,
                 () => continue,
             };
             let peer = *self.sim.world().replicas(doc).first().expect("the document has been repaired");

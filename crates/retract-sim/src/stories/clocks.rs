@@ -1,4 +1,4 @@
-//! Sweeps that are begun across a cut while clocks are wrong, and resumed after the heal.
+//! Sweeps that are begun across a cut while clocks are wrong, and resumed after the heal. No clock may change what they take.
 
 use http::Method;
 use retract_api::{Draining, EditReply, Sweep};
@@ -41,11 +41,23 @@ fn repair(sim: &Sim) {
     restart(sim, 0);
 }
 
+/// Resumes on the second peer, and gives the runs that are unsure then.
+async fn resume(ada: &Client, name: &str, unsure: Option<&str>) -> Vec<String> {
+    let body = unsure.map_or(json!({}), |unsure| json!({"unsure": unsure}));
+    let resumed = ada.require::<Sweep>(1, &Request::post(&format!("/v1/sweeps/{name}/resume"), body)).await.unwrap();
+    let mut unsure = Vec::from_iter(resumed.docs.iter().flat_map(|doc| &doc.unsure).map(|it| it.id.clone()));
+    assert_eq!(resumed.complete, unsure.is_empty(), "{resumed:?}");
+    unsure.sort();
+    unsure
+}
+
 /// The first peer is cut off, and the agent writes on `writer`. A sweep is begun on `sweeper`, and after the heal the
 /// agent writes on `writer` again. `clocks` runs long before the first edit, before the sweep, after it, and before the
-/// resume. The sweep must leave the later run, and take the earlier one.
+/// resume. The sweep takes the earlier run if it saw it, and otherwise asks. It never takes the later run, and asks about
+/// that only if nothing shows that it is later.
 fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4]) {
-    for key in [None, Some("once")] {
+    let is_unseen = (writer == 0) != (sweeper == 0);
+    for (key, resumes_at_heal) in [(None, false), (None, true), (Some("once"), false), (Some("once"), true)] {
         play(async move |sim, ada| {
             let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
             let write = async |find, replace| {
@@ -53,28 +65,41 @@ fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4]) {
                 let run = agent.require::<EditReply>(writer, &post_in(doc, "/edits", edit)).await.unwrap().run;
                 let close = post_in(doc, &format!("/runs/{run}/close"), json!({"wait_ms": 300}));
                 agent.require::<Value>(writer, &close).await.unwrap();
+                run
             };
             clocks[0](sim);
             pass(sim, 100).await;
             cut_off(sim, &[0], 1);
             pass(sim, 5).await;
-            write("30", "60").await;
+            let earlier = write("30", "60").await;
             clocks[1](sim);
             pass(sim, 1).await;
             let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300, "key": key}));
             let sweep = ada.require::<Sweep>(sweeper, &start).await.unwrap();
             assert!(!sweep.complete);
+            let (name, mut unsure) = (sweep.sweep.unwrap(), Vec::from_iter(is_unseen.then(|| earlier.clone())));
             clocks[2](sim);
             cut_off(sim, &[0], -1);
             pass(sim, 10).await;
-            write("days", "weeks").await;
+            if resumes_at_heal {
+                assert_eq!(resume(ada, &name, None).await, unsure);
+            }
+            let later = write("days", "weeks").await;
             clocks[3](sim);
             pass(sim, 10).await;
-            let resume = Request::post(&format!("/v1/sweeps/{}/resume", sweep.sweep.unwrap()), json!({}));
-            let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
+            unsure.extend((is_unseen && !resumes_at_heal).then_some(later));
+            unsure.sort();
+            assert_eq!(resume(ada, &name, None).await, unsure);
+            if !unsure.is_empty() {
+                assert_eq!(texts(ada, doc).await, ["Pay in 60 weeks."; 3]);
+                if !resumes_at_heal {
+                    ada.require::<Value>(1, &Request::post_in(doc, "/reverts", json!({"run": earlier}))).await.unwrap();
+                }
+                assert!(resume(ada, &name, Some(if resumes_at_heal { "take" } else { "leave" })).await.is_empty());
+                assert!(resume(ada, &name, None).await.is_empty());
+            }
             pass(sim, 1).await;
             assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
-            assert!(resumed.complete, "{resumed:?}");
         });
     }
 }
@@ -198,11 +223,10 @@ fn a_sweep_that_is_begun_alone_is_completed_once_its_server_is_given_up() {
         assert!(Client::new(sim, "operator", Kind::Admin).require::<Draining>(1, &drain).await.unwrap().given_up);
         pass(sim, 30).await;
         let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": "days", "replace": "weeks"}]}));
-        agent.require::<EditReply>(1, &edit).await.unwrap();
-        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
-        let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
-        assert!(resumed.unreachable.is_empty() && resumed.docs.iter().all(|doc| doc.revert.is_none()), "{resumed:?}");
-        assert!(resumed.complete, "{resumed:?}");
+        let run = agent.require::<EditReply>(1, &edit).await.unwrap().run;
+        assert_eq!(resume(ada, &name, None).await, [run]);
+        assert!(resume(ada, &name, Some("leave")).await.is_empty());
+        assert_eq!(ada.require::<Value>(1, &Request::get_in(doc, "/reverts")).await.unwrap()["reverts"], json!([]));
     });
 }
 
@@ -245,17 +269,14 @@ fn a_sweep_names_a_run_that_a_fast_server_dated_between_two_restarts_while_it_wa
         let name = ada.require::<Sweep>(1, &start).await.unwrap().sweep.unwrap();
         cut_off(sim, &[0], -1);
         pass(sim, 10).await;
-        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
-        let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
-        assert!(!resumed.complete && resumed.docs[0].error.as_ref().unwrap().message.contains(&run), "{resumed:?}");
+        assert_eq!(resume(ada, &name, None).await, std::slice::from_ref(&run));
         assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
         ada.require::<Value>(1, &Request::post_in(doc, "/reverts", json!({"run": run}))).await.unwrap();
-        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+        assert!(resume(ada, &name, None).await.is_empty());
     });
 }
 
 #[test]
-#[should_panic = "open: later work goes"]
 fn a_sweep_leaves_a_later_run_that_a_slow_server_dated_between_two_restarts_while_it_was_cut_off() {
     play(async |sim, ada| {
         let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
@@ -272,7 +293,7 @@ fn a_sweep_leaves_a_later_run_that_a_slow_server_dated_between_two_restarts_whil
         pass(sim, 10).await;
         ada.require::<Sweep>(1, &Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}))).await.unwrap();
         pass(sim, 1).await;
-        assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3], "open: later work goes");
+        assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
     });
 }
 
@@ -340,9 +361,12 @@ fn assert_that_a_later_run_on_a_slow_laptop_stays(has_earlier_work: bool) {
         let name = ada.require::<Sweep>(0, &start).await.unwrap().sweep.unwrap();
         cut_off(sim, &[2], -1);
         pass(sim, 10).await;
-        lee.require::<EditReply>(laptop, &edit("days", "weeks")).await.unwrap();
-        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
-        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+        let run = lee.require::<EditReply>(laptop, &edit("days", "weeks")).await.unwrap().run;
+        // The laptop might have saved it on the silent server alone.
+        assert_eq!(resume(ada, &name, None).await, Vec::from_iter((!has_earlier_work).then_some(run)));
+        if !has_earlier_work {
+            assert!(resume(ada, &name, Some("leave")).await.is_empty());
+        }
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
     });
@@ -378,10 +402,9 @@ fn assert_that_a_laptops_sweep_takes_only_earlier_work(skew_ms: i64, restarts: b
         let name = ada.require::<Sweep>(laptop, &start).await.unwrap().sweep.unwrap();
         cut_off(sim, &[laptop], -1);
         pass(sim, 30).await;
+        assert_eq!(resume(ada, &name, None).await.len(), 1);
         agent.require::<EditReply>(1, &edit("days", "weeks")).await.unwrap();
-        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
-        let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
-        assert!(resumed.complete, "{resumed:?}");
+        assert!(resume(ada, &name, Some("take")).await.is_empty());
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
     });
@@ -420,9 +443,9 @@ fn assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(is_linked: bool)
         let name = ada.require::<Sweep>(laptop, &start).await.unwrap().sweep.unwrap();
         cut_off(sim, &[laptop], -1);
         pass(sim, 30).await;
+        assert_eq!(resume(ada, &name, None).await.len(), 1);
         agent.require::<EditReply>(1, &edit("days", "weeks")).await.unwrap();
-        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
-        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+        assert!(resume(ada, &name, Some("take")).await.is_empty());
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
     });

@@ -2,6 +2,7 @@
 
 mod claims;
 mod clocks;
+mod dates;
 mod holders;
 mod links;
 mod missing;

@@ -193,7 +193,7 @@ fn a_slow_clock_hides_no_run_that_is_saved_before_its_server_hears() {
 }
 
 #[test]
-fn a_wrong_clock_on_a_laptop_hides_no_run_and_marks_no_earlier_one() {
+fn whatever_a_laptops_clock_says_all_that_no_server_held_is_marked() {
     for (skew_ms, restarts) in [(-60_000, false), (-60_000, true), (60_000, false), (60_000, true)] {
         play(async move |sim, ada| {
             let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("eve"));
@@ -202,6 +202,7 @@ fn a_wrong_clock_on_a_laptop_hides_no_run_and_marks_no_earlier_one() {
             pass(sim, 3).await;
             let pin = Request { method: Method::PUT, ..Request::get(&format!("/v1/pins/{doc}")) };
             eve.require::<Value>(laptop, &pin).await.unwrap();
+            write_on(laptop, &eve, doc, ".", ".\nHonest.").await;
             cut_off(sim, &[laptop], 1);
             restarts.then(|| restart(sim, laptop, skew_ms));
             pass(sim, 5).await;
@@ -211,7 +212,11 @@ fn a_wrong_clock_on_a_laptop_hides_no_run_and_marks_no_earlier_one() {
             write_on(laptop, &eve, doc, "days", "years").await;
             cut_off(sim, &[laptop], -1);
             pass(sim, 15).await;
-            assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "{skew_ms} {restarts}");
+            assert_eq!(
+                marks(ada, doc).await,
+                [(Why::Unauthorized, "Settle in 30 years.".into())],
+                "{skew_ms} {restarts}"
+            );
         });
     }
 }
@@ -288,7 +293,6 @@ fn a_run_does_not_escape_by_being_ended_on_a_clock_that_has_fallen_behind() {
 }
 
 #[test]
-#[should_panic = "open: known-10"]
 fn a_server_that_is_slow_between_two_restarts_while_it_is_cut_off_hides_no_closed_run() {
     play(async |sim, ada| {
         let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
@@ -300,7 +304,7 @@ fn a_server_that_is_slow_between_two_restarts_while_it_is_cut_off_hides_no_close
         restart(sim, 2, 0);
         cut_off(sim, &[2], -1);
         pass(sim, 15).await;
-        assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "open: known-10");
+        assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())]);
     });
 }
 

@@ -207,10 +207,11 @@ fn resuming_a_sweep_takes_back_the_runs_that_its_first_replica_lacked() {
         let start = Request::post("/v1/sweeps", json!({"author": "drafter"}));
         let name = ada.require::<Sweep>(0, &start).await.unwrap().sweep.unwrap();
         sim.world().block(&cut, -1);
-        for (step, text) in [("resume", TERMS), ("undo", "x in x days.")] {
+        let take = json!({"unsure": "take"});
+        for (step, body, text) in [("resume", take, TERMS), ("undo", json!({}), "x in x days.")] {
             pass(sim, 5).await;
             let sweep: Sweep =
-                ada.require(2, &Request::post(&format!("/v1/sweeps/{name}/{step}"), json!({}))).await.unwrap();
+                ada.require(2, &Request::post(&format!("/v1/sweeps/{name}/{step}"), body)).await.unwrap();
             pass(sim, 1).await;
             assert_eq!((sweep.complete, sweep.docs[0].edits), (true, 2));
             assert_eq!(texts(ada, doc).await, [text; 3]);
@@ -308,9 +309,11 @@ fn a_sweep_that_is_begun_alone_on_a_slow_clock_takes_all_earlier_work_and_no_lat
         let sweep = ada.require::<Sweep>(0, &start).await.unwrap();
         sim.world().block(&cut, -1);
         pass(sim, 10).await;
+        let resume = Request::post(&format!("/v1/sweeps/{}/resume", sweep.sweep.unwrap()), json!({}));
+        assert_eq!(ada.require::<Sweep>(1, &resume).await.unwrap().docs[0].unsure.len(), 1);
         edit(0, json!({"find": "days", "replace": "weeks"})).await;
         edit(2, json!({"find": "Pay", "replace": "Settle"})).await;
-        let resume = Request::post(&format!("/v1/sweeps/{}/resume", sweep.sweep.unwrap()), json!({}));
+        let resume = Request { body: json!({"unsure": "take"}), ..resume };
         assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Settle in 30 weeks."; 3]);

@@ -27,7 +27,8 @@ async fn start(client: &Client, peer: usize) -> String {
 }
 
 async fn step(client: &Client, name: &str, step: &str) -> Sweep {
-    client.require(1, &Request::post(&format!("/v1/sweeps/{name}/{step}"), json!({}))).await.unwrap()
+    let (step, body) = if step == "take" { ("resume", json!({"unsure": "take"})) } else { (step, json!({})) };
+    client.require(1, &Request::post(&format!("/v1/sweeps/{name}/{step}"), body)).await.unwrap()
 }
 
 #[test]
@@ -53,8 +54,9 @@ fn a_resume_lifts_the_reverts_and_undos_that_the_author_made_across_a_cut() {
             pass(sim, 1).await;
             let name = start(ada, 0).await;
             cut_off(sim, &[2], -1);
-            for (action, text) in [("resume", "Pay in 45 days."), ("resume", "Pay in 45 days."), ("undo", undone_text)]
-            {
+            pass(sim, 10).await;
+            assert!(matches!(&step(ada, &name, "resume").await.docs[0].unsure[..], [far] if far.is_revert));
+            for (action, text) in [("take", "Pay in 45 days."), ("resume", "Pay in 45 days."), ("undo", undone_text)] {
                 pass(sim, 10).await;
                 let sweep = step(ada, &name, action).await;
                 pass(sim, 1).await;
@@ -137,7 +139,8 @@ fn an_author_does_not_escape_a_resume_by_reverting_a_run_and_undoing_that() {
         agent.require::<Value>(0, &Request::post_in(doc, &format!("/reverts/{revert}/undo"), json!({}))).await.unwrap();
         cut_off(sim, &[2], -1);
         pass(sim, 10).await;
-        assert!(step(ada, &name, "resume").await.complete);
+        assert!(!step(ada, &name, "resume").await.complete);
+        assert!(step(ada, &name, "take").await.complete);
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Pay in 30 days."; 3]);
     });
@@ -158,7 +161,7 @@ fn a_sweep_that_is_undone_on_a_server_stays_undone_when_its_offline_laptop_retur
             pass(sim, 5).await;
             let name = start(ada, laptop).await;
             pass(sim, 5).await;
-            assert!(step(ada, &name, "undo").await.complete);
+            assert!(!step(ada, &name, "undo").await.complete, "only the laptop has the record");
             if is_reverted_again {
                 ada.require::<Value>(0, &Request::post_in(doc, "/reverts", json!({"run": run}))).await.unwrap();
             }

@@ -66,7 +66,7 @@ impl Peer {
                 document.revert(&Selection::Passages { run, ids }, signature, key)
             }
             Author(author) => {
-                let work = AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX, only: None };
+                let work = AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX };
                 let Some(selection) = work.select(document) else {
                     document.set_attributes(&[], signature, key).unwrap();
                     return None;

@@ -408,6 +408,12 @@ impl Node {
         Moment(self.stamp())
     }
 
+    /// The servers that hold a document which is open here. A sweep that missed some of them may have missed its work.
+    pub fn servers_holding(&self, doc: DocId) -> Vec<PeerId> {
+        let others = if self.docs.contains_key(&doc) { self.possible_holders(doc) } else { Vec::new() };
+        others.into_iter().chain((!self.own_entry().is_laptop()).then_some(self.me)).collect()
+    }
+
     /// The servers that may hold a change saved before `since` which the open copy here lacks.
     pub fn unheard(&self, doc: DocId, since: Moment) -> Vec<PeerId> {
         let has_answered = |peer: &PeerId| self.answer_of(doc, *peer).is_some_and(|answer| answer.stamp > since.0);

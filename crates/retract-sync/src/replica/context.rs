@@ -6,7 +6,7 @@ use retract_text::Change;
 use crate::actions::Actions;
 use crate::agenda::Agenda;
 use crate::anti_entropy::Digests;
-use crate::clocks::{Clocks, Date};
+use crate::clocks::Clocks;
 use crate::endings::Endings;
 use crate::jobs::Work;
 use crate::knowledge::Knowledge;
@@ -99,10 +99,6 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     pub fn is_writable(&self) -> bool {
         self.disk.check_writable(self.tuning).is_ok()
-    }
-
-    pub fn date(&self) -> Date {
-        self.clocks.date(self.me, self.now)
     }
 
     pub fn is_on_laptop(&self) -> bool {

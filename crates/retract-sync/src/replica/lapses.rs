@@ -5,34 +5,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_text::{AuthorKind, ChangeId, Document, Lapse, Revoked, RunId, Seen, Signature, Stint};
+use retract_text::{AuthorKind, ChangeId, Document, Held, Lapse, RunId, Seen, Signature, Stint};
 
-use super::{Context, Loaded, Replica};
-use crate::Access;
-use crate::clocks::{CLOCK_SLACK_MS, Date};
+use super::{Context, Replica};
 use crate::endings::Ending;
+use crate::growth::Growth;
+use crate::{Access, Time};
 
 const LAPSES_PER_CHANGE: usize = 1_000;
 
-/// A copy's growth is noted this finely, and ever less so further back, in at most so many entries.
-const GROWTH_STEP_MS: u64 = 500;
-const MOST_GROWTH: usize = 256;
+/// A server that hears of a revocation no later than this after it was made vouches for all that it holds by then.
+const PROMPT_MS: u64 = 1_000;
 
 /// How far a document in memory has been looked at.
 #[derive(Default)]
 pub(crate) struct Vigil {
     /// How many operations it had then.
     operations: u64,
-    /// How many of those came before any change that has been written since the load and is not saved.
-    saved: u64,
-    /// What was known of revocations and clocks at the last look at all its runs. `None` if another is due.
+    /// How many dates of revocations were known at the last look at all its runs. `None` if another is due.
     revocations: Option<usize>,
-    /// When the copy was last seen incomplete. What it held before then says nothing.
-    partial: Option<Date>,
-    /// Unless it has been incomplete since: when it had last grown before it was loaded.
-    grown: Option<Date>,
-    /// Times by the steady clock, each with the operations that it had by then.
-    growth: Vec<(u64, u64)>,
+    /// When it last grew, by the steady clock.
+    grown_ms: u64,
     /// Since access last changed: what let each author who has written here in again.
     readmissions: BTreeMap<String, Vec<ChangeId>>,
     /// The runs whose present stint is known to come after those.
@@ -40,20 +33,12 @@ pub(crate) struct Vigil {
 }
 
 impl Vigil {
-    pub fn after_load(document: &Document, grown: Option<Date>) -> Self {
-        Self { operations: document.operations(), saved: document.operations(), grown, ..Self::default() }
+    pub fn after_load(document: &Document, now_ms: u64) -> Self {
+        Self { operations: document.operations(), grown_ms: now_ms, ..Self::default() }
     }
 
-    fn note_size(&mut self, now_ms: u64, operations: u64) {
-        match self.growth.last_mut() {
-            Some(last) if last.1 == operations => {}
-            Some(last) if last.0 / GROWTH_STEP_MS == now_ms / GROWTH_STEP_MS => *last = (now_ms, operations),
-            _ => self.growth.push((now_ms, operations)),
-        }
-        if self.growth.len() > MOST_GROWTH {
-            let mut places = 0..;
-            self.growth.retain(|_| places.next().is_some_and(|at| at % 2 == 0 || at > MOST_GROWTH / 2));
-        }
+    pub fn grown_ms(&self, now: Time, document: &Document) -> u64 {
+        if document.operations() == self.operations { self.grown_ms } else { now.steady_ms }
     }
 
     pub fn note_access_changed(&mut self) {
@@ -62,8 +47,7 @@ impl Vigil {
 
     /// A copy that was made at so many operations has taken the document's place.
     pub fn note_merge(&mut self, copied: u64) {
-        (self.operations, self.saved) = (self.operations.min(copied), self.saved.min(copied));
-        self.growth.retain(|(_, operations)| *operations <= copied);
+        self.operations = self.operations.min(copied);
         self.note_access_changed();
     }
 }
@@ -107,92 +91,53 @@ impl Replica {
             (self.state.is_whole(), self.summary.access.is_empty() && cx.endings.is_empty());
         let Some(loaded) = self.loaded.as_deref_mut() else { return };
         let (vigil, operations) = (&mut loaded.vigil, loaded.document.operations());
+        vigil.grown_ms = vigil.grown_ms(cx.now, &loaded.document);
+        let held = std::mem::replace(&mut vigil.operations, operations);
         if !is_whole {
-            *vigil = Vigil { operations, saved: vigil.saved, partial: Some(cx.date()), ..Vigil::default() };
-            self.summary.forget_growth_after(0);
+            vigil.note_access_changed();
+            return self.summary.forget_growth_after(0);
+        }
+        if self.summary.growth().is_none() {
+            self.summary.growth_mut().note(cx.clocks, vigil.grown_ms, operations);
+        }
+        if has_nothing_ended || self.summary.is_record() || cx.is_on_laptop() {
             return;
         }
-        vigil.note_size(cx.now.steady_ms, operations);
-        if has_nothing_ended || self.summary.is_record() || cx.is_on_laptop() {
-            vigil.operations = operations;
-        } else if cx.is_writable() {
-            let held = std::mem::replace(&mut vigil.operations, operations);
-            let revision = cx.endings.len() + cx.clocks.ledger.len();
-            let has_seen_all = vigil.revocations.replace(revision) == Some(revision);
-            let found = self.find_lapses(cx, if has_seen_all { held } else { 0 }, held);
+        // Without the cluster's time, it cannot tell what it held, nor when it took a revocation itself.
+        let known = cx.clocks.time_at(0).map_or(0, |_| cx.endings.len());
+        let has_seen_all = std::mem::replace(&mut vigil.revocations, cx.is_writable().then_some(known)) == Some(known);
+        if cx.is_writable() {
+            let found = self.find_lapses(cx, if has_seen_all { held } else { 0 }, known > 0);
             found.chunks(LAPSES_PER_CHANGE).for_each(|lapses| self.write_lapses(cx, lapses));
-            // Or the next look would take the edits for held in time, and these lapses for another server's.
-            self.loaded_mut().into_iter().for_each(|loaded| loaded.vigil.operations = loaded.document.operations());
-        }
-        // Only now, since the link that brings a revocation also saves what has waited for it.
-        if self.unsaved().is_none()
-            && let Some(loaded) = self.loaded.as_deref_mut()
-        {
-            loaded.vigil.saved = operations;
         }
     }
 
-    fn find_lapses(&self, cx: &Context, since: u64, held: u64) -> Vec<(RunId, Lapse)> {
-        let (document, mut removals, mut found) = (&self.in_memory().document, Removals::default(), Vec::new());
-        let is_out = |by: &Signature| by.kind != AuthorKind::Admin && !self.summary.may_read(&by.author);
-        for (run, stint) in document.stints_since(since, |by| is_out(by) || cx.endings.of(by).next().is_some()) {
-            if is_out(&stint.by) {
+    /// For when the process has come to know the cluster's time.
+    pub fn date_growth(&mut self, cx: &mut Context) {
+        self.summary.growth_mut().date(cx.clocks);
+        if cx.is_writable() {
+            self.store_summary(cx);
+        }
+    }
+
+    fn find_lapses(&mut self, cx: &Context, since: u64, by_revocations: bool) -> Vec<(RunId, Lapse)> {
+        let (Some(loaded), summary) = (self.loaded.as_deref(), &mut self.summary) else { return Vec::new() };
+        let (document, mut removals, mut found) = (&loaded.document, Removals::default(), Vec::new());
+        let ending = |by: &Signature| cx.endings.of(by).filter(|_| by_revocations);
+        let is_out =
+            |summary: &crate::Summary, by: &Signature| by.kind != AuthorKind::Admin && !summary.may_read(&by.author);
+        for (run, stint) in document.stints_since(since, |by| is_out(summary, by) || ending(by).is_some()) {
+            if is_out(summary, &stint.by) {
                 let all = removals.of(document, &stint.by.author);
                 found.extend(all.filter_map(|seen| Some((run, document.lapse_by_removal(&stint, seen)?))));
             }
-            if let Some(ending) = cx.endings.of(&stint.by).min_by_key(|it| it.times_ms(&cx.clocks.ledger)) {
-                found.extend(self.lapse_by_revocation(cx, (run, &stint), ending, held).map(|lapse| (run, lapse)));
+            if let Some(ending) = ending(&stint.by) {
+                summary.growth_mut().note(cx.clocks, loaded.vigil.grown_ms, document.operations());
+                let held = held_at(summary.growth_mut(), ending, &stint);
+                found.extend(document.lapse_by_revocation(&stint, held).map(|lapse| (run, lapse)));
             }
         }
         found
-    }
-
-    /// How many operations the copy surely had at a time of the cluster's. A date by a clock whose error was never
-    /// learnt says nothing of that, unless the time is by the same.
-    fn held_at(&self, cx: &Context, then_ms: u64, by: Date) -> Option<u64> {
-        let ledger = &cx.clocks.ledger;
-        let steady_ms = cx.now.steady_ms.checked_sub(ledger.latest_ms(cx.date()).saturating_sub(then_ms));
-        let seen = self.in_memory().vigil.growth.iter().rfind(|(at_ms, _)| Some(*at_ms) <= steady_ms);
-        let is_before =
-            |it: Date| ledger.latest_ms(it) <= then_ms && (it.shares_clock_with(by) || !ledger.is_guess(it));
-        let stored = self.summary.growth().iter().rfind(|it| is_before(it.date(cx.me)));
-        seen.map(|(_, held)| *held).max(stored.map(|it| it.operations.into()))
-    }
-
-    /// Puts all times by the cluster's.
-    fn lapse_by_revocation(
-        &self,
-        cx: &Context,
-        (run, stint): (RunId, &Stint),
-        ending: Ending,
-        held: u64,
-    ) -> Option<Lapse> {
-        let (Loaded { document, vigil, activity, .. }, ledger) = (self.in_memory(), &cx.clocks.ledger);
-        let ([at_ms, heard_ms], begun) = (ending.times_ms(ledger), Date::of(document.signature(run)?));
-        let (latest_ms, began_ms) = (ledger.latest_ms(ending.at), ledger.latest_ms(Date::of(&stint.by)));
-        let is_vague = latest_ms.saturating_sub(at_ms) > CLOCK_SLACK_MS && !ledger.is_guess(ending.at);
-        if is_vague && began_ms <= latest_ms && ending.at.shares_clock_with(cx.date()) && !cx.clocks.is_settled() {
-            // A mark is for good, and the next server that this peer meets will tell it when it took the revocation.
-            return None;
-        }
-        let heard_ms = vigil.partial.map_or(heard_ms, |it| heard_ms.max(ledger.latest_ms(it)));
-        // A run that was ended here before the clock's error was learnt has that error in its end's date.
-        let is_own_end = stint.by.origin.parse() == Ok(cx.me) && !document.held_whole(stint, vigil.saved);
-        let own_lead = (is_own_end && !begun.shares_clock_with(cx.date())).then(|| ledger.lead(cx.date()).0);
-        let lead_ms = ledger.lead(begun).0.min(own_lead.unwrap_or(i64::MAX));
-        let revoked = Revoked { at_ms, heard_ms, began_ms, lead_ms };
-        if let Some(then) = self.held_at(cx, at_ms, ending.at).filter(|_| !revoked.is_prompt()) {
-            // That is as good as having heard at once.
-            return document.lapse_by_revocation(stint, Revoked { heard_ms: at_ms, ..revoked }, held.min(then), None);
-        }
-        // The stint may have come later, and have passed for an earlier one until its clock's note came too.
-        let bound = self.held_at(cx, heard_ms.saturating_add(GROWTH_STEP_MS), ending.heard).filter(|_| lead_ms < 0);
-        // Whatever the copy gained before it was loaded may have been the run's.
-        let grown_ms =
-            vigil.grown.map(|it| if ledger.is_guess(it) { heard_ms } else { heard_ms.min(ledger.latest_ms(it)) });
-        let changed_ms =
-            activity.changed_ms(run).map(|it| ledger.latest_ms(cx.date()).saturating_sub(cx.now.steady_ms - it));
-        document.lapse_by_revocation(stint, revoked, held.min(bound.unwrap_or(held)), changed_ms.or(grown_ms))
     }
 
     /// In the name of a writer of the document, and with a time that it has already, so that no list changes.
@@ -206,5 +151,15 @@ impl Replica {
         if let Ok(written) = document.set_attributes(&attributes, &signature, None) {
             self.log_and_push(cx, written);
         }
+    }
+}
+
+/// A copy that came after a revocation leaves what it came with to the servers that it came from. If a stint's own date is
+/// later, it marks that all the same, in case they dropped their copies before they heard.
+fn held_at(growth: &mut Growth, Ending { at_ms, heard_ms }: Ending, stint: &Stint) -> Held {
+    let is_prompt = heard_ms.is_some_and(|heard_ms| heard_ms <= at_ms.saturating_add(PROMPT_MS));
+    match growth.pin(at_ms, heard_ms.filter(|_| is_prompt).map_or(at_ms, |heard_ms| heard_ms.max(at_ms))) {
+        Some(operations) => Held::AtRevocation(operations),
+        None => Held::AtFirst(if stint.by.time_ms > at_ms { 0 } else { growth.at_first() }),
     }
 }

@@ -135,7 +135,7 @@ impl Replica {
         built.summary.succeed(&self.summary, cx.agenda.changes.learning_ms(cx.now));
         built.summary.forget_growth_after(if damaged { 0 } else { built.document.operations() });
         if built.summary.version != self.summary.version && built.tail_bytes > 0 && self.state.is_whole() {
-            built.summary.note_grown(cx.date(), built.document.operations());
+            built.summary.growth_mut().note(cx.clocks, cx.now.steady_ms, built.document.operations());
         }
         // The new one lies among the document's own allocations, and would keep their pages in use when they are freed.
         if self.summary != built.summary {
@@ -153,7 +153,7 @@ impl Replica {
         cx.agenda.residency.memory_bytes += built.document.memory_bytes();
         cx.agenda.residency.room.note_weight(cx.doc, built.document.memory_bytes());
         self.loaded = Some(Box::new(Loaded {
-            vigil: Vigil::after_load(&built.document, self.summary.growth().last().map(|it| it.date(cx.me))),
+            vigil: Vigil::after_load(&built.document, cx.now.steady_ms),
             document: built.document,
             touched_ms: cx.now.steady_ms,
             unasked_for: wants_snapshot,

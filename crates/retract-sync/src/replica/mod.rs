@@ -71,7 +71,7 @@ pub(crate) struct Loaded {
     pub document: Document,
     orphans: orphans::Orphans,
     pub activity: runs::Activity,
-    vigil: lapses::Vigil,
+    pub vigil: lapses::Vigil,
     /// The latest answer of each peer that was asked for the document.
     pub answers: BTreeMap<PeerId, Answer>,
     /// The peer's return, if any, since which the other holders have been heard.

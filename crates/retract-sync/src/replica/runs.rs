@@ -6,7 +6,6 @@ use retract_text::{Document, RunId, Signature};
 
 use super::{Context, Replica};
 use crate::catalog::CopyRole;
-use crate::runs::end_of;
 use crate::{MemberState, PeerId, Time, Tuning};
 
 /// How far back among a document's runs a peer looks for automatic ones that it left open.
@@ -55,11 +54,6 @@ impl Activity {
 
     pub fn writer(&self, run: RunId) -> Option<PeerId> {
         self.runs.get(&run)?.writer
-    }
-
-    /// When a run that is still open was last seen to change, by the steady clock.
-    pub fn changed_ms(&self, run: RunId) -> Option<u64> {
-        Some(self.runs.get(&run)?.last_ms)
     }
 
     /// Whether an eviction would end a run early.
@@ -120,8 +114,7 @@ impl Replica {
     fn end_runs(&mut self, cx: &mut Context, runs: Vec<RunId>) {
         for run in runs {
             let Some(loaded) = self.loaded_mut().filter(|_| cx.is_writable()) else { return };
-            let end_ms = end_of(&loaded.document, run, cx.date(), &cx.clocks.ledger);
-            if let Ok(written) = loaded.document.close_run(run, end_ms) {
+            if let Ok(written) = loaded.document.close_run(run, cx.now.unix_ms) {
                 self.publish(cx, written);
             }
             self.loaded_mut().and_then(|loaded| loaded.activity.runs.remove(&run));

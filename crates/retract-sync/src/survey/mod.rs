@@ -15,9 +15,7 @@ pub(crate) use self::page::{Offer, Wanted};
 use self::report::{Answering, Recipient, SURVEY_MS};
 use crate::placement::Epoch;
 use crate::wire::{Message, Question, Report, Stamp};
-use crate::{
-    DocId, Doubt, Error, Member, Names, Node, Outcome, PeerClock, PeerId, Query, Reading, Status, Survey, Ticket,
-};
+use crate::{DocId, Doubt, Error, Member, Names, Node, Outcome, PeerId, Query, Status, Survey, Ticket};
 
 /// In case a message was lost, or a peer on the way died.
 const REPEAT_MS: u64 = 1_000;
@@ -84,7 +82,7 @@ struct Inquiry {
     documents: Gathered,
     authors: Names,
     /// How far each peer's clock is ahead of this one's, and what it read.
-    clocks: BTreeMap<PeerId, (i64, Reading)>,
+    clocks: BTreeMap<PeerId, i64>,
     slowest_clock_ms: u64,
     found: Found,
 }
@@ -235,8 +233,8 @@ impl Node {
         inquiry.found.holders.extend(report.holds.then_some(from));
         inquiry.found.silent.extend(report.unreachable.iter().filter(|peer| self.roster.get(**peer).is_none()));
         inquiry.statuses.extend(report.status.map(|status| (from, status)));
-        inquiry.clocks.insert(from, (report.clock.unix_ms.wrapping_sub(self.now.unix_ms).cast_signed(), report.clock));
-        inquiry.slowest_clock_ms = inquiry.slowest_clock_ms.min(report.clock.unix_ms);
+        inquiry.clocks.insert(from, report.clock_ms.wrapping_sub(self.now.unix_ms).cast_signed());
+        inquiry.slowest_clock_ms = inquiry.slowest_clock_ms.min(report.clock_ms);
         for (name, issued_ms) in report.authors {
             let latest = inquiry.authors.entry(name).or_default();
             *latest = issued_ms.max(*latest);
@@ -278,14 +276,9 @@ impl Node {
             is_disputed = !wanted.disputed_by.is_empty();
             inquiry.unheard.extend(&wanted.disputed_by);
         }
-        let mut clocks = Vec::from_iter(inquiry.clocks.into_iter().map(|(peer, (lead, read))| (lead, peer, read)));
-        clocks.sort_unstable_by_key(|(lead_ms, peer, _)| (*lead_ms, *peer));
-        let median_lead_ms = clocks.get(clocks.len() / 2).map_or(0, |(lead_ms, ..)| *lead_ms);
-        let clocks = Vec::from_iter(clocks.into_iter().map(|(lead_ms, peer, reading)| PeerClock {
-            peer,
-            reading,
-            behind_ms: median_lead_ms.saturating_sub(lead_ms),
-        }));
+        let mut leads_ms = Vec::from_iter(inquiry.clocks.into_values());
+        leads_ms.sort_unstable();
+        let median_lead_ms = leads_ms.get(leads_ms.len() / 2).copied().unwrap_or(0);
         inquiry.unheard.extend(doubts.keys());
         inquiry.unheard.extend(inquiry.laptops);
         let is_sure = doubts.is_empty() && !is_disputed && inquiry.loss == self.roster.latest_asked();
@@ -301,7 +294,6 @@ impl Node {
             authors: inquiry.authors,
             holders: inquiry.found.holders,
             clock_ms: self.now.unix_ms.saturating_add_signed(median_lead_ms),
-            clocks,
             slowest_clock_ms: inquiry.slowest_clock_ms,
             silent: inquiry.unheard.into_iter().collect(),
             doubts,

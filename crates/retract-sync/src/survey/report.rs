@@ -170,8 +170,8 @@ impl Node {
             _ => delay,
         };
         let had_loss = matches!(question, Question::Client(Query::AcceptLoss(doc)) if self.accept_loss(*doc));
-        let (clock, Answering { handed_on, first_pages, .. }) = (self.read_clock(), &mut self.surveys.answering);
-        let started = Time { steady_ms: self.started_ms, unix_ms: clock.process };
+        let Answering { handed_on, first_pages, .. } = &mut self.surveys.answering;
+        let started = Time { steady_ms: self.started_ms, unix_ms: self.clocks.started.unix_ms };
         let restarted_ms = match question {
             Question::List(wanted) => first_pages.note(&wanted.filter, started, self.now),
             _ => None,
@@ -201,7 +201,7 @@ impl Node {
                 }
                 _ => Names::new(),
             },
-            clock,
+            clock_ms: self.now.unix_ms,
             holds: match question {
                 Question::WhoHolds(doc) => self.summary(*doc).is_some() || self.needs_upgrade(*doc),
                 Question::Client(Query::Revocation(credential)) => {

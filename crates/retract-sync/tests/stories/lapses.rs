@@ -527,3 +527,22 @@ fn a_server_that_looks_again_just_after_it_has_marked_an_edit_does_not_clear_it(
     }
     assert_eq!(story.marks(), ["eve: 999"]);
 }
+
+#[test]
+fn honest_work_stays_unmarked_however_often_the_copies_grow_restart_and_are_replaced() {
+    let mut story = Story::new();
+    story.replace("ada", &writer("lou"), None, "records", "books");
+    story.cluster.pass(5_000);
+    story.replace("ada", &eve(), None, "100", "200");
+    story.shut_out("token");
+    for _ in 0..60 {
+        story.cluster.append("ben", story.doc, "lou", None, "More.");
+        story.cluster.pass(20_000);
+    }
+    SERVERS.into_iter().for_each(|name| story.restart(name));
+    assert_eq!(story.marks(), [""; 0]);
+    for name in SERVERS {
+        story.cluster.restart_with(name, Default::default());
+        assert_eq!(story.marks(), [""; 0], "{name}");
+    }
+}

@@ -85,12 +85,27 @@ impl Action for Show {
 #[derive(clap::Args)]
 pub struct Resume {
     sweep: String,
+    /// What to do with the work that the sweep lists as unsure
+    #[arg(long)]
+    unsure: Option<Unsure>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Unsure {
+    Take,
+    Leave,
 }
 
 impl Action for Resume {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let resume = async |wait| context.client.resume_sweep(&self.sweep, &wait).await;
-        follow(context, resume(WAIT).await?, SweptState::Reverted, resume).await
+        let unsure = self.unsure.map(|unsure| match unsure {
+            Unsure::Take => api::UnsureChoice::Take,
+            Unsure::Leave => api::UnsureChoice::Leave,
+        });
+        let first =
+            context.client.resume_sweep(&self.sweep, api::ResumeSweep { unsure, wait_ms: WAIT.wait_ms }).await?;
+        follow(context, first, SweptState::Reverted, resume).await
     }
 }
 
@@ -151,6 +166,13 @@ fn report(sweep: &api::Sweep, again: &str) {
         say!("\n{}", paint(STRONG, line(&doc.title)));
         doc.kept.iter().for_each(|place| say!("  {}", marks::kept(place)));
     }
+    for doc in sweep.docs.iter().filter(|doc| !doc.unsure.is_empty()) {
+        say!("\n{}", paint(STRONG, line(&doc.title)));
+        for work in &doc.unsure {
+            let what = if work.is_revert { "revert".into() } else { format!("run of {}", count(work.edits, "edit")) };
+            say!("  {}", render::signed(&format!("unsure: {what} {}", short(&work.id)), work.started_ms, &work.label));
+        }
+    }
     let total = |state| {
         let docs: Vec<_> = sweep.docs.iter().filter(|doc| doc.state == state).collect();
         let edits: u64 = docs.iter().map(|doc| u64::from(doc.edits)).sum();
@@ -158,7 +180,7 @@ fn report(sweep: &api::Sweep, again: &str) {
     };
     let lifts: usize = sweep.docs.iter().map(|doc| doc.lifts.len()).sum();
     if lifts > 0 {
-        say!("\nThe sweep also covers {} that the author made of other people's work.", count(lifts, "revert"));
+        say!("\nThe sweep also covers {} that the author made.", count(lifts, "revert"));
     }
     let Some(id) = sweep.sweep.as_deref().map(line) else {
         say!("\nThis would take back {}. Nothing was changed.", total(SweptState::Pending).unwrap_or("nothing".into()));
@@ -173,7 +195,12 @@ fn report(sweep: &api::Sweep, again: &str) {
     if let Some(total) = total(SweptState::Reverted) {
         say!("\nTook back {total}. To undo this: retract sweep undo {id}");
     }
-    if !sweep.complete {
+    if sweep.docs.iter().any(|doc| !doc.unsure.is_empty()) {
+        let why = "The unsure work may be older than the sweep, which could not reach its peers.";
+        say!("{} {why}", paint(BAD, "It is not complete."));
+        say!("To take it back: retract sweep resume {id} --unsure take");
+        say!("To leave it: retract sweep resume {id} --unsure leave");
+    } else if !sweep.complete {
         say!("{} To go on: retract sweep {again} {id}", paint(BAD, "It is not complete."));
     }
 }

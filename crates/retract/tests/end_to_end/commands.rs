@@ -312,7 +312,11 @@ async fn a_sweep_that_could_not_reach_every_document_says_so_and_resumes() {
         cluster.agreed(&doc.id, 0..5, SOON).await;
     }
     succeed(&mut cluster.command(lost[0], "Rosa", &["status", "--wait", "60"]));
-    assert_has(&succeed(&mut cluster.command(lost[0], "Ravi", &suggested)), &["Took back 8 edits in 8 documents"]);
+    let asked = String::from_utf8(cluster.command(lost[0], "Ravi", &suggested).output().unwrap().stdout).unwrap();
+    assert_has(&asked, &["Contract 0", "unsure: run of 1 edit", "--unsure leave"]);
+    let take = asked.split_once("To take it back: retract").expect(&asked).1.lines().next().unwrap();
+    let take = Vec::from_iter(take.split_whitespace());
+    assert_has(&succeed(&mut cluster.command(lost[0], "Ravi", &take)), &["Took back 8 edits in 8 documents"]);
     for doc in &docs {
         assert_eq!(cluster.agreed(&doc.id, 0..5, SOON).await.text, TERMS);
     }

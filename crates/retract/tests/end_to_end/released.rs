@@ -64,6 +64,8 @@ struct Record {
 #[derive(Deserialize)]
 struct Swept {
     sweep: String,
+    request: Value,
+    doc: String,
 }
 
 #[derive(Deserialize)]
@@ -188,6 +190,16 @@ async fn is_as_recorded(cluster: &Cluster, peer: usize, stored: &Stored) {
 
 async fn undos_give_the_old_texts(cluster: &Cluster, record: &Record) {
     let token = cluster.token("rae");
+    // Their authors have written since, and neither a resume nor a retry takes that.
+    for Swept { sweep, request, doc } in &record.more_sweeps {
+        let (url, text) = (&cluster.peers[2].url, cluster.agreed(doc, 0..3, SOON).await.text);
+        let mut reply = call(url, &token, &format!("/sweeps/{sweep}/resume"), Some(&json!({}))).await;
+        if !request["key"].is_null() {
+            reply = call(url, &token, "/sweeps", Some(request)).await;
+        }
+        assert!(reply["complete"] == true && reply["docs"][0]["state"] == "reverted", "{reply}");
+        assert_eq!(cluster.agreed(doc, 0..3, SOON).await.text, text);
+    }
     for stored in &record.docs {
         for (index, Undo { revert, text }) in stored.undos.iter().enumerate() {
             let path = format!("/docs/{}/reverts/{revert}/undo", stored.id);
