@@ -79,4 +79,6 @@ record which clause it was about.
 - My first tests aimed with the driver's trial click, which the page's own listeners still see. They failed for that, and not for the product.
 - The editor reads the passages and the preview in two calls. Where the preview was the later, the edits between counted as seen and not
   chosen, and the stream was not followed. For a part of an open run, `previewed` is now the passages' version.
+- A screenshot on a slow line showed a gap where no card had gone. A scroll's event comes a frame late, so a change in that frame took the scroll for a
+  card's rise. The scroll since the last measuring is now taken off.
 - "Typed back" is not in the spot: the lawyer's word stands beside it. The card now reads the text on both sides.

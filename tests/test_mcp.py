@@ -254,6 +254,9 @@ async def test_an_agent_chooses_and_settles_but_never_deletes_a_correction(clust
             assert (await agent.refused("settle", place=place["place"], action=action))["error"] == "forbidden"
         settled = await agent.call("settle", place=place["place"], action="keep")
         assert ((await agent.call("read"))["text"], (await agent.call("list_places"))["places"]["total"]) == (kept, 1)
+        late = await agent.call("settle", place=place["place"], action="leave")
+        assert late["overruled_by"]["stands"] == "keep" and "overruled_by" not in settled
+        await agent.call("undo_revert", revert=late["revert"])
         await agent.call("undo_revert", revert=settled["revert"])
         assert ((await agent.call("read"))["text"], (await agent.call("list_places"))["places"]) == (reverted, places)
 

@@ -130,6 +130,19 @@ test("a place that a colleague's revert adds does not push a run's card from und
   await expect.poll(async () => (await ana.page.locator(".kept-card").first().boundingBox())!.y).toBeGreaterThan(50);
 });
 
+test("a list that changes just as its user scrolls it gets no gap", async () => {
+  const { doc, run } = await drafted(true);
+  const ana = await world.open("Ana", 0, { doc, run });
+  await ana.page.locator(".kept-card").first().hover();
+  const scrollTop = await ana.page.locator(".panel-body").evaluate(async (list) => {
+    list.scrollTop = 90;
+    list.querySelector("h3")!.append("!");
+    await new Promise(requestAnimationFrame);
+    return list.scrollTop;
+  });
+  expect([scrollTop, await ana.page.locator("[data-gap]").count()]).toEqual([90, 0]);
+});
+
 test("a click that comes with the pointer, or a key whose button has gone, is told too", async () => {
   const { doc, run, write, steps } = await drafted();
   const ana = await world.open("Ana", 0, { doc, run });
@@ -176,7 +189,7 @@ test(`a receipt counts what was taken back and what was kept (seed ${SEED})`, as
         .check();
     await ana.button(/^Take back clause/).click();
     await ana.shows(
-      new RegExp(`Took back ${5 - kept.size} changes by drafter in 1 Terms, kept ${kept.size}\\.`),
+      new RegExp(`Took back ${5 - kept.size} changes by drafter in “1 Terms”, kept ${kept.size}\\.`),
       ".receipt",
     );
     expect((await ana.text()).match(/60 full/g)).toHaveLength(kept.size);
@@ -215,6 +228,8 @@ test.for(["remove", "restore"])("“Leave it” that meets a colleague's %s, the
   await cluster.restart(2);
   await ana.shows(/Your settlement of “45” did not stand. Cleo (removed|put the original)/, ".notices");
   await ana.shows(/^You left/, ".settled");
+  await ana.page.getByRole("radio", { name: "History" }).check();
+  await ana.shows("This did not stand: Cleo", ".panel-body");
 });
 
 test.for([0, 1, 2])(

@@ -205,6 +205,8 @@ const agains = [
   ["the next line", true],
   ["the next line", false],
   ["the same line", true],
+  ["the same line", false],
+  ["the next line", "no, and after a reload"],
 ] as const;
 
 test.for(agains)("%s is cut before a raced paste is answered, and pasted before that: %s", async ([line, early]) => {
@@ -233,10 +235,11 @@ test.for(agains)("%s is cut before a raced paste is answered, and pasted before 
     await ana.press("Control+Home");
     await (index ? ana.press("Control+v") : pasteAtEnd(ana));
   };
-  if (early) await paste();
+  if (early === true) await paste();
   ana.network.hold(false);
   await ana.saved();
-  if (!early) await paste();
+  if (typeof early === "string") await ana.page.reload().then(() => ana.saved());
+  if (early !== true) await paste();
   const final = result.replace("will", "will not") + END;
   await world.agreeOn(drafted(final), doc, [ana, ben]);
   await world.cluster.author("Ines").client.write(`/docs/${doc}/reverts`, { run });

@@ -3,7 +3,7 @@
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { path } from "../api/client";
-import type { Effect, Hunk, Outvoted, Report, Revert } from "../api/types";
+import type { Effect, Hunk, Report, Revert } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { when } from "../ui/format";
 import { attempt } from "../ui/notices";
@@ -42,24 +42,30 @@ function Effect({ space: { doc }, revert }: { space: Workspace; revert: Revert }
 
 /** For a reviewer who has closed the tab before the race was known. `rivals` counts the reverts that could have won it. */
 function LostChoices({ space: { doc }, revert, rivals }: { space: Workspace; revert: Revert; rivals: number }) {
-  const lost = useSignal<Outvoted[]>([]);
+  const lost = useSignal<string[]>([]);
   useEffect(() => {
     const report = doc.client.get<Report>(doc.route + path`/reverts/${revert.revert}`);
-    attempt(report.then(({ outvoted }) => (lost.value = outvoted)));
+    const lines = ({ outvoted, overruled_by: winner }: Report) =>
+      winner
+        ? [`This did not stand: ${winner.author} ${deedOf(winner)}.`]
+        : outvoted.map((each) => lostChoice(each, revert.author));
+    attempt(report.then((now) => (lost.value = lines(now))));
   }, [rivals]);
   if (!lost.value.length) return null;
   return (
     <div class="outvoted">
-      <Lines lines={lost.value.map((each) => lostChoice(each, revert.author))} />
+      <Lines lines={lost.value} />
     </div>
   );
 }
 
 function Entry({ space, revert, all }: { space: Workspace; revert: Revert; all: Revert[] }) {
-  const rivals = all.filter(
-    (other) =>
-      other.author !== revert.author && other.takes_back && other.runs.some((run) => revert.runs.includes(run)),
-  ).length;
+  // Leaving a place names no run, so any settlement may be its rival.
+  const mayMeet = (other: Revert) =>
+    revert.settlement === "leave"
+      ? other.settlement && other.settlement !== "leave"
+      : other.runs.some((run) => revert.runs.includes(run));
+  const rivals = all.filter((other) => other.author !== revert.author && other.takes_back && mayMeet(other)).length;
   const [subject, reverting] = [subjectOf(revert), revert.takes_back];
   const standing = !revert.redundant && !revert.undone_by && reverting === (revert.state === "reverted");
   const deed = revert.undoes ? "undo" : revert.settlement ? "settlement" : "revert";

@@ -241,7 +241,7 @@ export class Review {
         // The reviewer may have gone on to another run, or to another reason, meanwhile.
         if (this.selected.value === run.run && this.reason.value === body.reason) this.reason.value = "";
         if (this.selected.value === run.run && !body.passages) this.select(undefined);
-        const whose = `by ${run.author}${clause ? ` in ${clause}` : ""}`;
+        const whose = `by ${run.author}${clause ? ` in “${clause}”` : ""}`;
         const subject = body.passages
           ? `the ${body.passages.length > 1 ? "changes" : "change"} ${whose}`
           : `the run ${whose}`;

@@ -71,7 +71,11 @@ function Changes({
     review.takeBack({ run: run.run, passages: passages.map(({ id }) => id) }, group.name);
   const lapsed = (passages: Row[]) => passages.filter(({ id }) => review.choices.lapsed.value.has(id)).length;
   // What an agent streams on there is no other thing to take back. A change that comes in above is.
-  const aboutOne = (row: Row) => [run.open ? [row.key, row.original.slice(0, 20), row.before] : row.id, lapsed([row])];
+  const aboutOne = (row: Row) => [
+    run.open ? [row.key, row.original.slice(0, 20), row.before] : row.id,
+    row.contested,
+    lapsed([row]),
+  ];
   const standing = group.passages.filter((passage) => !passage.reverted);
   return (
     <section class="changes">
@@ -80,7 +84,12 @@ function Changes({
         {editable && standing.length > 0 && (
           <Act
             class="link"
-            about={[group.passages[0]!.key, group.passages.length - standing.length, lapsed(standing)]}
+            about={[
+              group.passages[0]!.key,
+              group.passages.length - standing.length,
+              standing.filter(({ contested }) => contested).length,
+              lapsed(standing),
+            ]}
             aria-label={`Take back clause ${group.name}`}
             onClick={() => takeBack(standing)}
           >
@@ -183,7 +192,7 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
       />
       <Act
         class="primary"
-        about={[run.run, run.reverted_by.map(({ revert }) => revert), lapsed]}
+        about={[run.run, run.reverted_by.map(({ revert }) => revert), study.contested.length, lapsed]}
         busy={review.actions.busy.value}
       >
         {review.actions.busy.value ? "Taking back…" : `Take back ${changes}${kept ? `, keep ${kept}` : ""}`}

@@ -10,9 +10,11 @@ const LEAST_CARD_PX = 60;
 
 /** Keeps the lists in a panel still. Returns what ends that. */
 export function keepStill(panel: HTMLElement): () => void {
-  let pointer: { list: HTMLElement; y: number } | undefined;
+  /** In a small window the whole panel scrolls, and not its list. */
+  let pointer: { list: HTMLElement; scroller: HTMLElement; y: number } | undefined;
   let boxes: [HTMLElement, DOMRect][] = [];
-  let scrolled: { scroller: Element; from: number; to: number } | undefined;
+  let measuredAt = 0;
+  let scrolled: { from: number; to: number } | undefined;
   const spaced = new Set<HTMLElement>();
   const born = new WeakMap<Element, number>();
 
@@ -20,19 +22,29 @@ export function keepStill(panel: HTMLElement): () => void {
     const cards = [...panel.querySelectorAll<HTMLElement>(CARDS)];
     for (const card of cards) if (!born.has(card)) born.set(card, performance.now());
     boxes = pointer ? cards.map((card) => [card, card.getBoundingClientRect()]) : [];
+    measuredAt = pointer?.scroller.scrollTop ?? 0;
   };
 
-  const scrollBack = (list: HTMLElement, shift: () => number) => {
-    const scroller = getComputedStyle(list).overflowY === "visible" ? panel : list;
-    list.dataset.roomy = "";
+  const scrollBack = (shift: () => number) => {
+    const { list, scroller } = pointer!;
     const from = scrolled?.to === scroller.scrollTop ? scrolled.from : scroller.scrollTop;
+    list.dataset.roomy = "";
     scroller.scrollTop += shift();
-    scrolled = { scroller, from, to: scroller.scrollTop };
+    scrolled = { from, to: scroller.scrollTop };
+  };
+
+  /** A scroll's event comes a frame late. At the very end, though, it was a shorter list that scrolled. */
+  const userScroll = () => {
+    const { scrollTop, scrollHeight, clientHeight } = pointer!.scroller;
+    return scrollTop < measuredAt && scrollTop + clientHeight >= scrollHeight - 1 ? 0 : scrollTop - measuredAt;
   };
 
   const hold = () => {
-    const [card, box] = boxes.find(([card, { bottom }]) => card.isConnected && bottom > pointer!.y) ?? [];
-    const shift = () => card!.getBoundingClientRect().top - box!.top;
+    if (!pointer) return measure();
+    const by = userScroll();
+    const y = pointer.y + by;
+    const [card, box] = boxes.find(([card, { bottom }]) => card.isConnected && bottom > y) ?? [];
+    const shift = () => card!.getBoundingClientRect().top - (box!.top - by);
     if (card && shift() < -1) {
       const gap = (parseFloat(card.style.getPropertyValue("--gap")) || 0) - shift();
       card.style.setProperty("--gap", `${gap}px`);
@@ -40,8 +52,8 @@ export function keepStill(panel: HTMLElement): () => void {
       spaced.add(card);
     }
     // What comes while a list is still loading, or between two cards at the user's wish, should be seen.
-    const isAimedAt = card && box!.top <= pointer!.y && performance.now() - born.get(card)! > STEADY_MS;
-    if (isAimedAt && shift() > 1) scrollBack(pointer!.list, shift);
+    const isAimedAt = card && box!.top <= y && performance.now() - born.get(card)! > STEADY_MS;
+    if (isAimedAt && shift() > 1) scrollBack(shift);
     measure();
   };
 
@@ -51,7 +63,8 @@ export function keepStill(panel: HTMLElement): () => void {
       delete card.dataset.gap;
     }
     spaced.clear();
-    if (scrolled && scrolled.scroller.scrollTop === scrolled.to) scrolled.scroller.scrollTop = scrolled.from;
+    if (scrolled && pointer!.scroller.scrollTop === scrolled.to) pointer!.scroller.scrollTop = scrolled.from;
+    delete pointer?.scroller.dataset.still;
     delete pointer?.list.dataset.roomy;
     [pointer, scrolled, boxes] = [undefined, undefined, []];
   };
@@ -60,7 +73,9 @@ export function keepStill(panel: HTMLElement): () => void {
     const list = (target as Element).closest<HTMLElement>(LIST);
     if (pointer && list === pointer.list) return void (pointer.y = y);
     release();
-    pointer = list ? { list, y } : undefined;
+    if (!list) return;
+    pointer = { list, scroller: getComputedStyle(list).overflowY === "visible" ? panel : list, y };
+    pointer.scroller.dataset.still = "";
     measure();
   };
 

@@ -10,7 +10,7 @@ use super::marks::{self, Marks};
 use super::{Action, Context, DocName, render};
 use crate::choice::Settlement;
 use crate::connect::{found_anywhere, only, short};
-use crate::terminal::{count, say};
+use crate::terminal::{count, line, say};
 
 #[derive(clap::Args)]
 pub struct Places {
@@ -75,7 +75,13 @@ impl Action for Settle {
         };
         context.receipt(&receipt, receipt.saved, |receipt| {
             render::hunks(&effect.map(|effect| effect.hunks).unwrap_or_default());
-            say!("Settled: {}.", marks::settled_how(action));
+            match &receipt.overruled_by {
+                Some(api::Revert { author, settlement: Some(stands), .. }) => {
+                    let (author, how) = (line(author), marks::settled_how(*stands));
+                    say!("This did not stand. {author} settled the place too, and that stands: {how}.");
+                }
+                _ => say!("Settled: {}.", marks::settled_how(action)),
+            }
             say!("To undo this: retract undo {} {}", short(doc.id()), short(&receipt.revert));
         })
     }

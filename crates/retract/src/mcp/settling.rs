@@ -34,10 +34,11 @@ impl Tools {
             loop {
                 let (key, previewed) = (Some(decision.key.clone()), call.previewed.clone().map(super::shown::plain));
                 let keyed = api::Settle { key, previewed, ..request.clone() };
-                let api::Settled { version, saved, revert, .. } = doc.settle(&call.place, keyed).await?;
+                let api::Settled { version, saved, revert, overruled_by, .. } = doc.settle(&call.place, keyed).await?;
                 if !decision.is_meant_again(Some(&revert), false) {
                     let note = decision.note(Some(&revert));
-                    return Ok(json!({ "revert": revert, "saved": saved, "version": version, "note": note }));
+                    let overruled = overruled_by.map(|it| json!({ "by": it.author, "stands": it.settlement }));
+                    return Ok(json!({ "revert": revert, "saved": saved, "version": version, "note": note, "overruled_by": overruled }));
                 }
             }
         })
