@@ -66,6 +66,7 @@ So a crossed key costs the engine up to about twice as much, for editors only. T
 
 - Keys typed inside a paste that then arrives changed. No version holds the paste as it was spelt, so a diff of those words places them.
 - The caret, after a peer has lost the version on screen or is too far from it.
+- A cut that had to mend Markdown marks is more than a deletion, so its paste names nothing, and the engine matches its text as before.
 - A resting caret in text that a colleague cuts and later pastes (`editor/carry.ts`).
 
 ## What it costs the user

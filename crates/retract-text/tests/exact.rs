@@ -319,3 +319,39 @@ fn of_two_settlements_of_one_place_the_one_with_less_say_is_told_on_both_peers()
         }
     }
 }
+
+#[test]
+fn a_cut_and_its_paste_that_nobody_raced_give_just_the_clipboards_text_whatever_the_history() {
+    let words = ["a", " ", "not ", "45", "Fees fall due. ", "\n", ""];
+    let mut wrong = Vec::new();
+    for seed in 0..3000 {
+        let mut desk = Desk::new(&[PAY, REST, PAY].concat(), seed);
+        let runs = ["Ana", "Ben", "bot"].map(|author| desk.open(author));
+        let mut bases = runs.map(|_| desk.document.version());
+        for _ in 0..desk.below(20) {
+            let who = desk.below(3);
+            let len = desk.document.text_at(&bases[who]).unwrap().len();
+            let at = desk.below(len.min(50) + 1);
+            let step = Step::Typed(splice(at, desk.below(6).min(len - at), words[desk.below(words.len())]));
+            let id = desk.write(runs[who], Some(&bases[who].clone()), step);
+            bases[who] = if desk.below(2) == 0 { desk.document.version() } else { id.into() };
+        }
+        if desk.below(2) == 0 {
+            desk.revert(&Selection::Runs(vec![runs[2]]), &Choices::default());
+        }
+        for _ in 0..3 {
+            let mut text = desk.document.text();
+            let at = desk.below(text.len().min(50));
+            let len = (1 + desk.below([8, 90][seed as usize % 2])).min(text.len() - at);
+            let clipboard: String = text.drain(at..at + len).collect();
+            let cut = desk.write(runs[0], None, Step::Typed(splice(at, len, "")));
+            let to = desk.below(text.len() + 1);
+            desk.write(runs[0], None, Step::Pasted(splice(to, 0, &clipboard), cut.head()));
+            text.insert_str(to, &clipboard);
+            if desk.document.text() != text {
+                wrong.push((seed, clipboard, text, desk.document.text()));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} are wrong, such as {:#?}", wrong.len(), &wrong[..wrong.len().min(4)]);
+}
