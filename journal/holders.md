@@ -55,7 +55,22 @@ outside the shares of memory for background work.
 
 ## What it costs
 
-The figures are being measured.
+Ten servers with 1,000 documents of 4,800 characters, on the harness of `retract-sync`'s stories. Its clock is simulated and a hop takes 1 ms, so
+the counts are exact, and the times show only timers and round trips. Safe was first asked for after 300 ms. Real loads and fsyncs were not timed.
+
+| | Frames, before | Now | kB, before | Now | Loads, before | Now | Changes to lists | Until Safe, before | Now |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,000 saved edits, one by one | 4,528 | 4,528 | 318 | 318 | | | 0 | | |
+| Ten idle seconds | 1,170 | 1,170 | 69 | 67 | 0 | 0 | 0 | | |
+| 1,000 creates | 9,717 | 9,718 | 14,395 | 15,137 | 1,610 | 1,677 | 1,000 | | |
+| A server joins: 455 copies move | 1,257 | 3,673 | 2,773 | 4,887 | 497 | 1,425 | 1,365 | 305 ms | 634 ms |
+| A disk with 261 documents is replaced | 1,246 | 2,613 | 2,028 | 3,383 | 261 | 530 | 1,044 | 305 ms | 563 ms |
+| A server is drained: 440 copies move | 1,196 | 3,702 | 2,562 | 4,686 | 497 | 1,397 | 1,320 | 313 ms | 615 ms |
+
+The loads are the real cost: every holder of a document that moves now reads it, where only the sender did. Applying a change of the list to a summary,
+without its document, would end that. An idle replica takes 16 bytes more, and about 100 for its list.
+
+It is not less code. `settling.rs`, `doubts.rs`, the ring's `homes_since` and its kin and the marks of silence went, and `holders/` is longer than they were.
 
 | Availability | Before | Now |
 | --- | --- | --- |
