@@ -322,7 +322,7 @@ impl Node {
         let first = document.create(&signature, &new.text, &attributes, key)?;
         let (run, fresh) = (first.id.run, first.change.is_some());
         self.with(doc, |replica, cx| {
-            replica.publish_import(cx, first);
+            replica.publish_import(cx, first, key.is_some());
             match (fresh, poll.waiting, poll.unreachable.is_empty()) {
                 (false, ..) => {}
                 // An earlier try may have been edited for years, so this copy is as good as an old disk's.

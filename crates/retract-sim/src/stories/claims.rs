@@ -139,9 +139,11 @@ fn a_replica_that_lags_after_a_pause_is_not_safe() {
         sim.world().set_paused(2, true);
         pass(sim, 3).await;
         edit(sim, 0, docs).await;
-        sim.world().peers[2].disk_latency = 100 * MS..200 * MS;
+        // Longer than a status waits for a receipt.
+        let usual = std::mem::replace(&mut sim.world().peers[2].disk_latency, 2 * SECOND..3 * SECOND);
         sim.world().set_paused(2, false);
         pester(admin, 0, &[status()]).await;
+        sim.world().peers[2].disk_latency = usual;
     });
 }
 

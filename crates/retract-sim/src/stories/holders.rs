@@ -38,15 +38,15 @@ async fn create(sim: &Sim, peer: usize, key: usize) -> (DocId, bool) {
     (name(&id), saved)
 }
 
-/// Tries an edit in each document, and counts those that are saved.
+/// Tries an edit in whatever copy there is of each document, and counts those that are saved.
 async fn edit(sim: &Sim, peer: usize, docs: &[DocId]) -> usize {
     let agent = Client::new(sim, "agent", Kind::Agent);
     let body = json!({"edits": [{"at": 0, "delete": 0, "insert": "Now "}], "wait_ms": 400});
     let edit = async |doc: &DocId| {
-        let read = agent.ask::<Doc>(peer, &Request::get_in(*doc, ""), PATIENCE).await.result.ok()?;
+        let read = agent.ask::<Doc>(peer, &Request::get_in(*doc, "?stale=true"), PATIENCE).await.result.ok()?;
         let mut body = body.clone();
         body["base"] = read.version.into();
-        let answer = agent.ask::<EditReply>(peer, &Request::post_in(*doc, "/edits", body), PATIENCE).await;
+        let answer = agent.ask::<EditReply>(peer, &Request::post_in(*doc, "/edits?stale=true", body), PATIENCE).await;
         let reply = answer.result.ok().filter(|reply| reply.saved)?;
         sim.world().audit_answer(answer.by.peer, *doc, Written::Version(name(&reply.version)), true);
         Some(())

@@ -7,6 +7,7 @@ use retract_text::{Signature, Written};
 use super::tenure::all_stages;
 use super::{Stage, Tenure};
 use crate::catalog::CopyRole;
+use crate::placement::Peers;
 use crate::replica::{Context, Replica};
 use crate::{Member, MemberState, PeerId};
 
@@ -66,28 +67,31 @@ impl Replica {
         Some(if lost.stage == Stage::Lost { Chore::Strike(lost) } else { Chore::NoteLost(lost) })
     }
 
-    /// Seats the homes, and lists those that would be homes if they were not down: on their side of a cut, they may have
-    /// made the same document. `unheard` may hold it as well. A newcomer that is not known yet is passed over,
-    /// and enters by itself.
-    fn first_list(&self, cx: &Context, unheard: &[PeerId]) -> Vec<Tenure> {
-        let count = self.summary.replicas.into();
-        let homes = cx.ring.homes_among(cx.doc, count, |peer| cx.roster.get(peer).is_some_and(|it| it.marks.is_known));
-        let mut others = cx.ring.homes_if_all_were_up(cx.doc, count);
-        others.extend_from_slice(unheard);
-        others.retain(|peer| !homes.contains(peer));
+    /// Seats the homes, and lists the servers that `may_hold` the document too. A newcomer that is not known yet is passed
+    /// over, and enters by itself.
+    fn first_list(&self, cx: &Context, may_hold: &[PeerId]) -> Vec<Tenure> {
+        let is_known = |peer| cx.roster.get(peer).is_some_and(|member| member.marks.is_known);
+        let homes = cx.ring.homes_among(cx.doc, self.summary.replicas.into(), is_known);
+        let others = Vec::from_iter(may_hold.iter().copied().filter(|peer| !homes.contains(peer)));
         let seated = homes.iter().filter_map(|home| Some(self.next_tenure(cx, *home)?.at(Stage::Seated)));
         seated.chain(self.entries_for(cx, &others)).collect()
     }
 
+    /// On their side of a cut, the servers that are marked down here may have taken the same keyed create.
+    fn homes_elsewhere(&self, cx: &Context) -> Peers {
+        cx.ring.homes_if_all_were_up(cx.doc, self.summary.replicas.into())
+    }
+
     /// For a document that has just been made here. The caller logs the change. A laptop's word on who holds a document would
     /// count for nothing, so it leaves that to the first home that takes it.
-    pub fn draft_first_list(&mut self, cx: &Context) -> Option<Written> {
-        let tenures = if cx.is_on_laptop() { Vec::new() } else { self.first_list(cx, &[]) };
+    pub fn draft_first_list(&mut self, cx: &Context, is_keyed: bool) -> Option<Written> {
+        let may_hold = if is_keyed { self.homes_elsewhere(cx) } else { Peers::new() };
+        let tenures = if cx.is_on_laptop() { Vec::new() } else { self.first_list(cx, &may_hold) };
         self.draft_list(tenures)
     }
 
     pub fn found_list(&mut self, cx: &mut Context, unheard: &[PeerId]) {
-        self.write_list(cx, self.first_list(cx, unheard));
+        self.write_list(cx, self.first_list(cx, &[&self.homes_elsewhere(cx), unheard].concat()));
     }
 
     pub(super) fn enter_list(&mut self, cx: &mut Context) {

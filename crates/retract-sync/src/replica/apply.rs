@@ -49,14 +49,14 @@ impl Replica {
     }
 
     /// The first list of holders shares the import's push, since that is what seats those who are to confirm it.
-    pub fn publish_import(&mut self, cx: &mut Context, import: Written) {
+    pub fn publish_import(&mut self, cx: &mut Context, import: Written, is_keyed: bool) {
         let (before, mut changes, mut intake) = (cx.clock.last(), Vec::new(), Intake::default());
         self.in_one_append(cx, |replica, cx| {
             let mut next = Some(import);
             while let Some(Written { change: Some(change), patches, .. }) = next {
                 cx.counters.changes_written += 1;
                 intake.freed.extend(replica.record(cx, &change, patches, Some(cx.me)));
-                next = changes.is_empty().then(|| replica.draft_first_list(cx)).flatten();
+                next = changes.is_empty().then(|| replica.draft_first_list(cx, is_keyed)).flatten();
                 changes.push(change);
             }
         });
