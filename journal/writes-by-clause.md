@@ -52,6 +52,10 @@ rename the clauses of plain text that has a gap, so only lists that write one nu
 The 5 are three damages, one of them `PPENDIX C`. Not counted are Markdown sections whose heading's whole line was deleted: every reader takes those for a part of
 the section above. The clauses that leave are nearly all the one other item of a list. The labelled outlines are as right as before, 13 of the 15 at hand.
 
+The six Word files were also turned into Markdown by pandoc, which makes a heading of many a whole paragraph. Of 44,130 rewrites there, none left what was read, and 19 that did not say so
+took another clause's words. It was over 60 until `x# “Term”` and `## lower case` counted as damaged headings. A stray `<!--` hides all up to the end of the next comment, as it does in Markdown, and caused most of the 417
+clauses, of 74,592, that left those outlines. So a comment of several lines is dropped only by one who has read it.
+
 Of the 1,168 clauses of the intact contracts, the deletion of 30 is refused to a caller who has read them, as before. It is 74 for one who does not say so, and a move
 is refused for 48, against 30. The outline of 935 KB takes 15.7 to 16.8 ms, against 11.8 to 16.9 (three runs each in turn, on a busy machine).
 

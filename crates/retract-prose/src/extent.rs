@@ -89,16 +89,7 @@ impl<'a> Extent<'a> {
         };
         let lost = |(index, line): (usize, &Line)| {
             let begins = index > 0 && (line.apart || !self.lines[index - 1].cites()) && !self.is_listed(line);
-            let marks =
-                line.text.match_indices('#').map(|(at, _)| at).filter(|&at| !line.text[..at].ends_with('#')).find(
-                    |&at| {
-                        let title = line.text[at..].trim_start_matches('#');
-                        let is_set = line.text.len() - at - title.len() > 1 || begins && at < LONGEST_LABEL;
-                        has_headings
-                            && is_set
-                            && title.trim_start().starts_with(|c: char| c.is_alphanumeric() && !c.is_lowercase())
-                    },
-                );
+            let marks = has_headings.then(|| heading_marks(line, begins)).flatten();
             let at = marks.or_else(|| numbers(line, begins).find(|(_, marker)| is_awaited(marker)).map(|it| it.0))?;
             let start = line.text.as_ptr().addr() - self.text.as_ptr().addr() + at;
             let is_early = begins && is_early(line, at);
@@ -139,7 +130,11 @@ impl<'a> Extent<'a> {
                 || word.contains(char::is_numeric) && word.contains(['.', ')']) && !word.contains(['$', '%'])
                 || word.len() < 4 && word.ends_with(['.', ')']));
         let has_early = |(at, marker): (usize, Marker)| is_early(line, at) && is_alike(&marker);
-        !line.fenced && !line.aside && !self.is_listed(line) && (is_label || numbers(line, true).any(has_early))
+        if line.aside {
+            // A stray `<!--` hides all up to the next comment's end.
+            return self.text[line.bytes.clone()].contains('\n');
+        }
+        !line.fenced && !self.is_listed(line) && (is_label || numbers(line, true).any(has_early))
     }
 
     /// Where the text ends that is part of the clause whatever became of the next heading.
@@ -200,6 +195,20 @@ impl<'a> Extent<'a> {
         parts.retain(|part| part.start < part.end && self.text[part.clone()].contains(char::is_alphanumeric));
         if parts.is_empty() { parts } else { dropped(self.text, parts, steps) }
     }
+}
+
+/// Where a line has the marks of a Markdown heading that something has pushed off its start.
+fn heading_marks(line: &Line, begins: bool) -> Option<usize> {
+    let mut rows = line.text.match_indices('#').map(|(at, _)| at).filter(|&at| !line.text[..at].ends_with('#'));
+    rows.find(|&at| {
+        let title = line.text[at..].trim_start_matches('#');
+        let is_set = line.text.len() - at - title.len() > 1 || begins && at < 2 * LONGEST_LABEL;
+        match title.strip_prefix(' ').and_then(|title| title.chars().next()) {
+            // "Order # 12" has no heading.
+            Some(first) => is_set || first.is_uppercase() || "*<“\"".contains(first),
+            None => is_set && title.starts_with(|c: char| c.is_alphanumeric() && !c.is_lowercase()),
+        }
+    })
 }
 
 fn is_early(line: &Line, at: usize) -> bool {
