@@ -59,10 +59,14 @@ impl<'a> Decision<'a> {
         let is_sentence =
             |act: &Act| act.gone.is_empty() && act.new.len() > SHORT && act.breaks && !act.edges.contains(&Gap::Space);
         let entry = &self.ledger.words[word];
-        entry
-            .writer
-            .is_some_and(|act| !has(self.acts, act) && is_sentence(&self.ledger.acts[act]) && entry.removers == 0)
-            || members(self.acts).all(|act| is_older(&self.ledger.acts[act])) && entry.removers & self.acts == 0
+        let is_in_sentence =
+            entry.writer.is_some_and(|act| !has(self.acts, act) && is_sentence(&self.ledger.acts[act]));
+        let was_there =
+            members(self.acts).all(|act| is_older(&self.ledger.acts[act])) && entry.removers & self.acts == 0;
+        // A word that only a hold keeps in the text may go with the correction that holds it.
+        let live = self.view.acts & !self.ledger.out(self.view);
+        let is_held = entry.writer.is_some_and(|act| !has(live, act)) || entry.removers & live != 0;
+        !is_held && (was_there || is_in_sentence && entry.removers == 0)
     }
 
     /// A passage that is one act, in whose words one other has since written, and which nobody else has come near.

@@ -6,7 +6,7 @@ use retract_prose::Splice;
 
 use super::{Played, Player, peer_of, require};
 use crate::engine::{ChangeNo, Edit};
-use crate::ledger::{Set, members};
+use crate::ledger::{Set, Shown, members};
 use crate::pen::{apply, splice};
 use crate::story::{How, Step, Subject, quoted};
 use crate::words::{Gap, chars, spell, spellings};
@@ -113,7 +113,8 @@ impl Player {
         }
         let typist = Typist { name: run.clone(), how: *how, change, keys, stretches, made: Vec::new() };
         let is_plain = Gap::widest(&old) == Gap::Space && (old.is_empty() || !typist.writes_sentences());
-        (is_plain && typist.has_keys() && !self.apart && !self.is_over(run)).then_some(typist)
+        let is_change = !old.is_empty() || !typist.change.insert.is_empty();
+        (is_plain && is_change && typist.has_keys() && !self.apart && !self.is_over(run)).then_some(typist)
     }
 
     /// Types a key at a caret. Gives the text and the caret that its splice alone would leave.
@@ -156,6 +157,9 @@ impl Player {
         if !is_clear && (are_close || !both(|it| !it.writes_sentences())) {
             return Ok(false);
         }
+        if self.reworks(&text, left, right) || self.reworks(&text, right, left) {
+            return Ok(false);
+        }
         let may_swap = is_one_spot && are_independent(&text, [right, left]);
         // No rule says which side a race leaves the start of a word on.
         let is_prefix = is_one_spot && !may_swap && !right.change.insert.starts_with([' ', ',', '\n']);
@@ -187,6 +191,24 @@ impl Player {
             self.end_calm();
         }
         Ok(true)
+    }
+
+    /// Whether `owner` works on in the sentence where `other` changes the words of the owner's run. How long that
+    /// replacement was for the other would depend on the very key.
+    fn reworks(&self, text: &[char], owner: &Typist, other: &Typist) -> bool {
+        let between = owner.end().min(other.end())..owner.change.at.max(other.change.at);
+        let is_owners = |shown: &Shown| {
+            let writer = shown.word.and_then(|word| self.ledger.words[word].writer);
+            writer.is_some_and(|act| self.run_name(self.ledger.acts[act].run) == owner.name)
+        };
+        let (page, mut changed) = (self.ledger.read(text, self.views[0]), text.to_vec());
+        apply(&mut changed, &other.change);
+        let left = spellings(&changed);
+        let is_changed = |shown: &&Shown| {
+            let (start, end) = (shown.range.start, shown.range.end);
+            (start < other.end() && other.change.at < end) || !left.contains(&shown.spelling)
+        };
+        Gap::widest(&text[between]) == Gap::Space && page.iter().filter(is_changed).any(is_owners)
     }
 
     /// The caret of one of a pair on their `page`, when they have heard of some of the other's keys.
