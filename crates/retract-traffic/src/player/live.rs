@@ -177,7 +177,12 @@ impl Player {
                 let (wanted, _) = self.press(&mut pair[who], page, caret)?;
                 self.expect(pair[who].peer(), &wanted)?;
             }
-            if turn == '-' || !lags {
+            // From the text alone, neither could tell their own keys from the other's if those are the same.
+            let are_alike = lags && !pair[0].stretch().is_empty() && is_one_spot && {
+                let [left, right] = pair.each_ref().map(Typist::stretch);
+                !right.is_empty() && [left, right].concat() == [right, left].concat()
+            };
+            if (turn == '-' && !are_alike) || !lags {
                 self.spread()?;
                 let made = pair.each_ref().map(|typist| typist.made.len());
                 if std::mem::replace(&mut heard, made) != made && lags {
@@ -329,8 +334,9 @@ impl Player {
         // A key that frees a word which it was typed against lets the review have that word, and is then `adjusted`.
         while typist.has_keys() {
             let (shown, stretch) = (self.text(peer), typist.stretch());
-            let found = if shown == page { Some((caret, Some(0))) } else { follow(&page, caret, stretch, &shown) };
-            let Some((at, Some(_))) = found else { return self.keep_letters(&typist, &shown).map(|()| false) };
+            let found =
+                if shown == page { Some((caret, Some(usize::MAX))) } else { follow(&page, caret, stretch, &shown) };
+            let Some((at, Some(TELLING..))) = found else { return self.keep_letters(&typist, &shown).map(|()| false) };
             let mut ahead = shown.clone();
             apply(&mut ahead, &splice(at - stretch.len()..at, &typist.change.insert));
             let has_all = members(act)

@@ -156,7 +156,7 @@ impl Player {
         let verdict = judge(&self.ledger, view, &page);
         let (blemishes, faults): (Vec<_>, Vec<_>) = verdict.faults.into_iter().partition(|it| it.kind.is_blemish());
         faults.into_iter().next().map_or(Ok(()), Err)?;
-        let spacing = self.memory.check_spacing(&text);
+        let spacing = self.memory.check_spacing(&text, self.ledger.races_with_cuts(view));
         self.memory.check(&self.ledger, view, &text)?;
         self.counts.duties += verdict.duties;
 

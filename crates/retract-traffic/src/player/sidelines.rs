@@ -51,7 +51,9 @@ impl Player {
             _ => false,
         };
         let fault = judge(&self.ledger, self.views[REVIEWER], &chars(text)).faults.into_iter().find(counts);
-        fault.map_or_else(|| self.memory.check_spacing(text), Err).map_err(by(what, text))
+        fault
+            .map_or_else(|| self.memory.check_spacing(text, self.ledger.races_with_cuts(self.views[REVIEWER])), Err)
+            .map_err(by(what, text))
     }
 
     /// Another replica must show the same, and an undo must lead back. Gives the replicas before that undo.
