@@ -105,7 +105,8 @@ impl<'a> Decision<'a> {
         }
     }
 
-    /// After a choice, a revert that removes an act's words must still bring back those that only it had deleted.
+    /// After a choice, a revert must still bring back what only one act had deleted, if it removes that act's words or
+    /// the act is a cut between two words that show.
     pub(crate) fn check_later_revert(ledger: &Ledger, run: usize, before: &str, after: &str) -> Result<(), Fault> {
         let [before, after] = [before, after].map(|text| spellings(&chars(text)));
         for index in members(ledger.acts_of(run)) {
@@ -117,7 +118,12 @@ impl<'a> Decision<'a> {
                 .iter()
                 .filter(|&&word| ledger.words[word].writer.is_none() && ledger.words[word].removers == 1 << index);
             let missing = originals.filter_map(|&word| distinct(ledger, word)).find(|it| !after.contains(it));
-            refute(missing.filter(|_| act.new.iter().any(went)), "stays away, though its replacement went")?;
+            let stands = |&word: &WordId| {
+                ledger.words[word].writer.is_none() && distinct(ledger, word).is_some_and(|it| after.contains(it))
+            };
+            let is_cut = act.new.is_empty() && act.edges == [Gap::Space; 2] && act.flanks.len() == 2;
+            let has_place = act.new.iter().any(went) || is_cut && act.flanks.iter().all(stands);
+            refute(missing.filter(|_| has_place), "stays away, though it has a place")?;
         }
         Ok(())
     }

@@ -83,16 +83,18 @@ impl Player {
             decision.check(choice).map_err(by(&what, &text))?;
             if choice == Choice::Original && text != exact && !self.apart && !self.followed_up {
                 self.followed_up = true;
-                self.take_all_back(after, what)?;
+                // Oldest first, each run goes while later work still holds it.
+                self.take_all_back(after.clone(), what.clone(), (0..self.runs.len()).collect())?;
+                self.take_all_back(after, what, (0..self.runs.len()).rev().collect())?;
             }
         }
         Ok(())
     }
 
     /// What `original` brings back is still its writer's, and goes with that run.
-    fn take_all_back(&mut self, mut peers: Peers, mut what: String) -> Result<(), Fault> {
+    fn take_all_back(&mut self, mut peers: Peers, mut what: String, runs: Vec<usize>) -> Result<(), Fault> {
         let view = self.views[REVIEWER];
-        for run in (0..self.runs.len()).rev() {
+        for run in runs {
             let whole =
                 |each: &usize| self.ledger.targets[*each].run == run && self.ledger.targets[*each].acts.is_none();
             let is_out = (0..self.ledger.targets.len()).filter(whole).any(|each| self.ledger.stands(each, view));
