@@ -68,7 +68,7 @@ A new check that ended its story would have hidden the old checks' faults later 
 *blemishes*: the story goes on, and is counted under a blemish only if it has nothing graver in any way of typing. New ingredients draw no random numbers unless they are
 on, so the old ones give the same stories as before.
 
-The engine of release ff5ea87e, on 3,000 stories from seed 70,000,000:
+The engine of release ff5ea87e, on 3,000 stories from seed 70,000,000, before the last eight corrections below:
 
 | Stories with a fault | Old judge | New judge, wrong words | New judge, blemishes only |
 | --- | --- | --- | --- |
@@ -90,6 +90,17 @@ Run on two models, which fail in other ways than the product, the new checks sho
 - A span that covers a whole run is the same revert as the run's, and one undo lifts both.
 - The reported fault of an undo passed at first. The undo's report does list the word, and only `places` does not.
 - A wrong key against a word holds it, and no rule makes its erasing let go. A review no longer lands on a slip that bears on it.
+- Following a choice by reverts, newest first, missed two known faults: nothing held a run any more when its turn came. Both orders are now played.
+
+The model's author found seven more. The lead, who wrote neither, confirmed each against the rules before it changed:
+
+- An empty edit has no keys as one splice, so the ways of typing differed in what was played.
+- `original` may let go of a reverted word that only the deleted correction held.
+- No rule says how long a replacement was for someone who overwrote in it while its own run changed it. We first stopped drawing such pairs. The lead
+  confirmed only that either text is right, so they are drawn again, and either length is accepted.
+- A stream that goes on after a full stop is a new replacement.
+- A cut that races an insertion can leave two spaces with no revert at all, and an undo must then give them too.
+- A caret was found again in another word that ended in the same letter, and two typists whose only keys so far were spaces could swap carets. Those moments are no longer played.
 
 ## Speed
 

@@ -25,6 +25,7 @@ struct Typist {
     /// What their stretch reads after each number of keys.
     stretches: Vec<Vec<char>>,
     made: Vec<ChangeNo>,
+    saw_either_length: bool,
 }
 
 impl Typist {
@@ -111,7 +112,15 @@ impl Player {
             let last = &stretches[stretches.len() - 1];
             stretches.push([&last[..last.len() - erased], &chars(typed)].concat());
         }
-        let typist = Typist { name: run.clone(), how: *how, change, keys, stretches, made: Vec::new() };
+        let typist = Typist {
+            name: run.clone(),
+            how: *how,
+            change,
+            keys,
+            stretches,
+            made: Vec::new(),
+            saw_either_length: false,
+        };
         let is_plain = Gap::widest(&old) == Gap::Space && (old.is_empty() || !typist.writes_sentences());
         let is_change = !old.is_empty() || !typist.change.insert.is_empty();
         (is_plain && is_change && typist.has_keys() && !self.apart && !self.is_over(run)).then_some(typist)
@@ -157,14 +166,13 @@ impl Player {
         if !is_clear && (are_close || !both(|it| !it.writes_sentences())) {
             return Ok(false);
         }
-        if self.reworks(&text, left, right) || self.reworks(&text, right, left) {
-            return Ok(false);
-        }
+        let unsure = [self.reworks(&text, right, left), self.reworks(&text, left, right)];
         let may_swap = is_one_spot && are_independent(&text, [right, left]);
         // No rule says which side a race leaves the start of a word on.
         let is_prefix = is_one_spot && !may_swap && !right.change.insert.starts_with([' ', ',', '\n']);
         let lags = turns.contains('-') && left.peer() != right.peer() && !is_prefix;
 
+        pair.iter_mut().zip(unsure).for_each(|(typist, unsure)| typist.saw_either_length = unsure);
         let mut heard = [0; 2];
         for turn in turns.chars().cycle() {
             if !pair.iter().any(Typist::has_keys) {
@@ -192,14 +200,14 @@ impl Player {
         }
         self.spread()?;
         self.end_together(text, pair, may_swap && lags, are_close && lags)?;
-        if are_close {
+        if are_close || unsure.contains(&true) {
             self.end_calm();
         }
         Ok(true)
     }
 
     /// Whether `owner` works on in the sentence where `other` changes the words of the owner's run. How long that
-    /// replacement was for the other would depend on the very key.
+    /// replacement was for the other depends on the very key.
     fn reworks(&self, text: &[char], owner: &Typist, other: &Typist) -> bool {
         let between = owner.end().min(other.end())..owner.change.at.max(other.change.at);
         let is_owners = |shown: &Shown| {
@@ -255,8 +263,10 @@ impl Player {
         let wanted = whole([&pair[0], &pair[1]]);
         require(page == wanted, FaultKind::Garbled, || format!("wanted {}", quoted(&spell(&wanted))))?;
 
-        // A bare cut is entered first, since the other change may take away the last word that it left.
-        let order = if pair[1].change.insert.is_empty() { [1, 0] } else { [0, 1] };
+        // Whoever worked on in their own replacement is entered first, since the other may have seen all of it. Else
+        // a bare cut is, since the other change may take away the last word that it left.
+        let rank = |typist: &Typist| (typist.saw_either_length, !typist.change.insert.is_empty());
+        let order = if rank(&pair[1]) < rank(&pair[0]) { [1, 0] } else { [0, 1] };
         let (mut page, mut earlier) = (text.clone(), 0);
         for typist in order.map(|each| &pair[each]) {
             let is_after = order[0] == 0 && typist.name == pair[1].name;
@@ -264,7 +274,8 @@ impl Player {
             let act = self.enter(typist, &mut page, at)?;
             for act in members(act) {
                 self.ledger.acts[act].alongside = earlier;
-                self.ledger.acts[act].saw &= if raced { !earlier } else { Set::MAX };
+                self.ledger.acts[act].saw_either_length = typist.saw_either_length;
+                self.ledger.acts[act].saw &= if raced && !typist.saw_either_length { !earlier } else { Set::MAX };
             }
             let run = self.open(&typist.name)?;
             self.close_step(run, &typist.made, act);
