@@ -24,7 +24,7 @@ const WALKING_STEPS: u64 = 16;
 
 /// Which operations each writer had seen, and what bears on each. Clones share what they find out.
 #[derive(Clone)]
-pub(super) struct Past<'v> {
+pub(crate) struct Past<'v> {
     pub view: View<'v>,
     found: Rc<Found>,
 }

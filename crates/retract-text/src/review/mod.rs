@@ -48,4 +48,5 @@ pub use meter::Patience;
 pub use places::{Plan, Refusal};
 
 pub(crate) use choices::{Decision, chosen_edits};
+pub(crate) use lens::Past;
 pub(crate) use scene::without;

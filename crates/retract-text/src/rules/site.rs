@@ -1,11 +1,14 @@
 //! Finds what another run did at one place: the words that it wrote in a row, and the text that they replaced.
 
+use std::cell::OnceCell;
+
 use retract_prose::{is_letter, is_line_end};
 use smallvec::SmallVec;
 
 use super::sight::{Sight, State, Touch, in_order};
 use crate::checkout::{Form, MarkKind, Point, Standing, Stretch};
 use crate::local::{Aside, Op, RunIx, Slot, Slots, Target};
+use crate::review::Past;
 
 /// A replacement of up to this many words is held whole when one of its values changes.
 const SHORT: usize = 3;
@@ -66,6 +69,7 @@ pub(super) struct Site<'a> {
     seed_edit: Op,
     /// That edit's.
     standing: Standing,
+    past: OnceCell<Past<'a>>,
 }
 
 impl<'a> Site<'a> {
@@ -82,6 +86,7 @@ impl<'a> Site<'a> {
             seed_time: since,
             seed_edit: touch.op,
             standing: sight.view.standing(touch.op),
+            past: OnceCell::new(),
         };
         // Backspacing through a long passage leaves its words standing just before the caret, and far away after it.
         site.since = if sight.run_of(seed.chain) == touch.run { sight.written_at(seed) } else { since };
@@ -258,8 +263,9 @@ impl<'a> Site<'a> {
             return 0;
         }
         // A stretch was written in order, and erased from one of its ends.
+        let saw = |op: Op, other: Op| self.past.get_or_init(|| Past::new(self.sight.view)).saw(op, other);
         let raced =
-            |op: Op| [self.seed_edit, next].iter().all(|&edit| self.sight.view.history.are_concurrent(op, edit));
+            |op: Op| [self.seed_edit, next].iter().all(|&it| op.chain != it.chain && !saw(it, op) && !saw(op, it));
         let is_earlier = |op: Op| {
             let clock = self.sight.clock(op);
             clock < time && !(clock > 0 && raced(op))
