@@ -13,7 +13,7 @@ import sys
 import threading
 import time
 
-from _peers import KIDS, NET, TMP, R, call, found, token
+from _peers import FOUNDED, KIDS, NET, TMP, R, call, found, token
 
 HOST = NET + "1"
 KEY = TMP + "/key"
@@ -204,6 +204,7 @@ def settle(peers, seconds=30):
 
 def cluster(n=3, *more, relayed=True, env=None):
     """`n` servers, each told to join the first three."""
+    FOUNDED.clear()
     peers = [Peer("m%d" % len(ALL), relayed=relayed) for _ in range(n)]
     for p in peers:
         p.join = peers[:3]

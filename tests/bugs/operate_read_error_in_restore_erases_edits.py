@@ -21,6 +21,7 @@ env = preload(
 )
 result = run("restore", "--dir", Q[0]["dir"], TMP + "/older", env=env)
 print("exit", result.returncode, (result.stdout + result.stderr).split("\n")[0])
+run("found", "--dir", Q[0]["dir"])
 start(Q, Q)
 ready(*Q)
 safe(Q[0], 3)

@@ -27,7 +27,7 @@ P = cluster(3)
 laptop = Peer("lap", "ada")
 laptop.join = P
 laptop.start()
-ADA, BOT = laptop.token, token("bot", "agent")
+ADA, BOT = laptop.token, token("bot", "agent", "--reviewer")
 doc, _ = new(P[0], ADA, "".join(f"Clause old{i} applies.\n" for i in range(N)))
 for i in range(N):
     run = ok(P[0], ADA, doc + "/runs", {"label": "work"})["run"]

@@ -5,7 +5,7 @@
 from _peers import call, new, ok, token, up, verdict
 
 P = up()[0]
-ADA, BOT = token("ada"), token("bot", "agent")
+ADA, BOT = token("ada"), token("bot", "agent", "--reviewer")
 doc, _ = new(P, ADA, "Pay.\n")
 for _ in range(17_000):
     run = ok(P, ADA, doc + "/runs", {"label": "work", "wait_ms": 0})["run"]

@@ -35,7 +35,7 @@ cut(peers[:1], peers[1:])
 for n in range(3):  # Work goes on at the peer that is cut off.
     call(peers[0], lee, f"/docs/{renamed.id}/edits", {"edits": [quote("Pay", "Pay %d" % n)], "wait_ms": 0})
 work = [
-    lambda: (shared.share(["ada"]), shared.share(["ada", "bob"])),
+    lambda: (shared.share(["ada"]), shared.amend_access(add=["bob"])),
     lambda: (renamed.rename("Draft"), renamed.rename("Final")),
     lambda: settled.undo(settled.settle(spot, "restore").revert),
 ]

@@ -71,7 +71,7 @@ async fn an_author_who_is_taken_back_on_two_peers_has_their_revert_lifted_once()
     };
     on_both(&cluster, doc.id(), async |doc| doc.revert(request.clone()).await.unwrap()).await;
     assert_eq!(cluster.agreed(doc.id(), 0..3, SOON).await.text, "Pay within 60 days, by post.");
-    assert_eq!(listed(&doc, None).await.len(), 3);
+    assert_eq!(listed(&doc, None).await.len(), 2, "Kim's revert, and one take-back");
 }
 
 #[tokio::test(flavor = "multi_thread")]
