@@ -412,14 +412,29 @@ impl Graph {
         let time = target.clock + (change - target.lv);
         // Only a change without parents, whose time is zero, may have been bare.
         let saw_all = |segment: &Segment| segment.width == 1 || (time > 0 && segment.is(Segment::LEADS));
+        let child_of = |segment: &Segment| Some(segment.first_child).filter(|&child| child != Lv::MAX);
+        let segment = |lv| &self.segments[self.segment_of(lv)];
+        let line = std::iter::successors(child_of(target), |&lv| child_of(segment(lv)));
+        let mut descendants = line.map(|lv| (lv, segment(lv).chain));
+        let (mut steps, mut first_in_chain) = (0, FxHashMap::default());
         while let Some((top, _)) = walk.next_from(0) {
             count_step();
             spend(4);
+            steps += 1;
             let index = self.segment_of(top);
             let start = self.segments[index].lv;
             // All that this replica held then, and all that came earlier in a chain, is among a change's ancestors.
             if start <= change || saw_all(&self.segments[index]) || self.segments[index].chain == target.chain {
                 return true;
+            }
+            // Where writers always overlap none sees all. So a long walk also goes forward, until the two meet in a chain.
+            if steps > PATIENT_STEPS {
+                if let Some((child, chain)) = descendants.next() {
+                    first_in_chain.entry(chain).or_insert(child);
+                }
+                if first_in_chain.get(&self.segments[index].chain).is_some_and(|&child| child <= top) {
+                    return true;
+                }
             }
             walk.skip_from(start);
             if self.segments[index].clock > time {
