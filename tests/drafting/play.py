@@ -104,7 +104,7 @@ class Performance:
             body["passages"] = [self.passage(run, step["passage"])]
         if "choices" in step:
             body["choices"] = {self.passage(run, piece): choice for piece, choice in step["choices"].items()}
-        if "clause" in step or "original" in (step.get("contested"), *step.get("choices", {}).values()):
+        if "original" in (step.get("contested"), *step.get("choices", {}).values()):
             body["previewed"] = self.story.peek().version
         return "/reverts", body
 
