@@ -193,7 +193,16 @@ impl Core {
     /// Waits until this peer has heard what the servers in its reach have revoked. It has to after each pause.
     pub(crate) async fn await_briefing(&self) -> Result<(), Failure> {
         if !self.drive(Node::is_briefed) {
-            let unbriefed = || Failure::new(Code::CatchingUp, "this peer has yet to hear which tokens are revoked");
+            let unbriefed = || {
+                let why = match self.peek(Node::cluster) {
+                    Some(_) => "this peer has yet to hear which tokens are revoked",
+                    None => {
+                        "this peer is joining, and has reached no server of a cluster; \
+                         a new or restored cluster needs `retract found --dir DIR` on one server's folder"
+                    }
+                };
+                Failure::new(Code::CatchingUp, why)
+            };
             self.until(BRIEFED_WITHIN, Node::is_briefed).await.ok_or_else(unbriefed)?;
         }
         Ok(())

@@ -94,3 +94,17 @@ pub fn http() -> reqwest::ClientBuilder {
     retract_client::Client::new(["http://127.0.0.1"], "").unwrap();
     reqwest::Client::builder().no_proxy()
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_that_nobody_has_founded_say_how_to() {
+    let mut cluster = Cluster::plan(3, &[]).await;
+    [1, 2].into_iter().for_each(|peer| cluster.spawn(peer));
+    let admin = cluster.only(1, "admin");
+    eventually(SOON, async || match admin.health().await {
+        Ok(health) if health.peers == 2 && !health.ready => Ok(()),
+        other => Err(other),
+    })
+    .await;
+    let refusal = admin.me().await.unwrap_err().to_string();
+    assert!(refusal.contains("retract found"), "{refusal}");
+}
