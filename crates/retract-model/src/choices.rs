@@ -34,7 +34,7 @@ pub(crate) struct Chosen {
     under: Option<ChangeId>,
     pub(crate) ops: BTreeSet<OpId>,
     action: Action,
-    /// Whether each acts. `None` is as its level says, whoever holds it.
+    /// Whether each acts. `None` is as its level says.
     marks: Vec<(Mark, Option<bool>)>,
 }
 
@@ -76,8 +76,11 @@ impl History {
             Action::Restore => self.original(&now, site),
             Action::Remove => {
                 let stranded = self.stranded(&now, site, level % 2 == 1);
-                let is_stranded =
-                    |atom: &&Atom| atom.old.is_empty() && atom.marks.iter().all(|it| stranded.contains(&it.1));
+                let is_stranded = |atom: &&Atom| {
+                    !self.builds_on(&now, site, atom)
+                        && atom.old.is_empty()
+                        && atom.marks.iter().all(|it| stranded.contains(&it.1))
+                };
                 self.turn_off(&now, self.later(&now, site).map(|it| it.1).filter(is_stranded).collect(), site)
             }
         };
@@ -100,45 +103,52 @@ impl History {
         !self.contested(view, target).is_empty()
     }
 
-    /// The atoms of other runs that a site was begun without, and has not itself built on.
+    /// The atoms of other runs that a site was begun without.
     pub(crate) fn later<'a>(&self, view: &'a View, site: &Site) -> impl Iterator<Item = (&'a Edit, &'a Atom)> {
         let atoms = view
             .edits
             .iter()
             .filter(|it| it.run != site.run())
             .flat_map(|it| it.changes().map(move |atom| (&**it, atom)));
-        let is_built_on = |atom: &Atom| {
-            site.atoms()
-                .any(|(_, it)| self.saw(it.date, atom.date) && overlap(&it.span(&view.order), &atom.span(&view.order)))
-        };
-        atoms.filter(move |it| !site.ops().all(|op| self.saw(op, it.1.date)) && !is_built_on(it.1))
+        atoms.filter(move |it| !site.ops().all(|op| self.saw(op, it.1.date)))
     }
 
-    /// A site, and all against it up to the nearest older text that shows.
+    /// Whether a site has in turn changed or deleted an atom's words.
+    fn builds_on(&self, view: &View, site: &Site, atom: &Atom) -> bool {
+        let mut deleters = atom.slots().flat_map(|slot| &self.slots[slot].deleters);
+        deleters.any(|&by| site.ops().any(|op| op == by) && self.saw(by, atom.date))
+            || site.atoms().any(|(_, it)| {
+                self.saw(it.birth(), atom.date) && overlap(&it.span(&view.order), &atom.span(&view.order))
+            })
+    }
+
+    /// A site, and all against it up to the nearest stop or older text that shows.
     fn reach(&self, view: &View, site: &Site) -> RangeInclusive<usize> {
         let (span, slots) = (site.span(&view.order), &view.order.slots);
         let is_older = |&at: &usize| {
             let writer = self.slots[slots[at]].writer;
-            view.shows(slots[at]) && (self.ops[writer].run == site.run() || site.ops().all(|op| self.saw(op, writer)))
+            view.shows(slots[at])
+                && (self.ends(&view.order, at, false)
+                    || self.ops[writer].run == site.run()
+                    || site.ops().all(|op| self.saw(op, writer)))
         };
         let start = (0..*span.start()).rfind(is_older).map_or(0, |at| at + 1);
         start..=(span.end() + 1..slots.len()).find(is_older).map_or(usize::MAX, |at| at - 1)
     }
 
-    fn marks_of(&self, site: &Site) -> Vec<Mark> {
-        let slots = site.ops().flat_map(|op| self.ops[op].wrote.iter().chain(&self.ops[op].deleted));
-        slots.flat_map(|&slot| self.marks(slot)).filter(|mark| site.ops().any(|op| op == mark.0)).collect()
+    /// A site's atoms as a view has them, whole or parted or held.
+    fn atoms_in<'a>(&self, view: &'a View, site: &Site) -> impl Iterator<Item = &'a Atom> {
+        let edits = view.edits.iter().chain(&view.held.counted);
+        edits.filter(|edit| site.ops().any(|op| op == edit.last())).flat_map(|edit| &edit.atoms)
     }
 
-    /// A site's marks as they are in a view, with those of others that are held there.
+    /// A site's marks as they are in a view, with the atoms of others that are held on its words.
     fn as_in(&self, view: &View, site: &Site) -> Vec<(Mark, Option<bool>)> {
-        let held = view
-            .held
-            .marks
-            .iter()
-            .copied()
-            .filter(|it| site.atoms().any(|(_, atom)| atom.slots().any(|slot| slot == it.1)));
-        self.marks_of(site).into_iter().chain(held).map(|mark| (mark, Some(view.acts(mark)))).collect()
+        let is_held = |mark: &Mark| {
+            view.held.marks.contains(mark) && site.atoms().any(|it| it.1.slots().any(|slot| slot == mark.1))
+        };
+        let held = view.held.counted.iter().flat_map(|edit| &edit.atoms).filter(|atom| atom.marks.iter().any(is_held));
+        self.atoms_in(view, site).chain(held).flat_map(|atom| atom.as_in(view)).map(|it| (it.0, Some(it.1))).collect()
     }
 
     /// The site acts as its level says, and the corrections in it or against it do not. Whole sentences are none.
@@ -152,23 +162,22 @@ impl History {
                 && (edit.has_values(true) || !edit.has_values(false));
             let shows = atom.new.iter().flat_map(|word| &word.slots).all(|&slot| view.shows(slot));
             let at = atom.span(&view.order);
-            rewords && shows && overlap(&at, &reach) || overlap(&at, &span) && (atom.new.is_empty() || !is_sentence)
+            !self.builds_on(view, site, atom)
+                && (rewords && shows && overlap(&at, &reach)
+                    || overlap(&at, &span) && (atom.new.is_empty() || !is_sentence))
         };
-        let own = view.edits.iter().filter(|edit| site.ops().any(|op| edit.ops.contains(&op))).flat_map(|it| &it.atoms);
-        let atoms = self.later(view, site).filter(is_correction).map(|it| it.1).chain(own).collect();
-        self.marks_of(site).into_iter().map(|mark| (mark, None)).chain(self.turn_off(view, atoms, site)).collect()
+        let atoms = self.later(view, site).filter(is_correction).map(|it| it.1).chain(self.atoms_in(view, site));
+        self.turn_off(view, atoms.collect(), site)
     }
 
-    /// The marks of some atoms, and of the later ones that overlap them, so that no scrap of a word is left.
+    /// The marks of some atoms, and of the later ones that overlap them, so that no word stays for their sake.
     fn turn_off<'a>(&self, view: &'a View, mut atoms: Vec<&'a Atom>, site: &Site) -> Vec<(Mark, Option<bool>)> {
         let (mut others, mut marks): (Vec<_>, _) = (view.edits.iter().flat_map(|it| &it.atoms).collect(), Vec::new());
         while let Some(atom) = atoms.pop() {
-            marks.extend(
-                atom.marks.iter().filter(|it| site.ops().all(|op| op != it.0)).map(|&mark| (mark, Some(false))),
-            );
+            marks.extend(atom.marks.iter().map(|&mark| (mark, site.ops().all(|op| op != mark.0).then_some(false))));
             let is_built_on = |it: &mut &Atom| {
                 let is_gone = it.new.is_empty() && it.slots().all(|slot| atom.marks.iter().any(|it| it.1 == slot));
-                overlap(&it.span(&view.order), &atom.span(&view.order)) && !self.saw(atom.date, it.date) && !is_gone
+                overlap(&it.span(&view.order), &atom.span(&view.order)) && !self.saw(atom.birth(), it.date) && !is_gone
             };
             atoms.extend(others.extract_if(.., is_built_on));
         }

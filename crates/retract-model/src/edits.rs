@@ -63,6 +63,11 @@ impl Atom {
         self.old.iter().chain(&self.new).flat_map(|word| &word.slots).copied()
     }
 
+    /// Its first step.
+    pub(crate) fn birth(&self) -> OpId {
+        self.marks.iter().map(|mark| mark.0).min().expect("an atom has marks")
+    }
+
     pub(crate) fn as_in(&self, view: &View) -> Vec<(Mark, bool)> {
         self.marks.iter().map(|&mark| (mark, view.acts(mark))).collect()
     }
@@ -161,11 +166,8 @@ impl History {
                 false if ignored.contains(&mark.0) => is_own_soft(mark) && view.has(mark.0),
                 false => view.acts(mark) && !self.is_spent(mark),
             };
-            let shown = self.shown(view, &order, acts);
-            // Without the keys, words may meet that never did.
-            let is_seen = with || ops.len() == 1 && !view.has(last) && ignored.is_empty();
-            let own = (!is_seen).then(|| &parted | &self.parted(view, &order, &shown, &[ops, ignored].concat()));
-            self.cells(own.as_ref().unwrap_or(&parted), &order, &shown)
+            let cells = self.cells(&parted, &order, &self.shown(view, &order, acts));
+            if with { cells } else { self.keep_apart(cells, ops, view) }
         };
         let pages = [page(false), page(true)];
         let [before, after] = pages.each_ref().map(|cells| self.words(cells));
@@ -187,6 +189,22 @@ impl History {
             doubled,
             holds: OnceCell::new(),
         }
+    }
+
+    /// Without some keys, letters may meet that never did. They are one word only if they were neighbours in a word, or
+    /// on the page on which one of the keys' rows was begun.
+    fn keep_apart(&self, cells: Vec<Cell>, ops: &[OpId], view: &View) -> Vec<Cell> {
+        let firsts = ops.iter().filter(|&&op| op == ops[0] || self.ops[op].row[0] == op).map(|&op| &self.ops[op].seen);
+        let have_met = |pair: [SlotId; 2]| {
+            let mut words = view.held.counted.iter().flat_map(|edit| edit.side(true));
+            pair[0] + 1 == pair[1] && self.slots[pair[0]].writer == self.slots[pair[1]].writer
+                || firsts.clone().any(|then| then.cells.windows(2).any(|it| [it[0].slot, it[1].slot] == pair.map(Some)))
+                || words.any(|word| word.slots.windows(2).any(|it| it == pair))
+        };
+        let is_seam = |a: &Cell, b: &Cell| {
+            a.letter != ' ' && b.letter != ' ' && a.slot.zip(b.slot).is_some_and(|(a, b)| !have_met([a, b]))
+        };
+        cells.chunk_by(|a, b| !is_seam(a, b)).collect::<Vec<_>>().join(&Cell { letter: ' ', slot: None })
     }
 
     fn atoms(&self, ops: &[OpId], order: &Order, pages: [&[Word]; 2]) -> Vec<Atom> {
@@ -251,17 +269,19 @@ impl History {
         apart
     }
 
-    /// Others' rows that a key came in the middle of: the keys that it saw, and the later ones that saw its own row
-    /// or that the `last` key of its edit saw.
+    /// Others' rows that a key came in the middle of: the keys that it saw, and the later ones that saw its own row,
+    /// that the `last` key of its edit saw, or that freed a word.
     pub(crate) fn rows_met(&self, key: OpId, last: OpId, known: impl Fn(OpId) -> bool) -> Vec<(Vec<OpId>, Vec<OpId>)> {
         let mut rows = BTreeMap::<Vec<OpId>, Vec<OpId>>::new();
         for (id, op) in self.ops.iter().enumerate().filter(|it| it.1.run != self.ops[key].run && it.1.row.len() > 1) {
-            if !self.ops[key].seen.has(id)
-                && known(id)
-                && self.ops[key].seen.has(op.row[0])
-                && (self.saw(id, self.ops[key].row[0]) || self.saw(last, id))
-            {
-                rows.entry(op.row.iter().copied().filter(|&it| self.saw(key, it)).collect()).or_default().push(id);
+            if self.ops[key].seen.has(id) || !known(id) || !self.ops[key].seen.has(op.row[0]) {
+                continue;
+            }
+            let seen: Vec<OpId> = op.row.iter().copied().filter(|&it| self.saw(key, it)).collect();
+            let has_freed =
+                || self.edit_at(id).values(false).count() < self.edit_at(seen[seen.len() - 1]).values(false).count();
+            if self.saw(id, self.ops[key].row[0]) || self.saw(last, id) || has_freed() {
+                rows.entry(seen).or_default().push(id);
             }
         }
         rows.into_iter().collect()

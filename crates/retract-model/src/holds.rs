@@ -22,12 +22,30 @@ pub(crate) struct Hold {
 }
 
 impl Hold {
+    // DEBUG
+    pub(crate) fn explain(&self, h: &History) -> String {
+        format!(
+            "needs {} any {}: {:?}",
+            self.needs.len(),
+            self.any.len(),
+            self.pins
+                .iter()
+                .map(|p| format!(
+                    "{}{}",
+                    p.1.iter().map(|m| h.slots[m.0.1].letter).collect::<String>(),
+                    if p.1[0].1 { "+" } else { "-" }
+                ))
+                .collect::<String>()
+        )
+    }
+    // END
     pub(crate) fn new(needs: Vec<Mark>, any: Vec<Mark>, pins: Pins) -> Self {
         Self { needs, any, pins, force: Force::Site }
     }
 }
 
-/// A pin gives way only to one of a later kind here. But a choice gives way to an edit that has seen it.
+/// A pin gives way only to one of a later kind here. But a choice gives way to an edit that has seen it, and to
+/// the hold of a word that it has seen and left.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum Force {
     /// It only keeps words from showing twice, and makes no further hold count.
@@ -101,7 +119,11 @@ impl History {
                     let new = Pin { acts, force, by: Some(edit.last()) };
                     let pin = pins.entry(mark).or_insert(new);
                     let wins = match pin.force {
-                        Force::Choice(choice) => self.changes[self.ops[edit.last()].change].base.has(choice),
+                        Force::Choice(choice) => {
+                            let (own, saw) =
+                                (self.ops[edit.last()].change, |a: ChangeId, b| self.changes[a].base.has(b));
+                            saw(own, choice) || force == Force::Word && saw(choice, own)
+                        }
                         weaker => weaker < force,
                     };
                     if pin.acts != new.acts {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use retract_prose::{Splice, is_letter};
 
-use crate::edits::{Atom, Edit, overlap};
+use crate::edits::{Atom, Edit, Word, overlap};
 use crate::order::Lean;
 use crate::view::{Cell, Standing, View};
 use crate::{Form, History, How, Mark, OpId, RunId, SlotId};
@@ -86,7 +86,11 @@ impl History {
         let last = (0..self.ops.len()).rfind(|&op| seen.has(op) && self.ops[op].run == run && !is_nothing(&op))?;
         let is_at_caret = [splice.delete, splice.delete.saturating_sub(1)].into_iter().any(|by| {
             let sides = sides(&seen.cells, seen.cells_of(splice.at + by..splice.at + by).start);
-            sides.iter().zip(self.ops[last].caret).any(|(side, was)| side.is_some() && *side == was)
+            let [left, right] = self.ops[last].caret;
+            // What is to its left may have changed, but not by a whole row since.
+            let is_since = |slot: SlotId| self.saw(self.ops[self.slots[slot].writer].row[0], last);
+            left.is_some() && sides[0] == left
+                || right.is_some() && sides[1] == right && !sides[0].is_some_and(is_since)
         });
         let is_whole = self.ops[last].members.iter().all(|&op| seen.standing(op) == Standing::InEffect);
         if !is_at_caret || !is_whole || self.ops[last].how != How::Typed || self.is_singled_out(&seen.version, last) {
@@ -104,18 +108,31 @@ impl History {
         (!bites && !self.is_entered(edit, &self.ops[last].row, seen, &[])).then_some(last)
     }
 
-    /// Whether another edit has since written or deleted within an atom's own marks, or built on it and been taken back.
+    /// Whether another edit has since changed only words that some keys wrote, has marked within their marks on one
+    /// atom, has split a word that they ended or erased in one that they split, or has built on them and been taken back.
     fn is_entered(&self, edit: &Edit, ops: &[OpId], seen: &View, row: &[OpId]) -> bool {
         let rank = |mark: &Mark| seen.order.rank[mark.1];
+        let ends_in_own = |word: &Word| word.slots.last().is_some_and(|&it| ops.contains(&self.slots[it].writer));
+        let splits = |atom: &Atom| atom.new.iter().filter(|word| word.is_value()).count() > 1;
         let enters = |atom: &Atom, own: &Atom| match atom.acts(seen) {
+            true if splits(atom) && atom.old.iter().any(|word| own.new.contains(word) && ends_in_own(word)) => true,
+            true if splits(own)
+                && atom.marks.iter().any(|it| {
+                    self.slots[it.1].writer != it.0 && own.new.iter().any(|word| word.slots.contains(&it.1))
+                }) =>
+            {
+                true
+            }
             true => atom.marks.iter().filter(|mark| !self.saw(edit.last(), mark.0)).map(rank).any(|at| {
                 let own = || own.marks.iter().filter(|it| ops.contains(&it.0)).map(rank);
                 own().any(|it| it <= at) && own().any(|it| it >= at)
             }),
             false => overlap(&own.span(&seen.order), &atom.span(&seen.order)),
         };
-        let others = seen.edits.iter().filter(|it| !self.saw(edit.last(), it.last()) && !row.contains(&it.last()));
-        others.flat_map(|it| &it.atoms).any(|atom| edit.atoms.iter().any(|own| enters(atom, own)))
+        let mut others = seen.edits.iter().filter(|it| !self.saw(edit.last(), it.last()) && !row.contains(&it.last()));
+        let is_own = |word: &Word| word.slots.iter().all(|&slot| ops.contains(&self.slots[slot].writer));
+        let changes = |other: &Edit| other.has_values(false) && other.values(false).all(is_own);
+        others.any(|it| changes(it) || it.atoms.iter().any(|atom| edit.atoms.iter().any(|own| enters(atom, own))))
     }
 
     /// Whether an edit may be read anew with a later row: it reads as it did, and no hold of its own bites.

@@ -9,22 +9,22 @@ use crate::holds::{Force, Hold, Pins};
 use crate::sites::Site;
 use crate::spelling::is_stop;
 use crate::view::View;
-use crate::{History, How, Mark, OpId};
+use crate::{History, How, Mark, OpId, SlotId};
 
 /// The most values in a replacement that one changed value holds whole.
 const SHORT: usize = 3;
 
 impl History {
     /// An edit meets sites as they were once its last row had made its cut and written its first letter.
-    fn sight(&self, edit: &Edit) -> &View {
+    fn sight(&self, edit: &Edit) -> OpId {
         let row = self.ops[edit.last()].row.iter().filter(|op| edit.ops.contains(op));
         let cuts = |op: &&OpId| self.ops[**op].deleted.iter().any(|&it| !edit.ops.contains(&self.slots[it].writer));
         let writes = |op: &&OpId| self.ops[**op].wrote.iter().any(|&it| is_letter(self.slots[it].letter));
-        &self.ops[*row.clone().rfind(cuts).max(row.clone().find(writes)).unwrap_or(&edit.last())].seen
+        *row.clone().rfind(cuts).max(row.clone().find(writes)).unwrap_or(&edit.last())
     }
 
     pub(crate) fn site_holds(&self, edit: &Rc<Edit>) -> Vec<Hold> {
-        let seen = self.sight(edit);
+        let seen = &self.ops[self.sight(edit)].seen;
         let others = seen
             .edits
             .iter()
@@ -54,7 +54,7 @@ struct Meeting<'a> {
 
 impl<'a> Meeting<'a> {
     fn new(history: &'a History, edit: &'a Edit, site: &'a Site, new: bool) -> Option<Self> {
-        let seen = history.sight(edit);
+        let seen = &*history.ops[history.sight(edit)].seen;
         let [near, far] = [new, !new].map(|side| site.values(side, &edit.order));
         site.atoms().any(|it| it.1.acts(seen) == new).then_some(Self { history, seen, edit, site, new, near, far })
     }
@@ -106,7 +106,7 @@ impl<'a> Meeting<'a> {
 
     /// A mark for each value that the edit wrote.
     fn written(&self) -> Vec<Mark> {
-        let is_since = |atom: &&Atom| self.history.saw(atom.date, self.site.edits[0].ops[0]);
+        let is_since = |atom: &&Atom| self.history.saw(atom.birth(), self.site.edits[0].ops[0]);
         self.edit
             .changes()
             .filter(|it| it.new.iter().any(Word::is_value))
@@ -126,20 +126,26 @@ impl<'a> Meeting<'a> {
     }
 
     fn hides_a_sentence(&self) -> bool {
-        let (span, slots) = (self.site.span(&self.edit.order), &self.edit.order.slots);
-        let sides = [slots[..*span.start()].iter().rev().collect::<Vec<_>>(), slots[span.end() + 1..].iter().collect()];
+        let order = &self.edit.order;
         // It is enough that a stop stood there when one of the site's rows was begun.
-        let is_edge = |side: usize| {
+        let is_edge = |beyond: Vec<&SlotId>| {
             self.site.ops().map(|op| &self.history.ops[self.history.ops[op].row[0]].seen).any(|then| {
                 let mut letters =
-                    sides[side].iter().filter(|it| then.shows(***it)).map(|it| self.history.slots[**it].letter);
+                    beyond.iter().filter(|it| then.shows(***it)).map(|it| self.history.slots[**it].letter);
                 letters.find(|&it| is_letter(it) || is_stop(it)).is_none_or(is_stop)
             })
         };
-        let far = self.site.side(!self.new, &self.edit.order);
-        let rows: Vec<_> = far.split(|word| word.is_stop()).collect();
-        let is_whole = |index: usize| (index > 0 || is_edge(0)) && (index + 1 < rows.len() || is_edge(1));
-        (0..rows.len()).any(|index| is_whole(index) && rows[index].iter().filter(|word| word.is_value()).count() > 1)
+        let own = self.site.edits.iter().map(|edit| edit.side(!self.new).collect::<Vec<_>>());
+        own.chain([self.site.side(!self.new, &self.edit.order)]).any(|far| {
+            let rows: Vec<_> = far.split(|word| word.is_stop()).collect();
+            let is_whole = |index: usize| {
+                let (start, end) = (*far[0].span(order).start(), *far[far.len() - 1].span(order).end());
+                (index > 0 || is_edge(order.slots[..start].iter().rev().collect()))
+                    && (index + 1 < rows.len() || is_edge(order.slots[end + 1..].iter().collect()))
+            };
+            (0..rows.len())
+                .any(|index| rows[index].iter().filter(|word| word.is_value()).count() > 1 && is_whole(index))
+        })
     }
 
     /// Whether the hidden side lies where the edit worked, and nothing is left of the other.
@@ -153,7 +159,12 @@ impl<'a> Meeting<'a> {
         let (mut needs, order) = (self.bare()?, &self.edit.order);
         let spans = || self.near.iter().chain(&self.far).map(|word| word.span(order));
         let (start, end) = (spans().map(|it| *it.start()).min()?, spans().map(|it| *it.end()).max()?);
-        let before = &self.edit.before;
+        let then = self.history.read(
+            &self.edit.ops[..=self.edit.ops.binary_search(&self.history.sight(self.edit)).ok()?],
+            self.seen,
+            &self.edit.beside,
+        );
+        let before = &then.before;
         let left: Vec<&Word> = before.iter().rev().filter(|word| *word.span(order).end() < start).collect();
         let right: Vec<&Word> = before.iter().filter(|word| *word.span(order).start() > end).collect();
         let removed = |word: &Word| {
@@ -227,9 +238,11 @@ impl<'a> Meeting<'a> {
         };
         let end = *side.iter().find(|it| is_end(it))?;
         let is_older = |word: &&Word| {
+            let writer = self.history.slots[word.slots[0]].writer;
             word.is_value()
                 && !near.contains(word)
-                && self.history.saw(self.site.edits[0].ops[0], self.history.slots[word.slots[0]].writer)
+                && !self.site.ops().any(|op| op == writer)
+                && self.history.saw(self.site.edits[0].ops[0], writer)
         };
         let is_added = [&left, &right].iter().all(|side| !side.iter().take_while(|it| !is_end(it)).any(is_older));
         let holds =

@@ -90,6 +90,7 @@ impl History {
         let mut home = earlier.unwrap_or(slot_before(body.clamp(gap.free().start, gap.free().end)));
         let head = cut.first().filter(|&&at| !gap.slot(at).letter.is_whitespace()).map_or(gap.places.start, |&at| at);
         let lines = if lean == Lean::Free { gap.between(true).min(body) } else { body };
+        let is_inside = gap.right.is_some_and(is_letter);
         let (end, hidden, then) = (gap.places.end, gap.hidden, self.ops[row[0]].seen.clone());
 
         let place_after = |slot: Option<SlotId>| slot.map_or(0, |slot| order.rank[slot] + 1);
@@ -99,7 +100,7 @@ impl History {
         for (index, kind) in kinds(cells, range.clone()).into_iter().enumerate() {
             let (cell, was) = (&mut cells[range.start + index], were.get(index).filter(|_| index < own));
             let (mut place, mut lean) = match kind {
-                Kind::Head => (head, Lean::EndsWord),
+                Kind::Head => (head, if cut.is_empty() && !is_inside { Lean::EndsWord } else { Lean::Right }),
                 Kind::Lines => (lines, Lean::Left),
                 Kind::Body => (body, if is_against { Lean::EndsWord } else { lean }),
                 Kind::Tail => (end, Lean::StartsWord),
@@ -118,9 +119,24 @@ impl History {
                     && order.slots.get(at).is_some_and(is_erased)
                     && cell.slot.is_none()
                     && at == place_after(Some(slot).filter(|&it| it < order.rank.len()));
-                (after, place, lean) = (Some(slot), at, if replaces { Lean::Right } else { Lean::GoesOn });
+                (after, place, lean) = (
+                    Some(slot),
+                    at,
+                    if replaces {
+                        Lean::Right
+                    } else if cell.letter.is_whitespace() {
+                        Lean::Left
+                    } else {
+                        Lean::GoesOn
+                    },
+                );
             }
-            let is_changed = was.is_some_and(|&was| was != kind && (was, kind) != (Kind::Tail, Kind::Head));
+            let left =
+                order.slots[..place].iter().rfind(|&&it| seen.shows(it) && !row.contains(&self.slots[it].writer));
+            let would_join = was == Some(&Kind::Tail)
+                && index == 0
+                && left.is_some_and(|&it| !self.slots[it].letter.is_whitespace());
+            let is_changed = was.is_some_and(|&was| was != kind) && !would_join;
             is_rewriting |= cell.slot.is_none_or(|slot| is_changed && are_apart(place, order.rank[slot]));
             if is_rewriting {
                 cell.slot.into_iter().for_each(|slot| self.delete(op, slot));

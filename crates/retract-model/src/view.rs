@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
-use crate::edits::{Atom, Edit, Word};
+use crate::edits::{Edit, Word};
 use crate::holds::Held;
 use crate::order::Order;
 use crate::spelling::is_joined;
@@ -134,7 +134,7 @@ impl History {
             view.order.slots.iter().copied().filter(|&slot| self.is_outlived(&view, slot)).collect();
         spare.iter().for_each(|&slot| view.shown[slot] = false);
         view.outlived = spare;
-        view.parted = self.parted(&view, &view.order, &view.shown, &[]);
+        view.parted = self.parted(&view);
         view.cells = self.cells(&view.parted, &view.order, &view.shown);
         view.page = (0..view.cells.len()).filter(|&at| !self.is_spare_space(&view, at)).collect();
         Rc::new(view)
@@ -194,11 +194,10 @@ impl History {
     }
 
     /// By slot, its word: that of the newest atom that acts and has it.
-    pub(crate) fn words_by_slot<'a>(&self, view: &'a View, without: &[OpId]) -> Vec<Option<(&'a Word, OpId)>> {
+    pub(crate) fn words_by_slot<'a>(&self, view: &'a View) -> Vec<Option<(&'a Word, OpId)>> {
         let mut words = vec![None; self.slots.len()];
         for edit in &view.held.counted {
-            let counts = |atom: &&Atom| atom.acts(view) && !atom.marks.iter().any(|mark| without.contains(&mark.0));
-            for word in edit.atoms.iter().filter(counts).flat_map(|atom| &atom.new) {
+            for word in edit.atoms.iter().filter(|atom| atom.acts(view)).flat_map(|atom| &atom.new) {
                 word.slots.iter().for_each(|&slot| words[slot] = Some((word, edit.last())));
             }
         }
@@ -206,9 +205,9 @@ impl History {
     }
 
     /// A space is derived between the end of one word and the start of another, if they would read as one.
-    pub(crate) fn parted(&self, view: &View, order: &Order, shown: &[bool], without: &[OpId]) -> BTreeSet<[SlotId; 2]> {
-        let slots: Vec<SlotId> = order.slots.iter().copied().filter(|&slot| shown[slot]).collect();
-        let (words, mut parted, mut text) = (self.words_by_slot(view, without), BTreeSet::new(), Vec::new());
+    fn parted(&self, view: &View) -> BTreeSet<[SlotId; 2]> {
+        let slots: Vec<SlotId> = view.order.slots.iter().copied().filter(|&slot| view.shows(slot)).collect();
+        let (words, mut parted, mut text) = (self.words_by_slot(view), BTreeSet::new(), Vec::new());
         // Letters that a racing key deleted still count, so that keys which race in one word merge.
         let word = |slot: SlotId| {
             let slots = words[slot].map_or(&[][..], |it| &it.0.slots).iter().copied();
@@ -250,13 +249,15 @@ impl History {
         let slots = &view.order.slots[view.order.rank[first]..=view.order.rank[second]];
         let marks = || slots.iter().flat_map(|&slot| self.marks(slot));
         let bears = |mark: Mark| {
-            let then = &self.ops[self.ops[mark.0].row[0]].seen;
-            let was_out = marks().any(|(op, _)| self.ops[op].seen.has(mark.0) && !self.ops[op].seen.acts(mark));
-            let were_so = then.shows(first)
-                && then.shows(second)
-                && then.offset(first) + 1 == then.offset(second)
-                && !then.hides([first, second]);
-            (!view.acts(mark) || was_out || self.ops[mark.0].moved.is_some()) && !were_so
+            let mut others = marks().map(|it| &self.ops[it.0]).filter(|op| op.run != self.ops[mark.0].run);
+            let has_flipped = others.any(|op| op.seen.has(mark.0) && op.seen.acts(mark) != view.acts(mark));
+            let is_parted =
+                marks().any(|it| self.ops[it.0].run == self.ops[mark.0].run && view.acts(it) != view.acts(mark));
+            view.standing(mark.0) != Standing::Restated
+                && (has_flipped
+                    || view.held.marks.contains(&mark) && !view.acts(mark)
+                    || is_parted && view.is_out(mark.0)
+                    || self.ops[mark.0].moved.is_some())
         };
         let is_soft = [first, second].iter().all(|&it| self.slots[it].form != Form::Text);
         !view.edits.iter().any(is_typed_so) && (is_soft || marks().any(bears))
