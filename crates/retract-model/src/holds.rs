@@ -22,23 +22,6 @@ pub(crate) struct Hold {
 }
 
 impl Hold {
-    // DEBUG
-    pub(crate) fn explain(&self, h: &History) -> String {
-        format!(
-            "needs {} any {}: {:?}",
-            self.needs.len(),
-            self.any.len(),
-            self.pins
-                .iter()
-                .map(|p| format!(
-                    "{}{}",
-                    p.1.iter().map(|m| h.slots[m.0.1].letter).collect::<String>(),
-                    if p.1[0].1 { "+" } else { "-" }
-                ))
-                .collect::<String>()
-        )
-    }
-    // END
     pub(crate) fn new(needs: Vec<Mark>, any: Vec<Mark>, pins: Pins) -> Self {
         Self { needs, any, pins, force: Force::Site }
     }

@@ -108,7 +108,7 @@ impl History {
         (!bites && !self.is_entered(edit, &self.ops[last].row, seen, &[])).then_some(last)
     }
 
-    /// Whether another edit has since changed only words that some keys wrote, has marked within their marks on one
+    /// Whether another edit has since changed only words that some keys wrote, and at their end, has marked within their marks on one
     /// atom, has split a word that they ended or erased in one that they split, or has built on them and been taken back.
     fn is_entered(&self, edit: &Edit, ops: &[OpId], seen: &View, row: &[OpId]) -> bool {
         let rank = |mark: &Mark| seen.order.rank[mark.1];
@@ -130,8 +130,13 @@ impl History {
             false => overlap(&own.span(&seen.order), &atom.span(&seen.order)),
         };
         let mut others = seen.edits.iter().filter(|it| !self.saw(edit.last(), it.last()) && !row.contains(&it.last()));
-        let is_own = |word: &Word| word.slots.iter().all(|&slot| ops.contains(&self.slots[slot].writer));
-        let changes = |other: &Edit| other.has_values(false) && other.values(false).all(is_own);
+        let is_own = |word: &Word| edit.atoms.iter().any(|atom| atom.old.is_empty() && atom.new.contains(word));
+        let changes = |other: &Edit| {
+            !self.saw(edit.last(), other.ops[0])
+                && other.has_values(false)
+                && other.values(false).all(is_own)
+                && !other.values(true).any(ends_in_own)
+        };
         others.any(|it| changes(it) || it.atoms.iter().any(|atom| edit.atoms.iter().any(|own| enters(atom, own))))
     }
 

@@ -127,53 +127,6 @@ impl History {
         kept
     }
 
-    // DEBUG
-    pub fn explain(&self, view: &View) -> String {
-        let mut s: String = view
-            .order
-            .slots
-            .iter()
-            .map(|&it| match (self.slots[it].form, view.shows(it)) {
-                (Form::Marker { .. }, _) => "^".into(),
-                (Form::Soft(_), true) => "_".into(),
-                (_, true) => self.slots[it].letter.to_string(),
-                _ => format!("[{}]", self.slots[it].letter),
-            })
-            .collect::<String>()
-            .replace("][", "")
-            .replace('\n', "¶");
-        for e in view.edits.iter().skip(1) {
-            let w = |a: &crate::edits::Atom, n| {
-                a.side(n).iter().map(|w| w.text.replace('\n', "¶")).collect::<Vec<_>>().join("+")
-            };
-            s += &format!(
-                "\n  run {} ops {}..{} ({}) out={} ties {:?} beside {} holder={}: {}",
-                e.run,
-                e.ops[0],
-                e.last(),
-                e.ops.len(),
-                view.is_out(e.last()),
-                self.ops[e.last()].ties,
-                e.beside.len(),
-                view.held.holders.contains(&e.last()),
-                e.atoms
-                    .iter()
-                    .map(|a| format!(
-                        "<{}|{}>{}",
-                        w(a, false),
-                        w(a, true),
-                        if a.acts(view) == view.is_out(e.last()) { "!" } else { "" }
-                    ))
-                    .collect::<String>()
-            );
-            for h in e.holds.get().into_iter().flatten() {
-                s += &format!("\n      {}", h.explain(self));
-            }
-        }
-        s
-    }
-    // END
-
     /// One entry for each row of slots of one kind.
     fn entries(&self, view: &View, mut slots: Vec<(KeptKind, SlotId)>, passage: Option<OpId>) -> Vec<Kept> {
         let rank = |slot: SlotId| view.order.rank[slot];

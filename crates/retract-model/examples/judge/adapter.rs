@@ -101,11 +101,6 @@ impl Engine for Model {
     }
 
     fn text(&self, peer: Peer) -> String {
-        // DEBUG
-        if std::env::var("D").is_ok() {
-            eprintln!("@@{}", self.history.explain(&self.view(peer)));
-        }
-        // END
         self.view(peer).text()
     }
 
