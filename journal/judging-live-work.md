@@ -68,15 +68,15 @@ A new check that ended its story would have hidden the old checks' faults later 
 *blemishes*: the story goes on, and is counted under a blemish only if it has nothing graver in any way of typing. New ingredients draw no random numbers unless they are
 on, so the old ones give the same stories as before.
 
-The engine of release ff5ea87e, on 3,000 stories from seed 70,000,000, before the last eight corrections below:
+The engine of release ff5ea87e, on 3,000 stories from seed 70,000,000:
 
 | Stories with a fault | Old judge | New judge, wrong words | New judge, blemishes only |
 | --- | --- | --- | --- |
 | No ingredients | 79 | 88 | 160 |
-| The old six ingredients | 44 | 44 | 285 |
+| The old six ingredients | 44 | 44 | 277 |
 | The old six, on contracts' words | 43 | | |
-| Every ingredient | | 768 | 766 |
-| Every ingredient, on contracts' phrases | | 816 | 805 |
+| Every ingredient | | 758 | 745 |
+| Every ingredient, on contracts' phrases | | 802 | 784 |
 
 In the first two rows we read nine stories whose verdict differs. The two that now pass do so by the new rule 4. Of the seven that now fail, four are holds, two are originals
 kept away by two separate edits, and one is a stranded word.
