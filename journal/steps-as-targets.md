@@ -44,12 +44,16 @@ Only later steps can name a step, so the rule ends and is a function of the set 
   step. That overrules nobody, so the test for overruling is deleted.
 - A cancelled revert and a later fresh one write the same level, so "an earlier step wrote this level" no longer means `redundant`. It is now "the
   level had this parity, or was as high, in the version that the step saw".
+- The overlay did nothing at first for a step that had never been cancelled, since a step's target was looked up among those with a *written* level. Every test passed, because
+  none had a repair. A seeded test with runs that meet found it in 6 of 2,500 stories: the take-back repaired words that were about to change anyway.
 
 ## Checks
 
 `crates/retract-sync/tests/take_backs.rs` has the model. Every story of four steps on two peers is compared with it after each change, in every
 order of arrival, and after saving and loading. Promises that need no model are checked too: a step takes back its targets, a fresh one's undo and redo are
 exact, and one undo lifts two reverts that raced. Seeded stories of 24 steps also read every past version.
+`take_backs_in_text.rs` adds what the model lacks: parts of runs, choices, settlements and repairs. There a take-back must equal its preview, its undo and redo must be
+exact, and taking back a reviewer who came last must give the text from before them.
 
 ## What it costs
 

@@ -66,7 +66,7 @@ impl Document {
         };
         // The runs are taken back from the text as it is without the author's steps.
         let levels = [&cancelled[..], &found].concat();
-        let repairs = self.repairs_at(oldest, &levels);
+        let repairs = self.repairs_since(self.history.chain(oldest.chain).run, &levels);
         self.present.suppose_levels(&self.history, &levels, &mut Watch::Nothing);
         let mut planned = self.plan_targets((selection, targets), [&cancelled, &found], choices, by);
         self.present.suppose_levels(&self.history, &[], &mut Watch::Nothing);

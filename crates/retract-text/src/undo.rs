@@ -98,8 +98,16 @@ impl Document {
 
     fn repairs_undoing(&mut self, revert: RunId, levels: &[Level]) -> Result<Vec<Operation<'static>>, Error> {
         let step = self.view().find_revert(revert)?;
-        let needs_none = self.view().leads_back(step, levels);
-        Ok(if needs_none { Vec::new() } else { self.repairs_at(self.history.opening(step), levels) })
+        Ok(self.repairs_since(step, levels))
+    }
+
+    /// The repairs for some levels that undo or cancel a step, and perhaps later ones.
+    pub(crate) fn repairs_since(&mut self, step: RunIx, levels: &[Level]) -> Vec<Operation<'static>> {
+        if self.view().leads_back(step, levels) {
+            Vec::new()
+        } else {
+            self.repairs_at(self.history.opening(step), levels)
+        }
     }
 }
 
@@ -144,10 +152,10 @@ impl View<'_> {
         }
         let runs = history.revert_runs.iter().filter_map(|&(_, run)| history.find_run(run).ok());
         let later = runs.map(|run| history.opening(run)).filter(|&opening| history.lv(opening) >= since);
-        let written = FxHashMap::from_iter(levels.iter().copied());
+        let turned = FxHashSet::from_iter(self.turned_by(history, levels).concat());
         let is_as_before = |target: u32| {
             let then = history.level_among(target, |op| history.lv(op) < since);
-            then % 2 == self.level(target).max(written.get(&target).map_or(0, |it| *it)) % 2
+            (then % 2 != self.level(target) % 2) == turned.contains(&target)
         };
         // A settlement is undone by a level on its own run.
         let is_older = |target: &u32| history.lv(history.opening(history.targets[*target as usize].run)) < since;

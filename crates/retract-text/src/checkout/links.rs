@@ -85,7 +85,8 @@ impl History {
     /// Whether a reviewer's operation stands by the levels alone, so that no standing can depend on itself.
     pub(crate) fn stands_by_levels(&self, op: Op, is_odd: impl Fn(u32) -> bool) -> bool {
         let fails = |effect: &Effect| matches!(*effect, Effect::Target(Link::While, target) if !is_odd(target));
-        !self.run_of(op.chain).targets.iter().any(|&undo| is_odd(undo)) && !self.effects(op).iter().any(fails)
+        let mut own = self.run_of(op.chain).targets.iter().copied().chain(self.step_target(op));
+        !own.any(&is_odd) && !self.effects(op).iter().any(fails)
     }
 
     /// Whether a choice is part of a settlement `remove`.

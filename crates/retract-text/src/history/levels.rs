@@ -8,17 +8,17 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashSet;
 
 use super::History;
-use crate::local::{Effect, Op, RunIx};
+use crate::local::{Effect, Op, RunIx, Target};
 
 /// A target, and the level that a change gives it.
 pub(crate) type Level = (u32, u32);
 
 impl History {
-    /// The target by which an operation's step is cancelled, if any change has named it. Edits have none.
+    /// The target by which an operation's step is cancelled, if a change or a plan has named it. Edits have none.
     #[inline]
     pub fn step_target(&self, op: Op) -> Option<u32> {
         let chain = Some(self.chain(op.chain)).filter(|chain| !chain.edits_text)?;
-        self.run(chain.run).targets.iter().copied().find(|&target| self.targets[target as usize].edits.is_empty())
+        self.find_target(&Target::whole(chain.run))
     }
 
     /// The step that a target is, unless it is edits.
