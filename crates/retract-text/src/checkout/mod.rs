@@ -79,7 +79,7 @@ pub(crate) struct Checkout {
     /// Operations that have just been applied, and whose regions may have to be read. Empty between calls.
     arrived: Vec<Ops>,
     /// Somewhere the text may be otherwise than the rule for slots says.
-    is_irregular: bool,
+    pub is_irregular: bool,
     /// An edit is being drafted, and until its pins are written every soft space stays as it is.
     holds_spaces: bool,
     /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.

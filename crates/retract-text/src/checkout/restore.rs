@@ -156,7 +156,6 @@ impl Restoring {
         let Self { mut checkout, fragments, by_slot, depths, linked, needs, held: mut unsettled, has_counted, .. } =
             self;
         checkout.tree = Tree::from_fragments(&fragments, &by_slot);
-        checkout.is_irregular = history.has_words;
         checkout.marks.trim();
         (0..history.targets.len() as u32).for_each(|target| checkout.read_level(history, target, &mut unsettled));
         unsettled.retain(|ops| has_counted[ops.chain as usize]);

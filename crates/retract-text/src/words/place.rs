@@ -8,8 +8,9 @@ use super::spelling::{is_joined, is_stop, split};
 use crate::checkout::{Form, Mark, MarkKind, OpSet, Point, Standing, Stretch, View};
 use crate::local::{ChainIx, Effect, Link, Op, Slot};
 
-/// How much of what was just typed is placed anew, and how much shown text is read on each side of it.
+/// How much of what was just typed is placed anew at the end of a line, and at any other key, and how much shown text is read on each side of it.
 const MOST_TYPED: usize = 400;
+const LAST_WORDS: usize = 48;
 const CONTEXT: usize = 24;
 /// How many hidden slots are read from each end of a gap. Beside a cut, only the words that touch the gap matter.
 const MOST_HIDDEN: usize = 256;
@@ -64,6 +65,8 @@ struct Gap {
     left: Option<Slot>,
     /// The first operation of the row.
     row: u32,
+    /// The row has typed more than was read, and so has its place already.
+    is_cut_short: bool,
     entries: Vec<Entry>,
     /// The places of the hidden slots that bear on where text goes.
     hidden: Vec<usize>,
@@ -74,7 +77,8 @@ struct Gap {
 /// Places all that a row has typed as if it came in one splice. `last` is the run's latest operation. The splice
 /// replaces the range `cut`, and has the slots `spaces` on its two sides if it has written any.
 pub(super) fn place(view: View, last: Op, cut: Range<u32>, text: &str, spaces: [Option<Slot>; 2]) -> Placed {
-    let mut gap = Gap::around(view, last, cut, spaces);
+    let mut gap =
+        Gap::around(view, last, cut, spaces, if text.contains(is_line_end) { MOST_TYPED } else { LAST_WORDS });
     let own = gap.entries.iter().filter(|it| it.shows);
     let mut typed = Vec::from_iter(own.clone().map(|it| it.ch).chain(text.chars()));
     let mut placed = Placed { rewritten: own.map(|it| it.slot).collect(), ..Placed::default() };
@@ -139,7 +143,7 @@ impl Gap {
         let lines = typed.iter().rposition(|&it| starts_line && is_line_end(it)).map_or(0, |at| range.start + at + 1);
         let ((body, lean), free) =
             (self.beside_cut(&cut).unwrap_or_else(|| (self.in_sentence(first), Lean::Free)), self.free());
-        let body = body.clamp(free.start, free.end);
+        let body = if self.is_cut_short { 0 } else { body.clamp(free.start, free.end) };
         let between = if lines > 0 { self.between_lines().min(body) } else { 0 };
         let ends_word = cut.first().copied().filter(|&at| !self.entries[at].ch.is_whitespace()).unwrap_or(0);
         let place_of = |at: usize| match at {
@@ -152,7 +156,13 @@ impl Gap {
     }
 
     /// The gap of the row that a splice belongs to.
-    fn around(view: View, last: Op, cut: Range<u32>, [left_space, right_space]: [Option<Slot>; 2]) -> Self {
+    fn around(
+        view: View,
+        last: Op,
+        cut: Range<u32>,
+        [left_space, right_space]: [Option<Slot>; 2],
+        most_typed: usize,
+    ) -> Self {
         let none = &OpSet::EMPTY;
         let left = left_space.or(cut.start.checked_sub(1).map(|at| view.slot_at(at).0));
         let right = right_space.or((cut.end < view.size().chars).then(|| view.slot_at(cut.end).0));
@@ -186,7 +196,7 @@ impl Gap {
         // The row is the run's latest operations, as far as each has typed or cut something here.
         let is_own = |it: &Entry| !it.shows || it.wrote.is_some() && !view.history.is_soft(it.slot.into());
         let is_recent = left.is_some_and(|it| it.chain == last.chain) && left_space.is_none();
-        let typed = Vec::from_iter(read(from.filter(|_| is_recent), false).take_while(is_own).take(MOST_TYPED));
+        let typed = Vec::from_iter(read(from.filter(|_| is_recent), false).take_while(is_own).take(most_typed));
         let beyond = typed.last().map_or(from, |it| Some(view.point_before(it.slot)));
         let further =
             Vec::from_iter(read(beyond.filter(|_| !typed.is_empty()), false).take_while(|it| !it.shows).take(most));
@@ -210,7 +220,10 @@ impl Gap {
             .unwrap_or(u32::MAX);
         let all = typed.into_iter().chain(further).take_while(|it| !it.shows || it.wrote.is_some_and(|seq| seq >= row));
         let mut all = Vec::from_iter(all);
-        let own = all.iter().filter(|it| it.shows).count() as u32;
+        let (own, row_is_long) = (
+            all.iter().filter(|it| it.shows).count() as u32,
+            all.get(most_typed - 1).is_some_and(|it| it.wrote.is_some_and(|seq| seq >= row)),
+        );
         let left = all
             .last()
             .map_or(left, |first| view.stretch_before(view.point_before(first.slot), none).map(|it| it.slots.last()));
@@ -227,7 +240,7 @@ impl Gap {
         let start = cut.start.saturating_sub(own);
         let (before, after) =
             (text(start.saturating_sub(CONTEXT as u32)..start), text(cut.end..cut.end + CONTEXT as u32));
-        Self { left, row, entries: all, hidden: Vec::new(), before, after }
+        Self { left, row, is_cut_short: own > 1 && row_is_long, entries: all, hidden: Vec::new(), before, after }
     }
 
     /// Part of a word that is typed again as it was is no change. Says how many letters at each end of the `typed` part of
@@ -358,22 +371,68 @@ fn entries_of(view: View, last: Op, stretch: Stretch, forward: bool) -> impl Ite
     })
 }
 
+/// A key goes directly after the character at its left, if all that is hidden beside its word was its own run's slip.
+#[inline]
+fn place_key(
+    view: View,
+    own: ChainIx,
+    (left, from, at): (Slot, Point, u32),
+    is_latest: bool,
+    key: char,
+) -> Option<(Option<Slot>, Lean)> {
+    const MOST_SLIPS: usize = 16;
+    let (history, none) = (view.history, &OpSet::EMPTY);
+    let is_slip = |it: &Stretch| it.slots.chain == own && view.marks().live(it.marks).any(|mark| mark.chain == own);
+    let right = view
+        .stretches(from, true, none)
+        .enumerate()
+        .find(|(count, it)| it.visible || !is_slip(it) || *count == MOST_SLIPS);
+    let right = match right {
+        // The typing has its place before hidden text, unless it may mend that or join the word after it.
+        Some((_, stretch)) if !stretch.visible => {
+            let is_cut = view.marks().live(stretch.marks).any(|mark| mark.chain == own);
+            let right = view.chars_from(at, true).next();
+            (is_latest && !is_cut && right.is_none_or(char::is_whitespace)).then_some(right)?
+        }
+        right => right.map(|it| history.char(it.1.slots.first())),
+    };
+    let left_char = history.char(left);
+    if !is_latest {
+        let lean = match [Some(left_char), Some(key), right].map(|it| it.is_some_and(is_letter)) {
+            [true, true, _] => Lean::Left,
+            [false, true, true] => Lean::Right,
+            _ => Lean::Free,
+        };
+        return Some((Some(left), lean));
+    }
+    // Only a key that joins two words or parts them can show that the letters before it belong elsewhere.
+    if !(is_letter(key) && (is_letter(left_char) || left_char == ' '))
+        && !(key == ' ' && right.is_none_or(char::is_whitespace))
+    {
+        for stretch in view.stretches(from, false, none).take(MOST_SLIPS) {
+            let has_blank = || stretch.slots.each().rev().take(CONTEXT).any(|slot| history.char(slot).is_whitespace());
+            match stretch.visible {
+                true if stretch.slots.chain != own || has_blank() => break,
+                false if !is_slip(&stretch) => return None,
+                _ => {}
+            }
+        }
+    }
+    Some((Some(left), Lean::Free))
+}
+
 /// Where the commonest splices go, without reading their gap. `None` for any other.
 #[inline]
 pub(super) fn place_plainly(view: View, last: Op, cut: Range<u32>, text: &str) -> Option<(Option<Slot>, Lean)> {
     let (history, none, mut chars) = (view.history, &OpSet::EMPTY, text.chars());
     let (first, end) = (chars.next()?, chars.next_back());
     let left = cut.start.checked_sub(1).map(|at| view.slot_at(at));
-    let (left_char, next) = (left.map(|it| history.char(it.0)), history.chain(last.chain).chars_before(last.seq + 1));
+    let (left_char, next) =
+        (|| left.map(|it| history.char(it.0)), history.chain(last.chain).chars_before(last.seq + 1));
     let is_latest = left.is_some_and(|(slot, _)| slot.chain == last.chain && slot.n + 1 == next);
     if cut.is_empty() {
-        // A letter or a space carries on from what was just typed, with nothing hidden after it.
-        let (left, point) = left.filter(|_| is_latest && end.is_none())?;
-        let right = view.stretch_after(Point { n: point.n + 1, ..point }, none);
-        let frees_word = || right.is_some_and(|it| !history.char(it.slots.first()).is_whitespace());
-        let goes_on = left_char.is_some_and(|it| it == ' ' || it.is_alphanumeric());
-        let stays = if first == ' ' { !frees_word() } else { first.is_alphanumeric() && goes_on };
-        return (stays && right.is_none_or(|it| it.visible)).then_some((Some(left), Lean::Free));
+        let (left, point) = left.filter(|_| end.is_none() && !is_line_end(first))?;
+        return place_key(view, last.chain, (left, Point { n: point.n + 1, ..point }, cut.start), is_latest, first);
     }
     // Whole words without a stop are replaced by others, and the run has cut nothing before them just now.
     let [(old, start), (old_end, _)] = [cut.start, cut.end - 1].map(|at| view.slot_at(at));
@@ -388,6 +447,6 @@ pub(super) fn place_plainly(view: View, last: Op, cut: Range<u32>, text: &str) -
         .is_some_and(|it| view.marks().of_kind(it.marks, it.slots.end - 1, MarkKind::Delete).any(|op| op == last));
     let are_words =
         [history.char(old), history.char(old_end), first, end.unwrap_or(first)].iter().all(char::is_ascii_alphanumeric);
-    (are_words && left_char.is_none_or(char::is_whitespace) && ends_word && !goes_on && !is_latest)
+    (are_words && left_char().is_none_or(char::is_whitespace) && ends_word && !goes_on && !is_latest)
         .then(|| (before.map(|it| it.slots.last()), Lean::Right))
 }

@@ -151,21 +151,21 @@ impl Gathered {
 impl View<'_> {
     /// Whether a fragment shows just as the rule for slots says.
     #[inline]
-    fn is_regular(self, fragment: Fragment) -> bool {
-        let is_plain = |stretch: Stretch| {
-            let is_written = stretch.writer == Standing::InEffect;
-            let shows =
-                Marks::shows_with(self.marks.live(stretch.marks), stretch.slots.start, is_written, |kind, op| {
-                    self.acts(kind, op)
-                });
-            stretch.visible == shows
-        };
+    fn is_regular(self, at: Cursor) -> bool {
+        let (fragment, mut rest) = (self.tree.get(at), self.tree.get(at).slots);
         let is_untouched =
-            fragment.marks() == 0 && fragment.visible() && self.standings[fragment.slots.chain as usize].is_plain();
+            fragment.marks() == 0 && fragment.visible() && self.standings[rest.chain as usize].is_plain();
+        while !rest.is_empty() && !is_untouched && fragment.form() == Form::Text {
+            let Stretch { slots, marks, writer, .. } = self.stretch(at, rest, &OpSet::EMPTY);
+            let acts = |kind, op| self.acts(kind, op);
+            if fragment.visible()
+                != Marks::shows_with(self.marks.live(marks), slots.start, writer == Standing::InEffect, acts)
+            {
+                return false;
+            }
+            rest.start = slots.end;
+        }
         !fragment.has(Fragment::PARTED)
-            && (is_untouched
-                || fragment.form() != Form::Text
-                || self.stretches_in(fragment.slots, &OpSet::EMPTY).all(is_plain))
     }
 
     /// The same for a range of the text, and the ends of all that is hidden in it.
@@ -183,7 +183,7 @@ impl View<'_> {
             for _ in 0..MOST_FRAGMENTS {
                 let Some(next) = (if forward { self.next(at) } else { self.prev(at) }) else { break };
                 let fragment = self.tree.get(next);
-                if !self.is_regular(fragment) {
+                if !self.is_regular(next) {
                     return false;
                 }
                 if fragment.visible() {
@@ -202,7 +202,7 @@ impl View<'_> {
             }
             true
         };
-        self.is_regular(self.tree.get(at)) && side(false) && side(true)
+        self.is_regular(at) && side(false) && side(true)
     }
 
     /// The same for the words that an operation has touched. A key there can let go of what the word held.
@@ -214,8 +214,8 @@ impl View<'_> {
     pub(crate) fn spare_spaces(self, range: Range<u32>) -> Vec<(u32, Slot)> {
         let (mut spare, mut surveyor) = (Vec::new(), Surveyor::new(self));
         let near = self.is_irregular.then(|| self.fragments_in(range.clone())).into_iter().flatten();
-        for (_, fragment) in near.filter(|it| !it.1.visible() && !it.1.slots.is_empty()) {
-            let is_due = fragment.slots.each().any(|slot| self.history.char(slot) == ' ') && !self.is_regular(fragment);
+        for (at, fragment) in near.filter(|it| !it.1.visible() && !it.1.slots.is_empty()) {
+            let is_due = fragment.slots.each().any(|slot| self.history.char(slot) == ' ') && !self.is_regular(at);
             let mut add = |gathered: Gathered| {
                 let slots =
                     Reading::of(&gathered.region).spare_spaces().into_iter().map(|cell| gathered.slots[cell as usize]);

@@ -245,8 +245,7 @@ impl<'a> Surveyor<'a> {
     #[inline]
     fn kind(&mut self, strip: &Strip, seed: &Seed, in_contact: bool) -> Kind {
         let (view, history, own) = (self.view, self.view.history, seed.ops.chain);
-        let is_irregular =
-            || view.is_irregular && seed.cause == Cause::Arrived && !view.is_regular(view.fragment(strip.at));
+        let is_irregular = || view.is_irregular && seed.cause == Cause::Arrived && !view.is_regular(strip.at);
         if in_contact && (strip.parted || strip.form != Form::Text || history.is_soft(strip.slots) || is_irregular()) {
             return Kind::Met;
         }
