@@ -36,11 +36,7 @@ impl Document {
     pub fn edit(&mut self, edit: &Edit) -> Result<Written, Error> {
         self.once(edit.key, |document| {
             let run = document.find_edit_run(edit.run)?;
-            let written = document.edit_here(run, edit, document.takes_edits(run));
-            if document.on_words {
-                document.view().work_out_holds(document.view().tip(run));
-            }
-            written
+            document.edit_here(run, edit, document.takes_edits(run))
         })
     }
 

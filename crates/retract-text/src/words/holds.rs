@@ -138,16 +138,6 @@ impl Reading<'_> {
         pins
     }
 
-    /// How many sites the newest edit would have to name.
-    pub(crate) fn holds_of_last(&self) -> usize {
-        let Some(edit) = self.pieces.last().and_then(|it| it.edit.get()) else { return 0 };
-        let now = View { reading: self, sight: &self.region.now, held: &Held::default() };
-        let words = self.word_holds(edit, &Vec::from_iter(edit.changes()), now);
-        let all = words.iter().filter_map(|it| it.0.clone()).map(|it| it.last());
-        let sites = self.site_holds(edit).into_iter().filter_map(|it| it.pins.first()?.0.clone()).map(|it| it.last());
-        FxHashSet::from_iter(all.chain(sites)).len()
-    }
-
     fn partings_in(&self, holder: &Edit, now: View) -> Vec<Parting> {
         let near = holder.span.iter().flat_map(|span| now.edits_among(span.clone()));
         near.flat_map(|it| Vec::from_iter(it.changes().filter_map(|atom| Some((it.last_key, self.parting(atom)?)))))

@@ -4,7 +4,6 @@
 //! raced something near it. Any other key changes the page by its splice alone, which the rule for slots does.
 
 mod plain;
-mod stored;
 mod survey;
 
 use std::ops::Range;

@@ -312,7 +312,7 @@ impl<'a> Surveyor<'a> {
     }
 
     /// The region around a fragment in which a chain has something.
-    pub fn gather(&mut self, at: Cursor, chain: ChainIx) -> Gathered {
+    fn gather(&mut self, at: Cursor, chain: ChainIx) -> Gathered {
         let (view, own) = (self.view, self.view.fragment(at));
         let mut strips = VecDeque::from([Strip::of(view, at, own.slots)]);
         let mut walkers = [false, true].map(|forward| Walker::new(view, at, forward));
