@@ -119,38 +119,6 @@ struct Seed {
 }
 
 impl Seed {
-    /// Whether it is one key that has just arrived, and whatever it raced, has put nothing side by side that a space
-    /// could part. This reads no hidden text, of which there may be much.
-    fn makes_no_seam(&self, view: View) -> bool {
-        let is_key = self.cause == Cause::Arrived && self.ops.len() == 1 && view.history.effects(self.first).is_empty();
-        if !is_key
-            || self.first.seq == 0
-            || self.written.is_empty() && view.history.chain(self.first.chain).erasing_step(self.first.seq) == 0
-            || view.is_irregular && !view.is_regular_by(self.first)
-        {
-            return false;
-        }
-        let (history, slot) =
-            (view.history, if self.written.is_empty() { view.history.site(self.first) } else { self.written.first() });
-        let at = view.offset_of(view.point_before(slot)).chars;
-        let shown = |at: u32| (at < view.size().chars).then(|| view.slot_at(at).0);
-        let are_clear = |left: Option<Slot>, right: Option<Slot>| {
-            left.zip(right).is_none_or(|(left, right)| {
-                let [a, b] = [left, right].map(|slot| history.char(slot));
-                a.is_whitespace() != b.is_whitespace() || a == '\n' || b == '\n' || history.is_row(left, right)
-            })
-        };
-        let (left, after) = (shown(at.wrapping_sub(1)), at + self.written.len());
-        match self.written.len() {
-            0 => are_clear(left, shown(at)),
-            _ => {
-                shown(at) == Some(slot)
-                    && are_clear(left, Some(slot))
-                    && are_clear(Some(self.written.last()), shown(after))
-            }
-        }
-    }
-
     fn has_touched(&self, view: View, strip: &Strip) -> bool {
         let is_its = |mark: Mark| {
             let [a, b] = [strip.slots.start, strip.slots.end - 1].map(|n| mark.op(n).seq);
@@ -245,17 +213,16 @@ impl<'a> Surveyor<'a> {
         if self.kind(&Strip::of(view, at, view.fragment(at).slots), seed, true) == Kind::Met {
             return true;
         }
-        let (mut passed, contact) =
-            (SmallVec::<[Cursor; 8]>::new(), if seed.makes_no_seam(view) { 0 } else { CONTACT });
+        let mut passed = SmallVec::<[Cursor; 8]>::new();
         for forward in [false, true] {
-            let (mut walker, mut fence, mut blanks) = (Walker::new(view, at, forward), Reach::of_fence(), contact);
+            let (mut walker, mut fence, mut blanks) = (Walker::new(view, at, forward), Reach::of_fence(), CONTACT);
             while let Some(strip) = walker.peek(view).filter(|_| !fence.is_passed() && (has_levels || blanks > 0)) {
                 let kind = self.kind(&strip, seed, seed.is_named || blanks > 0);
                 if kind == Kind::Met {
                     return true;
                 }
                 if seed.has_touched(view, &strip) {
-                    blanks = contact;
+                    blanks = CONTACT;
                     passed.push(walker.at);
                 } else if strip.visible && blanks > 0 && !seed.is_named && kind != Kind::Later {
                     blanks = blanks_left(view, strip.slots, forward, blanks);
