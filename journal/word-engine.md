@@ -49,9 +49,9 @@ origin's half of that, with the same rule: each key that touches another run rea
 | | Derived | At the origin |
 | --- | --- | --- |
 | 10,000 overwrites of one spot | 52 to 137 ms | Not done after 25 s |
-| Recorded typing | 3 million keys in about 15 s | 16,384 keys were done after 39 s, and 32,768 were not |
+| Recorded typing | 224,000 to 364,000 keys a second | 16,384 keys were done after 39 s, and 32,768 were not |
 | Keys of that typing that must read a region; that would store a reference | None | 26%; 23% (4,698 references in 16,384 keys) |
-| Live stories | See below | 120 were not done after 10 minutes. One of them may have hung, so this says little. |
+| Live stories | Not timed | No figure: the trial met the endless loop below |
 | Text of old releases | The same function | Has no references, so it needs the derived reader as well |
 
 The trial's reader has no bound and no cache, so its times are no floor. The counts decide it. A quarter of all real keys would read a region and store a reference
@@ -90,6 +90,8 @@ So it is not yet better than the old policy in every kind. In the differences th
 | Placing the commonest keys without reading their gap | 260,000 keys a second, and 80 ms. Typing before hidden text still reads up to 512 slots a key. |
 | Reading only 16 hidden slots beside a cut | It put text inside hidden words, wherever the row had cut more before. 39 of 480 stories failed, and 22 once that and one other slip were mended. |
 | Checking each key's neighbours in any loaded document | Half the time of the overwrites. The snapshot now says whether any read has happened. |
+| Passing a racing key whose neighbours cannot be parted, without reading hidden text | Wrong in 3 of 100 live stories, and removed. A key can change which word a letter is in although a colleague's text now stands between them. |
+| The old code for moves beside a derived space | It took the space for a slot, and looped for ever in 1 of 32 live stories |
 | Deriving mends, with letters that stand in for others | 90 lines, which the origin's keep replaces |
 | Following the model while it changed | Three ports in 40 minutes, of about ten minutes each. The engine has the model's rule as of dbeaac02. |
 
@@ -123,5 +125,6 @@ The four parts share no file, but for a line each in `words/mod.rs`.
 - A document with rules 4 needs a new format number, so that an old peer answers `NeedsUpgrade`.
 - A region replays whole runs, and grows until its fence is older than every Ctrl-Z in it. Leave out what lies beyond a fence and had seen it, and work out rows only near a levelled key.
 - `Reading::holds` runs once for each view, over all holders. Keep its result while only keys that saw it arrive.
+- A racing key reads all hidden text that touches its word: seven replicas took about 25 s to exchange 80,000 keys in the big document.
 - Once a document has any level, a racing key scans to its fences, through all hidden text. A note of the last Lv that every later change has seen would end that, and bound `History::saw`.
 - A read spends no work budget, so a heavy one runs on the event loop.

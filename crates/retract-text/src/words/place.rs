@@ -57,6 +57,8 @@ struct Entry {
     shows: bool,
     /// Its writer erased it again, or a move has taken its place.
     is_erased: bool,
+    /// The rule for slots would show it.
+    is_uncut: bool,
     hider: ChainIx,
 }
 
@@ -219,7 +221,8 @@ impl Gap {
             .last()
             .unwrap_or(u32::MAX);
         let all = typed.into_iter().chain(further).take_while(|it| !it.shows || it.wrote.is_some_and(|seq| seq >= row));
-        let mut all = Vec::from_iter(all);
+        // A space that is hidden only because it follows another counts as shown.
+        let mut all = Vec::from_iter(all.take_while(|it| it.shows || it.ch != ' ' || !it.is_uncut));
         let (own, row_is_long) = (
             all.iter().filter(|it| it.shows).count() as u32,
             all.get(most_typed - 1).is_some_and(|it| it.wrote.is_some_and(|seq| seq >= row)),
@@ -366,6 +369,7 @@ fn entries_of(view: View, last: Op, stretch: Stretch, forward: bool) -> impl Ite
             is_cut_now: false,
             shows: stretch.visible,
             is_erased,
+            is_uncut: stretch.writer == Standing::InEffect && newest.is_none(),
             hider,
         }
     })
