@@ -44,6 +44,12 @@ and nothing else happens. Neither can lose a line. So a phrase of up to three wo
 is larger than the clause or has related passages. Only sizes are read, still no wording. In the ported trial the questions fell from 735 to 723 or fewer, with nothing wrong.
 What this gives up: a line that is moved over another which differs from it in one short phrase counts as a deletion and an amendment.
 
+## What is still refused
+
+Where a whole text reorders clauses without renumbering them and changes them too, 1,476 of 4,149 clauses go back at once, all rightly. For 269 the selected passages
+with up to two related ones do not give the old clause, and for 72 the redline shows the change under another clause, so the revert says that nothing changed there.
+That is 8%, against under 5% refused by the pairing of lines. A first version of this test skipped all those, which a checker found.
+
 ## The invariant
 
 Each edit of a run is in exactly one passage (`tests/partition.rs`). The test found one exception in 2,000 stories: a paste over

@@ -159,6 +159,7 @@ fn reordering(seed: u64) -> (Vec<[Vec<String>; 2]>, Vec<usize>) {
 
 #[test]
 fn one_of_some_reordered_clauses_goes_back_whole_or_is_asked_about() {
+    let (mut all, mut taken, mut unanswered) = (0, 0, 0);
     for seed in 0..1_500 {
         let (clauses, mut order) = reordering(seed);
         order.retain(|&it| !clauses[it][1].is_empty());
@@ -169,16 +170,30 @@ fn one_of_some_reordered_clauses_goes_back_whole_or_is_asked_about() {
         };
         let (old, new) = (text(&[0, 1, 2, 3, 4], 0), text(&order, 1));
         for index in (0..5).filter(|&index| clauses[index][0] != clauses[index][1]) {
-            let Ok(Outcome::Taken(got)) = taken_back(&old, &new, &(index + 1).to_string()) else { continue };
-            let got = got.replace("## ", "");
-            let lines: Vec<&str> = got.lines().filter(|line| !line.is_empty()).collect();
-            let mut blocks: Vec<&[&str]> = lines.chunk_by(|_, next| next.get(1..3) != Some(". ")).collect();
-            blocks.sort();
             let wanted = clauses.iter().enumerate().map(|(at, it)| &it[usize::from(at != index)][..]);
             let wanted: Vec<&[String]> = wanted.filter(|it| !it.is_empty()).collect();
-            assert_eq!(blocks, wanted, "seed {seed}, clause {}: {old:?} to {new:?}", index + 1);
+            let is_right = |got: &str| {
+                let got = got.replace("## ", "");
+                let lines: Vec<&str> = got.lines().filter(|line| !line.is_empty()).collect();
+                let mut blocks: Vec<&[&str]> = lines.chunk_by(|_, next| next.get(1..3) != Some(". ")).collect();
+                blocks.sort();
+                blocks == wanted
+            };
+            let story = format!("seed {seed}, clause {}: {old:?} to {new:?}", index + 1);
+            let got = taken_back(&old, &new, &(index + 1).to_string());
+            let got = got.unwrap_or_else(|failure| {
+                assert!(matches!(failure.code(), Code::NoMatch | Code::NotFound), "{story}: {failure:?}");
+                Outcome::Asked(Vec::new())
+            });
+            let is_taken = matches!(got, Outcome::Taken(_));
+            assert!(!is_taken || got.allows(is_right), "{story}: {got:?}");
+            (all, taken, unanswered) =
+                (all + 1, taken + usize::from(is_taken), unanswered + usize::from(!got.allows(is_right)));
         }
     }
+    println!("{all} clauses: {taken} taken at once, {unanswered} refused without a right choice");
+    // The redline can show a change to a moved clause under the clause that it left, or as one edit with another's words.
+    assert!(unanswered * 10 < all && taken * 3 > all);
 }
 
 #[test]
