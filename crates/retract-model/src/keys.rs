@@ -130,7 +130,10 @@ impl History {
             false => overlap(&own.span(&seen.order), &atom.span(&seen.order)),
         };
         let mut others = seen.edits.iter().filter(|it| !self.saw(edit.last(), it.last()) && !row.contains(&it.last()));
-        let is_own = |word: &Word| edit.atoms.iter().any(|atom| atom.old.is_empty() && atom.new.contains(word));
+        let is_own = |word: &Word| {
+            word.slots.iter().all(|&slot| ops.contains(&self.slots[slot].writer))
+                && edit.atoms.iter().any(|atom| atom.old.is_empty() && atom.new.contains(word))
+        };
         let changes = |other: &Edit| {
             !self.saw(edit.last(), other.ops[0])
                 && other.has_values(false)
