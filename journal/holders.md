@@ -48,7 +48,11 @@ The model has perfect memory: a server knows which tenure is its own, and a read
 | Without a list, two homes with whole copies are two witnesses. | A folder of ab9a881 vouched for itself through six newcomers, in an end-to-end test. | A copy without a list is whole only if its source had caught up, or once it has itself. |
 | A holder can leave as soon as the homes have confirmed. | A drain was called off just after another machine died, and nothing could be saved. | A document in use waits 2 s, as its drop did. |
 
-No seed gave a false claim at any stage. All of these were waits that did not end.
+No seed gave a false claim of every replica in touch, at any stage. Two seeds took their final reads while a list was still changing, so the simulator now waits for that.
+
+Two stories tell the seeds' faults directly (`retract-sim/src/stories/holders.rs`), and the code before this change fails both. A third makes joins, drains, cuts and a lost
+disk at random. It showed that the judge asked too much: a server that was named `in_touch` had to vouch for its own saved changes even after it had handed them on,
+and had become a home again on a side that lacked them. The reply named the real holders as out of touch. The code before this change fails that rule too.
 
 Changes to the list are pushed only if the document is in use. Otherwise they are announced and pulled, since a push makes each holder load the document at once,
 outside the shares of memory for background work.

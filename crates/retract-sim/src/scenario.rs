@@ -9,7 +9,7 @@ use retract_api::{Doc, DocList, LossAccepted, RunClosed, RunList};
 use retract_check::Event;
 use retract_service::access::Kind;
 use retract_store::{Options, Store};
-use retract_sync::{DocId, MemberState, Node, Tuning};
+use retract_sync::{DocId, MemberState, Node, Stage, Tenure, Tuning};
 use serde_json::json;
 
 use crate::calls::{Client, Request};
@@ -333,8 +333,12 @@ fn find_unrepaired(world: &World, docs: &[DocId]) -> Option<String> {
     let is_moving = |&&doc: &&DocId| {
         let homes = Vec::from_iter(world.replicas(doc).into_iter().map(|peer| &world.peers[peer]));
         let homes = Vec::from_iter(homes.into_iter().filter(|peer| !peer.is_laptop()));
-        // A dead machine stays listed until it is given up.
-        let is_exact = |node: &Node| world.audit.dead.is_some() || node.tenures(doc).len() == homes.len();
+        // A dead machine stays listed until it is given up, and while it is seated no other is struck.
+        let is_exact = |node: &Node| {
+            let is_dead = |it: &Tenure| node.member(it.peer).is_some_and(|it| it.down && it.state != MemberState::Left);
+            let (dead, others): (Vec<_>, Vec<_>) = node.tenures(doc).into_iter().partition(is_dead);
+            others.len() == homes.len() || dead.iter().any(|it| it.stage == Stage::Seated)
+        };
         homes.iter().any(|home| home.peek(|node| node.is_seated(doc) && is_exact(node)) != Some(true))
     };
     let moving = || docs.iter().find(is_moving).map(|doc| format!("{doc} does not list just its homes as seated"));
