@@ -43,8 +43,8 @@ Where nothing races, that costs one question of the graph for each change of wri
 
 ## Derived holds, or stored ones
 
-The other way is for the origin to work out each edit's holds and store a short reference for each. The commit "Try working out holds at an edit's origin" does the
-origin's half of that, with the same rule: each key that touches another run reads its region. The next commit removes it.
+The other way is for the origin to work out each edit's holds and store a short reference for each. Commit 1111e5fb does the origin's half of that, with the same
+rule: each key that touches another run reads its region. 4966c413 removes it.
 
 | | Derived | At the origin |
 | --- | --- | --- |
@@ -70,15 +70,17 @@ The machine was shared, with a load of 50 to 130 on 32 cores, and the same binar
 | Recorded typing, thousands of keys a second | 499 to 641 | 224 to 364 | About 1,200 |
 | Remote changes, thousands a second | 979 to 1,740 | 698 to 1,131 | |
 | Open 3 million keys and edit, ms; heap, MB | 247; 63 (its release's figures) | 44 and 49; 8.5 | 40; 6.5 |
-| Then revert 2,000 edits, cold, ms | 51 (the same) | 2.1 and 3.7 | About 1 |
+| Then revert 2,000 edits, cold, ms. The warm revert was not measured. | 51, warm (the same) | 2.1 and 3.7 | About 1 |
 | `places` with 400 reverts | 20 s (the same) | Not measured. It reads each region once. | 50 ms |
 
 | Stories that end at a fault | Old policy | Rules 4 |
 | --- | --- | --- |
 | 240 from seed 55,000,000, no ingredients | 28: spacing 21, typing matters 5, others 2 | 18: typing matters 12, misplaced 3, others 3 |
+| 120 from there, with edits during reverts, Ctrl-Z, passages, races, pastes and moves | 19: unlisted 9, spacing 8, others 2 | 11: a word formed 4, a typed word lost 2, others 5 |
+| 120 from there, with edits during reverts, Ctrl-Z, races and live work | 42: a word stays 12, garbled 9, others 21 | 34: a key not exact 9, a word stays 8, misplaced 6, a word formed 5, others 6 |
 | 240 from seed 0, no ingredients, in which a text differs from the model's | | 28 |
 
-So it is not yet better than the old policy in every kind. In the differences that I read, the two placed text otherwise, or the model had moved on.
+So it has fewer faults in all, but more of the grave kinds. The formed word and the lost word that I read each had a move. In the differences that I read, the two placed text otherwise, or the model had moved on.
 
 ## What was tried, and wrong guesses
 
@@ -91,6 +93,7 @@ So it is not yet better than the old policy in every kind. In the differences th
 | Reading only 16 hidden slots beside a cut | It put text inside hidden words, wherever the row had cut more before. 39 of 480 stories failed, and 22 once that and one other slip were mended. |
 | Checking each key's neighbours in any loaded document | Half the time of the overwrites. The snapshot now says whether any read has happened. |
 | Passing a racing key whose neighbours cannot be parted, without reading hidden text | Wrong in 3 of 100 live stories, and removed. A key can change which word a letter is in although a colleague's text now stands between them. |
+| Deciding a region's first slot | A spare space showed again, since the space before it lay outside: 2 of 500 unseen live stories. The slots at the edges now keep their flags. |
 | The old code for moves beside a derived space | It took the space for a slot, and looped for ever in 1 of 32 live stories |
 | Deriving mends, with letters that stand in for others | 90 lines, which the origin's keep replaces |
 | Following the model while it changed | Three ports in 40 minutes, of about ten minutes each. The engine has the model's rule as of dbeaac02. |
@@ -106,6 +109,8 @@ The four parts share no file, but for a line each in `words/mod.rs`.
 - Give the model a way in by slots, so that the rule is tested apart from placement, and make that the seeded test, in every order of arrival.
 - Three of its rules read without bound, and need a local form: passing over keys elsewhere that came to nothing, a paste's whole sentence (let the origin name what it supplies), and hidden stops.
 - Each edit must be read in the order of slots that it saw. Today all are read in the present one, so a move's seam between old words gets no space.
+- **Replicas can still differ.** `SEEDS=2081..2082` fails `tests/words.rs`: a key has an earlier edit read anew, that parts two letters far from the key, and no read is due. Seed 6097 and one more from 6000 to 6099 fail that test too, and are not traced.
+  That is 3 of 700 unseen stories. Either the rule must rule that out, or such a key must be read.
 - A key that changes more than its splice must be answered as `adjusted`.
 
 **2. The origin** (`words/{place,write}.rs`, then `rules/{moves,cuts,pasting,parts,leans,...}.rs`, which move under `words/`).

@@ -132,8 +132,10 @@ impl Gathered {
                 let was_parted = is_end && strip.parted;
                 // What follows the last slot lies outside.
                 let parted =
-                    if is_end && index == last && self.is_cut { was_parted } else { glyph.is_some_and(|it| it.1) };
-                let shows = glyph.is_some();
+                    if is_end && index == last && self.is_cut[1] { was_parted } else { glyph.is_some_and(|it| it.1) };
+                // Whether a space at the start is spare depends on what lies outside.
+                let is_first = index == 0 && slot == strip.slots.first() && self.is_cut[0];
+                let shows = if is_first { strip.visible } else { glyph.is_some() };
                 if shows == strip.visible && parted == was_parted {
                     continue;
                 }
@@ -231,7 +233,7 @@ impl View<'_> {
     #[cfg(test)]
     pub(crate) fn text_by_one_reading(self) -> String {
         let all = self.fragments_from(self.start(), u32::MAX).map(|(at, one)| survey::Strip::of(self, at, one.slots));
-        let region = Gathered::new(self, &Vec::from_iter(all), 0, false).expect("nothing is given").region;
+        let region = Gathered::new(self, &Vec::from_iter(all), 0, [false; 2]).expect("nothing is given").region;
         let spelt =
             |glyph: crate::words::Glyph| [region.cell(glyph.cell).ch].into_iter().chain(glyph.parted.then_some(' '));
         Reading::of(&region).page_now().into_iter().flat_map(spelt).collect()

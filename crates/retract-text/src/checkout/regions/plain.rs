@@ -17,8 +17,8 @@ pub(crate) struct Gathered {
     pub slots: Vec<Slot>,
     pub ops: Vec<Op>,
     pub(super) strips: Vec<Strip>,
-    /// The text goes on after it.
-    pub(super) is_cut: bool,
+    /// The text goes on before it, and after it.
+    pub(super) is_cut: [bool; 2],
 }
 
 /// An operation that has touched the region, or that turns one which has.
@@ -35,7 +35,7 @@ type Unseen = SmallVec<[(u32, KeyIx); 2]>;
 
 impl Gathered {
     /// What is older than `since` is taken as one given text. If a part of that raced anything, its time is the error.
-    pub(super) fn new(view: View, strips: &[Strip], since: u32, is_cut: bool) -> Result<Self, u32> {
+    pub(super) fn new(view: View, strips: &[Strip], since: u32, is_cut: [bool; 2]) -> Result<Self, u32> {
         let history = view.history;
         let is_present = |op: &Op| op.seq < view.cut(op.chain);
         let (mut marked, mut ops) = (Vec::new(), Vec::new());

@@ -337,7 +337,7 @@ impl<'a> Surveyor<'a> {
             if before != (unrest.since, unrest.runs.len()) || !self.fences_hold(&strips, fences, &mut unrest) {
                 continue;
             }
-            match Gathered::new(view, strips.make_contiguous(), unrest.since, fences[1].is_some()) {
+            match Gathered::new(view, strips.make_contiguous(), unrest.since, fences.map(|fence| fence.is_some())) {
                 Ok(gathered) => {
                     self.read.extend(inside);
                     return gathered;
