@@ -71,7 +71,7 @@ Three real peers on a loaded shared machine, debug builds, old and new in turn, 
 | Their resume | 60, 51, 63 | 104, 79, 53 |
 | Their undo | 65, 126, 83 | 118, 122, 67 |
 
-In the simulator, 6 of the first 137 sweeps that were completed under faults asked a question.
+In 3,600 new seeds of the simulator, none failed. 1,280 sweeps were completed under faults, and 99 asked a question. 1,200 new seeds of each story in `dates.rs` passed.
 
 - After a partition a resume may ask one question, where the last release guessed, nearly always rightly. A program that resumes until `complete` must answer it.
 - Every sweep has a record, also one without a key. One that began on a cut-off peer can be resumed elsewhere only once that peer is back. Its undo works at once, but is not `complete` until then.

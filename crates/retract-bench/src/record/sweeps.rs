@@ -60,10 +60,16 @@ async fn preview(auditor: &Auditor, desk: &Desk, author: &str) {
 /// Each attempt is also a revert of each run, so the final text is held to it.
 async fn sweep(auditor: &Auditor, author: &str, mut written: BTreeSet<(String, String)>) {
     let (recorder, first_us) = (&auditor.recorder, now_us());
-    let request = json!({"author": author, "key": author, "wait_ms": 3_000});
+    let (mut path, mut request) = ("sweeps".to_owned(), json!({"author": author, "key": author, "wait_ms": 3_000}));
     for _ in (0..ATTEMPTS).take_while(|_| !recorder.stopped()) {
         let (peer, sent_us) = (recorder.target.any_url(), now_us());
-        let reply = auditor.admin.post::<api::Sweep>(peer, "sweeps", &request).await;
+        let reply = auditor.admin.post::<api::Sweep>(peer, &path, &request).await;
+        // The agent wrote nothing after the first attempt, so all that is unsure is earlier.
+        if let Ok(api::Sweep { sweep: Some(name), docs, .. }) = &reply
+            && docs.iter().any(|doc| !doc.unsure.is_empty())
+        {
+            (path, request) = (format!("sweeps/{name}/resume"), json!({"unsure": "take", "wait_ms": 3_000}));
+        }
         let (complete, mut docs) = reply.map_or((false, Vec::new()), |sweep| (sweep.complete, sweep.docs));
         // A run can have been opened though its writer got no answer.
         written.extend(docs.iter().flat_map(|doc| doc.runs.iter().map(|run| (doc.doc.clone(), run.clone()))));
