@@ -191,3 +191,27 @@ test("Ctrl-K sets, changes and removes a link, and Ctrl-Alt with a digit a headi
   await ana.press("Control+Alt+0");
   await world.agreeOn(TERMS.replace("## End", "End").replace("**3", "### **3"), doc, [ana, ben]);
 });
+
+test.for(["a click", "a click with Shift"])(
+  "a paste after %s on the outline's blank goes to the caret",
+  async (how) => {
+    const link = "[ law](https://example.com/terms)";
+    const text = `\nEnglish${link}.\n`;
+    const { doc, ana, ben } = await opened(text);
+    await ana.place(" law", "select");
+    await pressAll(ana, "Control+c", "Control+Home");
+    await ana.page.getByRole("navigation", { name: "Outline" }).click({
+      position: { x: 100, y: 500 },
+      modifiers: how.endsWith("Shift") ? ["Shift"] : [],
+    });
+    await ana.press("Control+v");
+    await world.agreeOn(link + text, doc, [ana, ben]);
+  },
+);
+
+test("a paste in which nothing shows says so", async () => {
+  const { ana } = await opened(TERMS);
+  await ana.paste("", "<p><img alt='' src='seal.png'></p>");
+  await ana.shows("Nothing was pasted");
+  expect(await ana.text()).toBe(TERMS);
+});

@@ -140,6 +140,22 @@ test("editor-9: the last items of a numbered list get the numbers that they had,
   await world.agreeOn("Start here.\n3. Pay\n4. Keep it. End.", doc, [ana, ben]);
 });
 
+test("typing goes on behind a list that was asked about, also if the tab stalls as the dialog closes", async () => {
+  const { doc, ana } = await opened("Start.\nEnd.");
+  await copyFrom("<ol><li>Hire<li id=from>Use<li>Pay</ol>", ana, "#from");
+  await ana.place("Start.\n");
+  await ana.press("Control+v");
+  await ana.shows("1. Use", "dialog");
+  await ana.content.evaluate((content) =>
+    content.addEventListener("focusin", () => {
+      for (const end = Date.now() + 300; Date.now() < end;);
+    }),
+  );
+  // The keys wait behind Enter, and come before all else that the tab has to do.
+  await Promise.all([ana.press("Enter"), ana.page.waitForTimeout(100).then(() => ana.type(" it. "))]);
+  await world.agreeOn("Start.\n1. Use\n2. Pay it. End.", doc, [ana]);
+});
+
 test("editor-9: a paste that begins inside an inner list asks about each, and can be cancelled", async () => {
   const { ana } = await opened("End.");
   await copyFrom("<ol><li>Hire<li>Use<ol type=a><li>Here<li id=from>There</ol><li>Pay</ol>", ana, "#from");

@@ -1,7 +1,7 @@
 // Asks at which item a pasted list begins, since the clipboard does not say.
 
 import { useSignal } from "@preact/signals";
-import { useEffect } from "preact/hooks";
+import { useLayoutEffect } from "preact/hooks";
 import { insertPaste, type ListPaste, listPaste } from "../editor/paste";
 import { Dialog } from "../ui/parts";
 
@@ -10,7 +10,16 @@ const GLIMPSE = 80;
 export function ListStart({ view, starts: guessed, textFrom }: ListPaste) {
   const starts = useSignal(guessed);
   const close = () => (listPaste.value = undefined);
-  useEffect(() => () => void close(), []);
+  useLayoutEffect(() => {
+    // The browser gives the focus back with the caret at the top, which CodeMirror undoes only if it hears of it in 200 ms.
+    const restoreCaret = () => view.focus();
+    view.contentDOM.addEventListener("focus", restoreCaret);
+    // Not later, as other effects end, when it could close the dialog of the next paste.
+    return () => {
+      view.contentDOM.removeEventListener("focus", restoreCaret);
+      close();
+    };
+  }, []);
   const submit = () => {
     if (view.state.readOnly)
       return Promise.reject(new Error("This page takes no typing just now, so nothing was pasted."));

@@ -98,6 +98,8 @@ export function Outline({ space, onGo }: { space: Workspace; onGo: () => void })
       ref={nav}
       class="outline"
       aria-label="Outline"
+      // A click that overshoots the page would take its caret, and the next keys would go nowhere.
+      onMouseDown={(event) => event.preventDefault()}
       onScroll={(event) => (scrolled.value = Math.floor(event.currentTarget.scrollTop / ROW_PX))}
     >
       <h2 class="label">Outline</h2>

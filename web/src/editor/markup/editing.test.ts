@@ -7,7 +7,7 @@ import { toSplices } from "../../sync/changes";
 import { lineEnds } from "../lineEnds";
 import { toggleBold, toggleItalic } from "./format";
 import { pairing } from "./pairing";
-import { places, sourceOf } from "./places";
+import { places, sourceOf, stepFrom } from "./places";
 import { readLine } from "./read";
 
 /** An editor without a screen. */
@@ -74,6 +74,7 @@ test.for<[string, string[], string]>([
   ["|", ["a **b c** d _e_ `f` [g](h) ***i*** j"], "a **b c** d _e_ `f` [g](h) ***i*** j"],
   ["|", ["## Fees", "Enter", "Pay ______ and “______”"], "## Fees\nPay ______ and “______”"],
   ["Name: ___|___", ["Jo"], "Name: \\_\\_\\_Jo\\_\\_\\_"],
+  ["|\na", ["Paste [ wit](https://example.com/terms)"], "[ wit](https://example.com/terms)\na"],
   ["## |", ["Paste Fees"], "## Fees"],
   ["**bold |**", ["Back"], "**bold**"],
   ["**wrapped |\nbold**", ["Del"], "**wrapped bold**"],
@@ -189,5 +190,38 @@ test("whole lines are cut in one splice and pasted in one, as the same text, whe
     desk.select(start(target.number));
     desk.press("Paste");
     expect(toSplices(desk.last.changes), `seed ${seed}`).toEqual([{ at: target.from, delete: 0, insert: lines }]);
+  }
+});
+
+const SCRAPS = [..."*_~`[]\\#<> \n.a1", "**", "## ", "](u)", "**b**", "[ c](u)", "\\*", "____", "[***]", "word"];
+
+test("no key or paste is dropped, and no letter, among any scraps of Markdown", () => {
+  const letters = (text: string) => text.replace(/[^a-tv-z\d]/g, "");
+  for (let seed = SEED; seed < SEED + ROUNDS; seed++) {
+    const random = generator(seed);
+    const scraps = (most: number) => Array.from({ length: 1 + random(most) }, () => pick(random, SCRAPS)).join("");
+    const desk = new Desk(scraps(12));
+    for (let step = 0; step < 20; step++) {
+      desk.select(random(desk.text.length + 1));
+      if (!random(5)) desk.press(pick(random, ["B", "I"]));
+      const [source, { head }] = [desk.text, desk.state.selection.main];
+      const put = pick(random, [scraps(4), pick(random, SCRAPS)[0]!]);
+      const key = pick(random, [put.length > 1 ? `Paste ${put}` : put, "Back", "Del"]);
+      const line = desk.state.doc.lineAt(head);
+      const reading = readLine(line.text);
+      const gap = reading.gapAt(head - line.from);
+      if (key === "Back" ? line.from + gap.from === 0 : key === "Del" && line.from + gap.to === source.length) continue;
+      // On a screen these two pass the marks beside the caret together with a character.
+      const end = key === "Back" || key === "Del" ? stepFrom(desk.state.doc, head, key === "Del") : undefined;
+      if (end === undefined) desk.press(key);
+      else {
+        const [from, to] = [Math.min(head, end), Math.max(head, end)];
+        const userEvent = key === "Del" ? "delete.forward" : "delete.backward";
+        desk.dispatch(desk.state.update({ changes: { from, to }, selection: { anchor: from }, userEvent }));
+      }
+      const story = `seed ${seed}: ${JSON.stringify([key, head, source, desk.text])}`;
+      expect(desk.text, story).not.toBe(source);
+      if (key !== "Back" && key !== "Del") expect(letters(desk.text).length, story).toBe(letters(source + put).length);
+    }
   }
 });

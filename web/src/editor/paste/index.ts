@@ -4,6 +4,7 @@
 
 import { EditorView } from "@codemirror/view";
 import { signal } from "@preact/signals";
+import { notify } from "../../ui/notices";
 import { borderAt } from "../markup/places";
 import { type Glyph, has, isSpace, styleOf } from "../markup/read";
 import { joined, writeLine } from "../markup/write";
@@ -92,6 +93,7 @@ export const richPaste = EditorView.domEventHandlers({
     const textFrom = (starts: number[]) => markdownOf(html!, plain!, starts)!.text;
     if (rich.starts.length) listPaste.value = { view, starts: rich.starts, textFrom };
     else if (rich.text) insertPaste(view, rich.text);
+    else notify("Nothing was pasted: the copy has no text that shows. Ctrl-Shift-V pastes any bare text.");
     return true;
   },
 });
