@@ -10,15 +10,18 @@ Tuning used seeds below 10,000. The seeds here were played once, after the last 
 
 | Ingredients | First seed | Stories | Fail | By kind |
 | --- | --- | --- | --- | --- |
-| All, with live work, choices and settling | 87,000,000 | 600 | 16 (2.7%) | choice-wrong 5, garbled 3, word-formed 3, typing-matters 2, edit-differs 1, typed-word-lost 1, intrudes 1 |
-| The six old ones | 90,000,000 | 480 | 0 (0.0%) |  |
+| All, with live work, choices and settling | 87,000,000 | 9,600 | 212 (2.2%) | word-formed 49, choice-wrong 44, garbled 25, typing-matters 23, original-missing 21, word-stays 14, spacing 10, misplaced 7, unreported 5, intrudes 5, edit-differs 4, typed-word-lost 4, merged-unmarked 1 |
+| None | 88,000,000 | 7,800 | 39 (0.5%) | original-missing 19, word-stays 6, intrudes 6, word-formed 4, typing-matters 3, misplaced 1 |
+| All, with real contracts' words | 89,000,000 | 2,400 | 54 (2.2%) | word-formed 19, choice-wrong 9, typing-matters 7, word-stays 4, spacing 4, intrudes 3, garbled 2, original-missing 2, edit-differs 1, typed-word-lost 1, not-held 1, misplaced 1 |
+| The six old ones | 90,000,000 | 7,200 | 13 (0.2%) | original-missing 5, word-formed 2, unreported 2, intrudes 2, typed-word-lost 1, word-stays 1 |
 
 The machine had no time for 30,000 of each: a story with all ingredients takes about 0.2 s.
 
 All 51 semantics cases pass, with their reports. So do the 135 drafting cases that select no clause, in three ways of typing, raced and not, by text, `kept`, `stranded` and `merged`; `4545` is read as `45 45`. The other reasons to check,
 and refusals, are not the model's. Of the 15 cases in `tests/more-cases.toml`, 12 passed when I tried them. One expects racing words to be joined, one that a word which an agent streams again is mended, and one splits an entry in two.
 
-The word model had 44 of 30,000 with the six old ingredients. That judge did not ask for holds outright, nor look at spacing, so the figures do not compare directly. Still, **on edits made in turn this model is the worse of the two.**
+The word model had 44 of 30,000 (0.15%) with the six old ingredients, and 4 to 6 of 3,000 with none. That judge did not ask for holds outright, nor look at spacing, so the figures do not compare directly. Still, **on edits made in turn
+this model is no better: about level with the six, and about three times worse with none.** Some of its faults there are words formed without a race, which the word model never had.
 What it has gained is that the engine can equal it, and live work, moves, choices and settling.
 
 ## What was tried
@@ -53,14 +56,14 @@ The last was wrong for a row that is typed against the next word, where a collea
 
 ## What failed, and wrong guesses
 
-- **Stand-in letters for a mend.** The retyped letters kept new slots and shared the old ones' marks. Each later reading had to know of that, and 7 of some 20 faults that I read in one round came from it. Cancelling the deletion at the origin removed them and some 40 lines.
+- **Stand-in letters for a mend.** The retyped letters kept new slots and shared the old ones' marks. Each later reading had to know of that, and about a third of the faults that I read in one round had a mend in them. Cancelling the deletion at the origin removed most, and the code for stand-ins.
 - **Letting go at a parting.** A separator typed between two runs' letters ended the holds across it. It fired when someone erased ` million`, and did nothing for a site's hold. Letting the row go on makes it needless.
 - **Reading a row again at its last key, with that key's view.** It then holds what it never saw when it made its cut: a word written later, or the side that a revert has since shown. This caused more faults than anything else, and has three cures:
   an atom's date, a row's sight, and asking which key saw a site. One view for the whole row, that of its first key, may be simpler. I did not try it, since a key that joins a word which has just returned must hold that word.
 - **The page without an edit is no page that anyone saw.** Letters meet on it that never did, as in `whole.final`. Deriving spaces there by the usual rule still joined some. They are now apart unless they have met.
 - **Placing the whole row again at each key.** A review or a colleague then moved letters that were already typed, which formed words. Only a key that changes a letter's kind may move it.
 - **A replacement after its cut.** Typing before it then has to pass the hidden original at every word, and that garbled two typists on a slow line. Before the cut, only typing beside restored text has to.
-- **Choices that beat every hold.** They formed words in 23 of 2,000 stories. Pinning whole atoms, below the hold of a word that the reviewer saw, left 14, and the one of those that I read was a race that `keep` had brought back.
+- **Choices that beat every hold.** They formed words in up to 25 of 2,000 stories. Pinning whole atoms, below the hold of a word that the reviewer saw, left 14 of that kind. I read two: a race that `keep` had brought back, and a fault of placement.
 - **Collapsing any two spaces that nobody typed so.** Two typists on a slow line make such pairs all the time, and lose their carets. Only a level may collapse them.
 - **Holding on through an atom whose word no longer shows.** It turned a formed word into a word that stays, and was no gain.
 
