@@ -80,7 +80,6 @@ pub struct Rewrite {
     /// With `clause`: the stretch that the writer has read, such as the `at` and `len` that came with the clause's text. No
     /// paragraph outside it is dropped. Without it, only paragraphs are that the numbering proves to be the clause's.
     #[serde(default, skip_serializing_if = "is_default")]
-    #[schema(nullable = false)]
     pub read: Option<Extent>,
 }
 

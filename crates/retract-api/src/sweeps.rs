@@ -39,7 +39,6 @@ pub struct Wait {
 pub struct ResumeSweep {
     /// What to do with all that the sweep lists as `unsure`. That is recorded, so later calls need not repeat it.
     #[serde(default, skip_serializing_if = "is_default")]
-    #[schema(nullable = false)]
     pub unsure: Option<UnsureChoice>,
     pub wait_ms: Option<u64>,
 }
