@@ -39,13 +39,14 @@ async function pasteAtEnd(tab: Tab): Promise<void> {
   await tab.press("Control+v");
 }
 
-async function dragFirstLine(tab: Tab): Promise<void> {
+async function dragFirstLine(tab: Tab, meanwhile?: () => Promise<void>): Promise<void> {
   const from = await selectFirstLine(tab);
   await tab.page.mouse.move(from.x, from.y);
   await tab.page.mouse.down();
   // A press that moves at once selects, and does not drag.
   await tab.page.waitForTimeout(200);
   await tab.page.mouse.move(from.x + 8, from.y, { steps: 2 });
+  await meanwhile?.();
   const { x, y, height } = (await tab.page.locator(".cm-line").last().boundingBox())!;
   await tab.page.mouse.move(x + 1, y + height / 2, { steps: 4 });
   await tab.page.mouse.up();
@@ -171,6 +172,25 @@ test.for([0, 40, 150])(
     ]);
   },
 );
+
+test("words that the answer to a paste takes out of a dragged line are not dropped with it", async () => {
+  const { doc, ana, ben } = await opened();
+  ben.network.hold(true);
+  await cutFirstLine(ana);
+  await ana.saved();
+  await ben.place("within 30 days");
+  await ben.type(" net");
+  ben.network.hold(false);
+  await expect.poll(() => ana.text()).toBe(` net${NOTICE}${LAW}${END}`);
+  ana.network.hold(true);
+  await pasteAtEnd(ana);
+  await dragFirstLine(ana, async () => {
+    await ana.page.mouse.move(600, 140, { steps: 2 });
+    ana.network.hold(false);
+    await expect.poll(() => ana.text()).toMatch(/^A notice/);
+  });
+  await world.agreeOn(LAW + PAY.replace("days", "days net") + NOTICE + END, doc, [ana, ben]);
+});
 
 test("a move reads as a move in the redline, and taking it back returns the text with a colleague's work", async () => {
   const { doc, ana, ben } = await opened();

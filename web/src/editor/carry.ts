@@ -5,6 +5,7 @@ import {
   EditorSelection,
   type EditorState,
   type Extension,
+  type SelectionRange,
   StateEffect,
   StateField,
   type Text,
@@ -13,6 +14,7 @@ import {
 import { EditorView } from "@codemirror/view";
 import { type Follow, LEAST_CUT } from "../sync/moves";
 import type { Session } from "../sync/session";
+import { sourceOf } from "./markup/places";
 
 const CONTEXT = 60;
 
@@ -102,17 +104,30 @@ export function carrySelection(
 }
 
 /**
- * A drop inserts the text as it was picked up and deletes it as it is now, which would lose what a colleague typed in it
- * meanwhile. So others' changes wait until the drag is over.
+ * CodeMirror's drop inserts the text as it was picked up and deletes it as it is now, which would lose or double what
+ * changed in it meanwhile. So others' changes wait until the drag is over. The answer to the user's own last edit does
+ * not wait, and may take words out of the text or put some in, so the drop is given that as it is now.
  */
 export function shieldDrag(session: Session): Extension {
-  let dragging = false;
+  let [dragged, dropped]: (SelectionRange | undefined)[] = [];
   const release = () => {
     // Later, so that the drop comes first.
-    if (dragging) setTimeout(() => dragging || session.hold(false));
-    dragging = false;
+    if (dragged) setTimeout(() => dragged || session.hold(false));
+    dragged = undefined;
   };
-  // A drop that redraws the dragged line has no `dragend`. Neither mouse nor keys are reported during a drag.
-  const ends = { drop: release, dragend: release, mouseup: release, keydown: release };
-  return EditorView.domEventObservers({ dragstart: () => session.hold((dragging = true)), ...ends });
+  const dragstart = (_event: Event, { state }: EditorView) => {
+    dragged = state.selection.main;
+    session.hold(true);
+  };
+  const drop = () => {
+    dropped = dragged;
+    queueMicrotask(() => (dropped = undefined));
+    release();
+  };
+  return [
+    // A drop that redraws the dragged line has no `dragend`. Neither mouse nor keys are reported during a drag.
+    EditorView.domEventObservers({ dragstart, drop, dragend: release, mouseup: release, keydown: release }),
+    EditorView.updateListener.of(({ changes }) => void (dragged = dragged?.map(changes))),
+    EditorView.clipboardInputFilter.of((text, { doc }) => (dropped ? sourceOf(doc, dropped) : text)),
+  ];
 }
