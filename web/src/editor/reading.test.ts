@@ -22,6 +22,13 @@ test.for([
   ["means *____________*%.", "means ____________%"],
   ["the **Customer**", "the *Customer"],
   ['for the <span class="a">Purpose</span>;', "for the Purpose;"],
+  ["Fee is \\*net\\* of tax", "Fee is *net* of tax"],
+  ["Fee is \\*net\\* of tax", "is \\*net\\* of"],
+  ["Name: \\_\\_\\_Jo\\_\\_\\_", "Name: ___Jo___"],
+  ["See \\[Annex\\](A) below", "See [Annex](A) below"],
+  ["Rate \\~\\~old\\~\\~", "Rate ~~old~~"],
+  ["Path C:\\\\*.doc", "Path C:\\*.doc"],
+  ["clause 4\\. Fees", "clause 4. Fees"],
   ["costs $5 (a.k.a. [fees])", "$5 (a.k.a. [fees])"],
 ])("%j is found by %j", ([text, words]) => expect(finds(text!, words!)).toBe(true));
 
@@ -72,7 +79,7 @@ test("a blank finds each whole blank that is at least as long", () => {
 });
 
 // With a choice of which marks are the typed ones, these would not end in years.
-test.for(["_", "*", "`", "_*", "\u200b"])("many of %j that lead nowhere are given up", (marks) =>
+test.for(["_", "*", "`", "_*", "\\", "\\*", "\u200b"])("many of %j that lead nowhere are given up", (marks) =>
   expect(finds(marks.repeat(120), `${marks.repeat(60)}%`)).toBe(false),
 );
 
@@ -95,6 +102,7 @@ test.for([
   ["<the [Terms](a_b) now>", "the Terms now", "our Terms soon", "our [Terms](a_b) soon"],
   ["<the **[Terms>](a)**", "the Terms", "Rules", "**[Rules](a)**"],
   ["<pay [30]>", "pay [30]", "owe 45", "owe 45"],
+  ["a \\<*net\\*> fee", "*net*", "gross", "a gross fee"],
   ["<**Fee**>", "**Fee**", "Sum", "Sum"],
 ])("%j, found by %j and replaced by %j, becomes %j", ([text, typed, words, result]) =>
   expect(replaced(text!, typed!, words!)).toBe(result),

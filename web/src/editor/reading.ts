@@ -34,6 +34,12 @@ function patternOf(piece: string): string {
   return `(?:${[...forms].map(escaped).join("|")})`;
 }
 
+/** A sign may have a hidden backslash before it. Of two backslashes the first always is one, which leaves no choice. */
+function escapeOf(piece: string): string {
+  if (piece === "\\") return String.raw`(?:\\(?=\\)|(?!\\\\))`;
+  return /^[!-/:-@[-`{-~]/.test(piece) ? String.raw`\\?` : "";
+}
+
 /** A regular expression for `words` in any style of quotation mark, emphasis, wrapping or Unicode form. */
 export function readerPattern(words: string): string {
   const plain = words.normalize("NFC").replace(/[ﬀ-ﬄ…]/g, (ligature) => ligature.normalize("NFKC"));
@@ -44,7 +50,9 @@ export function readerPattern(words: string): string {
     const unseen = `(?:(?!${LINE}${isMark ? `|${patternOf(after)}` : ""})(?:${UNSEEN}))*`;
     return UNSPACED.test(before) && /\S/.test(after) ? `${unseen}(?:${WRAP})?` : unseen;
   };
-  const parts = pieces.map((piece, at) => (at ? joint(pieces[at - 1]!, piece) : "") + patternOf(piece));
+  const parts = pieces.map(
+    (piece, at) => (at ? joint(pieces[at - 1]!, piece) + escapeOf(piece) : "") + patternOf(piece),
+  );
   return parts.length ? `${parts.join("")}(?!\\p{M})` : "";
 }
 
