@@ -215,3 +215,19 @@ test("a paste in which nothing shows says so", async () => {
   await ana.shows("Nothing was pasted");
   expect(await ana.text()).toBe(TERMS);
 });
+
+test("a colleague's caret among hidden marks is drawn where they see it", async () => {
+  const { ana, ben } = await opened(`${TERMS}See [this](https://example.com/terms) too.`);
+  const caret = async () => (await ana.page.locator(".guest-caret", { hasText: "Ben" }).boundingBox())?.x ?? 0;
+  for (const [place, seen] of [
+    ["it.\n\n**", "2. Fees"],
+    ["(https://example", " too"],
+  ] as const) {
+    await ben.place(place);
+    const x = await ana.content.evaluate(
+      ({ cmTile: { view } }: Content, seen) => view.coordsForChar(view.state.doc.toString().indexOf(seen))!.left,
+      seen,
+    );
+    await expect.poll(async () => Math.abs((await caret()) - x)).toBeLessThan(3);
+  }
+});

@@ -74,7 +74,8 @@ export function misreading(wanted: Seen[], got: Seen[]): string | undefined {
   for (let [from, to] = [0, 0]; from < wanted.length; from = ++to) {
     while (wanted[to]?.text.trim()) to++;
     const [word, found] = [wanted.slice(from, to), got.slice(from, to)];
-    const kinds = new Set([...word, ...found].flatMap(({ styles }) => styles));
+    // Only what is new may have gained a style. Otherwise a wrong one would excuse itself.
+    const kinds = new Set([...word, ...found.filter((_, index) => word[index]!.isNew)].flatMap(({ styles }) => styles));
     if (kinds.size > 1 && (kinds.has("code") || word.some(({ styles }) => styles.length < kinds.size))) continue;
     if (kinds.has("em") && /\d/.test(wordsOf(word)) && word.some(({ styles }) => !styles.includes("em"))) continue;
     const isWrong = ({ styles, isNew }: Seen, index: number) =>

@@ -9,7 +9,7 @@ import type { LiveDocument } from "../sync/document";
 import { endOf } from "../sync/moves";
 import { hueOf } from "../ui/format";
 import { markSet } from "./marks";
-import { caretAt } from "./markup/places";
+import { seenAt } from "./markup/places";
 
 const REPEAT_MS = 10_000;
 const FORGET_MS = 30_000;
@@ -84,11 +84,7 @@ function carets(view: EditorView): Caret[] {
   const { scrollDOM, viewport } = view;
   const origin = scrollDOM.getBoundingClientRect();
   return view.state.field(guests).flatMap((guest) => {
-    // Offsets inside a hidden mark have places far to its left.
-    const box =
-      guest.head >= viewport.from &&
-      guest.head <= viewport.to &&
-      view.coordsAtPos(caretAt(view.state.doc, guest.head), -1);
+    const box = guest.head >= viewport.from && guest.head <= viewport.to && seenAt(view, guest.head);
     if (!box) return [];
     const [left, top] = [box.left - origin.left + scrollDOM.scrollLeft, box.top - origin.top + scrollDOM.scrollTop];
     return new Caret(guest, `left:${left}px;top:${top}px;height:${box.bottom - box.top}px`);

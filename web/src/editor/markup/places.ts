@@ -10,7 +10,7 @@ import {
   type Text,
   type Transaction,
 } from "@codemirror/state";
-import { Decoration, type DecorationSet, EditorView, ViewPlugin } from "@codemirror/view";
+import { Decoration, type DecorationSet, EditorView, type Rect, ViewPlugin } from "@codemirror/view";
 import { type Look, readLine, type Stretch } from "./read";
 import { joined, writeLine } from "./write";
 
@@ -31,6 +31,12 @@ export function caretAt(doc: Text, at: number): number {
   const stop = gap.marks.find(({ role, from }) => role === "escape" || closed.some((span) => span.from === from));
   const end = closed.find(({ to }) => gap.from < to && to <= gap.to)?.to;
   return line.from + (isFirst ? (stop?.from ?? gap.to) : (end ?? gap.from));
+}
+
+/** Where a caret shows. Hidden characters lie to the left of their place, so one that is seen is measured. */
+export function seenAt(view: EditorView, at: number): Rect | null {
+  const { line, gap, isFirst } = gapAt(view.state.doc, at);
+  return isFirst ? view.coordsAtPos(line.from + gap.to, 1) : view.coordsAtPos(line.from + gap.from, -1);
 }
 
 /** Behind the marks that close there, and before those that open. */
