@@ -11,8 +11,9 @@ step 44 on, at which a Backspace did nothing. A log of events there showed a cli
 The test aims at offsets, and one inside a hidden address lies far to the left, since hidden text is squeezed by negative letter spacing. So it clicked beside
 the page, as a person does who overshoots. A direct test then lost the paste every time, with Shift and without.
 
-- Chosen: a press on the outline leaves the focus and the selection where they are. The seeded test is unchanged.
-- Not chosen: aiming the test better, which would have left the person's case.
+- Chosen: a press on the outline, or on the desk around the page, leaves the focus and the selection where they are.
+- The seeded test then took another path, and clicked at x = -46, outside the window. Such clicks are now made at the window's edge. Its seed and steps are the same.
+- Not chosen: aiming the test only at the page, which would have left the person's case.
 - A colleague's caret inside an address was drawn at that same false place, and is now drawn beside the link. Moving it to the caret's offset was
   not enough: behind a line's first mark it still stood 24 px out, so a character that is seen is measured. Clicks are not affected: each of 7,323
   characters of a contract with links maps back to its own offset.

@@ -54,7 +54,8 @@ async function points(tab: Tab, dice: number[]): Promise<{ x: number; y: number 
     const first = marks[dice[0]! % marks.length]!;
     return [first, Math.min(view.state.doc.length, first + (dice[1]! % 90))].map((at, index) => {
       const { left, top, bottom } = view.coordsAtPos(at)!;
-      return { x: left + [-30, -2, 0, 2, 20][dice[2 + index]! % 5]!, y: (top + bottom) / 2 };
+      // An offset inside a long hidden address lies left of the page, or even of the window, where nobody can click.
+      return { x: Math.max(1, left + [-30, -2, 0, 2, 20][dice[2 + index]! % 5]!), y: (top + bottom) / 2 };
     });
   }, dice);
 }
@@ -192,20 +193,20 @@ test("Ctrl-K sets, changes and removes a link, and Ctrl-Alt with a digit a headi
   await world.agreeOn(TERMS.replace("## End", "End").replace("**3", "### **3"), doc, [ana, ben]);
 });
 
-test.for(["a click", "a click with Shift"])(
-  "a paste after %s on the outline's blank goes to the caret",
-  async (how) => {
+test.for([".outline", ".cm-scroller"])(
+  "a paste after a click beside the page, on %s, goes to the caret",
+  async (side) => {
     const link = "[ law](https://example.com/terms)";
-    const text = `\nEnglish${link}.\n`;
+    let text = `\nEnglish${link}.\n`;
     const { doc, ana, ben } = await opened(text);
     await ana.place(" law", "select");
-    await pressAll(ana, "Control+c", "Control+Home");
-    await ana.page.getByRole("navigation", { name: "Outline" }).click({
-      position: { x: 100, y: 500 },
-      modifiers: how.endsWith("Shift") ? ["Shift"] : [],
-    });
-    await ana.press("Control+v");
-    await world.agreeOn(link + text, doc, [ana, ben]);
+    await ana.press("Control+c");
+    for (const modifiers of [[], ["Shift" as const]]) {
+      await ana.press("Control+Home");
+      await ana.page.locator(side).click({ position: { x: 5, y: 500 }, modifiers });
+      await pressAll(ana, "Control+v", "Enter");
+      await world.agreeOn((text = `${link}\n${text}`), doc, [ana, ben]);
+    }
   },
 );
 

@@ -62,10 +62,12 @@ function Page({ space }: { space: Workspace }) {
     addEventListener("keydown", find);
     return () => removeEventListener("keydown", find);
   }, [view]);
+  // As on the outline, a click beside the page leaves it the caret.
+  const keepCaret = (event: MouseEvent) => event.target === view.scrollDOM && event.preventDefault();
   return (
     <main class="page">
       <Obstacles doc={doc} view={view} />
-      <div class="paper" ref={holder} inert={past.value !== undefined} />
+      <div class="paper" ref={holder} inert={past.value !== undefined} onMouseDown={keepCaret} />
       <div class="footnotes">
         {review.mode.value === "after" && <p>Preview only. Switch to Now or Redline to type.</p>}
         {authors.coloured.value && (
