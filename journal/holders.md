@@ -95,3 +95,8 @@ It is not less code. `settling.rs`, `doubts.rs`, the ring's `homes_since` and it
 - A disk that is put back unnoticed is a lost disk that leaves no gap. Together with a seating by one witness, that can hide a holder.
 - A disk's departures are one value that is written whole, at most 2 MB a second. It has 17 bytes for each document that ever left, and never shrinks.
 - A server that was down when a gap closed must fetch that document when it returns, only to leave. Letting it write `gone` without a copy would save that.
+
+## Measured afterwards, on real peers
+
+The independent check found that a replaced disk takes longer to be Safe again: 0.2 to 0.6 s on a calm cluster of 100 documents, against 0.1 s for ff5ea87e, in
+eight alternating runs each. At a load of over 100, one recorder run missed its 5 s by 0.2 s for that reason.

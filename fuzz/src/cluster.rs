@@ -57,7 +57,7 @@ impl Pair {
         self.ask(Need::Select { doc: DOC, target: RevertScope::Run(run), choices: Default::default() });
         let (now, node) = (self.now, &mut self.nodes[1].0);
         let (selection, signature) = (Selection::Runs(vec![run]), node.sign(now, &writer(), "no"));
-        node.revert(now, DOC, (&RevertScope::Run(run), &selection), &Default::default(), (&signature, None)).unwrap();
+        node.revert(now, DOC, &selection, &Default::default(), (&signature, None)).unwrap();
         self.ask(Need::Survey(Query::Status));
         self.ask(Need::Survey(Query::Documents(Filter { limit: 9, ..Filter::default() })));
         (0..4).for_each(|_| self.pass(1_000));

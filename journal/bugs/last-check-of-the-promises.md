@@ -1,7 +1,7 @@
 # What the last check of the promises found (open)
 
 **Found by** the checker of the promises at `7901150f`, after the last fix. No fix was tried, and no failed run was repeated but for the simulator's replays.
-Only the first was tried on an earlier release. [promises.md](../../docs/promises.md#failures) has the whole check.
+Only the first was tried on an earlier release. `docs/promises.md` at ff5ea87e has the whole check.
 
 ## A revert by clause leaves a deleted word away
 
