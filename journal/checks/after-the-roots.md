@@ -8,7 +8,7 @@ No saved edit was lost, and no reply made a false claim. One deadline was missed
 | Check | Commit | Result |
 | --- | --- | --- |
 | Promise checker, seeds 40421, 40423, 9041 and 71001 to 71003 | `9ff5a633` | All pass, 51 of 65 promises each. The peers could run 35% of the time, so its deadlines were lax. |
-| The same, seeds 40421, 40423, 9041 and 72001 to 72003 | `6387218b` | All pass, 51 each. 694,719 requests and 225,816 edits. The peers could run 73 to 82% of the time. |
+| The same, seeds 40421, 40423, 9041 and 72001 to 72003 | `6387218b` | All pass, 51 each. 694,722 requests and 225,816 edits. The peers could run 73 to 82% of the time. |
 | Simulator, 1,500 seeds from 7,100,000,000 | `e55db67d` | All pass |
 | 3,000 from 7,200,000,000 | `9ff5a633` | All pass |
 | 5,500 from 7,300,000,000 | `6387218b` | All pass |
@@ -41,7 +41,7 @@ eight alternate runs, and 0.7 s in one. Giving up a dead machine took 2.2 s to S
 | Founding, founding twice, a restore with and without `found`, a new disk, all by the manual | `e55db67d` | Right. Without `found`, commands blamed revoked tokens. At `6387218b` they name the command. |
 | An upgrade from `ff5ea87e` with one machine off, then a dead and a wiped machine, joins and drains down to two | `9ff5a633` | No stale read, and all edits and creates were saved. A last join named only machines that had left, and failed as on `ff5ea87e`. |
 | Take-backs, their undos, an agent's rights, sharing, and sweeps with one and two servers off | `9ff5a633` | Right |
-| 1,296 writes by clause and 1,540 reverts by clause in seven real contracts | `e55db67d`, `6387218b` | No wrong text. 139 of 1,216 blind reverts in runs over several clauses got a question. 11 got `no_match`: in the four that were read, a paragraph added after a list's last item counts as its parent's. |
+| 1,296 writes by clause and 1,529 reverts by clause in seven real contracts | `e55db67d`, `6387218b` | No wrong text. 128 of 1,205 blind reverts in runs over several clauses got a question. 11 got `no_match`: in the four that were read, a paragraph added after a list's last item counts as its parent's. |
 | The 18 scripts of reported bugs | `6387218b` | 10 are gone. 7 remain: five about proxies and two about MCP. The one about syncing a new folder cannot set up without `found`; a trace by hand shows the parents synced. |
 
 Two things follow the manual and may surprise. A sweep that began with one server off asks about a run begun there after its return, even in a new document, and `take` takes that.
