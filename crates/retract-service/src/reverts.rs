@@ -514,10 +514,9 @@ fn report_on(document: &Document, revert: RunId, unit: Unit) -> Result<Report> {
 
 pub async fn list(handle: Handle, Params(query): Params<Page>) -> Result<Reply<RevertList>> {
     let list = handle.read(|document| {
-        // A client may have been told either copy's name, and must find it.
-        let all =
-            document.reverts().filter(|&it| query.prefix.is_some() || !retract_sync::is_blank(document, it)).collect();
-        let all = if query.prefix.is_some() { all } else { retract_sync::without_copies(document, all) };
+        let all = Vec::from_iter(
+            document.reverts().filter(|&it| query.prefix.is_some() || !retract_sync::is_blank(document, it)),
+        );
         let (reverts, next) = runs::page(document, all.into_iter().rev(), &query)?;
         let reverts = reverts.into_iter().map(|revert| views::revert(document, revert)).collect::<Result<_>>()?;
         Ok(RevertList { reverts, next })

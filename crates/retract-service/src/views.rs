@@ -107,7 +107,7 @@ fn standing(document: &Document, run: RunId, reverts: &[RunId], known: &mut Stan
         let held = || document.revert_info(revert).into_iter().flat_map(|info| info.holds).collect();
         known.entry(revert).or_insert_with(held).contains(&run)
     };
-    retract_sync::without_copies(document, reverts[reverts.len().saturating_sub(LATEST_REVERTS)..].to_vec())
+    reverts[reverts.len().saturating_sub(LATEST_REVERTS)..]
         .iter()
         .filter(stands)
         .filter_map(|&revert| signed(document, revert))

@@ -1,11 +1,7 @@
-//! Reverts and undos that became several changes.
+//! Steps that are several changes, and a sweep's reverts that turn up after its undo.
 //!
-//! Several peers may have taken one request, each making a *copy*. A *companion* bears a step's signature with the next
-//! nonce. It undoes a copy that turned up late, or is one of the undos with which an earlier release took back an author.
-//! An undo lifts all that the request which it names became: each copy of it, and the companions of each.
-
-#[cfg(test)]
-mod tests;
+//! A *companion* bears a step's signature with the next nonce. Earlier releases took back an author with such undos.
+//! An undo lifts the step that it names, and its companions.
 
 use std::collections::BTreeSet;
 
@@ -29,49 +25,19 @@ fn principal(document: &Document, companion: RunId) -> Option<RunId> {
     signed_with(document, &Signature { nonce: own.nonce.wrapping_sub(1), ..own.clone() }).next()
 }
 
-fn copies(document: &Document, revert: RunId) -> impl DoubleEndedIterator<Item = RunId> + use<> {
-    document.copies_of(revert).into_iter().map(|copy| copy.run)
-}
-
 /// All that the request for a revert or an undo became.
 fn parts(document: &Document, revert: RunId) -> impl Iterator<Item = RunId> {
-    copies(document, revert).flat_map(|copy| companions(document, copy).into_iter().chain([copy]))
+    companions(document, revert).into_iter().chain([revert])
 }
 
-/// Those of a request's parts whose undo would lift more than the undos of `done` do.
-fn parts_beyond(document: &Document, revert: RunId, done: &[RunId]) -> Vec<RunId> {
-    let mut lifted: BTreeSet<_> = done.iter().filter_map(|&part| document.levels_of(part)).flatten().collect();
+/// The companions whose undo lifts more than that of the revert itself.
+pub fn undone_with(document: &Document, revert: RunId) -> Vec<RunId> {
+    let mut lifted = BTreeSet::from_iter(document.levels_of(revert).into_iter().flatten());
     let mut adds = |part: RunId| {
         let before = lifted.len();
         document.levels_of(part).map(|levels| lifted.extend(levels)).is_none() || lifted.len() > before
     };
-    parts(document, revert).filter(|part| !done.contains(part) && adds(*part)).collect()
-}
-
-/// What an undo of a revert undoes besides that.
-pub fn undone_with(document: &Document, revert: RunId) -> Vec<RunId> {
-    parts_beyond(document, revert, &[revert])
-}
-
-/// Whether a companion only does to a second copy of a request what another change does to the first.
-fn is_for_copy(document: &Document, companion: RunId) -> bool {
-    let mut line = std::iter::successors(Some(companion), |&undo| document.undone_by_undo(undo));
-    let steps = std::iter::from_fn(|| line.next().and_then(|step| Some((step, principal(document, step)?))));
-    steps.into_iter().any(|(step, principal)| {
-        let undone = document.undone_by_undo(step).zip(document.undone_by_undo(principal));
-        let undoes_copy = undone.is_some_and(|(undone, named)| copies(document, named).any(|copy| copy == undone));
-        undoes_copy || copies(document, principal).next_back() != Some(principal)
-    })
-}
-
-/// These reverts and undos, with only one for a request that several peers took.
-pub fn without_copies(document: &Document, mut reverts: Vec<RunId>) -> Vec<RunId> {
-    if document.has_copies() {
-        let given: BTreeSet<RunId> = reverts.iter().copied().collect();
-        let is_listed = |revert: RunId| copies(document, revert).rfind(|copy| given.contains(copy)) == Some(revert);
-        reverts.retain(|&revert| is_listed(revert) && !is_for_copy(document, revert));
-    }
-    reverts
+    companions(document, revert).into_iter().filter(|part| adds(*part)).collect()
 }
 
 /// Whether a step is a companion that wrote no level, and so has nothing to show.
@@ -88,18 +54,11 @@ pub fn lifted_by(document: &Document, revert: RunId) -> Vec<RunId> {
 /// Cancels a revert that turned up after the undo that was meant for it. That overrules nobody who has made an equal one.
 pub(crate) fn undo_late_revert(document: &mut Document) -> Option<Written> {
     let orders = document.attributes(attribute::CALLED_OFF).count();
-    if !(document.has_copies() || orders > 0) || !document.has_new_reverts(orders) {
+    if orders == 0 || !document.has_new_reverts(orders) {
         return None;
     }
-    let (late, signature) = late_copy(document).or_else(|| called_off_part(document))?;
+    let (late, signature) = called_off_part(document)?;
     document.cancel(late, &signature).ok()
-}
-
-/// Of a request whose other copy has been undone. It is undone by a companion of that undo.
-fn late_copy(document: &Document) -> Option<(RunId, Signature)> {
-    let mut undos = document.reverts().take_while(|_| document.has_copies());
-    let (late, undo) = undos.find_map(|undo| Some((late_part(document, undo)?, undo)))?;
-    Some((late, document.signature(undo)?.for_companions()))
 }
 
 /// The keys of a sweep's reverts in one document. There is one, unless a replica made it while it lacked some of the work.
@@ -146,17 +105,6 @@ fn called_off_part(document: &Document) -> Option<(RunId, Signature)> {
         let is_companion = reverts.iter().all(|revert| revert.run != late);
         Some((late, if is_companion { signature.for_companions() } else { signature.clone() }))
     })
-}
-
-/// A part of what an undo names that it had not seen.
-fn late_part(document: &Document, undo: RunId) -> Option<RunId> {
-    let named = document.undone_by_undo(undo).filter(|&named| parts(document, named).nth(1).is_some())?;
-    let seen = document.copies_of(undo).into_iter().find(|copy| copy.run == undo)?.into();
-    let done: Vec<RunId> = parts(document, undo).filter_map(|part| document.undone_by_undo(part)).collect();
-    let is_late = |part: &RunId| {
-        document.revert_info(*part).is_some_and(|info| document.includes(&seen, &info.change.into()) == Ok(false))
-    };
-    parts_beyond(document, named, &done).into_iter().find(is_late).filter(|_| principal(document, undo).is_none())
 }
 
 impl Node {

@@ -77,7 +77,7 @@ mod wire;
 
 pub use access::{Access, AccessAction, AccessChange};
 pub use authors::{AuthorWork, Trial, in_force};
-pub use companions::{SweepKeys, companions, is_blank, lifted_by, undo_request, undone_with, without_copies};
+pub use companions::{SweepKeys, companions, is_blank, lifted_by, undo_request, undone_with};
 pub use config::{Config, Tuning};
 pub use containment::{contain, contained_panics, is_containing};
 pub use drain::Hindrance;

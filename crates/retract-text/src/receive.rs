@@ -77,7 +77,6 @@ impl Document {
         }
         let resolved = Resolved { id, path, parents: &parents, key: fields.key, operations: &operations, verbatim };
         self.commit(&resolved, &mut patches);
-        self.read_keys();
         Ok(Received::Applied(patches))
     }
 

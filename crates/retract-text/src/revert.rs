@@ -410,17 +410,10 @@ impl View<'_> {
         if is_revert { Ok(run) } else { Err(Error::UnknownRun(revert)) }
     }
 
-    /// Without those that only an outdated copy of its request wrote.
-    pub(crate) fn levels_written(&self, revert: RunIx) -> Vec<(u32, u32)> {
-        let mut levels = self.history.levels_turned(revert);
-        levels.retain(|&(target, level)| !self.is_left_to_others(self.history.opening(revert), target, level));
-        levels
-    }
-
     /// The levels that a revert or an undo wrote on what was first selected, leaving out twins and lifted withdrawals.
     fn levels_decided(&self, revert: RunIx) -> Vec<Level> {
         let written = |run: RunIx| {
-            let mut levels = self.levels_written(run);
+            let mut levels = self.history.levels_turned(run);
             levels.retain(|&(target, _)| !self.history.targets[target as usize].own);
             levels
         };
@@ -457,7 +450,7 @@ impl View<'_> {
     /// Those, and then the levels of their twins: all that an undo wrote along with them, and any that stand now.
     pub(crate) fn levels_with_twins(&self, revert: RunIx) -> Vec<(u32, u32)> {
         let selected = self.selected_levels(revert);
-        let mut levels = self.levels_written(revert);
+        let mut levels = self.history.levels_turned(revert);
         levels.retain(|&(target, _)| !self.history.targets[target as usize].own);
         let along = levels.len();
         for (twin, level) in selected.iter().flat_map(|&(target, level)| self.twins(revert, target, level)) {
@@ -519,7 +512,7 @@ impl View<'_> {
         ends
     }
 
-    /// The levels of the reverts that name the very same edits in another way or by another copy, or the same span.
+    /// The levels of the reverts that name the very same edits in another way, or the same span.
     /// Passages are a part even when they are all, so they count only in a race. A later revert of a run that is still
     /// open holds more. The revert of an author leaves those that it found standing.
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
@@ -528,22 +521,19 @@ impl View<'_> {
         let is_later = |other| history.lv(other) > history.lv(own);
         let span = self.noted_span(own);
         let first = history.opening(self.first_decision(revert));
-        let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.standing_edits_in(named)));
-        let runs = [named.run].into_iter().chain(self.runs_with_copies_of(named.run));
-        for &other in runs.flat_map(|run| &history.run(run).targets).filter(|&&other| other != target) {
+        let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.edits_in(named)));
+        for &other in history.run(named.run).targets.iter().filter(|&&other| other != target) {
             if level % 2 == 1 && self.level(other) % 2 == 1 {
                 let others = &history.targets[other as usize];
-                let same_edits = self.standing_edits_in(others) == *edits;
+                let same_edits = self.edits_in(others) == *edits;
                 let alike = |op| same_edits || (!span.is_empty() && self.noted_span(op) == span);
                 let is_open = others.edits.is_empty() && history.run(others.run).closed_ms.is_none();
                 let writes = history.uses(other).levels.iter();
                 let is_span = |op| !span.is_empty() || !self.noted_span(op).is_empty();
                 let found_held = Effect::Op(Link::Judges, history.opening(others.run));
                 let is_left = |op| !is_later(op) && history.effects(first).contains(&found_held);
-                let counts = |op| {
-                    history.levels_race((own, target), (op, other))
-                        || (is_span(op) && !(is_open && is_later(op)) && !is_left(op))
-                };
+                let counts =
+                    |op| history.are_concurrent(own, op) || (is_span(op) && !(is_open && is_later(op)) && !is_left(op));
                 let same = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && counts(op));
                 twins.extend(same.map(|&(_, level)| (other, level)).max());
             }

@@ -21,7 +21,7 @@ impl Document {
     /// first where preparing the write could fail on a retry, as matching a quote does.
     pub fn written_with(&self, key: Key) -> Result<Option<ChangeId>, Error> {
         let first = self.history.written_with(key)?;
-        Ok(first.and_then(|first| self.standing_copy(key).or(Some(first))))
+        Ok(first.and_then(|_| self.history.carriers(key).map(|change| self.history.id(change)).min()))
     }
 
     /// Runs `write` unless the key has been used.

@@ -32,9 +32,7 @@ impl Document {
             }
             Selection::Passages { run, ids } => {
                 let (run, edits) = (self.find_edit_run(*run)?, self.history.passage_edits(ids)?);
-                let own = self.view().with_stand_ins(&[Target::whole(run)]);
-                let stands_in = |ops: &Ops| own.iter().flat_map(|it| &it.edits).any(|it| it.covers(*ops));
-                if edits.iter().any(|ops| self.history.chain(ops.chain).run != run && !stands_in(ops)) {
+                if edits.iter().any(|ops| self.history.chain(ops.chain).run != run) {
                     return Err(Error::BadSelection("that is not a passage of this run"));
                 }
                 if edits.is_empty() {

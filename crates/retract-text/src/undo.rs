@@ -15,7 +15,7 @@ impl Document {
         self.undo_with(revert, &[], signature, key)
     }
 
-    /// The same, and in the same change `others`, which its request became too.
+    /// The same, and in the same change `others`, its companions.
     pub fn undo_with(
         &mut self,
         revert: RunId,
@@ -33,6 +33,22 @@ impl Document {
     pub fn cancel(&mut self, step: RunId, signature: &Signature) -> Result<Written, Error> {
         let target = self.history.intern(Target::whole(self.view().find_revert(step)?));
         self.write_undo(step, &[(target, self.history.next_level(target, true))], signature, None)
+    }
+
+    /// What an undo of a revert has to lift, as numbers that mean something only here. `None` for a settlement, which is
+    /// undone by a level of its own.
+    pub fn levels_of(&self, revert: RunId) -> Option<Vec<(u32, u32)>> {
+        let run = self.view().find_revert(revert).ok();
+        let run = run.filter(|&run| self.history.run(run).opening.role != Role::Settle)?;
+        // No target has so high a number.
+        let itself = self.view().is_undone_by_cancelling(run).then_some((u32::MAX - run, 0));
+        Some(self.history.levels_turned(run).into_iter().chain(itself).collect())
+    }
+
+    /// Whether reverts, undos or more `orders` for them have come since this was last asked.
+    pub fn has_new_reverts(&mut self, orders: usize) -> bool {
+        let count = self.history.revert_runs.len() + orders;
+        std::mem::replace(&mut self.history.reverts_noted, count) != count
     }
 
     fn write_undo(
@@ -81,7 +97,9 @@ impl Document {
         for &step in [revert].iter().chain(others) {
             let (view, step) = (self.view(), self.view().find_revert(step)?);
             let mut levels = view.levels_with_twins(step);
-            levels.extend(view.levels_written(step).into_iter().filter(|it| view.history.targets[it.0 as usize].own));
+            levels.extend(
+                view.history.levels_turned(step).into_iter().filter(|it| view.history.targets[it.0 as usize].own),
+            );
             if view.is_undone_by_cancelling(step) {
                 levels.push((self.history.intern(Target::whole(step)), 0));
             }
@@ -121,9 +139,7 @@ impl View<'_> {
     /// Whether a step does more than turn levels. It has no right to lift what it found taken back, and only lets go.
     pub(crate) fn is_undone_by_cancelling(&self, step: RunIx) -> bool {
         let history = self.history;
-        history.run(step).opening.role == Role::Settle
-            || !history.levels_found(step).is_empty()
-            || self.levels_written(step).len() < history.levels_turned(step).len()
+        history.run(step).opening.role == Role::Settle || !history.levels_found(step).is_empty()
     }
 
     /// What the undo of a step writes for one of its levels. A second undo of its `request` writes what the first wrote.

@@ -59,24 +59,6 @@ fn one_of_format_2_has_the_same_text_and_changes_and_its_settlement_and_revert_c
 }
 
 #[test]
-fn a_keyed_edit_that_was_made_again_after_the_upgrade_gives_way_to_its_first_copy() {
-    let import = stored().next_changes(&mut stored().backlog(&[]), 1).remove(0);
-    let key = Key::new("agent", "first", b"terms");
-    // Some of these give the second copy the lesser name.
-    for nonce in 0..32 {
-        let (mut old, mut new) = (stored(), Document::new());
-        new.receive(&import).unwrap();
-        let signature = Signature { nonce, ..old.signature(import.id().run).unwrap().clone() };
-        let opening = new.open_run(&signature, None).unwrap();
-        let steps = &[Step::Typed(Splice { at: 0, delete: 0, insert: "Again: " })];
-        let again = new.edit(&Edit { run: opening.id.run, base: None, steps, unit: Unit::Scalar, key: Some(key) });
-        [opening, again.unwrap()].into_iter().for_each(|written| _ = old.receive(&written.change.unwrap()).unwrap());
-        assert!(old.reconcile().is_some());
-        assert_eq!((old.text(), old.written_with(key)), (TEXT.to_owned(), stored().written_with(key)));
-    }
-}
-
-#[test]
 fn edits_that_earlier_rules_planned_are_recognised_when_they_are_sent_again() {
     let (data, law) = ("Data. Keep backups.\n", "Law. English law governs.\n");
     let keys = [(14, 1, ""), (14, 0, "5"), (13, 2, "9"), (14, 0, "0")];

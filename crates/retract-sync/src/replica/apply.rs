@@ -160,9 +160,8 @@ impl Replica {
         }
     }
 
-    /// A keyed request that two peers took counts once from the moment that one replica holds both copies, and a
-    /// deletion follows the hop that it raced. A laptop may write only in its owner's name, so it merges copies as far as
-    /// that allows, and leaves the rest to the servers. Edits that outlasted their access are marked too.
+    /// Writes what changes that have just met need. A laptop may write only in its owner's name, so it leaves that to the
+    /// servers. Edits that outlasted their access are marked too.
     #[inline]
     fn reconcile(&mut self, cx: &mut Context) {
         self.reconcile_races(cx);
@@ -172,10 +171,8 @@ impl Replica {
     fn reconcile_races(&mut self, cx: &mut Context) {
         while cx.is_writable()
             && let Some(document) = self.loaded_mut().map(|loaded| &mut loaded.document)
-            && let Some(written) = match cx.roster.get(cx.me).and_then(|me| me.profile.owner.as_ref()) {
-                Some(owner) => document.reconcile_as(owner),
-                None => document.reconcile().or_else(|| undo_late_revert(document)),
-            }
+            && cx.roster.get(cx.me).is_none_or(|me| me.profile.owner.is_none())
+            && let Some(written) = document.reconcile().or_else(|| undo_late_revert(document))
         {
             self.log_and_push(cx, written);
         }

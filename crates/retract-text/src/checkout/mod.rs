@@ -31,7 +31,6 @@ use rustc_hash::FxHashSet;
 use arrangement::Arrangement;
 pub(crate) use arrangement::Fate;
 pub(crate) use fragment::{Form, Fragment};
-pub(crate) use links::overlap;
 pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
 pub(crate) use moves::{Marker, Move};
 pub(crate) use regions::Gathered;

@@ -100,7 +100,7 @@ pub(crate) struct History {
     pub copies: BTreeMap<[u8; 12], Vec<(Lv, Key)>>,
     /// How many reverts there were when [`crate::Document::has_new_reverts`] last asked.
     pub reverts_noted: usize,
-    pub reconciling: crate::retries::Reconciling,
+    pub reconciling: crate::rules::Reconciling,
     /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
     /// parts that a later release wrote.
     pub verbatim: FxHashMap<Lv, Box<[u8]>>,
@@ -193,6 +193,14 @@ impl History {
     pub fn log(&mut self, name: &str, value: &str) -> u32 {
         self.attributes.push((name.to_owned(), value.to_owned()));
         self.attributes.len() as u32 - 1
+    }
+
+    /// One target for each run that some operations are in, by the runs' names.
+    pub fn by_run(&self, mut all: Vec<Ops>, own: bool) -> Vec<Target> {
+        let run = |ops: &Ops| self.chain(ops.chain).run;
+        all.sort_by_key(|ops| self.chain(ops.chain).name);
+        let target = |ops: &[Ops]| Target { run: run(&ops[0]), edits: Ops::normalize(ops.iter().copied()), own };
+        all.chunk_by(|a, b| run(a) == run(b)).map(target).collect()
     }
 
     pub fn add_key(&mut self, change: Lv, key: Key) {

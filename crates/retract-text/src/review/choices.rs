@@ -94,11 +94,11 @@ impl Document {
 
 impl View<'_> {
     fn named(self, targets: &[Target], choices: &Choices) -> Result<Named, Error> {
-        let (mut named, selected) = (Vec::new(), self.with_stand_ins(targets));
+        let mut named = Vec::new();
         for (id, choice) in &choices.named {
             let edits = self.history.passage_edits([id])?;
             let is_selected =
-                |ops: &Ops| selected.iter().any(|it| holds(self, it, Op { chain: ops.chain, seq: ops.start }));
+                |ops: &Ops| targets.iter().any(|it| holds(self, it, Op { chain: ops.chain, seq: ops.start }));
             if !edits.iter().any(is_selected) {
                 return Err(Error::BadSelection("a choice names a passage that this revert does not take back"));
             }
@@ -210,18 +210,11 @@ impl View<'_> {
 }
 
 impl Survey<'_> {
-    /// Some edits by run, each with the target that takes them back. A stand-in comes with what it stands in for.
+    /// Some edits by run, each with the target that takes them back.
     pub fn edits_by_target(&self, all: &[Ops]) -> Vec<(Target, &Target)> {
-        let (view, targets) = (self.scene.view, &self.scene.targets);
-        let (mut edits, mut holders) = (all.to_vec(), Vec::from_iter(targets.iter().map(|it| (it.run, it))));
-        for target in targets {
-            for (own, now) in view.stand_ins(target).into_iter().filter(|&(_, now)| overlaps(all, &[now.into()])) {
-                edits.push(own.into());
-                holders.push((view.history.chain(now.chain).run, target));
-            }
-        }
-        let with_target = |edits: Target| holders.iter().find(|it| it.0 == edits.run).map(|it| (edits, it.1));
-        view.history.by_run(edits, false).into_iter().filter_map(with_target).collect()
+        let with_target =
+            |edits: Target| self.scene.targets.iter().find(|it| it.run == edits.run).map(|it| (edits, it));
+        self.scene.view.history.by_run(all.to_vec(), false).into_iter().filter_map(with_target).collect()
     }
 
     /// The choices of one kind about a passage that an undo could bring back. A choice of the other kind ends them, since

@@ -95,11 +95,9 @@ impl<'v> Past<'v> {
         saw
     }
 
-    /// Whether all of a passage's first edits saw an operation. One that was made beside a withdrawn copy, and did not have
-    /// to be written again, is read beside the copy that stands.
+    /// Whether all of a passage's first edits saw an operation.
     pub fn all_saw(&self, edits: &[Op], op: Op) -> bool {
-        let saw_alike = |edit| !self.view.history.is_form(edit) && self.view.replaces_seen(op, |it| self.saw(edit, it));
-        edits.iter().all(|&edit| self.saw(edit, op) || saw_alike(edit))
+        edits.iter().all(|&edit| self.saw(edit, op))
     }
 
     /// The same, or they are in one change.
@@ -231,9 +229,7 @@ impl<'a> Lens<'a> {
 
     fn has(&self, op: Op) -> bool {
         match &self.when {
-            When::Before(edits) => {
-                self.past.all_saw(edits, op) && !edits.iter().any(|&edit| self.past.view.history.is_form_of(edit, op))
-            }
+            When::Before(edits) => self.past.all_saw(edits, op),
             When::After(edits) => edits.iter().any(|&edit| self.past.includes(edit, op)),
             When::Base(edits, scope) => !scope.named.holds(op) && self.past.all_saw(edits, op),
             When::Now | When::Standing | When::With(_) | When::Without(_) | When::Decided(_) => {
@@ -264,8 +260,7 @@ impl<'a> Lens<'a> {
             return known;
         }
         let withdrawn = || {
-            history.later_forms(op).any(|form| self.has(form))
-                || history.vetoes_against(op).any(|veto| self.has(veto))
+            history.vetoes_against(op).any(|veto| self.has(veto))
                 || history.releasing(op).any(|other| self.withdraws(other))
                 || past.naming(List::Withdrawals, op).into_iter().any(|it| self.is_withdrawn(it))
         };

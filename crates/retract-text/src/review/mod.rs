@@ -47,6 +47,6 @@ pub use merged::WordSearch;
 pub use meter::Patience;
 pub use places::{Plan, Refusal};
 
-pub(crate) use choices::{Decision, chosen_edits};
+pub(crate) use choices::Decision;
 pub(crate) use lens::Past;
 pub(crate) use scene::without;

@@ -79,7 +79,7 @@ impl Survey<'_> {
         window.moves_in(&window.around(cells, 1, &window.all())).find(|&op| scene.scope.owns(op))?;
         let mut copy = self.rehearsal.0.borrow_mut();
         if copy.is_none() && affords(view.memory_bytes() / BYTES_PER_STEP) {
-            let held = &view.with_stand_ins(if scene.taken { &[] } else { &scene.targets[..] });
+            let held = if scene.taken { &[] } else { &scene.targets[..] };
             copy.insert((*view).clone()).suppose(view.history, held, &[], &mut Watch::Nothing);
         }
         let copy = copy.as_mut()?;

@@ -50,7 +50,7 @@ impl Scope {
         Self { named: edits.clone(), edits, ..Self::default() }
     }
 
-    /// The operations of some targets that have a standing, or any. Another copy of a keyed edit may stand in for one.
+    /// The operations of some targets that have a standing, or any.
     fn new(past: &Past, targets: &[Target], wanted: Option<Standing>) -> Self {
         let (view, history, mut named) = (past.view, past.view.history, Vec::new());
         let (mut runs, mut withdrawn) = (FxHashMap::default(), Vec::new());
@@ -64,16 +64,9 @@ impl Scope {
             }
             runs.insert(target.run, whole);
         }
-        for ops in view.stand_in_edits(targets) {
-            let standing = view.standing_of_stand_in(Op { chain: ops.chain, seq: ops.start });
-            if standing != Standing::Withdrawn && wanted.is_none_or(|wanted| wanted == standing) {
-                named.push(ops);
-                runs.entry(history.chain(ops.chain).run).or_insert(false);
-            }
-        }
         let mut scraps = FxHashMap::default();
         for (cut, op) in targets.iter().flat_map(|target| scraps_of(view, target)) {
-            let standing = view.standing_of_stand_in(op);
+            let standing = view.standing_of_scrap(op);
             if standing != Standing::Withdrawn && wanted.is_none_or(|wanted| wanted == standing) {
                 named.push(op.into());
                 scraps.insert(op, cut);

@@ -55,7 +55,7 @@ impl Ties {
             return Bearing { is_linked: page.linked & bit != 0, is_reviewed: page.reviewed & bit != 0 };
         }
         let is_linked = history.effects(op).iter().any(|effect| effect.binds())
-            || history.later_forms(op).chain(history.releasing(op)).next().is_some()
+            || history.releasing(op).next().is_some()
             || !self.naming(history, List::Withdrawals, op).is_empty();
         let is_reviewed = !self.naming(history, List::Reverts, op).is_empty();
         let page = self.pages.entry(page).or_default();

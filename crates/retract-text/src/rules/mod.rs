@@ -25,6 +25,7 @@ mod parts;
 mod paste;
 mod pasting;
 mod place;
+mod races;
 mod replacement;
 mod rivals;
 mod sight;
@@ -38,6 +39,7 @@ mod window;
 
 pub(crate) use halves::deleted;
 pub(crate) use keystroke::plain_keystroke;
+pub(crate) use races::Reconciling;
 pub(crate) use rivals::{possible_scraps_of, scraps_of};
 pub(crate) use steady::pin_gaps;
 

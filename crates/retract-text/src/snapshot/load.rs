@@ -142,7 +142,7 @@ impl Loader<'_> {
         };
         let (pinned, keyed, verbatim) = (places()?, places()?, places()?);
         history.hashes = Hashes::loaded(operations);
-        history.reconciling = crate::retries::Reconciling::loaded(operations);
+        history.reconciling = crate::rules::Reconciling::loaded(operations);
         for lv in pinned {
             history.hashes.keep(lv, hashes.array()?);
         }

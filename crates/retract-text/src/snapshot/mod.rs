@@ -127,9 +127,7 @@ impl Document {
         if !unread.is_empty() {
             return Err(DAMAGED);
         }
-        let mut document = load::document(columns.readers(), format)?;
-        document.read_keys();
-        Ok(document)
+        load::document(columns.readers(), format)
     }
 }
 

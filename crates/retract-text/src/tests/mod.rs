@@ -3,7 +3,6 @@
 mod cases;
 mod choosing;
 mod claims;
-mod copies;
 mod crowd;
 mod forks;
 mod formed;
@@ -22,7 +21,6 @@ mod repairs;
 mod replica;
 mod reporting;
 mod restoring;
-mod retried;
 mod review;
 mod rules;
 mod spans;

@@ -14,11 +14,10 @@ use super::lens::{Edits, When};
 use super::meter::{affords, is_spent};
 use super::passages::Group;
 use super::rehearsal::Rehearsal;
-use super::scene::{STRETCH_STEPS, Scene, Touched, Zone, without};
+use super::scene::{STRETCH_STEPS, Scene, Touched, Zone};
 use super::sparing::Unplaced;
 use super::window::{Cell, Cells, MOST_CELLS, Reading, Window, whole_values};
 use crate::checkout::{MarkKind, Standing};
-use crate::history::History;
 use crate::local::{Op, Ops};
 use crate::{Error, Passage};
 
@@ -49,10 +48,8 @@ pub(super) type Visit<'a> = &'a mut dyn FnMut(&Survey, &Traced, Option<Passage>)
 
 impl Traced {
     /// With no cells yet.
-    pub fn of(history: &History, Group { parts, edits }: Group) -> Self {
-        // An edit that was written again is read beside the copy that stands, which only its last form had seen.
-        let newest = Some(without(&edits, &history.earlier_forms_in(&edits))).filter(|it| !it.is_empty());
-        let chains = || newest.as_deref().unwrap_or(&edits).chunk_by(|a, b| a.chain == b.chain);
+    pub fn of(Group { parts, edits }: Group) -> Self {
+        let chains = || edits.chunk_by(|a, b| a.chain == b.chain);
         let first = chains().map(|ops| Op { chain: ops[0].chain, seq: ops[0].start }).collect();
         let last = chains().map(|ops| Op { chain: ops[0].chain, seq: ops[ops.len() - 1].end - 1 }).collect();
         Self { window: 0, parts, edits, first, last, core: 0..0, reach: 0..0, margin: 0..0, rivals: Vec::new() }
@@ -202,8 +199,7 @@ impl<'v> Survey<'v> {
             let (window, core) = (&self.windows[index].0, cores[number].clone());
             let room = free..cores.get(number + 1).map_or(window.cells.len(), |next| next.start);
             let (margin, reach) = (window.around(&core, WORD_MARGIN, &room), core.clone());
-            let mut traced =
-                Traced { window: index, core, reach, margin, ..Traced::of(self.scene.view.history, group) };
+            let mut traced = Traced { window: index, core, reach, margin, ..Traced::of(group) };
             let [before, after] = self.ends(&traced, &traced.margin);
             traced.core = whole_values(traced.core, &[&before, &after]);
             traced.reach = traced.core.clone();

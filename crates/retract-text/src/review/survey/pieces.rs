@@ -75,7 +75,7 @@ impl Scene<'_> {
 impl Survey<'_> {
     /// A passage from its first character to its last, with no readings. `None` if the review is given up.
     pub(super) fn skim(&self, group: Group) -> Option<(Traced, Passage)> {
-        let (mut traced, scene, view) = (Traced::of(self.scene.view.history, group), &self.scene, self.scene.view);
+        let (mut traced, scene, view) = (Traced::of(group), &self.scene, self.scene.view);
         let parts = &scene.touched[traced.parts.clone()];
         let (first, last) = (&parts[0], &parts[parts.len() - 1]);
         let (at, len) = (first.at, last.at + last.len - first.at);

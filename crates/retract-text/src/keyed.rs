@@ -1,12 +1,4 @@
-//! What a retry needs beyond its first copy's name: the same receipt, and to show once if it became a second change.
-
-mod again;
-mod edits;
-mod hops;
-mod reverts;
-mod ties;
-
-pub(crate) use edits::Reconciling;
+//! What a retry asks about its first try. One key has one change. Where it has two all the same, both stand.
 
 use crate::change::Role;
 use crate::checkout::Watch;
@@ -23,7 +15,7 @@ impl Document {
         }
     }
 
-    /// Every change that carries a key, by name: peers that could not see each other may each have used it.
+    /// Every change that carries a key, by name.
     pub fn all_written_with(&self, key: Key) -> Vec<ChangeId> {
         let mut all: Vec<ChangeId> = self.history.carriers(key).map(|change| self.history.id(change)).collect();
         all.sort();
@@ -35,51 +27,13 @@ impl Document {
         !self.history.copies.is_empty()
     }
 
-    /// Whether reverts, undos or more `orders` for them have come since this was last asked.
-    pub fn has_new_reverts(&mut self, orders: usize) -> bool {
-        let count = self.history.revert_runs.len() + orders;
-        std::mem::replace(&mut self.history.reverts_noted, count) != count
-    }
-
-    /// The changes that the request for a run, a revert or the like became, with its own. Equal replicas agree on their
-    /// order, in which the last stands for all: the one that names the most, and of equals the later, which was the retry.
+    /// The change that opened a run, and any others that carry its key. The latest comes last.
     pub fn copies_of(&self, run: RunId) -> Vec<ChangeId> {
         let history = &self.history;
         let Ok(own) = history.find_run(run).map(|run| history.lv(history.opening(run))) else { return Vec::new() };
-        let Some(key) = self.key_of(run) else { return vec![history.id(own)] };
-        let mut all = self.all_written_with(key);
-        if all.len() > 1 {
-            // A try that found nothing to take back stored only its key.
-            let is_revert = |copy: &ChangeId| self.view().find_revert(copy.run).is_ok();
-            if all.iter().any(is_revert) {
-                all.retain(is_revert);
-            }
-            all.sort_by_cached_key(|copy| {
-                let named = self.view().find_revert(copy.run).map_or(0, |it| self.view().selected_levels(it).len());
-                (named, self.signature(copy.run).map(|begun| begun.time_ms))
-            });
-        }
+        let mut all = self.key_of(run).map_or_else(|| vec![history.id(own)], |key| self.all_written_with(key));
+        all.sort_by_key(|copy| self.signature(copy.run).map(|begun| begun.time_ms));
         all
-    }
-
-    /// The one of a key's several changes that stands for all.
-    pub(crate) fn standing_copy(&self, key: Key) -> Option<ChangeId> {
-        let first = self.history.carriers(key).next().filter(|_| self.history.copies.contains_key(&key.name))?;
-        let run = self.history.chain(self.history.graph.op(first).chain).name;
-        if self.key_of(run) == Some(key) {
-            return self.copies_of(run).pop();
-        }
-        self.view().standing_edit(key).map(|copy| self.history.id(copy))
-    }
-
-    /// What an undo of a revert has to lift, as numbers that mean something only here. `None` for a settlement, which is
-    /// undone by a level of its own.
-    pub fn levels_of(&self, revert: RunId) -> Option<Vec<(u32, u32)>> {
-        let run = self.view().find_revert(revert).ok();
-        let run = run.filter(|&run| self.history.run(run).opening.role != Role::Settle)?;
-        // No target has so high a number.
-        let itself = self.view().is_undone_by_cancelling(run).then_some((u32::MAX - run, 0));
-        Some(self.view().levels_written(run).into_iter().chain(itself).collect())
     }
 
     /// The run whose write of an attribute has the highest Lamport time.
