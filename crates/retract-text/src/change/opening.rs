@@ -18,7 +18,7 @@ const RULES_OF_IMPORTS: u32 = 2;
 const HAS_TOKEN: u8 = 64;
 
 fn rules_for(role: Role) -> u32 {
-    if role == Role::Import { RULES_OF_IMPORTS } else { RULES }
+    if role == Role::Import { RULES_OF_IMPORTS } else { WORD_RULES }
 }
 
 /// What a run is for.
