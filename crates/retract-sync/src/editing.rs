@@ -29,16 +29,13 @@ impl Node {
     ) -> Result<ChangeId, Error> {
         self.enter(now);
         self.check_writable()?;
-        let (written, is_frayed, has_outgrown) = self.work_on(doc, |document| {
+        let (written, is_frayed) = self.work_on(doc, |document| {
             let written = make(document)?;
             let is_frayed = written.change.is_some() && document.loose_ends() > MOST_LOOSE_ENDS;
-            let has_outgrown = written.change.is_some() && document.has_outgrown();
-            Ok::<_, Error>((written, is_frayed, has_outgrown))
+            Ok::<_, Error>((written, is_frayed))
         })??;
         let id = self.with(doc, |replica, cx| replica.publish(cx, written)).ok_or(Error::NotOpen)?;
-        if has_outgrown {
-            self.follow_up(doc, id.run, Document::release_outgrown);
-        } else if is_frayed {
+        if is_frayed {
             // Edits that all name one base would otherwise make the version longer with each.
             self.follow_up(doc, id.run, |document, signature| document.set_attributes(&[], signature, None));
         }

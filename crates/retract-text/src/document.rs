@@ -16,22 +16,11 @@ pub struct Document {
     pub(crate) history: History,
     pub(crate) present: Checkout,
     pub(crate) pool: Pool,
-    /// It opens runs under the rules for words.
-    pub(crate) on_words: bool,
 }
 
 impl Document {
     pub fn new() -> Self {
         Self::default()
-    }
-
-    /// The same replica, which from now on writes under the rules for words.
-    ///
-    /// They leave fewer wrong words and make a key several times cheaper. They are off because they do not yet read
-    /// text of earlier rules, and are to be the only rules once they do. See journal/word-engine.md.
-    #[doc(hidden)]
-    pub fn on_words(self) -> Self {
-        Self { on_words: true, ..self }
     }
 
     /// Whether the first change has arrived. A run's opening has no parents, so it can arrive earlier.

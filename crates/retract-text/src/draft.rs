@@ -2,15 +2,13 @@
 
 use std::borrow::Cow;
 
-use crate::change::WORD_RULES;
 use crate::checkout::{Checkout, Rewrites, Trail, Unsettled, View, Watch};
 use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
 use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots, Target};
-use crate::rules::{pin_gaps, plain_keystroke};
 use crate::words::How;
-use crate::{Change, Hash, Key, Splice};
+use crate::{Change, Hash, Key};
 
 const SEARCH_BUDGET: u32 = 2_000_000;
 const PARTS_BUDGET: usize = 500;
@@ -41,8 +39,6 @@ pub(crate) struct Draft<'a> {
     pub rests_on: Option<Op>,
     /// The step in hand has left another text than it spelt out.
     pub is_adjusted: bool,
-    /// The claims that the splice in hand would have released, if the page did not rely on them.
-    pub relied_on: Vec<Op>,
     /// What kind of splice is in hand.
     pub how: How,
 }
@@ -63,7 +59,6 @@ impl<'a> Draft<'a> {
             parts_budget: PARTS_BUDGET,
             rests_on: None,
             is_adjusted: false,
-            relied_on: Vec::new(),
             how: How::Typed,
         }
     }
@@ -85,11 +80,6 @@ impl<'a> Draft<'a> {
         } else {
             Op { chain: self.path.chain, seq: self.path.seq - 1 }
         }
-    }
-
-    /// Whether its run is under the rules for words, which write no claims and no soft spaces of their own accord.
-    pub fn is_on_words(&self) -> bool {
-        self.history.run(self.path.run).opening.rules == WORD_RULES
     }
 
     pub fn is_empty(&self) -> bool {
@@ -117,35 +107,12 @@ impl<'a> Draft<'a> {
         self.history.intern(target)
     }
 
-    /// Writes operations while every soft space stays as it is, and then pins any that would still come or go.
-    pub fn holding_spaces(&mut self, write: impl FnOnce(&mut Self)) {
-        self.checkout.hold_spaces(self.history, true, &mut Watch::Trail(&mut self.trail));
-        write(self);
-        let gaps = self.checkout.restless_gaps(self.history);
-        pin_gaps(self, &gaps);
-        self.checkout.hold_spaces(self.history, false, &mut Watch::Trail(&mut self.trail));
-    }
-
-    /// Whether withdrawing some operations would leave the text as it is, soft spaces aside.
-    pub fn can_do_without(&mut self, target: &Target) -> bool {
-        self.checkout.can_do_without(self.history, target)
-    }
-
     /// The way to the text as it is from the text without some operations.
     pub fn rewrites_without(&mut self, targets: &[Target]) -> Vec<crate::Hunk> {
         let history = &*self.history;
         let hunks = self.checkout.rewrites_undone_by(|checkout, watch| checkout.suppose(history, targets, &[], watch));
         self.checkout.suppose(history, &[], targets, &mut Watch::Nothing);
         hunks
-    }
-
-    /// Writes a splice if it is a key that needs no rule.
-    pub fn write_if_plain(&mut self, splice: &Splice) -> bool {
-        if self.is_on_words() {
-            return false;
-        }
-        let plain = plain_keystroke(self.view(), &self.path, !self.is_empty(), splice);
-        plain.map(|operation| self.write(&operation)).is_some()
     }
 
     /// Returns the operation's name and its slots.

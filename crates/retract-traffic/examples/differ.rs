@@ -70,5 +70,5 @@ impl Engine for Both {
 }
 
 fn main() -> anyhow::Result<std::process::ExitCode> {
-    run(&|| Box::new(Both { model: adapter::Model::boxed(), engine: Product::on_words() }))
+    run(&|| Box::new(Both { model: adapter::Model::boxed(), engine: Product::boxed() }))
 }

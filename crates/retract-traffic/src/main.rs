@@ -11,9 +11,6 @@ use retract_traffic::{Command, Product};
 enum Arguments {
     #[command(flatten)]
     Judge(Command),
-    /// Judges the engine under the rules for words.
-    #[command(subcommand)]
-    Words(Command),
     /// Replays recordings of typing (.json.gz), and checks their final text.
     Replay {
         #[arg(required = true)]
@@ -24,7 +21,6 @@ enum Arguments {
 fn main() -> Result<ExitCode> {
     match Arguments::parse() {
         Arguments::Judge(command) => command.run(&Product::boxed),
-        Arguments::Words(command) => command.run(&Product::on_words),
         Arguments::Replay { recordings } => {
             for path in recordings {
                 let edits = Trace::read(&path)?.replay().with_context(|| format!("replaying {}", path.display()))?;

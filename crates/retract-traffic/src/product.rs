@@ -35,11 +35,6 @@ impl Product {
         Box::new(Self::default())
     }
 
-    /// The same under the rules for words.
-    pub fn on_words() -> Box<dyn Engine> {
-        Box::new(Self { replicas: std::array::from_fn(|_| Rc::new(Document::new().on_words())), ..Self::default() })
-    }
-
     fn selection(&self, revert: &Revert) -> (Selection, text::Choices) {
         let run = self.made[revert.run].id.run;
         let selection =

@@ -5,7 +5,7 @@ mod opening;
 mod operation;
 
 pub use label::Label;
-pub(crate) use opening::{Opening, RULES, Role, WORD_RULES};
+pub(crate) use opening::{Opening, RULES, Role};
 pub(crate) use operation::{Ref, RefSpan, WireEffect, WireOp, WireTarget};
 
 use crate::codec::{Bytes, Reader, Sink};

@@ -4,12 +4,9 @@ use super::{FORMAT, NOT_CANONICAL, flag, read_run};
 use crate::codec::{Reader, Sink};
 use crate::{AuthorKind, Error, RunId, Signature, TokenId};
 
-/// Numbers the rules by which a request becomes operations: `rules/`, and all that it and the peer use of
+/// Numbers the rules by which a request becomes operations: `editing/`, and all that it and the peer use of
 /// `retract_prose`. Raise it whenever one request could give another change than before.
-pub(crate) const RULES: u32 = 3;
-
-/// The rules of [`crate::words`], under which an edit stores only its splice.
-pub(crate) const WORD_RULES: u32 = 4;
+pub(crate) const RULES: u32 = 4;
 
 /// An import is planned by no rules, and keeps the number that release 099a588 gave it. Two copies of a keyed create
 /// are one only if they are the same bytes, also across an upgrade.
@@ -18,7 +15,7 @@ const RULES_OF_IMPORTS: u32 = 2;
 const HAS_TOKEN: u8 = 64;
 
 fn rules_for(role: Role) -> u32 {
-    if role == Role::Import { RULES_OF_IMPORTS } else { WORD_RULES }
+    if role == Role::Import { RULES_OF_IMPORTS } else { RULES }
 }
 
 /// What a run is for.
@@ -53,10 +50,6 @@ pub(crate) struct Opening {
 impl Opening {
     pub fn new(role: Role, signature: &Signature) -> Self {
         Self { role, signature: signature.clone(), format: FORMAT, rules: rules_for(role) }
-    }
-
-    pub fn on_words(self, on_words: bool) -> Self {
-        Self { rules: if on_words && self.role != Role::Import { WORD_RULES } else { self.rules }, ..self }
     }
 
     /// Whether this release plans the run's edits as the one that opened it did.

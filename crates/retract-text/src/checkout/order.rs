@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use super::rearrange::Flip;
 use super::{Checkout, Cursor, Form, Fragment, Watch};
-use crate::change::WORD_RULES;
+use crate::change::RULES;
 use crate::history::History;
 use crate::local::{Ops, Origins, Slot, Slots};
 
@@ -164,7 +164,7 @@ impl Checkout {
 fn sibling_order(history: &History, a: (Slot, Origins), b: (Slot, Origins), guessed: &mut bool) -> Ordering {
     // Under the rules for words, a key stays with the one before it.
     let goes_on = |slot: Slot, origins: Origins| {
-        history.run_of(slot.chain).opening.rules == WORD_RULES
+        history.run_of(slot.chain).opening.rules == RULES
             && origins
                 .left
                 .is_some_and(|left| origins.right.is_none() && history.follows(left.into(), Slots::from(slot)))

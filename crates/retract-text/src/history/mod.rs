@@ -33,7 +33,7 @@ pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
 pub(crate) use way::Way;
 
-use crate::change::{Opening, Role, WORD_RULES};
+use crate::change::{Opening, RULES, Role};
 use crate::ids::tag_of;
 use crate::local::{ChainIx, Lv, Op, Ops, RunIx, Slot, Slots, Span, Target};
 use crate::snug::Snug;
@@ -143,7 +143,7 @@ impl History {
             Role::Attributes => {}
         }
         self.created |= opening.role == Role::Import;
-        self.has_words |= opening.rules == WORD_RULES;
+        self.has_words |= opening.rules == RULES;
         self.runs.push_snug(Run { id, opening, chains: SmallVec::new(), closed_ms: None, targets: Vec::new() });
     }
 

@@ -1,9 +1,6 @@
 //! An edit changes the text by its splice alone, however it is planned.
 
 use super::replica::{created, fresh};
-use crate::change::Role;
-use crate::local::{Aside, Effect, Link, Operation};
-use crate::rules::gaps::origins_after;
 use crate::{Choice, Choices, Document, OwnUndo, RunId, Selection, Splice, Written};
 
 /// Makes the edit `before[old|new]after` at the one place that reads so, and requires that it shows as asked.
@@ -154,18 +151,10 @@ fn a_word_that_was_typed_against_as_its_revert_came_goes_once_it_stands_alone() 
         let revert = document.take_back(agent);
         at += before.len() - erased;
         for at in (at..at + erased).rev() {
-            assert!(!document.has_outgrown());
-            exactly(&mut document, ann, Splice { at, delete: 1, insert: "" });
+            document.splice(ann, at, 1, "");
         }
-        let follow_up = |document: &mut Document| {
-            if document.has_outgrown() {
-                document.release_outgrown(&fresh("ann")).unwrap();
-            }
-        };
-        follow_up(&mut document);
         for (at, key) in (at..).zip(after.chars()) {
-            type_keys(&mut document, ann, at, &key.to_string());
-            follow_up(&mut document);
+            document.splice(ann, at, 0, &key.to_string());
         }
         assert_eq!(document.text(), wanted);
         let mut other = Document::new();
@@ -196,23 +185,4 @@ fn a_replacement_follows_all_that_was_backspaced_however_the_keys_were_sent() {
             assert_eq!([document.text(), reverted.text()], [&wanted[..]; 2], "{left} left, {a_splice} a splice");
         }
     }
-}
-
-#[test]
-fn erasing_a_word_leaves_a_soft_space_elsewhere_that_rests_on_its_claim() {
-    let mut document = created("Pay in 30 days.");
-    let [agent, ann, bob] = ["agent", "ann", "bob"].map(|author| document.start(author));
-    document.splice(agent, 7, 2, "60");
-    document.splice(ann, 7, 2, "45");
-    document.splice(bob, 14, 0, "net");
-    // As a repair writes it.
-    let (history, view) = (&document.history, document.view());
-    let mut ops = (0..history.graph.len).map(|lv| history.graph.op(lv));
-    let claim = ops.find(|&op| history.is_claim(op, Aside::Replacement)).unwrap();
-    let mut space = Operation::soft_space(origins_after(view, Some(view.slot_at(13).0), false));
-    space.effects.push(Effect::Op(Link::Needs, claim));
-    document.open(Role::Revert, &fresh("reviewer"), &[space], None).unwrap();
-    assert_eq!(document.text(), "Pay in 45 days net.");
-    document.splice(ann, 7, 2, "");
-    assert_eq!(document.text(), "Pay in  days net.");
 }

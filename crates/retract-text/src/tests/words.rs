@@ -38,7 +38,7 @@ struct Story {
 
 impl Story {
     fn new(seed: u64) -> Self {
-        let (mut rng, mut first) = (Rng::with_seed(seed), Document::new().on_words());
+        let (mut rng, mut first) = (Rng::with_seed(seed), Document::new());
         let text = Vec::from_iter((0..rng.usize(3..40)).map(|_| WORDS[rng.usize(..WORDS.len())])).join(" ");
         first.create(&signed("import", 0), &text, &[], None).unwrap();
         let writer = |_| Writer {

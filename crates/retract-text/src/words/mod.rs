@@ -8,19 +8,17 @@
 //! 3. An edit *holds* what it builds on as it saw it (`holds.rs`), and so parts of others' *sites* (`meetings.rs`).
 //! 4. A letter shows by the marks that act, and a space parts two words that nobody put together (`view.rs`).
 //!
-//! The rest is no part of the replicated rule: `write.rs` and `place.rs` run at an edit's origin, and `report.rs` on demand.
+//! `report.rs` is no part of the replicated rule.
 
 mod edits;
 mod holds;
 mod meetings;
-mod place;
 mod region;
 mod report;
 mod rows;
 mod sites;
-mod spelling;
+pub(crate) mod spelling;
 mod view;
-mod write;
 
 pub(crate) use region::{Cell, How, Key, KeyIx, Region, Sight, Standing};
 pub(crate) use report::Finding;
@@ -28,4 +26,5 @@ pub(crate) use rows::Reading;
 pub(crate) use spelling::Reach;
 #[cfg(test)]
 pub(crate) use view::Glyph;
-pub(crate) use write::{MORE, SOFT, plain_key, write_splice};
+
+pub(crate) use crate::editing::{MORE, SOFT};

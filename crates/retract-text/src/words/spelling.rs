@@ -44,7 +44,7 @@ impl Reach {
 
 /// Whether a reader would take the characters on the two sides of a place for one word: a value, or `fees.Taxes`.
 #[inline]
-pub(super) fn is_joined(before: &[char], after: &[char]) -> bool {
+pub(crate) fn is_joined(before: &[char], after: &[char]) -> bool {
     let (Some(&left), Some(&right)) = (before.last(), after.first()) else { return false };
     if left.is_ascii_alphanumeric() && right.is_ascii_alphanumeric() {
         return true;
@@ -58,11 +58,11 @@ pub(super) fn is_joined(before: &[char], after: &[char]) -> bool {
 }
 
 /// Cuts a text into values and single other characters.
-pub(super) fn split(text: &[char]) -> impl Iterator<Item = Range<usize>> {
+pub(crate) fn split(text: &[char]) -> impl Iterator<Item = Range<usize>> {
     let ends = (1..=text.len()).filter(|&at| !is_joined(&text[..at], &text[at..]));
     ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
 }
 
-pub(super) fn is_stop(c: char) -> bool {
+pub(crate) fn is_stop(c: char) -> bool {
     matches!(c, '.' | '!' | '?' | '。' | '！' | '？') || is_line_end(c)
 }

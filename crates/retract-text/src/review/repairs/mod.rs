@@ -61,11 +61,7 @@ impl Turn<'_> {
 impl Document {
     /// The repairs of a revert that makes the targets `held` odd, and the odd ones `lifted` even.
     pub(crate) fn repairs_for(&mut self, held: &[Target], lifted: &[Target]) -> Vec<Operation<'static>> {
-        let (view, mut holds, mut decided) = (self.view(), Vec::new(), Decided::default());
-        for target in held.iter().filter(|it| self.history.find_target(it).is_none_or(|it| view.level(it) % 2 == 0)) {
-            let hold = |operation| Decision { operation, links: vec![(Link::While, target.clone())] };
-            holds.extend(view.missing_holds(target).into_iter().map(hold));
-        }
+        let (view, holds, mut decided) = (self.view(), Vec::<Decision>::new(), Decided::default());
         for slot in holds.iter().flat_map(|hold| hold.operation.repaired()) {
             let shows = view.fragment(view.point_before(slot).at).visible();
             decided.insert(slot, if shows { Shows::Yes } else { Shows::No });

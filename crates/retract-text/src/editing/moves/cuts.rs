@@ -8,9 +8,9 @@ use retract_prose::{after_doubtful_number, around_number, holds_sentence, is_lin
 use super::copies::move_to_copy;
 use super::halves::{self, Half};
 use super::pasting::paste;
-use super::splice;
 use crate::checkout::View;
 use crate::draft::Draft;
+use crate::editing::splice;
 use crate::{AuthorKind, Splice};
 
 /// An agent's lines are looked for in so many of its run's last edits.
@@ -34,14 +34,14 @@ pub(super) fn is_scrap(left: &str, len: u32) -> bool {
 }
 
 /// Writes a splice as a move, if it is the second half of one. Only with `may_adjust` can that give another text.
-pub(super) fn complete(draft: &mut Draft, splice: &Splice, deleted: &str, may_adjust: bool) -> bool {
+pub fn complete(draft: &mut Draft, splice: &Splice, deleted: &str, may_adjust: bool) -> bool {
     let Splice { at, delete, insert } = *splice;
     let is_paste = !insert.is_empty();
     let text = if is_paste { insert } else { deleted };
     if !can_move(text) {
         return false;
     }
-    let half = halves::own(draft.sight(), draft.last(), is_paste, text);
+    let half = halves::own(draft.view(), draft.last(), is_paste, text);
     match half {
         Some(cut) if is_paste && delete > 0 => {
             splice::write(draft, &Splice { at, delete, insert: "" });

@@ -5,41 +5,17 @@
 //! replica has to build the same bytes. Raise [`crate::change::RULES`] with any change to the result.
 
 mod attempt;
-mod bearing;
-mod claim;
-mod copies;
-mod cuts;
-mod earlier;
 pub(crate) mod gaps;
-mod halves;
-mod holes;
-mod judging;
-mod keystroke;
+mod hidden;
 mod leans;
-mod line_ends;
 mod moves;
-mod named_cut;
-mod open_cuts;
-mod original;
-mod parts;
 mod paste;
-mod pasting;
 mod place;
-mod replacement;
-mod rivals;
-mod sight;
-mod site;
-mod spaces;
 mod splice;
-mod steady;
-mod value;
-mod walk;
-mod window;
+mod write;
 
-pub(crate) use halves::deleted;
-pub(crate) use keystroke::plain_keystroke;
-pub(crate) use rivals::{possible_scraps_of, scraps_of};
-pub(crate) use steady::pin_gaps;
+pub(crate) use moves::{deleted, possible_scraps_of, scraps_of};
+pub(crate) use write::{MORE, SOFT, plain_key};
 
 use attempt::Wanted;
 
@@ -54,7 +30,7 @@ pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
     draft.how = if matches!(step, Step::Typed(_)) { How::Typed } else { How::Compared };
     match step {
         Step::Move { at, len, to } => moves::write(draft, at as u32..(at + len) as u32, to as u32, true),
-        Step::Pasted(splice, cut) if is_last && named_cut::write(draft, &splice, &cut) => {}
+        Step::Pasted(splice, cut) if is_last && moves::paste_named(draft, &splice, &cut) => {}
         Step::Typed(splice) | Step::Pasted(splice, _) => write_splice(draft, &splice, true, is_last),
         Step::Compared(splice) => write_splice(draft, &splice, false, is_last),
     }
@@ -65,13 +41,10 @@ pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
 
 /// Writes a splice plainly if a key, a move or a comparison would change the text by anything else.
 fn write_splice(draft: &mut Draft, splice: &Splice, is_typed: bool, may_adjust: bool) {
-    let (start, removed) = (draft.progress(), draft.view().slice(splice.at..splice.at + splice.delete));
+    let removed = draft.view().slice(splice.at..splice.at + splice.delete);
     let wanted = [Wanted { at: splice.at as u32, removed: &removed, inserted: splice.insert }];
-    if draft.write_if_plain(splice) && draft.confirm(start, &wanted) {
-        return;
-    }
-    let (start, veto) = (draft.progress(), copies::veto(draft.sight(), splice, &removed));
-    let is_written = cuts::complete(draft, splice, &removed, may_adjust) || (is_typed && paste::write(draft, splice));
+    let (start, veto) = (draft.progress(), moves::veto(draft.view(), draft.run(), splice, &removed));
+    let is_written = moves::complete(draft, splice, &removed, may_adjust) || (is_typed && paste::write(draft, splice));
     // A paste that brings others' changes along has checked itself.
     if !(is_written && (draft.is_adjusted || draft.confirm(start, &wanted))) {
         splice::write(draft, splice);

@@ -3,14 +3,14 @@
 use super::cuts::can_move;
 use super::halves::{Half, deleted, flows_on};
 use super::pasting::paste;
-use super::splice;
 use crate::checkout::View;
 use crate::draft::Draft;
+use crate::editing::splice;
 use crate::local::{Op, Ops, RunIx};
 use crate::{Head, Splice};
 
 /// Writes nothing, and says so, if the paste is ordinary typing after all.
-pub(super) fn write(draft: &mut Draft, pasted: &Splice, cut: &Head) -> bool {
+pub fn paste_named(draft: &mut Draft, pasted: &Splice, cut: &Head) -> bool {
     let Some(cut) = standing_cut(draft.view(), draft.run(), cut) else { return false };
     let (Splice { at, delete, insert }, text) = (*pasted, cut.text(draft.view()));
     let moves = can_move(&text);

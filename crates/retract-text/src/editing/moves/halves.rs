@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 use retract_prose::is_line_end;
 
 use super::cuts::can_move;
-use super::sight::{NOBODY, Sight};
 use crate::change::Role;
-use crate::checkout::{MarkKind, Standing, View};
+use crate::checkout::{Standing, View};
 use crate::draft::Draft;
 use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots, Target};
 use crate::{AuthorKind, Signature};
@@ -58,20 +57,6 @@ impl Half {
             slots.extend(Some(history.written(op.into())).filter(|written| !written.is_empty()));
             slots.extend(history.effects(op).iter().filter_map(deleted));
         }
-        slots
-    }
-
-    /// The same, with the letters that a racing hop wrote for some.
-    pub fn slots_after_hops(self, view: View) -> Vec<Slots> {
-        let mut slots = Vec::new();
-        for one in self.slots(view).into_iter().flat_map(|slots| view.stretches_in(slots, NOBODY)) {
-            let mut deleters = view.marks().of_kind(one.marks, one.slots.start, MarkKind::Delete);
-            match deleters.any(|op| view.history.is_aside(op)) {
-                true => slots.extend(one.slots.each().map(|slot| Slots::from(view.after_hops(slot)))),
-                false => slots.push(one.slots),
-            }
-        }
-        slots.dedup_by(|next, last| last.join(*next));
         slots
     }
 
@@ -172,9 +157,9 @@ fn runs_before(view: View<'_>, limit: (u64, crate::RunId)) -> impl Iterator<Item
 }
 
 /// This author's recent cut, or else paste, of exactly `text`. `last` is the run's last operation.
-pub(super) fn own(sight: Sight, last: Op, cuts: bool, text: &str) -> Option<Half> {
-    let (view, mut budget) = (sight.view, KEYSTROKES + 1);
-    let run = view.history.run(sight.run);
+pub(super) fn own(view: View, last: Op, cuts: bool, text: &str) -> Option<Half> {
+    let mut budget = KEYSTROKES + 1;
+    let run = view.history.run_of(last.chain);
     let signature = &run.opening.signature;
     let earlier = runs_before(view, (signature.time_ms, run.id)).take_while(|_| flows_on(signature));
     let earlier = earlier.filter(|&other| {
@@ -215,10 +200,10 @@ pub(super) fn may_go_on(view: View, run: RunIx) -> bool {
 }
 
 /// The lines that other runs have just pasted, and may yet make a move of. The newest runs come first.
-pub(super) fn others_pastes(sight: Sight) -> Vec<Half> {
-    let (view, mut budgets, mut pastes) = (sight.view, BTreeMap::new(), Vec::new());
+pub(super) fn others_pastes(view: View, own: RunIx) -> Vec<Half> {
+    let (mut budgets, mut pastes) = (BTreeMap::new(), Vec::new());
     let runs = runs_before(view, (u64::MAX, crate::RunId(u64::MAX)));
-    for run in runs.filter(|&run| run != sight.run && may_go_on(view, run)) {
+    for run in runs.filter(|&run| run != own && may_go_on(view, run)) {
         let (signature, mut whole) = (&view.history.run(run).opening.signature, KEYSTROKES + 1);
         let budget = if flows_on(signature) { budgets.entry(&signature.author).or_insert(whole) } else { &mut whole };
         if *budget > 0 {

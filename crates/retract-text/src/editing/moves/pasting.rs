@@ -4,17 +4,17 @@
 
 use std::ops::Range;
 
-use super::attempt::{Wanted, differ_in_spaces_at_most};
+use super::Plan;
 use super::cuts::is_scrap;
 use super::halves::Half;
 use super::holes::{self, Ends, Hole, offsets, read};
-use super::moves::Plan;
 use super::rivals::Rivals;
-use super::sight::NOBODY;
-use super::splice;
 use crate::Splice;
 use crate::checkout::{Form, View};
 use crate::draft::Draft;
+use crate::editing::attempt::{Wanted, differ_in_spaces_at_most};
+use crate::editing::hidden::NOBODY;
+use crate::editing::splice;
 use crate::local::{Aside, Effect, Link, Operation, Slot, Slots};
 
 /// Each stretch of a cut that others have parted from the rest is a move of its own.
@@ -79,7 +79,7 @@ impl Haul {
 /// Gives the offset at which the pasted text ends.
 fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Option<u32> {
     let (view, start) = (draft.view(), draft.progress());
-    let (slots, text) = (cut.slots_after_hops(view), cut.text(view));
+    let (slots, text) = (cut.slots(view), cut.text(view));
     draft.may_move().then_some(())?;
     let Haul { rivals, pieces, mut carried, text: left } = Haul::of(draft, cut, &slots);
     let view = draft.view();
@@ -96,7 +96,7 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
     let to = carried.iter().find(|(range, _)| range.contains(&to)).map_or(to, |(range, _)| range.start);
     // The character before the place is not in the cut, so it still tells the place when the text is back.
     let outside = carried.iter().rev().fold(to, |at, (range, _)| if range.end == at { range.start } else { at });
-    let before = outside.checked_sub(1).map(|offset| view.slot_at(offset).0);
+    let before = view.slot_left_of(outside);
     let spaces = soft_spaces_beside(view, &carried);
     cut.withdraw(draft);
     rivals.overrule(draft);

@@ -8,16 +8,15 @@ use std::ops::Range;
 
 use retract_prose::{around_number, sentences};
 
-use super::attempt::Wanted;
 use super::cuts::can_move;
 use super::halves::{self, Half, is_movable, may_go_on};
-use super::moves::{Plan, destination};
-use super::sight::Sight;
-use super::splice;
+use super::{Plan, destination};
 use crate::Splice;
-use crate::checkout::Standing;
+use crate::checkout::{Standing, View};
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, Op, Operation};
+use crate::editing::attempt::Wanted;
+use crate::editing::splice;
+use crate::local::{Aside, Effect, Link, Op, Operation, RunIx};
 
 /// So many characters of others' recent pastes are compared with what an edit deletes, and any paste that is as long.
 const MOST_COMPARED: u32 = 50_000;
@@ -80,23 +79,23 @@ pub(super) fn move_to_copy(
 }
 
 /// The veto of others' copies that a splice relies on: it changes them, or deletes what may be their original.
-pub(super) fn veto(sight: Sight, splice: &Splice, deleted: &str) -> Option<Operation<'static>> {
-    let (view, history, at) = (sight.view, sight.view.history, splice.at as u32);
+pub fn veto(view: View, run: RunIx, splice: &Splice, deleted: &str) -> Option<Operation<'static>> {
+    let (history, at) = (view.history, splice.at as u32);
     let mut copies = BTreeSet::<Op>::new();
     view.each_visible(at..at + splice.delete as u32, |slots| {
         let mut next = slots.first();
-        while next.n < slots.end && !next.is_space() && !sight.is_own(slots.chain) {
+        while next.n < slots.end && !next.is_space() && history.chain(slots.chain).run != run {
             copies.insert(history.writer(next));
             next.n = history.written(history.writer(next).into()).end;
         }
     });
     if let [Some(left), Some(right)] = view.around(splice).map(|slot| slot.map(|slot| history.writer(slot))) {
-        copies.extend((left == right && !sight.is_own(left.chain)).then_some(left));
+        copies.extend((left == right && history.chain(left.chain).run != run).then_some(left));
     }
-    copies.retain(|&op| is_movable(view, op) && may_go_on(view, sight.run_of(op.chain)));
+    copies.retain(|&op| is_movable(view, op) && may_go_on(view, history.chain(op.chain).run));
     if can_move(deleted) {
         let (gone, len, mut left) = (sentences_of(deleted), splice.delete as u32, MOST_COMPARED);
-        for copy in halves::others_pastes(sight) {
+        for copy in halves::others_pastes(view, run) {
             if copy.len <= left || copy.len == len {
                 left = left.saturating_sub(copy.len);
                 copies.extend((!sentences_of(&copy.text(view)).is_disjoint(&gone)).then(|| copy.first()));

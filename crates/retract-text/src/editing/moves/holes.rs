@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use retract_prose::is_line_end;
 
-use super::gaps::{origins_of, root_of, slot_before};
-use super::sight::{NOBODY, Sight};
-use super::{leans, parts};
-use crate::checkout::{Form, MarkKind, Marker, OpSet, Stretch, View};
+use super::parts;
+use crate::checkout::{Form, Marker, OpSet, Stretch, View};
+use crate::editing::gaps::{origins_of, root_of, slot_before};
+use crate::editing::hidden::NOBODY;
+use crate::editing::leans;
 use crate::local::{Op, Slot, Slots};
 
 /// The first and the last slot of some text.
@@ -39,10 +40,9 @@ impl Hole {
         // A move may have taken that elsewhere since.
         let typed = typed.filter(|&(root, _)| view.owner(Some(root)) == view.owner(Some(first)));
         // What shows of a replacement that stands taken back was beside the cut, on its author's page.
-        let sight = Sight { view, run: history.chain(cut.chain).run };
-        let is_replaced =
-            sight.markers(sight.marks_of(last), last.n, MarkKind::Delete).any(|op| !sight.is_own(op.chain));
-        let is_news = |slot: Slot| sight.written_at(slot) > sight.clock(cut) || raced(slot);
+        let mut cutters = view.cutters(view.fragment(view.point_before(last).at).marks(), last.n);
+        let is_replaced = cutters.any(|op| history.chain(op.chain).run != history.chain(cut.chain).run);
+        let is_news = |slot: Slot| history.clock(history.writer(slot)) > history.clock(cut) || raced(slot);
         let travels =
             |one: &Stretch| is_replaced || !one.visible || one.form != Form::Text || is_news(one.slots.first());
         let ends = [typed.map_or(first, |(root, _)| root), parts::with_replacement(view, last, travels)];
@@ -84,15 +84,17 @@ impl Hole {
 /// The end of what someone was adding to a paragraph while all of it but its line end was cut.
 fn rest_of_paragraph(view: View, ends: Ends, cut: Op) -> Option<Slot> {
     let (history, hole) = (view.history, offsets(view, ends));
-    let sight = Sight { view, run: history.chain(cut.chain).run };
-    let starts_line = sight.shown_from(hole.start, false).next().is_none_or(|(c, ..)| is_line_end(c));
+    let starts_line = view.chars_from(hole.start, false).next().is_none_or(is_line_end);
     (starts_line && !is_line_end(history.char(ends[1]))).then_some(())?;
-    let rest = sight.shown_from(hole.end, true).take_while(|&(c, ..)| !is_line_end(c));
-    let mut rest = rest.filter(|(.., stretch)| stretch.form == Form::Text).map(|(_, slot, _)| slot).peekable();
+    let rest = view.slots_from(hole.end).take_while(|&slot| !is_line_end(history.char(slot)));
+    let mut rest = rest.filter(|&slot| !history.is_soft(slot.into())).peekable();
     rest.peek().filter(|&&first| history.are_concurrent(history.writer(first), cut))?;
     let mut last = None;
     for slot in rest {
-        let is_new = || sight.written_at(slot) > sight.clock(cut) || history.are_concurrent(history.writer(slot), cut);
+        let is_new = || {
+            history.clock(history.writer(slot)) > history.clock(cut)
+                || history.are_concurrent(history.writer(slot), cut)
+        };
         let goes_on = last.is_some_and(|last| history.is_row(last, slot));
         last = Some(Some(slot).filter(|_| goes_on || is_new())?);
     }

@@ -36,15 +36,6 @@ impl Draft<'_> {
         false
     }
 
-    /// The same for what must change nothing, while soft spaces are held.
-    pub(super) fn confirm_unseen(&mut self, start: Progress) -> bool {
-        let is_unseen = self.slip(start, &[]).is_none();
-        if !is_unseen {
-            self.withdraw_since(start);
-        }
-        is_unseen
-    }
-
     /// Goes back to the text at `start`. A veto cannot be withdrawn, so whatever one has uncovered is deleted.
     pub(super) fn give_up(&mut self, start: Progress) {
         self.rests_on = None;
@@ -52,7 +43,7 @@ impl Draft<'_> {
         if let Some(Slip { at, shown, wanted }) = self.slip(start, &[]) {
             for one in retract_prose::diff(&shown, &wanted) {
                 let splice = Splice { at: at + one.at, delete: one.delete, insert: &one.insert };
-                splice::write_bare(self, &splice, Some(Aside::Upkeep));
+                splice::write_upkeep(self, &splice);
             }
         }
     }
@@ -80,9 +71,9 @@ impl Draft<'_> {
             if shown.peek() == wanted.peek() {
                 (_, _, at) = (shown.next(), wanted.next(), at + 1);
             } else if shown.next_if_eq(&' ').is_some() {
-                splice::write_bare(self, &Splice { at, delete: 1, insert: "" }, Some(Aside::Upkeep));
+                splice::write_upkeep(self, &Splice { at, delete: 1, insert: "" });
             } else {
-                splice::write_bare(self, &Splice { at, delete: 0, insert: " " }, Some(Aside::Upkeep));
+                splice::write_upkeep(self, &Splice { at, delete: 0, insert: " " });
                 (_, at) = (wanted.next(), at + 1);
             }
         }

@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use retract_prose::{Grain, grain_at};
 
-use super::gaps::{origins_of, slot_before};
-use super::leans::{CONTEXT, grain_of};
 use super::rivals::cut_behind;
-use super::sight::{NOBODY, Sight, State, in_order};
 use crate::checkout::{Form, MarkKind, Marker, Stretch, View};
+use crate::editing::gaps::{origins_of, slot_before};
+use crate::editing::hidden::{NOBODY, in_order};
+use crate::editing::leans::{CONTEXT, grain_of};
 use crate::local::{Link, Ops, Slot};
 
 /// So many hidden slots before a range can travel with it.
@@ -19,11 +19,9 @@ pub(super) type Part = (Option<Slot>, Option<Slot>);
 
 /// One part for each stretch of the range that has one owner. An earlier move that the range encloses is gone around,
 /// so that only its destination travels, but one of exactly the same text is gone inside.
-pub(super) fn parts(sight: Sight, range: Range<u32>, ends: Option<[Slot; 2]>, grain: Grain) -> Vec<Part> {
-    let view = sight.view;
-    let char_at = |offset: u32| (offset < view.size().chars).then(|| view.slot_at(offset).0);
-    let [before, first, last, after] =
-        [range.start.wrapping_sub(1), range.start, range.end - 1, range.end].map(char_at);
+pub(super) fn parts(view: View, range: Range<u32>, ends: Option<[Slot; 2]>, grain: Grain) -> Vec<Part> {
+    let [before, last] = [range.start, range.end].map(|offset| view.slot_left_of(offset));
+    let [first, after] = [range.start, range.end].map(|offset| view.slots_from(offset).next());
     let place = |slot: &Slot| view.order(view.point_before(*slot));
     let first = first.into_iter().chain(ends.map(|ends| ends[0])).min_by_key(place);
     let last = last.into_iter().chain(ends.map(|ends| ends[1])).max_by_key(place);
@@ -38,7 +36,7 @@ pub(super) fn parts(sight: Sight, range: Range<u32>, ends: Option<[Slot; 2]>, gr
     }
     let from = if enclosed.start < inner.start { Some(markers[enclosed.start].slot) } else { first };
     let (opening, passed) =
-        start(sight, range.start, from.expect("a range is not empty"), &markers[..enclosed.start], grain);
+        start(view, range.start, from.expect("a range is not empty"), &markers[..enclosed.start], grain);
     let closing = if enclosed.end > inner.end { Some(markers[enclosed.end - 1].slot) } else { last };
     let closing = closing.map(|last| with_replacement(view, last, |stretch| !stretch.visible));
 
@@ -72,16 +70,16 @@ fn spans(markers: &[Marker]) -> impl Iterator<Item = (usize, usize)> {
 
 /// Goes back from a slot over the hidden text that belongs with it, to the last end of a sentence or line. Gives the
 /// slot before that place, and how many of the markers before `from` it has passed.
-fn start(sight: Sight, offset: u32, from: Slot, markers: &[Marker], grain: Grain) -> (Option<Slot>, usize) {
-    let (view, writer) = (sight.view, sight.view.history.writer(from));
+fn start(view: View, offset: u32, from: Slot, markers: &[Marker], grain: Grain) -> (Option<Slot>, usize) {
+    let writer = view.history.writer(from);
     let hidden = view.stretches(view.point_before(from), false, NOBODY).take_while(|stretch| !stretch.visible);
     // Scraps were on the mover's page, and left there.
-    let deleters = |one: &Stretch| sight.markers(one.marks, one.slots.start, MarkKind::Delete);
+    let deleters = |one: &Stretch| view.cutters(one.marks, one.slots.start);
     let is_scrap = |one: &Stretch| deleters(one).map(|op| cut_behind(view, op).is_some()).min() == Some(true);
     let hidden = hidden.take_while(|one| !is_scrap(one));
     // Nearest first: each slot, whether it is text that could show, and whether `from` took its place.
     let cells = hidden.flat_map(|stretch| {
-        let is_text = sight.state(&stretch) != State::Dead;
+        let is_text = !view.is_gone(&stretch);
         let is_replaced =
             move |slot: Slot| view.marks().of_kind(stretch.marks, slot.n, MarkKind::Delete).any(|op| op == writer);
         in_order(stretch.slots, false).map(move |slot| (slot, is_text, is_replaced(slot)))

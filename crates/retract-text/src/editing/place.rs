@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use retract_prose::{is_letter, is_line_end};
 
-use super::spelling::{is_joined, is_stop, split};
 use crate::checkout::{Form, Mark, MarkKind, OpSet, Point, Standing, Stretch, View};
 use crate::local::{ChainIx, Effect, Link, Op, Slot};
+use crate::words::spelling::{is_joined, is_stop, split};
 
 /// How much of what was just typed is placed anew at the end of a line, and at any other key, and how much shown text is read on each side of it.
 const MOST_TYPED: usize = 400;
@@ -100,6 +100,12 @@ pub(super) fn place(view: View, last: Op, cut: Range<u32>, text: &str, spaces: [
         placed.parts.last_mut().expect("it has one now").text.push(ch);
     }
     placed
+}
+
+/// The slot after which whole sentences or lines arrive at an offset.
+pub(super) fn arrival(view: View, last: Op, at: u32, text: &str) -> Option<Slot> {
+    let sides = [view.slot_left_of(at), view.slots_from(at).next()];
+    place(view, last, at..at, text, sides).parts.first().map_or(sides[0], |part| part.after)
 }
 
 impl Gap {

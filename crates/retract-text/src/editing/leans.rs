@@ -7,8 +7,8 @@
 use retract_prose::{Grain, grain_at, is_line_end};
 
 use super::gaps::{leaning_after, origins_of, slot_before};
-use super::sight::{NOBODY, Sight, State};
-use crate::checkout::{Marker, Stretch, View};
+use super::hidden::NOBODY;
+use crate::checkout::{Marker, View};
 use crate::local::{Link, Origins, Slot};
 
 pub(super) const CLOSES: u16 = 2;
@@ -93,9 +93,7 @@ pub(super) struct Choice {
 }
 
 /// Takes a choice to the nearest place on the right side of the markers in its gap, and gives it its lean.
-pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
-    const MOST_BREAKS: u32 = 64;
-    let view = sight.view;
+pub(super) fn among_markers(view: View, choice: Choice) -> Origins {
     let Choice { origins, kind, follows_hidden, sides } = choice;
     let (mut left, markers) = (origins.left, view.markers_between(sides[0], sides[1]));
     if !markers.is_empty() && (kind != Kind::Joins || !follows_hidden) {
@@ -117,9 +115,8 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
     if let Some(from) =
         left.map(|left| view.point_after(left)).or_else(|| view.start()).filter(|_| kind == Kind::Starts)
     {
-        let is_dead =
-            |(stretch, breaks): &(Stretch, u32)| *breaks <= MOST_BREAKS && sight.state(stretch) == State::Dead;
-        left = sight.walk(from, true).take_while(is_dead).last().map(|(stretch, _)| stretch.slots.last()).or(left);
+        let gone = view.stretches(from, true, NOBODY).take_while(|stretch| view.is_gone(stretch));
+        left = gone.last().map(|stretch| stretch.slots.last()).or(left);
     }
     let leans = |next: Slot| origins_of(view, next).lean > 1;
     if kind == Kind::Joins && left == origins.left && !origins.right.is_some_and(leans) {

@@ -1,18 +1,32 @@
-//! Writes a move: its markers, the operation that names them, and the soft spaces that its seams need.
+//! Moves: which splices are the halves of one, and its markers and the operation that names them.
+
+mod copies;
+mod cuts;
+mod halves;
+mod holes;
+mod named_cut;
+mod parts;
+mod pasting;
+mod rivals;
+
+pub(super) use copies::veto;
+pub(super) use cuts::complete;
+pub(crate) use halves::deleted;
+pub(super) use named_cut::paste_named;
+pub(crate) use rivals::{possible_scraps_of, scraps_of};
 
 use std::ops::Range;
 
 use retract_prose::{Grain, is_line_end};
 
 use super::attempt::Wanted;
-use super::gaps::{leaning_after, origins_after, slot_before};
-use super::parts::Part;
-use super::{judging, leans, parts, place, splice};
+use super::gaps::{leaning_after, origins_after};
+use super::leans::{Choice, Kind, among_markers};
+use super::{leans, place, splice};
 use crate::Splice;
-use crate::change::Role;
-use crate::checkout::{View, takes_space_after, takes_space_before, would_touch};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Operation, Origins, Slot};
+use parts::Part;
 
 /// Each move makes the next dearer on every replica, so one change finds no more than a thousand.
 const COST_IN_EDITS: u32 = 2_000;
@@ -41,7 +55,7 @@ pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32, is_asked: boo
     }
 }
 
-pub(super) struct Plan {
+struct Plan {
     pub range: Range<u32>,
     /// The first and last slot of a cut, which others may have hidden since. They travel all the same.
     pub ends: Option<[Slot; 2]>,
@@ -53,14 +67,19 @@ pub(super) struct Plan {
 }
 
 /// A destination goes where its text would, and leans as that does.
-pub(super) fn destination(draft: &Draft, to: u32, text: &str) -> Origins {
-    let origins = place::origins(draft.sight(), to, text, draft.last());
+fn destination(draft: &Draft, to: u32, text: &str) -> Origins {
+    let (view, at) = (draft.view(), to as usize);
+    let origins = origins_after(view, place::arrival(view, draft.last(), to, text), false);
+    let before = Vec::from_iter(view.slice(at.saturating_sub(leans::CONTEXT)..at).chars());
+    let sides = [view.slot_left_of(to), view.slots_from(to).next()];
+    let choice = Choice { origins, kind: Kind::of(&before, text), follows_hidden: origins.left != sides[0], sides };
+    let origins = among_markers(view, choice);
     Origins { replaces: origins.replaces && origins.lean == 0, ..origins }
 }
 
 impl Draft<'_> {
     /// Whether this change can still afford a move that nobody asked for.
-    pub(super) fn may_move(&self) -> bool {
+    fn may_move(&self) -> bool {
         self.parts_budget > 0
     }
 }
@@ -79,45 +98,30 @@ impl Plan {
         draft.search_budget = draft.search_budget.saturating_sub(COST_IN_EDITS);
         let (view, len) = (draft.view(), range.len() as u32);
         let text = view.slice(range.start as usize..range.end as usize);
-        let starts_line = char_before(view, range.start).is_none_or(is_line_end);
+        let starts_line = view.chars_from(range.start, false).next().is_none_or(is_line_end);
         let grain = if starts_line && text.ends_with(is_line_end) { Grain::Line } else { Grain::Sentence };
         // A sentence that is added to a paragraph meanwhile goes with it.
         let ends_line = view.slice(range.end as usize..range.end as usize + 1).chars().all(is_line_end);
         let closes =
             if starts_line && ends_line && grain != Grain::Line { leans::CLOSES_PARAGRAPH } else { leans::CLOSES };
-        let parts = parts::parts(draft.sight(), range.clone(), ends, grain);
+        let parts = parts::parts(draft.view(), range.clone(), ends, grain);
         draft.parts_budget = draft.parts_budget.saturating_sub(parts.len().saturating_sub(1));
         if parts.len() > most_parts {
             return;
         }
         let destination = chosen.unwrap_or_else(|| destination(draft, to, &text));
-        let (arrives, left) = if to < range.start { (to, range.end) } else { (to - len, range.start) };
-        draft.holding_spaces(|draft| {
-            let (operation, slots) =
-                write_markers(draft, destination, &parts, [leans::opens(grain, len), closes], is_edit);
-            let old_place = slot_before(draft.view(), slots[1]);
-            draft.write(&operation);
-            if draft.is_on_words() {
-                return;
-            }
-            let before = slot_before(draft.view(), slots[1]);
-            guard_seam(draft, left, old_place, false);
-            for (offset, after) in [(arrives, before), (arrives + len, Some(slots[0]))] {
-                guard_seam(draft, offset, after, grain != Grain::Line);
-            }
-            [left, arrives, arrives + len].into_iter().for_each(|seam| judging::set_apart(draft, seam));
-        });
+        write_markers(draft, destination, &parts, [leans::opens(grain, len), closes], is_edit);
     }
 }
 
-/// Gives the operation that makes the move, and the markers: its destination, and then each part's two.
-pub(super) fn write_markers(
+/// Writes the markers, and then the operation that makes the move.
+fn write_markers(
     draft: &mut Draft,
     destination: Origins,
     parts: &[Part],
     [opening_lean, last_lean]: [u16; 2],
     mut is_edit: bool,
-) -> (Operation<'static>, Vec<Slot>) {
+) {
     // Each goes into a gap of its own, so none disturbs the origins of another.
     let mut markers = vec![(Link::Destination, destination)];
     for (count, &(opening, closing)) in (1..).zip(parts) {
@@ -125,34 +129,12 @@ pub(super) fn write_markers(
         markers.push((Link::Opens, leaning_after(draft.view(), opening, opening_lean)));
         markers.push((Link::Closes, leaning_after(draft.view(), closing, closing_lean)));
     }
-    let (mut operation, mut slots) = (Operation::with([Aside::Upkeep.effect()]), Vec::new());
+    let mut operation = Operation::with([Aside::Upkeep.effect()]);
     for (link, origins) in markers {
         let aside = (!std::mem::take(&mut is_edit)).then(|| Aside::Upkeep.effect());
         let effects = aside.into_iter().chain([Effect::Number(Link::Marker, 0)]);
         let slot = draft.write(&Operation { text: "|".into(), origins, ..Operation::with(effects) }).1.first();
         operation.effects.push(Effect::Slot(link, slot));
-        slots.push(slot);
     }
-    (operation, slots)
-}
-
-fn char_before(view: View, offset: u32) -> Option<char> {
-    offset.checked_sub(1).map(|offset| view.history.char(view.slot_at(offset).0))
-}
-
-/// Puts a soft space after a slot at a seam, unless it would show now or no revert could make two words touch there.
-/// Where a sentence arrives a racing deletion can, since its author sets apart only the words that they see.
-fn guard_seam(draft: &mut Draft, offset: u32, after: Option<Slot>, may_race: bool) {
-    let view = draft.view();
-    if offset == 0 || offset == view.size().chars {
-        return;
-    }
-    let [left, right] = [offset - 1, offset].map(|offset| view.slot_at(offset).0);
-    let is_imported = |slot: Slot| view.history.run_of(slot.chain).opening.role == Role::Import;
-    let [left_char, right_char] = [left, right].map(|slot| view.history.char(slot));
-    let is_firm =
-        (!takes_space_after(left_char) && is_imported(left)) || (!takes_space_before(right_char) && is_imported(right));
-    if (may_race || !is_firm) && !would_touch(left_char, right_char) {
-        draft.write(&Operation::soft_space(Origins { lean: 1, ..origins_after(view, after, false) }));
-    }
+    draft.write(&operation);
 }

@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::How;
+use super::gaps::origins_after;
 use super::place::{Lean, Part, Placed, place, place_plainly};
 use crate::Splice;
 use crate::checkout::{OpSet, View};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Origins, Slot};
-use crate::rules::gaps::origins_after;
+use crate::words::How;
 
 /// The numbers of the effect `Soft` on an aside that is one step with the operation before it. It writes a space that
 /// showed already, only to part two words. Or it writes or deletes more of the splice.
@@ -50,7 +50,7 @@ pub(crate) fn plain_key(view: View, last: Op, splice: &Splice) -> Option<Operati
 fn is_within_words(view: View, splice: &Splice) -> bool {
     const LONGEST: usize = 24;
     let is_short = splice.delete <= LONGEST && splice.insert.len() <= LONGEST;
-    let has_stop = |text: &str| text.contains(super::spelling::is_stop);
+    let has_stop = |text: &str| text.contains(crate::words::spelling::is_stop);
     is_short && !has_stop(splice.insert) && !has_stop(&view.slice(splice.at..splice.at + splice.delete))
 }
 
@@ -63,7 +63,7 @@ fn origins(view: View, left: Option<Slot>, lean: Lean) -> Origins {
 }
 
 /// Writes one step. `note` goes on its first operation.
-pub(crate) fn write_splice(draft: &mut Draft, splice: &Splice, how: How, note: Option<Effect>) {
+pub(super) fn write_step(draft: &mut Draft, splice: &Splice, how: How, note: Option<Effect>) {
     let (view, last, cut) = (draft.view(), draft.last(), range_of(splice));
     if cut.is_empty() && splice.insert.is_empty() {
         return;

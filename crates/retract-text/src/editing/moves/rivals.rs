@@ -3,9 +3,9 @@
 
 use super::halves::{Half, deleted, is_movable};
 use super::holes::Ends;
-use super::sight::NOBODY;
 use crate::checkout::{MarkKind, OpSet, Standing, View};
 use crate::draft::Draft;
+use crate::editing::hidden::NOBODY;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 
 #[derive(Default)]

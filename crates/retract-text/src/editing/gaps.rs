@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::sight::NOBODY;
+use super::hidden::NOBODY;
 use crate::checkout::{Form, View};
 use crate::local::{Origins, Slot};
 
