@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use retract_api::{Code, Edit, EditReply, EditRequest, MoveEdit, UndoOwn, limits};
 use retract_sync::{DocId, Node, Time, Writer};
-use retract_text::{ChangeId, Document, Key, OwnUndo, Splice, Step, Unit, Version, Written};
+use retract_text::{ChangeId, Document, Key, OwnUndo, Splice, Step, Unit, Version};
 
 use super::extract::{Body, Reply, parse_change, parse_run, parse_version, to_json, wait_ms};
 use super::failure::{Failure, Result};
@@ -102,22 +102,11 @@ pub fn splice(splice: &retract_api::Splice) -> Step<'_> {
 }
 
 /// Ctrl-Z or redo, in a run of the writer's and of the writer's own changes.
-pub fn apply_undo(
-    node: &mut Node,
-    now: Time,
-    doc: DocId,
-    writer: &Writer,
-    undo: &OwnUndo,
-    draft: Option<&Written>,
-) -> Result<ChangeId> {
+pub fn apply_undo(node: &mut Node, now: Time, doc: DocId, writer: &Writer, undo: &OwnUndo) -> Result<ChangeId> {
     for run in [undo.run, undo.first.run] {
         node.check_author(now, doc, writer, run)?;
     }
-    let written = node.write_in_run(now, doc, writer, |document| match draft.filter(|it| it.id.run == undo.run) {
-        Some(Written { change: Some(change), .. }) => write::take_drafted(document, change, undo.key),
-        Some(Written { id, .. }) => Ok(Written { id: *id, change: None, patches: Default::default() }),
-        None => document.undo_own(undo),
-    });
+    let written = node.write_in_run(now, doc, writer, |document| document.undo_own(undo));
     written.map_err(|error| taken_back::explain_on(node, now, doc, error))
 }
 
@@ -226,16 +215,12 @@ pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Re
     if let Some(base) = &base {
         handle.bring_near(base).await?;
     }
-    let undo = |node: &mut Node, now| {
+    let make = |node: &mut Node, now| {
         node.check_author(now, doc, &writer, first.run)?;
         let check = |document: &mut Document| document.check_undo(base.as_ref(), &first, &last);
         let run = run.map_or_else(|| node.automatic_run_for(now, doc, &writer, check), Ok)?;
-        Ok(OwnUndo { run, base: base.as_ref(), first, last, redo: request.redo, key })
-    };
-    let draft = write::draft_undo(&handle, [first, last], request.redo, undo).await?;
-    let make = |node: &mut Node, now| {
-        let undo = undo(node, now)?;
-        observe(node, now, doc, |node| apply_undo(node, now, doc, &writer, &undo, draft.as_ref()))
+        let undo = OwnUndo { run, base: base.as_ref(), first, last, redo: request.redo, key };
+        observe(node, now, doc, |node| apply_undo(node, now, doc, &writer, &undo))
     };
     receipt(handle.write((run, base.as_ref()), wait, make).await?).await
 }

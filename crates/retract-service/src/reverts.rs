@@ -5,9 +5,7 @@ use std::collections::BTreeSet;
 use retract_api::{
     Choice, Effect, Kept, Page, Report, ReportQuery, RevertList, RevertReply, RevertRequest, State, Tally, UndoRevert,
 };
-use retract_sync::{
-    AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by, undo_request, undone_with,
-};
+use retract_sync::{AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by};
 use retract_text::{
     ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
 };
@@ -170,7 +168,7 @@ fn runs_of(selection: &Selection) -> Vec<RunId> {
     }
 }
 
-/// Makes a revert on a copy, if working out its repairs and choices would hold up typing.
+/// Makes a revert on a copy, if working out its choices would hold up typing.
 pub async fn write_if_slow(
     handle: &Handle,
     selection: &Selection,
@@ -465,20 +463,10 @@ pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Optio
         let is_retry = key.is_some_and(|key| document.written_with(key) != Ok(None));
         if is_retry { Ok(()) } else { rights::require_undoing(&handle.caller, document, revert) }
     };
-    let plan = |document: &mut Document| document.try_undoing(revert, &undone_with(document, revert));
-    let mut drafted = None;
-    if handle.is_slow(plan).await? {
-        handle.read(check).await?;
-        let draft = move |copy: &mut Document, signature: &Signature| undo_request(copy, revert, signature, key);
-        drafted = Some(draft_on_copy(handle, reason, draft).await?);
-    }
     let undo = |node: &mut Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), reason);
         node.read(now, handle.doc, check)??;
-        Ok(match drafted {
-            Some(drafted) => node.write_revert(now, handle.doc, |it| take_over(it, drafted, key)),
-            None => node.undo(now, handle.doc, revert, &signature, key),
-        }?)
+        Ok(node.undo(now, handle.doc, revert, &signature, key)?)
     };
     handle.with(undo).await
 }

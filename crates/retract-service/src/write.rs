@@ -145,24 +145,6 @@ async fn draft_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option
     handle.on_copy(make).await
 }
 
-/// Drafts a Ctrl-Z or a redo off the event loop, in the same way. `undo` may open its run.
-pub async fn draft_undo<'a>(
-    handle: &Handle,
-    [first, last]: [ChangeId; 2],
-    redo: bool,
-    undo: impl FnOnce(&mut Node, Time) -> Result<OwnUndo<'a>>,
-) -> Result<Option<Written>> {
-    if !handle.is_slow(|document| document.try_undoing_own(&first, &last, redo)).await? {
-        return Ok(None);
-    }
-    let Ok(OwnUndo { run, base, key, .. }) = handle.with(undo).await else { return Ok(None) };
-    handle.await_named((Some(run), base), wait_ms(None)).await?;
-    let base = base.cloned();
-    handle
-        .on_copy(move |copy| Ok(copy.undo_own(&OwnUndo { run, base: base.as_ref(), first, last, redo, key }).ok()))
-        .await
-}
-
 /// Every replica applies a change on its event loop, at this cost.
 fn check_markers(before: usize, after: &Document) -> Result<()> {
     if (after.markers() - before) * after.markers() > limits::MOVE_WORK {

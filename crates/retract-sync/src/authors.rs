@@ -57,7 +57,7 @@ impl<'a> Trial<'a> {
             let holds = |document: &Document, run: RunId| document.holders_of(run).contains(&other.revert);
             revert.runs.iter().any(|&run| holds(self.document, run) && !holds(copy, run))
         };
-        let made = copy.undo_on_trial(revert.revert, &revert.signature).is_ok();
+        let made = copy.undo(revert.revert, &revert.signature, None).is_ok();
         let lifted = others.iter().copied().find(|other| !made || is_lifted(copy, other));
         // The next trial must find the others in force.
         self.copy.take_if(|_| lifted.is_some_and(|it| it.revert != revert.revert));

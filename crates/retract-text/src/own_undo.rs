@@ -1,7 +1,6 @@
 //! Ctrl-Z and redo. Unlike a revert, each is part of its author's run, and goes when that run is taken back.
 
 use crate::checkout::{Standing, View};
-use crate::edit::Footing;
 use crate::local::{Effect, Link, Op, Operation, Ops, Target};
 use crate::{ChangeId, Document, Error, OwnUndo, Version, Written};
 
@@ -51,63 +50,8 @@ impl Document {
                 operation.effects.push(Effect::Target(Link::Withdraw, target));
             }
             operation.effects.extend(retyped.into_iter().map(|earlier| set(earlier, undo.redo)));
-            let mut repairs = document.repairs_of_own_undo(Some(&footing), &operation, target);
-            repairs.extend(scraps);
-            document.write_all(&footing, &[vec![operation], repairs].concat(), undo.key, allowed)
+            document.write_all(&footing, &Vec::from_iter([operation].into_iter().chain(scraps)), undo.key, allowed)
         })
-    }
-
-    /// As [`Self::try_planning`], for a Ctrl-Z or a redo. It is tried at the present, whatever its base will be.
-    pub fn try_undoing_own(&mut self, first: &ChangeId, last: &ChangeId, redo: bool) -> Result<(), Error> {
-        let target = Target { own: true, ..self.span_target(first, last)? };
-        let target = self.history.intern(target);
-        if !self.affords_supposing([target].into_iter()) {
-            return Ok(());
-        }
-        let operation = match redo {
-            true => {
-                Operation::with(withdrawals(self.view(), target).into_iter().map(|op| Effect::Op(Link::Release, op)))
-            }
-            false => Operation::with([Effect::Target(Link::Withdraw, target)]),
-        };
-        self.repairs_of_own_undo(None, &operation, target);
-        Ok(())
-    }
-
-    /// The repairs that a Ctrl-Z or a redo of a target needs at its base, or else at the present. One that sets a level, as for format 1, has none.
-    fn repairs_of_own_undo(
-        &mut self,
-        footing: Option<&Footing>,
-        operation: &Operation,
-        target: u32,
-    ) -> Vec<Operation<'static>> {
-        let history = &self.history;
-        let edits = std::slice::from_ref(&history.targets[target as usize]);
-        let ended = |effect: &Effect| match *effect {
-            Effect::Target(Link::Withdraw, _) => Some(edits[0].clone()),
-            Effect::Op(Link::Release, op) => {
-                Some(Target { run: history.chain(op.chain).run, edits: [op.into()].into(), own: true })
-            }
-            _ => None,
-        };
-        let Some(ended) = operation.effects.iter().map(ended).collect::<Option<Vec<_>>>() else { return Vec::new() };
-        // Ending the very last edits leads back to a text that has stood.
-        let are_last = |ops: &Ops| {
-            let [first, last] = [ops.start, ops.end - 1].map(|seq| Op { chain: ops.chain, seq });
-            footing.map_or(&history.graph.heads, |it| &it.parents)[..] == [history.lv(last)]
-                && history.clock(last) - history.clock(first) == ops.len() - 1
-        };
-        if matches!(&Ops::normalize(ended.iter().flat_map(|it| it.edits.clone()))[..], [ops] if are_last(ops)) {
-            return Vec::new();
-        }
-        let turn = if ended == edits { [edits, &[]] } else { [&[], edits] };
-        let checkout = match footing {
-            Some(footing) => self.pool.checkout(footing.seat, &mut self.present),
-            None => &mut self.present,
-        };
-        // A run of edits cannot name a revert, so these do not rest on any.
-        let repairs = checkout.repairs_if(history, [&ended, &[]], turn);
-        repairs.into_iter().map(|repair| repair.operation).collect()
     }
 }
 

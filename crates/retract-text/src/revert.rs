@@ -44,7 +44,7 @@ impl Document {
         })
     }
 
-    /// Works out a revert's repairs and choices and writes nothing, so that [`crate::Patience`] can tell how long that takes.
+    /// Works out a revert's choices and writes nothing, so that [`crate::Patience`] can tell how long that takes.
     pub fn try_planning(&mut self, selection: &Selection, choices: &Choices) -> Result<(), Error> {
         let [cancelled, _] = self.cancelled_and_found(selection);
         if self.affords_supposing(cancelled.iter().map(|&(step, _)| step)) {
@@ -60,19 +60,14 @@ impl Document {
         by: Option<&Signature>,
     ) -> Result<Planned, Error> {
         let (targets, [cancelled, found]) = (self.select(selection)?, self.cancelled_and_found(selection));
-        let opening = |&(step, _): &Level| self.history.opening(self.history.targets[step as usize].run);
-        let Some(oldest) = cancelled.iter().map(opening).min_by(|a, b| self.history.by_age(a, b)) else {
+        if cancelled.is_empty() {
             return self.plan_targets((selection, targets), [&[], &found], choices, by);
-        };
+        }
         // The runs are taken back from the text as it is without the author's steps.
         let levels = [&cancelled[..], &found].concat();
-        let repairs = self.repairs_since(self.history.chain(oldest.chain).run, &levels);
         self.present.suppose_levels(&self.history, &levels, &mut Watch::Nothing);
-        let mut planned = self.plan_targets((selection, targets), [&cancelled, &found], choices, by);
+        let planned = self.plan_targets((selection, targets), [&cancelled, &found], choices, by);
         self.present.suppose_levels(&self.history, &[], &mut Watch::Nothing);
-        if let Ok(Planned::Revert(operations)) = &mut planned {
-            operations.extend(repairs);
-        }
         planned
     }
 
@@ -84,8 +79,7 @@ impl Document {
         by: Option<&Signature>,
     ) -> Result<Planned, Error> {
         let lifted = self.lifted_by(selection, &targets);
-        let mut repairs = self.repairs_for(&targets, &self.odd_ones(&lifted));
-        let decisions = self.decisions(&targets, (choices, by), &mut repairs)?;
+        let decisions = self.decisions(&targets, (choices, by))?;
         let is_of_author = matches!(selection, Selection::Author(_));
         let raises = is_of_author || targets.iter().any(|target| self.view().is_raised(target));
         if !raises && !decisions.iter().all(Decision::only_keeps) {
@@ -114,7 +108,7 @@ impl Document {
         first.effects.extend(found_in_part);
         let second = (!found.is_empty()).then(|| Operation::raising(found));
         let decisions = decisions.into_iter().map(|decision| decision.intern(&mut self.history));
-        Ok(Planned::Revert([first].into_iter().chain(second).chain(decisions).chain(further).chain(repairs).collect()))
+        Ok(Planned::Revert([first].into_iter().chain(second).chain(decisions).chain(further).collect()))
     }
 
     /// Ends what agents chose to keep of a target that stands taken back already. They answer to their reviewers.
@@ -154,10 +148,8 @@ impl Document {
             .any(|target| !self.history.choices(target.run).is_empty() || !self.tied_to(target, &[]).is_empty());
         let cancels = !self.cancelled_and_found(selection)[0].is_empty();
         let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
-        let repairs = self.repairs_for(&targets, &lifted);
-        let contested = self.view().contested(&targets, &repairs);
-        let is_plain =
-            self.decisions(&targets, (choices, Some(reviewer)), &mut Vec::new())?.is_empty() && repairs.is_empty();
+        let contested = self.view().contested(&targets);
+        let is_plain = self.decisions(&targets, (choices, Some(reviewer)))?.is_empty();
         let (report, hunks) = if is_plain && !has_choices && !cancels {
             self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
             let report = self.view().supposed_report(&targets);

@@ -58,18 +58,7 @@ impl Document {
         by: &Signature,
         key: Option<Key>,
     ) -> Result<Written, Error> {
-        let repairs = self.repairs_undoing(revert, levels)?;
-        let operations = Vec::from_iter([Operation::raising(levels)].into_iter().chain(repairs));
-        self.open(Role::Undo(revert), by, &operations, key)
-    }
-
-    /// As [`Self::try_planning`], for an undo.
-    pub fn try_undoing(&mut self, revert: RunId, others: &[RunId]) -> Result<(), Error> {
-        let levels = self.levels_undoing(revert, others)?;
-        if self.affords_supposing(levels.iter().map(|&(target, _)| target)) {
-            self.repairs_undoing(revert, &levels)?;
-        }
-        Ok(())
+        self.open(Role::Undo(revert), by, &[Operation::raising(levels)], key)
     }
 
     /// Counts the steps of supposing that some targets stood otherwise, which cannot be given up halfway.
@@ -82,12 +71,6 @@ impl Document {
             let all = history.target_ops(&history.targets[target as usize]);
             affords(TARGET_STEPS + OPERATION_STEPS * all.iter().map(|ops| ops.len() as usize).sum::<usize>())
         })
-    }
-
-    /// An undo with no repairs, for a copy on which only what it lifts matters.
-    pub fn undo_on_trial(&mut self, revert: RunId, signature: &Signature) -> Result<Written, Error> {
-        let levels = self.levels_undoing(revert, &[])?;
-        self.open(Role::Undo(revert), signature, &[Operation::raising(&levels)], None)
     }
 
     /// Those for `revert` come first, in its own order.
@@ -112,20 +95,6 @@ impl Document {
             }
         }
         Ok(all)
-    }
-
-    fn repairs_undoing(&mut self, revert: RunId, levels: &[Level]) -> Result<Vec<Operation<'static>>, Error> {
-        let step = self.view().find_revert(revert)?;
-        Ok(self.repairs_since(step, levels))
-    }
-
-    /// The repairs for some levels that undo or cancel a step, and perhaps later ones.
-    pub(crate) fn repairs_since(&mut self, step: RunIx, levels: &[Level]) -> Vec<Operation<'static>> {
-        if self.view().leads_back(step, levels) {
-            Vec::new()
-        } else {
-            self.repairs_at(self.history.opening(step), levels)
-        }
     }
 }
 
@@ -156,26 +125,5 @@ impl View<'_> {
             0 => history.next_level(target, own.is_multiple_of(2)),
             first => first,
         }
-    }
-
-    /// Whether writing some levels gives the very state that there was before a revert.
-    fn leads_back(&self, revert: RunIx, levels: &[Level]) -> bool {
-        let (history, since) = (self.history, self.history.lv(self.history.opening(revert)));
-        let is_later_work =
-            |run: RunIx| history.run(run).opening.role.edits_text() && history.lv(history.opening(run)) >= since;
-        if (revert..history.runs.len() as RunIx).any(is_later_work) {
-            return false;
-        }
-        let runs = history.revert_runs.iter().filter_map(|&(_, run)| history.find_run(run).ok());
-        let later = runs.map(|run| history.opening(run)).filter(|&opening| history.lv(opening) >= since);
-        let turned = FxHashSet::from_iter(self.turned_by(history, levels).concat());
-        let is_as_before = |target: u32| {
-            let then = history.level_among(target, |op| history.lv(op) < since);
-            (then % 2 != self.level(target) % 2) == turned.contains(&target)
-        };
-        // A settlement is undone by a level on its own run.
-        let is_older = |target: &u32| history.lv(history.opening(history.targets[*target as usize].run)) < since;
-        since + later.map(|opening| history.chain(opening.chain).next_seq).sum::<u32>() == history.graph.len
-            && (0..history.targets.len() as u32).filter(is_older).all(is_as_before)
     }
 }

@@ -251,9 +251,7 @@ impl Session {
         self.handle.bring_near(&base).await?;
         let (doc, request) =
             (self.handle.doc, OwnUndo { run, base: Some(&base), first, last, redo: undo.redo, key: None });
-        let draft = write::draft_undo(&self.handle, [first, last], undo.redo, |_, _| Ok(request)).await?;
-        let make =
-            |node: &mut Node, now, writer: &Writer| edits::apply_undo(node, now, doc, writer, &request, draft.as_ref());
+        let make = |node: &mut Node, now, writer: &Writer| edits::apply_undo(node, now, doc, writer, &request);
         self.write((undo.n, undo.more), (run, &base), None, Some([first, last]), make).await
     }
 

@@ -1,8 +1,5 @@
 //! Steps a checkout from one version to another. It takes in an operation only when it first has to show it.
 
-use std::collections::BTreeSet;
-
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Checkout, Standing, Unsettled, Watch};
@@ -78,28 +75,6 @@ impl Checkout {
         targets.sort_unstable();
         targets.into_iter().for_each(|target| self.read_level(history, target, &mut unsettled));
         self.settle(history, unsettled, watch);
-    }
-
-    /// The targets that one more step would make odd by writing some levels, and those that it would make even.
-    pub fn turned_by(&self, history: &History, levels: &[Level]) -> [Vec<u32>; 2] {
-        let (written, mut is_odd) = (FxHashMap::from_iter(levels.iter().copied()), FxHashMap::<u32, bool>::default());
-        let by_run = |target: u32| (history.targets[target as usize].run, target);
-        let (mut stale, mut beneath) = (BTreeSet::from_iter(written.keys().copied().map(by_run)), Vec::new());
-        while let Some((_, target)) = stale.pop_last() {
-            let counts = |op: Op| match history.step_target(op).and_then(|step| is_odd.get(&step)) {
-                Some(&is_cancelled) => self.standing(op) != Standing::Absent && !is_cancelled,
-                None => self.counts(history, op),
-            };
-            let level = history.greatest_level(target, counts).max(written.get(&target).map_or(0, |it| *it));
-            if level % 2 != self.level(target) % 2 {
-                is_odd.insert(target, level % 2 == 1);
-                beneath.extend((!written.contains_key(&target)).then_some(target));
-                stale.extend(history.step_named(target).into_iter().flat_map(|it| history.targets_of(it)).map(by_run));
-            }
-        }
-        beneath.sort_by_key(|&target| (history.run(history.targets[target as usize].run).id, target));
-        let all = || levels.iter().map(|&(target, _)| target).chain(beneath.iter().copied());
-        [true, false].map(|odd| all().filter(|target| is_odd.get(target) == Some(&odd)).collect())
     }
 
     /// Those of some operations that are in the tree, absent or not.

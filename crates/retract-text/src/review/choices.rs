@@ -1,8 +1,6 @@
 //! What a reviewer's choice writes. Each operation stands only while its revert does, so an undo needs nothing more.
 
-use std::ops::Range;
-
-use super::lens::{When, holds};
+use super::lens::holds;
 use super::meter::spend;
 use super::previewed::Previewed;
 use super::rewrite::Rewrite;
@@ -10,7 +8,7 @@ use super::scene::{Scene, Zone};
 use super::survey::{Survey, Traced};
 use crate::checkout::{Form, OpSet, Standing, View};
 use crate::history::{History, cut_of};
-use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Target};
+use crate::local::{Effect, Link, Op, Operation, Ops, Target};
 use crate::rules::gaps::origins_after;
 use crate::{AuthorKind, Choice, Choices, Document, Error, Signature};
 
@@ -68,12 +66,11 @@ pub(super) fn choice_for(named: &Named, edits: &[Ops], for_all: Choice, conteste
 
 impl Document {
     /// What a revert writes besides its levels. One that changes no level decides anew only the kept passages for which
-    /// it makes another choice. Of its `repairs`, those go that would change a passage with a choice.
+    /// it makes another choice.
     pub(crate) fn decisions(
         &mut self,
         targets: &[Target],
         (choices, reviewer): (&Choices, Option<&Signature>),
-        repairs: &mut Vec<Operation>,
     ) -> Result<Vec<Decision>, Error> {
         let view = self.view();
         let mut decisions: Vec<_> =
@@ -87,7 +84,7 @@ impl Document {
         let open: Vec<Target> = targets.iter().filter(is_open).cloned().collect();
         let previewed = choices.seen.as_ref().map(|seen| self.previewed(&open, (&named, choices.contested), seen));
         let previewed = previewed.transpose()?.flatten();
-        decisions.extend(self.view().choosing(open, (choices, reviewer), (&named, previewed.as_ref()), repairs)?);
+        decisions.extend(self.view().choosing(open, (choices, reviewer), (&named, previewed.as_ref()))?);
         Ok(decisions)
     }
 }
@@ -114,7 +111,6 @@ impl View<'_> {
         open: Vec<Target>,
         (choices, reviewer): (&Choices, Option<&Signature>),
         (named, previewed): (&Named, Option<&Previewed>),
-        repairs: &mut Vec<Operation>,
     ) -> Result<Vec<Decision>, Error> {
         let (history, mut decisions) = (self.history, Vec::new());
         let unseen =
@@ -150,8 +146,6 @@ impl View<'_> {
                 Choice::Original if survey.windows.is_empty() => is_too_long |= contested,
                 Choice::Keep => {
                     decisions.extend(survey.keeping_passage(passage, &passage.edits));
-                    survey.drop_spaces(passage, repairs);
-                    survey.drop_repairs(passage, repairs);
                 }
                 Choice::Original if contested => {
                     let rewrite = match previewed {
@@ -159,7 +153,6 @@ impl View<'_> {
                         None => survey.restoring(passage, &survey.sides(passage), &|_| false),
                     };
                     decisions.extend(survey.writing(passage, &rewrite, decisions.len()));
-                    survey.drop_repairs(passage, repairs);
                 }
                 _ => {}
             }
@@ -236,31 +229,6 @@ impl Survey<'_> {
             dormant.extend(history.choices(edits.run).iter().copied().filter(is_dormant));
         }
         dormant
-    }
-
-    /// Drops those of some repairs that would change a passage's letters.
-    fn drop_repairs(&self, passage: &Traced, repairs: &mut Vec<Operation>) {
-        if repairs.is_empty() {
-            return;
-        }
-        let slots =
-            OpSet::of_slots(self.window(passage).cells[passage.reach.clone()].iter().map(|cell| cell.slot.into()));
-        let is_letter = |slot: Slot| !self.scene.view.history.char(slot).is_whitespace();
-        repairs
-            .retain(|repair| repair.text == " " || !repair.repaired().any(|slot| slots.wrote(slot) && is_letter(slot)));
-    }
-
-    /// Drops those of some soft spaces that would show in or against a passage as it reads now.
-    fn drop_spaces(&self, passage: &Traced, spaces: &mut Vec<Operation>) {
-        if spaces.is_empty() {
-            return;
-        }
-        let window = self.window(passage);
-        let now = window.read(&passage.margin, &self.scene.lens(When::Now));
-        let Range { start, end } = now.chars_in(&passage.reach);
-        let gaps = (start..=end).filter(|&at| now.touches_at(at)).flat_map(|at| now.cells[at - 1]..now.cells[at]);
-        let slots = OpSet::of_slots(gaps.map(|cell| window.cells[cell as usize].slot.into()));
-        spaces.retain(|space| !space.origins.left.is_some_and(|after| slots.wrote(after)));
     }
 
     pub fn keeping(&self, edits: &[Ops]) -> Vec<Decision> {

@@ -28,7 +28,6 @@ mod places;
 mod previewed;
 mod redline;
 mod rehearsal;
-mod repairs;
 mod repeats;
 mod report;
 mod returning;
@@ -48,5 +47,4 @@ pub use meter::Patience;
 pub use places::{Plan, Refusal};
 
 pub(crate) use choices::Decision;
-pub(crate) use lens::Past;
 pub(crate) use scene::without;

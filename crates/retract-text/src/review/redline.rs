@@ -8,8 +8,8 @@ use super::rewrite::Rewrite;
 use super::scene::Scene;
 use super::survey::{Survey, Traced};
 use super::window::{Cells, whole_values};
-use crate::checkout::{OpSet, Standing, View};
-use crate::local::{Effect, Operation, Target};
+use crate::checkout::{Standing, View};
+use crate::local::Target;
 use crate::{Document, Error, Passage, Readings, RunId, Size};
 
 impl Document {
@@ -35,7 +35,7 @@ impl Document {
         moves.sort_by(|a, b| self.history.by_age(&a.op, &b.op));
         let (mut passages, mut edits) = (Vec::new(), Vec::new());
         Survey::each(Scene::new(view, vec![whole], None), |_, _| true, &mut |survey, traced, skimmed| {
-            passages.push(skimmed.unwrap_or_else(|| survey.with_readings(traced, &Repaired::default())));
+            passages.push(skimmed.unwrap_or_else(|| survey.with_readings(traced)));
             edits.push(traced.edits.clone());
         })?;
         Ok(view.with_moves(passages.into_iter().zip(edits.iter().map(|it| &it[..])).collect(), moves))
@@ -43,39 +43,16 @@ impl Document {
 }
 
 impl View<'_> {
-    /// The contested passages that a revert of some targets would take back. It writes some `repairs`.
-    pub(crate) fn contested(self, targets: &[Target], repairs: &[Operation]) -> Vec<Passage> {
-        let (scene, repaired) = (Scene::new(self, targets.to_vec(), Some(Standing::InEffect)), Repaired::by(repairs));
+    /// The contested passages that a revert of some targets would take back.
+    pub(crate) fn contested(self, targets: &[Target]) -> Vec<Passage> {
+        let scene = Scene::new(self, targets.to_vec(), Some(Standing::InEffect));
         let mut contested = Vec::new();
         // What has no readings leaves nothing to choose between.
         _ = Survey::each(scene, |_, _| false, &mut |survey, traced, skimmed| {
             let is_listed = !traced.rivals.is_empty() && skimmed.is_none();
-            contested.extend(is_listed.then(|| survey.with_readings(traced, &repaired)));
+            contested.extend(is_listed.then(|| survey.with_readings(traced)));
         });
         contested
-    }
-}
-
-/// The slots that some repairs hide, show, and put a soft space after.
-#[derive(Default)]
-struct Repaired {
-    hidden: OpSet,
-    shown: OpSet,
-    spaced: OpSet,
-}
-
-impl Repaired {
-    fn by(repairs: &[Operation]) -> Self {
-        let effects = || repairs.iter().flat_map(|repair| &repair.effects);
-        Self {
-            hidden: OpSet::of_slots(
-                effects().filter_map(|it| if let Effect::Cover(slots) = *it { Some(slots) } else { None }),
-            ),
-            shown: OpSet::of_slots(
-                effects().filter_map(|it| if let Effect::Keep(slots) = *it { Some(slots) } else { None }),
-            ),
-            spaced: OpSet::of_slots(repairs.iter().filter_map(|repair| Some(repair.origins.left?.into()))),
-        }
     }
 }
 
@@ -117,23 +94,14 @@ impl Survey<'_> {
         Passage { id, at, len, original, written, present, reverted, own, contested, readings: None, moved_from: None }
     }
 
-    fn with_readings(&self, traced: &Traced, repaired: &Repaired) -> Passage {
+    fn with_readings(&self, traced: &Traced) -> Passage {
         let passage = self.passage(traced);
         if !passage.contested || passage.reverted {
             return passage;
         }
         let (sides, window) = (self.sides(traced), self.window(traced));
-        let (mut rewrite, now) = (self.restoring(traced, &sides, &|_| false), self.scene.lens(When::Now));
-        let among =
-            |slots: &OpSet| traced.margin.clone().filter(|&cell| slots.wrote(window.cells[cell].slot)).collect();
-        let [hides, shows, spaced]: [Vec<usize>; 3] = [&repaired.hidden, &repaired.shown, &repaired.spaced].map(among);
-        rewrite.result.leave_out(|cell| window.cells[cell].soft && hides.contains(&cell));
-        let without = self.scene.lens(When::Without(&self.scene.scope));
-        let exact = match (Rewrite { hides, shows, ..Rewrite::default() }) {
-            repair if repair.is_empty() => Rewrite::to(sides.without),
-            repair => repair.over(window, &traced.margin, &without),
-        };
-        let [exact, rewrite] = [exact, rewrite].map(|it| it.with_spaces(window, spaced.iter().copied()));
+        let (rewrite, now) = (self.restoring(traced, &sides, &|_| false), self.scene.lens(When::Now));
+        let exact = Rewrite::to(sides.without);
         let readings = [&window.read(&traced.margin, &now), &exact.result, &rewrite.result];
         // An edit also keeps hidden what has since come back inside it.
         let is_alone = self.windows[traced.window].1.len() == 1;
