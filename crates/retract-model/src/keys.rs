@@ -6,12 +6,8 @@ use std::rc::Rc;
 use retract_prose::{Splice, is_letter};
 
 use crate::edits::{Atom, Edit, Word, overlap};
-use crate::order::Lean;
 use crate::view::{Cell, Standing, View};
-use crate::{Form, History, How, Mark, OpId, RunId, SlotId};
-
-/// A derived space this near to a splice may no longer be needed after it, so it is first written as a slot.
-const NEAR: usize = 2;
+use crate::{History, How, Mark, OpId, RunId, SlotId};
 
 impl History {
     pub(crate) fn splice(&mut self, seen: Rc<View>, run: RunId, splice: &Splice, how: How) {
@@ -21,57 +17,13 @@ impl History {
         if let Some(earlier) = earlier {
             self.ops[op].row = [&self.ops[earlier].row[..], &[op]].concat();
         }
-        let (range, mut cells) = (seen.cells_of(splice.at..splice.at + splice.delete), seen.cells.clone());
-        for at in range.start.saturating_sub(NEAR)..cells.len().min(range.end + NEAR) {
-            if cells[at].slot.is_none() {
-                // It goes on the far side of any hidden text, so that typing may go anywhere in that.
-                let free = self.gap(&seen, &seen.order, &cells[..at], &cells[at..]).free();
-                let after = seen.order.slots[..if at < range.start { free.start } else { free.end }].last().copied();
-                let sides = [at - 1, at + 1].map(|at| cells[at].slot.expect("a derived space is between two slots"));
-                cells[at].slot = Some(self.write(
-                    op,
-                    after,
-                    ' ',
-                    Form::Soft(sides),
-                    if at < range.start { Lean::GoesOn } else { Lean::Right },
-                ));
-            }
-        }
-        cells[range.clone()].iter().filter_map(|cell| cell.slot).for_each(|slot| self.delete(op, slot));
-        let typed = splice.insert.chars().map(|letter| Cell { letter, slot: None });
-        cells.splice(range.clone(), typed);
-        let typed = range.start..range.start + splice.insert.chars().count();
-        self.place(op, &mut cells, typed.clone());
+        let (cells, typed) = self.write_splice(op, splice);
         (self.ops[op].caret, self.ops[op].half) = (sides(&cells, typed.end), half);
         self.ops[op].members = self.ops[op].row.clone();
-        self.mend(op);
         self.tie(op);
         if how == How::Restyled {
             let old = self.ops[op].deleted.first().copied().or(cells[..typed.start].last().and_then(|cell| cell.slot));
             self.ops[op].wrote.iter().for_each(|&slot| self.slots[slot].styles = old);
-        }
-    }
-
-    /// Part of a word that is typed again as it was is no change. The key takes back the deletion, and its own letters.
-    fn mend(&mut self, op: OpId) {
-        let edit = self.edit_at(op);
-        for atom in &edit.atoms {
-            let [old, new] =
-                [false, true].map(|side| atom.side(side).iter().filter(|it| it.is_value()).collect::<Vec<_>>());
-            let ([old], [new]) = (&old[..], &new[..]) else { continue };
-            let retyped = old.slots.iter().zip(&new.slots).filter(|_| old.text == new.text);
-            for (&old, _) in retyped.clone().filter(|it| !new.slots.contains(it.0)) {
-                let slot = &mut self.slots[old];
-                slot.deleters.retain(|&it| it != op);
-                slot.menders.extend(slot.deleters.iter().filter(|it| edit.ops.contains(it)).map(|&it| [op, it]));
-                self.ops[op].deleted.retain(|&it| it != old);
-                self.ops[op].edit.take();
-            }
-            for (&was, &is) in retyped.filter(|it| !old.slots.contains(it.1)) {
-                self.delete(op, is);
-                self.ops[op].caret =
-                    self.ops[op].caret.map(|side| side.map(|side| if side == is { was } else { side }));
-            }
         }
     }
 

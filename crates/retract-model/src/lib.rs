@@ -93,8 +93,6 @@ struct Op {
     seen: Rc<View>,
     /// The slots on the two sides of the caret that it left.
     caret: [Option<SlotId>; 2],
-    /// The slot after which the next word of its row goes. Only the origin needs this.
-    home: Option<SlotId>,
     /// Its keys in a row, and those with the earlier edits that they absorbed. Both end with this step.
     row: Vec<OpId>,
     members: Vec<OpId>,
@@ -126,7 +124,7 @@ struct Slot {
     menders: Vec<[OpId; 2]>,
     /// It was pasted as another style of this slot, or added to that, and goes with its writer.
     styles: Option<SlotId>,
-    lean: order::Lean,
+    lean: retract_prose::placing::Lean,
     /// Its left and right children in Fugue's tree.
     children: [Vec<SlotId>; 2],
 }

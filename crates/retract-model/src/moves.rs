@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::rc::Rc;
 
+use retract_prose::placing::{Gap, Lean};
 use retract_prose::{Grain, Splice, apply, diff, grain_at, holds_sentence, is_line_end};
 
-use crate::order::Lean;
 use crate::view::{Standing, View};
 use crate::{Form, History, How, OpId, RunId, SlotId, Version};
 
@@ -132,9 +132,14 @@ impl History {
     fn mark_move(&mut self, seen: Rc<View>, run: RunId, range: Range<usize>, to: usize, restates: Option<OpId>) {
         let (order, cells) = (&seen.order, seen.cells_of(range.clone()));
         let by_lines = seen.cells[cells.clone()].last().is_some_and(|cell| is_line_end(cell.letter));
-        let gap = |at: usize| self.gap(&seen, order, &seen.cells[..at], &seen.cells[at..]);
-        let place = gap(seen.cells_of(to..to).start).between(by_lines);
-        let inside = gap(cells.start).inside(by_lines, true)..gap(cells.end).inside(by_lines, false);
+        let place = |at: usize, find: &dyn Fn(Gap) -> usize| {
+            let (start, place) = self.gap(&seen, &order.slots, seen.cells.split_at(at).into(), |_| None, find);
+            start + place
+        };
+        let text = Vec::from_iter(seen.cells[cells.clone()].iter().map(|cell| cell.letter));
+        let inside =
+            place(cells.start, &|gap| gap.inside(by_lines, true))..place(cells.end, &|gap| gap.inside(by_lines, false));
+        let place = place(seen.cells_of(to..to).start, &|gap| gap.arrival(&text).0);
         let stretches = if to == range.start || to == range.end { Vec::new() } else { self.stretches(&seen, inside) };
 
         let (op, plain) = (self.add_op(run, How::Moved, seen.clone()), self.slot_order(|op| seen.has(op)));
@@ -142,14 +147,20 @@ impl History {
         // Each marker goes directly after its slot, so of those at one place, the later written comes first.
         let opens: Vec<_> = stretches
             .iter()
-            .map(|it| marker(plain.slots[..plain.rank[it[0]]].last().copied(), true, Lean::Marker))
+            .map(|it| {
+                marker(
+                    plain.slots[..plain.rank[it[0]]].last().copied(),
+                    true,
+                    if by_lines { Lean::Lines } else { Lean::NextLine },
+                )
+            })
             .collect();
         let to =
-            marker(order.slots[..place].last().copied(), false, if by_lines { Lean::EndsWord } else { Lean::Marker });
+            marker(order.slots[..place].last().copied(), false, if by_lines { Lean::Lines } else { Lean::Sentences });
         let parts = opens
             .into_iter()
             .zip(&stretches)
-            .map(|(open, it)| [open, marker(Some(it[1]), false, Lean::Marker)])
+            .map(|(open, it)| [open, marker(Some(it[1]), false, Lean::Free)])
             .collect();
         self.ops[op].moved = Some(Moved { parts, to, restates });
     }

@@ -1,23 +1,8 @@
 //! The order of slots: Fugue's, and then as moves arrange it.
 
-use crate::{Form, History, OpId, Slot, SlotId};
+use retract_prose::placing::Lean;
 
-/// How slots sort that were written at one place by people who had not seen each other.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Lean {
-    /// It goes on from the key before it in its row.
-    GoesOn,
-    /// It joins the word before it.
-    EndsWord,
-    /// It replaces the text before it, or is whole lines.
-    Left,
-    Marker,
-    Free,
-    /// It is the start of the word after it.
-    StartsWord,
-    /// It replaces the text after it.
-    Right,
-}
+use crate::{Form, History, OpId, Slot, SlotId};
 
 /// Slots in order, hidden ones too.
 #[derive(Clone, Default)]
@@ -61,7 +46,15 @@ impl History {
         let (deleters, menders, styles, children) = Default::default();
         self.slots.push(Slot { letter, form, writer: op, deleters, menders, styles, lean, children });
         self.ops[op].wrote.push(id);
-        let key = |slot: SlotId| (self.slots[slot].lean, self.ops[self.slots[slot].writer].run, slot);
+        // A marker follows the text of its lean. A run that types on comes first, though a space not before the end of a word.
+        let key = |id: SlotId| {
+            let (Slot { letter, form, lean, .. }, run) =
+                (&self.slots[id], |it: SlotId| self.ops[self.slots[it].writer].run);
+            let goes_on = after.is_some_and(|left| run(left) == run(id));
+            let nearness = [goes_on && !letter.is_whitespace(), *lean == Lean::Ends, goes_on].map(|it| !it);
+            let marker = if let Form::Marker { opens, .. } = form { Some(*opens) } else { None };
+            (Lean::Free.max(*lean), marker, nearness, run(id), id)
+        };
         let siblings = place.0.map_or(&self.roots, |parent| &self.slots[parent].children[place.1]);
         let at = siblings.partition_point(|&sibling| key(sibling) < key(id));
         place.0.map_or(&mut self.roots, |parent| &mut self.slots[parent].children[place.1]).insert(at, id);

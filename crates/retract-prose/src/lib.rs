@@ -26,6 +26,7 @@ mod matching;
 mod numbers;
 mod outline;
 mod pieces;
+pub mod placing;
 mod quote;
 mod relocate;
 mod replacing;

@@ -162,15 +162,13 @@ impl Checkout {
 /// Only slots of one run that forked get past the number. Format 2 tries their texts before their changes' hashes,
 /// since a change is applied while it is drafted. If that does not decide, `guessed` is set.
 fn sibling_order(history: &History, a: (Slot, Origins), b: (Slot, Origins), guessed: &mut bool) -> Ordering {
-    // Under the rules for words, a key stays with the one before it.
-    let goes_on = |slot: Slot, origins: Origins| {
-        history.run_of(slot.chain).opening.rules == RULES
-            && origins
-                .left
-                .is_some_and(|left| origins.right.is_none() && history.follows(left.into(), Slots::from(slot)))
-    };
+    // Under the rules for words a run that types on comes first, though a space not before the end of a word.
     let key = |(slot, origins): (Slot, Origins)| {
-        (origins.lean, !goes_on(slot, origins), !origins.replaces, history.chain(slot.chain).name, slot.n)
+        let chain = history.chain(slot.chain);
+        let goes_on = history.run(chain.run).opening.rules >= RULES
+            && origins.left.is_some_and(|left| history.chain(left.chain).run == chain.run);
+        let nearness = [goes_on && !chain.char(slot.n).is_whitespace(), origins.replaces, goes_on].map(|it| !it);
+        (origins.lean, nearness, chain.name, slot.n)
     };
     let text = |slot: Slot| {
         let end = if history.chain(slot.chain).format == 1 {

@@ -4,10 +4,10 @@
 //! closing markers; whole lines; openings of lines; whole sentences; the closings of paragraphs that move without
 //! their line ends; new lines that are typed at the end of one; openings of sentences; text that starts a sentence.
 
-use retract_prose::{Grain, grain_at, is_line_end};
+use retract_prose::Grain;
+use retract_prose::placing::{Lean, Role};
 
-use super::gaps::{leaning_after, origins_of, slot_before};
-use super::hidden::NOBODY;
+use super::gaps::{leaning_after, origins_after, origins_of};
 use crate::checkout::{Marker, View};
 use crate::local::{Link, Origins, Slot};
 
@@ -17,52 +17,27 @@ const SENTENCE: u16 = 8_000;
 pub(super) const CLOSES_PARAGRAPH: u16 = SENTENCE + 1;
 const NEXT_LINE: u16 = SENTENCE + 2;
 pub(super) const STARTS: u16 = 16_000;
+const PASSED: u16 = STARTS + 1;
 
 /// So many characters before a place are enough to tell what ends there.
 pub(super) const CONTEXT: usize = 56;
 
-/// How some text stands to the sentences and lines around it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Kind {
-    /// It is in the middle of a sentence, or against its end.
-    Joins,
-    /// It goes between two sentences or lines, and is part of neither.
-    Whole(Grain),
-    /// It begins a new line after a sentence.
-    NextLine,
-    Starts,
+/// The origins of text that goes directly after a slot.
+#[inline]
+pub(super) fn origins(view: View, left: Option<Slot>, lean: Lean) -> Origins {
+    match lean {
+        Lean::Ends | Lean::Free => origins_after(view, left, lean == Lean::Ends),
+        Lean::Lines => leaning_after(view, left, LINE),
+        Lean::Sentences => leaning_after(view, left, SENTENCE),
+        Lean::NextLine => leaning_after(view, left, NEXT_LINE),
+        Lean::Starts => leaning_after(view, left, STARTS),
+        Lean::Passed => leaning_after(view, left, PASSED),
+        Lean::Replaces => leaning_after(view, left, PASSED + 1),
+    }
 }
 
-impl Kind {
-    pub fn of(before: &[char], text: &str) -> Self {
-        // The end of a sentence is judged as if a new one followed, since a first key says little.
-        let ends_sentence = |text: &[char]| grain_at(text, &[' ', 'A']) > Grain::Word;
-        let is_whole = || {
-            let mut tail: Vec<char> = text.chars().rev().take(CONTEXT).collect();
-            tail.reverse();
-            tail.len() > 1 && ends_sentence(&tail)
-        };
-        match grain_at(before, &['A']) {
-            Grain::Word if text.starts_with(is_line_end) && ends_sentence(before) => Self::NextLine,
-            Grain::Word if text.starts_with(char::is_whitespace) && ends_sentence(before) => {
-                Self::Whole(Grain::Sentence)
-            }
-            Grain::Word => Self::Joins,
-            Grain::Line if text.ends_with(is_line_end) => Self::Whole(Grain::Line),
-            _ if is_whole() => Self::Whole(Grain::Sentence),
-            _ => Self::Starts,
-        }
-    }
-
-    fn lean(self) -> u16 {
-        match self {
-            Self::Joins => 0,
-            Self::Whole(Grain::Line) => LINE,
-            Self::Whole(_) => SENTENCE,
-            Self::NextLine => NEXT_LINE,
-            Self::Starts => STARTS,
-        }
-    }
+pub(super) fn has_passed(view: View, slot: Slot) -> bool {
+    origins_of(view, slot).lean == PASSED
 }
 
 /// The lean of an opening marker. A longer range opens first.
@@ -81,70 +56,7 @@ pub(super) fn grain_of(view: View, marker: &Marker) -> Grain {
     }
 }
 
-/// A place that was chosen among hidden text without regard to markers.
-pub(super) struct Choice {
-    pub origins: Origins,
-    /// As if the hidden text before the place showed.
-    pub kind: Kind,
-    /// There is some, and it comes last.
-    pub follows_hidden: bool,
-    /// The characters on the two sides of the gap.
-    pub sides: [Option<Slot>; 2],
-}
-
-/// Takes a choice to the nearest place on the right side of the markers in its gap, and gives it its lean.
-pub(super) fn among_markers(view: View, choice: Choice) -> Origins {
-    let Choice { origins, kind, follows_hidden, sides } = choice;
-    let (mut left, markers) = (origins.left, view.markers_between(sides[0], sides[1]));
-    if !markers.is_empty() && (kind != Kind::Joins || !follows_hidden) {
-        let passed = match kind {
-            Kind::Joins => 0,
-            Kind::Whole(grain) => outside(view, &markers, grain),
-            Kind::NextLine => outside(view, &markers, Grain::Sentence),
-            Kind::Starts => markers.len(),
-        };
-        let order = |slot: Option<Slot>| slot.map(|slot| view.order(view.point_before(slot)));
-        let first = passed.checked_sub(1).map(|last| markers[last].slot);
-        if order(left) < order(first) {
-            left = first;
-        } else if let Some(next) = markers.get(passed).filter(|next| order(left) >= order(Some(next.slot))) {
-            left = slot_before(view, next.slot);
-        }
-    }
-    // An opening marker goes after what can never show again, so text that is to sort after it must too.
-    if let Some(from) =
-        left.map(|left| view.point_after(left)).or_else(|| view.start()).filter(|_| kind == Kind::Starts)
-    {
-        let gone = view.stretches(from, true, NOBODY).take_while(|stretch| view.is_gone(stretch));
-        left = gone.last().map(|stretch| stretch.slots.last()).or(left);
-    }
-    let leans = |next: Slot| origins_of(view, next).lean > 1;
-    if kind == Kind::Joins && left == origins.left && !origins.right.is_some_and(leans) {
-        return origins;
-    }
-    // Typing on from one's own last key stays one row.
-    if left == origins.left && origins.right.is_none() && left.is_some_and(|left| is_key(view, left)) {
-        return Origins { lean: kind.lean(), ..origins };
-    }
-    Origins { replaces: origins.replaces && kind == Kind::Joins, ..leaning_after(view, left, kind.lean()) }
-}
-
-/// Whether a slot is text that shows and was typed on its own.
-fn is_key(view: View, slot: Slot) -> bool {
-    view.history.written(view.history.writer(slot).into()).len() == 1
-        && view.stretch_after(view.point_before(slot), NOBODY).is_some_and(|stretch| stretch.visible)
-}
-
-/// How many of a gap's markers a whole sentence or line passes, to be outside as many ranges as it can. A sentence
-/// stays in the line that follows, and neither goes into the middle of another.
-fn outside(view: View, markers: &[Marker], grain: Grain) -> usize {
-    let (mut best, mut depth) = ((0, 0), 0);
-    for (passed, marker) in (1..).zip(markers) {
-        depth += marker.bounds.map_or(0, |bounds| if bounds.opens { 1 } else { -1 });
-        let (own, opens) = (grain_of(view, marker), marker.role.is_some_and(|(link, _)| link == Link::Opens));
-        if own > grain || (own == grain && !opens && depth <= best.1) {
-            best = (passed, depth);
-        }
-    }
-    best.0
+pub(super) fn role_of(view: View, marker: &Marker) -> Role {
+    let opens = marker.role.is_some_and(|(link, _)| link == Link::Opens);
+    Role::Marker { opens, by_lines: grain_of(view, marker) == Grain::Line }
 }

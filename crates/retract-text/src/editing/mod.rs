@@ -7,6 +7,7 @@
 mod attempt;
 pub(crate) mod gaps;
 mod hidden;
+mod keys;
 mod leans;
 mod moves;
 mod paste;
@@ -14,8 +15,9 @@ mod place;
 mod splice;
 mod write;
 
+pub(crate) use keys::plain_key;
 pub(crate) use moves::{Reconciling, deleted, possible_scraps_of, scraps_of};
-pub(crate) use write::{MORE, SOFT, plain_key};
+pub(crate) use write::{MORE, SOFT};
 
 use attempt::Wanted;
 

@@ -42,3 +42,10 @@ fn steps(work: impl FnOnce()) -> u64 {
     work();
     STEPS.get() - before
 }
+
+/// Makes a check that only tests pay for.
+pub(crate) fn uncounted(check: impl FnOnce()) {
+    let before = STEPS.get();
+    check();
+    STEPS.set(before);
+}

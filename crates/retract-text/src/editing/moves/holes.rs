@@ -36,7 +36,7 @@ impl Hole {
         // What others put at its start, or in place of its end, while it was being cut.
         let typed = slot_before(view, first).and_then(|left| root_of(view, left, origins_of(view, first).left));
         let typed = typed
-            .filter(|(root, origins)| origins.right == Some(first) && origins.lean == leans::STARTS && raced(*root));
+            .filter(|(root, origins)| origins.right == Some(first) && origins.lean >= leans::STARTS && raced(*root));
         // A move may have taken that elsewhere since.
         let typed = typed.filter(|&(root, _)| view.owner(Some(root)) == view.owner(Some(first)));
         // What shows of a replacement that stands taken back was beside the cut, on its author's page.

@@ -22,8 +22,7 @@ use std::ops::Range;
 use retract_prose::{Grain, is_line_end};
 
 use super::attempt::Wanted;
-use super::gaps::{leaning_after, origins_after};
-use super::leans::{Choice, Kind, among_markers};
+use super::gaps::leaning_after;
 use super::{leans, place, splice};
 use crate::Splice;
 use crate::draft::Draft;
@@ -70,13 +69,8 @@ struct Plan {
 
 /// A destination goes where its text would, and leans as that does.
 fn destination(draft: &Draft, to: u32, text: &str) -> Origins {
-    let (view, at) = (draft.view(), to as usize);
-    let origins = origins_after(view, place::arrival(view, draft.last(), to, text), false);
-    let before = Vec::from_iter(view.slice(at.saturating_sub(leans::CONTEXT)..at).chars());
-    let sides = [view.slot_left_of(to), view.slots_from(to).next()];
-    let choice = Choice { origins, kind: Kind::of(&before, text), follows_hidden: origins.left != sides[0], sides };
-    let origins = among_markers(view, choice);
-    Origins { replaces: origins.replaces && origins.lean == 0, ..origins }
+    let (after, lean) = place::arrival(draft.view(), draft.last(), to, text);
+    leans::origins(draft.view(), after, lean)
 }
 
 impl Draft<'_> {
