@@ -1,5 +1,7 @@
 //! The way from one version to another: the chains that end elsewhere there.
 
+use rustc_hash::FxHashMap;
+
 use super::{Cuts, History, add_cut};
 use crate::local::{ChainIx, Lv, Op, count_step};
 
@@ -80,6 +82,24 @@ impl History {
             }
         }
         Some(cuts)
+    }
+
+    /// For each chain, the first operation that is in one's change or had seen it. Costs in proportion to all since.
+    pub fn cuts_from(&self, op: Op) -> Cuts {
+        let (graph, change) = (&self.graph, self.change_of(op));
+        let (own, mut has_seen) = (graph.segment_of(change.start), vec![true]);
+        let mut firsts = FxHashMap::from_iter([(op.chain, graph.op(change.start))]);
+        for (index, segment) in graph.segments.iter().enumerate().skip(own + 1) {
+            let saw =
+                |&parent: &Lv| parent >= change.start && (segment.leads() || has_seen[graph.segment_of(parent) - own]);
+            has_seen.push(graph.segment_parents(index).iter().any(saw));
+            if has_seen[index - own] {
+                firsts.entry(segment.chain).or_insert(segment.op(segment.lv));
+            }
+        }
+        let mut cuts = Cuts::from_iter(firsts.into_values());
+        cuts.sort_unstable();
+        cuts
     }
 
     /// What has arrived since the history had `len` operations. Costs no more than a look at each chain.

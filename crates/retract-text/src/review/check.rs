@@ -5,11 +5,11 @@ use std::ops::Range;
 use retract_prose::is_line_end;
 use rustc_hash::FxHashMap;
 
-use super::lens::{Edits, Lens, Past, When};
-use super::merged::Sieve;
-use super::meter::{is_spent, spend};
-use super::survey::Survey;
-use super::window::{Cell, Cells, Reading, Window};
+use super::lines::{Cells, Lines, Page};
+use super::meter::is_spent;
+use super::past::When;
+use super::trace::{CORRECTION_MARGIN, Traced};
+use super::unwritten::Sieve;
 use crate::change::Role;
 use crate::checkout::{MarkKind, Standing};
 use crate::local::Op;
@@ -36,159 +36,121 @@ impl Mark {
     }
 }
 
-/// The first and the last of some operations in each of the latest runs among them.
-pub(super) fn ends_of_runs(past: &Past, ops: impl Iterator<Item = Op>) -> Vec<[Op; 2]> {
-    let (history, mut runs) = (past.view.history, FxHashMap::<_, [Op; 2]>::default());
-    for op in ops {
-        let [first, last] = runs.entry(history.chain(op.chain).run).or_insert([op; 2]);
-        let order =
-            |other: &Op| if other.chain == op.chain { op.seq.cmp(&other.seq) } else { history.by_age(&op, other) };
-        (*first, *last) =
-            (if order(first).is_lt() { op } else { *first }, if order(last).is_gt() { op } else { *last });
-    }
-    let mut runs: Vec<[Op; 2]> = runs.into_values().collect();
-    runs.sort_by(|a, b| history.by_age(&b[1], &a[1]));
-    runs.truncate(MOST_WITNESSES);
-    runs
-}
-
-/// The versions in which some text surely stood: before the first and after the last of each run's operations on it.
-pub(super) fn witnesses<'a>(past: &'a Past<'a>, ops: &[Op]) -> impl Iterator<Item = Lens<'a>> {
-    let history = past.view.history;
-    let is_edit = |op: Op| history.chain(op.chain).edits_text;
-    // Whoever settles a place has read the result, where a revert's result is what is in question.
-    let settles =
-        |op: Op| history.run_of(op.chain).opening.role == Role::Settle && past.view.standing(op) == Standing::InEffect;
-    let runs = ends_of_runs(past, ops.iter().copied().filter(|&op| is_edit(op) || settles(op)));
-    let one = |op| Edits::from_elem(op, 1);
-    let versions = runs.into_iter().flat_map(move |[first, last]| {
-        [When::After(one(last))].into_iter().chain(is_edit(first).then(|| When::Before(one(first))))
-    });
-    versions.map(move |when| Lens::new(past, when))
-}
-
-/// Whether a reading has a sentence, whatever the white space in it.
-pub(super) fn has_sentence(reading: &Reading, sentence: &[char]) -> bool {
-    fn words(text: &[char]) -> impl Iterator<Item = &[char]> {
-        text.split(|c| c.is_whitespace()).filter(|word| !word.is_empty())
-    }
-    reading.sentences().any(|own| words(&reading.chars[own]).eq(words(sentence)))
-}
-
-impl Survey<'_> {
-    pub fn marks(&self, sieve: &Sieve, window: &Window, later: &[bool]) -> Vec<Mark> {
-        let (now, mut marks) = (window.read(&window.all(), &self.scene.lens(When::Now)), Vec::new());
-        let sentences: Vec<Range<usize>> = now.sentences().collect();
-        let mut sifted = (Vec::new(), 0);
+impl Lines<'_> {
+    /// `later` has the [rows](Self::later_rows) of others' text.
+    pub fn marks(&self, later: &[Cells]) -> Vec<Mark> {
+        let (reader, now, mut marks) = (self.reader, self.page_now(&self.all()), Vec::new());
+        let (sentences, sieve, mut sifted) = (Vec::from_iter(now.sentences()), Sieve::new(reader.ancestry, None), 0);
+        let has_flipped = |cells: &Cells| self.within(cells).any(|(_, strip)| reader.has_flipped(&strip));
         for (index, sentence) in sentences.iter().enumerate().take_while(|_| !is_spent()) {
             // All the cells up to the nearest character of the sentence on each side.
             let start = index.checked_sub(1).map_or(0, |before| now.cells_of(&sentences[before]).end - 1);
-            let room = start..sentences.get(index + 1).map_or(window.cells.len(), |next| now.cells_of(next).start + 1);
-            let (cells, has_flipped) = (now.cells_of(sentence), self.has_flipped(window, &room));
-            let is_quiet = |cell: &Cell| self.scene.is_quiet(cell.slot.chain, cell.marks);
-            if has_flipped && !window.cells[room.clone()].iter().all(is_quiet) {
-                marks.extend(self.unread(window, &now, sentence, &room));
-                marks.extend(self.formed(sieve, &mut sifted, window, &cells));
-            }
-            if later[cells.start]
-                && window.is_whole(&now, sentence, |cell| later[cell])
-                && (self.leans(window, (room.start..cells.start).rev()) || self.leans(window, cells.end..room.end))
-            {
-                let by: Vec<Op> = window.cells[cells.clone()]
-                    .iter()
-                    .filter(|it| it.visible && !it.soft)
-                    .map(|it| it.writer)
-                    .collect();
-                if !by.iter().all(|&op| self.scene.is_aware(op)) {
-                    marks.push(Mark::new(Why::Beside, window.extent(&cells), by));
+            let room = start..sentences.get(index + 1).map_or(self.all().end, |next| now.cells_of(next).start + 1);
+            let cells = now.cells_of(sentence);
+            if self.within(&room).any(|(_, strip)| reader.is_met(&strip)) && has_flipped(&room) {
+                marks.extend(self.unread(&now, sentence, &room));
+                // A row without spaces can hold many sentences.
+                let (at, len) = self.extent(&cells);
+                if sifted < (at + len).chars {
+                    let mut merged;
+                    (merged, sifted) = sieve.pass(at.chars..(at + len).chars, u32::MAX);
+                    merged.retain(|it| has_flipped(&self.cells_at(it.at.chars..(it.at + it.len).chars)));
+                    marks.extend(merged);
                 }
             }
+            marks.extend(self.leaning(later, &cells, &room).filter(|_| now.is_whole(sentence)));
         }
         marks
     }
 
-    /// The sentences that a revert's edits had altered, as they left them, where others have since left nothing in their place.
-    pub fn cut_sentences(&self) -> Vec<Vec<char>> {
-        let mut cut = Vec::new();
-        for passage in
-            self.passages.iter().filter(|it| self.scene.taken && !it.rivals.is_empty() && it.is_short() && !is_spent())
-        {
-            let (window, [before, after]) = (self.window(passage), self.ends(passage, &passage.margin));
-            let now = window.read(&passage.margin, &self.scene.lens(When::Now));
-            let is_cut = |sentence: &Range<usize>| {
-                let cells = after.cells_of(sentence);
-                cells.start <= passage.core.end
-                    && passage.core.start <= cells.end
-                    && now.chars[now.chars_in(&cells)].iter().all(|c| c.is_whitespace())
-                    && now.chars[now.chars_in(&passage.reach)].iter().all(|c| c.is_whitespace())
-                    && !has_sentence(&before, &after.chars[sentence.clone()])
-            };
-            cut.extend(after.sentences().filter(is_cut).map(|sentence| after.chars[sentence].to_vec()));
-        }
-        cut
-    }
-
-    fn has_flipped(&self, window: &Window, cells: &Cells) -> bool {
-        let mut last = None;
-        let mut parts = window.cells[cells.clone()].iter().filter_map(|cell| cell.part());
-        parts.any(|part| last.replace(part) != Some(part) && self.scene.has_flipped(&self.scene.touched[part]))
-    }
-
     /// Marks a sentence that stood in no earlier version.
-    fn unread(&self, window: &Window, now: &Reading, sentence: &Range<usize>, room: &Cells) -> Option<Mark> {
-        let (scene, view) = (&self.scene, self.scene.view);
-        let mut ops: Vec<Op> = Vec::new();
-        spend(4 * room.len());
-        for op in window.cells[room.clone()].iter().flat_map(|cell| cell.ops(view)) {
-            if !ops.iter().rev().take(4).any(|known| *known == op) && !scene.is_old(op.chain) {
-                ops.push(op);
-            }
-        }
-        let context = window.around(room, CONTEXT, &window.all());
-        let own = ops.iter().filter(|&&op| scene.scope.named.holds(op)).min_by(|a, b| view.history.by_age(a, b));
-        let before = own.map(|&op| scene.lens(When::Before(Edits::from_elem(op, 1))));
-        for lens in [scene.otherwise()].into_iter().chain(before).chain(witnesses(&scene.past, &ops)) {
-            if has_sentence(&window.read(&context, &lens), &now.chars[sentence.clone()]) {
-                return None;
-            }
-        }
-        ops.retain(|&op| !scene.scope.owns(op) && !scene.is_choice(op) && view.standing(op) == Standing::InEffect);
-        Some(Mark::new(Why::Unread, window.extent(&now.cells_of(sentence)), ops))
-    }
-
-    /// The words of a sentence that nobody wrote, where the revert has changed them or the text against them. `sifted` has
-    /// the marks of the last pass and where it ended, since a row without spaces can hold many sentences.
-    fn formed(&self, sieve: &Sieve, sifted: &mut (Vec<Mark>, u32), window: &Window, sentence: &Cells) -> Vec<Mark> {
-        let (at, len) = window.extent(sentence);
-        if sifted.1 < (at + len).chars {
-            *sifted = sieve.pass(at.chars..(at + len).chars, u32::MAX);
-        }
-        let is_meant = |mark: &mut Mark| {
-            let own = mark.at.chars..(mark.at + mark.len).chars;
-            let is_in_it = own.start < (at + len).chars && at.chars < own.end;
-            mark.why == Why::Merged && is_in_it && self.has_flipped(window, &window.cells_at(own))
+    fn unread(&self, now: &Page, sentence: &Range<usize>, room: &Cells) -> Option<Mark> {
+        let (reader, view, history) = (self.reader, self.reader.view, self.reader.view.history);
+        let (context, text) = (self.around(room, CONTEXT, &self.all()), &now.chars[sentence.clone()]);
+        let mut ops = Vec::from_iter(self.within(room).flat_map(|(_, strip)| strip.ops(view)));
+        let is_edit = |op: Op| history.chain(op.chain).edits_text;
+        // Whoever settles a place has read the result, where a revert's result is what is in question.
+        let has_settled = |&op: &Op| {
+            history.run_of(op.chain).opening.role == Role::Settle
+                && view.standing(op) == Standing::InEffect
+                && ops.iter().chain(&reader.deciders).all(|&other| reader.ancestry.includes(op, other))
         };
-        spend(sifted.0.len());
-        sifted.0.extract_if(.., is_meant).collect()
+        let own = ops.iter().copied().filter(|&op| reader.scope.named.holds(op)).min_by(|a, b| history.by_age(a, b));
+        let has_stood = self.page_with(&context, reader.taken).has_sentence(text)
+            || ops.iter().any(has_settled)
+            || self.with_pages(&context, |page| {
+                let stood = |when: When| page(when).has_sentence(text);
+                own.is_some_and(|first| stood(When::Before(&[first])))
+                    || self
+                        .witnesses(&ops)
+                        .any(|[first, last]| stood(When::After(&[last])) || stood(When::Before(&[first])))
+            });
+        ops.retain(|&op| !reader.scope.owns(op) && is_edit(op) && view.standing(op) == Standing::InEffect);
+        (!has_stood).then(|| Mark::new(Why::Unread, self.extent(&now.cells_of(sentence)), ops))
     }
 
-    /// Whether a reviewer's choice has brought a character back.
-    fn is_restored(&self, cell: &Cell) -> bool {
-        let view = self.scene.view;
-        let mut keeps = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Keep);
-        cell.visible && keeps.any(|op| self.scene.is_choice(op) && view.acts(MarkKind::Keep, op))
-    }
-
-    /// Whether the cells beside a sentence hold text that has gone from its line, or lead to text that has come back.
-    fn leans(&self, window: &Window, outwards: impl Iterator<Item = usize>) -> bool {
-        let mut same_line = true;
-        for cell in outwards.map(|index| &window.cells[index]) {
-            let flipped = self.touched(cell).filter(|one| self.scene.has_flipped(one));
-            same_line &= !is_line_end(cell.char) || !(cell.visible || flipped.is_some());
-            if (flipped.is_some() && (cell.visible || same_line)) || self.is_restored(cell) {
-                return true;
-            }
+    /// The first and the last of some operations in each of the latest runs among them.
+    fn witnesses(&self, ops: &[Op]) -> impl Iterator<Item = [Op; 2]> + use<> {
+        let (history, mut runs) = (self.reader.view.history, FxHashMap::<_, [Op; 2]>::default());
+        for &op in ops.iter().filter(|&&op| history.chain(op.chain).edits_text) {
+            let [first, last] = runs.entry(history.chain(op.chain).run).or_insert([op; 2]);
+            let order =
+                |other: &Op| if other.chain == op.chain { op.seq.cmp(&other.seq) } else { history.by_age(&op, other) };
+            (*first, *last) =
+                (if order(first).is_lt() { op } else { *first }, if order(last).is_gt() { op } else { *last });
         }
-        false
+        let mut runs = Vec::from_iter(runs.into_values());
+        runs.sort_by(|a, b| history.by_age(&b[1], &a[1]));
+        runs.into_iter().take(MOST_WITNESSES)
+    }
+
+    /// Marks a sentence of others, if the cells beside it hold text that has gone from its line, or lead to text that
+    /// has come back.
+    fn leaning(&self, later: &[Cells], cells: &Cells, room: &Cells) -> Option<Mark> {
+        let (reader, view) = (self.reader, self.reader.view);
+        let is_later = |own: &Cells| {
+            later.get(later.partition_point(|row| row.end < own.end)).is_some_and(|row| row.start <= own.start)
+        };
+        let leans = |forward: bool| {
+            let mut is_same_line = true;
+            self.beside(cells, room, forward).any(|(_, strip)| {
+                // A choice has brought back what shows although someone has deleted it.
+                let is_mended = view
+                    .marks()
+                    .iter(strip.stretch.marks)
+                    .any(|it| it.kind == MarkKind::Keep && view.history.chain(it.chain).edits_text);
+                let is_restored = strip.shows() && !strip.deleted && !is_mended && strip.cutters(view).next().is_some();
+                let (has_flipped, mut chars) = (reader.has_flipped(&strip), strip.chars(view.history));
+                let next = if forward { chars.next() } else { chars.next_back() };
+                is_same_line &= !((strip.shows() || has_flipped) && next.is_some_and(is_line_end));
+                let leans = has_flipped && (strip.shows() || is_same_line) || is_restored;
+                is_same_line &= !(strip.shows() && chars.any(is_line_end));
+                leans
+            })
+        };
+        let shown = || self.within(cells).filter(|it| it.1.shows() && !it.1.is_soft);
+        (is_later(&(cells.start..cells.start + 1))
+            && shown().all(|it| is_later(&it.0))
+            && (leans(false) || leans(true)))
+        .then_some(())?;
+        let by = Vec::from_iter(shown().flat_map(|(_, strip)| strip.writers(view.history)));
+        (!by.iter().all(|&op| reader.is_aware(op))).then(|| Mark::new(Why::Beside, self.extent(cells), by))
+    }
+
+    /// The sentences that a passage had altered, as it left them, where others have since left nothing in their place.
+    pub fn cut_sentences(&self, passage: &Traced) -> Vec<Vec<char>> {
+        let is_blank = |cells: &Cells| self.page_now(cells).chars.iter().all(|c| c.is_whitespace());
+        if !self.reader.taken || passage.rivals.is_empty() || !passage.is_short() || !is_blank(&passage.reach) {
+            return Vec::new();
+        }
+        let [before, after] = self.ends(passage, &self.around(&passage.core, CORRECTION_MARGIN, &self.all()));
+        let is_cut = |sentence: &Range<usize>| {
+            let cells = after.cells_of(sentence);
+            cells.start <= passage.core.end
+                && passage.core.start <= cells.end
+                && is_blank(&cells)
+                && !before.has_sentence(&after.chars[sentence.clone()])
+        };
+        after.sentences().filter(is_cut).map(|sentence| after.chars[sentence].to_vec()).collect()
     }
 }

@@ -1,16 +1,61 @@
 //! What a reviewer's choice writes. Each operation stands only while its revert does, so an undo needs nothing more.
 
-use super::lens::holds;
 use super::meter::spend;
-use super::previewed::Previewed;
-use super::rewrite::Rewrite;
-use super::scene::{Scene, Zone};
-use super::survey::{Survey, Traced};
-use crate::checkout::{Form, OpSet, Standing, View};
-use crate::history::{History, cut_of};
-use crate::local::{Effect, Link, Op, Operation, Ops, Target};
-use crate::rules::gaps::origins_after;
-use crate::{AuthorKind, Choice, Choices, Document, Error, Signature};
+use super::places::{KEPT_PASSAGES, OpenPlace};
+use super::without;
+use crate::change::Role;
+use crate::checkout::{Standing, View};
+use crate::history::History;
+use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots, Target};
+use crate::{
+    Action, Change, ChangeId, Choice, Choices, Document, Error, Hunk, Key, Outvoted, Received, Signature, Written,
+};
+
+pub(crate) struct Ask<'a> {
+    pub edits: &'a [Ops],
+    pub action: Action,
+    pub words: &'a [Slots],
+}
+
+#[derive(Default)]
+pub(crate) struct Rehearsed {
+    pub hunks: Vec<Hunk>,
+    pub removes: Vec<(String, String)>,
+}
+
+/// Why a place cannot be settled in some way.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("no such place is marked")]
+    NoSuchPlace,
+    #[error("{0} has already settled this place")]
+    Settled(String),
+    #[error("this place can only be left as it is, or edited by hand")]
+    OnlyLeave,
+}
+
+/// What a settlement would write. It fits only the document that made it, until that next changes.
+pub struct Plan {
+    action: Action,
+    places: Vec<String>,
+    decisions: Vec<Decision>,
+    /// The settlement that has left the place already.
+    done: Option<ChangeId>,
+}
+
+impl Action {
+    const ALL: [Self; 4] = [Self::Leave, Self::Remove, Self::Restore, Self::Keep];
+
+    /// As it is stored.
+    fn name(self) -> &'static str {
+        ["leave", "remove", "restore", "keep"][self as usize]
+    }
+
+    /// One that a later release wrote counts as `Leave`.
+    pub(crate) fn named(name: &str) -> Self {
+        Self::ALL.into_iter().find(|action| action.name() == name).unwrap_or(Self::Leave)
+    }
+}
 
 /// One operation of a revert or a settlement, whose targets have no index yet.
 pub(crate) struct Decision {
@@ -52,18 +97,6 @@ pub(super) fn overlaps(sorted: &[Ops], others: &[Ops]) -> bool {
     others.iter().any(|ops| next(ops).is_some_and(|next| next.overlap(*ops) > 0))
 }
 
-/// Edits with the choice that was made for them, in order.
-pub(super) type Named = Vec<(Ops, Choice)>;
-
-/// The choice for a passage's edits, unless nobody has made one.
-pub(super) fn choice_for(named: &Named, edits: &[Ops], for_all: Choice, contested: bool) -> Option<Choice> {
-    let choice_of = |ops: &Ops| {
-        let next = named.get(named.partition_point(|(it, _)| (it.chain, it.end) <= (ops.chain, ops.start)));
-        next.filter(|(it, _)| it.overlap(*ops) > 0).map(|(_, choice)| *choice)
-    };
-    edits.iter().find_map(choice_of).or((contested && for_all != Choice::Exact).then_some(for_all))
-}
-
 impl Document {
     /// What a revert writes besides its levels. One that changes no level decides anew only the kept passages for which
     /// it makes another choice.
@@ -75,108 +108,169 @@ impl Document {
         let view = self.view();
         let mut decisions: Vec<_> =
             targets.iter().filter(|it| view.is_raised(it)).flat_map(|it| view.superseding(it)).collect();
-        let (named, is_anew) = (view.named(targets, choices)?, !targets.iter().any(|it| view.is_raised(it)));
-        let is_default = |(_, choice): &(Ops, Choice)| *choice == Choice::Exact && !is_anew;
-        if choices.contested == Choice::Exact && named.iter().all(is_default) {
-            return Ok(decisions);
+        let (named, _) = (
+            self.history.passage_edits(choices.named.iter().filter(|it| it.1 == Choice::Keep).map(|it| &it.0))?,
+            reviewer,
+        );
+        let groups = if *choices == Choices::default() { Vec::new() } else { view.groups(targets)? };
+        for group in groups
+            .iter()
+            .filter(|it| overlaps(&named, &it.edits) || choices.contested == Choice::Keep && !it.rivals.is_empty())
+        {
+            decisions.extend(view.keeping(&group.edits, targets));
         }
-        let is_open = |it: &&Target| if is_anew { !view.sparers(it).is_empty() } else { view.is_raised(it) };
-        let open: Vec<Target> = targets.iter().filter(is_open).cloned().collect();
-        let previewed = choices.seen.as_ref().map(|seen| self.previewed(&open, (&named, choices.contested), seen));
-        let previewed = previewed.transpose()?.flatten();
-        decisions.extend(self.view().choosing(open, (choices, reviewer), (&named, previewed.as_ref()))?);
         Ok(decisions)
+    }
+
+    /// Works out how to settle a place, or with `whole_spot` all that are decided with it.
+    pub fn plan(&self, place: &str, action: Action, whole_spot: bool) -> Result<Plan, Refusal> {
+        let view = self.view();
+        match view.open_place(place, whole_spot) {
+            Err(Refusal::Settled(_)) if action == Action::Leave => {
+                let done = view.settlement(place).map(|op| view.history.id(view.history.lv(op)));
+                Ok(Plan { action, places: vec![place.to_owned()], decisions: Vec::new(), done })
+            }
+            Ok(open) if open.edits.is_empty() && action != Action::Leave => Err(Refusal::OnlyLeave),
+            open => open.map(|OpenPlace { ids, edits, targets, .. }| {
+                let decisions = if action == Action::Keep { view.keeping(&edits, &targets) } else { Vec::new() };
+                Plan { action, places: ids, decisions, done: None }
+            }),
+        }
+    }
+
+    /// The settlement is `written.id.run`. It is listed among the reverts, and undone like one.
+    pub fn settle(&mut self, plan: Plan, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
+        self.once(key, |document| document.write_plan(plan, signature, key))
+    }
+
+    /// Writes other choices for passages that an earlier revert has kept. That raises no level, so it is a settlement, whose
+    /// undo leaves the revert standing.
+    pub(crate) fn settle_anew(
+        &mut self,
+        decisions: Vec<Decision>,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<Written, Error> {
+        let links = || decisions.iter().flat_map(|it| &it.links);
+        let action = if links().any(|(link, _)| *link == Link::Original) { Action::Restore } else { Action::Remove };
+        self.write_plan(Plan { action, places: vec![KEPT_PASSAGES.into()], decisions, done: None }, signature, key)
+    }
+
+    fn write_plan(&mut self, plan: Plan, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
+        let Plan { action, places, decisions, done } = plan;
+        // A key must be stored, or its retry would settle the place anew after an undo.
+        if let Some(done) = done.filter(|_| key.is_none()) {
+            return Ok(Written::retry(done));
+        }
+        let history = &mut self.history;
+        let operation = Operation::with(places.iter().map(|place| Effect::Settles(history.log(place, action.name()))));
+        // What it did to the text goes with the revert, and then the place is open again.
+        let conditions = decisions.iter().take(1).flat_map(|it| &it.links).filter(|(link, _)| *link == Link::While);
+        let first = Decision { operation, links: conditions.cloned().collect() };
+        let operations: Vec<_> = [first].into_iter().chain(decisions).map(|it| it.intern(history)).collect();
+        self.open(Role::Settle, signature, &operations, key)
+    }
+
+    /// Takes in, as its own write, a change that a copy of this document has made.
+    pub fn take_over(&mut self, change: Change, key: Option<Key>) -> Result<Written, Error> {
+        self.once(key, |document| {
+            Ok(match document.receive(&change)? {
+                Received::Applied(patches) => Written { id: change.id(), change: Some(change), patches },
+                Received::Duplicate => Written::retry(change.id()),
+            })
+        })
     }
 }
 
 impl View<'_> {
-    fn named(self, targets: &[Target], choices: &Choices) -> Result<Named, Error> {
-        let mut named = Vec::new();
-        for (id, choice) in &choices.named {
-            let edits = self.history.passage_edits([id])?;
-            let is_selected =
-                |ops: &Ops| targets.iter().any(|it| holds(self, it, Op { chain: ops.chain, seq: ops.start }));
-            if !edits.iter().any(is_selected) {
-                return Err(Error::BadSelection("a choice names a passage that this revert does not take back"));
-            }
-            named.extend(edits.into_iter().map(|ops| (ops, *choice)));
-        }
-        named.sort_by_key(|(ops, _)| *ops);
-        Ok(named)
+    pub(crate) fn rehearse(self, _targets: &[Target], _left: &[Slots], asks: &[Ask]) -> Vec<Rehearsed> {
+        asks.iter().map(|_| Rehearsed::default()).collect()
     }
 
-    /// What the choices write for the targets that are `open` to them.
-    fn choosing(
-        self,
-        open: Vec<Target>,
-        (choices, reviewer): (&Choices, Option<&Signature>),
-        (named, previewed): (&Named, Option<&Previewed>),
-    ) -> Result<Vec<Decision>, Error> {
-        let (history, mut decisions) = (self.history, Vec::new());
-        let unseen =
-            choices.seen.as_ref().map(|seen| history.find_version(seen)).transpose()?.map(|it| history.cuts(&it));
-        let is_unseen = |op: Op| unseen.as_ref().is_some_and(|cuts| op.seq >= cut_of(cuts, op.chain));
-        let (scene, mut reopened, mut is_too_long) =
-            (Scene::new(self, open, Some(Standing::InEffect)), Vec::new(), false);
-        let mut decide = |survey: &Survey, passage: &Traced, choice, is_skimmed| {
-            let targets = survey.edits_by_target(&passage.edits);
-            let kept = targets.iter().find(|(_, it)| !self.is_raised(it)).cloned();
-            if let Some((_, target)) = targets.first().filter(|_| choice == Choice::Keep && kept.is_none()) {
-                decisions.extend(Decision::releasing(self, survey.dormant(passage, Link::Original), target));
-            }
-            if let Some((edits, _)) = kept {
-                let (sparers, signer) = (self.sparers(&edits), |op: &Op| &history.run_of(op.chain).opening.signature);
-                let is_others = |op: &Op| reviewer.is_none_or(|it| it.author != signer(op).author);
-                if choice == Choice::Keep {
-                    // A person's revert ends every `keep` of an agent, so it needs its own.
-                    let is_agent = |signature: &Signature| signature.kind == AuthorKind::Agent;
-                    if reviewer.is_some_and(is_agent) || !sparers.iter().map(signer).any(is_agent) {
-                        return;
-                    }
-                } else if sparers.into_iter().filter(is_others).any(is_unseen) {
-                    // Another's `keep` that this reviewer had not seen beats their choice.
-                    return;
-                } else {
-                    reopened.extend(edits.edits);
-                }
-            }
-            let contested = !passage.rivals.iter().all(|&op| is_unseen(op));
-            match choice {
-                Choice::Keep if is_skimmed => decisions.extend(survey.keeping(&passage.edits)),
-                Choice::Original if survey.windows.is_empty() => is_too_long |= contested,
-                Choice::Keep => {
-                    decisions.extend(survey.keeping_passage(passage, &passage.edits));
-                }
-                Choice::Original if contested => {
-                    let rewrite = match previewed {
-                        Some(previewed) => previewed.restoring(survey, passage, &is_unseen),
-                        None => survey.restoring(passage, &survey.sides(passage), &|_| false),
-                    };
-                    decisions.extend(survey.writing(passage, &rewrite, decisions.len()));
-                }
-                _ => {}
-            }
+    pub(crate) fn choice_about(self, _edits: &[Ops]) -> Option<Op> {
+        None
+    }
+
+    fn keeping(self, edits: &[Ops], targets: &[Target]) -> Vec<Decision> {
+        let keep = |edits: Target| {
+            let target = targets.iter().find(|it| it.run == edits.run)?.clone();
+            Some(Decision {
+                operation: Operation::default(),
+                links: vec![(Link::Spares, edits), (Link::While, target)],
+            })
         };
-        let has_names = !previewed.map_or(named, |it| &it.chosen).is_empty();
-        let survey = Survey::each(scene, |_, _: &Zone| has_names, &mut |survey, passage, skimmed| {
-            if let Some(previewed) = previewed {
-                let parts = previewed.parts(survey, passage);
-                parts.iter().for_each(|(choice, part)| decide(survey, part, *choice, skimmed.is_some()));
-            } else if let Some(choice) =
-                choice_for(named, &passage.edits, choices.contested, !passage.rivals.is_empty())
-            {
-                decide(survey, passage, choice, skimmed.is_some());
+        self.history.by_run(edits.to_vec(), false).into_iter().filter_map(keep).collect()
+    }
+
+    /// The choices of a revert or a settlement that concurrent ones have beaten.
+    pub(crate) fn outvoted(self, revert: RunIx) -> Vec<Outvoted> {
+        let (history, opening) = (self.history, self.history.opening(revert));
+        let lost = |edits: u32, chosen, rival: Op| {
+            let is_its_keep = |op: &Op| {
+                let keep =
+                    chosen_edits(history, *op).filter(|(link, _)| *link == Link::Spares && op.chain == rival.chain);
+                keep.is_some_and(|(_, it)| {
+                    overlaps(&history.targets[it as usize].edits, &history.targets[edits as usize].edits)
+                })
+            };
+            let keeps = history.choices(history.targets[edits as usize].run).iter().any(is_its_keep);
+            let stands = if keeps { Choice::Keep } else { Choice::Exact };
+            let passage = history.passage_id(&history.targets[edits as usize].edits);
+            Outvoted { passage, chosen, stands, by: history.run_of(rival.chain).id }
+        };
+        let ops = history.chain(opening.chain).numbers::<true>().map(|seq| Op { seq, ..opening });
+        let own: Vec<_> = ops.filter_map(|op| Some((op, chosen_edits(history, op)?))).collect();
+        let originals = own.iter().filter(|(_, (link, _))| *link == Link::Original);
+        let mut outvoted: Vec<Outvoted> = originals
+            .filter_map(|&(op, (_, edits))| Some(lost(edits, Choice::Original, self.outvoter(history, op, edits)?)))
+            .collect();
+        let chosen =
+            Ops::normalize(own.iter().flat_map(|(_, (_, edits))| &history.targets[*edits as usize].edits).copied());
+        for (target, _) in self.selected_levels(revert).into_iter().filter(|(_, level)| level % 2 == 1) {
+            let target = &history.targets[target as usize];
+            for &rival in history.choices(target.run).iter().filter(|rival| rival.chain != opening.chain) {
+                let Some((Link::Spares, edits)) = chosen_edits(history, rival) else { continue };
+                let spared = &history.targets[edits as usize].edits;
+                let is_exact =
+                    (target.edits.is_empty() || overlaps(&target.edits, spared)) && !overlaps(&chosen, spared);
+                if is_exact && self.standing(rival) == Standing::InEffect && history.are_concurrent(rival, opening) {
+                    outvoted.push(lost(edits, Choice::Exact, rival));
+                }
             }
-        })?;
-        if is_too_long {
-            return Err(Error::TooLarge(
-                "`original` cannot be chosen for a passage in which others have come near over 4 million characters",
-            ));
         }
-        for (edits, target) in survey.edits_by_target(&Ops::normalize(reopened)) {
-            decisions.extend(self.ending_keeps(&edits, Vec::new(), target));
-        }
-        Ok(decisions)
+        outvoted.sort_by(|a, b| (&a.passage, a.by).cmp(&(&b.passage, b.by)));
+        outvoted.dedup_by(|a, b| a.passage == b.passage);
+        outvoted
+    }
+
+    pub(crate) fn sparers(self, edits: &Target) -> Vec<Op> {
+        let history = self.history;
+        let spares = |effect: &Effect| match *effect {
+            Effect::Target(Link::Spares, it) => {
+                edits.edits.is_empty() || overlaps(&edits.edits, &history.targets[it as usize].edits)
+            }
+            _ => false,
+        };
+        spend(history.choices(edits.run).len());
+        let choices = history.choices(edits.run).iter().copied();
+        choices
+            .filter(|&op| self.standing(op) == Standing::InEffect && history.effects(op).iter().any(spares))
+            .collect()
+    }
+
+    /// Spares anew what a `keep` spares besides some edits, for as long as it and the revert of `target` stand.
+    pub(super) fn sparing_the_rest(self, keep: Op, edits: &[Ops], target: &Target) -> Option<Decision> {
+        let rest = |effect: &Effect| {
+            let Effect::Target(link, index) = *effect else { return None };
+            let named = self.history.targets[index as usize].clone();
+            let edits = if link == Link::Spares { without(&named.edits, edits).into() } else { named.edits };
+            (link == Link::While || !edits.is_empty()).then_some((link, Target { edits, ..named }))
+        };
+        let mut links: Vec<_> = self.history.effects(keep).iter().filter_map(rest).collect();
+        let condition = (Link::While, target.clone());
+        links.extend((!links.contains(&condition)).then_some(condition));
+        let spares = !edits.is_empty() && links.iter().any(|(link, _)| *link == Link::Spares);
+        spares.then(|| Decision { operation: Operation::default(), links })
     }
 
     /// Whether a revert of a target would change its level.
@@ -199,94 +293,5 @@ impl View<'_> {
         choices.extend(&keeps);
         let rest = keeps.into_iter().filter_map(|keep| self.sparing_the_rest(keep, &edits.edits, target));
         Decision::releasing(self, choices, target).into_iter().chain(rest).collect()
-    }
-}
-
-impl Survey<'_> {
-    /// Some edits by run, each with the target that takes them back.
-    pub fn edits_by_target(&self, all: &[Ops]) -> Vec<(Target, &Target)> {
-        let with_target =
-            |edits: Target| self.scene.targets.iter().find(|it| it.run == edits.run).map(|it| (edits, it));
-        self.scene.view.history.by_run(all.to_vec(), false).into_iter().filter_map(with_target).collect()
-    }
-
-    /// The choices of one kind about a passage that an undo could bring back. A choice of the other kind ends them, since
-    /// the two together would leave some words of each.
-    pub fn dormant(&self, passage: &Traced, kind: Link) -> Vec<Op> {
-        let (view, history, mut dormant) = (self.scene.view, self.scene.view.history, Vec::new());
-        for (edits, target) in self.edits_by_target(&passage.edits) {
-            // Raising a level ends all that came with it before.
-            let raised = history.find_target(target).filter(|_| view.is_raised(target));
-            let is_dormant = |&op: &Op| {
-                let is_about_it = |(link, it): (Link, u32)| {
-                    link == kind && overlaps(&edits.edits, &history.targets[it as usize].edits)
-                };
-                matches!(view.standing(op), Standing::Reverted | Standing::Withdrawn)
-                    && chosen_edits(history, op).is_some_and(is_about_it)
-                    && raised.is_none_or(|it| !history.effects(op).contains(&Effect::Target(Link::While, it)))
-            };
-            spend(history.choices(edits.run).len());
-            dormant.extend(history.choices(edits.run).iter().copied().filter(is_dormant));
-        }
-        dormant
-    }
-
-    pub fn keeping(&self, edits: &[Ops]) -> Vec<Decision> {
-        let links = |(edits, target): (_, &Target)| vec![(Link::Spares, edits), (Link::While, target.clone())];
-        self.edits_by_target(edits)
-            .into_iter()
-            .map(|it| Decision { operation: Operation::default(), links: links(it) })
-            .collect()
-    }
-
-    /// The operations of a rewrite. They yield to concurrent reviewers who chose otherwise. So many are `planned`
-    /// for the same change already.
-    pub fn writing(&self, passage: &Traced, rewrite: &Rewrite, planned: usize) -> Vec<Decision> {
-        let (view, cells) = (self.scene.view, &self.window(passage).cells);
-        let mut targets = self.edits_by_target(&passage.edits).into_iter();
-        let Some((edits, target)) = targets.next() else { return Vec::new() };
-        let mut effects: Vec<Effect> = Vec::new();
-        for cell in rewrite.hides.iter().chain(&rewrite.blanks).map(|&cell| &cells[cell]) {
-            let is_own = cell.soft || self.touched(cell).is_some_and(|one| one.wrote);
-            let joined = match effects.last_mut() {
-                Some(Effect::Cover(last)) if is_own => last.join(cell.slot.into()),
-                Some(Effect::Delete(last)) if !is_own => last.join(cell.slot.into()),
-                _ => false,
-            };
-            effects.extend((!joined).then(|| if is_own { Effect::Cover } else { Effect::Delete }(cell.slot.into())));
-        }
-        // A window has only the first of some idle soft spaces in a row. The next would show in its place.
-        for &index in rewrite.hides.iter().filter(|&&index| cells[index].soft && !cells[index].visible) {
-            let Some(next) = cells.get(index + 1) else { continue };
-            let nobody = OpSet::default();
-            let after = view.stretches(view.point_after(cells[index].slot), true, &nobody);
-            let left_out = after.take_while(|it| !it.visible && it.slots.overlap(next.slot.into()) == 0);
-            effects.extend(left_out.filter(|it| it.form == Form::Ready).map(|it| Effect::Cover(it.slots)));
-        }
-        let (shown, bound) = self.showing(passage, &rewrite.shows, planned + view.history.choices(edits.run).len());
-        effects.extend(shown);
-        let after = |cell: usize| origins_after(view, Some(cells[cell].slot), false);
-        let spaces = rewrite.spaces.iter().filter(|&&cell| rewrite.anew_at(cell).is_none());
-        // Two operations at one place would have no sure order, so a value brings its own space.
-        let values = rewrite.anew.iter().map(|(cell, value)| {
-            let space = rewrite.spaces.contains(cell).then_some(Effect::Number(Link::Soft, 2));
-            let text = value.chars().chain(space.map(|_| ' ')).collect::<String>().into();
-            Operation { text, origins: after(*cell), ..Operation::with(space) }
-        });
-        let firm = |&cell: &usize| Operation { text: " ".into(), origins: after(cell), ..Operation::default() };
-        let mut links = vec![(Link::Original, edits), (Link::While, target.clone())];
-        // It is about all the passage's runs, so it goes when any of them comes back.
-        for (_, other) in targets.filter(|(_, it)| !(self.scene.taken && view.is_raised(it))) {
-            let link = (Link::While, other.clone());
-            links.extend((!links.contains(&link)).then_some(link));
-        }
-        let operations = [Operation::with(effects)]
-            .into_iter()
-            .chain(spaces.map(|&cell| Operation::soft_space(after(cell))))
-            .chain(rewrite.firm.iter().map(firm))
-            .chain(values)
-            .chain(bound.into_iter().map(Operation::with));
-        let ending = Decision::releasing(view, self.dormant(passage, Link::Spares), target);
-        operations.map(|operation| Decision { operation, links: links.clone() }).chain(ending).collect()
     }
 }

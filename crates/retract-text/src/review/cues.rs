@@ -10,7 +10,7 @@ use retract_prose::distance::Hunk;
 use retract_prose::{is_letter, is_line_end};
 use rustc_hash::{FxHashSet, FxHasher};
 
-use super::scene::without;
+use super::scope::without;
 use crate::history::History;
 use crate::local::{Ops, Slot, Slots, count_step};
 

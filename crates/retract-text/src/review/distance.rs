@@ -9,10 +9,11 @@ use retract_prose::is_line_end;
 
 use super::check::Mark;
 use super::cues::{Cues, net_work};
+use super::lines::size_at;
 use super::meter::{affords, spend};
+use super::reader::Reader;
 use super::repeats::Repeats;
-use super::scene::{STRETCH_STEPS, Scene, Scope, Touched, without};
-use super::window::size_at;
+use super::scope::{STRIP_STEPS, Scope, Strip};
 use crate::checkout::{Fate, Form, MarkKind, Standing, Stretch};
 use crate::local::{Op, Ops, Slots};
 use crate::{Size, Why};
@@ -25,7 +26,7 @@ pub(super) const HORIZON: u32 = 50_000;
 const FEW_EDITS: u32 = if cfg!(test) { 24 } else { 1_000 };
 
 struct Since<'a> {
-    scene: &'a Scene<'a>,
+    reader: &'a Reader<'a>,
     revert: &'a [Hunk],
     /// The revert's hunks, with the run's words that others had deleted already.
     written: &'a [Hunk],
@@ -35,7 +36,7 @@ struct Since<'a> {
     /// The same with what they wrote, which only those need that are looked up on the page.
     scope: OnceCell<Scope>,
     repeats: OnceCell<Repeats>,
-    erased: OnceCell<Vec<Touched>>,
+    erased: OnceCell<Vec<Strip>>,
     all: OnceCell<Vec<Edit>>,
 }
 
@@ -43,10 +44,13 @@ struct Since<'a> {
 type Made = (Edit, Vec<Op>);
 
 /// Adds a stretch to the hunk that ends at its offset, or else returns a new one.
-fn extend(scene: &Scene, last: Option<&mut Hunk>, one: &Touched) -> Option<Hunk> {
+fn extend(reader: &Reader, last: Option<&mut Hunk>, one: &Strip) -> Option<Hunk> {
     let at = one.at.chars as usize;
     let spell = |hunk: &mut Hunk| {
-        scene.view.history.spell(one.stretch.slots, if one.stretch.visible { &mut hunk.now } else { &mut hunk.before });
+        reader
+            .view
+            .history
+            .spell(one.stretch.slots, if one.stretch.visible { &mut hunk.now } else { &mut hunk.before });
         hunk.range.end = one.end() as usize;
     };
     // Whole lines are a change apart from that of the line after them, which may be its number.
@@ -60,8 +64,8 @@ fn extend(scene: &Scene, last: Option<&mut Hunk>, one: &Touched) -> Option<Hunk>
     Some(hunk)
 }
 
-impl Scene<'_> {
-    fn hunks(&self, counts: impl Fn(&Touched) -> bool) -> Vec<Hunk> {
+impl Reader<'_> {
+    fn hunks(&self, counts: impl Fn(&Strip) -> bool) -> Vec<Hunk> {
         let mut hunks: Vec<Hunk> = Vec::new();
         for one in self.touched.iter().filter(|one| counts(one)) {
             let new = extend(self, hunks.last_mut(), one);
@@ -112,7 +116,7 @@ impl Scene<'_> {
 
     pub fn breaks(&self, cut: &[Vec<char>]) -> Vec<Mark> {
         let revert = &self.hunks(|one| self.has_flipped(one));
-        let was_cut = |one: &Touched| self.taken && one.wrote && !one.deleted && !one.stretch.visible;
+        let was_cut = |one: &Strip| self.taken && one.wrote && !one.deleted && !one.stretch.visible;
         let has_cuts = self.touched.iter().any(|one| was_cut(one) && !self.has_flipped(one));
         let written = has_cuts.then(|| self.hunks(|one| was_cut(one) || self.has_flipped(one)));
         let since = Since { cut, ..Since::new(self, revert, written.as_ref().unwrap_or(revert)) };
@@ -147,45 +151,50 @@ impl Scene<'_> {
     /// The edits in effect that the first of the scope had not seen, and that are not in it.
     fn others(&self) -> Vec<Ops> {
         let (view, history) = (self.view, self.view.history);
-        let Some(began) = self.began else { return Vec::new() };
-        let until = self.deciders.iter().map(|&op| history.clock(op).saturating_add(HORIZON)).max().unwrap_or(u32::MAX);
-        let (change, mut ops) = (history.graph.change_of(history.lv(began)).end - 1, Vec::new());
-        for Op { chain, seq: start } in history.cuts(&history.graph.parents(change)) {
-            let (mut end, mut beyond) = (start, history.chain(chain).next_seq);
-            while end < beyond && history.chain(chain).edits_text {
+        let until = self.deciders.last().map_or(u32::MAX, |&op| history.clock(op).saturating_add(HORIZON));
+        let mut ops = Vec::new();
+        for &Ops { chain, start, end: mut beyond } in self.since() {
+            let mut end = if history.clock(Op { chain, seq: beyond - 1 }) <= until { beyond - 1 } else { start };
+            if !history.chain(chain).edits_text {
+                continue;
+            }
+            while end < beyond {
                 let middle = end + (beyond - end) / 2;
                 if history.clock(Op { chain, seq: middle }) <= until { end = middle + 1 } else { beyond = middle }
             }
             let in_effect = view.standings_of(Ops { chain, start, end }).filter(|(it, _)| *it == Standing::InEffect);
             ops.extend(in_effect.map(|(_, ops)| ops));
         }
-        let ops = if affords(ops.iter().map(|ops| 4 * ops.len() as usize).sum()) { ops } else { Vec::new() };
-        without(&Ops::normalize(ops), &self.scope.named.ops)
+        if affords(ops.iter().map(|ops| 4 * ops.len() as usize).sum()) {
+            Ops::normalize(ops).to_vec()
+        } else {
+            Vec::new()
+        }
     }
 }
 
 impl<'a> Since<'a> {
-    fn new(scene: &'a Scene<'a>, revert: &'a [Hunk], written: &'a [Hunk]) -> Self {
+    fn new(reader: &'a Reader<'a>, revert: &'a [Hunk], written: &'a [Hunk]) -> Self {
         let (others, scope, repeats, erased, all) = Default::default();
-        Self { scene, revert, written, cut: &[], others, scope, repeats, erased, all }
+        Self { reader, revert, written, cut: &[], others, scope, repeats, erased, all }
     }
 
     fn ops(&self) -> &[Ops] {
-        self.others.get_or_init(|| self.scene.others())
+        self.others.get_or_init(|| self.reader.others())
     }
 
     fn scope(&self) -> &Scope {
-        self.scope.get_or_init(|| Scope::of(self.scene.view, self.ops().iter().copied()))
+        self.scope.get_or_init(|| Scope::of(self.reader.view, self.ops().iter().copied()))
     }
 
     fn repeats(&self) -> &Repeats {
-        self.repeats.get_or_init(|| Repeats::of(self.scene.view, self.revert).with_cut(self.cut))
+        self.repeats.get_or_init(|| Repeats::of(self.reader.view, self.revert).with_cut(self.cut))
     }
 
     /// Others' copies of whole sentences that the revert has changed, but for those among some marks.
     fn repeated(&self, marks: &[distance::Mark]) -> Vec<distance::Mark> {
         let why = distance::Why::Copied;
-        if !self.scene.taken || self.ops().is_empty() || self.repeats().sentences().next().is_none() {
+        if !self.reader.taken || self.ops().is_empty() || self.repeats().sentences().next().is_none() {
             return Vec::new();
         }
         let mut known: Vec<_> = marks.iter().filter(|it| it.why == why).map(|it| it.range.clone()).collect();
@@ -204,7 +213,7 @@ impl<'a> Since<'a> {
     }
 
     fn sifted(&self) -> Vec<Made> {
-        let (view, others) = (self.scene.view, self.ops());
+        let (view, others) = (self.reader.view, self.ops());
         if others.iter().map(|ops| ops.len()).sum::<u32>() <= FEW_EDITS {
             return self.gather(self.scope().touched(view));
         }
@@ -221,9 +230,12 @@ impl<'a> Since<'a> {
     /// How far others' text goes on from an offset. Like [`Self::within`], it jumps over hidden text, of which a long
     /// history leaves any amount in one gap.
     fn row_end(&self, mut at: u32, forward: bool) -> u32 {
-        let (view, edits) = (self.scene.view, &self.scope().edits);
+        let (view, edits) = (self.reader.view, &self.scope().edits);
         while let Some(next) = at.checked_sub(u32::from(!forward)).filter(|&next| next < view.size().chars) {
             let (slot, point) = view.slot_at(next);
+            if slot.is_space() {
+                break;
+            }
             let all = view.fragment(point.at).slots;
             let slots = if forward { Slots { start: slot.n, ..all } } else { Slots { end: slot.n + 1, ..all } };
             let mut older = edits.others(slots);
@@ -237,16 +249,16 @@ impl<'a> Since<'a> {
     }
 
     /// The older text that others have deleted, in document order.
-    fn erased(&self) -> &[Touched] {
+    fn erased(&self) -> &[Strip] {
         self.erased.get_or_init(|| {
-            let (view, [_, deleted]) = (self.scene.view, net_work(self.scene.view.history, self.ops()));
+            let (view, [_, deleted]) = (self.reader.view, net_work(self.reader.view.history, self.ops()));
             let stretches = deleted.into_iter().flat_map(|slots| view.stretches_in(slots, &self.scope().edits));
-            let stretches = stretches.take_while(|_| affords(STRETCH_STEPS));
+            let stretches = stretches.take_while(|_| affords(STRIP_STEPS));
             let touched = |stretch: Stretch| {
                 let (at, len) = (view.offset_of(stretch.start()), Size::default());
-                Touched { stretch, wrote: false, deleted: true, at, len }
+                Strip { stretch, wrote: false, deleted: true, is_soft: false, at, len }
             };
-            let mut all: Vec<Touched> =
+            let mut all: Vec<Strip> =
                 stretches.filter(|it| !it.visible && it.form == Form::Text).map(touched).collect();
             all.sort_by_cached_key(|one| (one.at.chars, view.order(one.stretch.start())));
             all
@@ -255,24 +267,27 @@ impl<'a> Since<'a> {
 
     /// The whole edits in or against some ranges, which are in order.
     fn within(&self, ranges: impl IntoIterator<Item = Range<u32>>) -> Vec<Made> {
-        let (view, edits, mut erased) = (self.scene.view, &self.scope().edits, self.erased());
+        let (view, edits, mut erased) = (self.reader.view, &self.scope().edits, self.erased());
         let (mut touched, mut done) = (Vec::new(), None);
         for Range { start, end } in ranges {
-            if done >= Some(end) || !affords(STRETCH_STEPS + (end - start) as usize) {
+            if done >= Some(end) || !affords(STRIP_STEPS + (end - start) as usize) {
                 continue;
             }
             let text = self.row_end(start, false)..*done.insert(self.row_end(end, true));
             erased = &erased[erased.partition_point(|one| one.at.chars < text.start)..];
-            let mut catch_up = |touched: &mut Vec<Touched>, at: u32| {
+            let mut catch_up = |touched: &mut Vec<Strip>, at: u32| {
                 let count = erased.iter().take_while(|one| one.at.chars <= at).count();
                 touched.extend(erased.split_off(..count).into_iter().flatten());
             };
             let mut at = size_at(view, text.start);
             view.each_visible(text.clone(), |slots| {
                 catch_up(&mut touched, at.chars);
+                if slots.first().is_space() {
+                    return at = at + Size::of(" ");
+                }
                 for stretch in view.stretches_in(slots, edits) {
                     let len = view.fragment(stretch.at).measure(stretch.slots.len());
-                    let one = Touched { stretch, wrote: true, deleted: false, at, len };
+                    let one = Strip { stretch, wrote: true, deleted: false, is_soft: false, at, len };
                     touched.extend((stretch.form == Form::Text && stretch.written).then_some(one));
                     at = at + len;
                 }
@@ -282,15 +297,15 @@ impl<'a> Since<'a> {
         self.gather(touched)
     }
 
-    fn gather(&self, touched: Vec<Touched>) -> Vec<Made> {
-        let (scene, view, others) = (self.scene, self.scene.view, self.scope());
+    fn gather(&self, touched: Vec<Strip>) -> Vec<Made> {
+        let (reader, view, others) = (self.reader, self.reader.view, self.scope());
         let mut edits: Vec<Made> = Vec::new();
-        for one in touched.into_iter().take_while(|one| affords(STRETCH_STEPS + one.stretch.slots.len() as usize)) {
+        for one in touched.into_iter().take_while(|one| affords(STRIP_STEPS + one.stretch.slots.len() as usize)) {
             // What counts is what they wrote and still shows, and what they deleted of the text before the scope.
-            let counts = one.stretch.visible == one.wrote;
-            for slots in scene.scope.named.others(one.stretch.slots).filter(|_| counts) {
-                let one = Touched { stretch: Stretch { slots, ..one.stretch }, ..one };
-                let new = extend(scene, edits.last_mut().map(|(edit, _)| &mut edit.hunk), &one);
+            let counts = one.shows() == one.wrote && (one.wrote || one.deleted);
+            for slots in reader.scope.named.others(one.stretch.slots).filter(|_| counts) {
+                let one = Strip { stretch: Stretch { slots, ..one.stretch }, ..one };
+                let new = extend(reader, edits.last_mut().map(|(edit, _)| &mut edit.hunk), &one);
                 edits.extend(new.map(|hunk| (Edit { hunk, saw_revert: false }, Vec::new())));
                 let ops = &mut edits.last_mut().expect("there is one now").1;
                 let deleters = |n| view.marks().of_kind(one.stretch.marks, n, MarkKind::Delete);
@@ -304,19 +319,19 @@ impl<'a> Since<'a> {
                 }
             }
         }
-        edits.iter_mut().for_each(|(edit, ops)| edit.saw_revert = ops.iter().all(|&op| scene.is_aware(op)));
+        edits.iter_mut().for_each(|(edit, ops)| edit.saw_revert = ops.iter().all(|&op| reader.is_aware(op)));
         edits
     }
 }
 
 impl Aftermath for Since<'_> {
     fn length(&self) -> usize {
-        self.scene.view.size().chars as usize
+        self.reader.view.size().chars as usize
     }
 
     fn text(&self, range: Range<usize>) -> String {
         spend(range.len());
-        self.scene.view.slice(range)
+        self.reader.view.slice(range)
     }
 
     fn others(&self, range: Range<usize>) -> Vec<Edit> {

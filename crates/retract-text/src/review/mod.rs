@@ -1,50 +1,43 @@
-//! What reviewers read and decide: a run as passages, a revert's report, and the choices at contested places.
+//! What reviewers read: a run as passages, and the report of a revert or an undo.
 //!
 //! All of it is a function of the changes held. Replicas cut chains and fragments differently, so no result may depend
-//! on where those end. The work goes in three steps, each only where the one before found something:
+//! on where those end. There is one reader, which takes each step only where the one before found something:
 //!
-//! 1. A [`scene::Scene`] finds the stretches that the edits wrote or deleted, and which lines others have come near.
-//! 2. A [`survey::Survey`] reads those lines character by character, hidden text included, and traces their passages.
-//! 3. The marks compare how such a [`window::Window`] reads through several [`lens::Lens`]es.
+//! 1. A [`reader::Reader`] finds what the edits wrote or deleted, what of that the rule holds, and who has come near.
+//! 2. [`lines::Lines`] has the lines there with their hidden text, and traces the passages in them.
+//! 3. The marks compare its [`lines::Page`]s. A past page on which a level bore comes from [`crate::words`].
 
-mod apart;
-mod blame;
+mod ancestry;
 mod check;
 mod choices;
 mod clauses;
 mod cues;
 mod distance;
-mod formed;
-mod idle_keys;
-mod kept;
-mod lens;
-mod merged;
+mod entries;
+mod findings;
+mod lines;
 pub(crate) mod meter;
 mod moves;
 mod names;
+mod outcomes;
 mod passages;
+mod past;
 mod pasted;
 mod places;
-mod previewed;
+mod reader;
 mod redline;
-mod rehearsal;
 mod repeats;
 mod report;
-mod returning;
-mod rewrite;
-mod scene;
-mod sparing;
+mod scope;
 mod spots;
-mod survey;
-mod ties;
+mod trace;
 mod unauthorized;
-mod window;
-mod worded;
+mod unwritten;
 
+pub use choices::{Plan, Refusal};
 pub use clauses::Clauses;
-pub use merged::WordSearch;
 pub use meter::Patience;
-pub use places::{Plan, Refusal};
+pub use unwritten::WordSearch;
 
 pub(crate) use choices::Decision;
-pub(crate) use scene::without;
+pub(crate) use scope::without;

@@ -1,14 +1,15 @@
 //! Moves for reviewers: each as one passage, and marks where text is not where its mover or its writer meant it to be.
 
 use retract_prose::{clause_number, is_line_end};
+use smallvec::SmallVec;
 
+use super::ancestry::Ancestry;
 use super::check::Mark;
-use super::choices::Decision;
-use super::lens::{Past, holds};
 use super::meter::{affords, spend};
-use super::scene::{STRETCH_STEPS, Scene};
+use super::reader::Reader;
+use super::scope::{STRIP_STEPS, whole_edits};
 use crate::checkout::{Fate, Form, MarkKind, Move, OpSet, Standing, View};
-use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
+use crate::local::{Effect, Link, Op, Ops, Slot, Slots};
 use crate::{Passage, Size, Why};
 
 /// A line's number is looked for in this many of its characters.
@@ -68,7 +69,7 @@ impl View<'_> {
                 text + &self.slice(done..(at + len).chars as usize)
             };
             let edits =
-                inner.iter().flat_map(|(_, edits)| *edits).copied().chain([self.history.whole_edits(one.op.into())]);
+                inner.iter().flat_map(|(_, edits)| *edits).copied().chain([whole_edits(self.history, one.op.into())]);
             all.push(Passage {
                 id: self.history.passage_id(&Ops::normalize(edits)),
                 at,
@@ -108,11 +109,10 @@ impl View<'_> {
     }
 
     /// The moves that are skipped, and those that took text from another that was made at the same time.
-    pub(super) fn crossed_moves(self) -> Vec<Mark> {
-        let past = Past::new(self);
+    pub(super) fn crossed_moves(self, ancestry: &Ancestry) -> Vec<Mark> {
         let mut marks: Vec<Mark> = self.skipped_moves().iter().map(|one| self.mark_move(one, vec![one.op])).collect();
         for (loser, winner) in self.overtaken(|_, fate| fate == Fate::Applied) {
-            if !past.includes(winner.op, loser) && !past.includes(loser, winner.op) {
+            if !ancestry.includes(winner.op, loser) && !ancestry.includes(loser, winner.op) {
                 marks.push(self.mark_move(&winner, vec![loser, winner.op]));
             }
         }
@@ -120,10 +120,10 @@ impl View<'_> {
     }
 
     /// What others typed in a copy as it became a move, and text that was moved into what others were deleting.
-    pub(super) fn stranded_by_moves(self) -> Vec<Mark> {
-        let (history, past, mut marks) = (self.history, Past::new(self), Vec::new());
+    pub(super) fn stranded_by_moves(self, ancestry: &Ancestry) -> Vec<Mark> {
+        let (history, mut marks) = (self.history, Vec::new());
         for one in self.applied_moves() {
-            let Ops { chain, start, .. } = history.whole_edits(one.op.into());
+            let Ops { chain, start, .. } = whole_edits(history, one.op.into());
             for effect in history.effects(Op { chain, seq: start }) {
                 let Effect::Target(Link::Restates, half) = *effect else { continue };
                 marks.extend(history.targets[half as usize].edits.iter().flat_map(|&ops| self.typed_in(ops)));
@@ -132,7 +132,7 @@ impl View<'_> {
                 let from = if forward { self.point_after(slot) } else { self.point_before(slot) };
                 let text = self.stretches(from, forward, &NOTHING).find(|stretch| stretch.form == Form::Text)?;
                 let slot = if forward { text.slots.first() } else { text.slots.last() };
-                let raced = |&op: &Op| !past.includes(op, one.op) && !past.includes(one.op, op);
+                let raced = |&op: &Op| !ancestry.includes(op, one.op) && !ancestry.includes(one.op, op);
                 let deleters = self.marks().of_kind(text.marks, slot.n, MarkKind::Delete).filter(|_| !text.visible);
                 deleters
                     .filter(|&op| self.standing(op) == Standing::InEffect)
@@ -157,7 +157,9 @@ impl View<'_> {
         let (at, last) = (self.offset_at(first.first()), written.next_back().unwrap_or(first).last());
         let end = Some(self.offset_of(self.point_after(last))).filter(|end| *end > at)?;
         let mut by = Vec::new();
-        self.each_visible(at.chars..end.chars, |slots| by.extend(slots.each().map(|slot| self.history.writer(slot))));
+        self.each_visible(at.chars..end.chars, |slots| {
+            by.extend(slots.each().filter(|slot| !slot.is_space()).map(|slot| self.history.writer(slot)))
+        });
         Some(out_of_place((at, end - at), by))
     }
 }
@@ -168,9 +170,9 @@ fn out_of_place(extent: (Size, Size), by: Vec<Op>) -> Mark {
 
 static NOTHING: OpSet = OpSet::EMPTY;
 
-impl Scene<'_> {
-    /// Spares the moves whose revert gave rise to one of [`Self::move_marks`].
-    pub fn keeping_moves(&self, mark: &Mark) -> Vec<Decision> {
+impl Reader<'_> {
+    /// The moves whose revert gave rise to one of [`Self::move_marks`].
+    pub fn moves_behind(&self, mark: &Mark) -> SmallVec<[Ops; 1]> {
         let (view, history, scope) = (self.view, self.view.history, &self.scope.edits);
         let mut own: Vec<Op> = scope.ops.iter().flat_map(|&ops| view.moves_of(ops)).map(|one| one.op).collect();
         own.sort_by(|a, b| history.by_age(a, b));
@@ -188,16 +190,7 @@ impl Scene<'_> {
                 }
             }
         }
-        let keep = |op: Op| {
-            let edits =
-                Target { run: history.chain(op.chain).run, edits: [history.whole_edits(op.into())].into(), own: false };
-            let revert = self.targets.iter().find(|target| holds(view, target, op))?.clone();
-            Some(Decision {
-                operation: Operation::default(),
-                links: vec![(Link::Spares, edits), (Link::While, revert)],
-            })
-        };
-        spared.into_iter().filter_map(keep).collect()
+        Ops::normalize(spared.into_iter().map(|op| whole_edits(history, op.into())))
     }
 
     /// Where someone moved the edits' text over other words, so that the revert leaves neither.
@@ -228,7 +221,7 @@ impl Scene<'_> {
                 .then(|| Mark::new(Why::Unread, (at, Size::default()), vec![one.op]))
         };
         let moves = if self.taken { view.applied_moves() } else { Vec::new() };
-        moves.into_iter().take_while(|_| affords(STRETCH_STEPS)).filter_map(emptied).collect()
+        moves.into_iter().take_while(|_| affords(STRIP_STEPS)).filter_map(emptied).collect()
     }
 
     /// The moves that are skipped because the edits stand as they do, and their text that later moves keep elsewhere.
@@ -245,7 +238,7 @@ impl Scene<'_> {
         }
         let mut marks: Vec<Mark> = skipped.iter().map(|one| view.mark_move(one, vec![one.op])).collect();
         for (own, later) in view.overtaken(|op, _| scope.holds(op)) {
-            if !scope.holds(later.op) && !self.past.includes(own, later.op) && !self.is_aware(later.op) {
+            if !scope.holds(later.op) && !self.ancestry.includes(own, later.op) && !self.is_aware(later.op) {
                 marks.push(view.mark_move(&later, vec![later.op]));
             }
         }

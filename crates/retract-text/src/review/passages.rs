@@ -6,10 +6,12 @@ use retract_prose::{clause_number, is_line_end};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::scene::{Scene, Touched};
-use super::window::MOST_CELLS;
-use crate::Size;
-use crate::checkout::{Form, MarkKind, OpSet, Stretch};
+use super::ancestry::Ancestry;
+use super::meter::affords;
+use super::reader::Reader;
+use super::scope::{STRIP_STEPS, Scope, Strip, whole_edits};
+use crate::Error;
+use crate::checkout::{Form, MarkKind, OpSet, View};
 use crate::local::{Op, Ops, Slot, Slots};
 
 /// Changes on one line with no more than this many older characters between them read as one.
@@ -21,12 +23,16 @@ const NUMBER_REACH: usize = 48;
 /// Whether a line starts a clause is told from this many characters, from the line end before it.
 const CLAUSE_REACH: usize = 2 * NUMBER_REACH;
 /// Each takes about 300 bytes while passages are parted.
-const MOST_CLAUSES: usize = MOST_CELLS / 4;
+const MOST_CLAUSES: usize = if cfg!(test) { 100_000 } else { 1_000_000 };
+const TOO_MANY_CLAUSES: &str = "these edits wrote or deleted over a million clauses, each by itself, which is too many to \
+    list as passages; they can still be taken back whole, with no choices";
 
 /// A passage before its text is read.
 #[derive(Clone)]
 pub(super) struct Group {
     pub parts: Range<usize>,
+    /// Its first slot and its last.
+    pub ends: [Slot; 2],
     /// Normalized.
     pub edits: SmallVec<[Ops; 1]>,
 }
@@ -37,14 +43,36 @@ fn clause_start(text: impl Iterator<Item = char>) -> Option<Vec<char>> {
     clause_number(&line).map(|number| line[number].to_vec()).or((line.first() == Some(&'#')).then(Vec::new))
 }
 
-impl Scene<'_> {
-    /// The passages, and for each touched stretch whether only others' later text parts it from the one before.
-    /// `is_long` says that a stretch for each line could take too much room.
-    pub fn group(&mut self, is_long: bool) -> (Vec<Group>, Vec<bool>) {
-        let hopped = self.take_hopped_keys();
-        self.cut_at_line_ends(is_long);
+impl Reader<'_> {
+    /// The passages, and for each touched strip whether only others' later text parts it from the one before.
+    pub fn group(&self) -> Result<(Vec<Group>, Vec<bool>), Error> {
+        let (view, Self { ancestry, scope, .. }) = (self.view, self);
+        let chars: usize = self.touched.iter().map(|strip| strip.stretch.slots.len() as usize).sum();
+        // A strip for each line could take too much room.
+        let (whole, is_long) = (Parting { view, ancestry, scope, touched: &self.touched }, chars > 4 * MOST_CLAUSES);
+        if !affords(chars + STRIP_STEPS * self.touched.len()) || is_long && whole.has_too_many_clauses() {
+            return Err(Error::TooLarge(TOO_MANY_CLAUSES));
+        }
+        let (touched, sources) = whole.cut_at_line_ends(is_long);
+        let (mut groups, joined) = Parting { touched: &touched, ..whole }.group();
+        groups.iter_mut().for_each(|Group { parts, .. }| *parts = sources[parts.start]..sources[parts.end - 1] + 1);
+        let starts = (0..joined.len()).filter(|&index| index == 0 || sources[index - 1] != sources[index]);
+        Ok((groups, starts.map(|index| joined[index]).collect()))
+    }
+}
+
+/// Some touched strips as they are parted into passages.
+struct Parting<'a> {
+    view: View<'a>,
+    ancestry: &'a Ancestry<'a>,
+    scope: &'a Scope,
+    touched: &'a [Strip],
+}
+
+impl Parting<'_> {
+    fn group(&self) -> (Vec<Group>, Vec<bool>) {
         let (history, touched) = (self.view.history, &self.touched);
-        let whole = |one| self.scope.edits_behind(self.view, one).into_iter().map(|ops| history.whole_edits(ops));
+        let whole = |one| self.scope.edits_behind(self.view, one).into_iter().map(|ops| whole_edits(history, ops));
         let edits: Vec<SmallVec<[Ops; 2]>> = touched.iter().map(|one| whole(one).collect()).collect();
         // An edit belongs to one passage, so a passage runs to the last stretch that one of its edits touched.
         let ends = |ops: &Ops| [ops.start, ops.end - 1].map(|seq| Op { chain: ops.chain, seq });
@@ -68,10 +96,10 @@ impl Scene<'_> {
                 }
             }
             let ops = Ops::normalize(edits[first..=index].iter().flatten().copied());
-            groups.push(Group { parts: first..index + 1, edits: ops });
+            let ends = [touched[first].stretch.slots.first(), touched[index].stretch.slots.last()];
+            groups.push(Group { parts: first..index + 1, ends, edits: ops });
             (first, has_words) = (index + 1, false);
         }
-        self.add_idle_keys(&mut groups, &hopped);
         (groups, joined)
     }
 
@@ -104,7 +132,7 @@ impl Scene<'_> {
         let later =
             self.touched[part + 1..].iter().flat_map(|one| one.stretch.slots.each().map(move |slot| (one, slot)));
         let ahead: SmallVec<[_; CLAUSE_REACH]> = own.chain(later).take(CLAUSE_REACH).collect();
-        let edit = |&(one, slot): &(&Touched, Slot)| match self.scope.named.wrote(slot) {
+        let edit = |&(one, slot): &(&Strip, Slot)| match self.scope.named.wrote(slot) {
             true => Some(view.history.writer(slot)),
             false => {
                 view.marks().of_kind(one.stretch.marks, slot.n, MarkKind::Delete).find(|&op| self.scope.edits.holds(op))
@@ -122,7 +150,7 @@ impl Scene<'_> {
     }
 
     /// All replicas count the same.
-    pub fn has_too_many_clauses(&self) -> bool {
+    fn has_too_many_clauses(&self) -> bool {
         let goes_on = |part: usize, n: u32| {
             n == self.touched[part].stretch.slots.start
                 && part.checked_sub(1).and_then(|before| self.chars(before).next_back()).is_some_and(is_line_end)
@@ -131,25 +159,19 @@ impl Scene<'_> {
         rows.filter(|&(part, n)| !goes_on(part, n) && self.may_end_at(part, n)).nth(MOST_CLAUSES).is_some()
     }
 
-    /// Gives each row of line ends a stretch of its own. Of long edits, only each at which a passage could end.
-    fn cut_at_line_ends(&mut self, is_long: bool) {
-        let (view, mut cut) = (self.view, Vec::with_capacity(self.touched.len()));
-        for (part, one) in self.touched.iter().enumerate() {
-            let (all, mut at) = (one.stretch.slots, one.at);
+    /// Gives each row of line ends a strip of its own. Of long edits, only each at which a passage could end. Each strip
+    /// comes with the one that it was cut from.
+    fn cut_at_line_ends(&self, is_long: bool) -> (Vec<Strip>, Vec<usize>) {
+        let mut cut = (Vec::with_capacity(self.touched.len()), Vec::new());
+        for (part, strip) in self.touched.iter().enumerate() {
+            let all @ Slots { mut start, .. } = strip.stretch.slots;
             let is_inner = |row: &Range<u32>| all.start < row.start && row.end + CLAUSE_REACH as u32 <= all.end;
             let rows =
                 self.line_ends(part).filter(|row| !(is_long && is_inner(row)) || self.may_end_at(part, row.start));
             let edges = rows.flat_map(|row| [row.start, row.end]).filter(|&n| all.start < n && n < all.end);
-            let mut start = all.start;
-            for end in edges.chain([all.end]) {
-                let stretch = Stretch { slots: Slots { start, end, ..all }, ..one.stretch };
-                let len =
-                    if stretch.visible { view.fragment(stretch.at).measure(end - start) } else { Size::default() };
-                cut.push(Touched { stretch, at, len, ..*one });
-                (start, at) = (end, at + len);
-            }
+            cut.extend(edges.chain([all.end]).map(|end| (strip.part(std::mem::replace(&mut start, end), end), part)));
         }
-        self.touched = cut;
+        cut
     }
 
     /// How many older characters lie between a stretch and the next, if they read as one change. What others have
@@ -160,7 +182,7 @@ impl Scene<'_> {
             return Some(0);
         }
         // Of a row of keystrokes, those next to the gap.
-        let makers = |one: &Touched, slot, edits: &[Ops]| {
+        let makers = |one: &Strip, slot, edits: &[Ops]| {
             let deleters = view.marks().hiders(one.stretch.marks, slot).map(|(_, op)| op);
             let own = deleters.chain([view.history.writer(Slot { n: slot, ..one.stretch.slots.first() })]);
             let first = edits.first().map(|ops| Op { chain: ops.chain, seq: ops.start });
@@ -168,7 +190,7 @@ impl Scene<'_> {
         };
         let sides =
             [makers(left, left.stretch.slots.end - 1, edits[0]), makers(right, right.stretch.slots.start, edits[1])];
-        let is_older = |writer| sides.iter().flatten().all(|&op| self.past.saw(op, writer));
+        let is_older = |writer| sides.iter().flatten().all(|&op| self.ancestry.saw(op, writer));
         let (mut count, mut spaced, none) = (0, false, OpSet::EMPTY);
         for stretch in view.stretches(left.stretch.end(), true, &none) {
             let is_last = stretch.slots.overlap(right.stretch.slots) > 0;

@@ -7,9 +7,9 @@ use retract_prose::values;
 use rustc_hash::FxHashSet;
 
 use super::check::Mark;
-use super::kept::Entry;
+use super::entries::Entry;
 use super::meter::affords;
-use super::scene::Scene;
+use super::reader::Reader;
 use crate::checkout::{OpSet, Standing};
 use crate::local::{Effect, Op, Slot, Slots};
 use crate::{KeptKind, Why};
@@ -26,13 +26,13 @@ struct Clip {
 }
 
 impl Clip {
-    fn of(scene: &Scene, all: &[Slots]) -> Option<Self> {
+    fn of(reader: &Reader, all: &[Slots]) -> Option<Self> {
         let len: u32 = all.iter().map(|slots| slots.len()).sum();
         if !(2..=LONGEST).contains(&len) || !affords(4 * len as usize) {
             return None;
         }
         let slots: Vec<Slot> = all.iter().flat_map(|slots| slots.each()).collect();
-        Some(Self { chars: slots.iter().map(|&slot| scene.view.history.char(slot)).collect(), slots })
+        Some(Self { chars: slots.iter().map(|&slot| reader.view.history.char(slot)).collect(), slots })
     }
 
     /// The spellings of the values that pass a test.
@@ -41,7 +41,7 @@ impl Clip {
     }
 }
 
-impl Scene<'_> {
+impl Reader<'_> {
     /// Where the words of an entry that says they are removed have been pasted.
     pub fn pasted(&self, entry: &Entry) -> Option<Mark> {
         if !self.taken || entry.kind != KeptKind::AlreadyRemoved {

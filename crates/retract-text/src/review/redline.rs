@@ -2,15 +2,19 @@
 
 use smallvec::SmallVec;
 
-use super::choices::overlaps;
-use super::lens::{Supposal, When};
-use super::rewrite::Rewrite;
-use super::scene::Scene;
-use super::survey::{Survey, Traced};
-use super::window::{Cells, whole_values};
+use super::ancestry::Ancestry;
+use super::meter::is_spent;
+use super::reader::Reader;
+use super::trace::Traced;
 use crate::checkout::{Standing, View};
-use crate::local::Target;
-use crate::{Document, Error, Passage, Readings, RunId, Size};
+use crate::local::{Op, Ops, Target};
+use crate::{Document, Error, Passage, RunId};
+
+/// A passage's edits, and the edits of others that contest it.
+pub(crate) struct Group {
+    pub edits: SmallVec<[Ops; 1]>,
+    pub rivals: Vec<Op>,
+}
 
 impl Document {
     /// A run as readable passages, in document order.
@@ -25,120 +29,59 @@ impl Document {
 
     /// The redline, and also the passages that the run rewrote as they were. Others may have overwritten those too.
     pub fn passages(&self, run: RunId) -> Result<Vec<Passage>, Error> {
-        self.passages_of(Target { run: self.find_edit_run(run)?, edits: SmallVec::new(), own: false })
+        self.passages_of(Target::whole(self.find_edit_run(run)?))
     }
 
     pub(super) fn passages_of(&self, whole: Target) -> Result<Vec<Passage>, Error> {
-        let view = self.view();
-        let mut moves: Vec<_> =
-            self.history.target_ops(&whole).into_iter().flat_map(|ops| view.moves_of(ops)).collect();
+        let (view, ancestry) = (self.view(), Ancestry::new(self.view()));
+        let mut moves = Vec::from_iter(self.history.target_ops(&whole).into_iter().flat_map(|ops| view.moves_of(ops)));
         moves.sort_by(|a, b| self.history.by_age(&a.op, &b.op));
-        let (mut passages, mut edits) = (Vec::new(), Vec::new());
-        Survey::each(Scene::new(view, vec![whole], None), |_, _| true, &mut |survey, traced, skimmed| {
-            passages.push(skimmed.unwrap_or_else(|| survey.with_readings(traced)));
-            edits.push(traced.edits.clone());
-        })?;
-        Ok(view.with_moves(passages.into_iter().zip(edits.iter().map(|it| &it[..])).collect(), moves))
+        let (passages, traced) = Reader::new(&ancestry, vec![whole], None).passages(false)?;
+        Ok(view.with_moves(passages.into_iter().zip(traced.iter().map(|it| &it.edits[..])).collect(), moves))
     }
 }
 
 impl View<'_> {
     /// The contested passages that a revert of some targets would take back.
     pub(crate) fn contested(self, targets: &[Target]) -> Vec<Passage> {
-        let scene = Scene::new(self, targets.to_vec(), Some(Standing::InEffect));
-        let mut contested = Vec::new();
-        // What has no readings leaves nothing to choose between.
-        _ = Survey::each(scene, |_, _| false, &mut |survey, traced, skimmed| {
-            let is_listed = !traced.rivals.is_empty() && skimmed.is_none();
-            contested.extend(is_listed.then(|| survey.with_readings(traced)));
-        });
-        contested
+        let all = Reader::new(&Ancestry::new(self), targets.to_vec(), Some(Standing::InEffect)).passages(true);
+        all.unwrap_or_default().0
+    }
+
+    /// All the passages that it would take back, without their texts.
+    pub(crate) fn groups(self, targets: &[Target]) -> Result<Vec<Group>, Error> {
+        let (ancestry, mut groups) = (Ancestry::new(self), Vec::new());
+        Reader::new(&ancestry, targets.to_vec(), Some(Standing::InEffect)).each_zone(
+            |_| true,
+            |lines, passages| {
+                (0..passages.len()).take_while(|_| !is_spent()).for_each(|index| lines.trace(passages, index));
+                groups.extend(passages.iter().map(|it| Group { edits: it.edits.clone(), rivals: it.rivals.clone() }));
+            },
+        )?;
+        Ok(groups)
     }
 }
 
-impl Survey<'_> {
-    pub fn passage(&self, traced: &Traced) -> Passage {
-        self.describe(traced, self.name(traced), &traced.core, &traced.reach)
-    }
-
-    /// A passage's ID, and whether all its edits stand taken back.
-    pub fn name(&self, traced: &Traced) -> (String, bool) {
-        let view = self.scene.view;
-        let mut standings = traced.edits.iter().flat_map(|&ops| view.standings_of(ops));
-        (view.history.passage_id(&traced.edits), standings.all(|(standing, _)| standing != Standing::InEffect))
-    }
-
-    /// The part of a long passage at some cells, with a few words on each side.
-    pub fn excerpt(&self, traced: &Traced, id: String, cells: &Cells) -> Passage {
-        const CONTEXT: usize = 60;
-        let window = self.window(traced);
-        let wider = |by: usize| cells.start.saturating_sub(by)..(cells.end + by).min(window.cells.len());
-        let [before, after] = self.ends(traced, &wider(2 * CONTEXT));
-        let cells = whole_values(wider(CONTEXT), &[&before, &after]);
-        self.describe(traced, (id, self.scene.taken), &cells, &cells)
-    }
-
-    fn describe(&self, traced: &Traced, (id, reverted): (String, bool), core: &Cells, reach: &Cells) -> Passage {
-        let window = self.window(traced);
-        let [original, written] = self.ends(traced, core).map(|reading| reading.chars.into_iter().collect());
-        let (present, (at, len)) = (window.read(reach, &self.scene.lens(When::Now)).spell(reach), window.extent(reach));
-        let mut own: Vec<(Size, Size)> = Vec::new();
-        for cell in window.cells[reach.clone()].iter().filter(|cell| cell.visible) {
-            match own.last_mut() {
-                _ if !self.touched(cell).is_some_and(|it| it.wrote) => {}
-                Some((at, len)) if *at + *len == cell.at => *len = cell.end() - *at,
-                _ => own.push((cell.at, cell.end() - cell.at)),
-            }
-        }
-        let contested = !traced.rivals.is_empty();
-        Passage { id, at, len, original, written, present, reverted, own, contested, readings: None, moved_from: None }
-    }
-
-    fn with_readings(&self, traced: &Traced) -> Passage {
-        let passage = self.passage(traced);
-        if !passage.contested || passage.reverted {
-            return passage;
-        }
-        let (sides, window) = (self.sides(traced), self.window(traced));
-        let (rewrite, now) = (self.restoring(traced, &sides, &|_| false), self.scene.lens(When::Now));
-        let exact = Rewrite::to(sides.without);
-        let readings = [&window.read(&traced.margin, &now), &exact.result, &rewrite.result];
-        // An edit also keeps hidden what has since come back inside it.
-        let is_alone = self.windows[traced.window].1.len() == 1;
-        let is_own = |cell: usize| {
-            is_alone || window.cells[cell].ops(self.scene.view).any(|op| overlaps(&traced.edits, &[op.into()]))
-        };
-        let cells = exact.with_changes(readings[0], traced.reach.clone(), is_own);
-        let cells = window.with_changing_spaces(cells, &traced.margin, &readings);
-        let passage = self.describe(traced, (passage.id, false), &traced.core, &cells);
-        let kept = Supposal::of(self.scene.view, &self.scene.scope, &self.keeping_passage(traced, &traced.edits));
-        let spell = |it: &Rewrite| self.rehearse(traced, &cells, None, it).unwrap_or_else(|| it.spell(&cells));
-        let readings = Readings {
-            exact: spell(&exact),
-            keep: self
-                .rehearse(traced, &cells, Some(&kept), &Rewrite::default())
-                .unwrap_or_else(|| passage.present.clone()),
-            original: spell(&rewrite),
-            by: self.scene.view.authors(traced.rivals.iter().copied()),
-            removes: self.removals(traced, &rewrite),
-        };
-        Passage { readings: Some(readings), ..passage }
-    }
-
-    /// The words that a rewrite deletes, each after its author. Before a revert, the run's own go anyway and are left out.
-    pub fn removals(&self, traced: &Traced, rewrite: &Rewrite) -> Vec<(String, String)> {
-        let (cells, mut removes) = (&self.window(traced).cells, Vec::<(String, String)>::new());
-        let (mut last, taken) = (None, self.scene.taken);
-        for cell in rewrite.hides.iter().map(|&cell| &cells[cell]) {
-            let author = self.scene.view.author(cell.writer);
-            let goes_anyway = if taken { !cell.visible } else { self.touched(cell).is_some_and(|it| it.wrote) };
-            match removes.last_mut() {
-                _ if cell.soft || goes_anyway => continue,
-                Some((known, text)) if known == author && last == Some(cell.at) => text.push(cell.char),
-                _ => removes.push((author.to_owned(), cell.char.into())),
-            }
-            last = Some(cell.end());
-        }
-        removes
+impl Reader<'_> {
+    fn passages(&self, only_contested: bool) -> Result<(Vec<Passage>, Vec<Traced>), Error> {
+        let mut all: (Vec<Passage>, Vec<Traced>) = Default::default();
+        self.each_zone(
+            |zone| !only_contested || self.has_met(zone),
+            |lines, passages| {
+                for index in (0..passages.len()).take_while(|_| !is_spent()) {
+                    if !only_contested || lines.is_met(&passages[index]) {
+                        lines.trace(passages, index);
+                    }
+                    let listed = Some(&passages[index]).filter(|it| !only_contested || !it.rivals.is_empty());
+                    all.extend(listed.map(|traced| (lines.passage(traced), traced.clone())));
+                }
+            },
+        )?;
+        let open = all.0.iter_mut().zip(&all.1).filter(|(passage, _)| passage.contested && !passage.reverted);
+        self.add_readings(
+            open.map(|(it, traced)| (it, &traced.edits[..], self.view.authors(traced.rivals.iter().copied())))
+                .collect(),
+        );
+        Ok(all)
     }
 }

@@ -1,22 +1,16 @@
 //! What a revert or an undo leaves for its reviewer. Nothing is frozen: a report follows later edits.
 
-use std::cell::LazyCell;
+use rustc_hash::FxHashMap;
 
-use rustc_hash::{FxHashMap, FxHashSet};
-
+use super::ancestry::Ancestry;
 use super::check::Mark;
-use super::choices::{chosen_edits, overlaps};
-use super::kept::Entry;
-use super::lens::Past;
-use super::merged::Sieve;
+use super::findings::{Filter, Findings};
 use super::meter::{affords, is_spent};
-use super::scene::{Scene, Zone};
-use super::survey::Survey;
-use super::window::size_at;
+use super::reader::Reader;
 use crate::anchor::short_digest;
 use crate::checkout::{Standing, View};
-use crate::local::{Link, Op, Ops, RunIx, Target};
-use crate::{Check, Choice, Document, Error, Kept, KeptKind, Outvoted, Report, RunId, Side, Why};
+use crate::local::{Op, RunIx, Target};
+use crate::{ChangeId, Check, Document, Error, Kept, KeptKind, Report, RunId, Side, Spot, Why};
 
 /// Followed by a run and a character's number, it names the attribute by which the first release settled a place.
 const SETTLED: &str = "settled/";
@@ -24,7 +18,7 @@ const SETTLED: &str = "settled/";
 pub(super) const LONGEST_QUOTE: u32 = 600;
 
 /// Naming a mark, or the changes behind it, costs as much as reading this many characters.
-const NAME_STEPS: usize = 200;
+pub(super) const NAME_STEPS: usize = 200;
 
 /// A mark with its name, and who has settled it.
 pub(super) struct Named<T> {
@@ -33,101 +27,55 @@ pub(super) struct Named<T> {
     pub mark: T,
 }
 
-/// All that is to be said about one scene, in document order.
-pub(super) struct Findings<'v> {
-    pub survey: Survey<'v>,
+/// Some targets that one revert or undo names, and that all stand the same way.
+pub(super) struct Subject {
     pub revert: Option<RunId>,
-    pub kept: Vec<Named<Entry>>,
-    pub check: Vec<Named<Mark>>,
+    pub targets: Vec<Target>,
+    pub taken: bool,
 }
 
 impl Document {
     /// What a revert leaves alone as things stand now. An undo's report is that of the revert it undoes.
     pub fn report(&self, revert: RunId) -> Result<Report, Error> {
         let (view, run) = (self.view(), self.view().find_revert(revert)?);
-        if self.history.has_words {
-            return Ok(Report { kept: view.kept_by_revert(run), ..Report::default() });
-        }
-        let past = Past::new(view);
-        let findings = view.reported_by(run).into_iter().flat_map(|revert| view.findings(&past, revert));
-        Ok(Report { outvoted: view.outvoted(run), ..view.report(findings, Vec::new(), |_| true) })
+        let subjects = view.reported_by(run).into_iter().flat_map(|revert| view.subjects(revert));
+        Ok(Report { outvoted: view.outvoted(run), ..Ancestry::new(view).report(subjects, Vec::new(), true) })
     }
 }
 
-impl<'v> View<'v> {
-    /// One for the targets that stand taken back, and one for the others.
-    pub(super) fn findings(self, past: &Past<'v>, revert: RunIx) -> Vec<Findings<'v>> {
-        let history = self.history;
-        let mut targets: Vec<u32> = self.selected_levels(revert).into_iter().map(|(target, _)| target).collect();
-        targets.retain(|&target| history.chain(history.opening(history.targets[target as usize].run).chain).edits_text);
-        let (taken, restored): (Vec<u32>, _) = targets.into_iter().partition(|&target| self.stands_reverted(target));
-        let find = |(targets, standing): (Vec<u32>, _)| {
-            let named = targets.iter().map(|&target| history.targets[target as usize].clone()).collect();
-            let mut scene = Scene::new(self, named, Some(standing));
-            scene.past = past.clone();
-            for &own in &targets {
-                let is_odd = |&target: &u32| self.level(target) % 2 == 1;
-                let others = history.run(history.targets[own as usize].run).targets.iter().copied();
-                let holders = others.filter(|it| if is_odd(&own) == scene.taken { *it == own } else { is_odd(it) });
-                let writes = holders
-                    .flat_map(|it| history.uses(it).levels.iter().filter(move |write| write.1 == self.level(it)));
-                scene.deciders.extend(writes.map(|&(op, _)| op));
-            }
-            scene.deciders.sort_unstable();
-            scene.deciders.dedup();
-            Findings::new(scene, Some(history.run(revert).id))
-        };
-        let both = [(taken, Standing::Reverted), (restored, Standing::InEffect)];
-        both.into_iter().filter(|(targets, _)| !targets.is_empty()).map(find).collect()
-    }
-
-    /// The report on some targets that are only supposed to be taken back.
-    pub(crate) fn supposed_report(self, targets: &[Target]) -> Report {
-        let findings = Findings::new(Scene::new(self, targets.to_vec(), Some(Standing::Reverted)), None);
-        self.report([findings], Vec::new(), |_| true)
-    }
-
-    /// Puts findings together, with `loose` marks that no revert made. Of marks with one name, the first counts. It holds
-    /// one of the findings at a time.
-    pub(super) fn report(
-        self,
-        all: impl IntoIterator<Item = Findings<'v>>,
-        loose: Vec<Named<Mark>>,
-        wanted: impl Fn(&Option<String>) -> bool,
-    ) -> Report {
-        let (mut seen, mut report) = (FxHashSet::default(), Report::default());
+impl<'v> Ancestry<'v> {
+    /// The report on some subjects, with `loose` marks that no revert made. It holds the lines of one at a time.
+    pub fn report(&'v self, subjects: impl Iterator<Item = Subject>, loose: Vec<Mark>, with_settled: bool) -> Report {
+        let (view, mut filter, mut report) = (self.view, Filter::new(with_settled), Report::default());
         let (mut kept, mut check) = (Vec::new(), Vec::new());
-        for mut findings in all {
-            let mut is_new = |id: &String, settled_by: &_| wanted(settled_by) && seen.insert(id.clone());
-            let own_kept: Vec<bool> = findings.kept.iter().map(|it| is_new(&it.id, &it.settled_by)).collect();
-            findings.check.retain(|it| is_new(&it.id, &it.settled_by));
-            let entries = findings.kept.iter().zip(&own_kept).filter_map(|(it, own)| own.then_some(it));
-            report
-                .spots
-                .extend(findings.spots(&entries.collect::<Vec<_>>(), &findings.check.iter().collect::<Vec<_>>()));
-            kept.extend(findings.kept.into_iter().zip(own_kept).filter_map(|(it, own)| own.then_some(it)));
-            check.extend(findings.check);
+        for Subject { revert, targets, taken } in subjects.take_while(|_| !is_spent()) {
+            let reader = Reader::after_review(self, targets, taken);
+            let Findings { kept: entries, check: marks, mut spots, left } = reader.findings(&mut filter);
+            reader.add_outcomes(&mut spots, &left);
+            report.spots.extend(spots.into_iter().map(|it| Spot { revert, ..it.spot }));
+            kept.extend(entries);
+            check.extend(marks);
         }
-        for mark in loose.into_iter().filter(|it| wanted(&it.settled_by) && seen.insert(it.id.clone())) {
-            report.spots.push(self.lone_spot(&mark, None));
-            check.push(mark);
+        for named in view.name_marks(loose, &mut filter) {
+            report.spots.push(view.lone_spot(&named, Default::default()).spot);
+            check.push(named);
         }
         if !affords(NAME_STEPS * (kept.len() + check.len())) {
             return report;
         }
-        kept.sort_by_key(|it| it.mark.at);
+        kept.sort_by_cached_key(|it| (it.mark.at, view.order(view.point_before(it.mark.ends()[0]))));
         check.sort_by_key(|it| (it.mark.at, it.mark.why));
         report.spots.sort_by_key(|spot| (spot.stake, spot.at));
-        let changes = self
-            .changes_of(kept.iter().flat_map(|it| &it.mark.by).chain(check.iter().flat_map(|it| &it.mark.by)).copied());
-        let by = |ops: &[Op]| ops.iter().map(|op| (self.author(*op).to_owned(), changes[op])).collect();
+        let changes =
+            view.changes_of(kept.iter().flat_map(|it| &it.mark.by).chain(check.iter().flat_map(|it| &it.mark.by)));
+        let by = |ops: &[Op]| ops.iter().map(|op| (view.author(*op).to_owned(), changes[op])).collect();
         for Named { id, settled_by, mark } in kept {
             let mut text = String::new();
-            mark.slots.iter().for_each(|&slots| self.history.spell(slots, &mut text));
+            mark.slots.iter().for_each(|&slots| view.history.spell(slots, &mut text));
             report.kept.push(Kept { id, kind: mark.kind, text, at: mark.at, by: by(&mark.by), settled_by });
         }
         for Named { id, settled_by, mark } in check {
-            let (text, Mark { why, at, len, .. }, by) = (self.quote(&mark), &mark, by(&mark.by));
+            let (text, Mark { why, at, len, .. }, by) = (view.quote(&mark), &mark, by(&mark.by));
             if mark.moved {
                 let place = report.kept.partition_point(|it| it.at <= *at);
                 report.kept.insert(place, Kept { id, kind: KeptKind::Stranded, text, at: *at, by, settled_by });
@@ -137,13 +85,41 @@ impl<'v> View<'v> {
         }
         report
     }
+}
+
+impl<'v> View<'v> {
+    /// One for the targets that stand taken back, and one for the others.
+    pub(super) fn subjects(self, revert: RunIx) -> impl Iterator<Item = Subject> {
+        let (history, targets) = (self.history, self.selected_levels(revert).into_iter().map(|(target, _)| target));
+        let edits = targets.filter(|&target| history.step_named(target).is_none());
+        let (taken, restored): (Vec<u32>, Vec<u32>) = edits.partition(|&target| self.stands_reverted(target));
+        [(taken, true), (restored, false)].into_iter().filter(|it| !it.0.is_empty()).map(move |(targets, taken)| {
+            let undo = self.level_writer(targets[0]).filter(|_| !taken).map(|op| history.chain(op.chain).run);
+            let targets = targets.iter().map(|&target| history.targets[target as usize].clone()).collect();
+            Subject { revert: Some(history.run(undo.unwrap_or(revert)).id), targets, taken }
+        })
+    }
+
+    /// The report on some targets that are only supposed to be taken back.
+    pub(crate) fn supposed_report(self, targets: &[Target]) -> Report {
+        let subject = Subject { revert: None, targets: targets.to_vec(), taken: true };
+        Ancestry::new(self).report([subject].into_iter(), Vec::new(), true)
+    }
 
     pub(super) fn quote(self, mark: &Mark) -> String {
         self.slice(mark.at.chars as usize..(mark.at.chars + mark.len.chars.min(LONGEST_QUOTE)) as usize)
     }
 
+    /// Those that pass, in order.
+    pub(super) fn name_marks(self, mut marks: Vec<Mark>, filter: &mut Filter) -> Vec<Named<Mark>> {
+        marks.sort_by_key(|mark| (mark.at, mark.why, mark.moved, mark.len));
+        marks.dedup_by_key(|mark| (mark.at, mark.why, mark.moved));
+        let named = marks.into_iter().take_while(|_| affords(NAME_STEPS)).map(|mark| self.name_mark(mark));
+        named.filter(|it| filter.passes(it)).collect()
+    }
+
     /// What nobody has read is named with its words, so that settling it does not settle what they become.
-    pub(super) fn name_mark(self, mut mark: Mark) -> Named<Mark> {
+    fn name_mark(self, mut mark: Mark) -> Named<Mark> {
         let kind = if mark.moved { "moved".to_owned() } else { format!("{:?}", mark.why) };
         let mut id = format!("{kind}-{}", self.anchor_at(mark.at.chars, Side::Before)).to_lowercase();
         if matches!(mark.why, Why::Unread | Why::Merged | Why::Unauthorized) {
@@ -174,139 +150,29 @@ impl<'v> View<'v> {
         self.settlement(place).map(|op| self.author(op)).or_else(by_attribute).map(str::to_owned)
     }
 
-    /// The choices of a revert or a settlement that concurrent ones have beaten.
-    fn outvoted(self, revert: RunIx) -> Vec<Outvoted> {
-        let (history, opening) = (self.history, self.history.opening(revert));
-        let lost = |edits: u32, chosen, rival: Op| {
-            let is_its_keep = |op: &Op| {
-                let keep =
-                    chosen_edits(history, *op).filter(|(link, _)| *link == Link::Spares && op.chain == rival.chain);
-                keep.is_some_and(|(_, it)| {
-                    overlaps(&history.targets[it as usize].edits, &history.targets[edits as usize].edits)
-                })
-            };
-            let keeps = history.choices(history.targets[edits as usize].run).iter().any(is_its_keep);
-            let stands = if keeps { Choice::Keep } else { Choice::Exact };
-            let passage = history.passage_id(&history.targets[edits as usize].edits);
-            Outvoted { passage, chosen, stands, by: history.run_of(rival.chain).id }
-        };
-        let ops = history.chain(opening.chain).numbers::<true>().map(|seq| Op { seq, ..opening });
-        let own: Vec<_> = ops.filter_map(|op| Some((op, chosen_edits(history, op)?))).collect();
-        let originals = own.iter().filter(|(_, (link, _))| *link == Link::Original);
-        let mut outvoted: Vec<Outvoted> = originals
-            .filter_map(|&(op, (_, edits))| Some(lost(edits, Choice::Original, self.outvoter(history, op, edits)?)))
-            .collect();
-        let chosen =
-            Ops::normalize(own.iter().flat_map(|(_, (_, edits))| &history.targets[*edits as usize].edits).copied());
-        for (target, _) in self.selected_levels(revert).into_iter().filter(|(_, level)| level % 2 == 1) {
-            let target = &history.targets[target as usize];
-            for &rival in history.choices(target.run).iter().filter(|rival| rival.chain != opening.chain) {
-                let Some((Link::Spares, edits)) = chosen_edits(history, rival) else { continue };
-                let spared = &history.targets[edits as usize].edits;
-                let is_exact =
-                    (target.edits.is_empty() || overlaps(&target.edits, spared)) && !overlaps(&chosen, spared);
-                if is_exact && self.standing(rival) == Standing::InEffect && history.are_concurrent(rival, opening) {
-                    outvoted.push(lost(edits, Choice::Exact, rival));
-                }
-            }
-        }
-        outvoted.sort_by(|a, b| (&a.passage, a.by).cmp(&(&b.passage, b.by)));
-        outvoted.dedup_by(|a, b| a.passage == b.passage);
-        outvoted
-    }
-}
-
-impl<'v> Findings<'v> {
-    fn new(scene: Scene<'v>, revert: Option<RunId>) -> Self {
-        let (view, departures) = (scene.view, scene.departures());
-        let departs = |_: &Scene, zone: &Zone| {
-            let next = departures.get(departures.partition_point(|entry| entry.at.chars < zone.text.start));
-            next.is_some_and(|entry| entry.at.chars <= zone.text.end)
-        };
-        let survey = Survey::noisy(scene, departs);
-        // Tracing passages cuts the stretches, and so numbers them anew.
-        let mut kept = if departures.is_empty() { departures } else { survey.scene.departures() };
-        if is_spent() {
-            return Self { survey, revert, kept: Vec::new(), check: Vec::new() };
-        }
-        let mut check = survey.scene.breaks(&survey.cut_sentences());
-        let copies = check.len();
-        kept.retain(|entry| {
-            let Some(mark) = survey.scene.pasted(entry) else { return true };
-            let meets = |it: &Mark| it.why == Why::Copied && it.at < mark.at + mark.len && mark.at < it.at + it.len;
-            if !check[..copies].iter().any(meets) {
-                check.push(mark);
-            }
-            false
-        });
-        for text in &survey.unread {
-            let [start, end] = [text.start, text.end].map(|offset| size_at(view, offset));
-            check.push(Mark::new(Why::Unread, (start, end - start), Vec::new()));
-        }
-        check.extend(survey.scene.move_marks());
-        check.extend(survey.scene.emptied_by_moves());
-        let sieve = LazyCell::new(|| Sieve::of(&survey.scene));
-        for window in survey.windows.iter().take_while(|_| !is_spent()) {
-            let later = survey.later_cells(window);
-            kept.extend(survey.stranded(window, &later));
-            check.extend(survey.marks(&sieve, &window.0, &later));
-        }
-        drop(sieve);
-        if !affords(NAME_STEPS * (kept.len() + check.len())) {
-            (kept, check) = Default::default();
-        }
-        kept.sort_by_cached_key(|entry| (entry.at, view.order(view.point_before(entry.slots[0].first()))));
-        check.sort_by_key(|mark| (mark.at, mark.why, mark.len));
-        check.dedup_by_key(|mark| (mark.at, mark.why));
-        let restored = survey.restored();
-        let name = |mut entry: Entry| {
-            let id = view.history.anchor(entry.slots[0].first(), Side::Before).to_string();
-            let choice = survey.passage_of(entry.part).and_then(|passage| restored.get(&passage));
-            // Stranded words are listed only if they were typed without the outcome in view, and they outlive `original`.
-            let decider = || survey.decider(&entry.by, choice.copied()).filter(|_| entry.kind != KeptKind::Stranded);
-            let decider = || decider().map(|op| view.author(op).to_owned());
-            let settled_by = view.settler(&id).or_else(decider);
-            entry.by = view.earliest(entry.by);
-            Named { id, settled_by, mark: entry }
-        };
-        let (kept, check) =
-            (kept.into_iter().map(name).collect(), check.into_iter().map(|it| view.name_mark(it)).collect());
-        Self { survey, revert, kept, check }
-    }
-}
-
-impl Survey<'_> {
-    /// The passages for which the choice `original` stands, each with the latest such.
-    fn restored(&self) -> FxHashMap<usize, Op> {
-        let (view, history) = (self.scene.view, self.scene.view.history);
-        let choices = self.scene.scope.runs.keys().flat_map(|&run| history.choices(run));
-        let mut choices: Vec<Op> = choices.copied().filter(|&op| view.standing(op) == Standing::InEffect).collect();
-        choices.sort_by(|a, b| history.by_age(a, b));
-        let passages = self.passages.iter().enumerate().filter(|_| !choices.is_empty());
-        let mut edits: Vec<(Ops, usize)> =
-            passages.flat_map(|(index, it)| it.edits.iter().map(move |&ops| (ops, index))).collect();
-        edits.sort_unstable();
-        let mut restored = FxHashMap::default();
-        for choice in choices {
-            let chosen = chosen_edits(history, choice).filter(|_| !history.is_removal(choice));
-            let Some((Link::Original, target)) = chosen else { continue };
-            for ops in &history.targets[target as usize].edits {
-                let from = edits.partition_point(|(it, _)| (it.chain, it.end) <= (ops.chain, ops.start));
-                restored.extend(
-                    edits[from..].iter().take_while(|(it, _)| it.overlap(*ops) > 0).map(|&(_, index)| (index, choice)),
-                );
-            }
-        }
-        restored
+    pub(super) fn author(self, op: Op) -> &'v str {
+        &self.history.run_of(op.chain).opening.signature.author
     }
 
-    /// Whoever has decided a place without settling it: they made it with the revert in view, or chose `original` with
-    /// it in view.
-    fn decider(&self, by: &[Op], choice: Option<Op>) -> Option<Op> {
-        let scene = &self.scene;
-        let edits = || by.iter().copied().filter(|&op| !scene.is_choice(op));
-        let own =
-            edits().all(|op| scene.is_aware(op)).then(|| scene.view.earliest(by.iter().copied()).first().copied());
-        own.flatten().or(choice.filter(|&choice| edits().all(|op| scene.past.saw(choice, op))))
+    /// The earliest of each author's operations, by author.
+    pub(super) fn earliest(self, ops: impl IntoIterator<Item = Op>) -> Vec<Op> {
+        let mut ops: Vec<Op> = ops.into_iter().collect();
+        ops.sort_unstable();
+        ops.dedup_by_key(|op| op.chain);
+        ops.sort_by(|a, b| self.author(*a).cmp(self.author(*b)).then_with(|| self.history.by_age(a, b)));
+        ops.dedup_by_key(|op| self.author(*op));
+        ops
+    }
+
+    pub(super) fn authors(self, ops: impl IntoIterator<Item = Op>) -> Vec<String> {
+        self.earliest(ops).into_iter().map(|op| self.author(op).to_owned()).collect()
+    }
+
+    /// The names of the changes that hold some operations. They are hashed in order, so each old block is hashed once.
+    fn changes_of<'a>(self, ops: impl Iterator<Item = &'a Op>) -> FxHashMap<Op, ChangeId> {
+        let mut ops: Vec<_> = ops.map(|&op| (self.history.lv(op), op)).collect();
+        ops.sort_unstable();
+        ops.dedup();
+        ops.into_iter().map(|(lv, op)| (op, self.history.id(lv))).collect()
     }
 }

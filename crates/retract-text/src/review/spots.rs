@@ -1,56 +1,48 @@
 //! Gathers marks into what a reviewer decides at once, and ranks that by what is at stake.
 
-use std::ops::Range;
+use std::rc::Rc;
 
 use retract_prose::{holds_sentence, is_letter, values};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::check::Mark;
-use super::kept::Entry;
-use super::lens::{Supposal, When};
+use super::entries::Entry;
+use super::lines::{Cells, Lines};
 use super::meter::is_spent;
-use super::report::{Findings, LONGEST_QUOTE, Named};
-use super::rewrite::Rewrite;
-use super::survey::{Sides, Traced};
-use super::window::Cells;
-use crate::checkout::{OpSet, View};
-use crate::local::Op;
-use crate::{Action, Outcome, RunId, Size, Spot, Stake, Why};
+use super::report::{LONGEST_QUOTE, Named};
+use super::trace::Traced;
+use crate::checkout::View;
+use crate::local::{Op, Ops, Slots};
+use crate::{Size, Spot, Stake, Why};
 
 /// What is at stake is judged by this many characters.
 const JUDGED: usize = 1_200;
 /// In a long passage, a spot does not grow past this many cells.
 const LONGEST_SPOT: usize = 240;
 
-/// Where `restore` deletes more bytes than this from a long passage, only its first spot offers that and lists them.
-const MOST_REPEATED: usize = 1_200;
-
-/// An outcome is compared with the present text this far beyond the spot, in characters.
-const CONTEXT: u32 = 80;
-
 const NEGATIONS: [&str; 12] =
     ["no", "not", "non", "nor", "never", "neither", "none", "nothing", "cannot", "without", "except", "unless"];
 
+/// A spot that has no outcomes yet.
+pub(super) struct OpenSpot {
+    pub spot: Spot,
+    /// Those of its passage, which all its spots share. With none, it can only be left.
+    pub edits: Rc<[Ops]>,
+    /// The text of its kept places. `None` if it has only marks to check.
+    pub words: Option<Vec<Slots>>,
+    /// It is all of its passage.
+    pub is_whole: bool,
+}
+
 /// A spot as it is being gathered.
-struct Gathered<'a> {
-    places: Vec<&'a Named<Entry>>,
+struct Gathering {
     passage: usize,
     cells: Cells,
     ids: Vec<String>,
     by: Vec<Op>,
     stake: Stake,
-    /// Where its marks are in the present text.
-    start: Size,
-    end: Size,
-}
-
-/// What the spots of a long passage share.
-struct Long {
-    id: String,
-    /// `None` unless the passage stands taken back.
-    sides: Option<Sides>,
-    /// What `restore` does, and the words that it deletes, while spots offer it.
-    restoring: Option<(Rewrite, Vec<(String, String)>)>,
+    words: Option<Vec<Slots>>,
 }
 
 fn stake(text: &str) -> Stake {
@@ -74,229 +66,100 @@ fn stake(text: &str) -> Stake {
 
 impl View<'_> {
     /// The spot of a mark that is in no passage.
-    pub(super) fn lone_spot(self, Named { id, mark, .. }: &Named<Mark>, revert: Option<RunId>) -> Spot {
+    pub(super) fn lone_spot(self, Named { id, mark, .. }: &Named<Mark>, edits: SmallVec<[Ops; 1]>) -> OpenSpot {
         let (text, by) = (self.quote(mark), self.authors(mark.by.iter().copied()));
-        let (ids, stake) = (vec![id.clone()], stake(&text).min(Stake::Words));
-        Spot {
-            ids,
-            stake,
-            at: mark.at,
-            len: mark.len,
-            by,
-            passage: None,
-            text,
-            revert,
-            actions: Vec::new(),
-            outcomes: Vec::new(),
-        }
+        let (ids, stake, (passage, revert, actions, outcomes)) =
+            (vec![id.clone()], stake(&text).min(Stake::Words), Default::default());
+        let spot = Spot { ids, stake, at: mark.at, len: mark.len, by, passage, text, revert, actions, outcomes };
+        OpenSpot { spot, edits: edits[..].into(), words: None, is_whole: false }
+    }
+
+    pub(super) fn spot_text(self, at: Size, len: Size) -> String {
+        self.slice(at.chars as usize..(at.chars + len.chars.min(2 * LONGEST_QUOTE)) as usize)
     }
 }
 
-impl Findings<'_> {
-    /// The spots of those of its marks that are not settled.
-    pub fn spots(&self, kept: &[&Named<Entry>], check: &[&Named<Mark>]) -> Vec<Spot> {
-        let (survey, view) = (&self.survey, self.survey.scene.view);
-        let (mut gathered, mut lone) = (Vec::<Gathered>::new(), Vec::new());
-        let mut cursor = (usize::MAX, 0);
-        for &place in kept.iter().filter(|it| it.settled_by.is_none()) {
-            let Named { id, mark, .. } = place;
-            let Some(passage) = survey.passage_of(mark.part) else { continue };
-            let (cells, mut text) = (self.cells_of(mark, &mut cursor), String::new());
-            mark.slots.iter().take(JUDGED).for_each(|&slots| view.history.spell(slots, &mut text));
-            let (start, end) = (mark.at, mark.at + mark.len);
-            let is_short = survey.passages[passage].is_short();
-            let is_near = |last: &Gathered| is_short || (last.end == start && cells.start <= last.cells.end + 1);
-            match gathered.last_mut().filter(|last| last.passage == passage && is_near(last)) {
-                Some(last) => {
-                    last.ids.push(id.clone());
-                    last.by.extend(&mark.by);
-                    (last.stake, last.end, last.cells.end) = (last.stake.min(stake(&text)), end, cells.end);
-                    last.places.push(place);
-                }
-                None => {
-                    let (ids, by, stake) = (vec![id.clone()], mark.by.clone(), stake(&text));
-                    gathered.push(Gathered { places: vec![place], passage, cells, ids, by, stake, start, end });
-                }
+impl Lines<'_> {
+    /// The spots of some unsettled entries, each of which comes with its passage, and marks. Both are in order.
+    pub fn spots<'a>(
+        &self,
+        passages: &mut [Traced],
+        kept: impl Iterator<Item = (usize, &'a Named<Entry>)>,
+        check: impl Iterator<Item = &'a Named<Mark>>,
+    ) -> Vec<OpenSpot> {
+        let (view, mut all, mut spots) = (self.reader.view, Vec::<Gathering>::new(), Vec::new());
+        for (passage, Named { id, mark: entry, .. }) in kept {
+            let ([first, last], mut text) = (entry.ends(), String::new());
+            let cells = self.cells_between(first, last);
+            let is_near = |last: &Gathering| {
+                passages[passage].is_short()
+                    || self.extent(&(last.cells.end.min(cells.start)..cells.start)).1.chars == 0
+            };
+            if !all.last().is_some_and(|last| last.passage == passage && is_near(last)) {
+                let (ids, by) = Default::default();
+                all.push(Gathering { passage, cells: cells.clone(), ids, by, stake: Stake::Form, words: None });
             }
+            entry.slots.iter().take(JUDGED).for_each(|&slots| view.history.spell(slots, &mut text));
+            let spot = all.last_mut().expect("there is one now");
+            (spot.stake, spot.cells.end) = (spot.stake.min(stake(&text)), spot.cells.end.max(cells.end));
+            spot.words.get_or_insert_default().extend(entry.slots.iter().filter(|it| !it.first().is_space()));
+            spot.ids.push(id.clone());
+            spot.by.extend(&entry.by);
         }
-        let with_places = gathered.len();
-        for named in check.iter().filter(|it| it.settled_by.is_none()) {
-            let Named { id, mark, .. } = named;
-            let (start, end) = (mark.at, mark.at + mark.len);
-            let next = gathered[..with_places].partition_point(|spot| spot.end < start);
-            let is_in =
-                |spot: &&mut Gathered| spot.start <= end && matches!(mark.why, Why::Unread | Why::Beside | Why::Merged);
-            if let Some(spot) = gathered[..with_places].get_mut(next).filter(is_in) {
-                spot.ids.push(id.clone());
-                spot.by.extend(&mark.by);
-            } else if let Some(passage) = self.passage_at(mark) {
-                let (cells, ids, by) = (survey.passages[passage].reach.clone(), vec![id.clone()], mark.by.clone());
-                gathered.push(Gathered {
-                    places: Vec::new(),
+        let with_places = Vec::from_iter(all.iter().map(|spot| self.extent(&spot.cells)));
+        for named @ Named { id, mark, .. } in check {
+            let next = with_places.partition_point(|&(at, len)| at + len < mark.at);
+            if with_places.get(next).is_some_and(|&(at, _)| at <= mark.at + mark.len) {
+                all[next].ids.push(id.clone());
+                all[next].by.extend(&mark.by);
+            } else if let Some(passage) = self.passage_at(passages, mark) {
+                let cells = self.cells_at(mark.at.chars..(mark.at + mark.len).chars);
+                all.push(Gathering {
                     passage,
                     cells,
-                    ids,
-                    by,
+                    ids: vec![id.clone()],
+                    by: mark.by.clone(),
                     stake: Stake::Sentence,
-                    start,
-                    end,
+                    words: None,
                 });
             } else {
-                lone.push(view.lone_spot(named, self.revert));
+                spots.push(view.lone_spot(named, SmallVec::new()));
             }
         }
-        let (mut long, left) = (FxHashMap::default(), self.left());
-        gathered
-            .into_iter()
-            .take_while(|_| !is_spent())
-            .map(|spot| self.spot(spot, &left, &mut long))
-            .chain(lone)
-            .collect()
-    }
-
-    /// The cells of an entry. Entries come in order, so the search goes on from the `cursor`'s window and cell.
-    pub fn cells_of(&self, entry: &Entry, cursor: &mut (usize, usize)) -> Cells {
-        let passage = &self.survey.passages[self.survey.passage_of(entry.part).expect("an entry's zone is traced")];
-        let (window, from) = (self.survey.window(passage), if cursor.0 == passage.window { cursor.1 } else { 0 });
-        let near = window.cells_at(entry.at.chars..(entry.at + entry.len).chars);
-        let find = |from: usize, slot| (from..near.end).find(|&index| window.cells[index].slot == slot);
-        let start = find(near.start.max(from), entry.slots[0].first()).unwrap_or(near.start);
-        *cursor = (passage.window, start);
-        start..find(start, entry.slots[entry.slots.len() - 1].last()).map_or(near.end, |last| last + 1)
+        let mut names = FxHashMap::default();
+        for spot in all.into_iter().take_while(|_| !is_spent()) {
+            self.trace(passages, spot.passage);
+            let traced = &passages[spot.passage];
+            let name = || (view.history.passage_id(&traced.edits), traced.edits[..].into());
+            let name = names.entry(spot.passage).or_insert_with(name);
+            spots.push(self.spot(spot, traced, name));
+        }
+        spots
     }
 
     /// The passage that a sentence's mark is about: the first in or against it that is contested, or else the first.
-    pub fn passage_at(&self, mark: &Mark) -> Option<usize> {
-        let (survey, all) = (&self.survey, &self.survey.passages);
-        let extent = |passage: &Traced| survey.window(passage).extent(&passage.reach);
+    fn passage_at(&self, all: &[Traced], mark: &Mark) -> Option<usize> {
+        let extent = |passage: &Traced| self.extent(&passage.reach);
         let from = all.partition_point(|passage| (extent(passage).0 + extent(passage).1).chars < mark.at.chars);
         let near = || (from..all.len()).take_while(|&index| extent(&all[index]).0 <= mark.at + mark.len);
-        let found = near().find(|&index| !all[index].rivals.is_empty()).or(near().next());
-        found.filter(|_| matches!(mark.why, Why::Unread | Why::Beside))
+        near().find(|&index| !all[index].rivals.is_empty()).or(near().next()).filter(|_| mark.why != Why::Merged)
     }
 
-    /// `long` has what is known of the long passages so far.
-    fn spot(&self, spot: Gathered, left: &OpSet, long: &mut FxHashMap<usize, Long>) -> Spot {
-        let (survey, view) = (&self.survey, self.survey.scene.view);
-        let Gathered { places, passage: index, cells, ids, by, mut stake, mut start, mut end } = spot;
-        let (traced, mut actions) = (&survey.passages[index], Vec::new());
-        let outcomes;
-        let passage = if traced.is_short() {
-            let (passage, window) = (survey.passage(traced), survey.window(traced));
-            let marked = if places.is_empty() { window.cells_at(start.chars..end.chars) } else { cells };
-            let cells = marked.start.min(traced.reach.start)..marked.end.max(traced.reach.end);
-            if places.is_empty() {
+    fn spot(&self, spot: Gathering, traced: &Traced, (id, edits): &(String, Rc<[Ops]>)) -> OpenSpot {
+        let (view, Gathering { mut cells, ids, by, mut stake, words, .. }) = (self.reader.view, spot);
+        let passage = match traced.is_short() {
+            true => self.passage(traced),
+            false => self.excerpt(traced, id.clone(), &(cells.start..cells.end.min(cells.start + LONGEST_SPOT))),
+        };
+        if traced.is_short() {
+            cells = cells.start.min(traced.reach.start)..cells.end.max(traced.reach.end);
+            if words.is_none() {
                 stake = stake.min(self::stake(&passage.original)).min(self::stake(&passage.written));
             }
-            let (span, all) = self.outcomes(traced, &places, left, cells);
-            (start, end, outcomes) = (start.min(span.start), end.max(span.end), all);
-            actions.extend(outcomes.iter().map(|outcome| outcome.action));
-            passage
-        } else {
-            let long = long.entry(index).or_insert_with(|| self.long(traced, left));
-            outcomes = self.outcomes_in_long(traced, long, &places, left, start.chars..end.chars);
-            actions.extend(outcomes.iter().map(|it| it.action).chain(survey.scene.taken.then_some(Action::Keep)));
-            survey.excerpt(traced, long.id.clone(), &(cells.start..cells.end.min(cells.start + LONGEST_SPOT)))
-        };
-        let text = view.slice(start.chars as usize..end.chars.min(start.chars + 2 * LONGEST_QUOTE) as usize);
-        let (by, passage, revert) = (view.authors(by), Some(passage), self.revert);
-        Spot { ids, stake, at: start, len: end - start, by, passage, text, revert, actions, outcomes }
-    }
-
-    fn long(&self, traced: &Traced, left: &OpSet) -> Long {
-        let survey = &self.survey;
-        let sides = survey.scene.taken.then(|| survey.sides(traced));
-        let restoring = sides.as_ref().map(|sides| {
-            let rewrite = survey.restoring(traced, sides, &|cell| left.wrote(cell.slot));
-            let removes = survey.removals(traced, &rewrite);
-            (rewrite, removes)
-        });
-        Long { id: survey.scene.view.history.passage_id(&traced.edits), sides, restoring }
-    }
-
-    /// How some `text` in a long passage would read after each settlement that deletes words, with all those words.
-    fn outcomes_in_long(
-        &self,
-        traced: &Traced,
-        long: &mut Long,
-        places: &[&Named<Entry>],
-        left: &OpSet,
-        text: Range<u32>,
-    ) -> Vec<Outcome> {
-        let (survey, window) = (&self.survey, self.survey.window(traced));
-        let cells = window.cells_at(text);
-        let removal = long.sides.as_ref().filter(|_| places.iter().any(|it| it.mark.len.chars > 0)).map(|sides| {
-            let rewrite = self.removal(traced, sides, places, left);
-            let (removes, spaces) = (survey.removals(traced, &rewrite), rewrite.blanks_beside(window, &cells));
-            Outcome { action: Action::Remove, text: rewrite.spell(&cells), removes, spaces }
-        });
-        let restoring = long.restoring.as_ref().map(|(rewrite, removes)| Outcome {
-            action: Action::Restore,
-            text: rewrite.spell(&cells),
-            removes: removes.clone(),
-            spaces: [0; 2],
-        });
-        long.restoring.take_if(|(_, removes)| removes.iter().map(|(_, it)| it.len()).sum::<usize>() > MOST_REPEATED);
-        removal.into_iter().chain(restoring).collect()
-    }
-
-    /// How some cells, which hold a short passage, would read after each settlement that changes them. They are widened
-    /// over the spaces beside them that one of those changes.
-    fn outcomes(
-        &self,
-        traced: &Traced,
-        places: &[&Named<Entry>],
-        left: &OpSet,
-        cells: Cells,
-    ) -> (Range<Size>, Vec<Outcome>) {
-        let (survey, window) = (&self.survey, self.survey.window(traced));
-        let extent = |cells: &Cells| {
-            let (at, len) = window.extent(cells);
-            at..at + len
-        };
-        if !survey.scene.taken {
-            return (extent(&cells), Vec::new());
         }
-        let (sides, standing) = (survey.sides(traced), survey.scene.lens(When::Standing));
-        let keeping = Supposal::of(survey.scene.view, &survey.scene.scope, &self.keeping(traced));
-        let [kept, now] = [When::Decided(&keeping), When::Now].map(|when| survey.scene.lens(when));
-        // An edit that is kept also hides again what has since come back inside it, however far that goes.
-        let (mut cells, spaces) = (cells, survey.parting(traced, &keeping));
-        let (context, kept, now) = loop {
-            let context = window.around(&cells, (cells.len() as u32).max(CONTEXT), &window.all());
-            let kept = Rewrite::to(window.read(&context, &kept)).with_spaces(window, spaces.iter().copied());
-            let now = window.read(&context, &now);
-            let wider = kept.with_changes(&now, cells.clone(), |_| true);
-            if std::mem::replace(&mut cells, wider) == cells {
-                break (context, kept, now);
-            }
-        };
-        let removal = (!places.is_empty()).then(|| self.removal(traced, &sides, places, left));
-        let restoring = survey.restoring(traced, &sides, &|cell| left.wrote(cell.slot));
-        let rewrites = removal.map(|it| (Action::Remove, it)).into_iter().chain([(Action::Restore, restoring)]);
-        let rewrites = rewrites.map(|(action, it)| (action, it.over(window, &context, &standing)));
-        let results: Vec<_> = rewrites.chain([(Action::Keep, kept)]).collect();
-        let cells = results.iter().fold(cells, |cells, (_, it)| it.with_changes(&now, cells, |_| true));
-        let own = extent(&cells);
-        let rehearsed = results.last().and_then(|(_, kept)| survey.rehearse_keep(traced, &cells, &keeping, kept));
-        let span = rehearsed.as_ref().map_or(own.clone(), |(span, _)| span.clone());
-        let slice = |start: Size, end: Size| survey.scene.view.slice(start.chars as usize..end.chars as usize);
-        let (before, after) = (slice(span.start, own.start), slice(own.end, span.end));
-        let outcome = |(action, rewrite): &(Action, Rewrite)| {
-            // Blanks that go beside the cells may lie within the wider stretch.
-            let blanks = rewrite.blanks_beside(window, &cells);
-            let inside = [blanks[0].min((own.start - span.start).chars), blanks[1].min((span.end - own.end).chars)];
-            let text = match &rehearsed {
-                Some((_, text)) if *action == Action::Keep => text.clone(),
-                _ => {
-                    let start = before.chars().take(((own.start - span.start).chars - inside[0]) as usize);
-                    start.chain(rewrite.spell(&cells).chars()).chain(after.chars().skip(inside[1] as usize)).collect()
-                }
-            };
-            let spaces = [blanks[0] - inside[0], blanks[1] - inside[1]];
-            Outcome { action: *action, text, removes: survey.removals(traced, rewrite), spaces }
-        };
-        let present = [&before[..], &now.spell(&cells), &after].concat();
-        (span.clone(), results.iter().map(outcome).filter(|outcome| outcome.text != present).collect())
+        let ((at, len), (revert, actions, outcomes)) = (self.extent(&cells), Default::default());
+        let (by, passage, text) = (view.authors(by), Some(passage), view.spot_text(at, len));
+        let spot = Spot { ids, stake, at, len, by, passage, text, revert, actions, outcomes };
+        OpenSpot { spot, edits: edits.clone(), words, is_whole: traced.is_short() }
     }
 }

@@ -2,10 +2,12 @@
 
 use retract_prose::is_line_end;
 
+use super::ancestry::Ancestry;
 use super::check::Mark;
+use super::lines::size_at;
 use super::meter::{affords, is_spent};
-use super::scene::{Scene, Touched};
-use super::window::size_at;
+use super::reader::Reader;
+use super::scope::Strip;
 use crate::Why;
 use crate::change::Role;
 use crate::checkout::{Standing, View};
@@ -21,7 +23,7 @@ const STINT_STEPS: usize = 200;
 type Trace = (u32, u32, Op);
 
 impl View<'_> {
-    pub(super) fn unauthorized(self) -> Vec<Mark> {
+    pub(super) fn unauthorized(self, ancestry: &Ancestry) -> Vec<Mark> {
         let (history, mut traces, mut settings) = (self.history, Vec::new(), Vec::new());
         for run in history.lapsed_runs().into_iter().take_while(|_| !is_spent()) {
             let edits = Ops::normalize(
@@ -36,11 +38,11 @@ impl View<'_> {
                 continue;
             }
             if !history.chain(opening.chain).edits_text {
-                let decided = Scene::new(self, self.decided_by(run), None);
+                let decided = Reader::new(ancestry, self.decided_by(run), None);
                 traces.extend(decided.traces(|_| true).into_iter().map(|(start, end, _)| (start, end, opening)));
             }
-            let own = Scene::new(self, vec![Target { run, edits, own: false }], Some(Standing::InEffect));
-            traces.extend(own.traces(|one| if one.stretch.visible { one.wrote } else { !one.wrote }));
+            let own = Reader::new(ancestry, vec![Target { run, edits, own: false }], Some(Standing::InEffect));
+            traces.extend(own.traces(|one| if one.stretch.visible { one.wrote } else { one.deleted && !one.wrote }));
         }
         traces.sort_unstable();
         let mut joined: Vec<(u32, u32, Vec<Op>)> = Vec::new();
@@ -85,9 +87,9 @@ impl View<'_> {
     }
 }
 
-impl Scene<'_> {
+impl Reader<'_> {
     /// Where the edits' moves are, and those of their stretches that pass a test.
-    fn traces(&self, counts: impl Fn(&Touched) -> bool) -> Vec<Trace> {
+    fn traces(&self, counts: impl Fn(&Strip) -> bool) -> Vec<Trace> {
         let (view, mut traces) = (self.view, Vec::new());
         for one in self.touched.iter().filter(|one| counts(one)) {
             let behind =

@@ -21,10 +21,9 @@ pub(crate) mod spelling;
 mod view;
 
 pub(crate) use region::{Cell, How, Key, KeyIx, Region, Sight, Standing};
-pub(crate) use report::Finding;
+
 pub(crate) use rows::Reading;
 pub(crate) use spelling::Reach;
-#[cfg(test)]
 pub(crate) use view::Glyph;
 
 pub(crate) use crate::editing::{MORE, SOFT};

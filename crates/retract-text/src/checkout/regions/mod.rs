@@ -239,10 +239,10 @@ impl View<'_> {
         Reading::of(&region).page_now().into_iter().flat_map(spelt).collect()
     }
 
-    /// The regions around some operations, each once, unless nothing has met them.
-    pub(crate) fn met_regions(self, seeds: &[Ops], mut visit: impl FnMut(Gathered)) {
-        let mut surveyor = Surveyor::new(self);
-        seeds.iter().for_each(|&ops| surveyor.each_region(ops, Cause::Turned, &mut visit));
+    /// Parts of some fragments in a row, with all of their past. With no fences, it reads right only away from its ends.
+    pub(crate) fn gather(self, parts: impl Iterator<Item = (Cursor, Slots)>) -> Gathered {
+        let strips = Vec::from_iter(parts.map(|(at, slots)| survey::Strip::of(self, at, slots)));
+        Gathered::new(self, &strips, 0, [true; 2]).expect("nothing is given")
     }
 }
 

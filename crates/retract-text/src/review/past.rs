@@ -1,0 +1,113 @@
+//! How some cells read in an earlier version. Where a level bore on them then, the rule for words says so.
+
+use std::cell::LazyCell;
+
+use rustc_hash::FxHashMap;
+
+use super::lines::{Cells, Lines, Page};
+use super::meter::affords;
+use super::scope::Strip;
+use crate::checkout::{Form, Gathered, View};
+use crate::local::{ChainIx, Op, Slot, Target};
+use crate::words::{KeyIx, Reading};
+
+/// The rule is given this much of the present text on each side, which is more than an edit reads.
+pub(super) const RULE_MARGIN: u32 = 72;
+/// Replaying a cell costs as much as reading this many.
+pub(super) const REPLAY_STEPS: usize = 40;
+
+/// A version, by some edits.
+#[derive(Clone, Copy)]
+pub(super) enum When<'a> {
+    /// What all of them had seen.
+    Before(&'a [Op]),
+    /// They, and all that they had seen.
+    After(&'a [Op]),
+}
+
+impl When<'_> {
+    /// The first key of the change of the oldest edit, or the last key of that of the newest.
+    fn key_in(self, view: View, gathered: &Gathered) -> Option<KeyIx> {
+        let (history, by_age) = (view.history, |a: &&Op, b: &&Op| view.history.by_age(a, b));
+        let with =
+            |&edit: &Op| move |op: &Op| op.chain == edit.chain && history.change_of(edit).contains(&history.lv(*op));
+        Some(match self {
+            Self::Before(edits) => gathered.ops.iter().position(with(edits.iter().min_by(by_age)?))?,
+            Self::After(edits) => gathered.ops.iter().rposition(with(edits.iter().max_by(by_age)?))?,
+        } as KeyIx)
+    }
+}
+
+impl Lines<'_> {
+    pub fn pages<const N: usize>(&self, cells: &Cells, versions: [When; N]) -> [Page; N] {
+        self.with_pages(cells, |page| versions.map(page))
+    }
+
+    /// Gives a way to read some cells in any number of versions. They are replayed once at most.
+    pub fn with_pages<T>(&self, cells: &Cells, read: impl FnOnce(&dyn Fn(When) -> Page) -> T) -> T {
+        let (view, ancestry) = (self.reader.view, self.reader.ancestry);
+        let wide = LazyCell::new(|| self.around(cells, RULE_MARGIN, &self.all()));
+        let strips = || self.within(&wide).filter(|it| !it.1.stretch.slots.first().is_space());
+        let gathered = LazyCell::new(|| {
+            affords(REPLAY_STEPS * wide.len())
+                .then(|| view.gather(strips().map(|(_, it)| (it.stretch.at, it.stretch.slots))))
+        });
+        let reading = LazyCell::new(|| gathered.as_ref().map(|it| (it, Reading::of(&it.region))));
+        let by_words = |when: When| {
+            let ((gathered, reading), mut page) = (reading.as_ref()?, Page::default());
+            let mut slots = strips().flat_map(|(own, strip)| own.zip(strip.stretch.slots.each()));
+            for glyph in reading.page_of(when.key_in(view, gathered)?, matches!(when, When::After(_))) {
+                let found = slots.find(|it| it.1 == gathered.slots[glyph.cell as usize]);
+                if let Some((cell, slot)) = found.filter(|it| cells.contains(&it.0)) {
+                    page.chars.extend([view.history.char(slot)].into_iter().chain(glyph.parted.then_some(' ')));
+                    page.cells.resize(page.chars.len(), cell);
+                }
+            }
+            Some(page)
+        };
+        read(&|when| {
+            let has = |op: Op| match when {
+                When::Before(edits) => edits.iter().all(|&edit| ancestry.saw(edit, op)),
+                When::After(edits) => edits.iter().any(|&edit| ancestry.includes(edit, op)),
+            };
+            (!self.was_plain(cells, &has))
+                .then(|| by_words(when))
+                .flatten()
+                .unwrap_or_else(|| self.by_slots(cells, &has))
+        })
+    }
+
+    /// Whether a version had nothing among some cells that only the rule for words knows of.
+    fn was_plain(&self, cells: &Cells, has: &dyn Fn(Op) -> bool) -> bool {
+        let (view, history, mut known) = (self.reader.view, self.reader.view.history, FxHashMap::default());
+        let mut is_plain = |chain: ChainIx| {
+            let run = history.chain(chain).run;
+            let was_turned = || history.switches_among(&history.target_ops(&Target::whole(run))).into_iter().any(has);
+            match history.chain(chain).edits_text {
+                true => history.targets_in(run).next().is_none() || !*known.entry(run).or_insert_with(was_turned),
+                false => !has(history.opening(run)),
+            }
+        };
+        self.within(cells).all(|(_, Strip { stretch, is_soft, .. })| {
+            let mut chains = view.marks().iter(stretch.marks).map(|mark| mark.chain).chain([stretch.slots.chain]);
+            !(is_soft && stretch.form == Form::Text) && chains.all(&mut is_plain)
+        })
+    }
+
+    fn by_slots(&self, cells: &Cells, has: &dyn Fn(Op) -> bool) -> Page {
+        let (view, history, mut page) = (self.reader.view, self.reader.view.history, Page::default());
+        for (own, strip) in self.within(cells).filter(|it| it.1.shows() || !it.1.is_soft) {
+            let (slots, marks) = (strip.stretch.slots, strip.stretch.marks);
+            let shows = |slot: Slot| view.marks().shows(marks, slot.n, has(history.writer(slot)), |_, op| has(op));
+            let ends = view.marks().iter(marks).map(|mark| [mark.op(slots.start), mark.op(slots.end - 1)]);
+            let mut ends = ends.chain([[slots.first(), slots.last()].map(|slot| history.writer(slot))]);
+            if !ends.all(|[first, last]| first == last || has(first) == has(last)) {
+                let shown = own.zip(slots.each()).filter(|&(_, slot)| shows(slot));
+                shown.for_each(|(cell, Slot { n, .. })| page.push(view, cell..cell + 1, strip.part(n, n + 1)));
+            } else if shows(slots.first()) {
+                page.push(view, own, strip);
+            }
+        }
+        page
+    }
+}
