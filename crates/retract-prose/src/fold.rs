@@ -10,6 +10,7 @@ use crate::words::{is_letter, is_line_end, is_unspaced};
 
 /// A longer row of asterisks or underscores is a rule, or a blank to fill in.
 const LONGEST_EMPHASIS: usize = 3;
+const MOST_BACKSLASHES: usize = 15;
 
 pub(crate) struct Folded {
     pub text: String,
@@ -40,7 +41,7 @@ fn is_variant(c: char) -> bool {
 pub(crate) fn mark_len(text: &str, at: usize) -> usize {
     let (before, rest) = text.split_at(at);
     let mark = match rest.as_bytes() {
-        [b'\\', next, ..] if next.is_ascii_punctuation() && !before.ends_with('\\') => return 1,
+        [b'\\', next, ..] if next.is_ascii_punctuation() && !ends_in_escape(before) => return 1,
         [mark @ (b'*' | b'_' | b'`'), ..] => char::from(*mark),
         _ => return 0,
     };
@@ -48,9 +49,31 @@ pub(crate) fn mark_len(text: &str, at: usize) -> usize {
     let (left, right) = (before.chars().next_back().unwrap_or(' '), rest[len..].chars().next().unwrap_or(' '));
     let inside =
         if mark == '_' { is_letter(left) && is_letter(right) } else { left.is_numeric() && right.is_numeric() };
-    let literal =
-        len > LONGEST_EMPHASIS || left == mark || left == '\\' || left.is_whitespace() && right.is_whitespace();
-    if literal || inside { 0 } else { len }
+    let is_apart = left.is_whitespace() && right.is_whitespace();
+    if len > LONGEST_EMPHASIS || left == mark || left == '\\' || is_apart || inside { 0 } else { len }
+}
+
+/// Of a row of backslashes, every second one is seen. Only so many are counted, since each of a row asks.
+fn ends_in_escape(before: &str) -> bool {
+    before.bytes().rev().take(MOST_BACKSLASHES).take_while(|&byte| byte == b'\\').count() % 2 == 1
+}
+
+/// The Markdown that shows `words` sign for sign, if that is not the words themselves. One who copies from a page has no
+/// marks, so what look like them are meant to be seen.
+pub(crate) fn as_shown(words: &str) -> Option<String> {
+    let (mut escaped, mut marked_to) = (String::new(), 0);
+    for (at, c) in words.char_indices() {
+        let len = if at < marked_to { 0 } else { mark_len(words, at) };
+        marked_to = marked_to.max(at + if c == '\\' { 2 * len } else { len });
+        escaped.extend((at < marked_to).then_some('\\').into_iter().chain([c]));
+    }
+    (escaped.len() > words.len()).then_some(escaped)
+}
+
+/// Whether `found` has the signs of `words` as signs, where Markdown would take them for marks.
+pub(crate) fn shows_signs(found: &str, words: &str) -> bool {
+    let signs = |text: &str| Folded::new(text).text.matches(['*', '_', '`', '\\']).count();
+    found.contains('\\') && signs(found) > signs(words)
 }
 
 /// How long the blank space at `at` is, and what a reader sees there: a space, a new paragraph or nothing.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use unicode_normalization::char::is_combining_mark;
 
-use crate::fold::Folded;
+use crate::fold::{Folded, as_shown, shows_signs};
 use crate::links::marks_in;
 use crate::words::{VALUE_CONTEXT, is_letter, is_line_end, joins};
 
@@ -48,13 +48,14 @@ impl<'a> Haystack<'a> {
 
     /// Each place, those that overlap too, in the original's bytes.
     pub fn find<'b>(&'b self, words: &'b str) -> impl Iterator<Item = Range<usize>> + 'b {
-        let mut written = self.find_folded(words).filter(|place| self.is_meant(place, words)).peekable();
-        let mut seen = self.unlinked.iter().flat_map(|unlinked| unlinked.find_folded(words)).peekable();
-        std::iter::from_fn(move || {
-            let first = written.peek().into_iter().chain(seen.peek()).map(|place| place.start).min()?;
-            let is_first = |place: &Range<usize>| place.start == first;
-            written.next_if(is_first).or(seen.next_if(is_first))
-        })
+        let read_as = move |markdown: String| {
+            let written = self.find_folded(markdown.clone()).filter(|place| self.is_meant(place, words));
+            merged(written, self.unlinked.iter().flat_map(move |unlinked| unlinked.find_folded(markdown.clone())))
+        };
+        let shown = as_shown(words).filter(|_| self.original.contains('\\'));
+        let shown =
+            shown.into_iter().flat_map(read_as).filter(|place| shows_signs(&self.original[place.clone()], words));
+        merged(shown, read_as(words.to_owned()))
     }
 
     /// Whether `words` may mean a place in the text as it is written. Mere words mean none in an address or a tag, and no
@@ -73,8 +74,8 @@ impl<'a> Haystack<'a> {
         if is_hidden { spells_marks() } else { is_bound(place.start, true) && is_bound(place.end, false) }
     }
 
-    fn find_folded<'b>(&'b self, words: &'b str) -> impl Iterator<Item = Range<usize>> + 'b {
-        let wanted = if self.searching { Folded::caseless(words) } else { Folded::new(words) };
+    fn find_folded(&self, words: String) -> impl Iterator<Item = Range<usize>> + '_ {
+        let wanted = if self.searching { Folded::caseless(&words) } else { Folded::new(&words) };
         let core = wanted.text.trim_matches([' ', '\n']).to_owned();
         let skipped = wanted.text.len() - wanted.text.trim_start_matches([' ', '\n']).len();
         let seen = if core.is_empty() { 0..0 } else { wanted.original_range(skipped..skipped + core.len()) };
@@ -157,6 +158,21 @@ impl<'a> Haystack<'a> {
     }
 }
 
+/// Two lists of places as one, in order. A place of the second that lies within one of the first is that place.
+fn merged(
+    one: impl Iterator<Item = Range<usize>>,
+    other: impl Iterator<Item = Range<usize>>,
+) -> impl Iterator<Item = Range<usize>> {
+    let (mut one, mut other) = (one.peekable(), other.peekable());
+    std::iter::from_fn(move || {
+        let Some(place) = one.next_if(|place| other.peek().is_none_or(|it| place.start <= it.start)) else {
+            return other.next();
+        };
+        other.next_if(|it| it.start == place.start || it.end <= place.end);
+        Some(place)
+    })
+}
+
 /// Whether a place is beside a space that groups the digits of one number, as in `1 500`.
 fn is_between_groups(before: &[char], after: &[char]) -> bool {
     let (left, right) = match (before, after) {
@@ -171,15 +187,19 @@ fn is_between_groups(before: &[char], after: &[char]) -> bool {
 }
 
 /// The marks and blank space on one side of a quote's words. It is read once, however many places match.
-struct Edge<'a> {
-    text: &'a str,
+struct Edge {
+    text: String,
     has_blank: bool,
     has_line_end: bool,
 }
 
-impl<'a> Edge<'a> {
-    fn new(text: &'a str) -> Self {
-        Self { text, has_blank: text.contains(char::is_whitespace), has_line_end: text.contains(is_line_end) }
+impl Edge {
+    fn new(text: &str) -> Self {
+        Self {
+            text: text.to_owned(),
+            has_blank: text.contains(char::is_whitespace),
+            has_line_end: text.contains(is_line_end),
+        }
     }
 
     /// How much of the text beside a match goes with it: the same characters, or else the blank space there if it has

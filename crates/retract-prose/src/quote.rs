@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crate::fold::shows_signs;
 use crate::markup::{Rows, lone_marks};
 use crate::matching::Haystack;
 use crate::search::similar;
@@ -55,7 +56,9 @@ fn find_in(text: &str, quote: &str, scope: Range<usize>, named: &Range<usize>) -
     let part = &text[scope.clone()];
     let haystack = Haystack::for_quotes(part);
     let lone: Vec<Rows> = lone_marks(quote).into_iter().map(|mark| Rows::of(mark, part)).collect();
-    let has_lone_marks = |place: &Range<usize>| lone.iter().all(|rows| rows.has_one_in(place));
+    let has_lone_marks = |place: &Range<usize>| {
+        lone.iter().all(|rows| rows.has_one_in(place)) || shows_signs(&part[place.clone()], quote)
+    };
     let (mut count, mut places) = first_few(haystack.find(quote).filter(has_lone_marks).filter(is_named));
     if count == 0 {
         (count, places) = first_few(haystack.find_literally(quote).filter(is_named));

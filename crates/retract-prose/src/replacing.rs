@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::compare::{Hunk, hunks};
-use crate::fold::Folded;
+use crate::fold::{Folded, as_shown, shows_signs};
 use crate::links::marks_in;
 use crate::markup::{Kind, Pair, has_mark, is_escaped, pairs_near};
 use crate::span::{CONTEXT, Ruler, with_context};
@@ -20,6 +20,9 @@ struct Change<'a> {
 /// What the quote and the replacement have in common stays as the text has it, with its emphasis and line breaks.
 pub fn replace_match(text: &str, span: &Span, quote: &str, replacement: &str) -> Result<Vec<Difference>, QuoteError> {
     let found = &span.bytes;
+    let escaped =
+        [quote, replacement].map(|words| as_shown(words).filter(|_| shows_signs(&text[found.clone()], quote)));
+    let (quote, replacement) = (escaped[0].as_deref().unwrap_or(quote), escaped[1].as_deref().unwrap_or(replacement));
     let (mut changes, mut pairs) = (Vec::new(), pairs_near(text, found));
     pairs.retain(|pair| pair.opening.start < found.end && found.start < pair.closing.end);
     // A mark that the writer has quoted is theirs to keep or to change.
