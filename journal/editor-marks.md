@@ -28,7 +28,7 @@ untouched, as nearly all keys do. Otherwise `write.ts` writes the meant line, re
 peer sees no move. With offsets, whole lines are always one deletion and one insertion of the same text, which a seeded test checks.
 
 **A pen holds the style that the text cannot.** `****` and `**word **` are not bold, so Ctrl-B writes nothing, and a space typed at the end
-of bold goes behind the mark. The next letter moves the mark past itself. That change is not at the caret, so Ctrl-Z's steps follow
+of bold goes behind the mark. The next letter brings the space inside. At first it moved the mark past itself, but two who typed at the end of one heading then each wrote a mark, and stars showed. That change is not at the caret, so Ctrl-Z's steps follow
 the caret and not the change. A pen that was chosen by a key outlasts Enter, and one that was picked up from the text does not: so
 Ctrl-B, a title, Enter, Ctrl-B gives plain text, and so does Enter at the end of an existing bold line.
 

@@ -142,3 +142,16 @@ test("what a page's styles set apart stays apart, and a few words join the line 
     else expect.soft(text).toMatch(wanted);
   }
 });
+
+test("plain text keeps its backslashes, also when it is cut and pasted again", async () => {
+  const tab = await opened();
+  const plain = String.raw`Keep C:\*.doc on \\server\share\_old.`;
+  const stored = await pasted(tab, "", plain);
+  expect(rendered(stored).reduce((all, { text }) => all + text, "")).toBe(plain);
+  for (const keys of ["Control+a", "Control+x"]) await tab.press(keys);
+  await expect.poll(() => tab.text()).toBe("");
+  await tab.press("Control+v");
+  await expect.poll(() => tab.text()).toBe(stored);
+  const markdown = String.raw`**Fee** is \*net\*.`;
+  expect(await pasted(tab, "", markdown)).toBe(markdown);
+});

@@ -225,3 +225,19 @@ test("no key or paste is dropped, and no letter, among any scraps of Markdown", 
     }
   }
 });
+
+test("two who type on at the end of the same bold words leave one pair of marks", () => {
+  const changeOf = (words: string) => {
+    const desk = new Desk("**5. Data** stays.");
+    desk.select(9);
+    let all = desk.state.changes();
+    for (const key of words) {
+      desk.press(key);
+      all = all.compose(desk.last.changes);
+    }
+    return all;
+  };
+  const [one, other] = [changeOf(" or less"), changeOf(" and more")];
+  const merged = one.compose(other.map(one)).apply(new Desk("**5. Data** stays.").state.doc);
+  expect(merged.toString()).toBe("**5. Data or less and more** stays.");
+});

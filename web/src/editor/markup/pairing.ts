@@ -191,7 +191,11 @@ class Meaning {
     const { glyphs } = this.row;
     const last = glyphs.findLastIndex((glyph) => !isSpace(glyph));
     const shared = glyphs[last]?.look.filter((span) => has(look, styleOf(span))) ?? [];
-    for (const space of glyphs.slice(last + 1)) if (!space.look.length) space.look = shared;
+    const spaces = glyphs.slice(last + 1).filter(({ look }) => !look.length);
+    for (const space of spaces) space.look = shared;
+    // The space is written again before the mark, which stays: if two typists each moved that, it would be there twice.
+    // Of several spaces one may hold a colleague's caret, so those stay.
+    if (shared.length && spaces.length === 1) spaces[0]!.at = undefined;
   }
 }
 

@@ -2,11 +2,11 @@
 // places of merged cells, which a contract needs, so those are read from its HTML and written as Markdown. Nothing of
 // the HTML ever reaches the page. See journal/editor-paste.md.
 
-import { EditorView } from "@codemirror/view";
+import { EditorView, ViewPlugin } from "@codemirror/view";
 import { signal } from "@preact/signals";
 import { notify } from "../../ui/notices";
 import { borderAt } from "../markup/places";
-import { type Glyph, has, isSpace, styleOf } from "../markup/read";
+import { type Glyph, has, isSpace, readLine, styleOf } from "../markup/read";
 import { joined, writeLine } from "../markup/write";
 import { checked } from "./check";
 import { type Block, convert, type Passage, type Piece } from "./convert";
@@ -85,15 +85,37 @@ export function insertPaste(view: EditorView, text: string): void {
   view.dispatch(view.state.replaceSelection(text), { userEvent: "input.paste", scrollIntoView: true });
 }
 
-export const richPaste = EditorView.domEventHandlers({
+/** Text with no emphasis, link or heading is not Markdown, so its backslashes must show. Nothing if they all do. */
+function withBackslashes(plain: string): string | undefined {
+  if (!plain.includes("\\")) return undefined;
+  const lines = plain.split(/\r\n?|\n/).map(readLine);
+  const marks = lines.flatMap(({ hidden }) => hidden);
+  if (!marks.length || marks.some(({ role }) => role !== "escape")) return undefined;
+  return lines.map(({ text }) => joined(writeLine([...text].map((text) => ({ text, look: [] }))))).join("\n");
+}
+
+const MARKDOWN = "text/markdown";
+
+/** The editor's own copies say that they are Markdown. This hears of them after the editor has filled the clipboard. */
+const ownCopies = ViewPlugin.define(({ dom }) => {
+  for (const name of ["copy", "cut"] as const)
+    dom.addEventListener(name, ({ clipboardData: data }) => data?.setData(MARKDOWN, data.getData("text/plain")));
+  return {};
+});
+
+const pastes = EditorView.domEventHandlers({
   paste({ clipboardData }, view) {
-    const [html, plain] = ["text/html", "text/plain"].map((type) => clipboardData?.getData(type) ?? "");
-    const rich = html && !view.state.readOnly ? markdownOf(html, plain!) : undefined;
-    if (!rich) return false;
-    const textFrom = (starts: number[]) => markdownOf(html!, plain!, starts)!.text;
-    if (rich.starts.length) listPaste.value = { view, starts: rich.starts, textFrom };
-    else if (rich.text) insertPaste(view, rich.text);
+    if (!clipboardData || clipboardData.types.includes(MARKDOWN) || view.state.readOnly) return false;
+    const [html, plain] = [clipboardData.getData("text/html"), clipboardData.getData("text/plain")];
+    const rich = html ? markdownOf(html, plain) : undefined;
+    const text = rich?.text ?? withBackslashes(plain);
+    if (text === undefined) return false;
+    const textFrom = (starts: number[]) => markdownOf(html, plain, starts)!.text;
+    if (rich?.starts.length) listPaste.value = { view, starts: rich.starts, textFrom };
+    else if (text) insertPaste(view, text);
     else notify("Nothing was pasted: the copy has no text that shows. Ctrl-Shift-V pastes any bare text.");
     return true;
   },
 });
+
+export const richPaste = [ownCopies, pastes];
