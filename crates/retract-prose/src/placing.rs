@@ -140,7 +140,8 @@ impl Gap<'_> {
         let front = if !self.goes_on && head > typed && old[..old_head] == row[..head] { head } else { 0 };
         let is_back =
             old[old.len() - old_tail..] == row[row.len() - tail..] && front + tail <= old.len().min(row.len());
-        [front, if is_back { tail } else { 0 }]
+        let has_left = self.slots[cut[cut.len() - 1]..].iter().any(|it| matches!(it, (' ', Role::Typed(_))));
+        [front, if is_back && !has_left { tail } else { 0 }]
     }
 
     fn kinds(&self, row: &[char]) -> impl Fn(usize) -> Kind {

@@ -50,9 +50,7 @@ impl Document {
                 return refused_or_held.map(|id| Written::retry(id.expect("it is held")));
             }
         }
-        let base = self.base(footing);
-        let plain = |splice| editing::plain_key(base, footing.path.prev?, &splice);
-        match base.only_splice(edit).and_then(plain) {
+        match footing.path.prev.and_then(|last| editing::plain_key(self.base(footing), last, edit)) {
             Some(operation) => self.write_one(footing, &operation, edit.key, Ok(())),
             None => Ok(self.write_by_the_rules(footing, edit)),
         }
@@ -102,10 +100,7 @@ impl Document {
         let mut at_present = checkout.cuts().is_empty() && footing.seat.is_none();
         let watch = if at_present { Watch::patches(&mut patches) } else { Watch::Nothing };
         let mut draft = Draft::new(&mut self.history, checkout, footing, watch);
-        for (index, &step) in edit.steps.iter().enumerate() {
-            let step = draft.view().in_scalars(step, edit.unit);
-            editing::write(&mut draft, step, index + 1 == edit.steps.len());
-        }
+        editing::write(&mut draft, edit.steps, edit.unit);
         let change = draft.seal(|view| {
             let is_plain = splice.is_some_and(|(splice, around)| {
                 spells(view.history, first, &splice) && view.is_sited(first, &splice, around)
@@ -155,7 +150,8 @@ impl Document {
         self.find_edit_run(run).is_ok_and(|run| !self.history.run(run).opening.has_present_rules())
     }
 
-    /// Whether a change left another text than its request spelt out: it pasted what others had changed since the cut.
+    /// Whether a change left another text than its request spelt out: it pasted what others had changed since the cut,
+    /// or it freed a word that stands taken back.
     pub fn is_adjusted(&self, change: &crate::ChangeId) -> bool {
         let is_marked = |last| self.history.effects(last).contains(&Effect::Number(Link::Adjusted, 0));
         self.history.find_change(change).is_ok_and(|(last, _)| is_marked(last))

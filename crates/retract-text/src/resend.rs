@@ -11,7 +11,8 @@ use crate::checkout::{OpSet, View};
 use crate::edit::Footing;
 use crate::history::History;
 use crate::history::strokes::NO_SLOT;
-use crate::local::{Effect, Op, Slot};
+use crate::local::{Effect, Link, Op, Slot};
+use crate::words::How;
 use crate::{ChangeId, Document, Edit, Error, Hash, Key, Splice, Step, Unit};
 
 impl Footing {
@@ -87,6 +88,7 @@ pub(crate) fn spells(history: &History, op: Op, splice: &Splice) -> bool {
     }
     chain.each_effect(op.seq..op.seq + 1, |_, effect| match effect {
         Effect::Delete(slots) => deleted += slots.len() as usize,
+        Effect::Number(Link::Soft, how) if how == How::Compared as u32 => {}
         _ => plain = false,
     });
     plain && deleted == splice.delete
@@ -145,7 +147,7 @@ impl View<'_> {
         if splice.delete > 0 || splice.insert.is_empty() {
             return vec![only(if splice.delete > 0 { self.slot_at(at).0 } else { NO_SLOT })];
         }
-        let left = at.checked_sub(1).map(|before| self.slot_at(before).0);
+        let [left, _] = self.around(splice);
         let (gap, none) = (left.map_or_else(|| self.start(), |left| Some(self.point_after(left))), OpSet::EMPTY);
         let hidden = gap.into_iter().flat_map(|gap| self.stretches(gap, true, &none)).take_while(|one| !one.visible);
         hidden.map(|one| one.slots.first()..=one.slots.last()).chain([only(left.unwrap_or(NO_SLOT))]).collect()

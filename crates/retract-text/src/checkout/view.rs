@@ -36,7 +36,7 @@ impl<'a> View<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn next(&self, at: Cursor) -> Option<Cursor> {
+    pub(crate) fn next(&self, at: Cursor) -> Option<Cursor> {
         self.tree.next(at).map(|next| self.entered(next))
     }
 
@@ -64,7 +64,7 @@ impl<'a> View<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn prev(&self, at: Cursor) -> Option<Cursor> {
+    pub(crate) fn prev(&self, at: Cursor) -> Option<Cursor> {
         match self.pieces() {
             Some(pieces) if self.tree.get(at).form() == Form::Marker => self.tree.prev(self.before_piece(pieces, at)),
             _ => self.tree.prev(at),

@@ -7,6 +7,9 @@ use crate::draft::{Draft, Progress};
 use crate::local::{Aside, Effect, Link, Operation, Target};
 use crate::{Hunk, Size, Splice};
 
+/// So many spaces are put right in one step. Its seams need no more than a few.
+const MOST_SPACES: usize = 16;
+
 /// A change that a plan is to make to the text, at an offset in what the one before it has left.
 pub(super) struct Wanted<'a> {
     pub at: u32,
@@ -15,10 +18,10 @@ pub(super) struct Wanted<'a> {
 }
 
 /// The stretch of the text that is not as wanted.
-struct Slip {
-    at: usize,
-    shown: String,
-    wanted: String,
+pub(super) struct Slip {
+    pub at: usize,
+    pub shown: String,
+    pub wanted: String,
 }
 
 pub(super) fn differ_in_spaces_at_most(a: &str, b: &str) -> bool {
@@ -29,7 +32,7 @@ impl Draft<'_> {
     /// Whether what was written since `start` has made just the wanted changes. Stray and missing spaces are put right,
     /// and after any other slip it is all withdrawn.
     pub(super) fn confirm(&mut self, start: Progress, wanted: &[Wanted]) -> bool {
-        if self.reaches(start, wanted) {
+        if self.put_right(start, wanted).is_none() {
             return true;
         }
         self.give_up(start);
@@ -57,30 +60,22 @@ impl Draft<'_> {
         }
     }
 
-    fn reaches(&mut self, start: Progress, wanted: &[Wanted]) -> bool {
-        let Some(slip) = self.slip(start, wanted) else { return true };
-        differ_in_spaces_at_most(&slip.shown, &slip.wanted) && {
-            self.respace(&slip);
-            self.slip(start, wanted).is_none()
-        }
-    }
-
-    fn respace(&mut self, slip: &Slip) {
-        let (mut at, mut shown, mut wanted) = (slip.at, slip.shown.chars().peekable(), slip.wanted.chars().peekable());
-        while shown.peek().or(wanted.peek()).is_some() {
-            if shown.peek() == wanted.peek() {
-                (_, _, at) = (shown.next(), wanted.next(), at + 1);
-            } else if shown.next_if_eq(&' ').is_some() {
-                splice::write_upkeep(self, &Splice { at, delete: 1, insert: "" });
-            } else {
-                splice::write_upkeep(self, &Splice { at, delete: 0, insert: " " });
-                (_, at) = (wanted.next(), at + 1);
+    /// Puts stray and missing spaces right, and gives what is still not as wanted.
+    pub(super) fn put_right(&mut self, start: Progress, wanted: &[Wanted]) -> Option<Slip> {
+        for _ in 0..MOST_SPACES {
+            let slip = self.slip(start, wanted)?;
+            if !differ_in_spaces_at_most(&slip.shown, &slip.wanted) {
+                break;
             }
+            let same = slip.shown.chars().zip(slip.wanted.chars()).take_while(|(a, b)| a == b).count();
+            let (delete, insert) = if slip.shown.chars().nth(same) == Some(' ') { (1, "") } else { (0, " ") };
+            splice::write_upkeep(self, &Splice { at: slip.at + same, delete, insert });
         }
+        self.slip(start, wanted)
     }
 
     /// Goes from the wanted text back to that at `start`, and on to the one that shows. So it reads only what has changed.
-    fn slip(&self, start: Progress, wanted: &[Wanted]) -> Option<Slip> {
+    pub(super) fn slip(&self, start: Progress, wanted: &[Wanted]) -> Option<Slip> {
         let mut rewrites = Rewrites::default();
         for change in wanted.iter().rev() {
             let at = Size { chars: change.at, utf16: change.at };

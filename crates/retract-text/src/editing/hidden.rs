@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::checkout::{Form, MarkKind, MarkList, OpSet, Standing, Stretch, View};
+use crate::checkout::{Form, Fragment, Mark, MarkKind, MarkList, OpSet, Standing, Stretch, View};
 use crate::local::{ChainIx, Op, Slot, Slots};
 
 pub(super) static NOBODY: &OpSet = &{ OpSet::EMPTY };
@@ -26,6 +26,17 @@ impl<'a> View<'a> {
         cutters.into_iter()
     }
 
+    /// Whether all that has happened to a fragment is that its own writer has erased it.
+    #[inline]
+    pub(super) fn is_just_erased(self, fragment: Fragment) -> bool {
+        let (mut marks, Slots { chain, start, end }) = (self.marks().iter(fragment.marks()), fragment.slots);
+        let erases = |mark: Mark| {
+            (mark.kind, mark.chain) == (MarkKind::Delete, chain)
+                && [start, end - 1].iter().all(|&n| self.standing(mark.op(n)) == Standing::InEffect)
+        };
+        !fragment.visible() && marks.next().is_some_and(erases) && marks.next().is_none()
+    }
+
     #[inline]
     pub(super) fn are_one_run(self, one: ChainIx, other: ChainIx) -> bool {
         one == other || self.history.chain(one).run == self.history.chain(other).run
@@ -45,6 +56,13 @@ impl<'a> View<'a> {
             && (stretch.form != Form::Text
                 || stretch.writer == Standing::Withdrawn
                 || self.marks().live_of_kind(stretch.marks, stretch.slots.start, MarkKind::Delete).any(erases))
+    }
+
+    /// Some slots as stretches, without the spaces that nobody typed.
+    pub(super) fn typed_among(self, slots: Slots) -> impl Iterator<Item = Stretch> + 'a {
+        let soft = OpSet::of_slots(self.history.soft_among(slots).map(Slots::from));
+        let hard = Vec::from_iter(soft.others(slots).filter(|it| !it.first().is_space()));
+        hard.into_iter().flat_map(move |it| self.stretches_in(it, NOBODY)).filter(|it| it.form == Form::Text)
     }
 
     /// The nearest slot that shows before an offset. A space that only parts two words has none.

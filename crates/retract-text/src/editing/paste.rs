@@ -27,7 +27,7 @@ pub(super) fn write(draft: &mut Draft, splice: &Splice) -> bool {
     for difference in compare_in(&text, &span, insert, Styles::Take) {
         match difference {
             Difference::Move { at, len, to } => {
-                moves::write(draft, (start + at) as u32..(start + at + len) as u32, (start + to) as u32, false)
+                _ = moves::write(draft, (start + at) as u32..(start + at + len) as u32, (start + to) as u32, false)
             }
             Difference::Restyle(ref one) | Difference::Splice(ref one) => {
                 draft.how = if matches!(difference, Difference::Restyle(_)) { How::Restyled } else { How::Pasted };

@@ -6,14 +6,15 @@ use retract_prose::placing::{CONTEXT, Gap, Lean, Role, begins_row, most_typed};
 
 use super::hidden::{NOBODY, in_order};
 use super::leans::{has_passed, role_of};
-use crate::checkout::{Form, MarkKind, Point, Stretch, View};
-use crate::local::{Op, Slot, Slots};
+use super::row::Row;
+use crate::checkout::{Point, Stretch, View};
+use crate::local::{Op, Slot};
 use crate::words::spelling::is_joined;
 
 /// So many hidden slots are read from each end of a stretch of them.
 const MOST_HIDDEN: usize = 1_500;
-/// A row is followed back over so many letters that it has erased.
-const MOST_SLIPS: usize = 200;
+/// One that its own writer has erased counts as so many, since it hardly bears on where text goes.
+const ERASED_COUNTS: usize = 40;
 
 /// Text that goes directly after a slot, or at the very start.
 #[derive(Debug, PartialEq)]
@@ -30,77 +31,6 @@ pub(super) struct Placed {
     /// The slots that were only typed again as they were.
     pub mended: Vec<Slot>,
     pub parts: Vec<Part>,
-}
-
-/// A run's newest letters, as far as they stand before the caret or it has erased them.
-struct Row {
-    /// The run's latest operation.
-    last: Op,
-    /// How many of them show, and whether more do.
-    typed: u32,
-    goes_on: bool,
-    /// The number of its first slot, and that of its first operation.
-    first_slot: u32,
-    first_op: u32,
-}
-
-impl Row {
-    fn none(view: View, last: Op) -> Self {
-        Self { last, typed: 0, goes_on: false, first_slot: view.next_slot(last).n, first_op: last.seq + 1 }
-    }
-
-    /// `cut` are the slots that the splice deletes. The row shows only if the caret at `at` `is_against` a slot.
-    fn before(view: View, last: Op, (at, is_against): (u32, bool), cut: &[Slots], most: usize) -> Self {
-        let (history, mut row, mut slips) = (view.history, Self::none(view, last), 0);
-        let left_of = |typed: u32| at.checked_sub(typed + 1).filter(|_| is_against).map(|at| view.slot_at(at));
-        let (mut left, mut chain) = (left_of(0), last.chain);
-        while let Some(n) = row.first_slot.checked_sub(1) {
-            chain = history.holder::<false>(chain, n);
-            let slot = Slot { chain, n };
-            let next = left.filter(|it| it.0 == slot).map(|it| it.1);
-            let fragment = view.fragment(next.unwrap_or_else(|| view.point_before(slot)).at);
-            let is_text = fragment.form() == Form::Text && !history.is_soft(slot.into());
-            let mut deleters = view.marks().of_kind(fragment.marks(), n, MarkKind::Delete);
-            if next.is_some() && is_text && deleters.all(|op| op.seq >= view.cut(op.chain)) {
-                row.goes_on = row.typed as usize == most;
-                if row.goes_on {
-                    break;
-                }
-                row.typed += 1;
-                left = left_of(row.typed);
-            } else {
-                let is_erased = cut.iter().any(|it| it.covers(slot.into()))
-                    || view.cutters(fragment.marks(), n).any(|op| view.are_one_run(op.chain, chain));
-                slips += 1;
-                if is_text && !is_erased || slips > MOST_SLIPS {
-                    break;
-                }
-            }
-            row.first_slot = n;
-        }
-        Self { first_op: row.first_slot.checked_sub(1).map_or(0, |n| history.chain(chain).writer(n) + 1), ..row }
-    }
-
-    fn wrote(&self, view: View, slot: Slot) -> bool {
-        slot.n >= self.first_slot && view.are_one_run(slot.chain, self.last.chain)
-    }
-
-    fn role(&self, view: View, stretch: &Stretch, slot: Slot) -> Role {
-        let (history, cutters) = (view.history, view.cutters(stretch.marks, slot.n));
-        let own = cutters.clone().filter(|op| view.are_one_run(op.chain, self.last.chain)).map(|op| op.seq).max();
-        // A run's cuts are at one go if it typed nothing between them.
-        let go = |op: Op| {
-            let chain = history.chain(op.chain);
-            (chain.name.0 as u32).wrapping_add(chain.chars_before(op.seq) << 1) | 1
-        };
-        match own {
-            Some(_) if self.wrote(view, slot) => Role::Slip,
-            Some(seq) if seq >= self.first_op => Role::Cut,
-            _ if stretch.form != Form::Text || history.is_soft(slot.into()) => Role::Slip,
-            _ if cutters.clone().any(|op| view.are_one_run(op.chain, slot.chain)) => Role::Erased,
-            _ => Role::Hidden(cutters.max_by(|a, b| history.by_age(a, b)).map_or(0, go)),
-        }
-    }
 }
 
 /// The slots between two that show, and the text on their two sides.
@@ -139,7 +69,9 @@ impl Reading {
         reading.add_hidden(view, row, from, || sides[1].map_or_else(|| view.end(), |it| Some(view.point_before(it))));
         let mut markers = view.markers_between(sides[0], sides[1]);
         markers.sort_unstable_by_key(|marker| marker.slot);
-        for (slot, role) in reading.slots.iter().zip(&mut reading.roles).filter(|it| it.1.1 == Role::Slip) {
+        for (slot, role) in
+            reading.slots.iter().zip(&mut reading.roles).filter(|it| matches!(it.1.1, Role::Marker { .. }))
+        {
             let marker = markers.binary_search_by_key(slot, |marker| marker.slot);
             role.1 = marker.map_or(Role::Slip, |at| role_of(view, &markers[at]));
         }
@@ -152,15 +84,21 @@ impl Reading {
     }
 
     fn add_hidden(&mut self, view: View, row: &Row, from: Option<Point>, until: impl Fn() -> Option<Point>) {
+        let cost = |role: Role| if matches!(role, Role::Erased | Role::Slip) { ERASED_COUNTS } else { 1 };
         let read = |from: Option<Point>, forward: bool| {
             let stretches = from.into_iter().flat_map(move |from| view.stretches(from, forward, NOBODY));
             let each =
                 move |it: Stretch| in_order(it.slots, forward).map(move |slot| (slot, row.role(view, &it, slot)));
-            stretches.take_while(|it| !it.visible).flat_map(each).take(MOST_HIDDEN)
+            let spend = move |spent: &mut usize, it: (Slot, Role)| {
+                let before = std::mem::replace(spent, *spent + cost(it.1));
+                (before < MOST_HIDDEN).then_some(it)
+            };
+            stretches.take_while(|it| !it.visible).flat_map(each).scan(0, spend)
         };
         let start = self.slots.len();
         read(from, true).for_each(|it| self.add(view, it));
-        if let Some(&last) = self.slots.get(start + MOST_HIDDEN - 1) {
+        if self.roles[start..].iter().map(|it| cost(it.1)).sum::<usize>() >= MOST_HIDDEN {
+            let last = self.slots[self.slots.len() - 1];
             let end = Vec::from_iter(read(until(), false).take_while(|it| it.0 != last));
             end.into_iter().rev().for_each(|it| self.add(view, it));
         }

@@ -1,12 +1,14 @@
 //! Writes a splice as its slots and nothing else.
 
+use std::ops::Range;
+
 use retract_prose::placing::Lean;
 
 use super::gaps::slot_before;
 use super::leans::origins;
 use super::place::{Part, Placed, place};
 use crate::Splice;
-use crate::checkout::OpSet;
+use crate::checkout::{OpSet, View};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Operation};
 use crate::words::How;
@@ -17,11 +19,27 @@ pub(crate) const SOFT: u32 = 4;
 pub(crate) const MORE: u32 = 20;
 
 /// A derived space this near to a splice may no longer be needed after it, so it is first written as a slot.
-pub(super) const NEAR: u32 = 2;
+const NEAR: u32 = 2;
+
+#[inline]
+pub(super) fn near(splice: &Splice) -> Range<u32> {
+    (splice.at as u32).saturating_sub(NEAR)..(splice.at + splice.delete) as u32 + NEAR
+}
+
+/// Whether a space near a splice is derived, or hidden only because it follows another.
+pub(super) fn has_spaces(view: View, splice: &Splice) -> bool {
+    let (Range { start, end }, mut is_derived) = (near(splice), false);
+    view.may_be_irregular() && {
+        view.each_visible(start..end.min(view.size().chars), |slots| is_derived |= slots.first().is_space());
+        is_derived || !view.spare_spaces((splice.at as u32).saturating_sub(1)..end - NEAR).is_empty()
+    }
+}
 
 /// Writes one step. `note` goes on its first operation.
 pub(super) fn write_step(draft: &mut Draft, splice: &Splice, how: How, note: Option<Effect>) {
     let (view, last, cut) = (draft.view(), draft.last(), splice.at as u32..(splice.at + splice.delete) as u32);
+    // An earlier part of the same splice may have let a word go. The check of the whole then finds that.
+    let cut = cut.start.min(view.size().chars)..cut.end.min(view.size().chars);
     if cut.is_empty() && splice.insert.is_empty() {
         return;
     }
@@ -37,7 +55,14 @@ pub(super) fn write_step(draft: &mut Draft, splice: &Splice, how: How, note: Opt
     let mut spare = view.spare_spaces(cut.start.saturating_sub(1)..cut.end);
     let cut_spare = Vec::from_iter(spare.extract_if(.., |it| it.0 >= cut.start).map(|it| it.1));
 
-    let Placed { erased, parts, mended } = place(view, last, cut.clone(), splice.insert, spare.last().map(|it| it.1));
+    let Placed { mut erased, mut parts, mended } =
+        place(view, last, cut.clone(), splice.insert, spare.last().map(|it| it.1));
+    // Finished words that turn out to be a line of their own are moved, since others may be correcting them.
+    let words = erased.iter().rposition(|&slot| view.history.char(slot) == ' ').map_or(0, |at| at + 1);
+    let line = parts.first_mut().filter(|it| it.lean == Lean::Lines && mended.is_empty() && words > 0).map(|part| {
+        part.text = part.text.chars().skip(words).collect();
+        (part.after, Vec::from_iter(erased.drain(..words)))
+    });
     let kept = OpSet::of_slots(mended.iter().map(|&it| it.into()));
     view.each_visible(cut.clone(), |slots| {
         kept.others(slots).filter(|it| !it.first().is_space()).for_each(|it| first.delete(it))
@@ -73,5 +98,8 @@ pub(super) fn write_step(draft: &mut Draft, splice: &Splice, how: How, note: Opt
     }
     if unseen != aside(MORE) {
         draft.write(&unseen);
+    }
+    if let Some((after, slots)) = line {
+        super::moves::move_typed(draft, &slots, after);
     }
 }

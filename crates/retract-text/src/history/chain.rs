@@ -174,7 +174,7 @@ impl Chain {
 
     #[inline]
     pub fn char(&self, n: u32) -> char {
-        self.text.get((n - self.first_char) as usize)
+        if n == Slot::SPACE { ' ' } else { self.text.get((n - self.first_char) as usize) }
     }
 
     #[inline]

@@ -170,11 +170,20 @@ impl View<'_> {
         !fragment.has(Fragment::PARTED)
     }
 
-    /// The same for a range of the text, and the ends of all that is hidden in it.
+    /// The same for the words in a range of the text. No edit within it that has seen everything is then read.
     #[inline]
     pub(crate) fn is_regular_at(self, range: Range<u32>) -> bool {
-        let is_regular = |offset: u32| self.is_regular_around(self.slot_at(offset).1.at, 0);
+        let mut last = None;
+        let is_regular = |offset: u32| {
+            let at = self.slot_at(offset).1.at;
+            last.replace(at) == Some(at) || self.is_regular_around(at, 1)
+        };
         !self.is_irregular || (range.start..range.end.min(self.size().chars)).all(is_regular)
+    }
+
+    /// Whether any region has been read.
+    pub(crate) fn may_be_irregular(self) -> bool {
+        self.is_irregular
     }
 
     /// The same for a fragment, and on each side up to so many blanks. Of a long hidden stretch only the start is read.

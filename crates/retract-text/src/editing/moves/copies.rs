@@ -12,6 +12,7 @@ use super::cuts::can_move;
 use super::halves::{self, Half, is_movable, may_go_on};
 use super::{Plan, destination};
 use crate::Splice;
+use crate::change::Role;
 use crate::checkout::{Standing, View};
 use crate::draft::Draft;
 use crate::editing::attempt::Wanted;
@@ -76,6 +77,19 @@ pub(super) fn move_to_copy(
     }
     draft.rests_on = None;
     is_moved
+}
+
+/// Whether a splice within a sentence has a veto to write. `last` is its run's latest operation.
+#[inline]
+pub fn may_change_a_copy(view: View, last: Op, splice: &Splice) -> bool {
+    let (history, at, mut is_pasted) = (view.history, splice.at as u32, false);
+    let touched = if splice.delete == 0 { at.saturating_sub(1)..at } else { at..at + splice.delete as u32 };
+    view.each_visible(touched, |slots| {
+        is_pasted |= slots.chain != last.chain
+            && history.run_of(slots.chain).opening.role == Role::Edits
+            && slots.each().any(|slot| history.written(history.writer(slot).into()).len() > 3);
+    });
+    is_pasted && veto(view, history.chain(last.chain).run, splice, "").is_some()
 }
 
 /// The veto of others' copies that a splice relies on: it changes them, or deletes what may be their original.

@@ -53,11 +53,8 @@ impl Hole {
         let is_cut = |slots: Slots| own.others(slots).map(Slots::len).sum::<u32>() < slots.len();
         // Words that someone began before they saw the cut come along to their end.
         let mut rows = Vec::<(Ends, bool)>::new();
-        for stretch in shown.into_iter().flat_map(|slots| view.stretches_in(slots, NOBODY)) {
+        for stretch in shown.into_iter().flat_map(|slots| view.typed_among(slots)) {
             let first = stretch.slots.first();
-            if stretch.form != Form::Text {
-                continue;
-            }
             let belongs = history.clock(history.writer(first)) < history.clock(cut) || raced(first);
             let before = view.stretches(stretch.start(), false, NOBODY);
             let mut hidden = before.take_while(|one| !one.visible || one.form != Form::Text);

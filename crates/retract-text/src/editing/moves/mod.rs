@@ -10,7 +10,7 @@ mod pasting;
 mod races;
 mod rivals;
 
-pub(super) use copies::veto;
+pub(super) use copies::{may_change_a_copy, veto};
 pub(super) use cuts::complete;
 pub(crate) use halves::deleted;
 pub(super) use named_cut::paste_named;
@@ -19,10 +19,11 @@ pub(crate) use rivals::{possible_scraps_of, scraps_of};
 
 use std::ops::Range;
 
+use retract_prose::placing::Lean;
 use retract_prose::{Grain, is_line_end};
 
-use super::attempt::Wanted;
-use super::gaps::leaning_after;
+use super::attempt::{Slip, Wanted};
+use super::gaps::{leaning_after, slot_before};
 use super::{leans, place, splice};
 use crate::Splice;
 use crate::draft::Draft;
@@ -36,9 +37,9 @@ const MOST_PARTS: usize = 100;
 
 /// Moves a range of the text to offset `to`, which is outside it. Unless the move `is_asked` for, it may be too dear.
 /// Then, and if it would do anything else, the text is deleted and written again.
-pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32, is_asked: bool) {
+pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32, is_asked: bool) -> Option<Slip> {
     if range.is_empty() || (range.start..=range.end).contains(&to) {
-        return;
+        return None;
     }
     let (start, at, len) = (draft.progress(), range.start, range.len());
     let (text, arrives) =
@@ -50,10 +51,12 @@ pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32, is_asked: boo
         plan.write_if_cheap(draft)
     }
     let wanted = [Wanted { at, removed: &text, inserted: "" }, Wanted { at: arrives, removed: "", inserted: &text }];
-    if !draft.confirm(start, &wanted) {
-        splice::write(draft, &Splice { at: at as usize, delete: len, insert: "" });
-        splice::write(draft, &Splice { at: arrives as usize, delete: 0, insert: &text });
+    if draft.confirm(start, &wanted) {
+        return None;
     }
+    splice::write(draft, &Splice { at: at as usize, delete: len, insert: "" });
+    splice::write(draft, &Splice { at: arrives as usize, delete: 0, insert: &text });
+    draft.put_right(start, &wanted)
 }
 
 struct Plan {
@@ -88,7 +91,8 @@ impl Plan {
 
     fn write(self, draft: &mut Draft, most_parts: usize) {
         let Self { range, ends, to, destination: chosen, is_edit } = self;
-        if range.is_empty() || (range.start..=range.end).contains(&to) {
+        let is_blank = range.clone().all(|at| draft.view().slot_at(at).0.is_space());
+        if is_blank || (range.start..=range.end).contains(&to) {
             return;
         }
         draft.search_budget = draft.search_budget.saturating_sub(COST_IN_EDITS);
@@ -108,6 +112,13 @@ impl Plan {
         let destination = chosen.unwrap_or_else(|| destination(draft, to, &text));
         write_markers(draft, destination, &parts, [leans::opens(grain, len), closes], is_edit);
     }
+}
+
+/// Moves the start of a line that has just been typed to the place after a slot.
+pub(super) fn move_typed(draft: &mut Draft, slots: &[Slot], after: Option<Slot>) {
+    let part = (slot_before(draft.view(), slots[0]), slots.last().copied());
+    let destination = leans::origins(draft.view(), after, Lean::Lines);
+    write_markers(draft, destination, &[part], [leans::opens(Grain::Line, slots.len() as u32), leans::CLOSES], false);
 }
 
 /// Writes the markers, and then the operation that makes the move.

@@ -10,10 +10,9 @@ use super::halves::Half;
 use super::holes::{self, Ends, Hole, offsets, read};
 use super::rivals::Rivals;
 use crate::Splice;
-use crate::checkout::{Form, View};
+use crate::checkout::View;
 use crate::draft::Draft;
 use crate::editing::attempt::{Wanted, differ_in_spaces_at_most};
-use crate::editing::hidden::NOBODY;
 use crate::editing::splice;
 use crate::local::{Aside, Effect, Link, Operation, Slot, Slots};
 
@@ -81,7 +80,7 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
     let (view, start) = (draft.view(), draft.progress());
     let (slots, text) = (cut.slots(view), cut.text(view));
     draft.may_move().then_some(())?;
-    let Haul { rivals, pieces, mut carried, text: left } = Haul::of(draft, cut, &slots);
+    let Haul { rivals, pieces, carried, text: left } = Haul::of(draft, cut, &slots);
     let view = draft.view();
     let staying: usize = pieces.iter().map(|(_, hole)| hole.staying.len()).sum();
     let is_same = carried.is_empty() && differ_in_spaces_at_most(&left, &text);
@@ -97,7 +96,6 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
     // The character before the place is not in the cut, so it still tells the place when the text is back.
     let outside = carried.iter().rev().fold(to, |at, (range, _)| if range.end == at { range.start } else { at });
     let before = view.slot_left_of(outside);
-    let spaces = soft_spaces_beside(view, &carried);
     cut.withdraw(draft);
     rivals.overrule(draft);
     let vetoes = rivals.spent().chain(cut.edits(draft.view())).map(|edit| Effect::Op(Link::Vetoes, edit));
@@ -114,34 +112,27 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
         let ends = (pieces.len() == 1 && staying == 0).then_some(pieces[0].0);
         gather(draft, &moving, ends, before);
     }
-    let view = draft.view();
-    let has_gone = |&(_, slot): &(u32, Slot)| !view.fragment(view.point_before(slot).at).visible();
-    carried.extend(spaces.into_iter().filter(has_gone).map(|(at, _)| (at..at + 1, " ".into())));
-    carried.sort_by_key(|(range, _)| range.start);
     let gone_before = |(range, _): &(Range<u32>, _)| range.end.min(to).saturating_sub(range.start);
     let at = to - carried.iter().map(gone_before).sum::<u32>();
     let gone = carried.iter().rev().map(|(range, removed)| Wanted { at: range.start, removed, inserted: "" });
     let arrival = Wanted { at, removed: "", inserted: if is_adjusted { &moved } else { &text } };
     let end = at + arrival.inserted.chars().count() as u32;
-    let is_done = draft.confirm(start, &gone.chain([arrival]).collect::<Vec<_>>());
+    let wanted = Vec::from_iter(gone.chain([arrival]));
+    // The spaces that set others' words apart go as those come along.
+    let is_near = || draft.slip(start, &wanted).is_none_or(|it| differ_in_spaces_at_most(&it.shown, &it.wanted));
+    let is_done = !carried.is_empty() && is_near() || draft.confirm(start, &wanted);
     draft.is_adjusted |= is_done && is_adjusted;
     is_done.then_some(end)
-}
-
-/// The soft spaces that set some text apart from its neighbours, and may go when it does.
-fn soft_spaces_beside(view: View, text: &[(Range<u32>, String)]) -> Vec<(u32, Slot)> {
-    let sides = text.iter().flat_map(|(range, _)| [range.start.wrapping_sub(1), range.end]);
-    let is_free = |at: &u32| *at < view.size().chars && !text.iter().any(|(range, _)| range.contains(at));
-    let is_soft = |&(_, slot): &(u32, Slot)| view.stretches_in(slot.into(), NOBODY).any(|one| one.form != Form::Text);
-    let mut spaces: Vec<_> = sides.filter(is_free).map(|at| (at, view.slot_at(at).0)).filter(is_soft).collect();
-    spaces.dedup();
-    spaces
 }
 
 /// Moves some stretches, in their order, to the place after a slot.
 fn gather(draft: &mut Draft, stretches: &[Range<u32>], ends: Option<Ends>, mut before: Option<Slot>) {
     let view = draft.view();
-    let named: Vec<Ends> = stretches.iter().map(|it| [it.start, it.end - 1].map(|at| view.slot_at(at).0)).collect();
+    let ends_of = |range: &Range<u32>| {
+        let mut slots = range.clone().map(|at| view.slot_at(at).0).filter(|slot| !slot.is_space());
+        slots.next().map(|first| [first, slots.next_back().unwrap_or(first)])
+    };
+    let named: Vec<Ends> = stretches.iter().filter_map(ends_of).collect();
     for stretch in named {
         let view = draft.view();
         let to = before.map_or(0, |before| view.offset_of(view.point_after(before)).chars);
@@ -154,9 +145,7 @@ fn gather(draft: &mut Draft, stretches: &[Range<u32>], ends: Option<Ends>, mut b
 fn shows_just(view: View, ranges: &[Range<u32>], cut: &[Slots]) -> bool {
     let mut shown = Vec::new();
     ranges.iter().for_each(|range| view.each_visible(range.clone(), |slots| shown.push(slots)));
-    let hard = |all: &[Slots]| {
-        let stretches = all.iter().flat_map(|&slots| view.stretches_in(slots, NOBODY));
-        Slots::normalize(stretches.filter(|one| one.form == Form::Text).map(|one| one.slots))
-    };
+    let hard =
+        |all: &[Slots]| Slots::normalize(all.iter().flat_map(|&slots| view.typed_among(slots)).map(|one| one.slots));
     hard(&shown) == hard(cut)
 }

@@ -64,24 +64,21 @@ impl View<'_> {
         all
     }
 
-    fn is_upkeep(self, op: Op) -> bool {
-        self.history.is_aside(op) && self.history.effects(op).contains(&Aside::Upkeep.effect())
-    }
-
     /// Each letter that a hop deleted, with the one that it wrote for it. Stored text of other rules stays as it read.
     fn rewritten_by(self, op: Op) -> Option<Vec<(Slot, Slot)>> {
         let (history, new) = (self.history, self.history.written(op.into()));
-        (self.is_upkeep(op) && history.run_of(op.chain).opening.rules == RULES).then_some(())?;
+        (!new.is_empty() && history.run_of(op.chain).opening.rules == RULES).then_some(())?;
         let old: Vec<Slot> = self.deleted_by(op).into_iter().flat_map(Slots::each).collect();
-        let is_same = old.iter().map(|&slot| history.char(slot)).eq(new.each().map(|slot| history.char(slot)));
-        (is_same && !old.is_empty()).then(|| old.into_iter().zip(new.each()).collect())
+        let is_again = |(&old, new): (&Slot, Slot)| {
+            self.are_one_run(old.chain, op.chain) && history.char(old) == history.char(new)
+        };
+        let is_hop = (1..new.len() as usize).contains(&old.len()) && old.iter().zip(new.each()).all(is_again);
+        is_hop.then(|| old.into_iter().zip(new.each()).collect())
     }
 
     /// The slot that hops in effect have written for one, or else itself.
     pub(crate) fn after_hops(self, slot: Slot) -> Slot {
-        let deleters =
-            self.marks().of_kind(self.fragment(self.point_before(slot).at).marks(), slot.n, MarkKind::Delete);
-        let hops = deleters.filter(|&op| self.acts(MarkKind::Delete, op) && self.is_upkeep(op));
+        let hops = self.cutters(self.fragment(self.point_before(slot).at).marks(), slot.n);
         let new = hops.filter_map(|op| Some((op, self.rewritten_by(op)?.into_iter().find(|&(old, _)| old == slot)?.1)));
         new.min_by(|(a, _), (b, _)| self.history.by_age(a, b)).map_or(slot, |(_, new)| self.after_hops(new))
     }
@@ -92,7 +89,9 @@ impl View<'_> {
         history.chain(chain).each_effect(start..end, |_, effect| {
             for one in deleted(&effect).into_iter().flat_map(|slots| self.stretches_in(slots, &none)) {
                 let deleters = |n| self.marks().of_kind(one.marks, n, MarkKind::Delete);
-                let has_hop = |&n: &u32| deleters(n).nth(1).is_some() && deleters(n).any(|op| self.is_upkeep(op));
+                let has_hop = |&n: &u32| {
+                    deleters(n).nth(1).is_some() && deleters(n).any(|op| self.are_one_run(op.chain, one.slots.chain))
+                };
                 for n in (one.slots.start..one.slots.end).take_while(has_hop) {
                     let both = deleters(n).flat_map(|hop| deleters(n).map(move |deletion| (hop, deletion)));
                     pairs.extend(both.filter(|(hop, deletion)| hop != deletion));

@@ -1,0 +1,96 @@
+//! The keys that a run has just typed at a caret. They are read from slots, so a resend finds them on any replica.
+
+use retract_prose::placing::Role;
+
+use crate::checkout::{Form, Fragment, Mark, MarkKind, Stretch, View};
+use crate::local::{Op, Slot, Slots};
+
+/// A row is followed back over so many letters that it has erased.
+const MOST_SLIPS: u32 = 200;
+
+/// A run's newest letters, as far as they stand before the caret or it has erased them.
+pub(super) struct Row {
+    /// The run's latest operation.
+    last: Op,
+    /// How many of them show, and whether more do.
+    pub typed: u32,
+    pub goes_on: bool,
+    /// The number of its first slot, and that of its first operation.
+    first_slot: u32,
+    first_op: u32,
+}
+
+impl Row {
+    pub fn none(view: View, last: Op) -> Self {
+        Self { last, typed: 0, goes_on: false, first_slot: view.next_slot(last).n, first_op: last.seq + 1 }
+    }
+
+    /// `cut` are the slots that the splice deletes. The row shows only if the caret at `at` `is_against` a slot.
+    pub fn before(view: View, last: Op, (at, is_against): (u32, bool), cut: &[Slots], most: usize) -> Self {
+        let (history, mut row, mut slips) = (view.history, Self::none(view, last), 0);
+        let left_of = |typed: u32| at.checked_sub(typed + 1).filter(|_| is_against).map(|at| view.slot_at(at));
+        let (mut left, mut chain) = (left_of(0), last.chain);
+        while let Some(n) = row.first_slot.checked_sub(1) {
+            chain = history.holder::<false>(chain, n);
+            let slot = Slot { chain, n };
+            let next = left.filter(|it| it.0 == slot).map(|it| it.1);
+            let fragment = view.fragment(next.unwrap_or_else(|| view.point_before(slot)).at);
+            // All of a fragment is passed at once, if nothing tells its slots apart.
+            let (rest, is_even) = (n + 1 - fragment.slots.start, !history.is_soft(fragment.slots));
+            let is_text = fragment.form() == Form::Text && (is_even || !history.is_soft(slot.into()));
+            let mut deleters = view.marks().of_kind(fragment.marks(), n, MarkKind::Delete);
+            let passed;
+            if next.is_some() && is_text && deleters.all(|op| op.seq >= view.cut(op.chain)) {
+                passed = (most as u32 - row.typed).min(if is_even && fragment.marks() == 0 { rest } else { 1 });
+                (row.typed, row.goes_on) = (row.typed + passed, passed == 0);
+                left = left_of(row.typed);
+            } else {
+                let is_erased = || {
+                    cut.iter().any(|it| it.covers(slot.into()))
+                        || view.cutters(fragment.marks(), n).any(|op| view.are_one_run(op.chain, chain))
+                };
+                let erased = if view.is_just_erased(fragment) { rest } else { u32::from(!is_text || is_erased()) };
+                passed = erased.min(MOST_SLIPS - slips);
+                slips += passed;
+            }
+            if passed == 0 {
+                break;
+            }
+            row.first_slot -= passed;
+        }
+        Self { first_op: row.first_slot.checked_sub(1).map_or(0, |n| history.chain(chain).writer(n) + 1), ..row }
+    }
+
+    pub fn wrote(&self, view: View, slot: Slot) -> bool {
+        slot.n >= self.first_slot && view.are_one_run(slot.chain, self.last.chain)
+    }
+
+    /// Whether a hidden fragment plainly has no bearing on the row: its writer has erased it, and it is no part of the cut.
+    #[inline]
+    pub fn ignores(&self, view: View, fragment: Fragment) -> bool {
+        let Slots { chain, start, end } = fragment.slots;
+        let is_older = |mark: Mark| mark.op(start).seq.max(mark.op(end - 1).seq) < self.first_op;
+        view.is_just_erased(fragment)
+            && (start >= self.first_slot
+                || !view.are_one_run(chain, self.last.chain)
+                || view.marks().iter(fragment.marks()).all(is_older))
+    }
+
+    pub fn role(&self, view: View, stretch: &Stretch, slot: Slot) -> Role {
+        let (history, cutters) = (view.history, view.cutters(stretch.marks, slot.n));
+        let own = cutters.clone().filter(|op| view.are_one_run(op.chain, self.last.chain)).map(|op| op.seq).max();
+        // A run's cuts are at one go if it typed nothing between them.
+        let go = |op: Op| {
+            let chain = history.chain(op.chain);
+            (chain.name.0 as u32).wrapping_add(chain.chars_before(op.seq) << 1) | 1
+        };
+        match own {
+            _ if stretch.form == Form::Marker => Role::Marker { opens: false, by_lines: false },
+            Some(_) if self.wrote(view, slot) => Role::Slip,
+            Some(seq) if seq >= self.first_op => Role::Cut,
+            _ if stretch.form != Form::Text || history.is_soft(slot.into()) => Role::Slip,
+            _ if cutters.clone().any(|op| view.are_one_run(op.chain, slot.chain)) => Role::Erased,
+            _ => Role::Hidden(cutters.max_by(|a, b| history.by_age(a, b)).map_or(0, go)),
+        }
+    }
+}
