@@ -10,7 +10,7 @@ pub(super) static NOBODY: &OpSet = &{ OpSet::EMPTY };
 impl<'a> View<'a> {
     /// The operations in effect that delete slot `n` of a fragment, and whose deletion is not mended.
     #[inline]
-    pub(super) fn cutters(self, marks: MarkList, n: u32) -> impl Iterator<Item = Op> + Clone + 'a {
+    pub(super) fn cutters(self, marks: MarkList, n: u32) -> smallvec::IntoIter<[Op; 2]> {
         // A mend is newer than the deletion that it excuses, so it comes first in the list.
         let (mut cutters, mut excused, mut settled) = (SmallVec::<[Op; 2]>::new(), SmallVec::<[Op; 2]>::new(), 0);
         for mark in self.marks().live(marks) {

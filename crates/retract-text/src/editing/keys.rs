@@ -43,13 +43,15 @@ pub(super) fn one_operation<'a>(view: View, last: Op, splice: &Splice<'a>, how: 
         splice.delete.max(splice.insert.len()) <= LONGEST
             && !splice.insert.chars().chain(view.chars_from(cut.start, true).take(splice.delete)).any(is_stop)
     };
-    ((is_key || is_within_words()) && !may_change_a_copy(view, last, splice)).then_some(())?;
+    (is_key || is_within_words()).then_some(())?;
     let mut operation = Operation { text: splice.insert.into(), continues: is_key, ..Operation::default() };
     view.each_visible(cut.clone(), |slots| operation.delete(slots));
     if how != How::Typed {
         operation.effects.push(Effect::Number(Link::Soft, how as u32));
     }
     let plainly = if is_key { place_key(view, last, cut.clone(), key) } else { None };
+    let types_on = key.is_some() && plainly.is_some();
+    (types_on || !may_change_a_copy(view, last, splice)).then_some(())?;
     let plainly = plainly.or_else(|| replace_words(view, cut.clone(), splice.insert).map(Some));
     #[cfg(test)]
     crate::tests::uncounted(|| {

@@ -25,15 +25,21 @@ pub(super) const CONTEXT: usize = 56;
 /// The origins of text that goes directly after a slot.
 #[inline]
 pub(super) fn origins(view: View, left: Option<Slot>, lean: Lean) -> Origins {
-    match lean {
-        Lean::Ends | Lean::Free => origins_after(view, left, lean == Lean::Ends),
-        Lean::Lines => leaning_after(view, left, LINE),
-        Lean::Sentences => leaning_after(view, left, SENTENCE),
-        Lean::NextLine => leaning_after(view, left, NEXT_LINE),
-        Lean::Starts => leaning_after(view, left, STARTS),
-        Lean::Passed => leaning_after(view, left, PASSED),
-        Lean::Replaces => leaning_after(view, left, PASSED + 1),
+    let lean = match lean {
+        Lean::Ends | Lean::Free => return origins_after(view, left, lean == Lean::Ends),
+        Lean::Lines => LINE,
+        Lean::Sentences => SENTENCE,
+        Lean::NextLine => NEXT_LINE,
+        Lean::Starts => STARTS,
+        Lean::Passed => PASSED,
+        Lean::Replaces => PASSED + 1,
+    };
+    // No move starts after a word and a space, so text there has no marker to sort with.
+    let char_at = |slot: Slot, n: u32| view.history.chain(view.history.holder::<false>(slot.chain, n)).char(n);
+    if left.is_some_and(|it| it.n > 0 && char_at(it, it.n) == ' ' && char_at(it, it.n - 1).is_alphanumeric()) {
+        return Origins { lean, ..origins_after(view, left, false) };
     }
+    leaning_after(view, left, lean)
 }
 
 pub(super) fn has_passed(view: View, slot: Slot) -> bool {

@@ -87,8 +87,10 @@ impl Reading {
         let cost = |role: Role| if matches!(role, Role::Erased | Role::Slip) { ERASED_COUNTS } else { 1 };
         let read = |from: Option<Point>, forward: bool| {
             let stretches = from.into_iter().flat_map(move |from| view.stretches(from, forward, NOBODY));
-            let each =
-                move |it: Stretch| in_order(it.slots, forward).map(move |slot| (slot, row.role(view, &it, slot)));
+            let each = move |it: Stretch| {
+                let even = row.even_role(view, &it);
+                in_order(it.slots, forward).map(move |slot| (slot, even.unwrap_or_else(|| row.role(view, &it, slot))))
+            };
             let spend = move |spent: &mut usize, it: (Slot, Role)| {
                 let before = std::mem::replace(spent, *spent + cost(it.1));
                 (before < MOST_HIDDEN).then_some(it)

@@ -76,9 +76,17 @@ impl Row {
                 || view.marks().iter(fragment.marks()).all(is_older))
     }
 
+    /// The role of all of a stretch, unless its slots may differ.
+    pub fn even_role(&self, view: View, stretch: &Stretch) -> Option<Role> {
+        let role = self.role(view, stretch, stretch.slots.first());
+        let is_even = || !view.history.is_soft(stretch.slots) && role == self.role(view, stretch, stretch.slots.last());
+        (stretch.slots.len() == 1 || is_even()).then_some(role)
+    }
+
     pub fn role(&self, view: View, stretch: &Stretch, slot: Slot) -> Role {
         let (history, cutters) = (view.history, view.cutters(stretch.marks, slot.n));
-        let own = cutters.clone().filter(|op| view.are_one_run(op.chain, self.last.chain)).map(|op| op.seq).max();
+        let own =
+            cutters.as_slice().iter().filter(|op| view.are_one_run(op.chain, self.last.chain)).map(|op| op.seq).max();
         // A run's cuts are at one go if it typed nothing between them.
         let go = |op: Op| {
             let chain = history.chain(op.chain);
@@ -89,7 +97,7 @@ impl Row {
             Some(_) if self.wrote(view, slot) => Role::Slip,
             Some(seq) if seq >= self.first_op => Role::Cut,
             _ if stretch.form != Form::Text || history.is_soft(slot.into()) => Role::Slip,
-            _ if cutters.clone().any(|op| view.are_one_run(op.chain, slot.chain)) => Role::Erased,
+            _ if cutters.as_slice().iter().any(|op| view.are_one_run(op.chain, slot.chain)) => Role::Erased,
             _ => Role::Hidden(cutters.max_by(|a, b| history.by_age(a, b)).map_or(0, go)),
         }
     }
