@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 
 use retract_prose::holds_sentence;
 
-use crate::edits::{Atom, Edit, Word, overlap};
-use crate::holds::Force;
+use crate::edits::{Atom, Edit};
 use crate::levels::Review;
 use crate::sites::Site;
+use crate::spelling::{Word, overlap};
 use crate::view::{Standing, View};
 use crate::{ChangeId, History, Mark, OpId, Target, Version};
 
@@ -138,8 +138,9 @@ impl History {
 
     /// A site's atoms as a view has them, whole or parted or held.
     fn atoms_in<'a>(&self, view: &'a View, site: &Site) -> impl Iterator<Item = &'a Atom> {
-        let edits = view.edits.iter().chain(&view.held.counted);
-        edits.filter(|edit| site.ops().any(|op| op == edit.last())).flat_map(|edit| &edit.atoms)
+        let all =
+            view.edits.iter().flat_map(|edit| &edit.atoms).chain(view.held.acting.iter().map(|&at| &view.atoms[at]));
+        all.map(|atom| &**atom).filter(|atom| site.ops().any(|op| op == atom.date))
     }
 
     /// A site's marks as they are in a view, with the atoms of others that are held on its words.
@@ -147,7 +148,7 @@ impl History {
         let is_held = |mark: &Mark| {
             view.held.marks.contains(mark) && site.atoms().any(|it| it.1.slots().any(|slot| slot == mark.1))
         };
-        let held = view.held.counted.iter().flat_map(|edit| &edit.atoms).filter(|atom| atom.marks.iter().any(is_held));
+        let held = view.atoms.iter().map(|atom| &**atom).filter(|atom| atom.marks.iter().any(is_held));
         self.atoms_in(view, site).chain(held).flat_map(|atom| atom.as_in(view)).map(|it| (it.0, Some(it.1))).collect()
     }
 
@@ -172,7 +173,8 @@ impl History {
 
     /// The marks of some atoms, and of the later ones that overlap them, so that no word stays for their sake.
     fn turn_off<'a>(&self, view: &'a View, mut atoms: Vec<&'a Atom>, site: &Site) -> Vec<(Mark, Option<bool>)> {
-        let (mut others, mut marks): (Vec<_>, _) = (view.edits.iter().flat_map(|it| &it.atoms).collect(), Vec::new());
+        let (mut others, mut marks): (Vec<_>, _) =
+            (view.edits.iter().flat_map(|it| &it.atoms).map(|it| &**it).collect(), Vec::new());
         while let Some(atom) = atoms.pop() {
             marks.extend(atom.marks.iter().map(|&mark| (mark, site.ops().all(|op| op != mark.0).then_some(false))));
             let is_built_on = |it: &mut &Atom| {
@@ -211,10 +213,9 @@ impl History {
         all.iter().copied().filter(|it| !loses(it)).collect()
     }
 
-    pub(crate) fn chosen(&self, version: &Version, now: &View) -> Vec<(Mark, bool, Force)> {
+    pub(crate) fn chosen(&self, version: &Version, now: &View) -> Vec<(Mark, bool, ChangeId)> {
         let pins = self.standing_choices(version).into_iter().flat_map(|(id, chosen)| {
-            let force = if chosen.action == Action::Keep { Force::Site } else { Force::Choice(id) };
-            chosen.marks.iter().map(move |&(mark, acts)| (mark, acts.unwrap_or(!now.is_out(mark.0)), force))
+            chosen.marks.iter().map(move |&(mark, acts)| (mark, acts.unwrap_or(!now.is_out(mark.0)), id))
         });
         pins.filter(|pin| now.standing(pin.0.0) != Standing::Restated).collect()
     }

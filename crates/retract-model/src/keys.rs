@@ -1,30 +1,70 @@
-//! Writes a splice, and works out which earlier keys and edits of its run it belongs with.
+//! What one key did to the words of its page, and which earlier keys it goes on from.
 
-use std::cell::OnceCell;
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 
-use retract_prose::{Splice, is_letter};
+use retract_prose::Splice;
 
-use crate::edits::{Atom, Edit, Word, overlap};
+use crate::meetings::Scene;
+use crate::order::Order;
+use crate::spelling::{Word, net, words};
 use crate::view::{Cell, Standing, View};
-use crate::{History, How, Mark, OpId, RunId, SlotId};
+use crate::{Form, History, How, Mark, OpId, RunId, SlotId};
+
+/// All that is derived from one step and the page that it saw. Nothing later changes it.
+#[derive(Default)]
+pub(crate) struct Key {
+    pub(crate) order: Order,
+    /// The words of the page that it saw and of the one that it left, and those of each that the other lacks.
+    pub(crate) pages: [Vec<Word>; 2],
+    words: Rc<[Vec<Word>; 2]>,
+    /// The pairs of spaces that it parted, and those that it put side by side.
+    pub(crate) doubled: [Vec<[SlotId; 2]>; 2],
+    /// The slots on the two sides of the caret that it left.
+    pub(crate) caret: [Option<SlotId>; 2],
+    /// The scene that it was last read in. This only saves time.
+    pub(crate) scene: RefCell<Option<Rc<Scene>>>,
+}
+
+/// The caret that a `key` left after a slot, if its row goes on with `next` and its key `last` leaves a blank there.
+pub(crate) struct Seam {
+    key: OpId,
+    next: OpId,
+    last: OpId,
+}
 
 impl History {
     pub(crate) fn splice(&mut self, seen: Rc<View>, run: RunId, splice: &Splice, how: How) {
         let half = self.half(&seen, run, splice);
-        let earlier = self.row_before(&seen, run, splice).filter(|_| how == How::Typed);
-        let op = self.add_op(run, how, seen.clone());
-        if let Some(earlier) = earlier {
-            self.ops[op].row = [&self.ops[earlier].row[..], &[op]].concat();
-        }
+        let op = self.add_op(run, how, seen);
         let (cells, typed) = self.write_splice(op, splice);
-        (self.ops[op].caret, self.ops[op].half) = (sides(&cells, typed.end), half);
-        self.ops[op].members = self.ops[op].row.clone();
-        self.tie(op);
         if how == How::Restyled {
             let old = self.ops[op].deleted.first().copied().or(cells[..typed.start].last().and_then(|cell| cell.slot));
             self.ops[op].wrote.iter().for_each(|&slot| self.slots[slot].styles = old);
         }
+        self.read_key(op);
+        (self.ops[op].supplies, self.ops[op].half) = (self.supplies(op), half);
+    }
+
+    /// A long paste names the text of each run in a sentence where it alters a value of that run's. This is policy.
+    fn supplies(&self, op: OpId) -> Vec<SlotId> {
+        let (Key { pages, words, order, .. }, seen) = (&*self.ops[op].key, &self.ops[op].seen);
+        let runs = |word: &Word| {
+            let marks = order.slots[word.span(order)].iter().flat_map(|&slot| self.marks(slot));
+            let ops = BTreeSet::from_iter(marks.map(|mark| mark.0).filter(|&op| seen.has(op)));
+            Vec::from_iter(ops.into_iter().map(|op| self.ops[op].run))
+        };
+        let mut named = Vec::new();
+        for sentence in pages[0].split_inclusive(Word::is_stop).filter(|_| self.ops[op].how == How::Pasted) {
+            let altered = words[0].iter().filter(|it| it.is_value() && sentence.contains(it));
+            let altered = Vec::from_iter(altered.flat_map(runs));
+            let theirs = sentence.iter().filter(|word| runs(word).last().is_some_and(|run| altered.contains(run)));
+            named.extend(theirs.flat_map(|word| &word.slots));
+        }
+        named
     }
 
     pub(crate) fn delete(&mut self, op: OpId, slot: SlotId) {
@@ -32,134 +72,108 @@ impl History {
         self.ops[op].deleted.push(slot);
     }
 
-    /// A key goes on from the run's last if it types or erases where that left the caret.
-    fn row_before(&self, seen: &View, run: RunId, splice: &Splice) -> Option<OpId> {
-        let is_nothing = |op: &OpId| seen.edits.iter().any(|edit| edit.atoms.is_empty() && edit.ops.contains(op));
-        let last = (0..self.ops.len()).rfind(|&op| seen.has(op) && self.ops[op].run == run && !is_nothing(&op))?;
-        let is_at_caret = [splice.delete, splice.delete.saturating_sub(1)].into_iter().any(|by| {
-            let sides = sides(&seen.cells, seen.cells_of(splice.at + by..splice.at + by).start);
-            let [left, right] = self.ops[last].caret;
-            // What is to its left may have changed, but not by a whole row since.
-            let is_since = |slot: SlotId| self.saw(self.ops[self.slots[slot].writer].row[0], last);
+    /// The page before a key and after it. The soft spaces that it wrote stand for derived ones, and are on both.
+    fn pages(&self, op: OpId, order: &Order) -> [Vec<Cell>; 2] {
+        let seen = &self.ops[op].seen;
+        let mut parted = seen.parted.clone();
+        parted.retain(|&sides| self.ops[op].wrote.iter().all(|&slot| self.slots[slot].form != Form::Soft(sides)));
+        [false, true].map(|after| {
+            let acts = |mark: Mark| match mark.0 == op {
+                true if !after => matches!(self.slots[mark.1].form, Form::Soft(_)) && self.slots[mark.1].writer == op,
+                is_own => (is_own || seen.acts(mark)) && !self.is_spent(mark),
+            };
+            self.cells(&parted, order, &self.shown(seen, order, acts))
+        })
+    }
+
+    pub(crate) fn read_key(&mut self, op: OpId) {
+        let seen = &self.ops[op].seen;
+        let order = self.order(|it| it == op || seen.has(it), |it| !seen.is_out(it));
+        let cells = self.pages(op, &order);
+        let ([before, after], is_same) = (&cells, |pair: &(&Cell, &Cell)| pair.0.slot == pair.1.slot);
+        let tail = before.iter().rev().zip(after.iter().rev()).take_while(is_same).count();
+        let head = before[..before.len() - tail].iter().zip(after).take_while(is_same).count();
+        self.join_row(op, before, head..before.len() - tail);
+        let caret = if tail < before.len().max(after.len()) { sides(after, after.len() - tail) } else { [None; 2] };
+        let pages = cells.each_ref().map(|cells| words(cells));
+        let doubled = net(cells.each_ref().map(|cells| {
+            let pairs = cells.windows(2).filter(|pair| pair.iter().all(|cell| cell.letter == ' '));
+            pairs.filter_map(|pair| Some([pair[0].slot?, pair[1].slot?])).collect()
+        }));
+        self.ops[op].key =
+            Rc::new(Key { order, words: net(pages.clone()).into(), pages, doubled, caret, scene: None.into() });
+    }
+
+    /// Its run's step before it.
+    pub(crate) fn previous(&self, op: OpId) -> Option<OpId> {
+        (0..op).rfind(|&it| self.ops[op].seen.has(it) && self.ops[it].run == self.ops[op].run)
+    }
+
+    /// A key that replaces a `range` goes on from its run's last, if it types or erases where that left the caret.
+    fn join_row(&mut self, op: OpId, cells: &[Cell], range: Range<usize>) {
+        let (seen, Some(last)) = (&self.ops[op].seen, self.previous(op)) else { return };
+        let [left, right] = self.ops[last].key.caret;
+        // What is to the left of a cut may have changed, but not by a whole row since.
+        let is_since = |slot: SlotId| self.saw(self.ops[self.slots[slot].writer].row[0], last);
+        let is_at_caret = [range.end, range.clone().last().unwrap_or(range.end)].into_iter().any(|at| {
+            let sides = sides(cells, at);
             left.is_some() && sides[0] == left
-                || right.is_some() && sides[1] == right && !sides[0].is_some_and(is_since)
+                || right.is_some()
+                    && sides[1] == right
+                    && self.ops[last].wrote.is_empty()
+                    && !sides[0].is_some_and(is_since)
         });
-        let is_whole = self.ops[last].members.iter().all(|&op| seen.standing(op) == Standing::InEffect);
-        if !is_at_caret || !is_whole || self.ops[last].how != How::Typed || self.is_singled_out(&seen.version, last) {
-            return None;
+        if is_at_caret
+            && [op, last].iter().all(|&it| self.ops[it].how == How::Typed)
+            && seen.standing(last) == Standing::InEffect
+            && !self.is_singled_out(&seen.version, last)
+        {
+            self.ops[op].row = [&self.ops[last].row[..], &[op]].concat();
         }
-        // A hold that bites may lapse only because a key frees the word that it was typed against. So a key that
-        // deletes ends the row, unless it only shortens a word that the row typed.
-        let edit = seen.edits.iter().find(|edit| edit.last() == last)?;
-        let own = |at: usize| seen.slots().nth(at).flatten().filter(|&it| edit.ops.contains(&self.slots[it].writer));
-        let is_slip = splice.delete == 1
-            && own(splice.at).is_some()
-            && own(splice.at.wrapping_sub(1)).is_some_and(|it| is_letter(self.slots[it].letter))
-            && !edit.values(true).any(|word| word.text.contains(char::is_whitespace));
-        let bites = seen.held.holders.contains(&last) && (splice.delete > 0 && !is_slip || edit.types_back());
-        (!bites && !self.is_entered(edit, &self.ops[last].row, seen, &[])).then_some(last)
     }
 
-    /// Whether another edit has since changed only words that some keys wrote, and at their end, has marked within their marks on one
-    /// atom, has split a word that they ended or erased in one that they split, or has built on them and been taken back.
-    fn is_entered(&self, edit: &Edit, ops: &[OpId], seen: &View, row: &[OpId]) -> bool {
-        let rank = |mark: &Mark| seen.order.rank[mark.1];
-        let ends_in_own = |word: &Word| word.slots.last().is_some_and(|&it| ops.contains(&self.slots[it].writer));
-        let splits = |atom: &Atom| atom.new.iter().filter(|word| word.is_value()).count() > 1;
-        let enters = |atom: &Atom, own: &Atom| match atom.acts(seen) {
-            true if splits(atom) && atom.old.iter().any(|word| own.new.contains(word) && ends_in_own(word)) => true,
-            true if splits(own)
-                && atom.marks.iter().any(|it| {
-                    self.slots[it.1].writer != it.0 && own.new.iter().any(|word| word.slots.contains(&it.1))
-                }) =>
-            {
-                true
-            }
-            true => atom.marks.iter().filter(|mark| !self.saw(edit.last(), mark.0)).map(rank).any(|at| {
-                let own = || own.marks.iter().filter(|it| ops.contains(&it.0)).map(rank);
-                own().any(|it| it <= at) && own().any(|it| it >= at)
-            }),
-            false => overlap(&own.span(&seen.order), &atom.span(&seen.order)),
-        };
-        let mut others = seen.edits.iter().filter(|it| !self.saw(edit.last(), it.last()) && !row.contains(&it.last()));
-        let is_own = |word: &Word| {
-            word.slots.iter().all(|&slot| ops.contains(&self.slots[slot].writer))
-                && edit.atoms.iter().any(|atom| atom.old.is_empty() && atom.new.contains(word))
-        };
-        let changes = |other: &Edit| {
-            !self.saw(edit.last(), other.ops[0])
-                && other.has_values(false)
-                && other.values(false).all(is_own)
-                && !other.values(true).any(ends_in_own)
-        };
-        others.any(|it| changes(it) || it.atoms.iter().any(|atom| edit.atoms.iter().any(|own| enters(atom, own))))
-    }
-
-    /// Whether an edit may be read anew with a later row: it reads as it did, and no hold of its own bites.
-    fn is_undisturbed(&self, edit: &Edit, seen: &View, row: &[OpId]) -> bool {
-        let slots = |edit: &Edit| edit.atoms.iter().flat_map(Atom::slots).collect::<Vec<_>>();
-        !seen.held.holders.contains(&edit.last())
-            && edit.changes().all(|atom| atom.acts(seen))
-            && !self.is_entered(edit, &edit.ops, seen, row)
-            && slots(&self.read(&edit.ops, seen, row)) == slots(edit)
-    }
-
-    /// A row absorbs the undisturbed edits of its run whose values it changes, or that are the other half of a cut and
-    /// an insertion at one place. It is tied to the disturbed ones, to those that it writes against, and to those
-    /// beside it in its change.
-    fn tie(&mut self, op: OpId) {
-        let (seen, mut members) = (self.ops[op].seen.clone(), self.ops[op].row.clone());
-        let row = self.edit_at(op);
-        let mut ties = Vec::new();
-        let is_other = |it: &&OpId| self.ops[**it].run == row.run && !row.ops.contains(it);
-        let others: Vec<OpId> = seen.ops.iter().filter(is_other).copied().collect();
-        let others: Vec<_> = self
-            .edits(&others, |op| seen.standing(op))
-            .iter()
-            .map(|it| self.read_apart(it, |op| seen.has(op)))
-            .collect();
-        let biting = row.ops.iter().nth_back(1).filter(|key| seen.held.holders.contains(key));
-        let is_held = |other: &Edit| biting.is_some_and(|&key| self.ops[key].members.contains(&other.last()));
-        let previous = others.iter().rfind(|edit| !edit.atoms.is_empty()).map(|edit| edit.last());
-        for other in others.iter().filter(|it| !seen.is_out(it.last())) {
-            let Some(span) = other.span(&row.order).filter(|_| row.changes().next().is_some()) else { continue };
-            let is_changed = row.values(false).any(|word| other.values(true).any(|it| it == word));
-            let is_against = row
-                .flanks()
-                .iter()
-                .flatten()
-                .any(|&word| other.values(true).any(|it| it.slots.iter().any(|slot| word.slots.contains(slot))));
-            let is_beside =
-                (is_against || overlap(&row.reach(), &span)) && !adds_a_sentence(other) && !adds_a_sentence(&row);
-            let is_only = |edit: &Edit, new: bool| edit.has_values(new) && !edit.has_values(!new);
-            let is_pair = is_beside
-                && (is_only(other, false) && is_only(&row, true) && other.flanks() == row.flanks()
-                    || is_only(other, true) && is_only(&row, false) && previous == Some(other.last()));
-            let is_one_change = self.ops[other.last()].change == self.ops[op].change;
-            let is_typed = [op, other.last()].iter().all(|&it| self.ops[it].how != How::Pasted);
-            if self.is_singled_out(&seen.version, other.last()) {
-                ties.extend(is_changed.then_some(other.last()));
-            } else if is_held(other)
-                || is_typed && (is_changed || is_pair) && self.is_undisturbed(other, &seen, &row.ops)
-            {
-                members.extend(&other.ops);
-                ties.extend(&self.ops[other.last()].ties);
-            } else if is_changed || is_pair || is_beside && (is_one_change || is_against && row.has_values(true)) {
-                ties.push(other.last());
+    /// The seams of some rows, by the slot before each.
+    pub(crate) fn seams(&self, rows: &[Vec<OpId>]) -> Vec<Vec<Seam>> {
+        let mut seams = Vec::from_iter(self.slots.iter().map(|_| Vec::new()));
+        for row in rows {
+            let mut blank = None;
+            for pair in row.windows(2).rev() {
+                let [was, is] = [0, 1].map(|at| self.ops[pair[at]].key.caret[0]);
+                blank = if is.is_none_or(|it| self.slots[it].letter.is_whitespace()) { Some(pair[1]) } else { blank };
+                if let Some((slot, last)) = was.zip(blank) {
+                    seams[slot].push(Seam { key: pair[0], next: pair[1], last });
+                }
             }
         }
-        members.sort_unstable();
-        members.dedup();
-        self.ops[op].edit = if members == row.ops { OnceCell::from(row) } else { OnceCell::new() };
-        (self.ops[op].members, self.ops[op].ties) = (members, ties);
+        seams
+    }
+
+    /// Parts some words of the page before a key, or `after` it, at the seams on that page.
+    pub(crate) fn part<'a>(&self, view: &View, op: OpId, after: bool, all: &'a [Word]) -> Cow<'a, [Word]> {
+        let is_on_page = |key: OpId| self.ops[op].seen.has(key) || after && key == op;
+        let is_seam = |left: SlotId, right: SlotId| {
+            let mut there = view.seams[left].iter().filter(|seam| is_on_page(seam.key) && !is_on_page(seam.next));
+            there.any(|seam| {
+                self.ops[seam.last].key.caret[0].is_none_or(|blank| view.order.rank[blank] < view.order.rank[right])
+                    && !self.slots[right].deleters.iter().any(|by| self.ops[seam.last].row.contains(by))
+            })
+        };
+        if !all.iter().any(|word| word.slots.windows(2).any(|pair| is_seam(pair[0], pair[1]))) {
+            return all.into();
+        }
+        let pieces = all.iter().flat_map(|word| word.slots.chunk_by(|&left, &right| !is_seam(left, right)));
+        pieces.flat_map(|piece| words(&Vec::from_iter(piece.iter().map(|&slot| self.cell(slot))))).collect()
+    }
+
+    /// The words that a key ended, and those that it began.
+    pub(crate) fn words_of(&self, view: &View, op: OpId) -> Rc<[Vec<Word>; 2]> {
+        let whole = &self.ops[op].key.words;
+        let parted = [0, 1].map(|side| self.part(view, op, side == 1, &whole[side]));
+        if parted == **whole { whole.clone() } else { net(parted.map(Cow::into_owned)).into() }
     }
 }
 
 /// The slots on the two sides of a place.
 fn sides(cells: &[Cell], at: usize) -> [Option<SlotId>; 2] {
     [cells[..at].last(), cells.get(at)].map(|cell| cell?.slot)
-}
-
-fn adds_a_sentence(edit: &Edit) -> bool {
-    !edit.has_values(false) && edit.side(true).any(|word| word.is_stop())
 }

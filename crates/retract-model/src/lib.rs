@@ -14,7 +14,7 @@ mod sites;
 mod spelling;
 mod view;
 
-use std::cell::OnceCell;
+use std::cell::RefCell;
 use std::rc::Rc;
 
 pub use choices::{Action, Choice};
@@ -89,17 +89,13 @@ struct Op {
     deleted: Vec<SlotId>,
     moved: Option<moves::Moved>,
     half: Option<moves::Half>,
+    /// The slots that a long paste has supplied.
+    supplies: Vec<SlotId>,
     /// All that follows is derived from the fields above and from this.
     seen: Rc<View>,
-    /// The slots on the two sides of the caret that it left.
-    caret: [Option<SlotId>; 2],
-    /// Its keys in a row, and those with the earlier edits that they absorbed. Both end with this step.
+    key: Rc<keys::Key>,
+    /// Its keys in a row, which end with this step.
     row: Vec<OpId>,
-    members: Vec<OpId>,
-    /// Steps of the earlier edits that are one site with its own.
-    ties: Vec<OpId>,
-    /// What its members add up to.
-    edit: OnceCell<Rc<edits::Edit>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -137,6 +133,8 @@ pub struct History {
     slots: Vec<Slot>,
     /// The children of the tree's root.
     roots: Vec<SlotId>,
+    /// The latest views. They only save time.
+    views: RefCell<Vec<Rc<View>>>,
 }
 
 impl History {
@@ -150,7 +148,7 @@ impl History {
 
     fn add_op(&mut self, run: RunId, how: How, seen: Rc<View>) -> OpId {
         let (id, change) = (self.ops.len(), self.changes.len() - 1);
-        self.ops.push(Op { run, change, how, seen, row: vec![id], members: vec![id], ..Op::default() });
+        self.ops.push(Op { run, change, how, seen, row: vec![id], ..Op::default() });
         id
     }
 

@@ -1,49 +1,43 @@
-//! Rules 3 and 4, and pastes: what an edit holds of the replacements that it meets.
+//! Rules 3 and 4, and pastes: what a key holds of the replacements that it meets.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use retract_prose::{is_letter, is_line_end};
 
-use crate::edits::{Atom, Edit, Word, overlap};
-use crate::holds::{Force, Hold, Pins};
-use crate::sites::Site;
-use crate::spelling::is_stop;
+use crate::edits::{Atom, Edit};
+use crate::holds::{AtomId, Force, Hold};
+use crate::keys::Key;
+use crate::order::Order;
+use crate::sites::{Site, flanks};
+use crate::spelling::{Word, is_stop, overlap, span};
 use crate::view::View;
-use crate::{History, How, Mark, OpId, SlotId};
+use crate::{History, How, OpId, SlotId};
 
 /// The most values in a replacement that one changed value holds whole.
 const SHORT: usize = 3;
 
-impl History {
-    /// An edit meets sites as they were once its last row had made its cut and written its first letter.
-    fn sight(&self, edit: &Edit) -> OpId {
-        let row = self.ops[edit.last()].row.iter().filter(|op| edit.ops.contains(op));
-        let cuts = |op: &&OpId| self.ops[**op].deleted.iter().any(|&it| !edit.ops.contains(&self.slots[it].writer));
-        let writes = |op: &&OpId| self.ops[**op].wrote.iter().any(|&it| is_letter(self.slots[it].letter));
-        *row.clone().rfind(cuts).max(row.clone().find(writes)).unwrap_or(&edit.last())
-    }
-
-    pub(crate) fn site_holds(&self, edit: &Rc<Edit>) -> Vec<Hold> {
-        let seen = &self.ops[self.sight(edit)].seen;
-        let others = seen
-            .edits
-            .iter()
-            .filter(|it| (it.run != edit.run || seen.is_out(it.last())) && !edit.beside.contains(&it.last()));
-        let others: Vec<_> = others.map(|it| self.read_apart(it, |op| self.saw(edit.last(), op))).collect();
-        let sites = self.sites(others.iter(), |op| seen.standing(op));
-        let meetings = sites.iter().flat_map(|site| [true, false].map(|new| Meeting::new(self, edit, site, new)));
-        let meetings: Vec<Meeting> = meetings.flatten().collect();
-        let holds =
-            |it: &Meeting| [it.overwritten(), it.surrounded(), it.typed_back(), it.line_end(), it.supplied(&meetings)];
-        meetings.iter().flat_map(holds).flatten().collect()
-    }
+/// What a key had before it.
+pub(crate) struct Scene {
+    /// The words of the steps up to it. The rest follows from those, and from where its edit starts.
+    words: Vec<Rc<[Vec<Word>; 2]>>,
+    /// Its edit as far as that had come, and the page that it left, with the edit's old words in place of the new.
+    edit: Edit,
+    before: Vec<Word>,
+    /// All that lies between the edit's flanks, and the other sites there.
+    reach: RangeInclusive<usize>,
+    sites: Vec<Site>,
 }
 
-/// An edit, and another site as that edit saw it.
+/// A key, and another site as that key saw it.
 struct Meeting<'a> {
     history: &'a History,
-    seen: &'a View,
+    view: &'a View,
+    key: OpId,
+    order: &'a Order,
     edit: &'a Edit,
+    before: &'a [Word],
+    reach: &'a RangeInclusive<usize>,
     site: &'a Site,
     /// Whether it is the site's new side that showed.
     new: bool,
@@ -52,91 +46,169 @@ struct Meeting<'a> {
     far: Vec<&'a Word>,
 }
 
-impl<'a> Meeting<'a> {
-    fn new(history: &'a History, edit: &'a Edit, site: &'a Site, new: bool) -> Option<Self> {
-        let seen = &*history.ops[history.sight(edit)].seen;
-        let [near, far] = [new, !new].map(|side| site.values(side, &edit.order));
-        site.atoms().any(|it| it.1.acts(seen) == new).then_some(Self { history, seen, edit, site, new, near, far })
+impl History {
+    fn scene(&self, view: &View, key: OpId, ops: Vec<OpId>) -> Scene {
+        let (op, order, edit) = (&self.ops[key], &self.ops[key].key.order, self.add_up(view, ops));
+        let mut before = self.part(view, key, true, &op.key.pages[1]).into_owned();
+        before.retain(|word| edit.side(true).all(|it| it != word));
+        before.extend(edit.side(false).cloned());
+        before.sort_by_key(|word| *word.span(order).start());
+        let reach = flanks(&before, &edit.span(order).unwrap_or(0..=0), order).1;
+        let around = reach.start().saturating_sub(1)..=reach.end().saturating_add(1);
+        let all = self.edits_seen(view, key);
+        let mut sites =
+            self.sites(view, all.iter().filter(|it| it.run != op.run || op.seen.is_out(it.last())), &op.seen);
+        sites.retain(|site| overlap(&site.span(order), &around) && op.how != How::Restyled || !op.supplies.is_empty());
+        Scene { words: view.words[..=key].to_vec(), edit, before, reach, sites }
     }
 
-    fn pins(&self, wanted: impl Fn(&Atom) -> bool) -> Pins {
+    pub(crate) fn site_holds(&self, view: &View, key: OpId, mut add: impl FnMut(AtomId, Hold)) {
+        let Key { order, scene, .. } = &*self.ops[key].key;
+        let ops = Vec::from_iter(view.edit_of(key).ops.iter().copied().filter(|&it| it <= key));
+        let known = scene.take().filter(|it| it.edit.ops == ops && it.words == view.words[..=key]);
+        let known = known.unwrap_or_else(|| self.scene(view, key, ops).into());
+        let Scene { edit, before, reach, sites, .. } = &*known;
+        for (site, new) in sites.iter().flat_map(|site| [(site, true), (site, false)]) {
+            let seen = &self.ops[key].seen;
+            if seen.is_out(site.edits[0].last()) == new
+                && !seen.held.marks.iter().any(|it| self.ops[it.0].run == site.run())
+            {
+                continue;
+            }
+            let [near, far] = [new, !new].map(|side| site.values(side, order));
+            Meeting { history: self, view, key, order, edit, before, reach, site, new, near, far }.hold(&mut add);
+        }
+        scene.replace(Some(known));
+    }
+}
+
+impl<'a> Meeting<'a> {
+    fn hold(&self, add: &mut impl FnMut(AtomId, Hold)) {
+        let Self { history, view, key, new, .. } = *self;
+        let (op, seen) = (&history.ops[key], &history.ops[key].seen);
         // What was hidden by others who did not know of the site is not held.
         let was_seen =
-            |word: &Word| !self.near.contains(&word) || self.edit.before.contains(word) || self.struck(word).is_some();
-        let views = [self.seen, &self.history.ops[self.edit.last()].seen];
-        let is_as_seen = |atom: &Atom| {
-            views.iter().all(|view| atom.acts(view) == self.new) && atom.side(self.new).iter().all(was_seen)
+            |word: &Word| !self.near.contains(&word) || self.before.contains(word) || self.struck(word).is_some();
+        let is_as_seen = |&at: &AtomId| {
+            let atom = &view.atoms[at];
+            history.ops[atom.date].run == self.site.run()
+                && history.as_seen(key, atom) == Some(new)
+                && self.site.ops().any(|op| op == atom.date)
+                && atom.revised.is_none_or(|by| seen.standing(by) != seen.standing(atom.date))
+                && atom.side(new).iter().all(was_seen)
         };
-        let atoms = self.site.atoms().filter(|it| is_as_seen(it.1) && wanted(it.1));
-        atoms.map(|(edit, atom)| (Some(edit.clone()), atom.as_in(self.seen))).collect()
+        let theirs = std::cell::LazyCell::new(|| Vec::from_iter((0..view.atoms.len()).filter(is_as_seen)));
+        // A run holds only what all the keys that the hold rests on saw alike.
+        let mut hold = |force, needs: Vec<AtomId>, wanted: &dyn Fn(&Atom) -> bool| {
+            let own = needs.iter().map(|&at| &view.atoms[at]).filter(|atom| history.ops[atom.date].run == op.run);
+            let keys = own.flat_map(|it| it.slips.iter().map(|slip| slip.0.max(it.date)).chain([it.date])).chain([key]);
+            for &at in theirs.iter().filter(|&&at| wanted(&view.atoms[at])) {
+                if keys.clone().all(|key| history.as_seen(key, &view.atoms[at]) == Some(new)) {
+                    let dates = needs.iter().map(|&at| view.atoms[at].date).filter(|&date| history.saw(date, key));
+                    add(at, Hold { force, key: dates.max().unwrap_or(key), needs: needs.clone() });
+                }
+            }
+        };
+        for needs in self.overwritten().into_iter().flatten().chain(self.surrounded()) {
+            hold(Force::Site, needs, &|_| true);
+        }
+        if let Some(needs) = self.typed_back() {
+            hold(Force::TypedBack, needs, &|atom| !atom.side(!new).is_empty());
+        }
+        if let Some(end) = self.line_end() {
+            for (at, _) in self.written().filter(|it| it.1.date == key) {
+                hold(Force::Site, vec![at], &|atom| atom.side(new).contains(end));
+            }
+        }
+        if op.supplies.is_empty() || view.is_out(key) {
+            return;
+        }
+        let is_supplied = |word: &Word| op.supplies.contains(&word.slots[0]);
+        let is_whole = !self.near.is_empty() && self.near.iter().all(|word| is_supplied(word));
+        hold(Force::Site, Vec::new(), &|atom| is_whole || atom.side(new).iter().any(is_supplied));
     }
 
-    /// A mark by which the edit changed or deleted a word, of a key that saw the site as its last key did.
-    fn cut(&self, word: &Word) -> Option<Mark> {
-        let saw_it_so = |&(op, _): &Mark| {
-            let then = &self.history.ops[op].seen;
-            let mut atoms = self.site.atoms().filter(|it| then.has(it.0.last()));
-            then.has(self.site.edits[0].ops[0]) && atoms.all(|(_, atom)| atom.acts(then) == atom.acts(self.seen))
-        };
-        self.edit
-            .changes()
-            .find(|atom| atom.old.iter().any(|old| word.slots.iter().all(|it| old.slots.contains(it))))?
-            .marks
+    fn atoms(&self) -> impl DoubleEndedIterator<Item = (AtomId, &'a Atom)> {
+        let all = self.view.atoms.iter().map(|atom| &**atom).enumerate();
+        all.filter(|it| it.1.revised.is_none() && self.history.ops[it.1.date].how != How::Restyled)
+    }
+
+    /// The atoms by which the key's run has written values.
+    fn written(&self) -> impl Iterator<Item = (AtomId, &'a Atom)> {
+        self.atoms()
+            .filter(|(_, it)| self.history.ops[it.date].run == self.edit.run && it.new.iter().any(Word::is_value))
+    }
+
+    /// The atom by which the edit had changed or deleted a word.
+    fn cut(&self, word: &Word) -> Option<AtomId> {
+        self.view
+            .atoms
             .iter()
-            .copied()
-            .find(saw_it_so)
+            .rposition(|it| it.old.contains(word) && it.revised.is_none() && self.edit.ops.contains(&it.date))
     }
 
     /// The same, or by which another run had done so that knew of the site.
-    fn struck(&self, word: &Word) -> Option<Mark> {
-        let knew = |edit: &&Rc<Edit>| {
-            edit.run != self.site.run() && self.site.ops().any(|op| self.history.saw(edit.last(), op))
+    fn struck(&self, word: &Word) -> Option<AtomId> {
+        let strikes = |(_, atom): &(AtomId, &Atom)| {
+            atom.old.contains(word)
+                && self.history.as_seen(self.key, atom) == Some(true)
+                && self.history.ops[atom.date].run != self.site.run()
+                && self.site.ops().any(|op| self.history.saw(atom.date, op))
         };
-        let mut atoms = self.seen.edits.iter().filter(knew).flat_map(|edit| edit.changes());
-        self.cut(word).or_else(|| {
-            atoms
-                .find(|it| it.old.contains(word) && it.acts(self.seen) && !self.edit.before.contains(word))
-                .map(|it| it.marks[0])
-        })
+        self.cut(word).or_else(|| Some(self.atoms().rfind(strikes).filter(|_| !self.before.contains(word))?.0))
     }
 
-    fn all_struck(&self) -> Option<Vec<Mark>> {
+    fn all_struck(&self) -> Option<Vec<AtomId>> {
         self.near.iter().map(|word| self.struck(word)).collect()
     }
 
-    /// A mark for each value that the edit wrote.
-    fn written(&self) -> Vec<Mark> {
-        let is_since = |atom: &&Atom| self.history.saw(atom.birth(), self.site.edits[0].ops[0]);
-        self.edit
-            .changes()
-            .filter(|it| it.new.iter().any(Word::is_value))
-            .filter(is_since)
-            .map(|atom| atom.marks[0])
-            .collect()
-    }
-
     /// Writing over a value of a short replacement, or over the last value left of a long one, holds all of it.
-    fn overwritten(&self) -> Option<Hold> {
-        let cut = self.near.iter().find_map(|word| self.cut(word))?;
+    /// Gives what that needs, once for each value that is written there.
+    fn overwritten(&self) -> Option<Vec<Vec<AtomId>>> {
+        let (history, atoms) = (self.history, &self.view.atoms);
+        let cut = self
+            .near
+            .iter()
+            .filter(|_| !self.far.is_empty())
+            .filter_map(|word| self.cut(word))
+            .find(|&at| atoms[at].date == self.key)?;
         let is_short = self.near.len() <= SHORT;
         let needs = if is_short { vec![cut] } else { self.all_struck()? };
-        let spares = is_short && self.hides_a_sentence() && !self.edit.side(true).any(Word::is_stop);
-        let any = self.written();
-        (!any.is_empty() && !self.far.is_empty() && !spares).then(|| Hold::new(needs, any, self.pins(|_| true)))
+        let previous = history.previous(self.edit.ops[0]).map_or(&[][..], |op| &history.ops[op].row);
+        let (flanks, _) = flanks(self.before, &self.edit.span(self.order)?, self.order);
+        // It is of the cut's row. Or it is new, and was written between the cut's flanks later, or as one of them just before.
+        let is_in_place = |(_, atom): &(AtomId, &Atom)| {
+            let (op, is_flank) = (&history.ops[atom.date], atom.new.iter().any(|it| flanks.contains(&Some(it))));
+            let is_between = || {
+                let at = *atom.span(&op.key.order).start();
+                let [left, right] = flanks.map(|word| Some(*word?.span(&op.key.order).start()));
+                left < Some(at) && right.is_none_or(|right| at < right)
+            };
+            op.row.contains(&self.edit.ops[0])
+                || atom.old.is_empty()
+                    && (history.saw(atom.date, self.key) && is_between() || previous.contains(&atom.date) && is_flank)
+        };
+        let mut all = Vec::from_iter(self.written().filter(is_in_place).map(|it| [&needs[..], &[it.0]].concat()));
+        if is_short && self.hides_a_sentence() {
+            let mut own = self.atoms().filter(|it| history.ops[it.1.date].run == self.edit.run);
+            let (stop, _) = own.find(|it| it.1.new.iter().any(Word::is_stop) && is_in_place(it))?;
+            all.iter_mut().for_each(|needs| needs.push(stop));
+        }
+        Some(all)
     }
 
     fn hides_a_sentence(&self) -> bool {
-        let order = &self.edit.order;
+        let order = self.order;
         // It is enough that a stop stood there when one of the site's rows was begun.
         let is_edge = |beyond: Vec<&SlotId>| {
-            self.site.ops().map(|op| &self.history.ops[self.history.ops[op].row[0]].seen).any(|then| {
+            self.site.edits.iter().map(|edit| &self.history.ops[edit.ops[0]].seen).any(|then| {
                 let mut letters =
                     beyond.iter().filter(|it| then.shows(***it)).map(|it| self.history.slots[**it].letter);
                 letters.find(|&it| is_letter(it) || is_stop(it)).is_none_or(is_stop)
             })
         };
         let own = self.site.edits.iter().map(|edit| edit.side(!self.new).collect::<Vec<_>>());
-        own.chain([self.site.side(!self.new, &self.edit.order)]).any(|far| {
+        own.chain([self.site.side(!self.new, order)]).any(|far| {
             let rows: Vec<_> = far.split(|word| word.is_stop()).collect();
             let is_whole = |index: usize| {
                 let (start, end) = (*far[0].span(order).start(), *far[far.len() - 1].span(order).end());
@@ -149,32 +221,22 @@ impl<'a> Meeting<'a> {
     }
 
     /// Whether the hidden side lies where the edit worked, and nothing is left of the other.
-    fn bare(&self) -> Option<Vec<Mark>> {
-        let reach = self.edit.reach();
-        self.far.iter().any(|word| overlap(&word.span(&self.edit.order), &reach)).then(|| self.all_struck())?
+    fn bare(&self) -> Option<Vec<AtomId>> {
+        self.far.iter().any(|word| overlap(&word.span(self.order), self.reach)).then(|| self.all_struck())?
     }
 
     /// Removing the nearest word on each side of a bare site, or the last word left in its sentence, keeps it away.
-    fn surrounded(&self) -> Option<Hold> {
-        let (mut needs, order) = (self.bare()?, &self.edit.order);
-        let spans = || self.near.iter().chain(&self.far).map(|word| word.span(order));
-        let (start, end) = (spans().map(|it| *it.start()).min()?, spans().map(|it| *it.end()).max()?);
-        let then = self.history.read(
-            &self.edit.ops[..=self.edit.ops.binary_search(&self.history.sight(self.edit)).ok()?],
-            self.seen,
-            &self.edit.beside,
-        );
-        let before = &then.before;
+    fn surrounded(&self) -> Option<Vec<AtomId>> {
+        let (mut needs, &Self { history, order, before, .. }) = (self.bare()?, self);
+        let (start, end) = span(self.near.iter().chain(&self.far).copied(), order)?.into_inner();
         let left: Vec<&Word> = before.iter().rev().filter(|word| *word.span(order).end() < start).collect();
         let right: Vec<&Word> = before.iter().filter(|word| *word.span(order).start() > end).collect();
-        let removed = |word: &Word| {
-            let is_left = self.edit.side(true).any(|new| overlap(&new.span(order), &word.span(order)));
-            self.cut(word).filter(|_| !is_left)
-        };
+        let removed = |word: &Word| self.cut(word).filter(|&at| self.view.atoms[at].new.is_empty());
+        let edits = history.edits_seen(self.view, self.key);
         // The run's own words do not count, since what those replaced may return as well.
         let is_foreign = |word: &&&Word| {
-            let mut edits = self.seen.edits.iter().filter(|edit| edit.run == self.site.run());
-            !edits.any(|edit| edit.side(self.new).any(|it| it == **word))
+            let mut own = edits.iter().filter(|edit| edit.run == self.site.run());
+            !own.any(|edit| edit.side(self.new).any(|it| it == **word))
         };
         let nearest = |side: &[&Word]| {
             let gone = side.iter().filter(|word| word.is_value()).take_while(|word| removed(word).is_some());
@@ -186,9 +248,11 @@ impl<'a> Meeting<'a> {
             before.iter().filter(|word| overlap(&word.span(order), &(start..=end)) && !self.near.contains(word));
         let rest: Vec<&Word> =
             rest_left.iter().chain(rest_right).copied().chain(inner).filter(|it| it.is_value()).collect();
-        let emptied: Option<Vec<Mark>> = rest.iter().map(|word| removed(word)).collect();
-        // What was removed must be of its own sentence, which may end at a hidden stop.
-        let stops = self.seen.edits.iter().flat_map(|edit| edit.side(true)).filter(|word| word.is_stop());
+        let emptied: Option<Vec<AtomId>> = rest.iter().map(|word| removed(word)).collect();
+        // What was removed must be of its own sentence, which may end at a stop that has been hidden since the site began.
+        let then = &history.ops[self.site.edits[0].ops[0]].seen;
+        let has_stood = |slot: SlotId| then.shows(slot) || !then.has(history.slots[slot].writer);
+        let stops = edits.iter().flat_map(|edit| edit.side(true)).filter(|it| it.is_stop() && has_stood(it.slots[0]));
         let is_beside = |word: &&Word| {
             let at = *word.span(order).start();
             !stops
@@ -197,45 +261,35 @@ impl<'a> Meeting<'a> {
         };
         let has_stop = self.site.side(!self.new, order).iter().any(|word| word.is_stop());
         let lost_its_stop = stop.first().is_some_and(|word| is_beside(word) && removed(word).is_some());
-        let is_last = match self.hides_a_sentence() {
-            true => lost_its_stop && self.written().is_empty(),
-            false => lost_its_stop || rest.iter().any(is_beside),
-        };
+        let is_last = lost_its_stop || rest.iter().any(is_beside) && !self.hides_a_sentence();
         match (nearest(&left), nearest(&right)) {
             (Some(left), Some(right)) => needs.extend([left, right]),
             _ => needs.extend(emptied.filter(|_| is_last && !has_stop)?),
         }
-        Some(Hold::new(needs, Vec::new(), self.pins(|_| true)))
+        needs.iter().any(|&at| self.view.atoms[at].date == self.key).then_some(needs)
     }
 
     /// Typing the hidden side back keeps it away.
-    fn typed_back(&self) -> Option<Hold> {
-        let mut needs = self.bare()?;
-        let written: Vec<(&Word, Mark)> = (self.edit.changes())
-            .flat_map(|atom| atom.new.iter().filter(|word| word.is_value()).map(|word| (word, atom.marks[0])))
-            .collect();
-        let is_far = |row: &&[(&Word, Mark)]| row.iter().zip(&self.far).all(|(new, far)| new.0.text == far.text);
-        needs.extend(written.windows(self.far.len()).find(is_far)?.iter().map(|it| it.1));
-        let mut hold = Hold::new(needs, Vec::new(), self.pins(|atom| !atom.side(!self.new).is_empty()));
-        hold.force = Force::TypedBack;
-        Some(hold)
+    fn typed_back(&self) -> Option<Vec<AtomId>> {
+        let (mut needs, written) = (self.bare()?, Vec::from_iter(self.edit.values(true)));
+        let is_far = |row: &&[&Word]| row.iter().zip(&self.far).all(|(new, far)| new.text == far.text);
+        for word in written.windows(self.far.len()).find(is_far)? {
+            needs.push(self.written().find(|it| it.1.new.contains(word) && self.edit.ops.contains(&it.1.date))?.0);
+        }
+        needs.iter().any(|&at| self.view.atoms[at].date == self.key).then_some(needs)
     }
 
-    /// Writing into a line that the site added keeps the line end that was added with it.
-    fn line_end(&self) -> Option<Hold> {
-        let (order, any, span) = (&self.edit.order, self.written(), self.edit.span(&self.edit.order)?);
+    /// The line end that the site added, if the edit has written into the line that came with it.
+    fn line_end(&self) -> Option<&'a Word> {
+        let (order, span) =
+            (self.order, self.edit.span(self.order).filter(|_| self.far.is_empty() && self.site.edits[0].last() > 0)?);
         let is_end = |word: &&Word| word.text.starts_with(is_line_end);
-        let (near, at) = (
-            self.site.side(self.new, order),
-            self.edit.before.partition_point(|it| it.span(order).end() < span.start()),
-        );
-        let kept = |word: &&Word| self.cut(word).is_none();
-        let left: Vec<&Word> = self.edit.before[..at].iter().rev().collect();
-        let right: Vec<&Word> = self.edit.before[at..].iter().filter(kept).collect();
-        let (side, own) = match near.first().is_some_and(is_end) {
-            true => (&left, self.edit.side(true).next()?),
-            false => (&right, self.edit.side(true).next_back()?),
-        };
+        let (near, at) =
+            (self.site.side(self.new, order), self.before.partition_point(|it| it.span(order).end() < span.start()));
+        let left: Vec<&Word> = self.before[..at].iter().rev().collect();
+        let right: Vec<&Word> =
+            self.before[at..].iter().filter(|word| self.edit.side(false).all(|it| it != *word)).collect();
+        let side = if near.first().is_some_and(is_end) { &left } else { &right };
         let end = *side.iter().find(|it| is_end(it))?;
         let is_older = |word: &&Word| {
             let writer = self.history.slots[word.slots[0]].writer;
@@ -244,24 +298,13 @@ impl<'a> Meeting<'a> {
                 && !self.site.ops().any(|op| op == writer)
                 && self.history.saw(self.site.edits[0].ops[0], writer)
         };
-        let is_added = [&left, &right].iter().all(|side| !side.iter().take_while(|it| !is_end(it)).any(is_older));
-        let holds =
-            is_added && self.site.edits[0].last() > 0 && self.far.is_empty() && near.contains(&end) && !any.is_empty();
-        (holds && !is_end(&own)).then(|| Hold::new(Vec::new(), any, self.pins(|it| it.side(self.new).contains(end))))
-    }
-
-    /// A long paste that alters a run's words supplies all that run's words in the sentence.
-    fn supplied(&self, all: &[Meeting]) -> Option<Hold> {
-        let alike = all.iter().filter(|it| it.site.run() == self.site.run() && it.new == self.new);
-        let is_paste = self.history.ops[self.edit.last()].how == How::Pasted;
-        let altered: Vec<&Word> =
-            alike.filter(|_| is_paste).flat_map(|it| &it.near).copied().filter(|it| self.cut(it).is_some()).collect();
-        let needs = vec![self.cut(altered.first()?)?];
-        let sentences = self.edit.before.split_inclusive(Word::is_stop);
-        let supplied: Vec<&Word> =
-            sentences.filter(|it| altered.iter().any(|word| it.contains(word))).flatten().collect();
-        let is_whole = !self.near.is_empty() && self.near.iter().all(|word| supplied.contains(word));
-        let pins = self.pins(|atom| is_whole || atom.side(self.new).iter().any(|word| supplied.contains(&word)));
-        Some(Hold::new(needs, Vec::new(), pins))
+        let is_added = || [&left, &right].iter().all(|side| !side.iter().take_while(|it| !is_end(it)).any(is_older));
+        // An edit needs none if it writes a line end of its own on that side, unless it did so once this one was held.
+        let (history, is_left) = (self.history, end.span(order).end() < span.start());
+        let is_held = |op: OpId| history.marks(end.slots[0]).any(|it| history.ops[op].seen.held.marks.contains(&it));
+        let mut keys = self.view.edit_of(self.key).ops.iter().filter(|&&op| op > self.key && !is_left && !is_held(op));
+        let own = if is_left { self.edit.side(true).next() } else { self.edit.side(true).next_back() };
+        let has_own = is_end(&own?) || keys.any(|&op| self.view.words[op][1].iter().any(|it| is_end(&it)));
+        (near.contains(&end) && !has_own && is_added()).then_some(end)
     }
 }

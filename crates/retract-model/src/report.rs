@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use retract_prose::is_letter;
 
-use crate::edits::{Word, overlap};
 use crate::levels::Review;
 use crate::sites::Site;
+use crate::spelling::{Word, overlap, words};
 use crate::view::{Standing, View};
 use crate::{ChangeId, Form, History, OpId, RunId, SlotId, Target};
 
@@ -39,12 +39,13 @@ pub struct Kept {
 
 impl History {
     pub(crate) fn sites_of(&self, view: &View, target: &Target) -> Vec<Site> {
-        let is_withdrawn = |op: OpId| view.standing(op) == Standing::Withdrawn;
-        let ops: Vec<OpId> =
-            view.ops.iter().copied().filter(|&op| self.names(target, op) && !is_withdrawn(op)).collect();
-        let edits: Vec<_> =
-            self.edits(&ops, |_| ()).iter().map(|edit| self.read_apart(edit, |op| view.has(op))).collect();
-        let mut sites = self.sites(edits.iter(), |_| ());
+        // Its steps get a standing of their own, so they are read as one, whatever other reverts have taken back.
+        let mut whole = View { ops: view.ops.clone(), order: view.order.clone(), ..View::default() };
+        let is_its = |op: OpId| self.names(target, op) && view.standing(op) != Standing::Withdrawn;
+        whole.standings =
+            (0..self.ops.len()).map(|op| if is_its(op) { Standing::Absent } else { view.standing(op) }).collect();
+        self.read_edits(&mut whole);
+        let mut sites = self.sites(&whole, whole.edits.iter().filter(|edit| is_its(edit.last())), &whole);
         sites.sort_by_key(|site| *site.span(&view.order).start());
         sites
     }
@@ -174,7 +175,7 @@ impl History {
 
     /// The values that racing edits formed, and the spellings that they left side by side.
     pub fn merged(&self, view: &View) -> Vec<Range<usize>> {
-        let (mut words, by_slot) = (self.words(&view.cells), self.words_by_slot(view));
+        let (mut words, by_slot) = (words(&view.cells), self.words_by_slot(view));
         words.retain(|word| self.slots[word.slots[0]].form == Form::Text);
         let range =
             |first: &Word, last: &Word| view.offset(first.slots[0])..view.offset(last.slots[last.slots.len() - 1]) + 1;

@@ -3,8 +3,10 @@
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use crate::edits::{Atom, Edit, Word};
+use crate::edits::{Atom, Edit};
 use crate::order::Order;
+use crate::spelling::{Word, net, overlap, span};
+use crate::view::View;
 use crate::{History, OpId, RunId};
 
 pub(crate) struct Site {
@@ -26,10 +28,7 @@ impl Site {
 
     /// The words that it leaves, or those that it replaced. What one of its edits wrote and another changed is neither.
     pub(crate) fn side(&self, new: bool, order: &Order) -> Vec<&Word> {
-        let mut words: Vec<&Word> = self.edits.iter().flat_map(|edit| edit.side(new)).collect();
-        for other in self.edits.iter().flat_map(|edit| edit.side(!new)) {
-            words.iter().position(|word| *word == other).map(|at| words.remove(at));
-        }
+        let [mut words, _] = net([new, !new].map(|side| self.edits.iter().flat_map(|edit| edit.side(side)).collect()));
         words.sort_by_key(|word| *word.span(order).start());
         words
     }
@@ -39,28 +38,61 @@ impl Site {
     }
 
     pub(crate) fn span(&self, order: &Order) -> RangeInclusive<usize> {
-        let spans = || self.atoms().map(|(_, atom)| atom.span(order));
-        spans().map(|it| *it.start()).min().unwrap_or(0)..=spans().map(|it| *it.end()).max().unwrap_or(0)
+        span(self.edits.iter().flat_map(|edit| edit.side(false).chain(edit.side(true))), order).unwrap_or(0..=0)
     }
 }
 
+/// The nearest value or stop of a page on each side of a span, and all that lies between them.
+pub(crate) fn flanks<'a>(
+    page: &'a [Word],
+    span: &RangeInclusive<usize>,
+    order: &Order,
+) -> ([Option<&'a Word>; 2], RangeInclusive<usize>) {
+    let is_solid = |word: &Word| word.is_value() || word.is_stop();
+    let left = page.iter().rfind(|word| word.span(order).end() < span.start() && is_solid(word));
+    let right = page.iter().find(|word| word.span(order).start() > span.end() && is_solid(word));
+    let start = left.map_or(0, |word| word.span(order).end() + 1);
+    ([left, right], start..=right.map_or(usize::MAX, |word| word.span(order).start() - 1))
+}
+
 impl History {
-    /// The sites of some edits, which come oldest first. Edits that differ in `standing` are not tied.
-    pub(crate) fn sites<'a, S: PartialEq>(
-        &self,
-        edits: impl Iterator<Item = &'a Rc<Edit>>,
-        standing: impl Fn(OpId) -> S,
-    ) -> Vec<Site> {
+    /// The sites of some edits, which come oldest first. Edits whose standing differs in a `sight` are not tied.
+    pub(crate) fn sites<'a>(&self, view: &View, edits: impl Iterator<Item = &'a Rc<Edit>>, sight: &View) -> Vec<Site> {
         let mut sites: Vec<Site> = Vec::new();
         for edit in edits {
-            let last = &self.ops[edit.last()];
+            let (ties, row) = (edit.ties.get_or_init(|| self.ties(view, edit)), &self.ops[edit.ops[0]].row);
             let is_tied = |op: OpId| {
-                (last.ties.contains(&op) || last.members.contains(&op)) && standing(op) == standing(edit.last())
+                (ties.contains(&op) || row.contains(&op)) && sight.standing(op) == sight.standing(edit.last())
             };
-            let mut edits: Vec<_> = sites.extract_if(.., |it| it.ops().any(is_tied)).flat_map(|it| it.edits).collect();
-            edits.push(edit.clone());
+            let tied = sites.extract_if(.., |site| site.run() == edit.run && site.ops().any(is_tied));
+            let edits = tied.flat_map(|site| site.edits).chain([edit.clone()]).collect();
             sites.push(Site { edits });
         }
         sites
+    }
+
+    /// An edit is tied to those of its run whose values it changes, that it writes against, that are beside it in its
+    /// change, or that are the other half of a cut and an insertion. That is read on the page of its first key.
+    fn ties(&self, view: &View, edit: &Edit) -> Vec<OpId> {
+        let (first, order) = (&self.ops[edit.ops[0]], &self.ops[edit.last()].key.order);
+        let Some(span) = edit.span(order) else { return Vec::new() };
+        let page = self.part(view, edit.ops[0], false, &first.key.pages[0]);
+        let (flanks, reach) = flanks(&page, &span, order);
+        let is_only = |edit: &Edit, new: bool| edit.has_values(new) && !edit.has_values(!new);
+        let adds_a_sentence = |edit: &Edit| !edit.has_values(false) && edit.side(true).any(Word::is_stop);
+        let is_tied = |other: &&Rc<Edit>| {
+            let is_against = other.values(true).any(|word| flanks.contains(&Some(word)));
+            let is_beside = is_against || other.span(order).is_some_and(|span| overlap(&reach, &span));
+            let is_pair = is_only(other, false) && is_only(edit, true)
+                || is_only(other, true) && is_only(edit, false) && self.previous(edit.ops[0]) == Some(other.last());
+            edit.values(false).any(|word| other.values(true).any(|it| it == word))
+                || is_beside
+                    && (is_pair || self.ops[other.last()].change == first.change || is_against && edit.has_values(true))
+                    && !(adds_a_sentence(other) || adds_a_sentence(edit))
+                    && !self.is_singled_out(&first.seen.version, other.last())
+        };
+        let earlier = self.edits_seen(view, edit.ops[0]);
+        let own = earlier.iter().filter(|other| other.run == edit.run && !first.seen.is_out(other.last()));
+        own.filter(is_tied).map(|other| other.last()).collect()
     }
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
-use crate::edits::{Edit, Word};
+use crate::edits::{Atom, Edit};
 use crate::holds::Held;
+use crate::keys::Seam;
 use crate::order::Order;
-use crate::spelling::is_joined;
+use crate::spelling::{Word, is_joined};
 use crate::{Form, History, Mark, OpId, SlotId, Target, Version};
 
 #[derive(Clone, Copy)]
@@ -37,9 +38,14 @@ pub struct View {
     /// The steps that are out or in effect, and their edits.
     pub(crate) ops: Vec<OpId>,
     pub(crate) edits: Vec<Rc<Edit>>,
+    pub(crate) seams: Vec<Vec<Seam>>,
+    /// By step, the words that it ended and those that it began.
+    pub(crate) words: Vec<Rc<[Vec<Word>; 2]>>,
+    /// Oldest first, with those that their own run has since revised.
+    pub(crate) atoms: Vec<Rc<Atom>>,
     pub(crate) held: Held,
     /// The soft spaces that no longer stand between the text that they parted.
-    outlived: Vec<SlotId>,
+    pub(crate) outlived: Vec<SlotId>,
     /// The slots between which a space is derived.
     pub(crate) parted: BTreeSet<[SlotId; 2]>,
     pub(crate) order: Order,
@@ -80,14 +86,12 @@ impl View {
         (self.standing(mark.0) == Standing::InEffect) != self.held.marks.contains(&mark)
     }
 
-    pub(crate) fn shows(&self, slot: SlotId) -> bool {
-        self.shown.get(slot) == Some(&true)
+    pub(crate) fn edit_of(&self, key: OpId) -> &Edit {
+        self.edits.iter().find(|edit| edit.ops.binary_search(&key).is_ok()).expect("each key is in an edit")
     }
 
-    /// Whether two spaces are side by side, and show as one.
-    pub(crate) fn hides(&self, pair: [SlotId; 2]) -> bool {
-        let at = self.cells.windows(2).position(|it| [it[0].slot, it[1].slot] == pair.map(Some));
-        at.is_some_and(|at| !self.page.contains(&(at + 1)))
+    pub(crate) fn shows(&self, slot: SlotId) -> bool {
+        self.shown.get(slot) == Some(&true)
     }
 
     /// The cells of some characters. A hidden space goes with the one before it.
@@ -107,7 +111,12 @@ impl View {
 
 impl History {
     pub fn view(&self, version: &Version) -> Rc<View> {
-        self.suppose(version, &self.targets_out(version), None)
+        let mut views = self.views.take();
+        views.retain(|view| view.standings.len() == self.ops.len());
+        let known = views.extract_if(.., |view| view.version == *version).next();
+        let view = known.unwrap_or_else(|| self.suppose(version, &self.targets_out(version), None));
+        self.views.replace([view.clone()].into_iter().chain(views).take(3).collect());
+        view
     }
 
     /// The view if just these targets were taken back, and perhaps one more cut or copy restated.
@@ -125,9 +134,8 @@ impl History {
         }
         let is_read = |&op: &OpId| !matches!(view.standing(op), Standing::Absent | Standing::Restated);
         view.ops = (0..self.ops.len()).filter(is_read).collect();
-        let edits = self.edits(&view.ops, |op| view.standing(op));
-        view.edits = edits.iter().map(|edit| self.read_apart(edit, |op| view.has(op))).collect();
         view.order = self.order(|op| view.has(op), |op| !view.is_out(op));
+        self.read_edits(&mut view);
         view.held = self.holds(&view);
         view.shown = self.shown(&view, &view.order, |mark| view.acts(mark) && !self.is_spent(mark));
         let spare: Vec<SlotId> =
@@ -167,13 +175,17 @@ impl History {
         shown
     }
 
+    pub(crate) fn cell(&self, slot: SlotId) -> Cell {
+        Cell { letter: self.slots[slot].letter, slot: Some(slot) }
+    }
+
     pub(crate) fn cells(&self, parted: &BTreeSet<[SlotId; 2]>, order: &Order, shown: &[bool]) -> Vec<Cell> {
         let mut cells: Vec<Cell> = Vec::new();
         for &slot in order.slots.iter().filter(|&&slot| shown[slot]) {
             if cells.last().and_then(|cell| cell.slot).is_some_and(|last| parted.contains(&[last, slot])) {
                 cells.push(Cell { letter: ' ', slot: None });
             }
-            cells.push(Cell { letter: self.slots[slot].letter, slot: Some(slot) });
+            cells.push(self.cell(slot));
         }
         cells
     }
@@ -190,15 +202,25 @@ impl History {
             let shows = is_written && self.deleters(slot, |mark| view.acts(mark)).all(|op| self.saw(op, writer));
             then.has(self.slots[slot].writer) && self.slots[slot].form == Form::Text && shows != then.shows(slot)
         };
-        rank[left] > rank[right] || view.order.slots[rank[left]..=rank[right]].iter().any(is_changed)
+        // Of two that racing keys wrote for one derived space, the one stays that is farther from them.
+        let is_past =
+            |soft: SlotId| self.ops[self.slots[soft].writer].key.caret[1].is_some_and(|it| rank[it] <= rank[soft]);
+        let is_twin = |&slot: &SlotId| {
+            self.slots[slot].form == self.slots[soft].form
+                && self.raced(writer, self.slots[slot].writer)
+                && view.acts((self.slots[slot].writer, slot))
+                && [soft, slot].map(is_past) == [rank[soft] < rank[slot]; 2]
+        };
+        rank[left] > rank[right]
+            || view.order.slots[rank[left]..=rank[right]].iter().any(|it| is_changed(it) || is_twin(it))
     }
 
     /// By slot, its word: that of the newest atom that acts and has it.
     pub(crate) fn words_by_slot<'a>(&self, view: &'a View) -> Vec<Option<(&'a Word, OpId)>> {
         let mut words = vec![None; self.slots.len()];
-        for edit in &view.held.counted {
-            for word in edit.atoms.iter().filter(|atom| atom.acts(view)).flat_map(|atom| &atom.new) {
-                word.slots.iter().for_each(|&slot| words[slot] = Some((word, edit.last())));
+        for atom in view.held.acting.iter().map(|&at| &view.atoms[at]) {
+            for word in &atom.new {
+                word.slots.iter().for_each(|&slot| words[slot] = Some((word, atom.date)));
             }
         }
         words

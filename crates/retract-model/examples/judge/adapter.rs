@@ -1,6 +1,5 @@
 //! The model, as the judge plays it. Both number changes in the order in which they are made.
 
-use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -15,8 +14,6 @@ use retract_traffic::engine::{
 pub struct Model {
     history: Rc<History>,
     versions: [Version; REPLICAS],
-    /// The latest view, since the judge asks for each many times.
-    latest: RefCell<Option<(Version, Rc<View>)>>,
 }
 
 impl Model {
@@ -25,9 +22,7 @@ impl Model {
     }
 
     fn view(&self, peer: Peer) -> Rc<View> {
-        let (mut latest, version) = (self.latest.borrow_mut(), &self.versions[peer]);
-        latest.take_if(|(each, _)| each != version);
-        latest.get_or_insert_with(|| (version.clone(), self.history.view(version))).1.clone()
+        self.history.view(&self.versions[peer])
     }
 
     fn text_after(&self, peer: Peer, request: &Request) -> Result<String, Refusal> {
