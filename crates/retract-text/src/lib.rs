@@ -50,6 +50,7 @@ mod pool;
 mod quota;
 mod receipts;
 mod receive;
+mod released;
 mod requests;
 mod resend;
 mod revert;

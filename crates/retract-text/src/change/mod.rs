@@ -12,8 +12,9 @@ use crate::codec::{Bytes, Reader, Sink};
 use crate::ids::tag_of;
 use crate::{ChangeId, Error, Hash, Key, RunId};
 
-/// The format of new runs. Format 1 is still read, and written to close its runs.
-pub(crate) const FORMAT: u8 = 2;
+/// The format of new runs. It has the layout of format 2, and says that the text is read by the rule for words, so that an
+/// earlier release refuses it. Earlier formats are still read, and written to close their runs.
+pub(crate) const FORMAT: u8 = 3;
 
 const OPENS: u8 = 1;
 /// In format 1, the key is the only field.

@@ -8,9 +8,10 @@ use crate::{AuthorKind, Error, RunId, Signature, TokenId};
 /// `retract_prose`. Raise it whenever one request could give another change than before.
 pub(crate) const RULES: u32 = 4;
 
-/// An import is planned by no rules, and keeps the number that release 099a588 gave it. Two copies of a keyed create
+/// An import is planned by no rules, and keeps the numbers that release 099a588 gave it. Two copies of a keyed create
 /// are one only if they are the same bytes, also across an upgrade.
 const RULES_OF_IMPORTS: u32 = 2;
+const FORMAT_OF_IMPORTS: u8 = 2;
 
 const HAS_TOKEN: u8 = 64;
 
@@ -49,7 +50,8 @@ pub(crate) struct Opening {
 
 impl Opening {
     pub fn new(role: Role, signature: &Signature) -> Self {
-        Self { role, signature: signature.clone(), format: FORMAT, rules: rules_for(role) }
+        let format = if role == Role::Import { FORMAT_OF_IMPORTS } else { FORMAT };
+        Self { role, signature: signature.clone(), format, rules: rules_for(role) }
     }
 
     /// Whether this release plans the run's edits as the one that opened it did.

@@ -2,6 +2,7 @@
 
 use super::order::Forms;
 use super::rearrange::Flip;
+use super::settle::Rule;
 use super::standings::Standings;
 use super::{Checkout, Form, Fragment, Mark, MarkKind, Unsettled, Watch};
 use crate::Size;
@@ -82,7 +83,11 @@ impl Checkout {
         }
         self.insert(history, (written, &operation.text, forms), operation.origins, in_effect, watch);
         if history.has_words && present {
-            self.note_arrival(history, op, !in_effect || [SOFT, MORE].contains(&forms.soft_edges));
+            self.note_arrival(
+                history,
+                op,
+                !in_effect || history.is_released(op.chain) || [SOFT, MORE].contains(&forms.soft_edges),
+            );
         }
     }
 
@@ -93,7 +98,12 @@ impl Checkout {
             self.read_arrivals(history, watch);
         }
         if !unsettled.is_empty() {
-            self.settle(history, unsettled, watch);
+            self.settle_by(
+                if history.is_all_released() { Rule::Slots } else { Rule::Words },
+                history,
+                unsettled,
+                watch,
+            );
         } else if !self.stirred.is_empty() {
             self.respace(history, watch);
         }

@@ -1,7 +1,7 @@
 //! Operations that put others out of effect, and those that are in effect only on a condition.
 
 use super::standings::Hold;
-use super::{Checkout, Standing, Unsettled, Watch};
+use super::{Checkout, MarkKind, Standing, Unsettled, Watch};
 use crate::change::Role;
 use crate::history::History;
 use crate::local::{Effect, Link, Op, Ops, Target};
@@ -102,21 +102,7 @@ impl Checkout {
     /// releasing a choice that has copies.
     pub(super) fn rebind(&mut self, history: &History, op: Op, unsettled: &mut Unsettled) -> Option<u32> {
         let effects = history.effects(op);
-        let fails = |effect: &Effect| match *effect {
-            Effect::Op(Link::Needs, needed) => self.standing(needed) != Standing::InEffect,
-            Effect::Target(Link::While, target) => self.level(target).is_multiple_of(2),
-            Effect::Target(Link::Spares | Link::Original, edits) => {
-                history.releases_of_copies(op, edits).iter().any(|&release| self.is_decided(history, release))
-            }
-            _ => false,
-        };
-        let is_outvoted = |effect: &Effect| {
-            let Effect::Target(Link::Original, edits) = *effect else { return false };
-            self.outvoter(history, op, edits).is_some()
-                || history.elder_twins_of(op, edits).any(|twin| self.standing(twin) == Standing::InEffect)
-        };
-        let unmet =
-            self.standing(op) != Standing::Absent && (effects.iter().any(fails) || effects.iter().any(is_outvoted));
+        let unmet = self.standing(op) != Standing::Absent && self.is_unmet(history, op);
         if if unmet { self.unmet.insert(op) } else { self.unmet.remove(&op) } {
             self.hold_ops(history, op.into(), Hold::Unmet, unmet, unsettled);
         }
@@ -132,12 +118,7 @@ impl Checkout {
             let has_changed = if counts { self.acting.insert(op) } else { self.acting.remove(&op) };
             return has_changed.then_some(edits);
         }
-        let lasts = || effects.iter().any(|effect| matches!(effect, Effect::Target(Link::Restates, _)));
-        let acts = match self.standing(op) {
-            Standing::InEffect => true,
-            Standing::Reverted => lasts(),
-            Standing::Absent | Standing::Withdrawn => false,
-        };
+        let acts = self.holds_others(history, op);
         if !if acts { self.acting.insert(op) } else { self.acting.remove(&op) } {
             return None;
         }
@@ -166,6 +147,74 @@ impl Checkout {
         spared
     }
 
+    /// Shows the text as if a choice spared some edits and released some other choices, or ends that.
+    pub fn suppose_decided(&mut self, history: &History, spared: &[Ops], released: &[Op], holds: bool) {
+        let mut unsettled = Unsettled::new();
+        spared.iter().for_each(|&ops| self.hold_ops(history, ops, Hold::Spared, holds, &mut unsettled));
+        released.iter().for_each(|&op| self.hold_ops(history, op.into(), Hold::Withdrawn, holds, &mut unsettled));
+        self.settle(history, unsettled, &mut Watch::Nothing);
+    }
+}
+
+impl Links for Checkout {
+    #[inline]
+    fn standing(&self, op: Op) -> Standing {
+        self.standing(op)
+    }
+
+    #[inline]
+    fn level(&self, target: u32) -> u32 {
+        self.level(target)
+    }
+
+    #[inline]
+    fn acts(&self, kind: MarkKind, op: Op) -> bool {
+        self.acts(kind, op)
+    }
+}
+
+/// The rules for links, in a version that can tell how operations stand.
+pub(crate) trait Links {
+    fn standing(&self, op: Op) -> Standing;
+
+    fn level(&self, target: u32) -> u32;
+
+    /// Whether a mark counts: its operation is in effect, or is a cover that an heir upholds.
+    fn acts(&self, kind: MarkKind, op: Op) -> bool;
+
+    /// Whether the levels that an operation wrote count: it is not absent, and its step is not cancelled.
+    fn counts(&self, history: &History, write: Op) -> bool {
+        self.standing(write) != Standing::Absent
+            && history.step_target(write).is_none_or(|step| self.level(step).is_multiple_of(2))
+    }
+
+    /// Whether one of an operation's conditions fails.
+    fn is_unmet(&self, history: &History, op: Op) -> bool {
+        let fails = |effect: &Effect| match *effect {
+            Effect::Op(Link::Needs, needed) => self.standing(needed) != Standing::InEffect,
+            Effect::Target(Link::While, target) => self.level(target).is_multiple_of(2),
+            Effect::Target(Link::Spares | Link::Original, edits) => {
+                history.releases_of_copies(op, edits).iter().any(|&release| self.is_decided(history, release))
+            }
+            _ => false,
+        };
+        let is_outvoted = |effect: &Effect| {
+            let Effect::Target(Link::Original, edits) = *effect else { return false };
+            self.outvoter(history, op, edits).is_some()
+                || history.elder_twins_of(op, edits).any(|twin| self.standing(twin) == Standing::InEffect)
+        };
+        history.effects(op).iter().any(fails) || history.effects(op).iter().any(is_outvoted)
+    }
+
+    /// Whether what an operation releases, withdraws, restates or spares is held so.
+    fn holds_others(&self, history: &History, op: Op) -> bool {
+        match self.standing(op) {
+            Standing::InEffect => true,
+            Standing::Reverted => history.effects(op).iter().any(|it| matches!(it, Effect::Target(Link::Restates, _))),
+            Standing::Absent | Standing::Withdrawn => false,
+        }
+    }
+
     /// Whether a reviewer's operation is in this version and has not been undone.
     fn is_decided(&self, history: &History, op: Op) -> bool {
         self.standing(op) != Standing::Absent && history.stands_by_levels(op, |it| self.level(it) % 2 == 1)
@@ -176,19 +225,11 @@ impl Checkout {
         self.is_decided(history, choice) && !history.releasing(choice).any(|op| self.is_decided(history, op))
     }
 
-    /// Shows the text as if a choice spared some edits and released some other choices, or ends that.
-    pub fn suppose_decided(&mut self, history: &History, spared: &[Ops], released: &[Op], holds: bool) {
-        let mut unsettled = Unsettled::new();
-        spared.iter().for_each(|&ops| self.hold_ops(history, ops, Hold::Spared, holds, &mut unsettled));
-        released.iter().for_each(|&op| self.hold_ops(history, op.into(), Hold::Withdrawn, holds, &mut unsettled));
-        self.settle(history, unsettled, &mut Watch::Nothing);
-    }
-
     /// The concurrent decision that beats the choice `original` for some edits: a `keep` of one of them, or a standing
     /// revert of one that did not choose `original` there too and repeats no other. Neither counts if an `original` stands
     /// before or after it on its own side.
     /// Only a `keep` beats a removal. Of several, the oldest.
-    pub fn outvoter(&self, history: &History, choice: Op, edits: u32) -> Option<Op> {
+    fn outvoter(&self, history: &History, choice: Op, edits: u32) -> Option<Op> {
         let edits = &history.targets[edits as usize];
         let chooses = |op: Op, wanted: Link| {
             history.effects(op).iter().any(|effect| {
@@ -211,7 +252,7 @@ impl Checkout {
                 .any(|op| chooses(op, Link::Original) && counts(op) && is_in_line(op) && self.is_upheld(history, op))
         };
         let keeps = racing()
-            .filter(|&op| self.standing(op) == Standing::InEffect && chooses(op, Link::Spares))
+            .filter(|&op| chooses(op, Link::Spares) && self.standing(op) == Standing::InEffect)
             .filter(|&op| !(history.counts_once(choice) && is_overruled(op)));
         let is_void = |revert: Op, target, level| {
             history.repeats(revert, target, level)

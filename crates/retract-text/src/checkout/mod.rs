@@ -31,13 +31,14 @@ use rustc_hash::FxHashSet;
 use arrangement::Arrangement;
 pub(crate) use arrangement::Fate;
 pub(crate) use fragment::{Form, Fragment};
+pub(crate) use links::Links;
 pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
 pub(crate) use moves::{Marker, Move};
 pub(crate) use regions::Gathered;
 pub(crate) use restore::Restoring;
 pub(crate) use rewrites::Rewrites;
 pub(crate) use settle::Unsettled;
-pub(crate) use spaces::{SoftGap, takes_space_after, takes_space_before, would_touch};
+pub(crate) use spaces::{takes_space_after, takes_space_before, would_touch};
 pub(crate) use standings::Standing;
 use standings::Standings;
 pub(crate) use stretch::{OpSet, Point, Stretch};
@@ -79,8 +80,6 @@ pub(crate) struct Checkout {
     arrived: Vec<Ops>,
     /// Somewhere the text may be otherwise than the rule for slots says.
     pub is_irregular: bool,
-    /// An edit is being drafted, and until its pins are written every soft space stays as it is.
-    holds_spaces: bool,
     /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.
     guessed: bool,
     absences: absence::Absences,

@@ -11,13 +11,21 @@ use super::rearrange::{Flip, Flips};
 use super::spaces::Stirred;
 use super::standings::Hold;
 use super::tree::insert_fragment;
-use super::{Checkout, Form, Fragment, MarkKind, Marks, OpSet, Standing, Stretch, Trail, View, Watch};
+use super::{Checkout, Form, Fragment, Links, MarkKind, Marks, Standing, View, Watch};
 use crate::Size;
 use crate::history::History;
-use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slots, Target, count_step};
+use crate::local::{ChainIx, Effect, Op, Ops, RunIx, Slots, Target, count_step};
 
 /// Operations whose standing may have changed, and whose slots have not been looked at since.
 pub(crate) type Unsettled = SmallVec<[Ops; 8]>;
+
+/// How the text is read, before and after a step.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rule {
+    /// As earlier releases did, which wrote all that both versions have.
+    Slots,
+    Words,
+}
 
 impl Checkout {
     #[inline]
@@ -73,10 +81,8 @@ impl Checkout {
         self.arrangement.is_some()
     }
 
-    /// Whether the levels that an operation wrote count: it is not absent, and its step is not cancelled.
     pub fn counts(&self, history: &History, write: Op) -> bool {
-        self.standing(write) != Standing::Absent
-            && history.step_target(write).is_none_or(|step| self.level(step).is_multiple_of(2))
+        Links::counts(self, history, write)
     }
 
     fn due_level(&self, history: &History, target: u32) -> u32 {
@@ -118,28 +124,6 @@ impl Checkout {
         self.settle(history, unsettled, watch);
     }
 
-    /// Whether taking back a target would leave the text as it is. While spaces are held, that leaves them aside.
-    pub fn can_do_without(&mut self, history: &History, target: &Target) -> bool {
-        if let [ops] = target.edits[..]
-            && self.holds_spaces
-            && ops.len() == 1
-            && let Some(needless) = self.view(history).is_needless(Op { chain: ops.chain, seq: ops.start })
-        {
-            return needless;
-        }
-        let (targets, mut trail) = (std::slice::from_ref(target), Trail::default());
-        self.suppose(history, targets, &[], &mut Watch::Trail(&mut trail));
-        self.suppose(history, &[], targets, &mut Watch::Nothing);
-        // A soft space that is held does not come or go by itself once it is ready again.
-        for Flip { slots, shown, .. } in trail.flips() {
-            let now = self.tree.get(self.tree.find(slots.first()));
-            if self.holds_spaces && now.form() == Form::Ready && now.visible() == shown {
-                self.flip(history, slots, !shown, &mut Watch::Nothing);
-            }
-        }
-        trail.len() == 0
-    }
-
     /// Counts a target as odd, or stops doing so.
     fn hold(&mut self, history: &History, target: &Target, held: bool, unsettled: &mut Unsettled) {
         for ops in history.target_ops(target) {
@@ -160,17 +144,27 @@ impl Checkout {
 
     /// Brings the text up to date after the standing of some operations changed. Returns how many leaves it revised.
     pub(super) fn settle(&mut self, history: &History, unsettled: Unsettled, watch: &mut Watch) -> usize {
-        let mut unsettled = unsettled;
+        self.settle_by(Rule::Words, history, unsettled, watch)
+    }
+
+    pub(super) fn settle_by(
+        &mut self,
+        rule: Rule,
+        history: &History,
+        mut unsettled: Unsettled,
+        watch: &mut Watch,
+    ) -> usize {
         let mut affected = self.affected(history, &mut unsettled);
         if self.arrangement.as_ref().is_some_and(|arrangement| arrangement.stale) {
             self.rearrange(history, watch);
         }
-        if history.has_words {
+        if rule == Rule::Words {
             self.read_turned(history, &unsettled, &mut affected, watch);
         }
         watch.expect(history, &affected);
         let leaves = self.tree.choose(&affected, watch.is_on());
         let (mut flips, mut stirred) = (self.begin_flips(), Stirred::new(std::mem::take(&mut self.stirred)));
+        stirred.is_wanted = rule == Rule::Slots && self.tree.is_mixed();
         for &leaf in &leaves {
             self.enter_leaf(&mut flips, leaf);
             stirred.edges = self.tree.edges(leaf);
@@ -180,9 +174,21 @@ impl Checkout {
             self.tree.put_leaf(leaf, fragments, growth);
         }
         self.end_flips(history, flips, watch);
-        self.stirred = stirred.finish(self.view(history));
-        self.respace(history, watch);
+        if stirred.is_wanted {
+            self.stirred = stirred.finish(self.view(history));
+            self.respace(history, watch);
+        }
         leaves.len()
+    }
+
+    /// Notes whether a soft space that the rule for words has read would be ready by the rule for slots.
+    pub(super) fn note_readiness(&mut self, history: &History, soft: Slots) {
+        let (view, at) = (self.view(history), self.tree.find(soft.first()));
+        let (was, writer) = (self.tree.get(at), self.standings[soft.chain as usize].at_char(soft.start).0);
+        let form = view.judged(was, writer, |kind, op| view.acts(kind, op)).form();
+        if form != was.form() {
+            self.tree.update(at, soft, |fragment| fragment.set_form(form));
+        }
     }
 
     /// The slots that depend on some operations. Brings up to date the operations that are linked to them.
@@ -257,30 +263,6 @@ impl Checkout {
 }
 
 impl View<'_> {
-    /// Whether every slot that a claim marks would show as it does without it. `None` if more than those depends on it.
-    fn is_needless(&self, claim: Op) -> Option<bool> {
-        let (effects, is_upheld) = (self.history.effects(claim), !self.marks.heirs(claim).is_empty());
-        let is_plain = |effect: &Effect| match effect {
-            Effect::Keep(_) | Effect::Excuse(_) | Effect::Cover(_) | Effect::Number(Link::Aside, _) => true,
-            Effect::Op(link, _) => matches!(link, Link::Judges | Link::Needs | Link::Unless),
-            Effect::Inherit(_) => is_upheld,
-            _ => false,
-        };
-        let stands_alone =
-            self.history.written(claim.into()).is_empty() && self.history.needing(claim.into()).next().is_none();
-        (stands_alone && !effects.is_empty() && effects.iter().all(is_plain)).then_some(())?;
-        let acts = |kind, op| if op == claim { is_upheld && kind == MarkKind::Cover } else { self.acts(kind, op) };
-        let stays = |one: Stretch| {
-            self.judged(Fragment { slots: one.slots, ..self.tree.get(one.at) }, one.writer, acts).visible()
-                == one.visible
-        };
-        let nobody = OpSet::EMPTY;
-        Some(effects.iter().all(|effect| match *effect {
-            Effect::Keep(slots) | Effect::Cover(slots) => self.stretches_in(slots, &nobody).all(stays),
-            _ => true,
-        }))
-    }
-
     /// Applies the rule to those fragments of a leaf at offset `at` whose bits are set. Returns how much the text grew.
     #[inline(never)]
     fn revise(
@@ -330,7 +312,7 @@ impl View<'_> {
             if part.meta != was.meta && (was.visible() || part.visible() || part.is_ready()) {
                 match 1_u64.checked_shl(index as u32) {
                     Some(bit) => changed |= bit,
-                    None => stirred.slots.extend(self.tree.is_mixed().then_some(part.slots)),
+                    None => stirred.slots.extend(stirred.is_wanted.then_some(part.slots)),
                 }
             }
             if part.form() == Form::Text {
@@ -338,7 +320,7 @@ impl View<'_> {
                 merges |= joins_next || fragments[..index].last().is_some_and(|last| last.joins(&part));
             }
         }
-        if self.tree.is_mixed() {
+        if stirred.is_wanted {
             stirred.note(self.history, fragments, changed);
         }
         if merges {

@@ -1,6 +1,6 @@
 //! Soft spaces: the first that is ready in a gap shows, if the characters on its two sides would touch.
-
-use smallvec::SmallVec;
+//!
+//! Only earlier releases wrote them. This keeps them right in versions that have no newer change, and `released/` in all others.
 
 use super::rearrange::Flip;
 use super::{Checkout, Cursor, Form, Fragment, Point, View, Watch};
@@ -8,10 +8,10 @@ use crate::history::History;
 use crate::local::{Slot, Slots};
 
 /// The soft spaces that are ready and show between two other characters, and the one that should.
-pub(crate) struct SoftGap {
+struct SoftGap {
     start: u32,
-    pub shown: Vec<Slots>,
-    pub wanted: Option<Slots>,
+    shown: Vec<Slots>,
+    wanted: Option<Slots>,
 }
 
 /// Blanks, marks that sit tight on either side, scripts without spaces, and the empty planes. These three tests are
@@ -72,6 +72,8 @@ pub(super) struct Stirred {
     pub slots: Vec<Slots>,
     /// Those whose only gap in doubt lies across the start of a leaf, where it can be read without a search.
     at_edges: Vec<(Option<Cursor>, Slots)>,
+    /// Soft spaces may have to come or go by this pass.
+    pub is_wanted: bool,
     /// The start of the leaf in hand, and of the next.
     pub edges: [Option<Cursor>; 2],
 }
@@ -137,7 +139,7 @@ impl Checkout {
     /// Notes the slots that the tree has just shown, hidden or made ready, unless that plainly leaves soft spaces alone.
     #[inline(always)]
     pub(super) fn watch_last_gaps(&mut self, history: &History, slots: Slots) {
-        if !self.tree.is_mixed() {
+        if history.has_words || !self.tree.is_mixed() {
             return;
         }
         let (leaf, index) = self.tree.last_change();
@@ -164,35 +166,9 @@ impl Checkout {
         }
     }
 
-    /// Stops soft spaces from coming and going, or lets them again.
-    pub fn hold_spaces(&mut self, history: &History, holds: bool, watch: &mut Watch) {
-        self.holds_spaces = holds;
-        self.respace(history, watch);
-    }
-
-    /// While spaces are held, the gaps in which one would come or go if they were not, in shown order.
-    pub fn restless_gaps(&mut self, history: &History) -> Vec<SoftGap> {
-        if self.stirred.is_empty() {
-            return Vec::new();
-        }
-        let (stirred, view) = (std::mem::take(&mut self.stirred), self.view(history));
-        let ends = stirred.iter().flat_map(|slots| [view.point_before(slots.first()), view.point_after(slots.last())]);
-        let mut offsets: SmallVec<[u32; 8]> =
-            ends.filter(|&point| !view.rests_at(point)).map(|point| view.offset_of(point).chars).collect();
-        offsets.sort_unstable();
-        offsets.dedup();
-        let gaps = offsets.into_iter().map(|offset| view.soft_gap(offset));
-        let mut gaps: Vec<SoftGap> = gaps.filter(|gap| gap.shown != gap.wanted.as_slice()).collect();
-        gaps.dedup_by_key(|gap| gap.start);
-        self.stirred = stirred;
-        self.stirred.clear();
-        self.stirred.extend(gaps.iter().flat_map(|gap| gap.shown.iter().chain(&gap.wanted)));
-        gaps
-    }
-
     /// Applies the rule to the gaps at both ends of all slots that were stirred.
     pub(super) fn respace(&mut self, history: &History, watch: &mut Watch) {
-        if self.holds_spaces || self.stirred.is_empty() {
+        if self.stirred.is_empty() {
             return;
         }
         let mut stirred = std::mem::take(&mut self.stirred);

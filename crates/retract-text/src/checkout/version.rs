@@ -1,7 +1,9 @@
 //! Steps a checkout from one version to another. It takes in an operation only when it first has to show it.
 
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
+use super::settle::Rule;
 use super::{Checkout, Standing, Unsettled, Watch};
 use crate::history::{Cuts, History, Level, add_cut, cut_of};
 use crate::local::{Effect, Lv, Op, Operation, Ops, Slot};
@@ -34,6 +36,26 @@ impl Checkout {
         if !self.lacks.is_empty() && self.take_in(history, way).is_none() {
             self.take_in_all(history);
         }
+        if !history.has_released {
+            return self.shift_by(Rule::Words, history, way, watch);
+        }
+        // Released changes have seen no others, so they can come first and go last.
+        let moved = FxHashSet::from_iter(way.iter().map(|cut| cut.chain));
+        let cuts = way.iter().chain(self.cuts.iter().filter(|cut| !moved.contains(&cut.chain)));
+        let has_words = [history.has_words_before(self.cuts.iter().copied()), history.has_words_before(cuts.copied())];
+        let (released, newer): (Cuts, Cuts) = way.iter().copied().partition(|cut| history.is_released(cut.chain));
+        let legs = match has_words {
+            [true, true] => [(Rule::Words, way), (Rule::Slots, &[])],
+            [true, false] => [(Rule::Words, &newer[..]), (Rule::Slots, &released)],
+            [false, _] => [(Rule::Slots, &released[..]), (Rule::Words, &newer)],
+        };
+        legs.into_iter()
+            .filter(|leg| !leg.1.is_empty())
+            .map(|(rule, way)| self.shift_by(rule, history, way, watch))
+            .sum()
+    }
+
+    fn shift_by(&mut self, rule: Rule, history: &History, way: &[Op], watch: &mut Watch) -> usize {
         let (mut unsettled, mut targets, listed) = (Unsettled::new(), Vec::new(), self.cuts.len());
         let mut any_whole = false;
         for &Op { chain, seq } in way {
@@ -64,7 +86,7 @@ impl Checkout {
         targets.sort_unstable();
         targets.dedup();
         targets.into_iter().for_each(|target| self.read_level(history, target, &mut unsettled));
-        self.settle(history, unsettled, watch)
+        self.settle_by(rule, history, unsettled, watch)
     }
 
     /// Shows the text as if one more step had written some levels. The same call with none ends that.

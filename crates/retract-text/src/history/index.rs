@@ -37,6 +37,7 @@ impl History {
         held.push(chain, operation);
         let written = Slots { chain, start, end: held.next_char() };
         self.chars += written.len() as usize;
+        self.count_words(op);
         if !matches!(operation.effects[..], [] | [Effect::Delete(_)]) {
             operation.effects.iter().for_each(|&effect| self.index(op, effect));
         }
@@ -64,6 +65,7 @@ impl History {
             Effect::Target(_, target) => self.uses_mut(target).links.push(op),
             Effect::Op(Link::Needs | Link::Unless, needed) => _ = self.needed.insert((needed, op)),
             Effect::Op(Link::Vetoes, vetoed) => _ = self.vetoed.insert((vetoed, op)),
+            Effect::Inherit(from) => _ = self.inherited.insert((from, op)),
             Effect::Op(Link::Release, released) => _ = self.released.insert((released, op)),
             Effect::Number(Link::Soft, number) => self.index_soft(op, number),
             Effect::Settles(index) => {
@@ -143,6 +145,11 @@ impl History {
     /// The same for those that veto it.
     pub fn vetoing(&self, op: Op) -> impl Iterator<Item = Op> {
         paired_with(&self.vetoed, op)
+    }
+
+    /// And for those that inherit its covers.
+    pub fn inheriting(&self, op: Op) -> impl Iterator<Item = Op> {
+        paired_with(&self.inherited, op)
     }
 
     /// The vetoes that an operation yields to, whatever their standing.

@@ -10,6 +10,7 @@ mod lanes;
 mod levels;
 mod naming;
 mod outlook;
+mod past;
 pub(crate) mod strokes;
 mod switches;
 mod walk;
@@ -31,9 +32,10 @@ pub(crate) use lanes::Lanes;
 pub(crate) use levels::Level;
 pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
+pub(crate) use past::Past;
 pub(crate) use way::Way;
 
-use crate::change::{Opening, RULES, Role};
+use crate::change::{FORMAT, Opening, Role};
 use crate::ids::tag_of;
 use crate::local::{ChainIx, Lv, Op, Ops, RunIx, Slot, Slots, Span, Target};
 use crate::snug::Snug;
@@ -62,8 +64,12 @@ pub(crate) struct History {
     pub edit_runs: BTreeSet<(u64, RunId)>,
     pub revert_runs: BTreeSet<(u64, RunId)>,
     pub created: bool,
-    /// Some run is under the rules for words, so the text is read by them.
+    /// Some operation is under the rule for words, so the present is read by that.
     pub has_words: bool,
+    /// How many are. The opening of a run of edits does not count, since it can arrive before all that is released.
+    word_operations: u32,
+    /// An earlier release has written more than the import.
+    pub has_released: bool,
     /// The slots that were written as soft spaces under those rules.
     soft: BTreeSet<Slot>,
     /// How many characters all chains hold.
@@ -79,8 +85,9 @@ pub(crate) struct History {
     needed: BTreeSet<(Op, Op)>,
     /// The same for one that releases it.
     released: BTreeSet<(Op, Op)>,
-    /// And for one that vetoes it.
+    /// And for one that vetoes it, and one that inherits its covers.
     vetoed: BTreeSet<(Op, Op)>,
+    inherited: BTreeSet<(Op, Op)>,
     /// The targets that their own authors have ever withdrawn, by run.
     withdrawals: FxHashMap<RunIx, Vec<u32>>,
     /// The chains that fork a run, by the operation that they follow and the [`History::site`] of their first.
@@ -143,7 +150,7 @@ impl History {
             Role::Attributes => {}
         }
         self.created |= opening.role == Role::Import;
-        self.has_words |= opening.rules == RULES;
+        self.has_released |= opening.format < FORMAT && opening.role != Role::Import;
         self.runs.push_snug(Run { id, opening, chains: SmallVec::new(), closed_ms: None, targets: Vec::new() });
     }
 
@@ -403,6 +410,25 @@ impl History {
             assert_eq!(self.lv(Op { chain: segment.chain, seq: segment.seq }), segment.lv);
             assert!(self.graph.segment_parents(index).iter().all(|&parent| parent < segment.lv));
         }
+    }
+
+    /// How many operations under the rule for words a chain has from one on.
+    #[inline(always)]
+    fn words_from(&self, op: Op) -> u32 {
+        let chain = self.chain(op.chain);
+        if self.is_released(op.chain) { 0 } else { chain.next_seq.saturating_sub(op.seq.max(chain.edits_text.into())) }
+    }
+
+    /// Notes that a chain has gained its operations from one on.
+    #[inline(always)]
+    pub fn count_words(&mut self, from: Op) {
+        self.word_operations = self.word_operations.wrapping_add(self.words_from(from));
+        self.has_words = self.word_operations > 0;
+    }
+
+    /// As `has_words`, for the version that `cuts` describes.
+    pub fn has_words_before(&self, cuts: impl Iterator<Item = Op>) -> bool {
+        cuts.map(|cut| self.words_from(cut)).sum::<u32>() < self.word_operations
     }
 
     pub fn operations_beyond(&self, cuts: &[Op]) -> u32 {

@@ -4,7 +4,7 @@ use super::meter::spend;
 use super::places::{KEPT_PASSAGES, OpenPlace};
 use super::without;
 use crate::change::Role;
-use crate::checkout::{Standing, View};
+use crate::checkout::{Links, Standing, View};
 use crate::history::History;
 use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots, Target};
 use crate::{

@@ -94,6 +94,7 @@ impl Loader<'_> {
         let chain = &mut history.chains[own as usize];
         chain.load(text, seq + operations, self.from.strokes.bytes()?);
         history.chars += chain.text.len();
+        history.count_words(Op { chain: own, seq });
         Ok(())
     }
 
@@ -186,9 +187,9 @@ impl Loader<'_> {
             ends.note(place, fragment.slots);
             fragments.push(fragment);
         }
-        self.is_irregular = self.history.has_words && from.tables.byte()? != 0;
+        self.is_irregular = self.format > 2 && from.tables.byte()? != 0;
         let mut index = 0_usize;
-        for _ in 0..if self.history.has_words { from.tables.count()? } else { 0 } {
+        for _ in 0..if self.format > 2 { from.tables.count()? } else { 0 } {
             index = index.saturating_add(from.tables.u32()? as usize);
             fragments.get_mut(index).ok_or(DAMAGED)?.set(Fragment::PARTED, true);
         }

@@ -11,7 +11,7 @@ use crate::local::{ChainIx, Slots};
 use crate::{Document, Error};
 
 const MAGIC: [u8; 4] = *b"RTXT";
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 const COMPRESSION_LEVEL: i32 = 6;
 const MOST_COLUMN_BYTES: u64 = 1 << 30;
 

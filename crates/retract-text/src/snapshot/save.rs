@@ -121,11 +121,9 @@ impl Columns<Vec<u8>> {
             count += 1;
         }
         self.tables.varint(count);
-        if document.history.has_words {
-            let mut last = 0;
-            self.tables.byte(document.present.is_irregular.into());
-            self.tables.varint(parted.len() as u64);
-            parted.into_iter().for_each(|index| self.tables.varint(index - std::mem::replace(&mut last, index)));
-        }
+        let mut last = 0;
+        self.tables.byte(document.present.is_irregular.into());
+        self.tables.varint(parted.len() as u64);
+        parted.into_iter().for_each(|index| self.tables.varint(index - std::mem::replace(&mut last, index)));
     }
 }

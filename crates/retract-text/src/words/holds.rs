@@ -33,6 +33,8 @@ impl Hold {
 /// A pin gives way only to one of a later kind here.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum Force {
+    /// The claim of an earlier release.
+    Claim,
     /// It only keeps words from showing twice, and makes no further hold count.
     TypedBack,
     Site,
@@ -53,16 +55,24 @@ impl Reading<'_> {
     pub(super) fn holds(&self, sight: &Sight) -> Held {
         let now = View { reading: self, sight, held: &Held::default() };
         let (mut pins, mut holders) = (FxHashMap::<Mark, Pin>::default(), FxHashSet::default());
+        let claimed = || sight.legacy.iter().flat_map(|legacy| &legacy.claimed).copied();
+        let is_plain = |mark: Mark| now.standing(mark.0) == Standing::InEffect;
+        pins.extend(claimed().map(|mark| (mark, Pin { acts: !is_plain(mark), force: Force::Claim, by: None })));
         // An edit that saw all as it stands now holds nothing by itself.
-        if self.holders.iter().all(|&piece| {
-            !now.has(piece)
-                || Rc::ptr_eq(&self.seen_by(piece).sight.standings, &sight.standings)
-                    && self.seen_by(piece).held.marks.is_empty()
-        }) {
+        if pins.is_empty()
+            && self.holders.iter().all(|&piece| {
+                !now.has(piece)
+                    || Rc::ptr_eq(&self.seen_by(piece).sight.standings, &sight.standings)
+                        && self.seen_by(piece).held.marks.is_empty()
+            })
+        {
             return Held::default();
         }
         let key = |edit: &Rc<Edit>| ((edit.last(), edit.pieces.clone()), edit.clone());
         let in_effect = self.holders.iter().copied().filter(|&piece| now.standing_of(piece) == Standing::InEffect);
+        let in_effect = in_effect.filter(|_| !sight.legacy.as_ref().is_some_and(|legacy| legacy.is_all()));
+        let in_effect = in_effect.chain(claimed().map(|mark| self.piece_of[mark.0 as usize]));
+        let is_settled = |mark: Mark| sight.legacy.as_ref().is_some_and(|legacy| legacy.is_settled(mark));
         let standing = |piece| now.has(piece).then(|| now.standing_of(piece));
         let mut waiting = BTreeMap::from_iter(self.edits_of(in_effect, &standing).iter().map(key));
         let mut counted = Vec::new();
@@ -75,6 +85,8 @@ impl Reading<'_> {
                 continue;
             }
             counted.extend(now.is_out(edit.last_key).then(|| edit.clone()));
+            let did_act = |&mark: &Mark| sight.legacy.as_ref().is_some_and(|it| it.did_act(mark, is_plain(mark)));
+            let is_as_released = acting.iter().all(|atom| atom.marks.iter().all(did_act));
             let of_sites = edit.holds.get_or_init(|| self.site_holds(&edit)).iter().filter(counts);
             let of_words = self.word_holds(&edit, &acting, now);
             let wanted = of_words.iter().map(|it| (it, Force::Word));
@@ -86,6 +98,9 @@ impl Reading<'_> {
                 for &(mark, acts) in
                     marks.iter().filter(|it| now.standing(it.0.0) != Standing::Restated && !is_let_go(it.0.0))
                 {
+                    if is_as_released && is_settled(mark) {
+                        continue;
+                    }
                     let new = Pin { acts, force, by: Some(edit.last()) };
                     let pin = pins.entry(mark).or_insert(new);
                     let winner = if pin.force < force { new } else { *pin };
@@ -98,7 +113,7 @@ impl Reading<'_> {
                 }
             }
         }
-        pins.retain(|mark, pin| pin.acts == now.is_out(mark.0));
+        pins.retain(|mark, pin| pin.acts != is_plain(*mark));
         holders.extend(pins.values().filter_map(|pin| pin.by));
         Held { marks: pins.into_keys().collect(), holders, counted }
     }

@@ -20,7 +20,7 @@ mod sites;
 pub(crate) mod spelling;
 mod view;
 
-pub(crate) use region::{Cell, How, Key, KeyIx, Region, Sight, Standing};
+pub(crate) use region::{Cell, CellIx, How, Key, KeyIx, Mark, Region, Sight, Standing};
 
 pub(crate) use rows::Reading;
 pub(crate) use spelling::Reach;

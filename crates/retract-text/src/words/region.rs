@@ -32,6 +32,14 @@ pub(crate) struct Cell {
     pub follows_gap: bool,
 }
 
+impl Cell {
+    /// A soft space of an earlier release, which shows only if a sight's legacy says so.
+    #[inline]
+    pub fn is_guard(&self) -> bool {
+        self.is_soft && self.writer.is_none()
+    }
+}
+
 /// One step of an edit: a key, or a whole splice. Or an operation that only turns others.
 pub(crate) struct Key {
     pub run: u32,
@@ -81,6 +89,8 @@ pub(crate) struct Sight {
     pub unseen: SmallVec<[(u32, KeyIx); 2]>,
     /// By key: its standing if it is there, and whether a reviewer has named it other than with its whole run.
     pub standings: Rc<[(Standing, bool)]>,
+    /// `None` unless an earlier release has edited the region.
+    pub legacy: Option<Rc<crate::released::Legacy>>,
 }
 
 impl Region {

@@ -120,7 +120,7 @@ impl<'a> Reading<'a> {
 
     pub(super) fn given_word(&self, cell: CellIx) -> Option<SmallVec<[CellIx; 10]>> {
         let (cells, words) = self.given.get_or_init(|| {
-            let given = (0..).zip(&self.region.cells).filter(|it| it.1.writer.is_none());
+            let given = (0..).zip(&self.region.cells).filter(|it| it.1.writer.is_none() && !it.1.is_guard());
             let (cells, text): (Vec<CellIx>, Vec<char>) = given.map(|(index, cell)| (index, cell.ch)).unzip();
             (cells, split(&text).collect())
         });

@@ -68,6 +68,7 @@ impl View<'_> {
         is_written(cell)
             && self.cutters_if(cell, acts).next().is_none()
             && !(own.is_soft && self.is_idle(cell))
+            && self.sight.legacy.as_ref().map_or(!own.is_guard(), |it| it.lets_show(cell, own.is_guard()))
             && (reading.styles.is_empty() || reading.styles.get(&cell).is_none_or(|&old| is_written(old)))
     }
 
@@ -114,7 +115,15 @@ impl View<'_> {
         let [a, b] = [left, right].map(|cell| self.reading.region.cell(cell));
         let piece = |key: Option<KeyIx>| key.map(|key| self.reading.piece_of[key as usize]);
         let are_letters = a.ch.is_ascii_alphanumeric() && b.ch.is_ascii_alphanumeric();
-        a.ch != ' ' && b.ch != ' ' && !(are_letters && left + 1 == right && piece(a.writer) == piece(b.writer))
+        a.ch != ' '
+            && b.ch != ' '
+            && !self.stood_together(left, right)
+            && !(are_letters && left + 1 == right && piece(a.writer) == piece(b.writer))
+    }
+
+    #[inline]
+    fn stood_together(&self, left: CellIx, right: CellIx) -> bool {
+        self.sight.legacy.as_ref().is_some_and(|legacy| legacy.stood_together(left, right))
     }
 
     /// A cell's word, which is that of the newest atom that acts and has it, and the last key of that one's edit.
@@ -132,7 +141,7 @@ impl View<'_> {
     /// A space after a space is hidden, unless an edit in effect left them so, or two people typed them there at once.
     pub fn is_spare_space(&self, first: CellIx, second: CellIx) -> bool {
         let (reading, [a, b]) = (self.reading, [first, second].map(|cell| self.reading.region.cell(cell)));
-        if a.ch != ' ' || b.ch != ' ' {
+        if a.ch != ' ' || b.ch != ' ' || self.stood_together(first, second) {
             return false;
         }
         let is_meant = match (a.writer, b.writer) {

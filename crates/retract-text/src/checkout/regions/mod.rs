@@ -74,11 +74,12 @@ impl Checkout {
 
     /// Brings up to date the regions that some operations are in. Returns all their slots.
     fn read_regions(&mut self, history: &History, seeds: &[Ops], cause: Cause, watch: &mut Watch) -> Vec<Slots> {
-        let (mut verdicts, mut read) = (Vec::new(), Vec::new());
+        let (mut verdicts, mut read, mut guards) = (Vec::new(), Vec::new(), Vec::new());
         let mut surveyor = Surveyor::new(self.view(history));
         let mut decide = |gathered: Gathered| {
             gathered.decide(&mut verdicts);
             read.extend(gathered.strips.iter().map(|strip| strip.slots));
+            guards.extend(gathered.strips.iter().filter(|strip| strip.is_guard()).map(|strip| strip.slots));
         };
         seeds.iter().for_each(|&ops| surveyor.each_region(ops, cause, &mut decide));
         // What was stirred is the seams of moves.
@@ -87,6 +88,7 @@ impl Checkout {
             .filter(|_| cause == Cause::Turned)
             .for_each(|seam| surveyor.region_at(seam.first(), &mut decide));
         self.is_irregular |= !read.is_empty();
+        guards.into_iter().for_each(|soft| self.note_readiness(history, soft));
         verdicts.into_iter().for_each(|verdict| self.enforce(history, verdict, watch));
         read
     }

@@ -16,7 +16,7 @@ pub(crate) struct Gathered {
     pub region: Region,
     pub slots: Vec<Slot>,
     pub ops: Vec<Op>,
-    pub(super) strips: Vec<Strip>,
+    pub strips: Vec<Strip>,
     /// The text goes on before it, and after it.
     pub(super) is_cut: [bool; 2],
 }
@@ -43,7 +43,8 @@ impl Gathered {
             for slot in strip.slots.each() {
                 let Some(writer) = Some(history.writer(slot)).filter(is_present) else { break };
                 let (writer, (cutters, menders)) = (step_of(history, writer), cutters_and_menders(view, strip, slot));
-                ops.extend((ops.last() != Some(&writer)).then_some(writer));
+                let writer = (!strip.is_guard()).then_some(writer);
+                ops.extend(writer.filter(|writer| ops.last() != Some(writer)));
                 ops.extend(cutters.iter().chain(menders.iter().map(|it| &it[0])));
                 marked.push((slot, writer, cutters, menders));
             }
@@ -65,8 +66,9 @@ impl Gathered {
             let follows_gap = std::mem::replace(&mut follows_gap, cutters.is_none());
             let Some(cutters) = cutters else { continue };
             let menders = menders.iter().filter_map(|it| Some([*index.get(&it[0])?, *index.get(&it[1])?])).collect();
-            let (ch, writer) = (history.char(slot), index.get(&writer).copied());
-            let is_soft = ch == ' ' && writer.is_some() && history.is_soft(slot.into());
+            let (ch, is_guard, writer) =
+                (history.char(slot), writer.is_none(), writer.and_then(|it| index.get(&it).copied()));
+            let is_soft = is_guard || ch == ' ' && writer.is_some() && history.is_soft(slot.into());
             cells.push(Cell { ch, writer, cutters, menders, is_soft, follows_gap });
             slots.push(slot);
         }
@@ -82,9 +84,15 @@ impl Gathered {
             Standing::Withdrawn => (words::Standing::Withdrawn, is_singled_out),
             _ => (words::Standing::Reverted, is_singled_out),
         });
-        let now = Sight { before: events.len() as KeyIx, unseen: Unseen::new(), standings: standings.collect() };
+        let now = Sight {
+            before: events.len() as KeyIx,
+            unseen: Unseen::new(),
+            standings: standings.collect(),
+            legacy: None,
+        };
         let ops = events.iter().map(|event| event.op).collect();
-        Ok(Self { region: Region { cells, keys, now }, slots, ops, strips: strips.to_vec(), is_cut })
+        let mut gathered = Self { region: Region { cells, keys, now }, slots, ops, strips: strips.to_vec(), is_cut };
+        crate::released::add_legacies(view, &mut gathered).map(|()| gathered)
     }
 }
 
@@ -97,6 +105,7 @@ fn cutters_and_menders(view: View, strip: &Strip, slot: Slot) -> (SmallVec<[Op; 
         match mark.kind {
             MarkKind::Delete => cutters.extend(is_present.then(|| step(op))),
             MarkKind::Excuse => excused.push(op),
+            MarkKind::Keep if view.history.claims(op) => excused.clear(),
             MarkKind::Keep => menders.extend(excused.drain(..).filter(|_| is_present).map(|it| [step(op), step(it)])),
             MarkKind::Cover => {}
         }
@@ -128,7 +137,7 @@ fn step_before(history: &History, op: Op) -> Option<Op> {
         let turns = |effect: &Effect| {
             matches!(effect, Effect::Target(..) | Effect::Op(Link::Release, _) | Effect::Level { .. })
         };
-        !history.effects(*op).iter().any(turns)
+        !history.effects(*op).iter().any(turns) && !history.is_guard(*op)
     };
     let mut earlier = std::iter::successors(history.prev(op), |&op| history.prev(op)).take(MOST_PASSED);
     earlier.find(is_step).map(|op| step_of(history, op))
@@ -202,7 +211,7 @@ fn keys_of(
         change: history.graph.change_of(event.lv).start,
         follows: step_before(history, event.op).and_then(|prev| index.get(&prev).copied()),
         how: kind_of(history, event.op).and_then(How::from_number).unwrap_or(How::Typed),
-        saw: Sight { before, standings: out_for(before, &unseen), unseen },
+        saw: Sight { before, standings: out_for(before, &unseen), unseen, legacy: None },
     };
     (0..).zip(events).zip(unseen).map(key).collect()
 }

@@ -26,6 +26,11 @@ pub(crate) struct Strip {
 }
 
 impl Strip {
+    /// A soft space of an earlier release.
+    pub fn is_guard(&self) -> bool {
+        matches!(self.form, Form::Soft | Form::Ready)
+    }
+
     pub(super) fn of(view: View, at: Cursor, slots: Slots) -> Self {
         let fragment = view.fragment(at);
         let parted = fragment.has(Fragment::PARTED) && slots.end == fragment.slots.end;
@@ -180,8 +185,7 @@ impl<'a> Surveyor<'a> {
     fn ops_in(&self, strip: &Strip) -> SmallVec<[Ops; 2]> {
         let (history, slots) = (self.view.history, strip.slots);
         let between = |a: Op, b: Op| Ops { chain: a.chain, start: a.seq.min(b.seq), end: a.seq.max(b.seq) + 1 };
-        let cuts =
-            self.view.marks().iter(strip.marks).filter(|mark| matches!(mark.kind, MarkKind::Delete | MarkKind::Keep));
+        let cuts = self.view.marks().iter(strip.marks).filter(|mark| mark.kind != MarkKind::Excuse);
         let cuts = cuts.map(|mark| between(mark.op(slots.start), mark.op(slots.end - 1)));
         [between(history.writer(slots.first()), history.writer(slots.last()))].into_iter().chain(cuts).collect()
     }
@@ -246,7 +250,14 @@ impl<'a> Surveyor<'a> {
     fn kind(&mut self, strip: &Strip, seed: &Seed, in_contact: bool) -> Kind {
         let (view, history, own) = (self.view, self.view.history, seed.ops.chain);
         let is_irregular = || view.is_irregular && seed.cause == Cause::Arrived && !view.is_regular(strip.at);
-        if in_contact && (strip.parted || strip.form != Form::Text || history.is_soft(strip.slots) || is_irregular()) {
+        // The seed's own soft space can show only by something else that is met.
+        let is_idle = || strip.is_guard() && !strip.visible && strip.marks == 0 && seed.written.covers(strip.slots);
+        if in_contact
+            && (strip.parted
+                || strip.form != Form::Text && !is_idle()
+                || history.is_soft(strip.slots)
+                || is_irregular())
+        {
             return Kind::Met;
         }
         let (mut is_own, mut is_plain) = (false, true);
@@ -420,7 +431,7 @@ pub(super) fn fragments_of(view: View, ops: Ops) -> SmallVec<[Cursor; 4]> {
     };
     add(view.history.written(ops));
     view.history.chain(ops.chain).each_effect(ops.start..ops.end, |_, effect| {
-        if let Effect::Delete(slots) | Effect::Keep(slots) = effect {
+        if let Effect::Delete(slots) | Effect::Keep(slots) | Effect::Cover(slots) = effect {
             add(slots);
         }
     });
