@@ -1,16 +1,14 @@
-//! The reviewer's choices, and settling. Each is a list of marks that act as it says, while its revert stands.
+//! The reviewer's choices, and settling. Each counts while its revert stands.
+//!
+//! Which marks `original` turns off, and what `remove` deletes, is the origin's policy, in [`retract_prose::choosing`].
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
-use retract_prose::holds_sentence;
+use retract_prose::choosing::{Cell, Dispute, Party, Step};
 
-use crate::edits::{Atom, Edit};
 use crate::levels::Review;
-use crate::sites::Site;
-use crate::spelling::{Word, overlap};
 use crate::view::{Standing, View};
-use crate::{ChangeId, History, Mark, OpId, Target, Version};
+use crate::{ChangeId, Form, History, How, Mark, OpId, RunId, SlotId, Target, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Choice {
@@ -28,14 +26,29 @@ pub enum Action {
     Remove,
 }
 
+/// What is stored for one passage.
+#[derive(Clone)]
+enum Outcome {
+    /// Its steps stay in effect.
+    Kept,
+    /// These marks do not act.
+    Dropped(Vec<Mark>),
+    /// The reviewer's own deletion is in effect.
+    Removed(OpId),
+}
+
 #[derive(Clone)]
 pub(crate) struct Chosen {
-    /// The revert or undo whose passage this is, if that is another change.
+    /// The revert whose passage this is, if that is another change.
     under: Option<ChangeId>,
     pub(crate) ops: BTreeSet<OpId>,
-    action: Action,
-    /// Whether each acts. `None` is as its level says.
-    marks: Vec<(Mark, Option<bool>)>,
+    outcome: Outcome,
+}
+
+impl Chosen {
+    fn keeps(&self) -> bool {
+        matches!(self.outcome, Outcome::Kept)
+    }
 }
 
 impl History {
@@ -47,176 +60,137 @@ impl History {
         choose: impl Fn(&BTreeSet<OpId>) -> Choice,
     ) -> ChangeId {
         let (before, mut chosen) = (self.view(base), Vec::new());
-        for site in self.contested(&before, &target) {
-            let ops = site.ops().collect();
-            let (action, marks) = match choose(&ops) {
-                Choice::Exact => continue,
-                Choice::Keep => (Action::Keep, self.as_in(&before, &site)),
-                Choice::Original => (Action::Restore, self.original(&before, &site)),
-            };
-            chosen.push(Chosen { under: None, ops, action, marks });
+        for ops in self.disputes(&before, &target).into_iter().filter(|ops| choose(ops) != Choice::Exact) {
+            let (marks, is_contested) = self.original(&before, &target, &ops);
+            let outcome = if choose(&ops) == Choice::Keep { Outcome::Kept } else { Outcome::Dropped(marks) };
+            chosen.extend(is_contested.then_some(Chosen { under: None, ops, outcome }));
         }
         let change = self.flip(base, target, true);
         self.changes[change].review.as_mut().expect("it is a revert").chosen = chosen;
         change
     }
 
-    /// Settles the passage of a revert's or an undo's report that holds a step.
+    /// Settles the passage of a standing revert that holds a step.
     pub fn settle(&mut self, base: &mut Version, review: ChangeId, op: OpId, action: Action) -> ChangeId {
-        let (now, (target, level)) = (self.view(base), &self.review(review).levels[0]);
-        let sites = self.sites_of(&now, target);
-        let site = sites.iter().find(|site| site.ops().any(|it| it == op)).expect("the step is in a passage");
-        let marks = match action {
-            Action::Keep => {
-                let mut out = self.targets_out(base);
-                out.retain(|it| it != target);
-                out.extend((level % 2 == 0).then(|| target.clone()));
-                self.as_in(&self.suppose(base, &out, None), site)
-            }
-            Action::Restore => self.original(&now, site),
+        let (now, target) = (self.view(base), self.review(review).levels[0].0.clone());
+        let ops =
+            self.disputes(&now, &target).into_iter().find(|it| it.contains(&op)).expect("the step is in a passage");
+        let change = self.add_change(base, None);
+        let outcome = match action {
+            Action::Keep => Outcome::Kept,
+            Action::Restore => Outcome::Dropped(self.original(&now, &target, &ops).0),
             Action::Remove => {
-                let stranded = self.stranded(&now, site, level % 2 == 1);
-                let is_stranded = |atom: &&Atom| {
-                    !self.builds_on(&now, site, atom)
-                        && atom.old.is_empty()
-                        && atom.marks.iter().all(|it| stranded.contains(&it.1))
-                };
-                self.turn_off(&now, self.later(&now, site).map(|it| it.1).filter(is_stranded).collect(), site)
+                let sites =
+                    self.sites_of(&now, &target).into_iter().filter(|site| site.ops().any(|it| ops.contains(&it)));
+                let stranded = BTreeSet::from_iter(sites.flat_map(|site| self.stranded(&now, &site, true)));
+                let (cells, steps, slots) = self.excerpt(&now, &target, &ops);
+                let removal = Dispute::new(&cells, &steps).remove(|cell| stranded.contains(&slots[cell]));
+                let deletion = self.add_op(RunId::MAX - change as RunId, How::Compared, now);
+                removal.words.iter().chain(&removal.blanks).for_each(|&cell| self.delete(deletion, slots[cell]));
+                self.read_key(deletion);
+                Outcome::Removed(deletion)
             }
         };
-        let chosen = vec![Chosen { under: Some(review), ops: site.ops().collect(), action, marks }];
-        self.add_change(base, Some(Review { levels: Vec::new(), root: None, chosen }))
-    }
-
-    /// The passages of a target that someone else has since edited inside, or against.
-    pub(crate) fn contested(&self, view: &View, target: &Target) -> Vec<Site> {
-        let mut sites = self.sites_of(view, target);
-        sites.retain(|site| {
-            let reach = site.atoms().next().map(|_| self.reach(view, site));
-            self.later(view, site)
-                .any(|(_, it)| it.acts(view) && reach.iter().any(|reach| overlap(&it.span(&view.order), reach)))
-        });
-        sites
+        let chosen = vec![Chosen { under: Some(review), ops, outcome }];
+        self.changes[change].review = Some(Review { levels: Vec::new(), root: None, chosen });
+        change
     }
 
     pub fn is_contested(&self, view: &View, target: &Target) -> bool {
-        !self.contested(view, target).is_empty()
+        self.disputes(view, target).iter().any(|ops| self.original(view, target, ops).1)
     }
 
-    /// The atoms of other runs that a site was begun without.
-    pub(crate) fn later<'a>(&self, view: &'a View, site: &Site) -> impl Iterator<Item = (&'a Edit, &'a Atom)> {
-        let atoms = view
-            .edits
-            .iter()
-            .filter(|it| it.run != site.run())
-            .flat_map(|it| it.changes().map(move |atom| (&**it, atom)));
-        atoms.filter(move |it| !site.ops().all(|op| self.saw(op, it.1.date)))
-    }
-
-    /// Whether a site has in turn changed or deleted an atom's words.
-    fn builds_on(&self, view: &View, site: &Site, atom: &Atom) -> bool {
-        let mut deleters = atom.slots().flat_map(|slot| &self.slots[slot].deleters);
-        deleters.any(|&by| site.ops().any(|op| op == by) && self.saw(by, atom.date))
-            || site.atoms().any(|(_, it)| {
-                self.saw(it.birth(), atom.date) && overlap(&it.span(&view.order), &atom.span(&view.order))
-            })
-    }
-
-    /// A site, and all against it up to the nearest stop or older text that shows.
-    fn reach(&self, view: &View, site: &Site) -> RangeInclusive<usize> {
-        let (span, slots) = (site.span(&view.order), &view.order.slots);
-        let is_older = |&at: &usize| {
-            let writer = self.slots[slots[at]].writer;
-            view.shows(slots[at])
-                && (self.ends(&view.order, at, false)
-                    || self.ops[writer].run == site.run()
-                    || site.ops().all(|op| self.saw(op, writer)))
-        };
-        let start = (0..*span.start()).rfind(is_older).map_or(0, |at| at + 1);
-        start..=(span.end() + 1..slots.len()).find(is_older).map_or(usize::MAX, |at| at - 1)
-    }
-
-    /// A site's atoms as a view has them, whole or parted or held.
-    fn atoms_in<'a>(&self, view: &'a View, site: &Site) -> impl Iterator<Item = &'a Atom> {
-        let all =
-            view.edits.iter().flat_map(|edit| &edit.atoms).chain(view.held.acting.iter().map(|&at| &view.atoms[at]));
-        all.map(|atom| &**atom).filter(|atom| site.ops().any(|op| op == atom.date))
-    }
-
-    /// A site's marks as they are in a view, with the atoms of others that are held on its words.
-    fn as_in(&self, view: &View, site: &Site) -> Vec<(Mark, Option<bool>)> {
-        let is_held = |mark: &Mark| {
-            view.held.marks.contains(mark) && site.atoms().any(|it| it.1.slots().any(|slot| slot == mark.1))
-        };
-        let held = view.atoms.iter().map(|atom| &**atom).filter(|atom| atom.marks.iter().any(is_held));
-        self.atoms_in(view, site).chain(held).flat_map(|atom| atom.as_in(view)).map(|it| (it.0, Some(it.1))).collect()
-    }
-
-    /// The site acts as its level says, and the corrections in it or against it do not. Whole sentences are none.
-    /// Outside the site, only a rewording that still shows is one.
-    fn original(&self, view: &View, site: &Site) -> Vec<(Mark, Option<bool>)> {
-        let (span, reach) = (site.span(&view.order), self.reach(view, site));
-        let is_correction = |(edit, atom): &(&Edit, &Atom)| {
-            let is_sentence = holds_sentence(&edit.side(true).flat_map(|word| word.text.chars()).collect::<Vec<_>>());
-            let rewords = !is_sentence
-                && !edit.side(false).any(Word::is_stop)
-                && (edit.has_values(true) || !edit.has_values(false));
-            let shows = atom.new.iter().flat_map(|word| &word.slots).all(|&slot| view.shows(slot));
-            let at = atom.span(&view.order);
-            !self.builds_on(view, site, atom)
-                && (rewords && shows && overlap(&at, &reach)
-                    || overlap(&at, &span) && (atom.new.is_empty() || !is_sentence))
-        };
-        let atoms = self.later(view, site).filter(is_correction).map(|it| it.1).chain(self.atoms_in(view, site));
-        self.turn_off(view, atoms.collect(), site)
-    }
-
-    /// The marks of some atoms, and of the later ones that overlap them, so that no word stays for their sake.
-    fn turn_off<'a>(&self, view: &'a View, mut atoms: Vec<&'a Atom>, site: &Site) -> Vec<(Mark, Option<bool>)> {
-        let (mut others, mut marks): (Vec<_>, _) =
-            (view.edits.iter().flat_map(|it| &it.atoms).map(|it| &**it).collect(), Vec::new());
-        while let Some(atom) = atoms.pop() {
-            marks.extend(atom.marks.iter().map(|&mark| (mark, site.ops().all(|op| op != mark.0).then_some(false))));
-            let is_built_on = |it: &mut &Atom| {
-                let is_gone = it.new.is_empty() && it.slots().all(|slot| atom.marks.iter().any(|it| it.1 == slot));
-                overlap(&it.span(&view.order), &atom.span(&view.order)) && !self.saw(atom.birth(), it.date) && !is_gone
-            };
-            atoms.extend(others.extract_if(.., is_built_on));
+    /// The steps of a target that are decided together: its sites, and as one those that lie on one another.
+    fn disputes(&self, view: &View, target: &Target) -> Vec<BTreeSet<OpId>> {
+        let (mut all, mut end) = (Vec::<BTreeSet<OpId>>::new(), None);
+        for site in self.sites_of(view, target) {
+            let span = site.span(&view.order);
+            all.extend((end < Some(*span.start())).then(BTreeSet::new));
+            all.last_mut().expect("one was begun").extend(site.ops());
+            end = end.max(Some(span.end() + 1));
         }
-        marks
+        all
     }
 
-    /// The choices that count, newest first.
+    /// The whole text as the policy reads it, with the slot of each cell.
+    fn excerpt(&self, view: &View, target: &Target, own: &BTreeSet<OpId>) -> (Vec<Cell>, Vec<Step>, Vec<SlotId>) {
+        let first = own.iter().copied().min_by_key(|&op| self.age(op)).expect("a passage has steps");
+        let step = |op: OpId| Step {
+            party: match () {
+                _ if own.contains(&op) => Party::Passage,
+                _ if self.names(target, op) => Party::Neighbour,
+                _ if self.saw(first, op) => Party::Older,
+                _ => Party::Later,
+            },
+            is_in_effect: view.standing(op) == Standing::InEffect
+                || self.names(target, op) && view.standing(op) == view.standing(first),
+            follows: self.previous(op),
+        };
+        let cell = |&id: &SlotId| {
+            let (slot, mut cutters) = (&self.slots[id], self.slots[id].deleters.clone());
+            let is_mended =
+                |op: OpId| slot.menders.iter().any(|it| it[1] == op && view.standing(it[0]) == view.standing(op));
+            cutters.retain(|&op| view.has(op) && !is_mended(op));
+            let (shows, is_parted) = (view.slots().any(|it| it == Some(id)), view.parted.iter().any(|it| it[0] == id));
+            Cell { ch: slot.letter, shows, is_parted, is_left: false, writer: slot.writer, cutters }
+        };
+        let mut slots = view.order.slots.clone();
+        slots.retain(|&slot| !matches!(self.slots[slot].form, Form::Marker { .. }));
+        (slots.iter().map(cell).collect(), (0..self.ops.len()).map(step).collect(), slots)
+    }
+
+    /// The marks that `original` turns off, and whether someone else has since edited in the passage or against it.
+    fn original(&self, view: &View, target: &Target, own: &BTreeSet<OpId>) -> (Vec<Mark>, bool) {
+        let (cells, steps, slots) = self.excerpt(view, target, own);
+        let dispute = Dispute::new(&cells, &steps);
+        let marks = dispute.original(|a, b| self.saw(a, b)).into_iter().map(|(op, cell)| (op, slots[cell]));
+        (marks.collect(), dispute.is_contested())
+    }
+
+    /// The choices that count, oldest first. `keep` and the others end each other in turn. Of reviews that raced, `keep`
+    /// beats `exact`, which beats `original`.
     pub(crate) fn standing_choices<'a>(&'a self, version: &'a Version) -> Vec<(ChangeId, &'a Chosen)> {
-        let mut all: Vec<_> =
-            self.reviews(version).flat_map(|(id, it)| it.chosen.iter().map(move |it| (id, it))).collect();
+        let mut all =
+            Vec::from_iter(self.reviews(version).flat_map(|(id, it)| it.chosen.iter().map(move |it| (id, it))));
         all.retain(|&(id, it)| {
             self.stands(version, it.under.unwrap_or(id)) && !self.is_out(version, &Target::Review(id))
         });
-        all.sort_by_key(|&(id, _)| std::cmp::Reverse((self.changes[id].time, id)));
-        // Of reviews that raced, `keep` beats `exact`, which beats `original`.
-        let raced = |a: ChangeId, b: ChangeId| a != b && !self.changes[a].base.has(b) && !self.changes[b].base.has(a);
-        let loses = |&(id, chosen): &(ChangeId, &Chosen)| {
-            let choice_of = |other: ChangeId| all.iter().find(|it| it.0 == other && !it.1.ops.is_disjoint(&chosen.ops));
-            let is_exact = |other: ChangeId, review: &Review| {
-                let names = |(target, _): &(Target, u32)| chosen.ops.iter().any(|&op| self.names(target, op));
-                chosen.under.is_none()
-                    && review.root.is_none()
-                    && review.levels.iter().any(names)
-                    && self.stands(version, other)
-            };
-            let mut rivals = self.reviews(version).filter(|it| raced(id, it.0) && chosen.action != Action::Keep);
-            rivals.any(|(other, review)| {
-                choice_of(other).map_or_else(|| is_exact(other, review), |it| it.1.action == Action::Keep)
+        all.sort_by_key(|&(id, _)| (self.changes[id].time, id));
+        let saw = |a: ChangeId, b: ChangeId| a == b || self.changes[a].base.has(b);
+        let loses = |&(id, own): &(ChangeId, &Chosen)| {
+            self.reviews(version).filter(|it| !saw(id, it.0)).any(|(other, review)| {
+                let names = |(target, _): &(Target, u32)| own.ops.iter().any(|&op| self.names(target, op));
+                let is_exact = review.root.is_none() && review.levels.iter().any(names) && self.stands(version, other);
+                match all.iter().find(|it| it.0 == other && !it.1.ops.is_disjoint(&own.ops)) {
+                    Some((_, theirs)) => theirs.keeps() != own.keeps() && (saw(other, id) || theirs.keeps()),
+                    None => is_exact && !saw(other, id) && matches!(own.outcome, Outcome::Dropped(_)),
+                }
             })
         };
         all.iter().copied().filter(|it| !loses(it)).collect()
     }
 
-    pub(crate) fn chosen(&self, version: &Version, now: &View) -> Vec<(Mark, bool, ChangeId)> {
-        let pins = self.standing_choices(version).into_iter().flat_map(|(id, chosen)| {
-            chosen.marks.iter().map(move |&(mark, acts)| (mark, acts.unwrap_or(!now.is_out(mark.0)), id))
-        });
-        pins.filter(|pin| now.standing(pin.0.0) != Standing::Restated).collect()
+    /// Puts kept steps in effect, notes the marks that are off, and takes back the deletions whose settlements do not count.
+    pub(crate) fn heed_choices(&self, view: &mut View) {
+        for (op, standing) in self.ops.iter().zip(&mut view.standings) {
+            if *standing != Standing::Absent && self.changes[op.change].review.is_some() {
+                *standing = Standing::Reverted;
+            }
+        }
+        for (id, chosen) in self.standing_choices(&view.version) {
+            let ops = match chosen.outcome {
+                Outcome::Kept => Vec::from_iter(chosen.ops.iter().copied()),
+                Outcome::Removed(deletion) => vec![deletion],
+                Outcome::Dropped(ref marks) => {
+                    view.dropped.extend(marks.iter().map(|&mark| (mark, id)));
+                    continue;
+                }
+            };
+            for op in ops {
+                if view.standings[op] == Standing::Reverted {
+                    view.standings[op] = Standing::InEffect;
+                }
+            }
+        }
     }
 }

@@ -184,6 +184,7 @@ impl History {
         let [forked, _] = net([0, 1].map(|side| view.words.iter().flat_map(|it| &it[side]).collect()));
         let (mut atoms, mut revised, mut keys) = (Vec::<Atom>::new(), Vec::<Atom>::new(), view.ops.clone());
         keys.sort_by_key(|&key| self.age(key));
+        let is_dropped = |atom: &Atom| atom.marks.iter().any(|mark| view.dropped.contains_key(mark));
         for key in keys {
             let (op, order) = (&self.ops[key], &self.ops[key].key.order);
             let slots = view.words[key].iter().flatten().flat_map(|word| &word.slots);
@@ -194,6 +195,7 @@ impl History {
                     let (earlier, span) = (&atoms[at], atoms[at].span(order));
                     (self.ops[earlier.date].run, view.standing(earlier.date)) == (op.run, view.standing(key))
                         && [key, earlier.date].iter().all(|&it| self.ops[it].how != How::Restyled)
+                        && is_dropped(earlier) == is_dropped(&atom)
                         && !earlier.new.iter().any(|word| forked.contains(&word))
                         && !earlier.marks.iter().any(|mark| op.seen.held.holders.contains(mark))
                         && !atoms[at..].iter().any(|it| {

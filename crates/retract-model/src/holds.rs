@@ -3,7 +3,7 @@
 //! A hold only ever says "as I saw it". So it changes nothing when it is made, and reverts and undos mirror each other.
 //! It names only older atoms, so one pass from the newest atom to the oldest settles all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use crate::edits::Atom;
 use crate::spelling::overlap;
@@ -86,8 +86,7 @@ impl History {
                 .collect()
         };
         let under: Vec<Vec<_>> = (0..count).map(under).collect();
-        let chosen =
-            BTreeMap::from_iter(self.chosen(&view.version, view).into_iter().rev().map(|it| (it.0, (it.1, it.2))));
+        let chosen = &view.dropped;
         let mut holds = vec![Vec::new(); count];
         let keys = BTreeSet::from_iter(atoms.iter().filter(|it| it.revised.is_none()).map(|it| it.date));
         for &key in
@@ -136,14 +135,14 @@ impl History {
         view: &View,
         mark: Mark,
         holds: &'a [Hold],
-        chosen: Option<(bool, ChangeId)>,
+        chosen: Option<ChangeId>,
     ) -> (bool, Option<&'a Hold>) {
         let prevails = |hold: &&Hold| {
             let (own, saw) = (self.ops[hold.key].change, |a: ChangeId, b| self.changes[a].base.has(b));
             self.saw(hold.key, mark.0)
-                && chosen.is_none_or(|(_, choice)| saw(own, choice) || hold.force == Force::Word && saw(choice, own))
+                && chosen.is_none_or(|choice| saw(own, choice) || hold.force == Force::Word && saw(choice, own))
         };
-        let (holds, unheld) = (holds.iter().filter(prevails), chosen.map_or(!view.is_out(mark.0), |it| it.0));
+        let (holds, unheld) = (holds.iter().filter(prevails), chosen.is_none() && !view.is_out(mark.0));
         let acts = holds.clone().next().map_or(unheld, |hold| self.acted(hold.key, mark));
         let agrees = |hold: &&Hold| self.acted(hold.key, mark) == acts;
         let bites = acts != unheld || !holds.clone().all(|hold| agrees(&hold));

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use retract_prose::is_letter;
 
+use crate::edits::{Atom, Edit};
 use crate::levels::Review;
 use crate::sites::Site;
 use crate::spelling::{Word, overlap, words};
@@ -33,7 +34,7 @@ pub struct Kept {
     /// It is empty if the text does not show.
     pub range: Range<usize>,
     pub text: String,
-    /// A step of its passage, unless that is a move.
+    /// A step of its passage, unless it can only be left: it is a move's, or an undo's.
     pub passage: Option<OpId>,
 }
 
@@ -118,7 +119,7 @@ impl History {
                     .filter(|_| view.is_out(op) == is_out)
                     .map(|slot| (KeptKind::Stranded, slot)),
             );
-            kept.extend(self.entries(view, slots, Some(op)));
+            kept.extend(self.entries(view, slots, is_out.then_some(op)));
         }
         for &op in view.order.skipped.iter().filter(|_| is_out) {
             let [open, close] = self.moved(op).parts[0].map(|marker| view.offset(marker));
@@ -143,6 +144,16 @@ impl History {
             Kept { kind, range, text: row.iter().map(|it| self.slots[it.1].letter).collect(), passage }
         };
         slots.chunk_by(is_row).map(entry).collect()
+    }
+
+    /// The atoms of other runs that a site was begun without.
+    fn later<'a>(&self, view: &'a View, site: &Site) -> impl Iterator<Item = (&'a Edit, &'a Atom)> {
+        let atoms = view
+            .edits
+            .iter()
+            .filter(|it| it.run != site.run())
+            .flat_map(|it| it.changes().map(move |atom| (&**it, atom)));
+        atoms.filter(move |it| !site.ops().all(|op| self.saw(op, it.1.date)))
     }
 
     /// Others' text that shows between values of a site that went, or in place of one while the other side is back.

@@ -43,6 +43,8 @@ pub struct View {
     pub(crate) words: Vec<Rc<[Vec<Word>; 2]>>,
     /// Oldest first, with those that their own run has since revised.
     pub(crate) atoms: Vec<Rc<Atom>>,
+    /// The marks that choices have turned off, each with the newest that did.
+    pub(crate) dropped: std::collections::BTreeMap<Mark, crate::ChangeId>,
     pub(crate) held: Held,
     /// The soft spaces that no longer stand between the text that they parted.
     pub(crate) outlived: Vec<SlotId>,
@@ -129,6 +131,7 @@ impl History {
         };
         let standings = (0..self.ops.len()).map(standing).collect();
         let mut view = View { version: version.clone(), standings, ..View::default() };
+        self.heed_choices(&mut view);
         for half in self.restated(&view).into_iter().chain(restated) {
             view.standings[half] = Standing::Restated;
         }

@@ -32,6 +32,7 @@
 mod anchor;
 mod change;
 mod checkout;
+mod choosing;
 mod codec;
 mod document;
 mod draft;
@@ -71,6 +72,7 @@ mod words;
 
 pub use anchor::{Anchor, AnchorRange, Side};
 pub use change::{Change, Label};
+pub use choosing::{Plan, Refusal};
 pub use document::Document;
 use editing as rules;
 pub use error::Error;
@@ -78,7 +80,7 @@ pub use history::Backlog;
 pub use ids::{ChangeId, Hash, Head, RunId, Version};
 pub use pool::{Errand, Spare};
 pub use requests::*;
-pub use review::{Clauses, Patience, Plan, Refusal, WordSearch};
+pub use review::{Clauses, Patience, WordSearch};
 pub use stints::{Held, LAPSE, Lapse, Seen, Stint};
 pub use tally::Tally;
 pub use views::*;

@@ -128,6 +128,8 @@ pub(crate) enum Effect {
     Keep(Slots),
     /// The one slot of the `Keep` before it also shows although this operation deletes or covers it.
     Excuse(Op),
+    /// A choice turns off marks on these slots. `choosing/drops.rs` says which.
+    Drop(Slots),
     Level {
         target: u32,
         level: u32,
@@ -191,6 +193,10 @@ pub(crate) enum Link {
     Vetoes,
     /// A claim that has lost its reason, but that the page relies on. A change of its own releases it.
     Outgrown,
+    /// A choice turns off some marks of these edits.
+    Drops = 32,
+    /// A head of the version that a choice was made on.
+    Previewed,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -204,7 +210,7 @@ pub(crate) enum Payload {
 impl Link {
     #[inline]
     pub fn from_tag(tag: u32) -> Option<(Self, Payload)> {
-        const ALL: [(Link, Payload); 21] = [
+        const ALL: [(Link, Payload); 23] = [
             (Link::Release, Payload::Op),
             (Link::Needs, Payload::Op),
             (Link::Judges, Payload::Op),
@@ -226,8 +232,12 @@ impl Link {
             (Link::Unless, Payload::Op),
             (Link::Vetoes, Payload::Op),
             (Link::Outgrown, Payload::Op),
+            (Link::Drops, Payload::Target),
+            (Link::Previewed, Payload::Op),
         ];
-        ALL.get(tag.checked_sub(Self::Release as u32)? as usize).copied()
+        // The tag between the last two groups is no link's.
+        let index = tag.checked_sub(Self::Release as u32 + u32::from(tag >= Self::Drops as u32))?;
+        ALL.get(index as usize).copied().filter(|it| it.0 as u32 == tag)
     }
 
     /// Whether it can change what shows.

@@ -4,10 +4,10 @@ use smallvec::SmallVec;
 
 use crate::change::Role;
 use crate::checkout::{Standing, View, Watch};
+use crate::choosing::Decision;
 use crate::history::Level;
 use crate::history::graph::Lvs;
 use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
-use crate::review::Decision;
 use crate::{
     Action, AuthorKind, Choices, Document, Error, Hunk, Key, Preview, Report, RevertInfo, RunId, Selection, Signature,
     Size, Spot, Version, Written,
@@ -79,10 +79,10 @@ impl Document {
         by: Option<&Signature>,
     ) -> Result<Planned, Error> {
         let lifted = self.lifted_by(selection, &targets);
-        let decisions = self.decisions(&targets, (choices, by))?;
+        let decisions = self.decisions(&targets, choices, by.unwrap_or(&previewer(PREVIEWER, AuthorKind::Person)))?;
         let is_of_author = matches!(selection, Selection::Author(_));
         let raises = is_of_author || targets.iter().any(|target| self.view().is_raised(target));
-        if !raises && !decisions.iter().all(Decision::only_keeps) {
+        if !raises && !decisions.iter().all(|it| it.has(Link::Spares)) {
             return Ok(Planned::Settlement(decisions));
         }
         let Some(by) = by else { return Ok(Planned::Revert(Vec::new())) };
@@ -149,7 +149,7 @@ impl Document {
         let cancels = !self.cancelled_and_found(selection)[0].is_empty();
         let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
         let contested = self.view().contested(&targets);
-        let is_plain = self.decisions(&targets, (choices, Some(reviewer)))?.is_empty();
+        let is_plain = self.decisions(&targets, choices, reviewer)?.is_empty();
         let (report, hunks) = if is_plain && !has_choices && !cancels {
             self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
             let report = self.view().supposed_report(&targets);
@@ -268,7 +268,7 @@ impl Document {
     }
 }
 
-fn previewer(author: &str, kind: AuthorKind) -> Signature {
+pub(crate) fn previewer(author: &str, kind: AuthorKind) -> Signature {
     let (author, label, origin) = (author.into(), String::new(), String::new());
     Signature { author, kind, label, origin, time_ms: 0, nonce: 0, automatic: false, token: None }
 }

@@ -15,6 +15,7 @@ const CONTINUES: u8 = 16;
 const HAS_EFFECTS: u8 = 32;
 
 const SETTLES: u8 = 31;
+const DROP: u8 = 34;
 
 /// Names a character or an operation by its number in a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +41,7 @@ pub(crate) enum WireEffect<'a> {
     Inherit(Ref),
     Keep(RefSpan),
     Excuse(Ref),
+    Drop(RefSpan),
     RunLevel(RunId, u32),
     /// The flag says that these edits are withdrawn by their own author, which has a level apart from that of reverts.
     EditsLevel(Vec<RefSpan>, bool, u32),
@@ -140,6 +142,7 @@ impl<'a> WireEffect<'a> {
                 (*link as u8, link.shows())
             }
             Self::Settles(..) => (SETTLES, false),
+            Self::Drop(_) => (DROP, true),
             Self::Unknown { .. } => unreachable!("a change with an unknown effect is passed on as it came"),
         }
     }
@@ -161,7 +164,7 @@ impl<'a> WireEffect<'a> {
     #[inline(always)]
     fn write_body(&self, out: &mut impl Sink) {
         match self {
-            Self::Delete(span) | Self::Cover(span) | Self::Keep(span) => span.write(out),
+            Self::Delete(span) | Self::Cover(span) | Self::Keep(span) | Self::Drop(span) => span.write(out),
             Self::Inherit(name) | Self::Excuse(name) | Self::Op(_, name) | Self::Slot(_, name) => name.write(out),
             Self::RunLevel(run, level) => {
                 out.raw(&run.0.to_be_bytes());
@@ -218,6 +221,7 @@ impl<'a> WireEffect<'a> {
             7 => Self::Attribute(reader.text()?, reader.text()?),
             8 => Self::Close(reader.varint()?),
             _ if tag == SETTLES.into() => Self::Settles(reader.text()?, reader.text()?),
+            _ if tag == DROP.into() => Self::Drop(RefSpan::read(reader, own)?),
             _ => match Link::from_tag(tag) {
                 None => return Ok(None),
                 Some((link, Payload::Op)) => Self::Op(link, Ref::read(reader, own)?),

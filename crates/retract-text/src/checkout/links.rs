@@ -146,14 +146,6 @@ impl Checkout {
         }
         spared
     }
-
-    /// Shows the text as if a choice spared some edits and released some other choices, or ends that.
-    pub fn suppose_decided(&mut self, history: &History, spared: &[Ops], released: &[Op], holds: bool) {
-        let mut unsettled = Unsettled::new();
-        spared.iter().for_each(|&ops| self.hold_ops(history, ops, Hold::Spared, holds, &mut unsettled));
-        released.iter().for_each(|&op| self.hold_ops(history, op.into(), Hold::Withdrawn, holds, &mut unsettled));
-        self.settle(history, unsettled, &mut Watch::Nothing);
-    }
 }
 
 impl Links for Checkout {

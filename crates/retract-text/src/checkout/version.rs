@@ -149,7 +149,9 @@ impl Checkout {
         let holds_op = |op: Op| op.seq < cut_of(&self.lacks, op.chain);
         let holds = |slot: Slot| slot.n < history.chain(slot.chain).chars_before(cut_of(&self.lacks, slot.chain));
         let holds_named = |effect: &Effect| match *effect {
-            Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => holds(slots.last()),
+            Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) | Effect::Drop(slots) => {
+                holds(slots.last())
+            }
             Effect::Slot(_, slot) => holds(slot),
             Effect::Inherit(from) => holds_op(from),
             _ => true,

@@ -201,6 +201,7 @@ impl<'a> Namer<'a> {
         let excused = |index: usize| matches!(effects.get(index + 1), Some(Effect::Excuse(_)));
         let alike = (1..effects.len()).map_while(|index| match (effects[0], effects[index]) {
             (Effect::Delete(_), Effect::Delete(next)) | (Effect::Cover(_), Effect::Cover(next)) => Some(next),
+            (Effect::Drop(_), Effect::Drop(next)) => Some(next),
             (Effect::Keep(_), Effect::Keep(next)) if !excused(index) => Some(next),
             _ => None,
         });
@@ -208,6 +209,7 @@ impl<'a> Namer<'a> {
             Effect::Delete(slots) => (slots, WireEffect::Delete),
             Effect::Cover(slots) => (slots, WireEffect::Cover),
             Effect::Keep(slots) => (slots, WireEffect::Keep),
+            Effect::Drop(slots) => (slots, WireEffect::Drop),
             Effect::Inherit(op) => return (WireEffect::Inherit(self.op(op)), 1),
             Effect::Excuse(op) => return (WireEffect::Excuse(self.op(op)), 1),
             Effect::Level { target, level } => return (self.level(target, level), 1),
@@ -342,6 +344,8 @@ impl<'a> Resolver<'a> {
             match effect {
                 WireEffect::Delete(span) => op.effects.extend(self.span(*span)?.into_iter().map(Effect::Delete)),
                 WireEffect::Cover(span) => op.effects.extend(self.span(*span)?.into_iter().map(Effect::Cover)),
+                WireEffect::Drop(_) if self.edits_text => return Err(MISPLACED),
+                WireEffect::Drop(span) => op.effects.extend(self.span(*span)?.into_iter().map(Effect::Drop)),
                 WireEffect::Keep(span) => self.keep(*span, &wire.effects[index + 1..], &mut op)?,
                 WireEffect::Inherit(name) => op.effects.push(Effect::Inherit(self.op(*name)?)),
                 WireEffect::Excuse(_) => {}
@@ -382,6 +386,7 @@ impl<'a> Resolver<'a> {
         };
         let is_choice = || of.effects.iter().any(|other| matches!(other, WireEffect::Target(Link::Original, _)));
         Ok(match *effect {
+            WireEffect::Target(Link::Drops, _) if self.edits_text => return Err(MISPLACED),
             WireEffect::Op(Link::Unless | Link::Vetoes, _) if !self.edits_text => return Err(MISPLACED),
             WireEffect::Op(Link::Needs, _) if !self.edits_text && of.effects.iter().any(holds_others) => {
                 return Err(MISPLACED);

@@ -114,6 +114,10 @@ const ASIDE: u8 = 32;
 const OWN_OP: u8 = 64;
 /// A keep that names its last slot. That is near the key before it and the key after.
 const KEEP_BY_LAST: u8 = 96;
+// The effects of a choice, whose own tags are taken here.
+const DROP: u8 = 97;
+const DROPS: u8 = 98;
+const PREVIEWED: u8 = 99;
 
 const DAMAGED: Error = Error::Malformed("a snapshot's strokes are damaged");
 
@@ -307,6 +311,9 @@ fn unpack_short(flags: u8, from: &mut Reader, near: &mut Near) -> Result<(Body, 
 fn pack_effect(effect: Effect, near: &mut Near, out: &mut Vec<u8>) {
     let (kind, slot, values): (u8, _, &[u32]) = match effect {
         Effect::Number(Link::Aside, aside @ ..32) => (ASIDE + aside as u8, None, &[]),
+        Effect::Drop(slots) => (DROP, Some(slots.first()), &[slots.len()]),
+        Effect::Target(Link::Drops, edits) => (DROPS, None, &[edits]),
+        Effect::Op(Link::Previewed, op) => (PREVIEWED, None, &[op.chain, op.seq]),
         Effect::Op(link, op) if op.chain == near.chain && op.seq < near.own.0 => {
             (OWN_OP + link as u8, None, &[near.own.0 - op.seq])
         }
@@ -332,12 +339,13 @@ fn pack_effect(effect: Effect, near: &mut Near, out: &mut Vec<u8>) {
 #[inline(always)]
 fn unpack_effect(from: &mut Reader, near: &mut Near) -> Result<Effect, Error> {
     Ok(match from.byte()? {
-        kind @ 0..=2 => {
+        kind @ (0..=2 | DROP) => {
             let (len, Slot { chain, n }) = (from.u32()?, near.read(from)?);
             let slots = Slots { chain, start: n, end: n.checked_add(len).ok_or(DAMAGED)? };
             match kind {
                 0 => Effect::Delete(slots),
                 1 => Effect::Cover(slots),
+                DROP => Effect::Drop(slots),
                 _ => Effect::Keep(slots),
             }
         }
@@ -345,6 +353,8 @@ fn unpack_effect(from: &mut Reader, near: &mut Near) -> Result<Effect, Error> {
             let (len, Slot { chain, n }) = (from.u32()?, near.read(from)?);
             Effect::Keep(Slots { chain, start: (n + 1).checked_sub(len).ok_or(DAMAGED)?, end: n + 1 })
         }
+        DROPS => Effect::Target(Link::Drops, from.u32()?),
+        PREVIEWED => Effect::Op(Link::Previewed, Op { chain: from.u32()?, seq: from.u32()? }),
         3 => Effect::Right(near.read(from)?),
         4 => Effect::Inherit(Op { chain: from.u32()?, seq: from.u32()? }),
         5 => Effect::Excuse(Op { chain: from.u32()?, seq: from.u32()? }),

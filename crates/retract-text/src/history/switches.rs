@@ -2,8 +2,9 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::History;
-use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Slot, Slots, Target};
+use super::{History, Past};
+use crate::checkout::{self, Links};
+use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Slot, Slots};
 use crate::words::{SOFT, Standing};
 
 impl History {
@@ -48,28 +49,60 @@ impl History {
 
     /// The switches of some spans, which are in order, and theirs in turn.
     pub fn switches_among(&self, spans: &[Ops]) -> Vec<Op> {
-        let (mut all, mut done, mut met) = (Vec::new(), 0, FxHashSet::default());
-        spans.chunk_by(|a, b| a.chain == b.chain).for_each(|spans| self.add_switches(spans, &mut met, &mut all));
-        while let Some(&op) = all.get(done) {
-            if self.chain(op.chain).edits_text {
-                self.add_switches(&[op.into()], &mut met, &mut all);
-                all.extend(self.releasing(op).filter(|&release| release != op && self.saw(release, op)));
-            }
+        let (mut found, mut done) = (Found::default(), 0);
+        self.add_switches(spans, &mut found);
+        while let Some(&op) = found.all.get(done) {
+            self.add_switches(&[op.into()], &mut found);
+            found.add(self.releasing(op).filter(|&release| release != op && self.saw(release, op)));
             done += 1;
         }
-        all
+        found.all
     }
 
-    /// `met` has the targets whose switches are listed already.
-    fn add_switches(&self, spans: &[Ops], met: &mut FxHashSet<u32>, all: &mut Vec<Op>) {
-        let overlaps = |ops: &Ops| {
-            spans.get(spans.partition_point(|span| span.end <= ops.start)).is_some_and(|span| span.overlap(*ops) > 0)
-        };
-        for target in self.targets_in(self.chain(spans[0].chain).run) {
-            let edits = &self.targets[target as usize].edits;
-            if (edits.is_empty() || edits.iter().any(overlaps)) && met.insert(target) {
-                let links = [Link::Withdraw, Link::Restates].into_iter().flat_map(|link| self.links_to(target, link));
-                all.extend(self.deciders_of(target).chain(links));
+    fn add_switches(&self, spans: &[Ops], found: &mut Found) {
+        for spans in spans.chunk_by(|a, b| a.chain == b.chain) {
+            let overlaps = |ops: &Ops| {
+                spans
+                    .get(spans.partition_point(|span| span.end <= ops.start))
+                    .is_some_and(|span| span.overlap(*ops) > 0)
+            };
+            let meets = |target: u32| {
+                let edits = &self.targets[target as usize].edits;
+                edits.is_empty() || edits.iter().any(overlaps)
+            };
+            let chain = self.chain(spans[0].chain);
+            self.targets_in(chain.run).filter(|&it| meets(it)).for_each(|target| self.add_deciders(target, found));
+            let is_about = |it: &Effect| matches!(*it, Effect::Target(Link::Spares | Link::Original, it) if meets(it));
+            found.add(self.choices(chain.run).iter().copied().filter(|&op| self.effects(op).iter().any(is_about)));
+            found.add(self.dropping(chain.run).filter(|it| it.1.iter().any(overlaps)).map(|it| it.0));
+            for &Ops { chain, start, end } in spans.iter().filter(|_| !chain.edits_text) {
+                (start..end).for_each(|seq| self.add_conditions(Op { chain, seq }, found));
+            }
+        }
+    }
+
+    fn add_deciders(&self, target: u32, found: &mut Found) {
+        if found.targets.insert(target) {
+            let links = [Link::Withdraw, Link::Restates].into_iter().flat_map(|link| self.links_to(target, link));
+            found.add(self.deciders_of(target).chain(links));
+        }
+    }
+
+    /// What a reviewer's operation stands or falls with, and all that could outvote it.
+    fn add_conditions(&self, op: Op, found: &mut Found) {
+        found.add(self.releasing(op));
+        for &effect in self.effects(op) {
+            match effect {
+                Effect::Op(Link::Needs, needed) => found.add([needed]),
+                Effect::Target(Link::While, target) => self.add_deciders(target, found),
+                Effect::Target(Link::Spares | Link::Original, edits) => {
+                    found.add(self.releases_of_copies(op, edits));
+                    let named = &self.targets[edits as usize].edits;
+                    if named.iter().all(|ops| self.chain(ops.chain).edits_text) {
+                        self.add_switches(named, found);
+                    }
+                }
+                _ => {}
             }
         }
     }
@@ -88,53 +121,66 @@ impl History {
         ops: impl Iterator<Item = Op> + 'a,
         has: &'a dyn Fn(Op) -> bool,
     ) -> impl Iterator<Item = (Standing, bool)> + 'a {
-        let is_restated =
-            move |target: u32| self.links_to(target, Link::Restates).any(|op| has(op) && self.lasts(op, has));
         let is_singled_out = move |target: u32| {
             let named = &self.targets[target as usize];
             !named.own && !named.edits.is_empty() && self.uses(target).levels.iter().any(|it| has(it.0))
         };
-        let mut by_run = FxHashMap::default();
+        let (past, mut by_run) = (Past::new(self, has), FxHashMap::default());
         ops.map(move |op| {
             let run = self.chain(op.chain).run;
+            if !self.chain(op.chain).edits_text && !self.effects(op).iter().all(|it| matches!(it, Effect::Level { .. }))
+            {
+                let is_out = matches!(past.standing(op), checkout::Standing::Reverted | checkout::Standing::Withdrawn);
+                return (if is_out { Standing::Reverted } else { Standing::InEffect }, false);
+            }
             let spans = by_run.entry(run).or_insert_with(|| {
-                let is_held = |own: bool| move |it: u32| self.targets[it as usize].own == own && self.is_held(it, has);
-                [&is_restated as &dyn Fn(u32) -> bool, &is_held(true), &is_held(false), &is_singled_out].map(|test| {
-                    let targets = self.targets_in(run).filter(|&target| test(target));
-                    Ops::normalize(targets.flat_map(|target| self.target_ops(&self.targets[target as usize])))
-                })
+                let is_linked = |it: u32, link| self.links_to(it, link).any(|op| past.holds_others(self, op));
+                let is_held = |it: u32, own: bool| {
+                    self.targets[it as usize].own == own && (past.level(it) % 2 == 1 || is_linked(it, Link::Withdraw))
+                };
+                let edits = |target: u32| self.target_ops(&self.targets[target as usize]);
+                let all = |test: &dyn Fn(u32) -> bool| {
+                    Ops::normalize(self.targets_in(run).filter(|&it| test(it)).flat_map(edits))
+                };
+                let choices = self.choices(run).iter().filter(|&&op| has(op));
+                let spared =
+                    choices.flat_map(|&op| self.effects(op).iter().map(move |it| (op, it))).filter_map(|it| match it {
+                        (op, &Effect::Target(Link::Spares, kept)) if past.holds_others(self, op) => Some(kept),
+                        _ => None,
+                    });
+                [
+                    all(&|it| is_linked(it, Link::Restates)),
+                    all(&|it| is_held(it, true)),
+                    all(&|it| is_held(it, false)),
+                    Ops::normalize(spared.flat_map(edits)),
+                    all(&is_singled_out),
+                ]
             });
-            let [is_restated, is_withdrawn, is_reverted, is_singled_out] = spans.each_ref().map(|spans| {
+            let [is_restated, is_withdrawn, is_reverted, is_kept, is_singled_out] = spans.each_ref().map(|spans| {
                 let after = spans.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq));
                 spans.get(after).is_some_and(|ops| ops.covers(op.into()))
             });
             let standing = match () {
                 _ if is_restated => Standing::Restated,
                 _ if is_withdrawn => Standing::Withdrawn,
-                _ if is_reverted => Standing::Reverted,
+                _ if is_reverted && !is_kept => Standing::Reverted,
                 _ => Standing::InEffect,
             };
             (standing, is_singled_out)
         })
     }
+}
 
-    fn is_held(&self, target: u32, has: &dyn Fn(Op) -> bool) -> bool {
-        self.level_among(target, has) % 2 == 1
-            || self.links_to(target, Link::Withdraw).any(|op| has(op) && !self.is_ended(op, has, |_| true))
-    }
+/// Switches in the order in which they were found, and the targets whose own are among them.
+#[derive(Default)]
+struct Found {
+    all: Vec<Op>,
+    known: FxHashSet<Op>,
+    targets: FxHashSet<u32>,
+}
 
-    /// A move takes the place of its first half also while it is reverted.
-    fn lasts(&self, op: Op, has: &dyn Fn(Op) -> bool) -> bool {
-        !self.is_ended(op, has, |target| target.own)
-    }
-
-    /// For a switch in a run of edits. Only later operations can name it, so this ends.
-    fn is_ended(&self, op: Op, has: &dyn Fn(Op) -> bool, counts: fn(&Target) -> bool) -> bool {
-        let holds = |target: &u32| {
-            let target = &self.targets[*target as usize];
-            counts(target) && self.target_ops(target).iter().any(|ops| ops.covers(op.into()))
-        };
-        self.targets_in(self.chain(op.chain).run).filter(holds).any(|target| self.is_held(target, has))
-            || self.releasing(op).any(|release| release != op && has(release) && !self.is_ended(release, has, |_| true))
+impl Found {
+    fn add(&mut self, ops: impl IntoIterator<Item = Op>) {
+        self.all.extend(ops.into_iter().filter(|&op| self.known.insert(op)));
     }
 }

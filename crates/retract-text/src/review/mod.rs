@@ -9,7 +9,6 @@
 
 mod ancestry;
 mod check;
-mod choices;
 mod clauses;
 mod cues;
 mod distance;
@@ -34,10 +33,9 @@ mod trace;
 mod unauthorized;
 mod unwritten;
 
-pub use choices::{Plan, Refusal};
 pub use clauses::Clauses;
 pub use meter::Patience;
 pub use unwritten::WordSearch;
 
-pub(crate) use choices::Decision;
+pub(crate) use places::{KEPT_PASSAGES, OpenPlace};
 pub(crate) use scope::without;

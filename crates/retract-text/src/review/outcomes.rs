@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use super::choices::{Ask, Rehearsed};
 use super::reader::Reader;
 use super::spots::OpenSpot;
 use crate::checkout::View;
+use crate::choosing::{Ask, Rehearsed};
 use crate::local::{Ops, Slots};
 use crate::{Action, Hunk, Outcome, Passage, Readings, Size};
 

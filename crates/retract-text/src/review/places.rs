@@ -3,7 +3,6 @@
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::Refusal;
 use super::ancestry::Ancestry;
 use super::check::Mark;
 use super::distance::HORIZON;
@@ -12,6 +11,7 @@ use super::meter::is_spent;
 use super::reader::Reader;
 use super::report::Subject;
 use super::unwritten::{Sieve, WordSearch};
+use crate::Refusal;
 use crate::checkout::View;
 use crate::local::{Effect, Link, Ops, RunIx, Slots, Target};
 use crate::{Document, Error, Report, RunId, Spot};
@@ -22,7 +22,7 @@ const HEAVY: u32 = 200_000;
 const SIFTED_PER_READ: u32 = 2;
 
 /// The place that a settlement names if it decides kept passages anew. They have no mark.
-pub(super) const KEPT_PASSAGES: &str = "kept";
+pub(crate) const KEPT_PASSAGES: &str = "kept";
 
 /// What is to be settled.
 #[derive(Default)]

@@ -134,7 +134,7 @@ impl<'v> View<'v> {
     }
 
     /// The earliest settlement of a place that stands.
-    pub(super) fn settlement(self, place: &str) -> Option<Op> {
+    pub(crate) fn settlement(self, place: &str) -> Option<Op> {
         let standing = self.history.settlements(place).iter().filter(|&&op| self.standing(op) == Standing::InEffect);
         standing.copied().min_by(|a, b| self.history.by_age(a, b))
     }

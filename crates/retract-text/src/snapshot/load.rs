@@ -234,7 +234,9 @@ fn check_chain(history: &History, own: ChainIx) -> Result<Vec<(Op, Effect)>, Err
         }
     });
     sound &= effects.iter().all(|effect| match *effect {
-        Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => holds(history, slots),
+        Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) | Effect::Drop(slots) => {
+            holds(history, slots)
+        }
         Effect::Right(slot) => origin(slot),
         Effect::Slot(_, slot) => slot != NO_SLOT && origin(slot),
         Effect::Inherit(op) | Effect::Excuse(op) | Effect::Op(_, op) => holds_op(history, op),

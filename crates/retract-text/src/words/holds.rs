@@ -58,6 +58,8 @@ impl Reading<'_> {
         let claimed = || sight.legacy.iter().flat_map(|legacy| &legacy.claimed).copied();
         let is_plain = |mark: Mark| now.standing(mark.0) == Standing::InEffect;
         pins.extend(claimed().map(|mark| (mark, Pin { acts: !is_plain(mark), force: Force::Claim, by: None })));
+        let dropped = self.region.choices.droppers.keys().filter(|&&mark| self.region.dropper(sight, mark).is_some());
+        pins.extend(dropped.map(|&mark| (mark, Pin { acts: false, force: Force::Claim, by: None })));
         // An edit that saw all as it stands now holds nothing by itself.
         if pins.is_empty()
             && self.holders.iter().all(|&piece| {
@@ -98,7 +100,8 @@ impl Reading<'_> {
                 for &(mark, acts) in
                     marks.iter().filter(|it| now.standing(it.0.0) != Standing::Restated && !is_let_go(it.0.0))
                 {
-                    if is_as_released && is_settled(mark) {
+                    let yields = |choice| !self.region.prevails(edit.last_key, force == Force::Word, choice);
+                    if is_as_released && is_settled(mark) || self.region.dropper(sight, mark).is_some_and(yields) {
                         continue;
                     }
                     let new = Pin { acts, force, by: Some(edit.last()) };

@@ -10,6 +10,7 @@
 //!
 //! `report.rs` is no part of the replicated rule.
 
+mod choices;
 mod edits;
 mod holds;
 mod meetings;

@@ -16,6 +16,7 @@ pub(crate) struct Region {
     /// Oldest first, in an order that all replicas agree on.
     pub keys: Vec<Key>,
     pub now: Sight,
+    pub choices: super::choices::Choices,
 }
 
 /// One slot.

@@ -340,6 +340,10 @@ fn piece_starts(region: &Region) -> Vec<Start> {
     };
     let keys = 0..region.keys.len() as KeyIx;
     let mut starts = Vec::from_iter(keys.map(|key| Start { must: !goes_on(key), is_ever_out: false }));
+    region.choices.droppers.keys().for_each(|mark| starts[mark.0 as usize].is_ever_out = true);
+    for key in 1..starts.len() {
+        starts[key].must |= starts[key].is_ever_out != starts[key - 1].is_ever_out;
+    }
     let mut last = None;
     for sight in region.keys.iter().map(|key| &key.saw).chain([&region.now]) {
         sight.unseen.iter().for_each(|it| starts[it.1 as usize].must = true);

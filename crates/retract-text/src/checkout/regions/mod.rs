@@ -3,6 +3,7 @@
 //! Nothing is kept between reads but the tree's own flags. A read is due wherever a level turns, and at a key that
 //! raced something near it. Any other key changes the page by its splice alone, which the rule for slots does.
 
+mod choices;
 mod plain;
 mod survey;
 

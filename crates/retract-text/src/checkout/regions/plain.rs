@@ -91,7 +91,14 @@ impl Gathered {
             legacy: None,
         };
         let ops = events.iter().map(|event| event.op).collect();
-        let mut gathered = Self { region: Region { cells, keys, now }, slots, ops, strips: strips.to_vec(), is_cut };
+        let mut gathered = Self {
+            region: Region { cells, keys, now, choices: Default::default() },
+            slots,
+            ops,
+            strips: strips.to_vec(),
+            is_cut,
+        };
+        gathered.add_choices(history);
         crate::released::add_legacies(view, &mut gathered).map(|()| gathered)
     }
 }

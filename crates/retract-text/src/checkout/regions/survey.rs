@@ -165,6 +165,10 @@ impl<'a> Surveyor<'a> {
         for at in asides.into_iter().flat_map(|op| fragments_of(view, op.into())) {
             self.region_at(view.fragment(at).slots.first(), visit);
         }
+        // Nor does that rule know a reviewer's choice.
+        for at in (!view.history.chain(ops.chain).edits_text).then(|| fragments_of(view, ops)).into_iter().flatten() {
+            self.region_at(view.fragment(at).slots.first(), visit);
+        }
         let first = Op { chain: ops.chain, seq: ops.start.max(1).min(ops.end - 1) };
         let seed = Seed { ops, written: view.history.written(ops), first, cause, is_named: self.is_named(ops) };
         for at in fragments_of(view, ops) {
@@ -200,7 +204,10 @@ impl<'a> Surveyor<'a> {
             let all = Ops { chain, start: held.first_seq, end: held.next_seq };
             let targets = history.targets_in(held.run).map(|target| &history.targets[target as usize]);
             let is_out = |(standing, _): &(Standing, Ops)| matches!(standing, Standing::Reverted | Standing::Withdrawn);
-            let named = targets.flat_map(|target| history.target_ops(target)).filter(|ops| ops.chain == chain);
+            let chosen =
+                history.dropping(held.run).flat_map(|it| it.1).copied().chain((!held.edits_text).then_some(all));
+            let named =
+                targets.flat_map(|target| history.target_ops(target)).chain(chosen).filter(|ops| ops.chain == chain);
             Ops::normalize(named.chain(view.standings_of(all).filter(is_out).map(|(_, ops)| ops)))
         })
     }
@@ -310,7 +317,7 @@ impl<'a> Surveyor<'a> {
     fn work_out_plainly_older(&mut self, chain: ChainIx, seed: Op, cause: Cause) -> bool {
         let (history, held) = (self.view.history, self.view.history.chain(chain));
         let is_unnamed = self.named_in(chain).is_empty();
-        if held.forked {
+        if held.forked || history.dropping(held.run).next().is_some() {
             return false;
         }
         if chain != seed.chain {
@@ -431,7 +438,7 @@ pub(super) fn fragments_of(view: View, ops: Ops) -> SmallVec<[Cursor; 4]> {
     };
     add(view.history.written(ops));
     view.history.chain(ops.chain).each_effect(ops.start..ops.end, |_, effect| {
-        if let Effect::Delete(slots) | Effect::Keep(slots) | Effect::Cover(slots) = effect {
+        if let Effect::Delete(slots) | Effect::Keep(slots) | Effect::Cover(slots) | Effect::Drop(slots) = effect {
             add(slots);
         }
     });

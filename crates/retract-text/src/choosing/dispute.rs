@@ -1,0 +1,205 @@
+//! Reads a passage and its surroundings for [`retract_prose::choosing`].
+
+use std::collections::VecDeque;
+
+use retract_prose::choosing::{Cell, Dispute, Party, Step};
+use retract_prose::is_line_end;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::{Chooser, Drops};
+use crate::checkout::{Form, Fragment, MarkKind, OpSet, Point, Standing, Stretch, View};
+use crate::local::{Op, Ops, Slot, Slots};
+use crate::review::meter::affords;
+
+/// So many older characters are read past the first at which corrections must end.
+const MARGIN: usize = 80;
+const CELL_STEPS: usize = 4;
+
+/// A slot, with the edits that wrote and cut it.
+struct Marked {
+    slot: Slot,
+    shows: bool,
+    is_parted: bool,
+    writer: Op,
+    cutters: SmallVec<[Op; 1]>,
+}
+
+/// One stretch of the text, with the names that its cells and steps have in the history.
+struct Excerpt {
+    cells: Vec<Cell>,
+    steps: Vec<Step>,
+    slots: Vec<Slot>,
+    ops: Vec<Op>,
+}
+
+struct Reader<'a> {
+    view: View<'a>,
+    named: &'a OpSet,
+    own: OpSet,
+    first: Op,
+    steps: FxHashMap<Op, Step>,
+}
+
+impl View<'_> {
+    pub(super) fn is_in_effect(self, op: Op) -> bool {
+        self.standing(op) == Standing::InEffect
+    }
+
+    /// All that some edits wrote or deleted, in document order.
+    pub(super) fn work_of(self, edits: &[Ops]) -> Vec<Stretch> {
+        let (mut written, mut deleted, nobody) = (Vec::new(), Vec::new(), OpSet::EMPTY);
+        for spans in edits.chunk_by(|a, b| a.chain == b.chain) {
+            self.history.chain(spans[0].chain).add_work(spans, &mut written, &mut deleted);
+        }
+        let slots = Slots::normalize(written.into_iter().chain(deleted)).into_iter();
+        let mut all = Vec::from_iter(slots.flat_map(|slots| self.stretches_in(slots, &nobody)));
+        all.sort_by_cached_key(|it| self.order(it.start()));
+        all
+    }
+}
+
+impl Reader<'_> {
+    fn step_of(&self, op: Op) -> Op {
+        Op { seq: self.view.history.whole_edits(op.into()).start, ..op }
+    }
+
+    fn step(&mut self, op: Op) -> Step {
+        let Self { view, named, own, first, steps } = self;
+        *steps.entry(op).or_insert_with(|| {
+            let party = match () {
+                _ if own.holds(op) => Party::Passage,
+                _ if named.holds(op) => Party::Neighbour,
+                _ if view.history.saw(*first, op) => Party::Older,
+                _ => Party::Later,
+            };
+            let is_in_effect = view.is_in_effect(op) || named.holds(op) && view.standing(op) == view.standing(*first);
+            Step { party, is_in_effect, follows: None }
+        })
+    }
+
+    fn marked(&self, stretch: &Stretch, slot: Slot, writer: Op) -> Marked {
+        let (view, fragment, run) =
+            (self.view, self.view.fragment(stretch.at), |op: Op| self.view.history.chain(op.chain).run);
+        let (mut cutters, mut excused, mut mended) =
+            (SmallVec::new(), SmallVec::<[Op; 1]>::new(), SmallVec::<[Op; 1]>::new());
+        for (kind, op) in view.marks().iter(stretch.marks).map(|mark| (mark.kind, mark.op(slot.n))) {
+            match kind {
+                MarkKind::Excuse => excused.push(op),
+                MarkKind::Keep => mended.extend(
+                    excused.drain(..).filter(|&it| run(it) == run(op) && view.standing(it) == view.standing(op)),
+                ),
+                MarkKind::Delete if op.seq < view.cut(op.chain) && !mended.contains(&op) => {
+                    cutters.push(self.step_of(op))
+                }
+                MarkKind::Delete | MarkKind::Cover => {}
+            }
+        }
+        let is_parted = fragment.has(Fragment::PARTED) && slot == fragment.slots.last();
+        Marked { slot, shows: stretch.visible, is_parted, writer, cutters }
+    }
+
+    /// Adds the cells on one side of a point, up to a margin past where the passage's corrections must end.
+    fn extend(&mut self, cells: &mut VecDeque<Marked>, from: Point, forward: bool) {
+        let (view, nobody, mut margin, mut is_spaced) = (self.view, OpSet::EMPTY, None, false);
+        for stretch in view.stretches(from, forward, &nobody) {
+            if stretch.form != Form::Text {
+                // The soft space of an earlier release.
+                is_spaced |= stretch.visible && !forward;
+                cells.back_mut().into_iter().for_each(|last| last.is_parted |= stretch.visible && forward);
+                continue;
+            }
+            let (mut slots, mut written) = (stretch.slots.each(), None::<(Slots, Op)>);
+            while let Some(slot) = if forward { slots.next() } else { slots.next_back() } {
+                if margin == Some(0) || !affords(CELL_STEPS) {
+                    return;
+                }
+                written.take_if(|it| !it.0.covers(slot.into()));
+                let (_, writer) = *written.get_or_insert_with(|| {
+                    let writer = view.history.writer(slot);
+                    (view.history.written(writer.into()), self.step_of(writer))
+                });
+                let mut cell = self.marked(&stretch, slot, writer);
+                cell.is_parted |= std::mem::take(&mut is_spaced);
+                let parties = SmallVec::<[Party; 4]>::from_iter(
+                    [writer].iter().chain(&cell.cutters).map(|&op| self.step(op).party),
+                );
+                let was_there =
+                    parties[0] == Party::Older && (cell.shows || parties.iter().any(|&it| it != Party::Older));
+                let ends = parties.contains(&Party::Neighbour)
+                    || was_there && (cell.shows || is_line_end(view.history.char(slot)));
+                let counts = was_there || cell.shows && parties[0] != Party::Later;
+                margin = margin
+                    .or(ends.then_some(MARGIN))
+                    .filter(|_| !parties.contains(&Party::Passage))
+                    .map(|it| it - usize::from(counts));
+                if forward { cells.push_back(cell) } else { cells.push_front(cell) }
+            }
+        }
+    }
+
+    fn excerpt(&mut self, from: Point, left: &OpSet) -> Excerpt {
+        let (history, mut marked) = (self.view.history, VecDeque::new());
+        [false, true].into_iter().for_each(|forward| self.extend(&mut marked, from, forward));
+        let mut all = Vec::from_iter(self.steps.drain());
+        all.sort_by(|a, b| history.by_age(&a.0, &b.0));
+        let index: FxHashMap<Op, usize> = all.iter().map(|it| it.0).zip(0..).collect();
+        let follows = |op: Op| index.get(&self.step_of(history.prev(op)?)).copied();
+        let (ops, steps) = all.into_iter().map(|(op, step)| (op, Step { follows: follows(op), ..step })).unzip();
+        let cell = |Marked { slot, shows, is_parted, writer, cutters }| {
+            let (writer, mut cutters) = (index[&writer], Vec::from_iter(cutters.iter().map(|op| index[op])));
+            cutters.sort_unstable();
+            (slot, Cell { ch: history.char(slot), shows, is_parted, is_left: left.wrote(slot), writer, cutters })
+        };
+        let (slots, cells) = marked.into_iter().map(cell).unzip();
+        Excerpt { cells, steps, slots, ops }
+    }
+}
+
+impl Chooser<'_> {
+    /// One for each part of a passage that moves have taken far from the others.
+    fn excerpts(&self, edits: &[Ops], left: &OpSet) -> Vec<Excerpt> {
+        let (view, history) = (self.view, self.view.history);
+        let standings = edits.iter().flat_map(|&ops| view.standings_of(ops));
+        let firsts =
+            standings.filter(|it| it.0 != Standing::Withdrawn).map(|(_, ops)| Op { chain: ops.chain, seq: ops.start });
+        let Some(first) = firsts.min_by(|a, b| history.by_age(a, b)) else { return Vec::new() };
+        let own = OpSet::new(history, edits.iter().copied());
+        let mut reader = Reader { view, named: &self.named, own, first, steps: FxHashMap::default() };
+        let mut all = Vec::<Excerpt>::new();
+        for stretch in view.work_of(edits).into_iter().filter(|it| it.form == Form::Text) {
+            let end = all.last().and_then(|it| it.slots.last()).map(|&slot| view.order(view.point_before(slot)));
+            if end.is_none_or(|end| end < view.order(stretch.start())) {
+                all.push(reader.excerpt(stretch.start(), left));
+            }
+        }
+        all
+    }
+
+    /// What `original` turns off. It spares the slots that were `left`.
+    pub(super) fn original(&self, edits: &[Ops], left: &OpSet) -> Drops {
+        let (history, mut marks) = (self.view.history, Vec::<(Op, Slots, bool)>::new());
+        for Excerpt { cells, steps, slots, ops } in self.excerpts(edits, left) {
+            for (step, cell) in Dispute::new(&cells, &steps).original(|a, b| history.saw(ops[a], ops[b])) {
+                let (op, slot, wrote) = (ops[step], slots[cell].into(), cells[cell].writer == step);
+                if !marks.last_mut().is_some_and(|last| (last.0, last.2) == (op, wrote) && last.1.join(slot)) {
+                    marks.push((op, slot, wrote));
+                }
+            }
+        }
+        Drops::new(history, &marks)
+    }
+
+    /// The words and the spaces that `remove` deletes at some slots, in document order.
+    pub(super) fn removal(&self, edits: &[Ops], named: &[Slots], left: &OpSet) -> [Vec<Slots>; 2] {
+        let (named, mut all) = (OpSet::of_slots(named.iter().copied()), [Vec::<Slots>::new(), Vec::new()]);
+        for Excerpt { cells, steps, slots, .. } in self.excerpts(edits, left) {
+            let removal = Dispute::new(&cells, &steps).remove(|cell| named.wrote(slots[cell]));
+            for (all, cells) in all.iter_mut().zip([removal.words, removal.blanks]) {
+                all.extend(cells.into_iter().map(|cell| Slots::from(slots[cell])));
+                all.dedup_by(|next, last| last.join(*next));
+            }
+        }
+        all
+    }
+}

@@ -1,0 +1,144 @@
+//! What reviewers decide: the choices of a revert, and settlements. `retract-model` has the rule.
+//!
+//! | Decision | Stores |
+//! | --- | --- |
+//! | `keep` | That the passage's edits stay in effect |
+//! | `original`, `restore` | The marks that do not act: the passage's own, and those of its corrections |
+//! | `remove` | The reviewer's own deletion |
+//!
+//! Each counts only while its revert stands, so an undo needs nothing more. `checkout/links.rs` says which of two that
+//! raced counts.
+
+mod choices;
+mod dispute;
+mod drops;
+mod rehearsal;
+mod settling;
+mod votes;
+
+use std::cell::OnceCell;
+
+pub(crate) use drops::Drops;
+pub(crate) use rehearsal::{Ask, Rehearsed};
+pub use settling::{Plan, Refusal};
+
+use crate::checkout::{OpSet, View};
+use crate::history::History;
+use crate::local::{Effect, Link, Op, Operation, Ops, Slots, Target};
+use crate::review::meter::spend;
+
+/// One operation of a revert or a settlement, whose targets have no index yet.
+#[derive(Default)]
+pub(crate) struct Decision {
+    effects: Vec<Effect>,
+    pub links: Vec<(Link, Target)>,
+    drops: Drops,
+}
+
+impl Decision {
+    pub fn intern(self, history: &mut History) -> Operation<'static> {
+        let mut operation = Operation::with(self.effects);
+        operation.effects.extend(self.links.into_iter().map(|(link, it)| Effect::Target(link, history.intern(it))));
+        self.drops.write(history, &mut operation);
+        operation
+    }
+
+    pub fn has(&self, link: Link) -> bool {
+        self.links.iter().any(|it| it.0 == link)
+    }
+
+    /// Ends earlier choices for as long as a target stands taken back.
+    fn releasing(view: View, mut earlier: Vec<Op>, target: &Target) -> Option<Self> {
+        earlier.sort_by(|a, b| view.history.by_age(a, b));
+        earlier.dedup();
+        let effects = Vec::from_iter(earlier.into_iter().map(|op| Effect::Op(Link::Release, op)));
+        (!effects.is_empty()).then(|| Self { effects, links: vec![(Link::While, target.clone())], ..Self::default() })
+    }
+}
+
+fn overlaps(sorted: &[Ops], others: &[Ops]) -> bool {
+    let next = |ops: &Ops| sorted.get(sorted.partition_point(|it| (it.chain, it.end) <= (ops.chain, ops.start)));
+    others.iter().any(|ops| next(ops).is_some_and(|next| next.overlap(*ops) > 0))
+}
+
+/// Decides the passages of one revert, each of which is given by its edits.
+struct Chooser<'v> {
+    view: View<'v>,
+    targets: &'v [Target],
+    /// All that the targets name.
+    named: OpSet,
+    /// Their Ctrl-Zs and redos, oldest first, each with what it puts out of effect.
+    withdrawals: OnceCell<Vec<(Op, Vec<Ops>)>>,
+}
+
+impl<'v> Chooser<'v> {
+    fn new(view: View<'v>, targets: &'v [Target]) -> Self {
+        let named = OpSet::new(view.history, targets.iter().flat_map(|it| view.history.target_ops(it)));
+        Self { view, targets, named, withdrawals: OnceCell::new() }
+    }
+
+    /// Some edits by run, each with the target that takes them back.
+    fn by_target(&self, edits: &[Ops]) -> Vec<(Target, &'v Target)> {
+        let with_target = |edits: Target| self.targets.iter().find(|it| it.run == edits.run).map(|it| (edits, it));
+        self.view.history.by_run(edits.to_vec(), false).into_iter().filter_map(with_target).collect()
+    }
+
+    fn withdrawals(&self) -> &[(Op, Vec<Ops>)] {
+        self.withdrawals.get_or_init(|| {
+            let (history, mut all) = (self.view.history, Vec::new());
+            for &Ops { chain, start, end } in &self.named.ops {
+                history.chain(chain).each_effect(start..end, |seq, effect| match effect {
+                    Effect::Op(Link::Release, other) => all.push((Op { chain, seq }, vec![other.into()])),
+                    Effect::Target(Link::Withdraw, target) => {
+                        all.push((Op { chain, seq }, history.targets[target as usize].edits.to_vec()));
+                    }
+                    _ => {}
+                });
+            }
+            all.sort_by(|a, b| history.by_age(&a.0, &b.0));
+            all
+        })
+    }
+
+    /// Holds a passage's edits in effect, with the Ctrl-Zs and redos that decide how they read.
+    fn keeping(&self, edits: &[Ops]) -> Vec<Decision> {
+        let mut more = std::collections::BTreeSet::new();
+        spend(self.withdrawals().len());
+        for (op, ended) in self.withdrawals() {
+            let is_held = |ops: &Ops| more.contains(&Op { chain: ops.chain, seq: ops.start });
+            if overlaps(edits, ended) || ended.iter().any(is_held) {
+                more.insert(*op);
+            }
+        }
+        let keep = |(edits, target): (_, &Target)| Decision {
+            links: vec![(Link::Spares, edits), (Link::While, target.clone())],
+            ..Decision::default()
+        };
+        let all = Ops::normalize(edits.iter().copied().chain(more.into_iter().map(Ops::from)));
+        self.by_target(&all).into_iter().map(keep).collect()
+    }
+
+    /// Has some operations that delete others' words yield to concurrent reviewers who chose otherwise, and go when any of
+    /// the passage's runs comes back.
+    fn deleting(&self, edits: &[Ops], mut decisions: Vec<Decision>) -> Vec<Decision> {
+        let targets = self.by_target(edits);
+        let Some((own, target)) = targets.first().filter(|_| !decisions.is_empty()) else { return Vec::new() };
+        let conditions = targets.iter().map(|&(_, target)| (Link::While, target.clone()));
+        let links = Vec::from_iter([(Link::Original, own.clone())].into_iter().chain(conditions));
+        decisions.iter_mut().for_each(|decision| decision.links = links.clone());
+        decisions.extend(Decision::releasing(self.view, self.dormant(edits, Link::Spares), target));
+        decisions
+    }
+
+    /// Deletes some words. A space that they would leave loose stays deleted only while their last edit is in effect.
+    fn removing(&self, edits: &[Ops], words: &[Slots], left: &OpSet) -> Vec<Decision> {
+        let (history, [words, blanks]) = (self.view.history, self.removal(edits, words, left));
+        let writers = words.iter().map(|slots| history.writer(slots.last())).filter(|&op| !self.named.holds(op));
+        let last = writers.filter(|&op| self.view.is_in_effect(op)).max_by(|a, b| history.by_age(a, b));
+        let deletion = |(slots, needs): (Vec<Slots>, Option<Op>)| Decision {
+            effects: slots.into_iter().map(Effect::Delete).chain(needs.map(|op| Effect::Op(Link::Needs, op))).collect(),
+            ..Decision::default()
+        };
+        [(words, None), (blanks, last)].into_iter().filter(|it| !it.0.is_empty()).map(deletion).collect()
+    }
+}

@@ -1,0 +1,151 @@
+//! How passages would read after each decision. Nothing is foretold: the decisions are written to a copy.
+
+use std::ops::Range;
+
+use super::{Chooser, Decision};
+use crate::change::Role;
+use crate::checkout::{OpSet, Rewrites, View};
+use crate::local::{Operation, Ops, Slots, Target};
+use crate::review::meter::affords;
+use crate::{Action, AuthorKind, Document, Hunk, Patch, Size};
+
+/// Copying this many bytes is a step.
+const BYTES_PER_STEP: usize = 32;
+/// Decisions this many characters apart are tried together, and closer ones too once there are so many copies.
+const APART: u32 = 64;
+const MOST_COPIES: usize = 24;
+
+/// A decision about a passage. Edits that are in effect are taken back with it, and `Leave` then stands for `exact`.
+pub(crate) struct Ask<'a> {
+    pub edits: &'a [Ops],
+    pub action: Action,
+    /// The slots of the places that `Remove` is about.
+    pub words: &'a [Slots],
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Rehearsed {
+    pub hunks: Vec<Hunk>,
+    /// The words that it deletes, each after its author. Before a revert, the run's own go anyway and are left out.
+    pub removes: Vec<(String, String)>,
+}
+
+struct Trial {
+    ask: usize,
+    /// Where it marks the present text.
+    span: Range<u32>,
+    taken: Vec<Ops>,
+    decisions: Vec<Decision>,
+    /// What it may delete.
+    words: Vec<Slots>,
+}
+
+impl View<'_> {
+    /// The asks come in document order. The slots that were `left` stay.
+    pub(crate) fn rehearse(self, targets: &[Target], left: &[Slots], asks: &[Ask]) -> Vec<Rehearsed> {
+        let (chooser, left) = (Chooser::new(self, targets), OpSet::of_slots(left.iter().copied()));
+        let (mut copies, mut results) = (Vec::<Vec<Trial>>::new(), vec![Rehearsed::default(); asks.len()]);
+        for trial in asks.iter().enumerate().filter_map(|(index, ask)| chooser.trial(index, ask, &left)) {
+            let (end, is_full) = (|it: &[Trial]| it[it.len() - 1].span.end, copies.len() == MOST_COPIES);
+            match copies.iter_mut().min_by_key(|it| end(it)).filter(|it| is_full || end(it) + APART < trial.span.start)
+            {
+                Some(trials) => trials.push(trial),
+                None => copies.push(vec![trial]),
+            }
+        }
+        let bytes = std::cell::LazyCell::new(|| 2 * (self.memory_bytes() + self.history.chars));
+        for trials in copies.into_iter().take_while(|_| affords(*bytes / BYTES_PER_STEP)) {
+            self.try_together(trials, &mut results);
+        }
+        results
+    }
+
+    fn try_together(self, mut trials: Vec<Trial>, results: &mut [Rehearsed]) {
+        let mut copy = Document { history: self.history.clone(), present: (*self).clone(), ..Document::new() };
+        let history = &mut copy.history;
+        let taken = history.by_run(Ops::normalize(trials.iter().flat_map(|it| it.taken.clone())).into_vec(), false);
+        let raise = |target| {
+            let target = history.intern(target);
+            (target, history.next_level(target, true))
+        };
+        let mut operations = vec![Operation::raising(&Vec::from_iter(taken.into_iter().map(raise)))];
+        operations.extend(trials.iter_mut().flat_map(|it| it.decisions.drain(..)).map(|it| it.intern(history)));
+        let by = crate::revert::previewer("", AuthorKind::Person);
+        let Ok(written) = copy.open(Role::Revert, &by, &operations, None) else { return };
+        for hunk in self.hunks_of(&written.patches) {
+            let own = hunk.at.chars..(hunk.at + Size::of(&hunk.removed)).chars;
+            let next = trials.partition_point(|it| it.span.end < own.start);
+            let near = trials[next.saturating_sub(1)..].iter().take(2);
+            let distance = |it: &&Trial| it.span.start.saturating_sub(own.end) + own.start.saturating_sub(it.span.end);
+            near.min_by_key(distance).into_iter().for_each(|trial| results[trial.ask].hunks.push(hunk.clone()));
+        }
+        trials.into_iter().for_each(|trial| results[trial.ask].removes = self.words_lost(copy.view(), &trial.words));
+    }
+
+    /// The way from this text to the one that some patches make of it.
+    fn hunks_of(self, patches: &[Patch]) -> Vec<Hunk> {
+        let (mut rewrites, mut growth) = (Rewrites::default(), Size::default());
+        for Patch { at, delete, insert, .. } in patches {
+            // Any text of the same size will do, since what is deleted is read from this one.
+            let wide = (delete.utf16 - delete.chars) as usize;
+            rewrites.delete(*at, &("\u{10000}".repeat(wide) + &" ".repeat(delete.chars as usize - wide)));
+            (!insert.is_empty()).then(|| rewrites.insert(*at, insert.to_string()));
+        }
+        let forward = |Hunk { at, removed: inserted, inserted: gone }| {
+            let (at, gone) = (at - growth, Size::of(&gone));
+            growth = growth + Size::of(&inserted) - gone;
+            Hunk { at, removed: self.slice(at.chars as usize..(at + gone).chars as usize), inserted }
+        };
+        rewrites.way_back().into_iter().map(forward).filter(|hunk| hunk.removed != hunk.inserted).collect()
+    }
+
+    /// Those of some slots that show here and not in another view, in rows by their authors.
+    fn words_lost(self, other: View, slots: &[Slots]) -> Vec<(String, String)> {
+        let (history, nobody) = (self.history, OpSet::EMPTY);
+        let gone = slots.iter().flat_map(|&slots| other.stretches_in(slots, &nobody)).filter(|it| !it.visible);
+        let lost = gone.flat_map(|it| self.stretches_in(it.slots, &nobody)).filter(|it| it.visible);
+        let mut lost = Vec::from_iter(lost.map(|it| (self.offset_of(it.start()).chars, it.slots)));
+        lost.sort_unstable();
+        let author = |slots: Slots| &history.run_of(slots.chain).opening.signature.author;
+        let spell = |row: &[(u32, Slots)]| {
+            let (start, (at, last)) = (row[0].0, row[row.len() - 1]);
+            let is_soft = row.len() == 1 && last.len() == 1 && history.is_soft(last);
+            (!is_soft).then(|| (author(last).clone(), self.slice(start as usize..(at + last.len()) as usize)))
+        };
+        lost.chunk_by(|a, b| a.0 + a.1.len() == b.0 && author(a.1) == author(b.1)).filter_map(spell).collect()
+    }
+}
+
+impl Chooser<'_> {
+    /// `None` if it would change nothing.
+    fn trial(&self, index: usize, ask: &Ask, left: &OpSet) -> Option<Trial> {
+        let (view, nobody) = (self.view, OpSet::EMPTY);
+        let is_open = ask
+            .edits
+            .iter()
+            .flat_map(|&ops| view.standings_of(ops))
+            .all(|it| it.0 != crate::checkout::Standing::Reverted);
+        if is_open && ask.action == Action::Keep {
+            return None;
+        }
+        let mut decisions = self.settling(ask, left);
+        for (edits, target) in self.by_target(ask.edits).into_iter().filter(|_| is_open) {
+            decisions.extend(view.ending_keeps(&edits, Vec::new(), target));
+        }
+        // The revert may only be supposed, and nothing races the copy.
+        decisions.iter_mut().for_each(|it| it.links.retain(|it| it.0 == crate::local::Link::Spares));
+        let deleted = decisions.iter().take(1).flat_map(|it| &it.effects).filter_map(|effect| match *effect {
+            crate::local::Effect::Delete(slots) => Some(slots),
+            _ => None,
+        });
+        let own = if is_open { &self.named } else { &nobody };
+        let words = deleted.chain(decisions.iter().flat_map(|it| it.drops.written.clone()));
+        let words = Vec::from_iter(words.flat_map(|slots| own.others(slots)));
+        let marked = decisions.iter().flat_map(|it| it.drops.slots()).chain(words.iter().copied());
+        let work = if ask.action == Action::Remove { Vec::new() } else { view.work_of(ask.edits) };
+        let stretches = marked.flat_map(|slots| view.stretches_in(slots, &nobody)).chain(work);
+        let spans = stretches.map(|it| view.offset_of(it.start()).chars..view.offset_of(it.end()).chars);
+        let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
+        Some(Trial { ask: index, span, taken: if is_open { ask.edits.to_vec() } else { Vec::new() }, decisions, words })
+    }
+}
