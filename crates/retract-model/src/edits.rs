@@ -36,19 +36,6 @@ impl Atom {
         if new { &self.new } else { &self.old }
     }
 
-    pub(crate) fn slots(&self) -> impl Iterator<Item = SlotId> {
-        self.old.iter().chain(&self.new).flat_map(|word| &word.slots).copied()
-    }
-
-    /// Its first step.
-    pub(crate) fn birth(&self) -> OpId {
-        self.marks.iter().map(|mark| mark.0).min().expect("an atom has marks")
-    }
-
-    pub(crate) fn as_in(&self, view: &View) -> Vec<(Mark, bool)> {
-        self.marks.iter().map(|&mark| (mark, view.acts(mark))).collect()
-    }
-
     pub(crate) fn acts(&self, view: &View) -> bool {
         self.marks.iter().all(|&mark| view.acts(mark))
     }
@@ -63,8 +50,6 @@ pub(crate) struct Edit {
     words: [Vec<Word>; 2],
     /// Those that date from one of them.
     pub(crate) atoms: Vec<Rc<Atom>>,
-    /// The spaces that they put side by side.
-    pub(crate) doubled: Vec<[SlotId; 2]>,
     /// Steps of the earlier edits that are one site with it.
     pub(crate) ties: OnceCell<Vec<OpId>>,
 }
@@ -89,6 +74,10 @@ impl Edit {
 
     pub(crate) fn has_values(&self, new: bool) -> bool {
         self.values(new).next().is_some()
+    }
+
+    pub(crate) fn changes_value_of(&self, other: &Self) -> bool {
+        self.values(false).any(|word| other.values(true).any(|it| it == word))
     }
 
     pub(crate) fn span(&self, order: &Order) -> Option<RangeInclusive<usize>> {
@@ -147,14 +136,17 @@ impl History {
     }
 
     /// The edit that some keys add up to, without its atoms.
-    pub(crate) fn add_up(&self, view: &View, ops: Vec<OpId>) -> Edit {
+    fn add_up(&self, view: &View, ops: Vec<OpId>) -> Edit {
         let last = &self.ops[ops[ops.len() - 1]];
         let keys = || ops.iter().filter(|_| last.how != How::Restyled);
         let mut words = net([0, 1].map(|side| keys().flat_map(|&op| &view.words[op][side]).cloned().collect()));
         words.iter_mut().for_each(|side| side.sort_by_key(|word| *word.span(&last.key.order).start()));
-        let pairs = |side: usize| ops.iter().flat_map(|&op| &self.ops[op].key.doubled[side]).copied().collect();
-        let [_, doubled] = net([0, 1].map(pairs));
-        Edit { ops, run: last.run, words, doubled, ..Edit::default() }
+        Edit { ops, run: last.run, words, ..Edit::default() }
+    }
+
+    /// The edit that a key is in, as far as it had come with that key.
+    pub(crate) fn so_far(&self, view: &View, key: OpId) -> Edit {
+        self.add_up(view, view.edit_of(key).ops.iter().copied().filter(|&op| op <= key).collect())
     }
 
     /// The edits that a key saw: as far as they had come, and parted as they were then.
@@ -178,10 +170,13 @@ impl History {
         }
     }
 
+    /// Whether a word was only half done after a key, given the `next` that changed it: its row went on typing, or erasing.
+    pub(crate) fn goes_on(&self, key: OpId, next: OpId) -> bool {
+        self.ops[next].row.contains(&key) && !(self.ops[key].key.writes && self.ops[next].key.erases)
+    }
+
     /// Each key's atoms are merged with those of its run that began their old words.
     fn atoms(&self, view: &View) -> Vec<Rc<Atom>> {
-        // A word is forked if more keys ended it than began it: they raced, or one was taken back at the time.
-        let [forked, _] = net([0, 1].map(|side| view.words.iter().flat_map(|it| &it[side]).collect()));
         let (mut atoms, mut revised, mut keys) = (Vec::<Atom>::new(), Vec::<Atom>::new(), view.ops.clone());
         keys.sort_by_key(|&key| self.age(key));
         let is_dropped = |atom: &Atom| atom.marks.iter().any(|mark| view.dropped.contains_key(mark));
@@ -193,10 +188,16 @@ impl History {
             while let Some(mut atom) = fresh.pop() {
                 let may_merge = |&at: &usize| {
                     let (earlier, span) = (&atoms[at], atoms[at].span(order));
+                    // Another key has built on it, which raced this one or saw it taken back.
+                    let forks = |&other: &OpId| {
+                        let saw_act = |atom: &Atom| atom.acts(&self.ops[other].seen);
+                        let ends = view.words[other][0].iter().any(|word| earlier.new.contains(word));
+                        ends && !self.saw(key, other) && saw_act(earlier) && !saw_act(&atom)
+                    };
                     (self.ops[earlier.date].run, view.standing(earlier.date)) == (op.run, view.standing(key))
                         && [key, earlier.date].iter().all(|&it| self.ops[it].how != How::Restyled)
                         && is_dropped(earlier) == is_dropped(&atom)
-                        && !earlier.new.iter().any(|word| forked.contains(&word))
+                        && !view.ops.iter().any(forks)
                         && !earlier.marks.iter().any(|mark| op.seen.held.holders.contains(mark))
                         && !atoms[at..].iter().any(|it| {
                             ![key, earlier.date].contains(&it.date)
@@ -229,12 +230,7 @@ impl History {
                 revised.push(earlier);
             }
         }
-        // A word that its row went on typing, or went on erasing, was only half done.
-        let is_done = |atom: &Atom| {
-            let (last, next) = (&self.ops[atom.date], &self.ops[atom.revised.unwrap_or(atom.date)]);
-            !next.row.contains(&atom.date) || !last.wrote.is_empty() && !next.deleted.is_empty()
-        };
-        atoms.extend(revised.into_iter().filter(is_done));
+        atoms.extend(revised.into_iter().filter(|atom| atom.revised.is_some_and(|by| !self.goes_on(atom.date, by))));
         atoms.sort_by_key(|atom| (self.age(atom.date), *atom.span(&self.ops[atom.date].key.order).end()));
         atoms.into_iter().map(Rc::new).collect()
     }

@@ -21,10 +21,13 @@ pub(crate) struct Key {
     /// The words of the page that it saw and of the one that it left, and those of each that the other lacks.
     pub(crate) pages: [Vec<Word>; 2],
     words: Rc<[Vec<Word>; 2]>,
-    /// The pairs of spaces that it parted, and those that it put side by side.
-    pub(crate) doubled: [Vec<[SlotId; 2]>; 2],
+    /// The pairs of spaces that it put side by side.
+    pub(crate) doubled: Vec<[SlotId; 2]>,
     /// The slots on the two sides of the caret that it left.
     pub(crate) caret: [Option<SlotId>; 2],
+    /// Whether it took characters from the page, and whether it added some. Letters that it only wrote again are neither.
+    pub(crate) erases: bool,
+    pub(crate) writes: bool,
     /// The scene that it was last read in. This only saves time.
     pub(crate) scene: RefCell<Option<Rc<Scene>>>,
 }
@@ -54,7 +57,7 @@ impl History {
         let (Key { pages, words, order, .. }, seen) = (&*self.ops[op].key, &self.ops[op].seen);
         let runs = |word: &Word| {
             let marks = order.slots[word.span(order)].iter().flat_map(|&slot| self.marks(slot));
-            let ops = BTreeSet::from_iter(marks.map(|mark| mark.0).filter(|&op| seen.has(op)));
+            let ops = BTreeSet::from_iter(marks.map(|mark| mark.0).filter(|op| seen.ops.contains(op)));
             Vec::from_iter(ops.into_iter().map(|op| self.ops[op].run))
         };
         let mut named = Vec::new();
@@ -95,13 +98,24 @@ impl History {
         let head = before[..before.len() - tail].iter().zip(after).take_while(is_same).count();
         self.join_row(op, before, head..before.len() - tail);
         let caret = if tail < before.len().max(after.len()) { sides(after, after.len() - tail) } else { [None; 2] };
+        let kept = before[..before.len() - tail].iter().zip(after).take_while(|it| it.0.letter == it.1.letter);
+        let kept = kept.count().min(after.len() - tail);
+        let [erases, writes] = [before, after].map(|page| kept + tail < page.len());
         let pages = cells.each_ref().map(|cells| words(cells));
-        let doubled = net(cells.each_ref().map(|cells| {
+        let [_, doubled] = net(cells.each_ref().map(|cells| {
             let pairs = cells.windows(2).filter(|pair| pair.iter().all(|cell| cell.letter == ' '));
             pairs.filter_map(|pair| Some([pair[0].slot?, pair[1].slot?])).collect()
         }));
-        self.ops[op].key =
-            Rc::new(Key { order, words: net(pages.clone()).into(), pages, doubled, caret, scene: None.into() });
+        self.ops[op].key = Rc::new(Key {
+            order,
+            words: net(pages.clone()).into(),
+            pages,
+            doubled,
+            caret,
+            erases,
+            writes,
+            scene: None.into(),
+        });
     }
 
     /// Its run's step before it.
@@ -118,10 +132,7 @@ impl History {
         let is_at_caret = [range.end, range.clone().last().unwrap_or(range.end)].into_iter().any(|at| {
             let sides = sides(cells, at);
             left.is_some() && sides[0] == left
-                || right.is_some()
-                    && sides[1] == right
-                    && self.ops[last].wrote.is_empty()
-                    && !sides[0].is_some_and(is_since)
+                || right.is_some() && sides[1] == right && !self.ops[last].key.writes && !sides[0].is_some_and(is_since)
         });
         if is_at_caret
             && [op, last].iter().all(|&it| self.ops[it].how == How::Typed)

@@ -3,14 +3,14 @@
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use retract_prose::{is_letter, is_line_end};
+use retract_prose::is_line_end;
 
 use crate::edits::{Atom, Edit};
 use crate::holds::{AtomId, Force, Hold};
 use crate::keys::Key;
 use crate::order::Order;
 use crate::sites::{Site, flanks};
-use crate::spelling::{Word, is_stop, overlap, span};
+use crate::spelling::{Word, overlap, span};
 use crate::view::View;
 use crate::{History, How, OpId, SlotId};
 
@@ -47,8 +47,8 @@ struct Meeting<'a> {
 }
 
 impl History {
-    fn scene(&self, view: &View, key: OpId, ops: Vec<OpId>) -> Scene {
-        let (op, order, edit) = (&self.ops[key], &self.ops[key].key.order, self.add_up(view, ops));
+    fn scene(&self, view: &View, key: OpId) -> Scene {
+        let (op, order, edit) = (&self.ops[key], &self.ops[key].key.order, self.so_far(view, key));
         let mut before = self.part(view, key, true, &op.key.pages[1]).into_owned();
         before.retain(|word| edit.side(true).all(|it| it != word));
         before.extend(edit.side(false).cloned());
@@ -62,17 +62,24 @@ impl History {
         Scene { words: view.words[..=key].to_vec(), edit, before, reach, sites }
     }
 
+    /// Whether a site was seen in the middle of a word, which its run went on with before any hold of it bit.
+    fn is_half_done(&self, view: &View, site: &Site) -> bool {
+        let last = site.edits[site.edits.len() - 1].last();
+        view.edit_of(last).ops.iter().find(|&&op| op > last).is_some_and(|&next| {
+            let is_same_word = view.words[next][0].iter().any(|word| view.words[last][1].contains(word));
+            is_same_word && self.goes_on(last, next) && !site.is_held(&self.ops[next].seen)
+        })
+    }
+
     pub(crate) fn site_holds(&self, view: &View, key: OpId, mut add: impl FnMut(AtomId, Hold)) {
         let Key { order, scene, .. } = &*self.ops[key].key;
-        let ops = Vec::from_iter(view.edit_of(key).ops.iter().copied().filter(|&it| it <= key));
-        let known = scene.take().filter(|it| it.edit.ops == ops && it.words == view.words[..=key]);
-        let known = known.unwrap_or_else(|| self.scene(view, key, ops).into());
+        let known =
+            scene.take().filter(|it| it.edit.ops[0] == view.edit_of(key).ops[0] && it.words == view.words[..=key]);
+        let known = known.unwrap_or_else(|| self.scene(view, key).into());
         let Scene { edit, before, reach, sites, .. } = &*known;
         for (site, new) in sites.iter().flat_map(|site| [(site, true), (site, false)]) {
             let seen = &self.ops[key].seen;
-            if seen.is_out(site.edits[0].last()) == new
-                && !seen.held.marks.iter().any(|it| self.ops[it.0].run == site.run())
-            {
+            if seen.is_out(site.edits[0].last()) == new && !site.is_held(seen) || self.is_half_done(view, site) {
                 continue;
             }
             let [near, far] = [new, !new].map(|side| site.values(side, order));
@@ -165,58 +172,44 @@ impl<'a> Meeting<'a> {
     /// Writing over a value of a short replacement, or over the last value left of a long one, holds all of it.
     /// Gives what that needs, once for each value that is written there.
     fn overwritten(&self) -> Option<Vec<Vec<AtomId>>> {
-        let (history, atoms) = (self.history, &self.view.atoms);
-        let cut = self
-            .near
-            .iter()
-            .filter(|_| !self.far.is_empty())
-            .filter_map(|word| self.cut(word))
-            .find(|&at| atoms[at].date == self.key)?;
-        let is_short = self.near.len() <= SHORT;
-        let needs = if is_short { vec![cut] } else { self.all_struck()? };
-        let previous = history.previous(self.edit.ops[0]).map_or(&[][..], |op| &history.ops[op].row);
-        let (flanks, _) = flanks(self.before, &self.edit.span(self.order)?, self.order);
-        // It is of the cut's row. Or it is new, and was written between the cut's flanks later, or as one of them just before.
-        let is_in_place = |(_, atom): &(AtomId, &Atom)| {
-            let (op, is_flank) = (&history.ops[atom.date], atom.new.iter().any(|it| flanks.contains(&Some(it))));
-            let is_between = || {
-                let at = *atom.span(&op.key.order).start();
-                let [left, right] = flanks.map(|word| Some(*word?.span(&op.key.order).start()));
-                left < Some(at) && right.is_none_or(|right| at < right)
-            };
-            op.row.contains(&self.edit.ops[0])
-                || atom.old.is_empty()
-                    && (history.saw(atom.date, self.key) && is_between() || previous.contains(&atom.date) && is_flank)
-        };
-        let mut all = Vec::from_iter(self.written().filter(is_in_place).map(|it| [&needs[..], &[it.0]].concat()));
-        if is_short && self.hides_a_sentence() {
-            let mut own = self.atoms().filter(|it| history.ops[it.1.date].run == self.edit.run);
-            let (stop, _) = own.find(|it| it.1.new.iter().any(Word::is_stop) && is_in_place(it))?;
-            all.iter_mut().for_each(|needs| needs.push(stop));
+        let (&Self { history, view, key, .. }, is_short) = (self, self.near.len() <= SHORT);
+        let mut cuts = self.near.iter().filter(|_| !self.far.is_empty()).filter_map(|word| self.cut(word));
+        let cut = cuts.find(|&at| view.atoms[at].date == key)?;
+        let mut needs = if is_short { vec![cut] } else { self.all_struck()? };
+        // In its place is what the cut's edit writes, and each edit that changes a value of such an edit.
+        let mut heirs = vec![view.edit_of(key)];
+        for edit in view.edits.iter().filter(|edit| edit.run == self.edit.run) {
+            heirs.extend(heirs.iter().any(|heir| edit.changes_value_of(heir)).then_some(&**edit));
         }
-        Some(all)
+        // So is a later insertion between the same flanks, and a flank that the row before has inserted.
+        let previous = history.previous(self.edit.ops[0]).map_or(&[][..], |op| &history.ops[op].row);
+        let [whole, so_far] = [heirs[0], self.edit].map(|edit| history.flanks(view, edit).0);
+        let is_in_place = |(_, atom): &(AtomId, &Atom)| match atom.date {
+            date if history.ops[date].run != self.edit.run || atom.new.is_empty() => false,
+            date if heirs.iter().any(|heir| heir.ops.contains(&date)) => true,
+            date if history.saw(date, key) => history.flanks(view, &history.so_far(view, date)).0 == whole,
+            date => {
+                let is_flank = atom.new[0].is_value() && so_far.contains(&atom.new.first().cloned());
+                is_flank && previous.contains(&date) && !view.edit_of(date).has_values(false)
+            }
+        };
+        let written = Vec::from_iter(self.atoms().filter(is_in_place));
+        if is_short && self.hides_a_sentence() {
+            needs.push(written.iter().find(|it| it.1.new.iter().any(Word::is_stop))?.0);
+        }
+        let values = written.iter().filter(|it| it.1.new.iter().any(Word::is_value));
+        Some(values.map(|it| [&needs[..], &[it.0]].concat()).collect())
     }
 
+    /// Whether the hidden side has all the values of a sentence, and more than one, on the page of one of its edits.
     fn hides_a_sentence(&self) -> bool {
-        let order = self.order;
-        // It is enough that a stop stood there when one of the site's rows was begun.
-        let is_edge = |beyond: Vec<&SlotId>| {
-            self.site.edits.iter().map(|edit| &self.history.ops[edit.ops[0]].seen).any(|then| {
-                let mut letters =
-                    beyond.iter().filter(|it| then.shows(***it)).map(|it| self.history.slots[**it].letter);
-                letters.find(|&it| is_letter(it) || is_stop(it)).is_none_or(is_stop)
+        self.site.edits.iter().any(|edit| {
+            let key = &self.history.ops[if self.new { edit.ops[0] } else { edit.last() }].key;
+            let is_hidden = |word: &Word| self.far.contains(&word) || edit.side(!self.new).any(|it| it == word);
+            key.pages[usize::from(!self.new)].split(Word::is_stop).any(|sentence| {
+                let values = || sentence.iter().filter(|word| word.is_value());
+                values().all(is_hidden) && values().count() > 1
             })
-        };
-        let own = self.site.edits.iter().map(|edit| edit.side(!self.new).collect::<Vec<_>>());
-        own.chain([self.site.side(!self.new, order)]).any(|far| {
-            let rows: Vec<_> = far.split(|word| word.is_stop()).collect();
-            let is_whole = |index: usize| {
-                let (start, end) = (*far[0].span(order).start(), *far[far.len() - 1].span(order).end());
-                (index > 0 || is_edge(order.slots[..start].iter().rev().collect()))
-                    && (index + 1 < rows.len() || is_edge(order.slots[end + 1..].iter().collect()))
-            };
-            (0..rows.len())
-                .any(|index| rows[index].iter().filter(|word| word.is_value()).count() > 1 && is_whole(index))
         })
     }
 

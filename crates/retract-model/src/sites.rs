@@ -37,6 +37,10 @@ impl Site {
         self.side(new, order).into_iter().filter(|word| word.is_value()).collect()
     }
 
+    pub(crate) fn is_held(&self, view: &View) -> bool {
+        view.held.marks.iter().any(|mark| self.ops().any(|op| op == mark.0))
+    }
+
     pub(crate) fn span(&self, order: &Order) -> RangeInclusive<usize> {
         span(self.edits.iter().flat_map(|edit| edit.side(false).chain(edit.side(true))), order).unwrap_or(0..=0)
     }
@@ -71,21 +75,27 @@ impl History {
         sites
     }
 
+    /// The flanks of an edit on the page of its first key, and all that lies between them.
+    pub(crate) fn flanks(&self, view: &View, edit: &Edit) -> ([Option<Word>; 2], RangeInclusive<usize>) {
+        let (first, order) = (edit.ops[0], &self.ops[edit.last()].key.order);
+        let page = self.part(view, first, false, &self.ops[first].key.pages[0]);
+        let (flanks, reach) = flanks(&page, &edit.span(order).unwrap_or(0..=0), order);
+        (flanks.map(Option::<&Word>::cloned), reach)
+    }
+
     /// An edit is tied to those of its run whose values it changes, that it writes against, that are beside it in its
     /// change, or that are the other half of a cut and an insertion. That is read on the page of its first key.
     fn ties(&self, view: &View, edit: &Edit) -> Vec<OpId> {
         let (first, order) = (&self.ops[edit.ops[0]], &self.ops[edit.last()].key.order);
-        let Some(span) = edit.span(order) else { return Vec::new() };
-        let page = self.part(view, edit.ops[0], false, &first.key.pages[0]);
-        let (flanks, reach) = flanks(&page, &span, order);
+        let (flanks, reach) = self.flanks(view, edit);
         let is_only = |edit: &Edit, new: bool| edit.has_values(new) && !edit.has_values(!new);
         let adds_a_sentence = |edit: &Edit| !edit.has_values(false) && edit.side(true).any(Word::is_stop);
         let is_tied = |other: &&Rc<Edit>| {
-            let is_against = other.values(true).any(|word| flanks.contains(&Some(word)));
+            let is_against = other.values(true).any(|word| flanks.contains(&Some(word.clone())));
             let is_beside = is_against || other.span(order).is_some_and(|span| overlap(&reach, &span));
-            let is_pair = is_only(other, false) && is_only(edit, true)
+            let is_pair = is_only(other, false) && is_only(edit, true) && self.flanks(view, other).0 == flanks
                 || is_only(other, true) && is_only(edit, false) && self.previous(edit.ops[0]) == Some(other.last());
-            edit.values(false).any(|word| other.values(true).any(|it| it == word))
+            edit.changes_value_of(other)
                 || is_beside
                     && (is_pair || self.ops[other.last()].change == first.change || is_against && edit.has_values(true))
                     && !(adds_a_sentence(other) || adds_a_sentence(edit))
@@ -93,6 +103,6 @@ impl History {
         };
         let earlier = self.edits_seen(view, edit.ops[0]);
         let own = earlier.iter().filter(|other| other.run == edit.run && !first.seen.is_out(other.last()));
-        own.filter(is_tied).map(|other| other.last()).collect()
+        own.filter(|other| edit.span(order).is_some() && is_tied(other)).map(|other| other.last()).collect()
     }
 }

@@ -202,7 +202,9 @@ impl History {
         let is_changed = |&slot: &SlotId| {
             let is_written =
                 view.acts((self.slots[slot].writer, slot)) && !self.is_spent((self.slots[slot].writer, slot));
-            let shows = is_written && self.deleters(slot, |mark| view.acts(mark)).all(|op| self.saw(op, writer));
+            let is_aware =
+                |op: OpId| op == writer || self.saw(op, writer) && (self.ops[op].seen.shows(soft) || !then.shows(slot));
+            let shows = is_written && self.deleters(slot, |mark| view.acts(mark)).all(is_aware);
             then.has(self.slots[slot].writer) && self.slots[slot].form == Form::Text && shows != then.shows(slot)
         };
         // Of two that racing keys wrote for one derived space, the one stays that is farther from them.
@@ -267,12 +269,13 @@ impl History {
     fn is_spare_space(&self, view: &View, at: usize) -> bool {
         let space = |at: usize| view.cells.get(at).filter(|cell| cell.letter == ' ')?.slot;
         let (Some(first), Some(second)) = (space(at.wrapping_sub(1)), space(at)) else { return false };
-        let is_typed_so = |edit: &Rc<Edit>| {
-            edit.doubled.contains(&[first, second])
-                && (!view.is_out(edit.last()) || edit.atoms.iter().any(|it| it.acts(view)))
-        };
         let slots = &view.order.slots[view.order.rank[first]..=view.order.rank[second]];
         let marks = || slots.iter().flat_map(|&slot| self.marks(slot));
+        let is_typed_so = |(key, slot): Mark| {
+            let goes_on =
+                |(op, _): Mark| op > key && self.ops[op].row.contains(&key) && view.standing(op) == view.standing(key);
+            view.acts((key, slot)) && self.ops[key].key.doubled.contains(&[first, second]) && !marks().any(goes_on)
+        };
         let bears = |mark: Mark| {
             let mut others = marks().map(|it| &self.ops[it.0]).filter(|op| op.run != self.ops[mark.0].run);
             let has_flipped = others.any(|op| op.seen.has(mark.0) && op.seen.acts(mark) != view.acts(mark));
@@ -285,6 +288,6 @@ impl History {
                     || self.ops[mark.0].moved.is_some())
         };
         let is_soft = [first, second].iter().all(|&it| self.slots[it].form != Form::Text);
-        !view.edits.iter().any(is_typed_so) && (is_soft || marks().any(bears))
+        !marks().any(is_typed_so) && (is_soft || marks().any(bears))
     }
 }

@@ -14,6 +14,11 @@ fn every_case_holds() {
     play_all(include_str!("../../../../tests/semantics/cases.toml"), play);
 }
 
+#[test]
+fn every_case_that_generated_drafting_found_holds() {
+    play_all(include_str!("../../../../tests/more-cases.toml"), play);
+}
+
 fn play(start: &str, steps: &[&Table]) -> Result<(), String> {
     let (mut history, mut all) = (History::default(), Version::default());
     history.edit(&mut all, 0, &[Step::Whole(start.into(), Styles::Take)]);

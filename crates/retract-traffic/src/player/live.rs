@@ -173,7 +173,8 @@ impl Player {
         let lags = turns.contains('-') && left.peer() != right.peer() && !is_prefix;
 
         pair.iter_mut().zip(unsure).for_each(|(typist, unsure)| typist.saw_either_length = unsure);
-        let mut heard = [0; 2];
+        // Once an exchange has shown which of them is on the left, their carets stay so.
+        let (mut heard, mut orders) = ([0; 2], if may_swap && lags { vec![false, true] } else { vec![false] });
         for turn in turns.chars().cycle() {
             if !pair.iter().any(Typist::has_keys) {
                 break;
@@ -181,7 +182,7 @@ impl Player {
             let who = usize::from(turn != leads);
             if turn != '-' && pair[who].has_keys() {
                 let page = self.text(pair[who].peer());
-                let caret = self.caret(&text, &pair, who, heard[1 - who], &page, may_swap && lags)?;
+                let caret = self.caret(&text, &pair, who, heard[1 - who], &page, &orders)?;
                 let (wanted, _) = self.press(&mut pair[who], page, caret)?;
                 self.expect(pair[who].peer(), &wanted)?;
             }
@@ -193,6 +194,11 @@ impl Player {
             if (turn == '-' && !are_alike) || !lags {
                 self.spread()?;
                 let made = pair.each_ref().map(|typist| typist.made.len());
+                let reads_so = |&is_swapped: &bool| {
+                    let order = if is_swapped { [1, 0] } else { [0, 1] };
+                    typed(&text, &order.map(|each| (&pair[each], made[each]))).0 == self.text(0)
+                };
+                orders.sort_by_key(|order| !reads_so(order));
                 if std::mem::replace(&mut heard, made) != made && lags {
                     self.remark(format!("they exchange keys: {}", quoted(&self.peers.text(0))));
                 }
@@ -232,10 +238,11 @@ impl Player {
         who: usize,
         heard: usize,
         page: &[char],
-        may_swap: bool,
+        orders: &[bool],
     ) -> Result<usize, Fault> {
         let keys = [0, 1].map(|each| (&pair[each], if each == who { pair[who].made.len() } else { heard }));
-        let orders = [(keys, who), ([keys[1], keys[0]], 1 - who)].into_iter().take(1 + usize::from(may_swap));
+        let orders =
+            orders.iter().map(|&is_swapped| if is_swapped { ([keys[1], keys[0]], 1 - who) } else { (keys, who) });
         let places = orders.filter_map(|(keys, index)| {
             let (meant, carets) = typed(text, &keys);
             if meant == page {
