@@ -60,7 +60,9 @@ impl History {
         choose: impl Fn(&BTreeSet<OpId>) -> Choice,
     ) -> ChangeId {
         let (before, mut chosen) = (self.view(base), Vec::new());
-        for ops in self.disputes(&before, &target).into_iter().filter(|ops| choose(ops) != Choice::Exact) {
+        for ops in
+            self.disputes(&before, &target, Standing::InEffect).into_iter().filter(|ops| choose(ops) != Choice::Exact)
+        {
             let (marks, is_contested) = self.original(&before, &target, &ops);
             let outcome = if choose(&ops) == Choice::Keep { Outcome::Kept } else { Outcome::Dropped(marks) };
             chosen.extend(is_contested.then_some(Chosen { under: None, ops, outcome }));
@@ -73,8 +75,11 @@ impl History {
     /// Settles the passage of a standing revert that holds a step.
     pub fn settle(&mut self, base: &mut Version, review: ChangeId, op: OpId, action: Action) -> ChangeId {
         let (now, target) = (self.view(base), self.review(review).levels[0].0.clone());
-        let ops =
-            self.disputes(&now, &target).into_iter().find(|it| it.contains(&op)).expect("the step is in a passage");
+        let ops = self
+            .disputes(&now, &target, now.standing(op))
+            .into_iter()
+            .find(|it| it.contains(&op))
+            .expect("the step is in a passage");
         let change = self.add_change(base, None);
         let outcome = match action {
             Action::Keep => Outcome::Kept,
@@ -84,7 +89,8 @@ impl History {
                     self.sites_of(&now, &target).into_iter().filter(|site| site.ops().any(|it| ops.contains(&it)));
                 let stranded = BTreeSet::from_iter(sites.flat_map(|site| self.stranded(&now, &site, true)));
                 let (cells, steps, slots) = self.excerpt(&now, &target, &ops);
-                let removal = Dispute::new(&cells, &steps).remove(|cell| stranded.contains(&slots[cell]));
+                let removal =
+                    Dispute::new(&cells, steps, &|a, b| self.saw(a, b)).remove(|cell| stranded.contains(&slots[cell]));
                 let deletion = self.add_op(RunId::MAX - change as RunId, How::Compared, now);
                 removal.words.iter().chain(&removal.blanks).for_each(|&cell| self.delete(deletion, slots[cell]));
                 self.read_key(deletion);
@@ -97,13 +103,14 @@ impl History {
     }
 
     pub fn is_contested(&self, view: &View, target: &Target) -> bool {
-        self.disputes(view, target).iter().any(|ops| self.original(view, target, ops).1)
+        self.disputes(view, target, Standing::InEffect).iter().any(|ops| self.original(view, target, ops).1)
     }
 
-    /// The steps of a target that are decided together: its sites, and as one those that lie on one another.
-    fn disputes(&self, view: &View, target: &Target) -> Vec<BTreeSet<OpId>> {
+    /// A target's steps of one standing, as they are decided together: its sites, and as one those that lie on one another.
+    fn disputes(&self, view: &View, target: &Target, standing: Standing) -> Vec<BTreeSet<OpId>> {
+        let open = view.ops.iter().copied().filter(|&op| self.names(target, op) && view.standing(op) == standing);
         let (mut all, mut end) = (Vec::<BTreeSet<OpId>>::new(), None);
-        for site in self.sites_of(view, target) {
+        for site in self.sites_of(view, &Target::Ops(open.collect())) {
             let span = site.span(&view.order);
             all.extend((end < Some(*span.start())).then(BTreeSet::new));
             all.last_mut().expect("one was begun").extend(site.ops());
@@ -142,8 +149,9 @@ impl History {
     /// The marks that `original` turns off, and whether someone else has since edited in the passage or against it.
     fn original(&self, view: &View, target: &Target, own: &BTreeSet<OpId>) -> (Vec<Mark>, bool) {
         let (cells, steps, slots) = self.excerpt(view, target, own);
-        let dispute = Dispute::new(&cells, &steps);
-        let marks = dispute.original(|a, b| self.saw(a, b)).into_iter().map(|(op, cell)| (op, slots[cell]));
+        let saw = |a, b| self.saw(a, b);
+        let dispute = Dispute::new(&cells, steps, &saw);
+        let marks = dispute.original().into_iter().map(|(op, cell)| (op, slots[cell]));
         (marks.collect(), dispute.is_contested())
     }
 

@@ -95,10 +95,15 @@ impl Page {
     }
 }
 
+/// Whether one step's writer had seen another.
+pub type Saw<'a> = &'a dyn Fn(usize, usize) -> bool;
+
 /// A passage in its surroundings.
 pub struct Dispute<'a> {
     cells: &'a [Cell],
-    steps: &'a [Step],
+    steps: Vec<Step>,
+    saw: Saw<'a>,
+    rows: Vec<usize>,
     /// The text before the passage, as it would be without the revert, and as it is.
     base: Page,
     with: Page,
@@ -110,8 +115,10 @@ pub struct Dispute<'a> {
 }
 
 impl<'a> Dispute<'a> {
-    /// The cells must go on for a few words past the nearest older text that shows, or past the passage's line.
-    pub fn new(cells: &'a [Cell], steps: &'a [Step]) -> Self {
+    /// The cells must go on for a few words past the nearest older text that shows, or past the passage's line. Steps come
+    /// after those that they saw.
+    pub fn new(cells: &'a [Cell], mut steps: Vec<Step>, saw: Saw<'a>) -> Self {
+        let rows = join_rows(cells, &mut steps, saw);
         let is_own = |step: usize| steps[step].party == Party::Passage && steps[step].is_in_effect;
         let cutters =
             |cell: &Cell| Vec::from_iter(cell.cutters.iter().map(|&it| steps[it]).filter(|it| it.is_in_effect));
@@ -129,7 +136,7 @@ impl<'a> Dispute<'a> {
             }
         }
         let (now, spared) = (Page::of(cells, true, |cell| cell.shows), cells.iter().map(|it| it.is_left).collect());
-        let mut dispute = Self { cells, steps, base, with, now, cores, spared };
+        let mut dispute = Self { cells, steps, saw, rows, base, with, now, cores, spared };
         dispute.whole_sentences().into_iter().for_each(|cells| dispute.spared[cells].fill(true));
         dispute
     }
@@ -223,29 +230,6 @@ impl<'a> Dispute<'a> {
         cells.take_while(is_lost_blank).last().filter(|_| is_needed).map_or(place, |it| it + usize::from(forward))
     }
 
-    /// By step, the first of its row: a step goes on from its run's last if one of its ends is at that one's caret.
-    fn rows(&self, saw: &impl Fn(usize, usize) -> bool) -> Vec<usize> {
-        let (mut ends, mut typed_to) = (vec![None; self.steps.len()], vec![None; self.steps.len()]);
-        for (index, cell) in self.cells.iter().enumerate() {
-            self.marks_of(Party::Later, index).for_each(|step| ends[step].get_or_insert([index; 2])[1] = index + 1);
-            typed_to[cell.writer] = Some(index + 1);
-        }
-        let goes_on = |step: usize, last: usize| {
-            let showed = |cell: usize| {
-                let Cell { writer, cutters, .. } = &self.cells[cell];
-                let acted = |other: usize| other != step && self.steps[other].is_in_effect && saw(step, other);
-                acted(*writer) && !cutters.iter().any(|&it| acted(it))
-            };
-            let caret = typed_to[last].unwrap_or(ends[last]?[1]);
-            ends[step]?.iter().any(|&end| !(end.min(caret)..end.max(caret)).any(showed)).then_some(last)
-        };
-        let mut rows = Vec::with_capacity(self.steps.len());
-        for (index, step) in self.steps.iter().enumerate() {
-            rows.push(step.follows.and_then(|last| goes_on(index, last)).map_or(index, |last| rows[last]));
-        }
-        rows
-    }
-
     /// Whether someone else has since edited in the passage or against it.
     pub fn is_contested(&self) -> bool {
         self.cores.iter().any(|core| {
@@ -257,9 +241,9 @@ impl<'a> Dispute<'a> {
     }
 
     /// The marks that `original` turns off, as steps and cells: the passage's own, and those of the rows in it or against
-    /// it. A row is not against it if older text stood between them when it was typed. Steps come oldest first.
-    pub fn original(&self, saw: impl Fn(usize, usize) -> bool) -> Vec<(usize, usize)> {
-        let (rows, mut is_reached) = (self.rows(&saw), vec![false; self.cells.len()]);
+    /// it. A row is not against it if older text stood between them when it was typed.
+    pub fn original(&self) -> Vec<(usize, usize)> {
+        let (rows, mut is_reached) = (&self.rows, vec![false; self.cells.len()]);
         let mut corrects: Vec<Option<bool>> = vec![None; self.steps.len()];
         // An older word cannot be whole again around a sentence that stays.
         for cell in (0..self.cells.len()).filter(|&cell| self.spared[cell] && self.base.joins(cell)) {
@@ -275,7 +259,7 @@ impl<'a> Dispute<'a> {
                 is_reached[cell] = true;
                 is_in_word = is_in_word && self.is_in_word(cell + usize::from(!forward));
                 for step in self.marks_of(Party::Later, cell) {
-                    let is_against = || between.is_empty() || between.iter().any(|&cutter| saw(step, cutter));
+                    let is_against = || between.is_empty() || between.iter().any(|&cutter| (self.saw)(step, cutter));
                     corrects[rows[step]].get_or_insert_with(is_against);
                 }
                 let cutters = self.marks_of(Party::Later, cell).filter(|&step| corrects[rows[step]] == Some(true));
@@ -319,11 +303,53 @@ impl<'a> Dispute<'a> {
             return Removal::default();
         }
         let typed = |at: usize| (at == 0 || cells[at - 1] != cells[at]).then_some(cells[at]);
+        // A space that is hidden only because it follows another would show in that one's place.
+        let is_spare = |&cell: &usize| {
+            self.cells[cell].ch == ' '
+                && matches!(self.writer(cell), Party::Older | Party::Later)
+                && self.marks(cell).eq([self.cells[cell].writer])
+        };
+        let gaps = (1..chars.len()).filter(|&at| chars[at - 1] == ' ' && (goes[at - 1] || goes[at]));
+        let mut blanks = BTreeSet::from_iter(gaps.flat_map(|at| cells[at - 1] + 1..cells[at]).filter(is_spare));
+        blanks.extend(loose_blanks(chars, &goes).into_iter().filter_map(typed));
         Removal {
             words: (0..chars.len()).filter(|&at| goes[at]).filter_map(typed).collect(),
-            blanks: loose_blanks(chars, &goes).into_iter().filter_map(typed).collect(),
+            blanks: blanks.into_iter().collect(),
         }
     }
+}
+
+/// By step, the first of its row: a step goes on from its run's last if one of its ends is at that one's caret. A row
+/// that was still being typed beside the passage becomes later as a whole, so that no half of a word is left of it.
+fn join_rows(cells: &[Cell], steps: &mut [Step], saw: Saw) -> Vec<usize> {
+    let (mut ends, mut typed_to, mut own) = (vec![None; steps.len()], vec![None; steps.len()], Vec::new());
+    for (index, cell) in cells.iter().enumerate() {
+        for &step in cell.cutters.iter().chain([&cell.writer]).filter(|&&step| steps[step].is_in_effect) {
+            ends[step].get_or_insert([index; 2])[1] = index + 1;
+            own.extend((steps[step].party == Party::Passage).then_some(index));
+        }
+        typed_to[cell.writer] = Some(index + 1);
+    }
+    let goes_on = |step: usize, last: usize| {
+        let acted = |other: usize| other != step && steps[other].is_in_effect && saw(step, other);
+        let showed = |cell: &Cell| acted(cell.writer) && !cell.cutters.iter().any(|&it| acted(it));
+        let caret = typed_to[last].unwrap_or(ends[last]?[1]);
+        ends[step]?.iter().any(|&end| !cells[end.min(caret)..end.max(caret)].iter().any(showed)).then_some(last)
+    };
+    let (mut rows, mut is_late, mut begun) = (Vec::new(), vec![false; steps.len()], vec![[usize::MAX, 0]; steps.len()]);
+    for (index, step) in steps.iter().enumerate() {
+        let row = step.follows.and_then(|last| goes_on(index, last)).map_or(index, |last| rows[last]);
+        rows.push(row);
+        is_late[row] |= step.party == Party::Later;
+        if let (Party::Older, Some([start, end])) = (step.party, ends[index]) {
+            begun[row] = [start.min(begun[row][0]), end.max(begun[row][1])];
+        }
+    }
+    for (step, &row) in steps.iter_mut().zip(&rows).filter(|it| it.0.party == Party::Older && is_late[*it.1]) {
+        let [start, end] = begun[row].map(|cell| own.partition_point(|&it| it < cell));
+        step.party = if start == end { Party::Later } else { Party::Older };
+    }
+    rows
 }
 
 /// The spaces that are left next to another space, a line's end or a tight mark once some characters go.

@@ -180,7 +180,7 @@ impl Chooser<'_> {
     pub(super) fn original(&self, edits: &[Ops], left: &OpSet) -> Drops {
         let (history, mut marks) = (self.view.history, Vec::<(Op, Slots, bool)>::new());
         for Excerpt { cells, steps, slots, ops } in self.excerpts(edits, left) {
-            for (step, cell) in Dispute::new(&cells, &steps).original(|a, b| history.saw(ops[a], ops[b])) {
+            for (step, cell) in Dispute::new(&cells, steps, &|a, b| history.saw(ops[a], ops[b])).original() {
                 let (op, slot, wrote) = (ops[step], slots[cell].into(), cells[cell].writer == step);
                 if !marks.last_mut().is_some_and(|last| (last.0, last.2) == (op, wrote) && last.1.join(slot)) {
                     marks.push((op, slot, wrote));
@@ -193,8 +193,9 @@ impl Chooser<'_> {
     /// The words and the spaces that `remove` deletes at some slots, in document order.
     pub(super) fn removal(&self, edits: &[Ops], named: &[Slots], left: &OpSet) -> [Vec<Slots>; 2] {
         let (named, mut all) = (OpSet::of_slots(named.iter().copied()), [Vec::<Slots>::new(), Vec::new()]);
-        for Excerpt { cells, steps, slots, .. } in self.excerpts(edits, left) {
-            let removal = Dispute::new(&cells, &steps).remove(|cell| named.wrote(slots[cell]));
+        for Excerpt { cells, steps, slots, ops } in self.excerpts(edits, left) {
+            let saw = |a: usize, b: usize| self.view.history.saw(ops[a], ops[b]);
+let removal = Dispute::new(&cells, steps, &saw).remove(|cell| named.wrote(slots[cell]));
             for (all, cells) in all.iter_mut().zip([removal.words, removal.blanks]) {
                 all.extend(cells.into_iter().map(|cell| Slots::from(slots[cell])));
                 all.dedup_by(|next, last| last.join(*next));

@@ -12,6 +12,7 @@
 mod choices;
 mod dispute;
 mod drops;
+mod plan;
 mod rehearsal;
 mod settling;
 mod votes;
@@ -20,9 +21,10 @@ use std::cell::OnceCell;
 
 pub(crate) use drops::Drops;
 pub(crate) use rehearsal::{Ask, Rehearsed};
-pub use settling::{Plan, Refusal};
+pub use plan::Plan;
+pub use settling::Refusal;
 
-use crate::checkout::{OpSet, View};
+use crate::checkout::{Move, OpSet, View};
 use crate::history::History;
 use crate::local::{Effect, Link, Op, Operation, Ops, Slots, Target};
 use crate::review::meter::spend;
@@ -67,14 +69,15 @@ struct Chooser<'v> {
     targets: &'v [Target],
     /// All that the targets name.
     named: OpSet,
-    /// Their Ctrl-Zs and redos, oldest first, each with what it puts out of effect.
+    /// Their Ctrl-Zs, redos and moves, oldest first, each with what it puts out of effect.
     withdrawals: OnceCell<Vec<(Op, Vec<Ops>)>>,
+    moves: OnceCell<Vec<Move>>,
 }
 
 impl<'v> Chooser<'v> {
     fn new(view: View<'v>, targets: &'v [Target]) -> Self {
         let named = OpSet::new(view.history, targets.iter().flat_map(|it| view.history.target_ops(it)));
-        Self { view, targets, named, withdrawals: OnceCell::new() }
+        Self { view, targets, named, withdrawals: OnceCell::new(), moves: OnceCell::new() }
     }
 
     /// Some edits by run, each with the target that takes them back.
@@ -89,7 +92,7 @@ impl<'v> Chooser<'v> {
             for &Ops { chain, start, end } in &self.named.ops {
                 history.chain(chain).each_effect(start..end, |seq, effect| match effect {
                     Effect::Op(Link::Release, other) => all.push((Op { chain, seq }, vec![other.into()])),
-                    Effect::Target(Link::Withdraw, target) => {
+                    Effect::Target(Link::Withdraw | Link::Restates, target) => {
                         all.push((Op { chain, seq }, history.targets[target as usize].edits.to_vec()));
                     }
                     _ => {}
@@ -100,7 +103,7 @@ impl<'v> Chooser<'v> {
         })
     }
 
-    /// Holds a passage's edits in effect, with the Ctrl-Zs and redos that decide how they read.
+    /// Holds a passage's edits in effect, with the Ctrl-Zs, redos and moves that decide how they read.
     fn keeping(&self, edits: &[Ops]) -> Vec<Decision> {
         let mut more = std::collections::BTreeSet::new();
         spend(self.withdrawals().len());

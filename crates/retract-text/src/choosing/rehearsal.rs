@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use super::{Chooser, Decision};
 use crate::change::Role;
-use crate::checkout::{OpSet, Rewrites, View};
-use crate::local::{Operation, Ops, Slots, Target};
+use crate::checkout::{Move, OpSet, Rewrites, Standing, View};
+use crate::local::{Effect, Link, Operation, Ops, Slots, Target};
 use crate::review::meter::affords;
 use crate::{Action, AuthorKind, Document, Hunk, Patch, Size};
 
@@ -55,22 +55,26 @@ impl View<'_> {
         }
         let bytes = std::cell::LazyCell::new(|| 2 * (self.memory_bytes() + self.history.chars));
         for trials in copies.into_iter().take_while(|_| affords(*bytes / BYTES_PER_STEP)) {
-            self.try_together(trials, &mut results);
+            self.try_together(targets, trials, &mut results);
         }
         results
     }
 
-    fn try_together(self, mut trials: Vec<Trial>, results: &mut [Rehearsed]) {
+    fn try_together(self, targets: &[Target], mut trials: Vec<Trial>, results: &mut [Rehearsed]) {
         let mut copy = Document { history: self.history.clone(), present: (*self).clone(), ..Document::new() };
         let history = &mut copy.history;
-        let taken = history.by_run(Ops::normalize(trials.iter().flat_map(|it| it.taken.clone())).into_vec(), false);
+        let mut taken = history.by_run(Ops::normalize(trials.iter().flat_map(|it| it.taken.clone())).into_vec(), false);
+        if taken.is_empty() {
+// A preview only supposes its revert.
+taken.extend(targets.iter().filter(|it| self.is_raised(it)).cloned());
+}
         let raise = |target| {
             let target = history.intern(target);
             (target, history.next_level(target, true))
         };
         let mut operations = vec![Operation::raising(&Vec::from_iter(taken.into_iter().map(raise)))];
         operations.extend(trials.iter_mut().flat_map(|it| it.decisions.drain(..)).map(|it| it.intern(history)));
-        let by = crate::revert::previewer("", AuthorKind::Person);
+        let by = super::plan::previewer("", AuthorKind::Person);
         let Ok(written) = copy.open(Role::Revert, &by, &operations, None) else { return };
         for hunk in self.hunks_of(&written.patches) {
             let own = hunk.at.chars..(hunk.at + Size::of(&hunk.removed)).chars;
@@ -117,6 +121,10 @@ impl View<'_> {
 }
 
 impl Chooser<'_> {
+    fn moves(&self) -> &[Move] {
+ self.moves.get_or_init(|| self.named.ops.iter().flat_map(|&ops| self.view.moves_of(ops)).collect())
+}
+
     /// `None` if it would change nothing.
     fn trial(&self, index: usize, ask: &Ask, left: &OpSet) -> Option<Trial> {
         let (view, nobody) = (self.view, OpSet::EMPTY);
@@ -124,7 +132,7 @@ impl Chooser<'_> {
             .edits
             .iter()
             .flat_map(|&ops| view.standings_of(ops))
-            .all(|it| it.0 != crate::checkout::Standing::Reverted);
+            .all(|it| it.0 != Standing::Reverted);
         if is_open && ask.action == Action::Keep {
             return None;
         }
@@ -132,10 +140,10 @@ impl Chooser<'_> {
         for (edits, target) in self.by_target(ask.edits).into_iter().filter(|_| is_open) {
             decisions.extend(view.ending_keeps(&edits, Vec::new(), target));
         }
-        // The revert may only be supposed, and nothing races the copy.
-        decisions.iter_mut().for_each(|it| it.links.retain(|it| it.0 == crate::local::Link::Spares));
+        // The copy has a level of its own for them, and nothing races it.
+        decisions.iter_mut().for_each(|it| it.links.retain(|it| it.0 == Link::Spares));
         let deleted = decisions.iter().take(1).flat_map(|it| &it.effects).filter_map(|effect| match *effect {
-            crate::local::Effect::Delete(slots) => Some(slots),
+            Effect::Delete(slots) => Some(slots),
             _ => None,
         });
         let own = if is_open { &self.named } else { &nobody };
@@ -146,6 +154,10 @@ impl Chooser<'_> {
         let stretches = marked.flat_map(|slots| view.stretches_in(slots, &nobody)).chain(work);
         let spans = stretches.map(|it| view.offset_of(it.start()).chars..view.offset_of(it.end()).chars);
         let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
-        Some(Trial { ask: index, span, taken: if is_open { ask.edits.to_vec() } else { Vec::new() }, decisions, words })
+        // What the run has moved into the passage goes with it.
+        let is_inside = |one: &&Move| is_open && (span.start + 1..span.end).contains(&view.offset_of(view.point_before(one.to)).chars);
+        let moves = self.moves().iter().filter(is_inside).map(|one| view.history.whole_edits(one.op.into()));
+        let taken = ask.edits.iter().copied().filter(|_| is_open).chain(moves).collect();
+        Some(Trial { ask: index, span, taken, decisions, words })
     }
 }
