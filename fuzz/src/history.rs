@@ -79,7 +79,7 @@ pub fn exercise(document: &mut Document) {
     for run in document.runs().map(|(run, _)| run).collect::<Vec<_>>() {
         let steps = &[Step::Typed(Splice { at: 0, delete: document.size().chars as usize / 2, insert: "x" })];
         let _ = document.edit(&Edit { run, base: None, steps, unit: Unit::Scalar, key: None });
-        let _ = (document.run(run), document.redline(run), document.preview(&Selection::Runs(vec![run])));
+        let _ = (document.run(run), document.redline(run), document.preview(&Selection::Runs(vec![run]), &Default::default(), None));
         let _ = document.revert(&Selection::Runs(vec![run]), &signature("rita", 9), None);
     }
 }

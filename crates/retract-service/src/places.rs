@@ -113,20 +113,20 @@ async fn write(
             Some(previewed) => require_unchanged(document, &place, how.0, previewed)?,
             None => require_harmless(document, &place, how.0)?,
         }
-        document.plan(&place, how.0, how.1).map_err(refusal)
+        document.plan_settlement(&place, how.0, how.1).map_err(refusal)
     };
     let sign = |node: &mut Node, now| node.sign(now, &handle.caller.writer(), "");
     let write = |node: &mut Node, now| {
         let brief = |document: &mut Document| Patience::BRIEF.review(|| plan(document));
         let Some(plan) = node.read(now, handle.doc, brief)?.transpose()? else { return Ok(None) };
         let signature = sign(node, now);
-        Ok(Some(node.write(now, handle.doc, |document| document.settle(plan, &signature, key))?))
+        Ok(Some(node.write(now, handle.doc, |document| document.enact(plan, &signature, key))?))
     };
     if !is_heavy && let Some(change) = handle.with(write).await? {
         return Ok(change);
     }
     let signature = handle.with(|node, now| Ok(sign(node, now))).await?;
-    let drafted = handle.on_copy(move |copy| plan(copy).and_then(|plan| Ok(copy.settle(plan, &signature, key)?)));
+    let drafted = handle.on_copy(move |copy| plan(copy).and_then(|plan| Ok(copy.enact(plan, &signature, key)?)));
     let drafted = drafted.await?;
     let Some(change) = drafted.change else { return Ok(drafted.id) };
     handle.with(|node, now| Ok(node.write(now, handle.doc, |document| document.take_over(change, key))?)).await

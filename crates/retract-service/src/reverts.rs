@@ -151,7 +151,7 @@ async fn permitted(handle: &Handle, selection: &Selection, choices: Choices) -> 
     let reviewer = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), ""))).await?;
     let selection = selection.clone();
     let look = move |document: &mut Document| {
-        for passage in document.preview_by(&reviewer, &selection, &choices)?.contested {
+        for passage in document.preview(&selection, &choices, Some(&reviewer))?.contested {
             let named = choices.named.iter().find(|(id, _)| *id == passage.id).map(|(_, choice)| choice);
             let removed = passage.readings.iter().filter(|_| is_original(named.unwrap_or(&choices.contested)));
             rights::require_no_unseen_words(removed.flat_map(|it| &it.removes).map(|(author, _)| author))?;
@@ -176,7 +176,8 @@ pub async fn write_if_slow(
     reason: &str,
     key: Option<Key>,
 ) -> Result<Option<ChangeId>> {
-    if !handle.is_slow(|document: &mut Document| document.try_planning(selection, choices)).await? {
+    let by = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
+    if !handle.is_slow(|document: &mut Document| document.plan(selection, choices, &by).map(drop)).await? {
         return Ok(None);
     }
     let (selection, choices) = (selection.clone(), choices.clone());
@@ -293,7 +294,7 @@ async fn preview(
     let names: Vec<String> = runs.iter().map(RunId::to_string).collect();
     let reviewer = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
     let preview = move |document: &mut Document| {
-        let preview = document.preview_by(&reviewer, &selection, &choices)?;
+        let preview = document.preview(&selection, &choices, Some(&reviewer))?;
         // Only what a reviewer has to decide needs the names of clauses, and so the whole text.
         let text =
             if preview.spots.is_empty() && preview.contested.is_empty() { String::new() } else { document.text() };
@@ -319,7 +320,7 @@ async fn preview_clause(
     let preview = move |copy: &mut Document| {
         let present = Outlined::new(String::new(), copy.text());
         let found = InClause::find(&present, copy.passages(run)?, &clause, unit)?;
-        let preview = copy.preview_by(&reviewer, &Selection::Passages { run, ids: found.ids() }, &choices)?;
+        let preview = copy.preview(&Selection::Passages { run, ids: found.ids() }, &choices, Some(&reviewer))?;
         let ((reply, complete), [selected, related]) =
             (dry_run_reply(copy, preview, unit), found.listed(&present, unit));
         Ok(complete(RevertReply { runs: vec![run.to_string()], selected, related, ..reply }, &present))

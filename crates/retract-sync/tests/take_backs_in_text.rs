@@ -55,7 +55,9 @@ impl Story {
             (0 | 1, Some(step), _) => _ = undo_request(document, step, &by, None).unwrap(),
             (2, _, Some(place)) => {
                 let action = rng.choice([Action::Leave, Action::Remove, Action::Restore, Action::Keep]).unwrap();
-                _ = document.plan(&place.id, action, true).map(|plan| document.settle(plan, &by, None).unwrap());
+                _ = document
+                    .plan_settlement(&place.id, action, true)
+                    .map(|plan| document.enact(plan, &by, None).unwrap());
             }
             (3, ..) => {
                 let ids = Vec::from_iter(rng.choice(document.redline(run).unwrap()).map(|passage| passage.id));
@@ -69,7 +71,7 @@ impl Story {
     fn take_back(&mut self, at: usize, author: &str) -> Option<RunId> {
         let (by, document) = ([(); 3].map(|()| self.sign("boss")), &mut self.peers[at]);
         let selection = AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX }.select(document)?;
-        let (before, preview) = (document.text(), document.preview(&selection).unwrap());
+        let (before, preview) = (document.text(), document.preview(&selection, &Default::default(), None).unwrap());
         assert_eq!(document.text(), before);
         let take_back = document.revert(&selection, &by[0], None).unwrap().id.run;
         let (after, mut previewed) = (document.text(), before.clone());

@@ -4,25 +4,13 @@ use smallvec::SmallVec;
 
 use crate::change::Role;
 use crate::checkout::{Standing, View, Watch};
-use crate::choosing::Decision;
 use crate::history::Level;
 use crate::history::graph::Lvs;
-use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
-use crate::{
-    Action, AuthorKind, Choices, Document, Error, Hunk, Key, Preview, Report, RevertInfo, RunId, Selection, Signature,
-    Size, Spot, Version, Written,
-};
+use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Target};
+use crate::{Action, Choices, Document, Error, Hunk, Key, RevertInfo, RunId, Selection, Signature, Version, Written};
 
 /// The attribute in which a revert of format 1 notes the ends of its span.
 const SPAN: &str = "revert/span";
-/// Who makes a previewed revert.
-const PREVIEWER: &str = "the reviewer";
-
-enum Planned {
-    Revert(Vec<Operation<'static>>),
-    /// It raises no level, and only chooses anew.
-    Settlement(Vec<Decision>),
-}
 
 impl Document {
     /// The revert is `written.id.run`. Reverting what is already reverted names the same level, so it changes nothing.
@@ -38,142 +26,10 @@ impl Document {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<Written, Error> {
-        self.once(key, |document| match document.plan_revert(selection, choices, Some(signature))? {
-            Planned::Revert(operations) => document.open(Role::Revert, signature, &operations, key),
-            Planned::Settlement(decisions) => document.settle_anew(decisions, signature, key),
+        self.once(key, |document| {
+            let plan = document.plan(selection, choices, signature)?;
+            document.enact(plan, signature, key)
         })
-    }
-
-    /// Works out a revert's choices and writes nothing, so that [`crate::Patience`] can tell how long that takes.
-    pub fn try_planning(&mut self, selection: &Selection, choices: &Choices) -> Result<(), Error> {
-        let [cancelled, _] = self.cancelled_and_found(selection);
-        if self.affords_supposing(cancelled.iter().map(|&(step, _)| step)) {
-            self.plan_revert(selection, choices, None)?;
-        }
-        Ok(())
-    }
-
-    fn plan_revert(
-        &mut self,
-        selection: &Selection,
-        choices: &Choices,
-        by: Option<&Signature>,
-    ) -> Result<Planned, Error> {
-        let (targets, [cancelled, found]) = (self.select(selection)?, self.cancelled_and_found(selection));
-        if cancelled.is_empty() {
-            return self.plan_targets((selection, targets), [&[], &found], choices, by);
-        }
-        // The runs are taken back from the text as it is without the author's steps.
-        let levels = [&cancelled[..], &found].concat();
-        self.present.suppose_levels(&self.history, &levels, &mut Watch::Nothing);
-        let planned = self.plan_targets((selection, targets), [&cancelled, &found], choices, by);
-        self.present.suppose_levels(&self.history, &[], &mut Watch::Nothing);
-        planned
-    }
-
-    fn plan_targets(
-        &mut self,
-        (selection, targets): (&Selection, Vec<Target>),
-        [cancelled, found]: [&[Level]; 2],
-        choices: &Choices,
-        by: Option<&Signature>,
-    ) -> Result<Planned, Error> {
-        let lifted = self.lifted_by(selection, &targets);
-        let decisions = self.decisions(&targets, choices, by.unwrap_or(&previewer(PREVIEWER, AuthorKind::Person)))?;
-        let is_of_author = matches!(selection, Selection::Author(_));
-        let raises = is_of_author || targets.iter().any(|target| self.view().is_raised(target));
-        if !raises && !decisions.iter().all(|it| it.has(Link::Spares)) {
-            return Ok(Planned::Settlement(decisions));
-        }
-        let Some(by) = by else { return Ok(Planned::Revert(Vec::new())) };
-        let links = decisions.iter().flat_map(|decision| &decision.links);
-        let kept: Vec<Ops> = links.filter(|it| it.0 == Link::Spares).flat_map(|it| it.1.edits.clone()).collect();
-        let (mut levels, mut further, mut found_in_part) = (Vec::new(), Vec::new(), Vec::new());
-        for target in targets {
-            if is_of_author && self.held_parts(target.run).next().is_some() {
-                found_in_part.push(Effect::Op(Link::Judges, self.history.opening(target.run)));
-            }
-            let tied = self.tied_to(&target, &kept);
-            let target = self.history.intern(target);
-            further.extend((!tied.is_empty()).then(|| self.tying(target, tied)));
-            levels.push((target, self.history.next_level(target, true)));
-            if is_of_author || by.kind != AuthorKind::Agent {
-                further.extend(self.overruling(target));
-            }
-        }
-        levels.extend(cancelled);
-        levels.extend(lifted.into_iter().map(|target| (target, self.history.next_level(target, false))));
-        let mut first = Operation::raising(&levels);
-        first.effects.extend(self.ends_of(selection).into_iter().flatten().map(|end| Effect::Op(Link::SpanEnd, end)));
-        first.effects.extend(found_in_part);
-        let second = (!found.is_empty()).then(|| Operation::raising(found));
-        let decisions = decisions.into_iter().map(|decision| decision.intern(&mut self.history));
-        Ok(Planned::Revert([first].into_iter().chain(second).chain(decisions).chain(further).collect()))
-    }
-
-    /// Ends what agents chose to keep of a target that stands taken back already. They answer to their reviewers.
-    fn overruling(&self, target: u32) -> Option<Operation<'static>> {
-        let kept = self.kept_by_agents(&self.history.targets[target as usize]);
-        let releases = kept.iter().map(|&(op, _)| Effect::Op(Link::Release, op));
-        (self.present.level(target) % 2 == 1 && !kept.is_empty())
-            .then(|| Operation::with(releases.chain([Effect::Target(Link::While, target)])))
-    }
-
-    fn odd_ones(&self, targets: &[u32]) -> Vec<Target> {
-        let odd = targets.iter().filter(|&&target| self.present.level(target) % 2 == 1);
-        odd.map(|&target| self.history.targets[target as usize].clone()).collect()
-    }
-
-    /// What a revert would do now.
-    pub fn preview(&mut self, selection: &Selection) -> Result<Preview, Error> {
-        self.preview_with(selection, &Choices::default())
-    }
-
-    /// The same with choices. Where there are any, or earlier ones to end, it is tried on a copy.
-    pub fn preview_with(&mut self, selection: &Selection, choices: &Choices) -> Result<Preview, Error> {
-        self.preview_by(&previewer(PREVIEWER, AuthorKind::Person), selection, choices)
-    }
-
-    /// The same for one reviewer, whose choices do not yield to their own earlier ones, and who may be an agent.
-    pub fn preview_by(
-        &mut self,
-        reviewer: &Signature,
-        selection: &Selection,
-        choices: &Choices,
-    ) -> Result<Preview, Error> {
-        let targets = self.select(selection)?;
-        // Earlier choices stand or fall with a revert, which supposing one does not follow.
-        let has_choices = targets
-            .iter()
-            .any(|target| !self.history.choices(target.run).is_empty() || !self.tied_to(target, &[]).is_empty());
-        let cancels = !self.cancelled_and_found(selection)[0].is_empty();
-        let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
-        let contested = self.view().contested(&targets);
-        let is_plain = self.decisions(&targets, choices, reviewer)?.is_empty();
-        let (report, hunks) = if is_plain && !has_choices && !cancels {
-            self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
-            let report = self.view().supposed_report(&targets);
-            (
-                report,
-                self.present.hunks_undone_by(|present, watch| present.suppose(&self.history, &lifted, &targets, watch)),
-            )
-        } else {
-            let mut copy = self.clone();
-            // Only a choice with `seen` depends on who makes it, and reports name the previewer otherwise.
-            let revert = copy
-                .revert_with(
-                    selection,
-                    choices,
-                    &previewer(choices.seen.as_ref().map_or(PREVIEWER, |_| &reviewer.author), reviewer.kind),
-                    None,
-                )?
-                .id
-                .run;
-            (copy.report(revert)?, copy.effect(revert)?)
-        };
-        let Report { kept, check, mut spots, .. } = report;
-        to_older_text(&mut spots, &hunks);
-        Ok(Preview { hunks, kept, check, spots, contested })
     }
 
     /// What a revert or an undo removed and restored when it was made. Costs in proportion to the changes since.
@@ -265,38 +121,6 @@ impl Document {
         let writes = history.run(run).targets.iter().flat_map(|&target| self.view().holding(target));
         let steps = writes.map(|op| history.run_of(op.chain)).map(|it| (it.opening.signature.time_ms, it.id));
         std::collections::BTreeSet::from_iter(steps).into_iter().map(|(_, step)| step).collect()
-    }
-}
-
-pub(crate) fn previewer(author: &str, kind: AuthorKind) -> Signature {
-    let (author, label, origin) = (author.into(), String::new(), String::new());
-    Signature { author, kind, label, origin, time_ms: 0, nonce: 0, automatic: false, token: None }
-}
-
-/// Puts a preview's spots where they are in the text before its hunks.
-fn to_older_text(spots: &mut [Spot], hunks: &[Hunk]) {
-    let mut growth = Size::default();
-    let ends = |hunk: &Hunk| {
-        let (start, [removed, inserted]) =
-            (hunk.at + growth, [&hunk.removed, &hunk.inserted].map(|text| Size::of(text)));
-        growth = growth + inserted - removed;
-        (hunk.at..hunk.at + removed, start..start + inserted)
-    };
-    let hunks: Vec<_> = hunks.iter().map(ends).collect();
-    let older = |at: Size, rounds_up: bool| {
-        let begun = hunks.partition_point(|(_, new)| new.start <= at);
-        match hunks[..begun].last() {
-            None => at,
-            Some((old, new)) if at > new.end || (at == new.end && at > new.start) => old.end + (at - new.end),
-            Some((old, new)) if rounds_up && (at > new.start || new.is_empty()) => old.end,
-            Some((old, _)) => old.start,
-        }
-    };
-    for spot in spots {
-        // In a long passage a spot is only its own words, and otherwise it takes in what goes at its ends.
-        let is_tight = spot.outcomes.len() < spot.actions.len().max(1) && spot.len.chars > 0;
-        let (start, end) = (older(spot.at, is_tight), older(spot.at + spot.len, !is_tight));
-        (spot.at, spot.len, spot.revert) = (start, end.max(start) - start, None);
     }
 }
 

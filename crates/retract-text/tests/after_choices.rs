@@ -47,8 +47,8 @@ impl Desk {
     fn settle(&mut self, action: Action) {
         let (signature, spots) = (self.by("reviewer"), self.document.places().spots);
         if let Some(spot) = spots.first().filter(|spot| spot.actions.contains(&action)) {
-            let plan = self.document.plan(&spot.ids[0], action, true).unwrap();
-            self.document.settle(plan, &signature, None).unwrap();
+            let plan = self.document.plan_settlement(&spot.ids[0], action, true).unwrap();
+            self.document.enact(plan, &signature, None).unwrap();
         }
     }
 

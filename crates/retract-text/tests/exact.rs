@@ -304,8 +304,8 @@ fn of_two_settlements_of_one_place_the_one_with_less_say_is_told_on_both_peers()
         for strong in ACTIONS.into_iter().skip(index) {
             let [(mut here, first), (mut there, second)] = [("Ana", weak), ("Cleo", strong)].map(|(author, action)| {
                 let mut desk = desk.clone();
-                let (plan, signature) = (desk.document.plan(&place, action, true).unwrap(), desk.by(author));
-                let written = desk.document.settle(plan, &signature, None).unwrap();
+                let (plan, signature) = (desk.document.plan_settlement(&place, action, true).unwrap(), desk.by(author));
+                let written = desk.document.enact(plan, &signature, None).unwrap();
                 (desk.document, written)
             });
             let winning = there.text();

@@ -184,7 +184,14 @@ fn a_new_revert_is_as_previewed_and_its_undo_gives_back_the_released_text() {
         let released = Replica::load(&history.snapshot);
         for run in released.runs().into_iter().filter(|&run| released.document.holders_of(run).is_empty()) {
             let (mut replica, mut previewed) = (released.clone(), released.mirror.clone());
-            for hunk in replica.document.preview(&Selection::Runs(vec![run])).unwrap().hunks.iter().rev() {
+            for hunk in replica
+                .document
+                .preview(&Selection::Runs(vec![run]), &Default::default(), None)
+                .unwrap()
+                .hunks
+                .iter()
+                .rev()
+            {
                 let at = hunk.at.chars as usize;
                 previewed.splice(at..at + hunk.removed.chars().count(), hunk.inserted.chars());
             }

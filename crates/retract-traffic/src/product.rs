@@ -74,8 +74,8 @@ impl Product {
             Request::Undo(review) => replica.undo(id(review).run, &reviewer(), None),
             Request::Settle(Settlement { place, action, .. }) => {
                 let (action, _) = ACTIONS.into_iter().find(|(_, each)| each == action).expect("each has its match");
-                let plan = replica.plan(place, action, true).map_err(|refusal| format!("{refusal:?}"))?;
-                replica.settle(plan, &reviewer(), None)
+                let plan = replica.plan_settlement(place, action, true).map_err(|refusal| format!("{refusal:?}"))?;
+                replica.enact(plan, &reviewer(), None)
             }
         }
         .map_err(refused)
@@ -139,11 +139,11 @@ impl Engine for Product {
 
     fn preview(&self, peer: Peer, revert: &Revert) -> Result<Option<String>, Refusal> {
         let ((selection, choices), mut replica) = (self.selection(revert), Document::clone(&self.replicas[peer]));
-        if replica.preview(&selection).map_err(refused)?.contested.is_empty() {
+        if replica.preview(&selection, &Default::default(), None).map_err(refused)?.contested.is_empty() {
             return Ok(None);
         }
         let mut text = chars(&replica.text());
-        for hunk in replica.preview_with(&selection, &choices).map_err(refused)?.hunks.iter().rev() {
+        for hunk in replica.preview(&selection, &choices, None).map_err(refused)?.hunks.iter().rev() {
             let at = hunk.at.chars as usize;
             text.splice(at..at + hunk.removed.chars().count(), hunk.inserted.chars());
         }

@@ -343,7 +343,8 @@ async fn unswept(handle: &Handle, work: Vec<RunId>) -> Result<SweptDoc> {
         if described.runs.is_empty() && described.lifts.is_empty() {
             return Ok(described);
         }
-        let Preview { kept, spots, .. } = document.preview(&Selection::Author(work.clone()))?;
+        let Preview { kept, spots, .. } =
+            document.preview(&Selection::Author(work.clone()), &Default::default(), None)?;
         Ok(with_marks(unit, described, Report { kept, spots, ..Report::default() }))
     };
     handle.review(&subjects, look).await

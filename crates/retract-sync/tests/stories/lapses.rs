@@ -342,8 +342,8 @@ fn a_mark_goes_when_it_is_settled_or_its_run_is_taken_back() {
     story.replace("cyd", &eve(), second, "records", "books");
     assert_eq!(story.marks(), ["eve: 999", "eve: books."]);
     story.write("ben", &writer("lou"), |document, by| {
-        let plan = document.plan(&document.places().check[0].id, Action::Leave, false).unwrap();
-        document.settle(plan, by, None)
+        let plan = document.plan_settlement(&document.places().check[0].id, Action::Leave, false).unwrap();
+        document.enact(plan, by, None)
     });
     assert_eq!(story.marks(), ["eve: books."]);
     story.write("ben", &writer("lou"), |document, by| {

@@ -26,7 +26,7 @@ struct Chosen {
 impl Document {
     /// What a revert writes besides its levels. One that changes no level decides anew only the kept passages for which
     /// it makes another choice.
-    pub(crate) fn decisions(
+    pub(super) fn decisions(
         &mut self,
         targets: &[Target],
         choices: &Choices,

@@ -195,7 +195,7 @@ impl Chooser<'_> {
         let (named, mut all) = (OpSet::of_slots(named.iter().copied()), [Vec::<Slots>::new(), Vec::new()]);
         for Excerpt { cells, steps, slots, ops } in self.excerpts(edits, left) {
             let saw = |a: usize, b: usize| self.view.history.saw(ops[a], ops[b]);
-let removal = Dispute::new(&cells, steps, &saw).remove(|cell| named.wrote(slots[cell]));
+            let removal = Dispute::new(&cells, steps, &saw).remove(|cell| named.wrote(slots[cell]));
             for (all, cells) in all.iter_mut().zip([removal.words, removal.blanks]) {
                 all.extend(cells.into_iter().map(|cell| Slots::from(slots[cell])));
                 all.dedup_by(|next, last| last.join(*next));

@@ -20,8 +20,8 @@ mod votes;
 use std::cell::OnceCell;
 
 pub(crate) use drops::Drops;
-pub(crate) use rehearsal::{Ask, Rehearsed};
 pub use plan::Plan;
+pub(crate) use rehearsal::{Ask, Rehearsed};
 pub use settling::Refusal;
 
 use crate::checkout::{Move, OpSet, View};
@@ -31,21 +31,21 @@ use crate::review::meter::spend;
 
 /// One operation of a revert or a settlement, whose targets have no index yet.
 #[derive(Default)]
-pub(crate) struct Decision {
+struct Decision {
     effects: Vec<Effect>,
-    pub links: Vec<(Link, Target)>,
+    links: Vec<(Link, Target)>,
     drops: Drops,
 }
 
 impl Decision {
-    pub fn intern(self, history: &mut History) -> Operation<'static> {
+    fn intern(self, history: &mut History) -> Operation<'static> {
         let mut operation = Operation::with(self.effects);
         operation.effects.extend(self.links.into_iter().map(|(link, it)| Effect::Target(link, history.intern(it))));
         self.drops.write(history, &mut operation);
         operation
     }
 
-    pub fn has(&self, link: Link) -> bool {
+    fn has(&self, link: Link) -> bool {
         self.links.iter().any(|it| it.0 == link)
     }
 

@@ -65,9 +65,9 @@ impl View<'_> {
         let history = &mut copy.history;
         let mut taken = history.by_run(Ops::normalize(trials.iter().flat_map(|it| it.taken.clone())).into_vec(), false);
         if taken.is_empty() {
-// A preview only supposes its revert.
-taken.extend(targets.iter().filter(|it| self.is_raised(it)).cloned());
-}
+            // A preview only supposes its revert.
+            taken.extend(targets.iter().filter(|it| self.is_raised(it)).cloned());
+        }
         let raise = |target| {
             let target = history.intern(target);
             (target, history.next_level(target, true))
@@ -122,17 +122,13 @@ taken.extend(targets.iter().filter(|it| self.is_raised(it)).cloned());
 
 impl Chooser<'_> {
     fn moves(&self) -> &[Move] {
- self.moves.get_or_init(|| self.named.ops.iter().flat_map(|&ops| self.view.moves_of(ops)).collect())
-}
+        self.moves.get_or_init(|| self.named.ops.iter().flat_map(|&ops| self.view.moves_of(ops)).collect())
+    }
 
     /// `None` if it would change nothing.
     fn trial(&self, index: usize, ask: &Ask, left: &OpSet) -> Option<Trial> {
         let (view, nobody) = (self.view, OpSet::EMPTY);
-        let is_open = ask
-            .edits
-            .iter()
-            .flat_map(|&ops| view.standings_of(ops))
-            .all(|it| it.0 != Standing::Reverted);
+        let is_open = ask.edits.iter().flat_map(|&ops| view.standings_of(ops)).all(|it| it.0 != Standing::Reverted);
         if is_open && ask.action == Action::Keep {
             return None;
         }
@@ -155,7 +151,9 @@ impl Chooser<'_> {
         let spans = stretches.map(|it| view.offset_of(it.start()).chars..view.offset_of(it.end()).chars);
         let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
         // What the run has moved into the passage goes with it.
-        let is_inside = |one: &&Move| is_open && (span.start + 1..span.end).contains(&view.offset_of(view.point_before(one.to)).chars);
+        let is_inside = |one: &&Move| {
+            is_open && (span.start + 1..span.end).contains(&view.offset_of(view.point_before(one.to)).chars)
+        };
         let moves = self.moves().iter().filter(is_inside).map(|one| view.history.whole_edits(one.op.into()));
         let taken = ask.edits.iter().copied().filter(|_| is_open).chain(moves).collect();
         Some(Trial { ask: index, span, taken, decisions, words })

@@ -133,7 +133,8 @@ fn each_reading_of_a_passage_is_exactly_what_confirming_it_gives() {
             (0..rng.u8(1..3)).for_each(|_| stir(&mut here, ben, &mut rng));
             here.take_back([lee, kim, ben][rng.usize(..3)]);
         }
-        let (text, preview) = (here.text(), here.preview(&Selection::Runs(vec![agent])).unwrap());
+        let (text, preview) =
+            (here.text(), here.preview(&Selection::Runs(vec![agent]), &Default::default(), None).unwrap());
         let [passage] = &preview.contested[..] else { continue };
         let (readings, at) = (passage.readings.clone().unwrap(), passage.at.chars as usize);
         for (choice, reading) in
@@ -166,7 +167,12 @@ fn keep_holds_nothing_that_the_run_wrote_after_the_preview() {
     for by_name in [false, true] {
         let (mut document, agent, _) = story("Pay within 30 days.", &["[30 days|60 weeks]"], &["[60|45]"]);
         let (run, seen) = (Selection::Runs(vec![agent]), Some(document.version()));
-        let named = document.preview(&run).unwrap().contested.into_iter().map(|it| (it.id, Choice::Keep));
+        let named = document
+            .preview(&run, &Default::default(), None)
+            .unwrap()
+            .contested
+            .into_iter()
+            .map(|it| (it.id, Choice::Keep));
         let choices = match by_name {
             true => Choices { contested: Choice::Exact, named: named.collect(), seen },
             false => Choices { contested: Choice::Keep, named: Vec::new(), seen },
@@ -277,8 +283,8 @@ fn a_settlement_that_is_put_back_yields_to_a_later_one_of_the_other_kind() {
             story("Interest runs from the invoice date onwards.", &by_agent, &["[correct|valid]"]);
         document.take_back(agent);
         let settle = |document: &mut Document, action| {
-            let plan = document.plan(&document.places().spots[0].ids[0], action, true).unwrap();
-            document.settle(plan, &fresh("reviewer"), None).unwrap().id.run
+            let plan = document.plan_settlement(&document.places().spots[0].ids[0], action, true).unwrap();
+            document.enact(plan, &fresh("reviewer"), None).unwrap().id.run
         };
         let settlement = settle(&mut document, first);
         let (as_first, undo) = (document.text(), document.bring_back(settlement));

@@ -40,8 +40,8 @@ fn a_word_that_a_redo_forms_after_a_race_is_marked_and_can_be_left() {
         here.undo_own(&OwnUndo { run: lawyer, base: None, first: edit, last: edit, redo, key: None }).unwrap();
         assert_eq!(merged(&here).len(), usize::from(redo), "{}", here.text());
     }
-    let plan = here.plan(&here.places().check[0].id, Action::Leave, false).unwrap();
-    here.settle(plan, &fresh("settler"), None).unwrap();
+    let plan = here.plan_settlement(&here.places().check[0].id, Action::Leave, false).unwrap();
+    here.enact(plan, &fresh("settler"), None).unwrap();
     assert_eq!(here.places(), Default::default());
 }
 

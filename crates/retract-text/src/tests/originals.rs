@@ -6,8 +6,8 @@ use crate::{Action, Document, Written};
 /// Restores the original at the first place.
 fn restore(document: &mut Document) -> Option<Written> {
     let place = document.places().kept.first()?.id.clone();
-    let plan = document.plan(&place, Action::Restore, false).unwrap();
-    Some(document.settle(plan, &fresh("settler"), None).unwrap())
+    let plan = document.plan_settlement(&place, Action::Restore, false).unwrap();
+    Some(document.enact(plan, &fresh("settler"), None).unwrap())
 }
 
 #[test]

@@ -408,7 +408,7 @@ fn taking_back_only_an_overruled_cut_gives_back_what_was_not_pasted() {
             (whole, keep),
         ];
         let revert = ways.get(way).map(|(selection, choices)| {
-            let hunks = lee.preview_with(selection, choices).unwrap().hunks;
+            let hunks = lee.preview(selection, choices, None).unwrap().hunks;
             let revert = lee.revert_with(selection, choices, &fresh("reviewer"), None).unwrap().id.run;
             assert_eq!(lee.effect(revert).unwrap(), hunks, "{story}");
             revert

@@ -212,7 +212,7 @@ impl World {
         let choices = Choices { contested: choice(&mut self.rng), named, seen: None };
         let document = &mut self.replicas[peer].document;
         let before = document.text();
-        let Ok(preview) = document.preview_with(&selection, &choices) else { return };
+        let Ok(preview) = document.preview(&selection, &choices, None) else { return };
         let written = document.revert_with(&selection, &choices, &signature, None).unwrap();
         assert_eq!(with_hunks(&before, &preview.hunks), document.text(), "a preview is what happens");
         assert_eq!(document.effect(written.id.run).unwrap(), preview.hunks);
@@ -237,8 +237,8 @@ impl World {
         let (before, spots) = (document.text(), document.places().spots);
         let Some(place) = self.rng.choice(&spots).and_then(|spot| self.rng.choice(&spot.ids)) else { return };
         let action = [Action::Leave, Action::Remove, Action::Restore, Action::Keep][self.rng.usize(..4)];
-        let Ok(plan) = document.plan(place, action, self.rng.bool()) else { return };
-        let written = document.settle(plan, &signature, None).unwrap();
+        let Ok(plan) = document.plan_settlement(place, action, self.rng.bool()) else { return };
+        let written = document.enact(plan, &signature, None).unwrap();
         assert!(!document.places().spots.iter().any(|spot| spot.ids.contains(place)), "a settled place is not listed");
         let mut undone = document.clone();
         undone.bring_back(written.id.run);

@@ -42,7 +42,7 @@ fn taking_back_one_edit_of_a_run_leaves_the_value_that_a_later_one_made() {
     ] {
         let (mut document, run, first) = reworked(text, &edits);
         let before = document.text();
-        let preview = document.preview(&span(first)).unwrap();
+        let preview = document.preview(&span(first), &Default::default(), None).unwrap();
         let revert = document.revert(&span(first), &fresh("reviewer"), None).unwrap().id.run;
         assert_eq!(document.agreed_text(), wanted);
         assert_eq!(preview.hunks, document.effect(revert).unwrap());
@@ -173,7 +173,7 @@ fn long_run(lines: usize) -> (Document, RunId, String) {
 fn a_long_run_is_repaired_where_others_came_near_and_that_takes_no_copy() {
     let (mut document, agent, rest) = long_run(2_000);
     let selection = Selection::Runs(vec![agent]);
-    assert!(Patience::BRIEF.review(|| document.try_planning(&selection, &Choices::default())).is_some());
+    assert!(Patience::BRIEF.review(|| document.plan(&selection, &Choices::default(), &fresh("reviewer"))).is_some());
     document.take_back(agent);
     assert!(document.agreed_text() == format!("Pay in 60 10 days.\n{rest}"), "{}", document.slice(0..40));
 }

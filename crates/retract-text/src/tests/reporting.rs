@@ -129,9 +129,9 @@ fn a_review_that_runs_out_of_steps_ends_soon_and_leaves_the_document_as_it_was()
         &|it| format!("{:?}", it.places()),
         &|it| format!("{:?}", it.report(revert)),
         &|it| format!("{:?}", it.redline(runs[0])),
-        &|it| format!("{:?}", it.preview(&Selection::Runs(vec![runs[2]]))),
-        &|it| format!("{:?}", it.preview_with(&Selection::Runs(vec![runs[0]]), &choices)),
-        &|it| format!("{:?}", it.plan(&places.spots[0].ids[0], crate::Action::Restore, true).is_ok()),
+        &|it| format!("{:?}", it.preview(&Selection::Runs(vec![runs[2]]), &Default::default(), None)),
+        &|it| format!("{:?}", it.preview(&Selection::Runs(vec![runs[0]]), &choices, None)),
+        &|it| format!("{:?}", it.plan_settlement(&places.spots[0].ids[0], crate::Action::Restore, true).is_ok()),
     ];
     for look in looks {
         let mut whole = String::new();
@@ -223,7 +223,10 @@ fn a_run_across_more_text_than_a_window_holds_has_its_redline_choices_and_spots(
         }
         let corrected = (0..LINES).step_by(LINES / 3);
         corrected.clone().for_each(|n| _ = document.splice(lawyer, n * len + 7, 7, "Lenders"));
-        assert_eq!(document.preview(&Selection::Runs(vec![agent])).unwrap().contested.len(), 3);
+        assert_eq!(
+            document.preview(&Selection::Runs(vec![agent]), &Default::default(), None).unwrap().contested.len(),
+            3
+        );
         let mut chosen = document.clone();
         chosen.choose(agent, Choice::Original);
         assert!(chosen.text() == old);

@@ -218,8 +218,8 @@ fn one_tangle(seed: u64, test: impl Fn(&mut Tangle, RunId) -> Result<(), String>
 }
 
 fn settled(document: &Document, place: &str, action: Action) -> Document {
-    let (mut copy, plan) = (document.clone(), document.plan(place, action, true).unwrap());
-    copy.settle(plan, &fresh("settler"), None).unwrap();
+    let (mut copy, plan) = (document.clone(), document.plan_settlement(place, action, true).unwrap());
+    copy.enact(plan, &fresh("settler"), None).unwrap();
     copy
 }
 
@@ -273,7 +273,10 @@ fn each_outcome_of_a_spot_is_what_settling_it_gives_in_tangled_stories() {
 #[test]
 fn each_reading_is_what_choosing_it_gives_in_tangled_stories() {
     each_tangle(1_000, |tangle, run| {
-        let (text, preview) = (tangle.document.text(), tangle.document.preview(&Selection::Runs(vec![run])).unwrap());
+        let (text, preview) = (
+            tangle.document.text(),
+            tangle.document.preview(&Selection::Runs(vec![run]), &Default::default(), None).unwrap(),
+        );
         let ([passage], 1) = (&preview.contested[..], tangle.document.passages(run).unwrap().len()) else {
             return Ok(());
         };
@@ -333,7 +336,8 @@ fn original_and_restore_write_again_a_word_that_has_a_whole_sentence_inside_it()
         let (mut chosen, agent, _) =
             story("The Supplier pays all costs.\n", &["[pays|shares]"], &[&[typed], cuts].concat());
         let (mut exact, before) = (chosen.clone(), chosen.text());
-        let passage = chosen.preview(&Selection::Runs(vec![agent])).unwrap().contested.remove(0);
+        let passage =
+            chosen.preview(&Selection::Runs(vec![agent]), &Default::default(), None).unwrap().contested.remove(0);
         let (start, end) = (passage.at.chars as usize, (passage.at + passage.len).chars as usize);
         let revert = chosen.choose(agent, Choice::Original);
         let wanted = chosen.text();
@@ -361,7 +365,8 @@ fn remove_yields_to_a_concurrent_keep_and_not_to_a_concurrent_revert() {
     document.take_back(agent);
     let place = document.places().spots.remove(0).ids.remove(0);
     let mut removed = document.clone();
-    let removal = removed.settle(document.plan(&place, Action::Remove, true).unwrap(), &fresh("ann"), None).unwrap();
+    let removal =
+        removed.enact(document.plan_settlement(&place, Action::Remove, true).unwrap(), &fresh("ann"), None).unwrap();
     removed.pull(&repeated);
     assert_eq!(removed.text(), "The cap is per year.");
     let mut kept = settled(&document, &place, Action::Keep);
@@ -512,7 +517,8 @@ fn another_choice_for_a_kept_passage_is_applied_if_its_reviewer_saw_the_keep() {
         let (mut document, agent, _) = story(text, &["[30|60]", "[Ohio|Utah]"], &["60[| full]", "Utah[| alone]"]);
         let (run, before) = (Selection::Runs(vec![agent]), document.version());
         document.choose(agent, Choice::Keep);
-        let (kept, id) = (document.text(), document.preview(&run).unwrap().contested.remove(0).id);
+        let (kept, id) =
+            (document.text(), document.preview(&run, &Default::default(), None).unwrap().contested.remove(0).id);
         document.take_back(agent);
         let chosen = kept.replace("60 full", wanted);
         for (seen, wanted) in [(before, "60 full"), (document.version(), wanted)] {
@@ -534,8 +540,10 @@ fn a_reading_leaves_out_a_sentence_that_the_run_moved_into_the_passage() {
     let steps = [Step::Move { at: 0, len: 14, to: document.text().find("We audit").unwrap() }];
     document.edit(&Edit { run: agent, base: None, steps: &steps, unit: Unit::Scalar, key: None }).unwrap();
     document.change(lawyer, "60[| full]");
-    let (text, passage) =
-        (document.text(), document.preview(&Selection::Runs(vec![agent])).unwrap().contested.remove(0));
+    let (text, passage) = (
+        document.text(),
+        document.preview(&Selection::Runs(vec![agent]), &Default::default(), None).unwrap().contested.remove(0),
+    );
     assert!(passage.present.contains("Fees are due."), "{passage:?}");
     let (Readings { exact, keep, original, .. }, at) = (passage.readings.unwrap(), passage.at.chars as usize);
     for (choice, reading) in [(Choice::Exact, exact), (Choice::Keep, keep), (Choice::Original, original)] {
@@ -564,7 +572,7 @@ fn restore_loses_no_word_that_was_changed_after_the_revert_and_then_cut() {
 fn a_preview_has_the_spots_and_outcomes_of_its_revert_in_tangled_stories() {
     each_tangle(500, |tangle, run| {
         let mut document = tangle.document.clone();
-        let previewed = document.preview(&Selection::Runs(vec![run])).unwrap().spots;
+        let previewed = document.preview(&Selection::Runs(vec![run]), &Default::default(), None).unwrap().spots;
         let revert = document.take_back(run);
         let [previewed, made] = [previewed, document.report(revert).unwrap().spots]
             .map(|spots| spots.into_iter().map(|it| (it.text, it.outcomes)).collect::<Vec<_>>());
@@ -625,13 +633,19 @@ fn a_review_that_is_given_up_at_any_step_changes_nothing_in_tangled_stories() {
         let choices = Choices { contested: [Choice::Keep, Choice::Original][turn % 2], ..Choices::default() };
         let place = later.document.places().spots.first().map_or_else(String::new, |spot| spot.ids[0].clone());
         let looks: [&mut dyn FnMut() -> String; 4] = [
-            &mut || format!("{:?}", (open.preview(&selection), open.preview_with(&selection, &choices))),
+            &mut || {
+                format!(
+                    "{:?}",
+                    (open.preview(&selection, &Default::default(), None), open.preview(&selection, &choices, None))
+                )
+            },
             &mut || format!("{:?}", tangle.document.redline(run)),
             &mut || format!("{:?}", later.document.places()),
             &mut || {
                 format!(
                     "{:?}",
-                    [Action::Remove, Action::Restore].map(|it| later.document.plan(&place, it, true).is_ok())
+                    [Action::Remove, Action::Restore]
+                        .map(|it| later.document.plan_settlement(&place, it, true).is_ok())
                 )
             },
         ];
@@ -652,9 +666,10 @@ fn choosing_anew_previews_and_reports_the_marks_that_it_leaves() {
     let (mut document, agent, _) = story("The cap is $250,000 a year.", &["[$250,000|$1,000]"], &["1,000[|,000]"]);
     let run = Selection::Runs(vec![agent]);
     document.choose(agent, Choice::Keep);
-    let named = vec![(document.preview(&run).unwrap().contested.remove(0).id, Choice::Exact)];
+    let named =
+        vec![(document.preview(&run, &Default::default(), None).unwrap().contested.remove(0).id, Choice::Exact)];
     let choices = Choices { named, ..Choices::default() };
-    let preview = document.preview_with(&run, &choices).unwrap();
+    let preview = document.preview(&run, &choices, None).unwrap();
     let anew = document.revert_with(&run, &choices, &fresh("reviewer"), None).unwrap().id.run;
     let (report, places) = (document.report(anew).unwrap(), document.places());
     assert_eq!(places.spots.len(), 1);

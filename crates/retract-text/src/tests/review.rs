@@ -24,8 +24,8 @@ impl Document {
     /// Settles the first place of a kind.
     pub(super) fn decide(&mut self, kind: KeptKind, action: Action) -> Result<RunId, Refusal> {
         let place = self.places().kept.into_iter().find(|it| it.kind == kind).expect("there is such a place").id;
-        let plan = self.plan(&place, action, false)?;
-        Ok(self.settle(plan, &fresh("settler"), None).unwrap().id.run)
+        let plan = self.plan_settlement(&place, action, false)?;
+        Ok(self.enact(plan, &fresh("settler"), None).unwrap().id.run)
     }
 
     fn sides(&self, run: RunId) -> Vec<[String; 2]> {
@@ -195,7 +195,7 @@ fn a_sentence_pasted_over_the_passages_own_is_a_correction_or_else_is_marked() {
     for pasted in ["Any assignment of it is voidable.", "Any purported assignment of it is voidable.", other] {
         let paste = format!("[Any assignment of it is voidable.|{pasted}]");
         let (mut chosen, agent, _) = story(text, &["[null and void|voidable]"], &[&paste]);
-        let preview = chosen.preview(&Selection::Runs(vec![agent])).unwrap();
+        let preview = chosen.preview(&Selection::Runs(vec![agent]), &Default::default(), None).unwrap();
         let removes = preview.contested[0].readings.clone().unwrap().removes;
         let mut settled = chosen.clone();
         chosen.choose(agent, Choice::Original);
@@ -248,7 +248,10 @@ fn a_copy_of_an_altered_a_cut_or_a_restored_sentence_is_marked() {
 #[test]
 fn a_contested_passage_says_how_each_choice_reads_and_each_then_does() {
     let (mut document, agent, _) = polished();
-    let [passage] = &document.preview(&Selection::Runs(vec![agent])).unwrap().contested[..] else { panic!() };
+    let [passage] = &document.preview(&Selection::Runs(vec![agent]), &Default::default(), None).unwrap().contested[..]
+    else {
+        panic!()
+    };
     let readings = passage.readings.clone().unwrap();
     assert_eq!((readings.by, readings.removes), (vec!["lawyer".into()], vec![("lawyer".into(), "valid".into())]));
     assert_eq!([&readings.exact, &readings.original], ["within 30 days valid", "within 30 days"]);
@@ -371,8 +374,8 @@ fn a_word_that_concurrent_edits_formed_is_marked_until_someone_leaves_it() {
     here.pull(&there);
     let [mark] = &here.places().check[..] else { panic!("{:?}", here.places()) };
     assert_eq!((mark.why, &mark.text[..], mark.by.len()), (Why::Merged, "1,205", 2));
-    assert_eq!(here.plan(&mark.id, Action::Remove, false).err(), Some(Refusal::OnlyLeave));
-    here.settle(here.plan(&mark.id, Action::Leave, false).unwrap(), &fresh("settler"), None).unwrap();
+    assert_eq!(here.plan_settlement(&mark.id, Action::Remove, false).err(), Some(Refusal::OnlyLeave));
+    here.enact(here.plan_settlement(&mark.id, Action::Leave, false).unwrap(), &fresh("settler"), None).unwrap();
     assert_eq!(here.places(), Default::default());
 }
 
@@ -418,7 +421,7 @@ fn many_places_in_one_long_passage_cost_in_proportion_and_each_counts() {
         let (mut document, agent, lawyer) = story("Schedule\n", &[], &[]);
         document.splice(agent, 9, 0, &line.repeat(lines));
         (0..lines).rev().for_each(|index| _ = document.splice(lawyer, 9 + index * line.len() + 19, 4, "true"));
-        let spots = document.preview(&Selection::Runs(vec![agent])).unwrap().spots;
+        let spots = document.preview(&Selection::Runs(vec![agent]), &Default::default(), None).unwrap().spots;
         let drawn = |spot: &crate::Spot| document.slice(spot.at.chars as usize..(spot.at + spot.len).chars as usize);
         assert!(spots.len() == lines && spots.iter().all(|spot| drawn(spot) == "true"), "{:?}", spots[0]);
         document.take_back(agent);
@@ -428,7 +431,7 @@ fn many_places_in_one_long_passage_cost_in_proportion_and_each_counts() {
             assert_eq!(places.kept.iter().filter(|it| it.kind == KeptKind::Stranded).count(), lines);
             let passages = places.spots.iter().filter_map(|spot| spot.passage.as_ref());
             quoted = passages.map(|it| it.id.len() + it.original.len() + it.written.len() + it.present.len()).sum();
-            document.plan(&places.kept[lines].id, Action::Restore, false).unwrap();
+            document.plan_settlement(&places.kept[lines].id, Action::Restore, false).unwrap();
         });
         assert!(quoted < 600 * lines, "{quoted} bytes for {lines} lines");
         count

@@ -44,7 +44,7 @@ impl Dispute {
             let spot = document.places().spots.into_iter().find(|spot| spot.actions.contains(&action));
             if let Some(spot) = spot {
                 log.push(format!("{action:?}"));
-                document.settle(document.plan(&spot.ids[0], action, true).unwrap(), &signature, key).unwrap();
+                document.enact(document.plan_settlement(&spot.ids[0], action, true).unwrap(), &signature, key).unwrap();
             }
         } else if let Some(revert) = { document.reverts().nth_back(part % 2) } {
             log.push(format!("undo {}", part % 2));
@@ -118,8 +118,8 @@ fn a_word_that_two_reviewers_write_again_shows_once_and_goes_with_their_choices(
     exact.take_back(run);
     let mut settlers = [exact.clone(), exact.clone()];
     let settlements = settlers.each_mut().map(|side| {
-        let plan = side.plan(&side.places().spots[0].ids[0], Action::Restore, true).unwrap();
-        side.settle(plan, &fresh("ann"), None).unwrap().id.run
+        let plan = side.plan_settlement(&side.places().spots[0].ids[0], Action::Restore, true).unwrap();
+        side.enact(plan, &fresh("ann"), None).unwrap().id.run
     });
     for [first, second] in [settlements, [settlements[1], settlements[0]]] {
         let mut both = settlers[0].clone();
@@ -136,7 +136,7 @@ fn a_word_that_two_reviewers_write_again_shows_once_and_goes_with_their_choices(
     assert_eq!(here.text(), wanted);
     let mut kept = here.clone();
     let spot = kept.places().spots.into_iter().find(|spot| spot.actions.contains(&Action::Keep)).unwrap();
-    kept.settle(kept.plan(&spot.ids[0], Action::Keep, true).unwrap(), &fresh("ann"), None).unwrap();
+    kept.enact(kept.plan_settlement(&spot.ids[0], Action::Keep, true).unwrap(), &fresh("ann"), None).unwrap();
     here.bring_back(revert);
     assert_eq!([here.text(), kept.text()], [before.clone(), before]);
 }
@@ -150,8 +150,8 @@ fn a_keep_that_an_undo_revived_has_no_vote_while_its_own_side_has_chosen_origina
         let keep = Choices { contested: Choice::Keep, ..Choices::default() };
         side.revert_with(&Selection::Runs(vec![run]), &keep, &at(1), None).unwrap();
         let part = side.revert(&Selection::Span { first, last: first }, &at(2), None).unwrap().id.run;
-        let plan = side.plan(&side.places().spots[0].ids[0], Action::Restore, true).unwrap();
-        let restored = side.settle(plan, &fresh("ann"), None).unwrap().id.run;
+        let plan = side.plan_settlement(&side.places().spots[0].ids[0], Action::Restore, true).unwrap();
+        let restored = side.enact(plan, &fresh("ann"), None).unwrap().id.run;
         side.bring_back(part);
         (side, restored)
     });
