@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use retract_prose::Splice;
-use retract_prose::placing::{Gap, Lean, Role, begins_row, most_typed};
+use retract_prose::placing::{Gap, Lean, NOW, Role, begins_row, most_typed};
 
 use crate::spelling::{is_joined, is_stop};
 use crate::view::{Cell, Standing, View};
@@ -39,19 +39,24 @@ impl History {
         let own_cutter = |slot: SlotId| cutters(slot).filter(|&it| self.ops[it].run == run).max();
         let (mut start, mut goes_on) = (range.start, false);
         let older = own.iter().rev().find(|&&slot| {
-            let is_next = start > 0 && cells[start - 1].slot == Some(slot) && self.slots[slot].form == Form::Text;
-            let is_next = is_next && !is_first && !self.slots[slot].deleters.iter().any(|&it| seen.has(it));
+            let is_next =
+                !is_first && start > 0 && cells[start - 1].slot == Some(slot) && self.slots[slot].form == Form::Text;
             goes_on = is_next && range.start - start == most_typed(&splice.insert);
             start -= usize::from(is_next && !goes_on);
             is_first || goes_on || !is_next && self.slots[slot].form == Form::Text && own_cutter(slot).is_none()
         });
         let is_in_row = |slot: SlotId| own.contains(&slot) && older < Some(&slot);
-        let role = |slot: SlotId| match own_cutter(slot) {
-            _ if cells[start..range.start].iter().any(|it| it.slot == Some(slot)) => {
-                Some(Role::Typed(self.slots[slot].lean == Lean::Passed))
-            }
-            Some(_) if is_in_row(slot) => Some(Role::Slip),
-            cutter => cutter.filter(|&by| older.is_none_or(|&it| self.slots[it].writer < by)).map(|_| Role::Cut),
+        let role = |slot: SlotId| {
+            let cutter = own_cutter(slot)
+                .filter(|&by| by == op || !is_first && older.is_none_or(|&it| self.slots[it].writer < by));
+            let n = own.partition_point(|&it| cutter.map_or(it < slot, |by| self.slots[it].writer < by)) as u32;
+            let typed = Role::Typed { n, has_passed: self.slots[slot].lean == Lean::Passed };
+            let cut = cutter.map(|by| Role::Cut {
+                n,
+                step: if by == op { NOW } else { by as u32 },
+                is_slip: is_in_row(slot),
+            });
+            cut.or(cells[start..range.start].iter().any(|it| it.slot == Some(slot)).then_some(typed))
         };
         let is_slip = self.ops[op].deleted.iter().all(|&slot| is_in_row(slot));
         if splice.insert.is_empty() && !is_slip {

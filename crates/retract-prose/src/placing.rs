@@ -10,6 +10,11 @@ use crate::{Grain, grain_at, is_letter, is_line_end};
 /// So many characters on each side of a gap are enough to tell what ends and starts there.
 pub const CONTEXT: [usize; 2] = [40, 12];
 
+/// The step of the splice in hand.
+pub const NOW: u32 = u32::MAX;
+/// A cut is followed past so many older ones inside it.
+const MOST_NESTED: usize = 32;
+
 /// How many letters of a row are read with some new text: its last words, or at the end of a line all of that.
 pub fn most_typed(text: &str) -> usize {
     if text.contains(is_line_end) { 1_000 } else { 32 }
@@ -23,15 +28,16 @@ pub fn begins_row([left, right]: [Option<char>; 2]) -> bool {
 /// What a slot between the two sides of a gap is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// A letter of the row, and whether it was written with [`Lean::Passed`].
-    Typed(bool),
-    /// What the row replaces: its run has cut it, and has typed nothing elsewhere since.
-    Cut,
+    /// A letter of the row: the `n`th slot of its run, and whether it was written with [`Lean::Passed`].
+    Typed { n: u32, has_passed: bool },
+    /// The run has cut it by some `step`, when it had written `n` slots, and has typed nothing elsewhere since. It `is_slip`
+    /// if the row had typed it.
+    Cut { n: u32, step: u32, is_slip: bool },
     /// A revert or an undo could show it. Slots that were cut at one go have one number, and the others 0.
     Hidden(u32),
     /// Its own writer has erased it.
     Erased,
-    /// The row has typed and erased it, or it is no text.
+    /// It has no bearing on where text goes.
     Slip,
     /// Where moved lines, or sentences, open, close or arrive.
     Marker { opens: bool, by_lines: bool },
@@ -91,8 +97,58 @@ enum Kind {
 impl Gap<'_> {
     /// Places the row after a splice that has `erased` its end, and adds some text.
     pub fn place(&self, erased: &str, text: &str) -> Placed {
-        let typed = Vec::from_iter(self.all(|it| matches!(it, Role::Typed(_))));
-        let cut = Vec::from_iter(self.all(|it| it == Role::Cut));
+        let (mut slots, (cut, since)) = (self.slots.to_vec(), self.latest_cut().unwrap_or_default());
+        for (at, (_, role)) in slots.iter_mut().enumerate() {
+            *role = match *role {
+                Role::Cut { n, is_slip: true, .. } if n != since || !cut.contains(&at) => Role::Slip,
+                Role::Cut { n, .. } if !cut.contains(&at) => Role::Hidden(!n),
+                role => role,
+            };
+        }
+        // A cut begins a new row.
+        let older = self.all(|it| matches!(it, Role::Typed { n, .. } if n < since)).next_back();
+        let start = older.map_or(0, |at| at + 1);
+        let typed = slots[..start].iter().filter(|it| matches!(it.1, Role::Typed { .. })).map(|it| &it.0);
+        let before = &Vec::from_iter(self.before.iter().chain(typed).copied());
+        let gap = Gap { before, slots: &slots[start..], goes_on: self.goes_on && start == 0, ..*self };
+        let mut placed = gap.mend_and_lay_out(erased, text);
+        let places = placed.parts.iter_mut().map(|part| &mut part.0);
+        places.chain(&mut placed.erased).chain(&mut placed.mended).for_each(|at| *at += start);
+        placed
+    }
+
+    /// What the row replaces, and how many slots its run had written by then. That is its latest cut of other text than its
+    /// own, with the keys that erased their way to that.
+    fn latest_cut(&self) -> Option<(Range<usize>, u32)> {
+        // One is over if someone has since cut the text on both its sides.
+        let mut spans = Vec::<(Role, Range<usize>)>::new();
+        for at in self.all(|it| matches!(it, Role::Hidden(1..))) {
+            match spans.iter_mut().rev().take(MOST_NESTED).find(|it| it.0 == self.slots[at].1) {
+                Some((_, span)) => span.end = at,
+                None => spans.push((self.slots[at].1, at..at)),
+            }
+        }
+        let cut = |at: usize| match self.slots[at].1 {
+            Role::Cut { n, step, is_slip } if step == NOW || !spans.iter().any(|it| it.1.contains(&at)) => {
+                Some((n, step, at, is_slip))
+            }
+            _ => None,
+        };
+        let cuts = || (0..self.slots.len()).filter_map(cut);
+        let (since, ..) = cuts().filter(|it| !it.3).max()?;
+        let all = Vec::from_iter(cuts().filter(|it| it.0 == since));
+        let steps = Vec::from_iter(all.chunk_by(|a, b| a.1 == b.1));
+        let newest = (0..steps.len()).max_by_key(|&at| steps[at][0].1)?;
+        let first = steps[..newest].iter().rposition(|it| it.len() > 1).map_or(0, |at| at + 1);
+        // The rest of its last word may have gone before a slip.
+        let end = all[all.len() - 1].2 + 1;
+        let rest = (end..self.slots.len()).take_while(|&at| cut(at).is_some() && is_letter(self.slots[at].0));
+        Some((steps[first][0].2..end + rest.count(), since))
+    }
+
+    fn mend_and_lay_out(&self, erased: &str, text: &str) -> Placed {
+        let typed = Vec::from_iter(self.all(|it| matches!(it, Role::Typed { .. })));
+        let cut = Vec::from_iter(self.all(|it| matches!(it, Role::Cut { .. })));
         let row = Vec::from_iter(typed.iter().map(|&at| self.slots[at].0).chain(text.chars()));
         let [front, back] = self.mends(&cut, &row, typed.len());
         if front + back == 0 {
@@ -140,7 +196,7 @@ impl Gap<'_> {
         let front = if !self.goes_on && head > typed && old[..old_head] == row[..head] { head } else { 0 };
         let is_back =
             old[old.len() - old_tail..] == row[row.len() - tail..] && front + tail <= old.len().min(row.len());
-        let has_left = self.slots[cut[cut.len() - 1]..].iter().any(|it| matches!(it, (' ', Role::Typed(_))));
+        let has_left = self.slots[cut[cut.len() - 1]..].iter().any(|it| matches!(it, (' ', Role::Typed { .. })));
         [front, if is_back && !has_left { tail } else { 0 }]
     }
 
@@ -164,8 +220,11 @@ impl Gap<'_> {
         for (index, &letter) in row.iter().enumerate() {
             let kind = is(index);
             let old = typed.get(index).copied().filter(|_| placed.parts.is_empty());
-            let is_home =
-                |at: usize| was(index) == Kind::Tail && kind != Kind::Lines && self.slots[at].1 == Role::Typed(false);
+            let is_home = |at: usize| {
+                was(index) == Kind::Tail
+                    && kind != Kind::Lines
+                    && matches!(self.slots[at].1, Role::Typed { has_passed: false, .. })
+            };
             if let Some(at) = old.filter(|&at| was(index) == kind || is_home(at)) {
                 last = Some((kind, at + 1));
                 continue;
@@ -199,7 +258,7 @@ impl Gap<'_> {
     }
 
     fn are_apart(&self, one: usize, other: usize) -> bool {
-        let bears = |it: &(char, Role)| matches!(it.1, Role::Cut | Role::Hidden(_) | Role::Marker { .. });
+        let bears = |it: &(char, Role)| matches!(it.1, Role::Cut { .. } | Role::Hidden(_) | Role::Marker { .. });
         self.slots[one.min(other)..one.max(other)].iter().any(bears)
     }
 
@@ -240,7 +299,7 @@ impl Gap<'_> {
 
     /// How a text stands to the sentences and lines around a place, as if the hidden text before that showed.
     fn lean(&self, place: usize, text: &[char]) -> Lean {
-        let shows = |it: &&(char, Role)| matches!(it.1, Role::Typed(_) | Role::Cut | Role::Hidden(_));
+        let shows = |it: &&(char, Role)| matches!(it.1, Role::Typed { .. } | Role::Cut { .. } | Role::Hidden(_));
         let earlier = self.slots[..place].iter().rev().filter(shows).map(|it| it.0);
         let mut before = Vec::from_iter(earlier.chain(self.before.iter().rev().copied()).take(CONTEXT[0]));
         before.reverse();
@@ -276,7 +335,7 @@ impl Gap<'_> {
     /// The slots that bear on where text goes.
     fn hidden(&self, places: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
         places.filter(|&at| match self.slots[at] {
-            (_, Role::Typed(_) | Role::Slip) => false,
+            (_, Role::Typed { .. } | Role::Slip) => false,
             (letter, role) => role != Role::Erased || is_stop(letter),
         })
     }
@@ -328,9 +387,14 @@ impl Gap<'_> {
             let is_alike = |&at: &usize| self.slots[at].1 == role;
             places.end = match role {
                 Role::Hidden(1..) => (0..last).find(is_alike),
-                _ => self.hidden(0..last).rev().take_while(|at| is_alike(at) && !self.ends(*at, true)).last(),
+                _ => self
+                    .hidden(0..last)
+                    .rev()
+                    .take_while(|at| is_alike(at) && !self.ends(*at, self.ends(last, false)))
+                    .last(),
             }
             .unwrap_or(last);
+            places.end += usize::from(letter(places.end) == ' ');
         }
         let is_begun = self.is_begun(false);
         for (line, is_begun) in [(true, self.is_begun(true)), (false, is_begun)] {

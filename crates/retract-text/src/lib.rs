@@ -74,7 +74,6 @@ pub use anchor::{Anchor, AnchorRange, Side};
 pub use change::{Change, Label};
 pub use choosing::{Plan, Refusal};
 pub use document::Document;
-use editing as rules;
 pub use error::Error;
 pub use history::Backlog;
 pub use ids::{ChangeId, Hash, Head, RunId, Version};

@@ -1,8 +1,8 @@
 //! What a run has itself written beyond one of its changes, or beyond a version.
 
 use crate::checkout::{Standing, Watch};
+use crate::editing::deleted;
 use crate::local::{Effect, Link, Op, Ops, RunIx, Target};
-use crate::rules::deleted;
 use crate::{ChangeId, Document, Error, RunId, Version};
 
 impl Document {

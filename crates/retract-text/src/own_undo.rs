@@ -25,6 +25,9 @@ impl Document {
             if opening(target.run).signature.author != opening(run).signature.author {
                 return Err(Error::BadSelection("only one's own edits can be undone this way"));
             }
+            if !opening(run).has_present_rules() {
+                allowed = crate::edit::by_other_rules(allowed, undo.run);
+            }
             let is_format_1 = opening(run).format == 1;
             let footing = document.footing(run, undo.base)?;
             if target.edits.iter().any(|ops| ops.end > document.base(&footing).cut(ops.chain)) {
@@ -42,11 +45,9 @@ impl Document {
             // In a run of format 1 this builds what its release did, only to recognise a retry.
             let mut operation =
                 Operation::with((is_format_1 || base.level(target) % 2 == 1).then(|| set(target, !undo.redo)));
-            if is_format_1 {
-                allowed = crate::edit::by_other_rules(allowed, undo.run);
-            } else if undo.redo {
+            if !is_format_1 && undo.redo {
                 operation.effects.extend(withdrawals(base, target).into_iter().map(|op| Effect::Op(Link::Release, op)));
-            } else {
+            } else if !is_format_1 {
                 operation.effects.push(Effect::Target(Link::Withdraw, target));
             }
             operation.effects.extend(retyped.into_iter().map(|earlier| set(earlier, undo.redo)));
@@ -55,12 +56,12 @@ impl Document {
     }
 }
 
-/// The Ctrl-Zs of a target that no redo has lifted, each with its repairs.
+/// The Ctrl-Zs of a target that no redo has lifted, each with its asides.
 fn withdrawals(base: View, target: u32) -> Vec<Op> {
     let withdraws = |op: &Op| base.history.effects(*op).contains(&Effect::Target(Link::Withdraw, target));
     let stands = |op: &Op| matches!(base.standing(*op), Standing::InEffect | Standing::Reverted);
     let mut ops: Vec<Op> = base.history.uses(target).links.iter().copied().filter(stands).filter(withdraws).collect();
     ops.sort_by(|a, b| base.history.by_age(a, b));
-    let with_repairs = |op: Op| (op.seq..base.history.whole_edits(op.into()).end).map(move |seq| Op { seq, ..op });
-    ops.into_iter().flat_map(with_repairs).collect()
+    let with_asides = |op: Op| (op.seq..base.history.whole_edits(op.into()).end).map(move |seq| Op { seq, ..op });
+    ops.into_iter().flat_map(with_asides).collect()
 }

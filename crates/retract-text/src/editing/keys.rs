@@ -92,7 +92,7 @@ fn place_key(view: View, last: Op, cut: Range<u32>, key: Option<char>) -> Option
     // After a space that no key can tie into a number, only the word on the right can draw letters away.
     let answer = key.map(|_| (Some(left), Lean::Free));
     let mut earlier = (own.slots.start..=left.n).rev().take(2 * SWAY).map(|n| chain.char(n));
-    let is_settled = own.marks() == 0
+    let is_settled = (key.is_none() || chain.chars_before(last.seq) <= left.n)
         && earlier.any(|c| c == ' ')
         && earlier.next().is_some_and(is_plain)
         && !view.history.is_soft(own.slots);

@@ -56,13 +56,13 @@ impl Reading {
             (left.map_or_else(|| view.start(), |left| Some(view.point_after(left))), 0..row.typed);
         for slots in shown {
             if slots.first().is_space() {
-                reading.add(view, (slots.first(), Role::Cut));
+                reading.add(view, (slots.first(), row.cutting(view, slots.first())));
                 continue;
             }
             reading.add_hidden(view, row, from, || Some(view.point_before(slots.first())));
             for slot in slots.each() {
-                let cut = if row.wrote(view, slot) { Role::Slip } else { Role::Cut };
-                reading.add(view, (slot, typed.next().map_or(cut, |_| Role::Typed(has_passed(view, slot)))));
+                let letter = typed.next().map(|_| Role::Typed { n: slot.n, has_passed: has_passed(view, slot) });
+                reading.add(view, (slot, letter.unwrap_or_else(|| row.cutting(view, slot))));
             }
             from = Some(view.point_after(slots.last()));
         }

@@ -1,12 +1,14 @@
 //! The keys that a run has just typed at a caret. They are read from slots, so a resend finds them on any replica.
 
-use retract_prose::placing::Role;
+use retract_prose::placing::{NOW, Role};
 
 use crate::checkout::{Form, Fragment, Mark, MarkKind, Stretch, View};
 use crate::local::{Op, Slot, Slots};
 
 /// A row is followed back over so many letters that it has erased.
 const MOST_SLIPS: u32 = 200;
+/// Every later key on a letter reads all its mends, so after so many it is written anew.
+const MOST_MENDS: usize = 16;
 
 /// A run's newest letters, as far as they stand before the caret or it has erased them.
 pub(super) struct Row {
@@ -38,10 +40,9 @@ impl Row {
             // All of a fragment is passed at once, if nothing tells its slots apart.
             let (rest, is_even) = (n + 1 - fragment.slots.start, !history.is_soft(fragment.slots));
             let is_text = fragment.form() == Form::Text && (is_even || !history.is_soft(slot.into()));
-            let mut deleters = view.marks().of_kind(fragment.marks(), n, MarkKind::Delete);
             let passed;
-            if next.is_some() && is_text && deleters.all(|op| op.seq >= view.cut(op.chain)) {
-                passed = (most as u32 - row.typed).min(if is_even && fragment.marks() == 0 { rest } else { 1 });
+            if next.is_some() && is_text {
+                passed = (most as u32 - row.typed).min(if is_even { rest } else { 1 });
                 (row.typed, row.goes_on) = (row.typed + passed, passed == 0);
                 left = left_of(row.typed);
             } else {
@@ -58,7 +59,16 @@ impl Row {
             }
             row.first_slot -= passed;
         }
-        Self { first_op: row.first_slot.checked_sub(1).map_or(0, |n| history.chain(chain).writer(n) + 1), ..row }
+        if slips < MOST_SLIPS {
+            row.first_op = row.first_slot.checked_sub(1).map_or(0, |n| history.chain(chain).writer(n) + 1);
+        }
+        row
+    }
+
+    /// The role of a slot that the splice in hand deletes.
+    pub fn cutting(&self, view: View, slot: Slot) -> Role {
+        let is_slip = !slot.is_space() && self.wrote(view, slot);
+        Role::Cut { n: view.next_slot(self.last).n, step: NOW, is_slip }
     }
 
     pub fn wrote(&self, view: View, slot: Slot) -> bool {
@@ -94,11 +104,18 @@ impl Row {
         };
         match own {
             _ if stretch.form == Form::Marker => Role::Marker { opens: false, by_lines: false },
-            Some(_) if self.wrote(view, slot) => Role::Slip,
-            Some(seq) if seq >= self.first_op => Role::Cut,
+            Some(step) if step >= self.first_op && !is_worn(view, stretch) => {
+                let n = history.chain(history.holder::<true>(self.last.chain, step)).chars_before(step);
+                Role::Cut { n, step, is_slip: self.wrote(view, slot) }
+            }
             _ if stretch.form != Form::Text || history.is_soft(slot.into()) => Role::Slip,
             _ if cutters.as_slice().iter().any(|op| view.are_one_run(op.chain, slot.chain)) => Role::Erased,
             _ => Role::Hidden(cutters.max_by(|a, b| history.by_age(a, b)).map_or(0, go)),
         }
     }
+}
+
+fn is_worn(view: View, stretch: &Stretch) -> bool {
+    let mends = view.marks().live_of_kind(stretch.marks, 0, MarkKind::Keep);
+    mends.filter(|&op| view.acts(MarkKind::Keep, op)).nth(MOST_MENDS).is_some()
 }

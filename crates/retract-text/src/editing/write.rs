@@ -73,6 +73,9 @@ pub(super) fn write_step(draft: &mut Draft, splice: &Splice, how: How, note: Opt
         let own = cutters.find(|op| view.are_one_run(op.chain, last.chain));
         first.effects.extend(own.into_iter().flat_map(|op| [Effect::Keep(slot.into()), Effect::Excuse(op)]));
     }
+    if how == How::Pasted {
+        first.effects.extend(super::paste::supplied(view, cut.clone()).into_iter().map(Effect::Keep));
+    }
     let mut parts = parts.into_iter();
     let write = |draft: &mut Draft, operation: Operation<'static>, part: Option<Part>| match part {
         Some(Part { after, lean, text }) => {

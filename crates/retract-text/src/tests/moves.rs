@@ -158,7 +158,7 @@ fn moves_that_no_release_writes_follow_the_rule_too() {
         let mut slots = vec![Slot { chain: 0, n: 3 }];
         for _ in 0..12 {
             let left = Some(Slot { chain: 0, n: rng.u32(..8) });
-            let origins: Origins = crate::rules::gaps::origins_after(draft.view(), left, false);
+            let origins: Origins = crate::editing::gaps::origins_after(draft.view(), left, false);
             let marker = Operation { text: "|".into(), origins, ..Operation::with([Effect::Number(Link::Marker, 0)]) };
             slots.push(draft.write(&marker).1.first());
         }
