@@ -8,10 +8,11 @@ use rustc_hash::FxHashMap;
 use super::lines::{Cells, Lines, Page};
 use super::meter::is_spent;
 use super::past::When;
+use super::reader::holds;
 use super::trace::{CORRECTION_MARGIN, Traced};
 use super::unwritten::Sieve;
 use crate::change::Role;
-use crate::checkout::{MarkKind, Standing};
+use crate::checkout::Standing;
 use crate::local::Op;
 use crate::{Size, Why};
 
@@ -85,14 +86,15 @@ impl Lines<'_> {
                         .witnesses(&ops)
                         .any(|[first, last]| stood(When::After(&[last])) || stood(When::Before(&[first])))
             });
-        ops.retain(|&op| !reader.scope.owns(op) && is_edit(op) && view.standing(op) == Standing::InEffect);
+        ops.retain(|&op| holds(reader.since(), op) && is_edit(op) && view.standing(op) == Standing::InEffect);
         (!has_stood).then(|| Mark::new(Why::Unread, self.extent(&now.cells_of(sentence)), ops))
     }
 
     /// The first and the last of some operations in each of the latest runs among them.
     fn witnesses(&self, ops: &[Op]) -> impl Iterator<Item = [Op; 2]> + use<> {
         let (history, mut runs) = (self.reader.view.history, FxHashMap::<_, [Op; 2]>::default());
-        for &op in ops.iter().filter(|&&op| history.chain(op.chain).edits_text) {
+        let is_recent = |op: Op| self.reader.scope.named.holds(op) || holds(self.reader.since(), op);
+        for &op in ops.iter().filter(|&&op| history.chain(op.chain).edits_text && is_recent(op)) {
             let [first, last] = runs.entry(history.chain(op.chain).run).or_insert([op; 2]);
             let order =
                 |other: &Op| if other.chain == op.chain { op.seq.cmp(&other.seq) } else { history.by_age(&op, other) };
@@ -115,11 +117,7 @@ impl Lines<'_> {
             let mut is_same_line = true;
             self.beside(cells, room, forward).any(|(_, strip)| {
                 // A choice has brought back what shows although someone has deleted it.
-                let is_mended = view
-                    .marks()
-                    .iter(strip.stretch.marks)
-                    .any(|it| it.kind == MarkKind::Keep && view.history.chain(it.chain).edits_text);
-                let is_restored = strip.shows() && !strip.deleted && !is_mended && strip.cutters(view).next().is_some();
+                let is_restored = strip.shows() && !strip.deleted && strip.cutters(view).next().is_some();
                 let (has_flipped, mut chars) = (reader.has_flipped(&strip), strip.chars(view.history));
                 let next = if forward { chars.next() } else { chars.next_back() };
                 is_same_line &= !((strip.shows() || has_flipped) && next.is_some_and(is_line_end));

@@ -12,6 +12,9 @@ use crate::local::{Op, Slot, Slots};
 use crate::{KeptKind, Size};
 use retract_prose::is_line_end;
 
+/// Entries with more characters between them are not of one replacement.
+const LONGEST_CORRECTION: usize = 240;
+
 /// A kept place, before it is named.
 pub(super) struct Entry {
     pub kind: KeptKind,
@@ -47,7 +50,38 @@ impl Reader<'_> {
             }
         }
         entries.retain(|entry| !self.only_parts_words(entry));
+        self.put_originals_first(&mut entries);
         entries
+    }
+
+    /// An original that stays away is listed where its replacement begins, on whichever side of that its slots lie.
+    fn put_originals_first(&self, entries: &mut [Entry]) {
+        let (view, history, mut floor) = (self.view, self.view.history, 0);
+        for index in 0..entries.len() {
+            let strip = self.touched[entries[index].part];
+            if strip.wrote {
+                continue;
+            }
+            let first = strip.stretch.slots.start;
+            let cut = strip
+                .part(first, first + 1)
+                .markers(view, |_| true)
+                .filter(|&op| self.scope.owns(op))
+                .min_by(|a, b| history.by_age(a, b));
+            let is_newer = |offset: u32| {
+                let slot = view.slot_at(offset).0;
+                slot.is_space() || cut.is_some_and(|cut| !self.ancestry.saw(cut, history.writer(slot)))
+            };
+            let goes_on = |&at: &usize| {
+                let mut between = (entries[at].at + entries[at].len).chars..entries[at + 1].at.chars;
+                between.len() <= LONGEST_CORRECTION && between.all(is_newer)
+            };
+            if let Some(start) = (floor..index).rev().take_while(goes_on).last().filter(|_| !strip.shows()) {
+                (entries[index].at, entries[index].part) = (entries[start].at, entries[start].part);
+                entries[start..=index].rotate_right(1);
+            }
+            floor = index + 1;
+        }
     }
 
     fn departure(&self, strip: &Strip) -> Option<(KeptKind, Vec<Op>)> {

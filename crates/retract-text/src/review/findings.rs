@@ -137,7 +137,7 @@ impl Lines<'_> {
         let later = self.later_rows(passages);
         let rows = later.iter().take_while(|_| !is_spent());
         kept.extend(rows.filter_map(|row| self.stranded(passages, row, |passage| *choices[passage])));
-        kept.sort_by_cached_key(|(_, entry)| cells_of(entry).start);
+        kept.sort_by_key(|(passage, entry)| (*passage, entry.at, entry.len.chars > 0));
         let named =
             kept.into_iter().take_while(|_| affords(NAME_STEPS)).map(|(at, it)| (at, reader.name(it, *choices[at])));
         let mut kept = Vec::from_iter(named);

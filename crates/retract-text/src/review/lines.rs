@@ -33,7 +33,8 @@ impl<'r> Lines<'r> {
     pub fn new(reader: &'r Reader<'r>, text: Range<u32>) -> Option<Self> {
         let (view, mut strips, mut end) = (reader.view, Vec::<Strip>::new(), None);
         for (cursor, fragment) in view.fragments_in(text) {
-            let (mut rest, start) = (fragment.slots, Point { at: cursor, n: fragment.slots.start });
+            spend(1);
+            let (mut rest, start) = (reader.slots_to_read(&fragment), Point { at: cursor, n: fragment.slots.start });
             let at = end.get_or_insert_with(|| view.offset_of(start));
             while !rest.is_empty() && fragment.form() != Form::Marker {
                 let strip = affords(CUTTING_STEPS).then(|| reader.scope.strip(view, cursor, rest, *at))?;

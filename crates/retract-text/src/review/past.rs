@@ -1,6 +1,7 @@
 //! How some cells read in an earlier version. Where a level bore on them then, the rule for words says so.
 
 use std::cell::LazyCell;
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
@@ -12,9 +13,9 @@ use crate::local::{ChainIx, Op, Slot, Target};
 use crate::words::{KeyIx, Reading};
 
 /// The rule is given this much of the present text on each side, which is more than an edit reads.
-pub(super) const RULE_MARGIN: u32 = 72;
+const RULE_MARGIN: u32 = 72;
 /// Replaying a cell costs as much as reading this many.
-pub(super) const REPLAY_STEPS: usize = 40;
+const REPLAY_STEPS: usize = 40;
 
 /// A version, by some edits.
 #[derive(Clone, Copy)]
@@ -38,6 +39,15 @@ impl When<'_> {
     }
 }
 
+impl View<'_> {
+    /// Some of the text, for the rule to read. `None` if the review is given up.
+    pub(super) fn gather_around(self, text: Range<u32>) -> Option<Gathered> {
+        let around = text.start.saturating_sub(RULE_MARGIN)..self.size().chars.min(text.end + RULE_MARGIN);
+        let parts = Vec::from_iter(self.fragments_in(around).map(|(at, fragment)| (at, fragment.slots)));
+        affords(parts.iter().map(|it| REPLAY_STEPS * it.1.len() as usize).sum()).then(|| self.gather(parts.into_iter()))
+    }
+}
+
 impl Lines<'_> {
     pub fn pages<const N: usize>(&self, cells: &Cells, versions: [When; N]) -> [Page; N] {
         self.with_pages(cells, |page| versions.map(page))
@@ -46,19 +56,17 @@ impl Lines<'_> {
     /// Gives a way to read some cells in any number of versions. They are replayed once at most.
     pub fn with_pages<T>(&self, cells: &Cells, read: impl FnOnce(&dyn Fn(When) -> Page) -> T) -> T {
         let (view, ancestry) = (self.reader.view, self.reader.ancestry);
-        let wide = LazyCell::new(|| self.around(cells, RULE_MARGIN, &self.all()));
-        let strips = || self.within(&wide).filter(|it| !it.1.stretch.slots.first().is_space());
         let gathered = LazyCell::new(|| {
-            affords(REPLAY_STEPS * wide.len())
-                .then(|| view.gather(strips().map(|(_, it)| (it.stretch.at, it.stretch.slots))))
+            let (at, len) = self.extent(cells);
+            view.gather_around(at.chars..(at + len).chars)
         });
         let reading = LazyCell::new(|| gathered.as_ref().map(|it| (it, Reading::of(&it.region))));
         let by_words = |when: When| {
             let ((gathered, reading), mut page) = (reading.as_ref()?, Page::default());
-            let mut slots = strips().flat_map(|(own, strip)| own.zip(strip.stretch.slots.each()));
+            let slots = self.within(cells).flat_map(|(own, strip)| strip.stretch.slots.each().zip(own));
+            let slots = FxHashMap::from_iter(slots);
             for glyph in reading.page_of(when.key_in(view, gathered)?, matches!(when, When::After(_))) {
-                let found = slots.find(|it| it.1 == gathered.slots[glyph.cell as usize]);
-                if let Some((cell, slot)) = found.filter(|it| cells.contains(&it.0)) {
+                if let Some((&slot, &cell)) = slots.get_key_value(&gathered.slots[glyph.cell as usize]) {
                     page.chars.extend([view.history.char(slot)].into_iter().chain(glyph.parted.then_some(' ')));
                     page.cells.resize(page.chars.len(), cell);
                 }

@@ -10,20 +10,32 @@ use smallvec::SmallVec;
 use super::ancestry::Ancestry;
 use super::meter::spend;
 use super::scope::{Scope, Strip, without};
-use crate::checkout::{Standing, View};
-use crate::history::cut_of;
-use crate::local::{ChainIx, Op, Ops, RunIx, Target};
+use crate::checkout::{Fragment, Standing, View};
+use crate::history::{Cuts, cut_of};
+use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slots, Target};
+use crate::words::How;
 
 /// A line is followed this far from an edit, in characters.
 const LINE_REACH: usize = 2_048;
 /// Edits this close share a zone, whatever lies between them.
 const NEAR: u32 = 160;
 
+const RESTYLES: Effect = Effect::Number(Link::Soft, How::Restyled as u32);
+
 /// The lines around some of the touched strips.
 pub(super) struct Zone {
     pub touched: Range<usize>,
     /// Offsets of the present text. The hidden text at both ends belongs to it.
     pub text: Range<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Age {
+    /// The edits began after all of it, and after all that has been decided about it.
+    Old,
+    Recent,
+    /// Someone has since named some of it in a revert or a Ctrl-Z, without having seen their review.
+    Turned,
 }
 
 pub(super) struct Reader<'v> {
@@ -40,10 +52,11 @@ pub(super) struct Reader<'v> {
     holders: Vec<u32>,
     pub deciders: Vec<Op>,
     since: OnceCell<Vec<Ops>>,
+    aware: OnceCell<Cuts>,
     unaware: OnceCell<Vec<Ops>>,
     /// By the deciders that someone had seen: whether the edits stood then as they do now.
     stood_so: RefCell<FxHashMap<SmallVec<[bool; 8]>, bool>>,
-    turned: RefCell<FxHashMap<RunIx, bool>>,
+    ages: RefCell<FxHashMap<RunIx, Age>>,
 }
 
 impl<'v> Reader<'v> {
@@ -61,7 +74,7 @@ impl<'v> Reader<'v> {
         let began = firsts.first().copied();
         firsts.retain(|&op| began.is_some_and(|began| op == began || !ancestry.includes(op, began)));
         let (touched, taken) = (scope.touched(view), wanted == Some(Standing::Reverted));
-        let (holders, deciders, since, unaware, stood_so, turned) = Default::default();
+        let (holders, deciders, since, aware, unaware, stood_so, ages) = Default::default();
         Self {
             view,
             ancestry,
@@ -73,9 +86,10 @@ impl<'v> Reader<'v> {
             holders,
             deciders,
             since,
+            aware,
             unaware,
             stood_so,
-            turned,
+            ages,
         }
     }
 
@@ -120,7 +134,9 @@ impl<'v> Reader<'v> {
         let (history, is_unwritten) = (self.view.history, !strip.wrote && strip.stretch.writer != Standing::InEffect);
         let writers = is_unwritten.then(|| strip.writers(history)).into_iter().flatten();
         let is_others = |op: &Op| !self.scope.owns(*op) && history.chain(op.chain).edits_text;
-        strip.cutters(self.view).chain(writers).filter(is_others)
+        // The same text in another style goes with it.
+        let cutters = strip.cutters(self.view).filter(|&op| !history.effects(op).contains(&RESTYLES));
+        cutters.chain(writers).filter(is_others)
     }
 
     /// Whether the edits stood as they do now when an operation was written.
@@ -149,25 +165,63 @@ impl<'v> Reader<'v> {
         self.since().binary_search_by_key(&chain, |ops| ops.chain).is_ok()
     }
 
-    /// Those of them that had not seen the review by which the edits stand as they do.
+    /// For each chain, its first operation that had seen the review by which the edits stand as they do.
+    fn aware(&self) -> &[Op] {
+        self.aware.get_or_init(|| {
+            let is_written = self.holders.iter().any(|&target| self.view.level(target) % 2 == 1) == self.taken;
+            self.deciders
+                .last()
+                .filter(|_| is_written)
+                .map_or_else(Cuts::new, |&last| self.view.history.cuts_from(last))
+        })
+    }
+
+    /// The operations [since](Self::since) that had not seen that review.
     pub fn unaware(&self) -> &[Ops] {
         self.unaware.get_or_init(|| {
-            let is_written = self.holders.iter().any(|&target| self.view.level(target) % 2 == 1) == self.taken;
-            let Some(&last) = self.deciders.last().filter(|_| is_written) else { return self.since().to_vec() };
-            let aware = self.view.history.cuts_from(last);
-            let before = |&ops: &Ops| Ops { end: ops.end.min(cut_of(&aware, ops.chain)), ..ops };
+            let before = |&ops: &Ops| Ops { end: ops.end.min(cut_of(self.aware(), ops.chain)), ..ops };
             self.since().iter().map(before).filter(|ops| !ops.is_empty()).collect()
         })
     }
 
-    /// Whether a revert or a Ctrl-Z among those has named some of a chain's run.
-    fn has_turned(&self, chain: ChainIx) -> bool {
+    /// How a chain's run stands to the edits. It goes by runs, since replicas cut those into different chains.
+    fn age(&self, chain: ChainIx) -> Age {
         let (history, run) = (self.view.history, self.view.history.chain(chain).run);
-        history.targets_in(run).next().is_some()
-            && *self.turned.borrow_mut().entry(run).or_insert_with(|| {
-                let switches = history.switches_among(&history.target_ops(&Target::whole(run)));
-                switches.into_iter().any(|op| holds(self.unaware(), op))
-            })
+        *self.ages.borrow_mut().entry(run).or_insert_with(|| {
+            let switches = history.switches_among(&history.target_ops(&Target::whole(run)));
+            let is_new = |&op: &Op| holds(self.since(), op) || self.scope.owns(op);
+            match () {
+                _ if switches.iter().any(|&op| holds(self.unaware(), op)) => Age::Turned,
+                _ if switches.iter().any(is_new) || self.targets.iter().any(|target| target.run == run) => Age::Recent,
+                _ if history.run(run).chains.iter().any(|&chain| self.may_be_later(chain)) => Age::Recent,
+                _ => Age::Old,
+            }
+        })
+    }
+
+    fn has_turned(&self, chain: ChainIx) -> bool {
+        let history = self.view.history;
+        history.targets_in(history.chain(chain).run).next().is_some() && self.age(chain) == Age::Turned
+    }
+
+    /// A fragment's slots, without hidden ones that were so before the edits, or that came and went after their review.
+    pub fn slots_to_read(&self, fragment: &Fragment) -> Slots {
+        let (view, slots @ Slots { chain, start, end }) = (self.view, fragment.slots);
+        if fragment.visible() {
+            return slots;
+        }
+        let mut chains = view.marks().iter(fragment.marks()).map(|mark| mark.chain);
+        let aware = Some(cut_of(self.aware(), chain)).filter(|&seq| seq < u32::MAX);
+        let is_others = |chain: ChainIx| self.scope.named.ops.binary_search_by_key(&chain, |ops| ops.chain).is_err();
+        match aware {
+            Some(seq) if is_others(chain) && chains.clone().all(is_others) => {
+                Slots { end: view.history.chain(chain).chars_before(seq).clamp(start, end), ..slots }
+            }
+            _ if self.age(chain) == Age::Old && chains.all(|chain| self.age(chain) == Age::Old) => {
+                Slots { end: start, ..slots }
+            }
+            _ => slots,
+        }
     }
 
     /// Whether a strip was written, marked or turned after the edits began, by someone who had not seen their review.

@@ -63,7 +63,7 @@ impl<'v> Ancestry<'v> {
         if !affords(NAME_STEPS * (kept.len() + check.len())) {
             return report;
         }
-        kept.sort_by_cached_key(|it| (it.mark.at, view.order(view.point_before(it.mark.ends()[0]))));
+        kept.sort_by_key(|it| (it.mark.at, it.mark.len.chars > 0, it.mark.part));
         check.sort_by_key(|it| (it.mark.at, it.mark.why));
         report.spots.sort_by_key(|spot| (spot.stake, spot.at));
         let changes =

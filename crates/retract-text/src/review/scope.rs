@@ -80,9 +80,19 @@ impl Strip {
         marks.flat_map(each).inspect(|_| spend(1))
     }
 
-    /// The operations in effect that deleted some of it.
+    /// The operations in effect that deleted some of it, unless an edit in effect has mended that.
     pub fn cutters(self, view: View) -> impl Iterator<Item = Op> {
-        self.markers(view, |it| it.kind == MarkKind::Delete).filter(move |&op| view.standing(op) == Standing::InEffect)
+        let (mut mended, mut sure) = (SmallVec::<[Op; 2]>::new(), 0);
+        let acts = move |op: Op| view.standing(op) == Standing::InEffect;
+        for (kind, op) in view.marks().iter(self.stretch.marks).map(|it| (it.kind, it.op(self.stretch.slots.start))) {
+            match kind {
+                MarkKind::Excuse => mended.push(op),
+                MarkKind::Keep if acts(op) && view.history.chain(op.chain).edits_text => sure = mended.len(),
+                MarkKind::Keep => mended.truncate(sure),
+                _ => {}
+            }
+        }
+        self.markers(view, |it| it.kind == MarkKind::Delete).filter(move |op| acts(*op) && !mended.contains(op))
     }
 
     /// All that wrote or marked some of it.

@@ -101,7 +101,8 @@ impl Lines<'_> {
             }
             entry.slots.iter().take(JUDGED).for_each(|&slots| view.history.spell(slots, &mut text));
             let spot = all.last_mut().expect("there is one now");
-            (spot.stake, spot.cells.end) = (spot.stake.min(stake(&text)), spot.cells.end.max(cells.end));
+            spot.stake = spot.stake.min(stake(&text));
+            spot.cells = spot.cells.start.min(cells.start)..spot.cells.end.max(cells.end);
             spot.words.get_or_insert_default().extend(entry.slots.iter().filter(|it| !it.first().is_space()));
             spot.ids.push(id.clone());
             spot.by.extend(&entry.by);

@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use super::ancestry::Ancestry;
 use super::check::Mark;
 use super::meter::affords;
-use super::past::{REPLAY_STEPS, RULE_MARGIN};
+
 use super::scope::{Scope, Strip};
 use crate::checkout::{Form, Fragment, View};
 use crate::local::{Op, Ops, Slot, Slots};
@@ -174,22 +174,19 @@ impl<'a> Sieve<'a> {
     /// `None` if it needed no reading.
     fn judge(&self, token: &[Strip], text: Range<u32>) -> Option<Vec<Mark>> {
         let (view, by) = (self.ancestry.view, if text.is_empty() { Vec::new() } else { self.racers(token) });
-        let around = text.start.saturating_sub(RULE_MARGIN)..view.size().chars.min(text.end + RULE_MARGIN);
-        let fragments = (!by.is_empty()).then(|| Vec::from_iter(view.fragments_in(around)))?;
-        affords(fragments.iter().map(|it| REPLAY_STEPS * it.1.slots.len() as usize).sum()).then_some(())?;
-        let gathered = view.gather(fragments.iter().map(|(at, it)| (*at, it.slots)));
-        let mut cells = (0..).zip(&gathered.slots);
-        let shown = fragments.iter().map(|it| it.1).filter(Fragment::visible).flat_map(|fragment| {
-            fragment.slots.each().map(move |slot| (slot, fragment.space().is_some() && slot == fragment.slots.last()))
+        let gathered = (!by.is_empty()).then(|| view.gather_around(text.clone()))??;
+        let (mut cells, mut page) = ((0..).zip(&gathered.slots), Vec::<Glyph>::new());
+        view.each_visible(text, |slots| match page.last_mut().filter(|_| slots.first().is_space()) {
+            Some(last) => last.parted = true,
+            None => page.extend(
+                slots.each().filter_map(|slot| Some(Glyph { cell: cells.find(|it| *it.1 == slot)?.0, parted: false })),
+            ),
         });
-        let page = Vec::from_iter(
-            shown.filter_map(|(slot, parted)| Some(Glyph { cell: cells.find(|it| *it.1 == slot)?.0, parted })),
-        );
         let mark = |[first, last]: [u32; 2]| {
             let start = view.offset_of(view.point_before(gathered.slots[first as usize]));
             let end = view.offset_of(view.point_after(gathered.slots[last as usize]));
-            text.contains(&start.chars).then(|| Mark::new(Why::Merged, (start, end - start), by.clone()))
+            Mark::new(Why::Merged, (start, end - start), by.clone())
         };
-        Some(Reading::of(&gathered.region).merged(&page).into_iter().filter_map(mark).collect())
+        Some(Reading::of(&gathered.region).merged(&page).into_iter().map(mark).collect())
     }
 }
