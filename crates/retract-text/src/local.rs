@@ -78,7 +78,7 @@ impl<const OF_OPS: bool> Span<OF_OPS> {
     /// Sorts spans, and merges those that touch or overlap.
     pub fn normalize(spans: impl IntoIterator<Item = Self>) -> SmallVec<[Self; 1]> {
         let mut spans: SmallVec<[Self; 1]> = spans.into_iter().filter(|span| !span.is_empty()).collect();
-        spans.sort_unstable();
+        spans.sort_unstable_by_key(|span| u64::from(span.chain) << 32 | u64::from(span.start));
         spans.dedup_by(|next, last| {
             let touches = last.chain == next.chain && next.start <= last.end;
             if touches {

@@ -41,14 +41,14 @@ impl Lines<'_> {
     /// `later` has the [rows](Self::later_rows) of others' text.
     pub fn marks(&self, later: &[Cells]) -> Vec<Mark> {
         let (reader, now, mut marks) = (self.reader, self.page_now(&self.all()), Vec::new());
-        let (sentences, sieve, mut sifted) = (Vec::from_iter(now.sentences()), Sieve::new(reader.ancestry, None), 0);
+        let (sentences, sieve, mut sifted) = (Vec::from_iter(now.sentences()), Sieve::new(reader.memo, None), 0);
         let has_flipped = |cells: &Cells| self.within(cells).any(|(_, strip)| reader.has_flipped(&strip));
         for (index, sentence) in sentences.iter().enumerate().take_while(|_| !is_spent()) {
             // All the cells up to the nearest character of the sentence on each side.
             let start = index.checked_sub(1).map_or(0, |before| now.cells_of(&sentences[before]).end - 1);
             let room = start..sentences.get(index + 1).map_or(self.all().end, |next| now.cells_of(next).start + 1);
             let cells = now.cells_of(sentence);
-            if self.within(&room).any(|(_, strip)| reader.is_met(&strip)) && has_flipped(&room) {
+            if self.has_met(&room) && has_flipped(&room) {
                 marks.extend(self.unread(&now, sentence, &room));
                 // A row without spaces can hold many sentences.
                 let (at, len) = self.extent(&cells);
@@ -74,7 +74,7 @@ impl Lines<'_> {
         let has_settled = |&op: &Op| {
             history.run_of(op.chain).opening.role == Role::Settle
                 && view.standing(op) == Standing::InEffect
-                && ops.iter().chain(&reader.deciders).all(|&other| reader.ancestry.includes(op, other))
+                && ops.iter().chain(&reader.deciders).all(|&other| reader.memo.includes(op, other))
         };
         let own = ops.iter().copied().filter(|&op| reader.scope.named.holds(op)).min_by(|a, b| history.by_age(a, b));
         let has_stood = self.page_with(&context, reader.taken).has_sentence(text)

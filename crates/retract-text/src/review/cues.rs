@@ -66,7 +66,36 @@ impl Scanner {
     }
 }
 
+/// Where the present text has each cue. It serves all the reverts of a review.
+#[derive(Default)]
+pub(super) struct CueIndex {
+    /// Digests with their offsets, in order.
+    digests: Vec<(u64, u32)>,
+    numerals: Vec<u32>,
+}
+
+impl CueIndex {
+    pub fn of(text: &str) -> Self {
+        let (mut index, mut scanner) = (Self::default(), Scanner::default());
+        for (c, at) in text.chars().chain([' ']).zip(0u32..) {
+            scanner.push(c, WRITTEN_ROW, |digest| index.digests.push((digest, at - 1)));
+            index.numerals.extend((c.is_numeric() || c == '(').then_some(at));
+        }
+        index.digests.sort_unstable();
+        index
+    }
+}
+
 impl Cues {
+    /// The offset of each cue in a text.
+    pub fn find_in(&self, CueIndex { digests, numerals }: &CueIndex) -> Vec<u32> {
+        let offsets = |&digest: &u64| {
+            digests[digests.partition_point(|it| it.0 < digest)..].iter().take_while(move |it| it.0 == digest)
+        };
+        let found = self.known.iter().flat_map(offsets).map(|it| it.1);
+        found.chain(numerals.iter().copied().filter(|_| self.numerals)).collect()
+    }
+
     pub fn of(revert: &[Hunk]) -> Self {
         let mut cues = Self::default();
         for text in revert.iter().flat_map(|hunk| [&hunk.before, &hunk.now]) {

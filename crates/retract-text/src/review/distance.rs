@@ -5,15 +5,15 @@ use std::iter::once;
 use std::ops::Range;
 
 use retract_prose::distance::{self, Aftermath, Edit, Hunk};
-use retract_prose::is_line_end;
+use retract_prose::{holds_sentence, is_line_end};
 
 use super::check::Mark;
 use super::cues::{Cues, net_work};
 use super::lines::size_at;
-use super::meter::{affords, spend};
+use super::meter::{affords, is_spent, spend};
 use super::reader::Reader;
 use super::repeats::Repeats;
-use super::scope::{STRIP_STEPS, Scope, Strip};
+use super::scope::{STRIP_STEPS, Scope, Strip, without};
 use crate::checkout::{Fate, Form, MarkKind, Standing, Stretch};
 use crate::local::{Op, Ops, Slots};
 use crate::{Size, Why};
@@ -22,8 +22,11 @@ use crate::{Size, Why};
 /// would cost all later history.
 pub(super) const HORIZON: u32 = 50_000;
 
+/// The sentences of only so many hunks are read, so that a long run's revert does not cost a pass over each.
+const MOST_HUNKS: usize = 256;
+
 /// Of more edits than this, only those with a cue are compared with the revert.
-const FEW_EDITS: u32 = if cfg!(test) { 24 } else { 1_000 };
+const FEW_EDITS: u32 = if cfg!(test) { 24 } else { 200 };
 
 struct Since<'a> {
     reader: &'a Reader<'a>,
@@ -165,11 +168,8 @@ impl Reader<'_> {
             let in_effect = view.standings_of(Ops { chain, start, end }).filter(|(it, _)| *it == Standing::InEffect);
             ops.extend(in_effect.map(|(_, ops)| ops));
         }
-        if affords(ops.iter().map(|ops| 4 * ops.len() as usize).sum()) {
-            Ops::normalize(ops).to_vec()
-        } else {
-            Vec::new()
-        }
+        spend(ops.len());
+        Ops::normalize(ops).to_vec()
     }
 }
 
@@ -188,7 +188,19 @@ impl<'a> Since<'a> {
     }
 
     fn repeats(&self) -> &Repeats {
-        self.repeats.get_or_init(|| Repeats::of(self.reader.view, self.revert).with_cut(self.cut))
+        self.repeats.get_or_init(|| {
+            let view = self.reader.view;
+            // Around a few words, a sentence that has been rewritten with the revert in view is no longer the run's.
+            let is_rewritten = |offset: usize| {
+                let slot = (offset < self.length()).then(|| view.slot_at(offset as u32).0).filter(|it| !it.is_space());
+                slot.is_some_and(|slot| self.reader.saw_review(view.history.writer(slot)))
+            };
+            let is_read = |hunk: &&Hunk| {
+                holds_sentence(&Vec::from_iter(hunk.now.chars().chain([' ']).chain(hunk.before.chars())))
+                    || ![hunk.range.start.wrapping_sub(1), hunk.range.end].into_iter().any(is_rewritten)
+            };
+            Repeats::of(view, &Vec::from_iter(self.revert.iter().take(MOST_HUNKS).filter(is_read))).with_cut(self.cut)
+        })
     }
 
     /// Others' copies of whole sentences that the revert has changed, but for those among some marks.
@@ -217,12 +229,21 @@ impl<'a> Since<'a> {
         if others.iter().map(|ops| ops.len()).sum::<u32>() <= FEW_EDITS {
             return self.gather(self.scope().touched(view));
         }
-        let cues = Cues::of(self.written).with_rows(self.repeats().sentences()).find(view.history, others);
-        if cues.is_empty() {
+        let cues = Cues::of(self.written).with_rows(self.repeats().sentences());
+        // Of what was written with the revert in view, only what still shows can matter.
+        let aware = without(others, self.reader.unaware());
+        let mut written =
+            aware.iter().scan(0, |sum, &ops| Some(*sum + view.history.written(ops).len()).inspect(|it| *sum = *it));
+        let (mut offsets, rest) = match written.any(|sum| sum > view.size().chars) {
+            true => (cues.find_in(self.reader.memo.cue_index()), without(others, &aware)),
+            false => (Vec::new(), others.to_vec()),
+        };
+        spend(rest.iter().map(|ops| 4 * ops.len() as usize).sum());
+        let found = (!is_spent()).then(|| cues.find(view.history, &rest)).into_iter().flatten();
+        offsets.extend(found.map(|slot| view.offset_of(view.point_before(slot)).chars));
+        if offsets.is_empty() {
             return Vec::new();
         }
-        let mut offsets: Vec<u32> =
-            cues.into_iter().map(|slot| view.offset_of(view.point_before(slot)).chars).collect();
         offsets.sort_unstable();
         self.within(offsets.into_iter().map(|offset| offset..offset))
     }
@@ -251,6 +272,9 @@ impl<'a> Since<'a> {
     /// The older text that others have deleted, in document order.
     fn erased(&self) -> &[Strip] {
         self.erased.get_or_init(|| {
+            if !affords(self.ops().iter().map(|ops| ops.len() as usize).sum()) {
+                return Vec::new();
+            }
             let (view, [_, deleted]) = (self.reader.view, net_work(self.reader.view.history, self.ops()));
             let stretches = deleted.into_iter().flat_map(|slots| view.stretches_in(slots, &self.scope().edits));
             let stretches = stretches.take_while(|_| affords(STRIP_STEPS));

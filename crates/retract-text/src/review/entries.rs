@@ -70,7 +70,7 @@ impl Reader<'_> {
                 .min_by(|a, b| history.by_age(a, b));
             let is_newer = |offset: u32| {
                 let slot = view.slot_at(offset).0;
-                slot.is_space() || cut.is_some_and(|cut| !self.ancestry.saw(cut, history.writer(slot)))
+                slot.is_space() || cut.is_some_and(|cut| !self.memo.saw(cut, history.writer(slot)))
             };
             let goes_on = |&at: &usize| {
                 let mut between = (entries[at].at + entries[at].len).chars..entries[at + 1].at.chars;
@@ -207,8 +207,7 @@ impl Lines<'_> {
         };
         let next = passage_of(passages, row.start);
         let nearest = (next.saturating_sub(1)..=next).min_by_key(distance)?;
-        let raced =
-            |choice: Op| by.iter().any(|&op| !reader.ancestry.saw(op, choice) && !reader.ancestry.saw(choice, op));
+        let raced = |choice: Op| by.iter().any(|&op| !reader.memo.saw(op, choice) && !reader.memo.saw(choice, op));
         let mut passage = nearest;
         if !(distance(&nearest) == 0 && choice(nearest).is_some_and(raced)) {
             let gaps = [false, true].map(|forward| self.gap(&passages[nearest], row, forward));

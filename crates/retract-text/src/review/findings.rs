@@ -103,7 +103,7 @@ impl Reader<'_> {
     fn decider(&self, Entry { kind, by, .. }: &Entry, choice: Option<Op>) -> Option<Op> {
         let is_aware = !by.is_empty() && by.iter().all(|&op| self.is_aware(op));
         let own = is_aware.then(|| by.iter().copied().min_by_key(|&op| self.view.author(op))).flatten();
-        let choice = choice.filter(|&choice| by.iter().all(|&op| self.ancestry.saw(choice, op)));
+        let choice = choice.filter(|&choice| by.iter().all(|&op| self.memo.saw(choice, op)));
         own.or(choice).filter(|_| *kind != KeptKind::Stranded)
     }
 

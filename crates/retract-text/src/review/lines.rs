@@ -26,6 +26,7 @@ pub(super) struct Lines<'r> {
     firsts: Vec<usize>,
     end: Size,
     by_slot: OnceCell<Vec<(Slot, usize)>>,
+    met: OnceCell<Vec<Cells>>,
 }
 
 impl<'r> Lines<'r> {
@@ -48,7 +49,14 @@ impl<'r> Lines<'r> {
         }
         let mut firsts = vec![0];
         strips.iter().for_each(|strip| firsts.push(firsts[firsts.len() - 1] + strip.stretch.slots.len() as usize));
-        Some(Self { reader, strips, firsts, end: end.unwrap_or_default(), by_slot: OnceCell::new() })
+        Some(Self {
+            reader,
+            strips,
+            firsts,
+            end: end.unwrap_or_default(),
+            by_slot: OnceCell::new(),
+            met: OnceCell::new(),
+        })
     }
 
     pub fn all(&self) -> Cells {
@@ -80,6 +88,15 @@ impl<'r> Lines<'r> {
     ) -> impl Iterator<Item = (Cells, Strip)> + use<'_, 'r> {
         let mut all = self.within(&if forward { cells.end..room.end } else { room.start..cells.start });
         std::iter::from_fn(move || if forward { all.next() } else { all.next_back() })
+    }
+
+    /// Whether someone who had not seen the review has [met](Reader::is_met) one of some cells.
+    pub fn has_met(&self, cells: &Cells) -> bool {
+        let met_in = |cells: &Cells| self.within(cells).filter(|it| self.reader.is_met(&it.1)).map(|it| it.0);
+        let all = self.met.get_or_init(|| met_in(&self.all()).collect());
+        let mut near =
+            all[all.partition_point(|it| it.end <= cells.start)..].iter().take_while(|it| it.start < cells.end);
+        near.any(|it| met_in(&(it.start.max(cells.start)..it.end.min(cells.end))).next().is_some())
     }
 
     /// From one of its slots to another.

@@ -7,7 +7,6 @@
 //! 2. [`lines::Lines`] has the lines there with their hidden text, and traces the passages in them.
 //! 3. The marks compare its [`lines::Page`]s. A past page on which a level bore comes from [`crate::words`].
 
-mod ancestry;
 mod check;
 mod clauses;
 mod cues;
@@ -15,6 +14,7 @@ mod distance;
 mod entries;
 mod findings;
 mod lines;
+mod memo;
 pub(crate) mod meter;
 mod moves;
 mod names;

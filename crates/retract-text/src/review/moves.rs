@@ -3,8 +3,8 @@
 use retract_prose::{clause_number, is_line_end};
 use smallvec::SmallVec;
 
-use super::ancestry::Ancestry;
 use super::check::Mark;
+use super::memo::Memo;
 use super::meter::{affords, spend};
 use super::reader::Reader;
 use super::scope::{STRIP_STEPS, whole_edits};
@@ -109,10 +109,10 @@ impl View<'_> {
     }
 
     /// The moves that are skipped, and those that took text from another that was made at the same time.
-    pub(super) fn crossed_moves(self, ancestry: &Ancestry) -> Vec<Mark> {
+    pub(super) fn crossed_moves(self, memo: &Memo) -> Vec<Mark> {
         let mut marks: Vec<Mark> = self.skipped_moves().iter().map(|one| self.mark_move(one, vec![one.op])).collect();
         for (loser, winner) in self.overtaken(|_, fate| fate == Fate::Applied) {
-            if !ancestry.includes(winner.op, loser) && !ancestry.includes(loser, winner.op) {
+            if !memo.includes(winner.op, loser) && !memo.includes(loser, winner.op) {
                 marks.push(self.mark_move(&winner, vec![loser, winner.op]));
             }
         }
@@ -120,7 +120,7 @@ impl View<'_> {
     }
 
     /// What others typed in a copy as it became a move, and text that was moved into what others were deleting.
-    pub(super) fn stranded_by_moves(self, ancestry: &Ancestry) -> Vec<Mark> {
+    pub(super) fn stranded_by_moves(self, memo: &Memo) -> Vec<Mark> {
         let (history, mut marks) = (self.history, Vec::new());
         for one in self.applied_moves() {
             let Ops { chain, start, .. } = whole_edits(history, one.op.into());
@@ -132,7 +132,7 @@ impl View<'_> {
                 let from = if forward { self.point_after(slot) } else { self.point_before(slot) };
                 let text = self.stretches(from, forward, &NOTHING).find(|stretch| stretch.form == Form::Text)?;
                 let slot = if forward { text.slots.first() } else { text.slots.last() };
-                let raced = |&op: &Op| !ancestry.includes(op, one.op) && !ancestry.includes(one.op, op);
+                let raced = |&op: &Op| !memo.includes(op, one.op) && !memo.includes(one.op, op);
                 let deleters = self.marks().of_kind(text.marks, slot.n, MarkKind::Delete).filter(|_| !text.visible);
                 deleters
                     .filter(|&op| self.standing(op) == Standing::InEffect)
@@ -238,7 +238,7 @@ impl Reader<'_> {
         }
         let mut marks: Vec<Mark> = skipped.iter().map(|one| view.mark_move(one, vec![one.op])).collect();
         for (own, later) in view.overtaken(|op, _| scope.holds(op)) {
-            if !scope.holds(later.op) && !self.ancestry.includes(own, later.op) && !self.is_aware(later.op) {
+            if !scope.holds(later.op) && !self.memo.includes(own, later.op) && !self.is_aware(later.op) {
                 marks.push(view.mark_move(&later, vec![later.op]));
             }
         }

@@ -6,7 +6,7 @@ use retract_prose::{clause_number, is_line_end};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::ancestry::Ancestry;
+use super::memo::Memo;
 use super::meter::affords;
 use super::reader::Reader;
 use super::scope::{STRIP_STEPS, Scope, Strip, whole_edits};
@@ -46,10 +46,10 @@ fn clause_start(text: impl Iterator<Item = char>) -> Option<Vec<char>> {
 impl Reader<'_> {
     /// The passages, and for each touched strip whether only others' later text parts it from the one before.
     pub fn group(&self) -> Result<(Vec<Group>, Vec<bool>), Error> {
-        let (view, Self { ancestry, scope, .. }) = (self.view, self);
+        let (view, Self { memo, scope, .. }) = (self.view, self);
         let chars: usize = self.touched.iter().map(|strip| strip.stretch.slots.len() as usize).sum();
         // A strip for each line could take too much room.
-        let (whole, is_long) = (Parting { view, ancestry, scope, touched: &self.touched }, chars > 4 * MOST_CLAUSES);
+        let (whole, is_long) = (Parting { view, memo, scope, touched: &self.touched }, chars > 4 * MOST_CLAUSES);
         if !affords(chars + STRIP_STEPS * self.touched.len()) || is_long && whole.has_too_many_clauses() {
             return Err(Error::TooLarge(TOO_MANY_CLAUSES));
         }
@@ -64,7 +64,7 @@ impl Reader<'_> {
 /// Some touched strips as they are parted into passages.
 struct Parting<'a> {
     view: View<'a>,
-    ancestry: &'a Ancestry<'a>,
+    memo: &'a Memo<'a>,
     scope: &'a Scope,
     touched: &'a [Strip],
 }
@@ -190,7 +190,7 @@ impl Parting<'_> {
         };
         let sides =
             [makers(left, left.stretch.slots.end - 1, edits[0]), makers(right, right.stretch.slots.start, edits[1])];
-        let is_older = |writer| sides.iter().flatten().all(|&op| self.ancestry.saw(op, writer));
+        let is_older = |writer| sides.iter().flatten().all(|&op| self.memo.saw(op, writer));
         let (mut count, mut spaced, none) = (0, false, OpSet::EMPTY);
         for stretch in view.stretches(left.stretch.end(), true, &none) {
             let is_last = stretch.slots.overlap(right.stretch.slots) > 0;

@@ -4,11 +4,12 @@ use std::cell::LazyCell;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::lines::{Cells, Lines, Page};
 use super::meter::affords;
 use super::scope::Strip;
-use crate::checkout::{Form, Gathered, View};
+use crate::checkout::{Form, Gathered, MarkKind, Standing, View};
 use crate::local::{ChainIx, Op, Slot, Target};
 use crate::words::{KeyIx, Reading};
 
@@ -55,7 +56,7 @@ impl Lines<'_> {
 
     /// Gives a way to read some cells in any number of versions. They are replayed once at most.
     pub fn with_pages<T>(&self, cells: &Cells, read: impl FnOnce(&dyn Fn(When) -> Page) -> T) -> T {
-        let (view, ancestry) = (self.reader.view, self.reader.ancestry);
+        let (view, memo) = (self.reader.view, self.reader.memo);
         let gathered = LazyCell::new(|| {
             let (at, len) = self.extent(cells);
             view.gather_around(at.chars..(at + len).chars)
@@ -75,8 +76,8 @@ impl Lines<'_> {
         };
         read(&|when| {
             let has = |op: Op| match when {
-                When::Before(edits) => edits.iter().all(|&edit| ancestry.saw(edit, op)),
-                When::After(edits) => edits.iter().any(|&edit| ancestry.includes(edit, op)),
+                When::Before(edits) => edits.iter().all(|&edit| memo.saw(edit, op)),
+                When::After(edits) => edits.iter().any(|&edit| memo.includes(edit, op)),
             };
             (!self.was_plain(cells, &has))
                 .then(|| by_words(when))
@@ -85,25 +86,35 @@ impl Lines<'_> {
         })
     }
 
-    /// Whether a version had nothing among some cells that only the rule for words knows of.
+    /// Whether a version had nothing among some cells that only the rule for words knows of. Old levels do not count,
+    /// since what they hid is left out of the lines, unless they leave something that they should have hidden.
     fn was_plain(&self, cells: &Cells, has: &dyn Fn(Op) -> bool) -> bool {
-        let (view, history, mut known) = (self.reader.view, self.reader.view.history, FxHashMap::default());
+        let (reader, view, history) = (self.reader, self.reader.view, self.reader.view.history);
+        let mut known = SmallVec::<[ChainIx; 8]>::new();
         let mut is_plain = |chain: ChainIx| {
-            let run = history.chain(chain).run;
-            let was_turned = || history.switches_among(&history.target_ops(&Target::whole(run))).into_iter().any(has);
+            let (run, is_known) = (history.chain(chain).run, known.contains(&chain));
+            known.extend((!is_known && !known.spilled()).then_some(chain));
             match history.chain(chain).edits_text {
-                true => history.targets_in(run).next().is_none() || !*known.entry(run).or_insert_with(was_turned),
+                _ if is_known || reader.is_old(chain) => true,
+                true => !history.switches_among(&history.target_ops(&Target::whole(run))).into_iter().any(has),
                 false => !has(history.opening(run)),
             }
         };
-        self.within(cells).all(|(_, Strip { stretch, is_soft, .. })| {
+        self.within(cells).all(|(_, strip @ Strip { stretch, is_soft, .. })| {
             let mut chains = view.marks().iter(stretch.marks).map(|mark| mark.chain).chain([stretch.slots.chain]);
-            !(is_soft && stretch.form == Form::Text) && chains.all(&mut is_plain)
+            // An aside deletes the spaces that were hidden because they followed another.
+            let was_hidden = stretch.writer != Standing::InEffect && reader.is_old(stretch.slots.chain)
+                || strip.cutters(view).any(|op| reader.is_old(op.chain))
+                || strip
+                    .markers(view, |mark| mark.kind == MarkKind::Delete && mark.step == 0)
+                    .any(|op| history.is_aside(op));
+            !(was_hidden || is_soft && stretch.form == Form::Text) && chains.all(&mut is_plain)
         })
     }
 
     fn by_slots(&self, cells: &Cells, has: &dyn Fn(Op) -> bool) -> Page {
         let (view, history, mut page) = (self.reader.view, self.reader.view.history, Page::default());
+        let has = |op: Op| if self.reader.is_old(op.chain) { view.standing(op) == Standing::InEffect } else { has(op) };
         for (own, strip) in self.within(cells).filter(|it| it.1.shows() || !it.1.is_soft) {
             let (slots, marks) = (strip.stretch.slots, strip.stretch.marks);
             let shows = |slot: Slot| view.marks().shows(marks, slot.n, has(history.writer(slot)), |_, op| has(op));

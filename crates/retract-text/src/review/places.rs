@@ -3,10 +3,10 @@
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::ancestry::Ancestry;
 use super::check::Mark;
 use super::distance::HORIZON;
 use super::findings::{Filter, Findings};
+use super::memo::Memo;
 use super::meter::is_spent;
 use super::reader::Reader;
 use super::report::Subject;
@@ -41,20 +41,20 @@ impl Document {
     /// The unsettled marks of all reverts and undos, and what concurrent edits and moves came to unasked. Costs those
     /// reports, and a pass over the text.
     pub fn places(&self) -> Report {
-        let (ancestry, racing) = (Ancestry::new(self.view()), self.view().racing_runs());
-        ancestry.places(Sieve::new(&ancestry, Some(&racing)).marks(0..self.size().chars))
+        let (memo, racing) = (Memo::new(self.view()), self.view().racing_runs());
+        memo.places(Sieve::new(&memo, Some(&racing)).marks(0..self.size().chars))
     }
 
     /// The same after a search, which has made that pass.
     pub fn places_after(&mut self, search: WordSearch) -> Result<Report, Error> {
         let merged = self.finish_search(search)?;
-        Ok(Ancestry::new(self.view()).places(merged))
+        Ok(Memo::new(self.view()).places(merged))
     }
 
     /// The one among the spots of [`Self::places`] that holds a place, without the pass.
     pub fn spot(&self, place: &str) -> Option<Spot> {
-        let ancestry = Ancestry::new(self.view());
-        ancestry.places(ancestry.merged_at(place)).spots.into_iter().find(|spot| spot.ids.iter().any(|id| id == place))
+        let memo = Memo::new(self.view());
+        memo.places(memo.merged_at(place)).spots.into_iter().find(|spot| spot.ids.iter().any(|id| id == place))
     }
 
     /// Whether the reports of the reverts and undos could take more than a few milliseconds.
@@ -71,7 +71,7 @@ impl Document {
     }
 }
 
-impl<'v> Ancestry<'v> {
+impl<'v> Memo<'v> {
     fn places(&'v self, merged: Vec<Mark>) -> Report {
         let subjects = self.view.first_reverts().flat_map(|revert| self.view.subjects(revert));
         self.report(subjects, self.loose_marks(merged), false)
@@ -98,11 +98,11 @@ impl View<'_> {
     /// A place that is not settled, or with `whole_spot` all that are decided with it.
     pub(crate) fn open_place(self, place: &str, whole_spot: bool) -> Result<OpenPlace, Refusal> {
         self.settler(place).map_or(Ok(()), |author| Err(Refusal::Settled(author)))?;
-        let (ancestry, mut filter, mut refusal) = (Ancestry::new(self), Filter::new(true), Refusal::NoSuchPlace);
+        let (memo, mut filter, mut refusal) = (Memo::new(self), Filter::new(true), Refusal::NoSuchPlace);
         let subjects = self.first_reverts().flat_map(|revert| self.subjects(revert));
         for Subject { targets, taken, .. } in subjects.take_while(|_| !is_spent()) {
             let Findings { kept, spots, left, .. } =
-                Reader::after_review(&ancestry, targets.clone(), taken).findings(&mut filter);
+                Reader::after_review(&memo, targets.clone(), taken).findings(&mut filter);
             let entry = kept.iter().find(|it| it.id == place);
             if let Some(open) = spots.into_iter().find(|it| it.spot.ids.iter().any(|id| id == place)) {
                 let mut words = open.words.unwrap_or_default();
@@ -116,7 +116,7 @@ impl View<'_> {
             // What one revert counts as decided may be open for another.
             kept.iter().filter(|it| it.settled_by.is_some()).for_each(|it| _ = filter.seen.remove(&it.id));
         }
-        let loose = self.name_marks(ancestry.loose_marks(ancestry.merged_at(place)), &mut filter);
+        let loose = self.name_marks(memo.loose_marks(memo.merged_at(place)), &mut filter);
         let found = loose.into_iter().find(|it| it.id == place).ok_or(refusal)?;
         Ok(OpenPlace { ids: vec![found.id], ..OpenPlace::default() })
     }

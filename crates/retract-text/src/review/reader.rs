@@ -7,7 +7,7 @@ use retract_prose::is_line_end;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::ancestry::Ancestry;
+use super::memo::Memo;
 use super::meter::spend;
 use super::scope::{Scope, Strip, without};
 use crate::checkout::{Fragment, Standing, View};
@@ -40,7 +40,7 @@ enum Age {
 
 pub(super) struct Reader<'v> {
     pub view: View<'v>,
-    pub ancestry: &'v Ancestry<'v>,
+    pub memo: &'v Memo<'v>,
     pub targets: Vec<Target>,
     pub scope: Scope,
     pub touched: Vec<Strip>,
@@ -61,8 +61,8 @@ pub(super) struct Reader<'v> {
 
 impl<'v> Reader<'v> {
     /// Reads the edits of some targets that have a standing, or any.
-    pub fn new(ancestry: &'v Ancestry<'v>, targets: Vec<Target>, wanted: Option<Standing>) -> Self {
-        let (view, history) = (ancestry.view, ancestry.view.history);
+    pub fn new(memo: &'v Memo<'v>, targets: Vec<Target>, wanted: Option<Standing>) -> Self {
+        let (view, history) = (memo.view, memo.view.history);
         let scope = Scope::new(view, &targets, wanted);
         // An empty opening has no parents, so it saw nothing.
         let is_empty_opening = |ops: &Ops| ops.start == 0 && history.chain(ops.chain).chars_before(1) == 0;
@@ -72,12 +72,12 @@ impl<'v> Reader<'v> {
         firsts.dedup_by_key(|op| op.chain);
         firsts.sort_by(|a, b| history.by_age(a, b));
         let began = firsts.first().copied();
-        firsts.retain(|&op| began.is_some_and(|began| op == began || !ancestry.includes(op, began)));
+        firsts.retain(|&op| began.is_some_and(|began| op == began || !memo.includes(op, began)));
         let (touched, taken) = (scope.touched(view), wanted == Some(Standing::Reverted));
         let (holders, deciders, since, aware, unaware, stood_so, ages) = Default::default();
         Self {
             view,
-            ancestry,
+            memo,
             targets,
             scope,
             touched,
@@ -94,8 +94,8 @@ impl<'v> Reader<'v> {
     }
 
     /// The same for what a revert or an undo has left of them.
-    pub fn after_review(ancestry: &'v Ancestry<'v>, targets: Vec<Target>, taken: bool) -> Self {
-        let (view, history, mut holders) = (ancestry.view, ancestry.view.history, Vec::new());
+    pub fn after_review(memo: &'v Memo<'v>, targets: Vec<Target>, taken: bool) -> Self {
+        let (view, history, mut holders) = (memo.view, memo.view.history, Vec::new());
         let is_odd = |target: &u32| view.level(*target) % 2 == 1;
         for own in targets.iter().filter_map(|target| history.find_target(target)) {
             let others = history.run(history.targets[own as usize].run).targets.iter().copied().filter(is_odd);
@@ -106,7 +106,7 @@ impl<'v> Reader<'v> {
         deciders.sort_by(|a, b| history.by_age(a, b));
         deciders.dedup();
         let standing = if taken { Standing::Reverted } else { Standing::InEffect };
-        Self { holders, deciders, ..Self::new(ancestry, targets, Some(standing)) }
+        Self { holders, deciders, ..Self::new(memo, targets, Some(standing)) }
     }
 
     /// Whether a strip should show now. What the edits wrote and deleted themselves should show neither way.
@@ -141,7 +141,10 @@ impl<'v> Reader<'v> {
 
     /// Whether the edits stood as they do now when an operation was written.
     pub fn is_aware(&self, op: Op) -> bool {
-        let saw = |decider: Op| self.ancestry.saw(op, decider);
+        if self.saw_review(op) {
+            return true;
+        }
+        let saw = |decider: Op| self.memo.saw(op, decider);
         let was_odd = |&target: &u32| self.view.history.level_among(target, saw) % 2 == 1;
         let seen = self.deciders.iter().map(|&decider| saw(decider)).collect();
         *self.stood_so.borrow_mut().entry(seen).or_insert_with(|| self.holders.iter().any(was_odd) == self.taken)
@@ -176,6 +179,10 @@ impl<'v> Reader<'v> {
         })
     }
 
+    pub fn saw_review(&self, op: Op) -> bool {
+        op.seq >= cut_of(self.aware(), op.chain)
+    }
+
     /// The operations [since](Self::since) that had not seen that review.
     pub fn unaware(&self) -> &[Ops] {
         self.unaware.get_or_init(|| {
@@ -197,6 +204,10 @@ impl<'v> Reader<'v> {
                 _ => Age::Old,
             }
         })
+    }
+
+    pub fn is_old(&self, chain: ChainIx) -> bool {
+        self.age(chain) == Age::Old
     }
 
     fn has_turned(&self, chain: ChainIx) -> bool {

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::ancestry::Ancestry;
+use super::memo::Memo;
 use super::meter::is_spent;
 use super::reader::Reader;
 use super::trace::Traced;
@@ -33,10 +33,10 @@ impl Document {
     }
 
     pub(super) fn passages_of(&self, whole: Target) -> Result<Vec<Passage>, Error> {
-        let (view, ancestry) = (self.view(), Ancestry::new(self.view()));
+        let (view, memo) = (self.view(), Memo::new(self.view()));
         let mut moves = Vec::from_iter(self.history.target_ops(&whole).into_iter().flat_map(|ops| view.moves_of(ops)));
         moves.sort_by(|a, b| self.history.by_age(&a.op, &b.op));
-        let (passages, traced) = Reader::new(&ancestry, vec![whole], None).passages(false)?;
+        let (passages, traced) = Reader::new(&memo, vec![whole], None).passages(false)?;
         Ok(view.with_moves(passages.into_iter().zip(traced.iter().map(|it| &it.edits[..])).collect(), moves))
     }
 }
@@ -44,14 +44,14 @@ impl Document {
 impl View<'_> {
     /// The contested passages that a revert of some targets would take back.
     pub(crate) fn contested(self, targets: &[Target]) -> Vec<Passage> {
-        let all = Reader::new(&Ancestry::new(self), targets.to_vec(), Some(Standing::InEffect)).passages(true);
+        let all = Reader::new(&Memo::new(self), targets.to_vec(), Some(Standing::InEffect)).passages(true);
         all.unwrap_or_default().0
     }
 
     /// All the passages that it would take back, without their texts.
     pub(crate) fn groups(self, targets: &[Target]) -> Result<Vec<Group>, Error> {
-        let (ancestry, mut groups) = (Ancestry::new(self), Vec::new());
-        Reader::new(&ancestry, targets.to_vec(), Some(Standing::InEffect)).each_zone(
+        let (memo, mut groups) = (Memo::new(self), Vec::new());
+        Reader::new(&memo, targets.to_vec(), Some(Standing::InEffect)).each_zone(
             |_| true,
             |lines, passages| {
                 (0..passages.len()).take_while(|_| !is_spent()).for_each(|index| lines.trace(passages, index));

@@ -8,8 +8,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::checkout::View;
 
-/// The sentences of only so many hunks are read, so that a long run's revert does not cost a pass over each.
-const MOST_HUNKS: usize = 256;
 /// A sentence is followed this far from a hunk, in characters.
 const REACH: usize = 600;
 /// A sentence of fewer words is a heading or a formula.
@@ -31,9 +29,9 @@ fn keyed(text: &[char]) -> impl Iterator<Item = (String, Range<usize>)> {
 }
 
 impl Repeats {
-    pub fn of(view: View, revert: &[Hunk]) -> Self {
-        let (mut repeats, is_near) = (Self::default(), |a: &Hunk, b: &Hunk| b.range.start - a.range.end < REACH);
-        for hunks in revert[..revert.len().min(MOST_HUNKS)].chunk_by(is_near) {
+    pub fn of(view: View, revert: &[&Hunk]) -> Self {
+        let (mut repeats, is_near) = (Self::default(), |a: &&Hunk, b: &&Hunk| b.range.start - a.range.end < REACH);
+        for hunks in revert.chunk_by(is_near) {
             let start = hunks[0].range.start.saturating_sub(REACH);
             let now: Vec<char> = view.slice(start..hunks[hunks.len() - 1].range.end + REACH).chars().collect();
             let (mut before, mut done) = (Vec::with_capacity(now.len()), 0);

@@ -2,9 +2,9 @@
 
 use rustc_hash::FxHashMap;
 
-use super::ancestry::Ancestry;
 use super::check::Mark;
 use super::findings::{Filter, Findings};
+use super::memo::Memo;
 use super::meter::{affords, is_spent};
 use super::reader::Reader;
 use crate::anchor::short_digest;
@@ -39,11 +39,11 @@ impl Document {
     pub fn report(&self, revert: RunId) -> Result<Report, Error> {
         let (view, run) = (self.view(), self.view().find_revert(revert)?);
         let subjects = view.reported_by(run).into_iter().flat_map(|revert| view.subjects(revert));
-        Ok(Report { outvoted: view.outvoted(run), ..Ancestry::new(view).report(subjects, Vec::new(), true) })
+        Ok(Report { outvoted: view.outvoted(run), ..Memo::new(view).report(subjects, Vec::new(), true) })
     }
 }
 
-impl<'v> Ancestry<'v> {
+impl<'v> Memo<'v> {
     /// The report on some subjects, with `loose` marks that no revert made. It holds the lines of one at a time.
     pub fn report(&'v self, subjects: impl Iterator<Item = Subject>, loose: Vec<Mark>, with_settled: bool) -> Report {
         let (view, mut filter, mut report) = (self.view, Filter::new(with_settled), Report::default());
@@ -103,7 +103,7 @@ impl<'v> View<'v> {
     /// The report on some targets that are only supposed to be taken back.
     pub(crate) fn supposed_report(self, targets: &[Target]) -> Report {
         let subject = Subject { revert: None, targets: targets.to_vec(), taken: true };
-        Ancestry::new(self).report([subject].into_iter(), Vec::new(), true)
+        Memo::new(self).report([subject].into_iter(), Vec::new(), true)
     }
 
     pub(super) fn quote(self, mark: &Mark) -> String {

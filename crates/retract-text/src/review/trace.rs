@@ -68,7 +68,7 @@ impl Reader<'_> {
 
     /// Whether someone else wrote an operation that a passage's first edit had not seen.
     pub fn is_later(&self, passage: &Traced, op: Op) -> bool {
-        !self.scope.owns(op) && !passage.first.iter().all(|&first| self.ancestry.saw(first, op))
+        !self.scope.owns(op) && !passage.first.iter().all(|&first| self.memo.saw(first, op))
     }
 
     /// Whether an operation on a passage's text contests it.
@@ -94,8 +94,7 @@ impl Reader<'_> {
 impl Lines<'_> {
     /// Whether someone who had not seen the review may have worked in a passage or against it.
     pub fn is_met(&self, passage: &Traced) -> bool {
-        let mut near = self.within(&self.around(&passage.core, WORD_MARGIN, &self.all()));
-        near.any(|(_, strip)| self.reader.is_met(&strip))
+        self.has_met(&self.around(&passage.core, WORD_MARGIN, &self.all()))
     }
 
     /// Finds the core, the reach and the rivals of one of the lines' passages.

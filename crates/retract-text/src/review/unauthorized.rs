@@ -2,9 +2,9 @@
 
 use retract_prose::is_line_end;
 
-use super::ancestry::Ancestry;
 use super::check::Mark;
 use super::lines::size_at;
+use super::memo::Memo;
 use super::meter::{affords, is_spent};
 use super::reader::Reader;
 use super::scope::Strip;
@@ -23,7 +23,7 @@ const STINT_STEPS: usize = 200;
 type Trace = (u32, u32, Op);
 
 impl View<'_> {
-    pub(super) fn unauthorized(self, ancestry: &Ancestry) -> Vec<Mark> {
+    pub(super) fn unauthorized(self, memo: &Memo) -> Vec<Mark> {
         let (history, mut traces, mut settings) = (self.history, Vec::new(), Vec::new());
         for run in history.lapsed_runs().into_iter().take_while(|_| !is_spent()) {
             let edits = Ops::normalize(
@@ -38,10 +38,10 @@ impl View<'_> {
                 continue;
             }
             if !history.chain(opening.chain).edits_text {
-                let decided = Reader::new(ancestry, self.decided_by(run), None);
+                let decided = Reader::new(memo, self.decided_by(run), None);
                 traces.extend(decided.traces(|_| true).into_iter().map(|(start, end, _)| (start, end, opening)));
             }
-            let own = Reader::new(ancestry, vec![Target { run, edits, own: false }], Some(Standing::InEffect));
+            let own = Reader::new(memo, vec![Target { run, edits, own: false }], Some(Standing::InEffect));
             traces.extend(own.traces(|one| if one.stretch.visible { one.wrote } else { one.deleted && !one.wrote }));
         }
         traces.sort_unstable();

@@ -6,8 +6,8 @@ use std::ops::Range;
 use retract_prose::{VALUE_CONTEXT, joins};
 use rustc_hash::FxHashSet;
 
-use super::ancestry::Ancestry;
 use super::check::Mark;
+use super::memo::Memo;
 use super::meter::affords;
 
 use super::scope::{Scope, Strip};
@@ -41,7 +41,7 @@ impl Document {
     pub fn search_on(&self, search: &mut WordSearch) -> bool {
         let Some((anchor, offset)) = search.next.take() else { return false };
         let (start, len) = (self.offset_of(&anchor).map_or(0, |at| at.chars).min(offset), self.size().chars);
-        let (marks, end) = Sieve::new(&Ancestry::new(self.view()), Some(&search.racing)).pass(start..len, STEP);
+        let (marks, end) = Sieve::new(&Memo::new(self.view()), Some(&search.racing)).pass(start..len, STEP);
         search.found.extend(
             marks.iter().map(|mark| self.anchor_range(mark.at.chars as usize..(mark.at + mark.len).chars as usize)),
         );
@@ -65,8 +65,8 @@ impl Document {
             let rest = |&Op { chain, seq }: &Op| Ops { chain, start: seq, end: view.history.chain(chain).next_seq };
             ranges.extend(Scope::of(view, cuts.iter().map(rest)).touched(view).iter().map(|it| it.at.chars..it.end()));
         }
-        let ancestry = Ancestry::new(self.view());
-        Ok(ranges.into_iter().flat_map(|range| Sieve::new(&ancestry, None).marks(range)).collect())
+        let memo = Memo::new(self.view());
+        Ok(ranges.into_iter().flat_map(|range| Sieve::new(&memo, None).marks(range)).collect())
     }
 }
 
@@ -80,14 +80,14 @@ impl View<'_> {
 }
 
 pub(super) struct Sieve<'a> {
-    ancestry: &'a Ancestry<'a>,
+    memo: &'a Memo<'a>,
     /// `None` stands for all runs.
     racing: Option<&'a FxHashSet<RunId>>,
 }
 
 impl<'a> Sieve<'a> {
-    pub fn new(ancestry: &'a Ancestry<'a>, racing: Option<&'a FxHashSet<RunId>>) -> Self {
-        Self { ancestry, racing }
+    pub fn new(memo: &'a Memo<'a>, racing: Option<&'a FxHashSet<RunId>>) -> Self {
+        Self { memo, racing }
     }
 
     /// The marks of the tokens in and against a range of the text, and maybe of their neighbours.
@@ -97,7 +97,7 @@ impl<'a> Sieve<'a> {
 
     /// The same until the `budget` is spent, with the offset at which it stopped.
     pub fn pass(&self, text: Range<u32>, mut budget: u32) -> (Vec<Mark>, u32) {
-        let (view, mut marks, len) = (self.ancestry.view, Vec::new(), self.ancestry.view.size().chars);
+        let (view, mut marks, len) = (self.memo.view, Vec::new(), self.memo.view.size().chars);
         if self.racing.is_some_and(FxHashSet::is_empty) {
             return (marks, len);
         }
@@ -138,7 +138,7 @@ impl<'a> Sieve<'a> {
     /// Whether a character that shows at an offset parts two tokens. A space that could be inside a number does not,
     /// nor one that nobody typed.
     fn separates(&self, fragment: &Fragment, slot: Slot, at: u32) -> bool {
-        let (view, rest) = (self.ancestry.view, Slots { start: slot.n, ..fragment.slots });
+        let (view, rest) = (self.memo.view, Slots { start: slot.n, ..fragment.slots });
         view.history.char(slot).is_whitespace()
             && fragment.form() == Form::Text
             && !view.history.is_soft(slot.into())
@@ -153,7 +153,7 @@ impl<'a> Sieve<'a> {
 
     /// The pairs among a token's edits of which the later had not seen the earlier.
     fn racers(&self, token: &[Strip]) -> Vec<Op> {
-        let (view, history) = (self.ancestry.view, self.ancestry.view.history);
+        let (view, history) = (self.memo.view, self.memo.view.history);
         let chains = |strip: &Strip| {
             view.marks().iter(strip.stretch.marks).map(|mark| mark.chain).chain([strip.stretch.slots.chain])
         };
@@ -168,12 +168,12 @@ impl<'a> Sieve<'a> {
         edits.dedup();
         edits.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| history.by_age(&a.1, &b.1)));
         let pairs = edits.windows(2).map(|pair| [pair[0].1, pair[1].1]);
-        pairs.filter(|&[earlier, later]| !self.ancestry.includes(later, earlier)).flatten().collect()
+        pairs.filter(|&[earlier, later]| !self.memo.includes(later, earlier)).flatten().collect()
     }
 
     /// `None` if it needed no reading.
     fn judge(&self, token: &[Strip], text: Range<u32>) -> Option<Vec<Mark>> {
-        let (view, by) = (self.ancestry.view, if text.is_empty() { Vec::new() } else { self.racers(token) });
+        let (view, by) = (self.memo.view, if text.is_empty() { Vec::new() } else { self.racers(token) });
         let gathered = (!by.is_empty()).then(|| view.gather_around(text.clone()))??;
         let (mut cells, mut page) = ((0..).zip(&gathered.slots), Vec::<Glyph>::new());
         view.each_visible(text, |slots| match page.last_mut().filter(|_| slots.first().is_space()) {

@@ -1,9 +1,10 @@
-//! Which operations each writer had seen. A review asks that of the same few chains again and again.
+//! What the readers of one review share, since each asks it again and again. Above all, what each writer had seen.
 
 use std::cell::{Cell, OnceCell, RefCell};
 
 use rustc_hash::FxHashMap;
 
+use super::cues::CueIndex;
 use super::meter::{affords, spent};
 use crate::change::Role;
 use crate::checkout::View;
@@ -15,12 +16,13 @@ const SAW_STEPS: usize = 8;
 /// Walks may take this many steps for each segment of the graph before [`Lanes`] are worth building.
 const WALKING_STEPS: u64 = 16;
 
-pub(super) struct Ancestry<'v> {
+pub(super) struct Memo<'v> {
     pub view: View<'v>,
     known: RefCell<FxHashMap<(ChainIx, ChainIx), Known>>,
     /// The steps of all walks so far.
     walked: Cell<u64>,
     lanes: OnceCell<Option<Lanes>>,
+    cues: OnceCell<CueIndex>,
 }
 
 /// For two chains, a pair of operations of which the first saw the second, and a pair of which it did not. Each
@@ -31,10 +33,15 @@ struct Known {
     missed: Option<(u32, u32)>,
 }
 
-impl<'v> Ancestry<'v> {
+impl<'v> Memo<'v> {
     pub fn new(view: View<'v>) -> Self {
-        let (known, walked, lanes) = Default::default();
-        Self { view, known, walked, lanes }
+        let (known, walked, lanes, cues) = Default::default();
+        Self { view, known, walked, lanes, cues }
+    }
+
+    pub fn cue_index(&self) -> &CueIndex {
+        let text = || if affords(self.view.size().chars as usize) { self.view.text() } else { String::new() };
+        self.cues.get_or_init(|| CueIndex::of(&text()))
     }
 
     /// Whether `other` is in an ancestor of the change that holds `op`.
