@@ -1,188 +1,175 @@
-//! An edit that builds on another's change keeps that change as its author saw it.
+//! A change that builds on another keeps that as its author saw it.
 //!
 //! A hold only ever says "as I saw it". So it changes nothing when it is made, and reverts and undos mirror each other.
-//! It names only older marks, so one pass from the newest edit to the oldest settles all.
+//! It names only older atoms, so one pass from the newest atom to the oldest settles all.
 
-use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::cmp::Reverse;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::{SmallVec, smallvec};
 
-use super::edits::{Atom, Edit, Word};
-use super::region::{CellIx, KeyIx, Mark, Sight, Standing};
-use super::rows::{PieceIx, Reading};
-use super::view::{Held, View};
+use super::edits::{Atom, AtomId, Sum};
+use super::keys::Reading;
+use super::region::{How, KeyIx, Mark, Sight, Standing, overlap};
+use super::view::View;
+use crate::local::count_step;
 
-/// Marks that act as the holder saw them, each with the edit that it belongs to.
-pub(super) type Pins = Vec<(Option<Rc<Edit>>, Vec<(Mark, bool)>)>;
+pub(super) type Needs<'a> = SmallVec<[&'a Atom; 2]>;
 
-pub(super) struct Hold {
-    /// It counts while all of these act, and one of `any` if there are some.
-    pub needs: Vec<Mark>,
-    pub any: Vec<Mark>,
-    pub pins: Pins,
+#[derive(Clone)]
+pub(super) struct Hold<'a> {
     pub force: Force,
+    /// The key that saw the held atoms as they are to be.
+    pub key: KeyIx,
+    /// It counts while all of these act.
+    pub needs: Needs<'a>,
 }
 
-impl Hold {
-    pub fn new(needs: Vec<Mark>, any: Vec<Mark>, pins: Pins) -> Self {
-        Self { needs, any, pins, force: Force::Site }
-    }
-}
-
-/// A pin gives way only to one of a later kind here.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+/// A hold gives way to one of a later kind here, and then to a newer one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Force {
-    /// The claim of an earlier release.
-    Claim,
-    /// It only keeps words from showing twice, and makes no further hold count.
+    /// It only keeps words from showing twice.
     TypedBack,
     Site,
     Word,
 }
 
-#[derive(Clone, Copy)]
-struct Pin {
-    acts: bool,
-    force: Force,
-    by: Option<PieceIx>,
+/// What the edits of a version hold.
+#[derive(Default, PartialEq, Eq)]
+pub(super) struct Held {
+    /// The marks that act otherwise than their keys.
+    pub marks: FxHashSet<Mark>,
+    /// The marks of the atoms whose holds bite: without them, the text would be another.
+    pub holders: FxHashSet<Mark>,
 }
 
-/// The last key of an edit that sets its run's letters apart from others' in one word, and those two groups of cells.
-type Parting = (KeyIx, [Vec<CellIx>; 2]);
+impl Held {
+    pub fn is_empty(&self) -> bool {
+        self.marks.is_empty() && self.holders.is_empty()
+    }
+}
 
 impl Reading<'_> {
-    pub(super) fn holds(&self, sight: &Sight) -> Held {
-        let now = View { reading: self, sight, held: &Held::default() };
-        let (mut pins, mut holders) = (FxHashMap::<Mark, Pin>::default(), FxHashSet::default());
-        let claimed = || sight.legacy.iter().flat_map(|legacy| &legacy.claimed).copied();
-        let is_plain = |mark: Mark| now.standing(mark.0) == Standing::InEffect;
-        pins.extend(claimed().map(|mark| (mark, Pin { acts: !is_plain(mark), force: Force::Claim, by: None })));
-        let dropped = self.region.choices.droppers.keys().filter(|&&mark| self.region.dropper(sight, mark).is_some());
-        pins.extend(dropped.map(|&mark| (mark, Pin { acts: false, force: Force::Claim, by: None })));
-        // An edit that saw all as it stands now holds nothing by itself.
-        if pins.is_empty()
-            && self.holders.iter().all(|&piece| {
-                !now.has(piece)
-                    || Rc::ptr_eq(&self.seen_by(piece).sight.standings, &sight.standings)
-                        && self.seen_by(piece).held.marks.is_empty()
-            })
-        {
-            return Held::default();
+    /// Whether a mark acted on the page that a key left.
+    fn acted(&self, key: KeyIx, mark: Mark) -> bool {
+        mark.0 == key || self.seen_by(key).acts(mark)
+    }
+
+    /// Whether an atom did, if the key knew of it.
+    pub(super) fn as_seen(&self, key: KeyIx, atom: &Atom) -> Option<bool> {
+        self.region.saw(key, atom.date).then(|| atom.marks.iter().all(|&mark| self.acted(key, mark)))
+    }
+
+    /// Whether an atom lies on another, and then whether it saw that act.
+    fn rests_on(&self, atom: &Atom, other: &Atom) -> Option<bool> {
+        let meets = other.revised.is_none() && overlap(&atom.span, &other.span);
+        (meets && self.region.key(atom.date).how != How::Restyled).then(|| self.as_seen(atom.date, other))?
+    }
+
+    /// What an atom holds of its `knot` so that its words stay whole: all that it rests on, and in turn all that those
+    /// rest on which acted, and all that would hold one of those otherwise.
+    fn ground<'a>(&self, knot: &'a [Atom], root: &'a Atom) -> Vec<&'a Atom> {
+        let (mut ground, mut next, mut is_met) = (vec![root], 0, vec![false; knot.len()]);
+        let seen = |atom: &Atom| self.as_seen(root.date, atom);
+        is_met[root.index] = true;
+        while let Some(&atom) = ground.get(next) {
+            let acted = seen(atom) == Some(true);
+            for other in knot {
+                count_step();
+                let is_rival = || {
+                    (atom.index..root.index).contains(&other.index)
+                        && self.rests_on(other, atom) == Some(!acted)
+                        && seen(other) == Some(false)
+                };
+                if !is_met[other.index] && (acted && self.rests_on(atom, other).is_some() || is_rival()) {
+                    is_met[other.index] = true;
+                    ground.push(other);
+                }
+            }
+            next += 1;
         }
-        let key = |edit: &Rc<Edit>| ((edit.last(), edit.pieces.clone()), edit.clone());
-        let in_effect = self.holders.iter().copied().filter(|&piece| now.standing_of(piece) == Standing::InEffect);
-        let in_effect = in_effect.filter(|_| !sight.legacy.as_ref().is_some_and(|legacy| legacy.is_all()));
-        let in_effect = in_effect.chain(claimed().map(|mark| self.piece_of[mark.0 as usize]));
-        let is_settled = |mark: Mark| sight.legacy.as_ref().is_some_and(|legacy| legacy.is_settled(mark));
-        let standing = |piece| now.has(piece).then(|| now.standing_of(piece));
-        let mut waiting = BTreeMap::from_iter(self.edits_of(in_effect, &standing).iter().map(key));
-        let mut counted = Vec::new();
-        while let Some((_, edit)) = waiting.pop_last() {
-            let acts = |mark: &Mark| pins.get(mark).map_or(now.standing(mark.0) == Standing::InEffect, |pin| pin.acts);
-            let builds = |mark: &Mark| acts(mark) && (!now.is_out(mark.0) || pins[mark].force != Force::TypedBack);
-            let counts = |it: &&Hold| it.needs.iter().all(builds) && (it.any.is_empty() || it.any.iter().any(builds));
-            let acting = Vec::from_iter(edit.changes().filter(|atom| atom.marks.iter().all(acts)));
-            if acting.is_empty() {
+        ground.split_off(1)
+    }
+
+    /// Whether any key in effect saw a mark otherwise than its level now says. No other can begin to hold one so.
+    fn is_contested(&self, now: View) -> bool {
+        let (mut first_turned, is_in) = (FxHashMap::default(), |it: &(Standing, bool)| it.0 == Standing::InEffect);
+        (0..now.sight.before).filter(|&key| now.standing(key) == Standing::InEffect && self.is_key(key)).any(|key| {
+            let then = self.seen_by(key);
+            let mut both = then.sight.standings.iter().zip(now.sight.standings.iter());
+            let turned = || both.position(|(was, is)| is_in(was) != is_in(is));
+            !then.held.is_empty()
+                || first_turned.entry(then.sight.standings.as_ptr()).or_insert_with(turned).is_some_and(|it| it < key as usize)
+        })
+    }
+
+    /// Only the knots are read that have a mark which is out in some version, since no hold makes a difference elsewhere.
+    pub(super) fn holds(&self, sight: &Sight) -> Held {
+        let (nothing, mut held) = (Held::default(), Held::default());
+        let view = View::new(self, sight, &nothing);
+        if !self.is_contested(view) {
+            return held;
+        }
+        let sum = Sum::new(view);
+        let (mut holds, mut atoms) = (FxHashMap::<AtomId, Vec<Hold>>::default(), Vec::new());
+        let mut is_held = vec![false; self.region.cells.len()];
+        sum.site_holds(&mut |atom, hold| {
+            is_held[atom.span.start as usize] = true;
+            holds.entry(atom.id()).or_default().push(hold);
+        });
+        for knot in self.knots_over(0..self.region.end()) {
+            let mut keys = knot.clone().flat_map(|cell| &self.words_at[cell as usize]).filter(|&&key| view.has(key));
+            if keys.clone().any(|&key| self.is_ever_out[key as usize])
+                && (keys.any(|&key| !view.is_out(key)) || knot.clone().any(|cell| is_held[cell as usize]))
+            {
+                let knot = sum.atoms_of(knot);
+                atoms.extend(knot.iter().map(|atom| (atom, knot)));
+            }
+        }
+        atoms.sort_by_key(|it| Reverse(it.0.id()));
+        let mut decided = FxHashMap::<AtomId, bool>::default();
+        for (atom, knot) in atoms {
+            let acts = |it: &Atom| decided.get(&it.id()).copied().unwrap_or(it.revised.is_none() && !view.is_out(it.date));
+            let mut own = holds.remove(&atom.id()).unwrap_or_default();
+            if own.is_empty() && !acts(atom) {
                 continue;
             }
-            counted.extend(now.is_out(edit.last_key).then(|| edit.clone()));
-            let did_act = |&mark: &Mark| sight.legacy.as_ref().is_some_and(|it| it.did_act(mark, is_plain(mark)));
-            let is_as_released = acting.iter().all(|atom| atom.marks.iter().all(did_act));
-            let of_sites = edit.holds.get_or_init(|| self.site_holds(&edit)).iter().filter(counts);
-            let of_words = self.word_holds(&edit, &acting, now);
-            let wanted = of_words.iter().map(|it| (it, Force::Word));
-            let wanted =
-                Vec::from_iter(wanted.chain(of_sites.flat_map(|hold| hold.pins.iter().map(|it| (it, hold.force)))));
-            let partings = if wanted.is_empty() { Vec::new() } else { self.partings_in(&edit, now) };
-            let is_let_go = |key: KeyIx| partings.iter().any(|it| self.is_let_go(&edit, self.region.key(key).run, it));
-            for ((theirs, marks), force) in wanted {
-                for &(mark, acts) in
-                    marks.iter().filter(|it| now.standing(it.0.0) != Standing::Restated && !is_let_go(it.0.0))
-                {
-                    let yields = |choice| !self.region.prevails(edit.last_key, force == Force::Word, choice);
-                    if is_as_released && is_settled(mark) || self.region.dropper(sight, mark).is_some_and(yields) {
-                        continue;
-                    }
-                    let new = Pin { acts, force, by: Some(edit.last()) };
-                    let pin = pins.entry(mark).or_insert(new);
-                    let winner = if pin.force < force { new } else { *pin };
-                    // Where two runs hold alike, neither's hold makes a difference. Within a run, the older one's does.
-                    let is_own = pin.by.is_some_and(|by| self.region.key(self.piece(by).keys.start).run == edit.run);
-                    holders.extend(winner.by.filter(|_| pin.acts != acts));
-                    *pin = Pin { by: if pin.acts == acts { new.by.filter(|_| is_own) } else { winner.by }, ..winner };
-                    // An edit that is held counts as it was seen, so holds chain.
-                    waiting.extend(theirs.as_ref().filter(|_| pin.acts && now.is_out(mark.0)).map(key));
-                }
+            let (ground, counts) = (self.ground(knot, atom), |hold: &Hold| hold.needs.iter().all(|it| acts(it)));
+            // What would not return anyway need not be kept away.
+            let has_ground = ground.iter().all(|it| {
+                let mut all = holds.get(&it.id()).into_iter().flatten();
+                acts(it) || self.as_seen(atom.date, it) == Some(false) || all.any(counts)
+            });
+            own.retain(|hold| counts(hold) && (has_ground || hold.force != Force::TypedBack));
+            own.sort_by_key(|hold| Reverse((hold.force, hold.key)));
+            // A word that its run has revised shows only for a holder who saw it, and while nothing takes its place.
+            let is_covered = || knot[atom.index + 1..].iter().any(|it| acts(it) && overlap(&it.span, &atom.span));
+            let is_wanted = own.first().is_some_and(|hold| self.as_seen(hold.key, atom) == Some(true));
+            if atom.revised.is_some() && (!is_wanted || is_covered() || !view.is_out(atom.date)) {
+                continue;
             }
-        }
-        pins.retain(|mark, pin| pin.acts != is_plain(*mark));
-        holders.extend(pins.values().filter_map(|pin| pin.by));
-        Held { marks: pins.into_keys().collect(), holders, counted }
-    }
-
-    /// An atom holds all that it overlaps, and through those that did not act, all that share their letters. So words
-    /// stay whole. It holds them as its own last key saw them, in edits that are parted as they are now.
-    fn word_holds(&self, edit: &Edit, acting: &[&Atom], now: View) -> Pins {
-        let mut pins = Vec::new();
-        for own in acting.chunk_by(|a, b| a.date == b.date) {
-            let seen = self.seen_by(own[0].date);
-            let is_other = |piece: PieceIx| seen.has(piece) && edit.pieces.binary_search(&piece).is_err();
-            let standing = |piece: PieceIx| is_other(piece).then(|| (seen.standing_of(piece), now.standing_of(piece)));
-            let counted = || seen.held.counted.iter().filter(|it| is_other(it.last())).cloned();
-            let mut todo = Vec::from_iter(own.iter().map(|atom| (atom.span.clone(), None::<Vec<CellIx>>)));
-            let mut met = FxHashSet::default();
-            while let Some((span, letters)) = todo.pop() {
-                let near = self.edits_among(span.clone(), &standing).into_iter().chain(counted());
-                for theirs in near.filter(|it| self.piece(it.last()).is_ever_out) {
-                    let shares =
-                        |atom: &&Atom| letters.as_ref().is_none_or(|all| atom.cells().any(|it| all.contains(&it)));
-                    for atom in
-                        theirs.atoms_over(span.clone()).filter(shares).filter(|&it| met.insert(std::ptr::from_ref(it)))
-                    {
-                        todo.extend((!atom.acts(&seen)).then(|| (atom.span.clone(), Some(atom.cells().collect()))));
-                        pins.push((Some(theirs.clone()), atom.as_in(&seen)));
-                    }
-                }
+            for &mark in atom.marks.iter().chain(&atom.slips) {
+                let (acts, holder) = self.decide(view, mark, &own);
+                held.marks.extend((acts == view.is_out(mark.0)).then_some(mark));
+                held.holders.extend(holder.iter().flat_map(|hold| &hold.needs).flat_map(|it| &it.marks));
             }
-            let marks = own.iter().flat_map(|atom| atom.span.clone()).flat_map(|cell| self.region.marks(cell));
-            let is_wanted =
-                |piece: PieceIx| self.pieces.get(piece as usize).is_some_and(|it| it.is_ever_out) && is_other(piece);
-            let marks = Vec::from_iter(
-                marks.filter(|mark| is_wanted(self.piece_of[mark.0 as usize])).map(|it| (it, seen.acts(it))),
-            );
-            pins.extend((!marks.is_empty()).then_some((None, marks)));
+            let acts = atom.marks.iter().all(|mark| view.is_out(mark.0) == held.marks.contains(mark));
+            decided.insert(atom.id(), acts);
+            let hold = Hold { force: Force::Word, key: atom.date, needs: smallvec![atom] };
+            ground.into_iter().filter(|_| acts).for_each(|it| holds.entry(it.id()).or_default().push(hold.clone()));
         }
-        pins
+        held
     }
 
-    fn partings_in(&self, holder: &Edit, now: View) -> Vec<Parting> {
-        let near = holder.span.iter().flat_map(|span| now.edits_among(span.clone()));
-        near.flat_map(|it| Vec::from_iter(it.changes().filter_map(|atom| Some((it.last_key, self.parting(atom)?)))))
-            .collect()
-    }
-
-    fn run_of(&self, cell: CellIx) -> Option<u32> {
-        self.region.cell(cell).writer.map(|key| self.region.key(key).run)
-    }
-
-    /// If an atom only sets its run's letters apart from those of others in one word: those two groups of cells.
-    pub(super) fn parting(&self, atom: &Atom) -> Option<[Vec<CellIx>; 2]> {
-        let (run, [old], [_, _, ..]) = (self.region.key(atom.marks[0].0).run, &atom.old[..], &atom.new[..]) else {
-            return None;
-        };
-        let is_own = |cell: &CellIx| self.run_of(*cell) == Some(run);
-        let is_pure = |word: &Word| word.cells.iter().all(|cell| is_own(cell) == is_own(&word.cells[0]));
-        let (own, others): (Vec<CellIx>, Vec<CellIx>) = old.cells.iter().copied().partition(is_own);
-        let is_kept = old.cells.iter().all(|cell| atom.new.iter().any(|word| word.cells.contains(cell)));
-        (!own.is_empty() && !others.is_empty() && is_kept && atom.new.iter().all(is_pure)).then_some([own, others])
-    }
-
-    /// Once a word is parted so, the edits that made it hold nothing across that place.
-    fn is_let_go(&self, holder: &Edit, held: u32, (by, sides): &Parting) -> bool {
-        let has = |side: &Vec<CellIx>| holder.side(true).any(|word| word.cells.iter().any(|it| side.contains(it)));
-        let wrote = |side: usize, run| sides[side].iter().any(|&cell| self.run_of(cell) == Some(run));
-        let is_across = wrote(0, holder.run) && wrote(1, held) || wrote(1, holder.run) && wrote(0, held);
-        is_across && sides.iter().all(has) && (*by == holder.last_key || !self.region.saw(holder.last_key, *by))
+    /// Whether a mark acts, given the holds on it, strongest first. Also gives the hold that bites: the oldest that
+    /// would be enough.
+    fn decide<'h, 'a>(&self, view: View, mark: Mark, holds: &'h [Hold<'a>]) -> (bool, Option<&'h Hold<'a>>) {
+        let prevails = |hold: &&Hold| self.region.saw(hold.key, mark.0);
+        let (holds, unheld) = (holds.iter().filter(prevails), !view.is_out(mark.0));
+        let acts = holds.clone().next().map_or(unheld, |hold| self.acted(hold.key, mark));
+        let agrees = |hold: &&Hold| self.acted(hold.key, mark) == acts;
+        let bites = acts != unheld || !holds.clone().all(|hold| agrees(&hold));
+        let oldest = holds.take_while(agrees).min_by_key(|hold| (hold.key, hold.needs.iter().map(|it| it.id()).max()));
+        (acts, oldest.filter(|_| bites))
     }
 }

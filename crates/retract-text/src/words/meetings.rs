@@ -1,238 +1,340 @@
-//! The holds of an edit on whole replacements: rules 3 and 4 of docs/reverts.md.
+//! Rules 3 and 4 of docs/reverts.md, and pastes: what a key holds of the replacements that it meets.
 
 use retract_prose::{is_letter, is_line_end};
+use smallvec::smallvec;
 
-use super::edits::{Atom, Edit, Word, overlap};
-use super::holds::{Force, Hold, Pins};
-use super::region::{CellIx, How, KeyIx, Mark, Standing};
-use super::rows::{PieceIx, Reading};
-use super::sites::Site;
-use super::spelling::is_stop;
+use super::edits::{Atom, Edit, Sum};
+use super::holds::{Force, Hold, Needs};
+use super::keys::Reading;
+use super::region::{CellIx, How, KeyIx, Region, Span, hull, overlap};
+use super::sites::{Site, flanks};
+use super::spelling::{Word, has_word, is_stop};
 use super::view::View;
 
 /// The most values in a replacement that one changed value holds whole.
 const SHORT: usize = 3;
-/// How many blanks and marks may stand between a sentence and the stop before it.
-const MOST_MARKS: usize = 32;
 
-impl Reading<'_> {
-    pub(super) fn site_holds(&self, edit: &Edit) -> Vec<Hold> {
-        let seen = self.seen_by(edit.last());
-        let is_other = |piece: PieceIx| {
-            let key = self.piece(piece).keys.start;
-            seen.has(piece) && (self.region.key(key).run != edit.run || seen.is_out(key))
-        };
-        let standing = |piece: PieceIx| is_other(piece).then(|| seen.standing_of(piece));
-        let mut sites = self.sites(self.edits_among(edit.surroundings(), &standing), &standing);
-        sites.retain(|site| site.edits.iter().flat_map(|it| &it.pieces).any(|&piece| self.piece(piece).is_ever_out));
-        let meetings = sites.iter().flat_map(|site| [true, false].map(|new| Meeting::new(seen, edit, site, new)));
-        let meetings = Vec::from_iter(meetings.flatten());
-        let holds =
-            |it: &Meeting| [it.overwritten(), it.surrounded(), it.typed_back(), it.line_ends(), it.supplied(&meetings)];
-        meetings.iter().flat_map(holds).flatten().collect()
-    }
+/// What a key had before it: its edit as far as that had come, and the page that it left, with the edit's old words in
+/// place of the new.
+struct Scene<'s, 'a> {
+    sum: &'s Sum<'a>,
+    key: KeyIx,
+    edit: Edit<'a>,
+    /// The rest of its edit's keys.
+    later: &'a [KeyIx],
+    /// The nearest value or stop on each side of the edit, and all that lies between them.
+    flanks: [Option<Word>; 2],
+    reach: Span,
 }
 
-/// An edit, and another site as that edit saw it.
-struct Meeting<'a> {
+/// A key, and another site as that key saw it.
+struct Meeting<'m, 's, 'a> {
+    reading: &'a Reading<'a>,
+    region: &'a Region,
+    sum: &'s Sum<'a>,
     seen: View<'a>,
-    edit: &'a Edit,
-    site: &'a Site,
+    key: KeyIx,
+    scene: &'m Scene<'s, 'a>,
+    edit: &'m Edit<'a>,
+    site: &'m Site<'a>,
     /// Whether it is the site's new side that showed.
     new: bool,
     /// The values of the side that showed, and those of the other.
-    near: Vec<&'a Word>,
-    far: Vec<&'a Word>,
+    near: Vec<&'m Word>,
+    far: Vec<&'m Word>,
 }
 
-impl<'a> Meeting<'a> {
-    fn new(seen: View<'a>, edit: &'a Edit, site: &'a Site, new: bool) -> Option<Self> {
-        site.atoms().find(|it| it.1.acts(&seen) == new)?;
-        let [near, far] = [new, !new].map(|side| site.values(side));
-        Some(Self { seen, edit, site, new, near, far })
+impl<'a> Sum<'a> {
+    /// Gives every hold on a site that is ever out, with the atom that it holds.
+    pub fn site_holds<'s>(&'s self, add: &mut dyn FnMut(&'s Atom, Hold<'s>)) {
+        let (view, reading) = (self.view, self.view.reading);
+        let mut named = Vec::from_iter(reading.runs.iter().filter(|it| !it.1.ever_out.is_empty()).map(|it| *it.0));
+        named.sort_unstable();
+        for keys in (0..reading.rows.len()).flat_map(|row| self.stretches(row, view)) {
+            let (run, mut edit) = (reading.region.key(keys[0]).run, None);
+            for (at, &key) in keys.iter().enumerate() {
+                let (own, seen) = (reading.region.key(key), reading.seen_by(key));
+                let could_hold = |other: &&u32| {
+                    let mut keys = reading.runs[*other].ever_out.iter().take_while(|&&it| it < key);
+                    keys.any(|&it| seen.has(it) && (**other != run || seen.is_out(it)))
+                };
+                let mut runs = named.iter().filter(could_hold).peekable();
+                let is_idle = || own.how == How::Restyled || self.atoms_dated(key).next().is_none();
+                if runs.peek().is_none() || own.supplies.is_empty() && is_idle() {
+                    continue;
+                }
+                let scene = Scene::new(self, self.add_up(&keys[..=at], edit.take()), &keys[at + 1..]);
+                runs.for_each(|&run| scene.meet(run, add));
+                edit = Some(scene.edit);
+            }
+        }
     }
 
-    fn pins(&self, wanted: impl Fn(&Atom) -> bool) -> Pins {
+    /// The atoms that a key made what they are.
+    fn atoms_dated(&self, key: KeyIx) -> impl Iterator<Item = &Atom> {
+        let span = hull(self.words(key).iter().flatten().map(Word::span));
+        span.into_iter().flat_map(|span| self.atoms_near(span)).filter(move |it| it.date == key && it.revised.is_none())
+    }
+}
+
+impl<'s, 'a> Scene<'s, 'a> {
+    fn new(sum: &'s Sum<'a>, edit: Edit<'a>, later: &'a [KeyIx]) -> Self {
+        let mut scene = Self { sum, key: edit.last(), edit, later, flanks: [None, None], reach: 0..0 };
+        if let Some(span) = &scene.edit.span {
+            let sides = [scene.before_from(span.start, false), scene.before_from(span.end, true)];
+            (scene.flanks, scene.reach) = flanks(sides, sum.view.reading.region.end());
+        }
+        scene
+    }
+
+    /// The words wholly on one side of a place, nearest first.
+    fn before_from(&self, place: CellIx, forward: bool) -> impl Iterator<Item = Word> {
+        let page = self.sum.words_from((self.key, true), place, forward);
+        let mut page = page.filter(|word| !self.edit.has(true, word)).peekable();
+        let old = self.edit.side(false);
+        let (left, right) = old.split_at(old.partition_point(|word| word.cells[0] < place));
+        let (left, right) = if forward { (&[][..], right) } else { (left, &[][..]) };
+        let mut old = left.iter().rev().filter(move |word| word.span().end <= place).chain(right).peekable();
+        std::iter::from_fn(move || {
+            let is_nearer = |word: &&Word| page.peek().is_none_or(|it| (word.cells[0] < it.cells[0]) == forward);
+            old.next_if(is_nearer).cloned().or_else(|| page.next())
+        })
+    }
+
+    fn had(&self, word: &Word) -> bool {
+        let view = self.sum.view;
+        let page = || view.reading.page_of_key(self.key, true).words_over(word.span());
+        self.edit.has(false, word) || !self.edit.has(true, word) && view.part(self.key, true, &page()).contains(word)
+    }
+
+    fn meet(&self, run: u32, add: &mut dyn FnMut(&'s Atom, Hold<'s>)) {
+        let (&Self { sum, key, ref edit, .. }, reading) = (self, self.sum.view.reading);
+        let (region, seen, supplies) = (reading.region, reading.seen_by(key), &reading.region.key(key).supplies);
+        let around = self.reach.start.saturating_sub(1)..self.reach.end + 1;
+        let is_met = |span: &Span| overlap(span, &around) || supplies.iter().any(|cell| span.contains(cell));
+        if !reading.runs[&run].span.as_ref().is_some_and(is_met) {
+            return;
+        }
+        let is_held = || seen.held.marks.iter().any(|mark| region.key(mark.0).run == run);
+        for site in sum.sites_seen(key, run).iter().filter(|site| is_met(&site.span)) {
+            for new in [true, false].into_iter().filter(|&new| seen.is_out(site.edits[0].last()) != new || is_held()) {
+                let [near, far] = [new, !new].map(|side| site.values(side));
+                Meeting { reading, region, sum, seen, key, scene: self, edit, site, new, near, far }.hold(add);
+            }
+        }
+    }
+}
+
+impl<'s> Meeting<'_, 's, '_> {
+    fn hold(&self, add: &mut dyn FnMut(&'s Atom, Hold<'s>)) {
+        let Self { reading, region, seen, key, new, .. } = *self;
         // What was hidden by others who did not know of the site is not held.
-        let was_seen = |word: &Word| {
-            !word.is_value || !self.near.contains(&word) || self.was_on_page(word) || self.struck(word).is_some()
+        let was_seen = |word: &Word| !self.is_near(word) || self.scene.had(word) || self.struck(word).is_some();
+        let is_as_seen = |atom: &&Atom| {
+            self.site.has_key(atom.date)
+                && reading.as_seen(key, atom) == Some(new)
+                && atom.revised.is_none_or(|by| seen.standing(by) != seen.standing(atom.date))
+                && atom.side(new).iter().all(was_seen)
         };
-        let is_as_seen = |atom: &Atom| atom.acts(&self.seen) == self.new && atom.side(self.new).iter().all(was_seen);
-        let atoms = self.site.atoms().filter(|it| wanted(it.1) && is_as_seen(it.1));
-        atoms.map(|(edit, atom)| (Some(edit.clone()), atom.as_in(&self.seen))).collect()
+        // A run holds only what all the keys that the hold rests on saw alike.
+        let mut hold = |force, needs: Needs<'s>, cells: &Span, wanted: &dyn Fn(&Atom) -> bool| {
+            let own = needs.iter().filter(|atom| region.key(atom.date).run == self.edit.run);
+            let keys = own.flat_map(|it| it.slips.iter().map(|slip| slip.0.max(it.date)).chain([it.date])).chain([key]);
+            let newest = needs.iter().map(|atom| atom.date).filter(|&date| region.saw(date, key)).max();
+            for atom in self.sum.atoms_near(cells.clone()).filter(|atom| wanted(atom)).filter(is_as_seen) {
+                if keys.clone().all(|key| reading.as_seen(key, atom) == Some(new)) {
+                    add(atom, Hold { force, key: newest.unwrap_or(key), needs: needs.clone() });
+                }
+            }
+        };
+        let all = &self.site.span;
+        for needs in self.overwritten().into_iter().flatten().chain(self.surrounded()) {
+            hold(Force::Site, needs, all, &|_| true);
+        }
+        if let Some(needs) = self.typed_back() {
+            hold(Force::TypedBack, needs, all, &|atom| !atom.side(!new).is_empty());
+        }
+        if let Some(end) = self.line_end() {
+            for atom in self.sum.atoms_dated(key).filter(|atom| self.is_written(atom)) {
+                hold(Force::Site, smallvec![atom], &end.span(), &|atom| atom.side(new).contains(&end));
+            }
+        }
+        let supplies = &region.key(key).supplies;
+        if supplies.is_empty() || self.sum.view.is_out(key) {
+            return;
+        }
+        let is_supplied = |word: &Word| supplies.binary_search(&word.cells[0]).is_ok();
+        let is_whole = !self.near.is_empty() && self.near.iter().all(|word| is_supplied(word));
+        hold(Force::Site, Needs::new(), all, &|atom| is_whole || atom.side(new).iter().any(is_supplied));
     }
 
-    /// Whether a word was on the page without the edit. Beyond what that read, it is enough that its letters show.
-    fn was_on_page(&self, word: &Word) -> bool {
-        let (window, span) = (&self.edit.window, word.span());
-        let is_read = window.start < span.start && span.end < window.end;
-        self.edit.saw(word) || !is_read && span.filter(|&cell| self.seen.shows(cell)).eq(word.cells.iter().copied())
+    fn is_near(&self, word: &Word) -> bool {
+        word.is_value && has_word(self.site.side(self.new), word)
     }
 
-    /// A mark by which the edit changed or deleted a word, of a key that saw the site as its last key did.
-    fn cut(&self, word: &Word) -> Option<Mark> {
-        let (reading, (first, atom)) = (self.seen.reading, self.site.atoms().next()?);
-        let saw_it_so = |&(key, _): &Mark| {
-            let then = reading.seen_by(reading.piece_of[key as usize]);
-            let has = |piece: PieceIx| then.standing_of(piece) != Standing::Absent;
-            has(first.pieces[0]) && (atom.acts(&then) == atom.acts(&self.seen) || !has(first.last()))
-        };
-        self.edit.change_with(false, word)?.marks.iter().copied().find(saw_it_so)
+    fn is_change(&self, atom: &Atom) -> bool {
+        atom.revised.is_none() && self.region.key(atom.date).how != How::Restyled
+    }
+
+    /// Whether the key's run has written a value by an atom.
+    fn is_written(&self, atom: &Atom) -> bool {
+        self.is_change(atom) && self.region.key(atom.date).run == self.edit.run && atom.new.iter().any(|it| it.is_value)
+    }
+
+    /// The atom by which the edit had changed or deleted a word.
+    fn cut(&self, word: &Word) -> Option<&'s Atom> {
+        let cuts = |it: &&Atom| it.old.contains(word) && it.revised.is_none() && self.edit.has_key(it.date);
+        self.sum.atoms_at(word.cells[0]).iter().rfind(cuts)
     }
 
     /// The same, or by which another run had done so that knew of the site.
-    fn struck(&self, word: &Word) -> Option<Mark> {
-        let reading = self.seen.reading;
-        let by = |edit: &Edit| {
-            let atom =
-                edit.change_with(false, word).filter(|atom| edit.run != self.site.run() && atom.acts(&self.seen))?;
-            self.site.keys(reading).any(|key| reading.region.saw(edit.last_key, key)).then_some(atom.marks[0])
+    fn struck(&self, word: &Word) -> Option<&'s Atom> {
+        let strikes = |atom: &&Atom| {
+            self.is_change(atom)
+                && atom.old.contains(word)
+                && self.reading.as_seen(self.key, atom) == Some(true)
+                && self.region.key(atom.date).run != self.site.run()
+                && self.site.edits.iter().any(|edit| self.region.saw(atom.date, edit.keys[0]))
         };
-        let earlier = || self.seen.edits_among(word.span()).iter().find_map(|edit| by(edit));
-        self.cut(word).or_else(|| (!self.was_on_page(word)).then(earlier)?)
+        let theirs = || self.sum.atoms_at(word.cells[0]).iter().rfind(strikes).filter(|_| !self.scene.had(word));
+        self.cut(word).or_else(theirs)
     }
 
-    fn all_struck(&self) -> Option<Vec<Mark>> {
+    fn all_struck(&self) -> Option<Needs<'s>> {
         self.near.iter().map(|word| self.struck(word)).collect()
     }
 
-    /// A mark for each value that the edit wrote.
-    fn written(&self) -> Vec<Mark> {
-        self.edit.changes().filter(|it| it.new.iter().any(|word| word.is_value)).map(|atom| atom.marks[0]).collect()
-    }
-
     /// Writing over a value of a short replacement, or over the last value left of a long one, holds all of it.
-    fn overwritten(&self) -> Option<Hold> {
-        let cut = self.near.iter().find_map(|word| self.cut(word))?;
-        let is_short = self.near.len() <= SHORT;
-        let needs = if is_short { vec![cut] } else { self.all_struck()? };
-        let spares = is_short && self.hides_a_sentence() && !self.edit.side(true).any(|word| word.is_stop);
-        let any = self.written();
-        (!any.is_empty() && !self.far.is_empty() && !spares).then(|| Hold::new(needs, any, self.pins(|_| true)))
+    /// Gives what that needs, once for each value that is written there.
+    fn overwritten(&self) -> Option<Vec<Needs<'s>>> {
+        let (&Self { reading, region, .. }, Scene { flanks, reach, .. }) = (self, self.scene);
+        let mut cuts = self.near.iter().filter(|_| !self.far.is_empty()).filter_map(|word| self.cut(word));
+        let (cut, is_short) = (cuts.find(|atom| atom.date == self.key)?, self.near.len() <= SHORT);
+        let needs = if is_short { smallvec![cut] } else { self.all_struck()? };
+        let (first, previous) = (self.edit.keys[0], region.key(self.edit.keys[0]).follows);
+        self.edit.span.as_ref()?;
+        // It is of the cut's row. Or it is new, and was written between the cut's flanks later, or as one of them just before.
+        let is_in_place = |atom: &&Atom| {
+            let is_flank = flanks.iter().flatten().any(|word| atom.new.contains(word));
+            let [left, right] = flanks.each_ref().map(|word| Some(word.as_ref()?.cells[0]));
+            let is_between = left < Some(atom.span.start) && right.is_none_or(|right| atom.span.start < right);
+            reading.goes_on(atom.date, first)
+                || atom.old.is_empty()
+                    && (region.saw(atom.date, self.key) && is_between
+                        || previous.is_some_and(|last| reading.goes_on(last, atom.date)) && is_flank)
+        };
+        let cells = hull(reading.row(first).span.iter().cloned().chain([reach.start.saturating_sub(1)..reach.end]))?;
+        let near = self.sum.atoms_near(cells.start..region.end().min(cells.end + 1));
+        let own = near.filter(|it| self.is_change(it) && region.key(it.date).run == self.edit.run).filter(is_in_place);
+        let mut own = Vec::from_iter(own);
+        own.sort_by_key(|atom| atom.id());
+        let stop = match is_short && self.hides_a_sentence() {
+            true => Some(*own.iter().find(|atom| atom.new.iter().any(|word| word.is_stop))?),
+            false => None,
+        };
+        own.retain(|atom| self.is_written(atom));
+        Some(own.into_iter().map(|atom| needs.iter().copied().chain([atom]).chain(stop).collect()).collect())
     }
 
     fn hides_a_sentence(&self) -> bool {
-        let (reading, region, span) = (self.seen.reading, self.seen.reading.region, self.site.span());
         // It is enough that a stop stood there when one of the site's rows was begun.
-        let is_edge = |side: usize| {
-            let mut rows =
-                self.site.edits.iter().flat_map(|it| &it.pieces).map(|&it| reading.seen_by(reading.piece(it).row[0]));
-            rows.any(|then| {
-                let (mut left, mut right) = ((0..span.start).rev(), span.end..region.end());
-                let cells = std::iter::from_fn(|| if side == 0 { left.next() } else { right.next() });
-                let mut letters =
-                    cells.filter(|&cell| then.shows(cell)).map(|cell| region.cell(cell).ch).take(MOST_MARKS);
+        let is_edge = |place: CellIx, forward: bool| {
+            self.site.edits.iter().map(|edit| self.reading.seen_by(edit.keys[0])).any(|then| {
+                let mut letters = then.shown_from(place, forward).map(|cell| self.region.cell(cell).ch);
                 letters.find(|&it| is_letter(it) || is_stop(it)).is_none_or(is_stop)
             })
         };
-        let far = self.site.side(!self.new);
-        let rows = Vec::from_iter(far.split(|word| word.is_stop));
-        let is_whole = |index: usize| (index > 0 || is_edge(0)) && (index + 1 < rows.len() || is_edge(1));
-        (0..rows.len()).any(|index| is_whole(index) && rows[index].iter().filter(|word| word.is_value).count() > 1)
+        self.site.edits.iter().map(|edit| edit.side(!self.new)).chain([self.site.side(!self.new)]).any(|far| {
+            let rows = Vec::from_iter(far.split(|word| word.is_stop));
+            let is_whole = |index: usize| {
+                (index > 0 || is_edge(far[0].cells[0], false))
+                    && (index + 1 < rows.len() || is_edge(far[far.len() - 1].span().end, true))
+            };
+            (0..rows.len()).any(|index| rows[index].iter().filter(|word| word.is_value).count() > 1 && is_whole(index))
+        })
     }
 
     /// Whether the hidden side lies where the edit worked, and nothing is left of the other.
-    fn bare(&self) -> Option<Vec<Mark>> {
-        let reach = self.edit.reach();
-        self.far.iter().any(|word| overlap(&word.span(), &reach)).then(|| self.all_struck())?
+    fn bare(&self) -> Option<Needs<'s>> {
+        self.far.iter().any(|word| overlap(&word.span(), &self.scene.reach)).then(|| self.all_struck())?
+    }
+
+    /// The edits that the key saw with a word on one side.
+    fn edits_with(&self, new: bool, word: &Word, run: u32) -> bool {
+        self.sum.edits_seen(self.key, run, word.span()).any(|edit| edit.has(new, word))
     }
 
     /// Removing the nearest word on each side of a bare site, or the last word left in its sentence, keeps it away.
-    fn surrounded(&self) -> Option<Hold> {
-        let mut needs = self.bare()?;
-        let spans = || self.near.iter().chain(&self.far).map(|word| word.span());
-        let place = spans().map(|it| it.start).min()?..spans().map(|it| it.end).max()?;
-        let before = &self.edit.before;
-        let left = Vec::from_iter(before.iter().rev().filter(|word| word.span().end <= place.start));
-        let right = Vec::from_iter(before.iter().filter(|word| word.span().start >= place.end));
-        let removed = |word: &Word| {
-            let mut atoms = self.edit.atoms_over(word.span());
-            let is_left = atoms.any(|atom| atom.new.iter().any(|new| overlap(&new.span(), &word.span())));
-            self.cut(word).filter(|_| !is_left)
-        };
+    fn surrounded(&self) -> Option<Needs<'s>> {
+        let (mut needs, &Self { reading, region, scene, .. }) = (self.bare()?, self);
+        let place = hull(self.near.iter().chain(&self.far).map(|word| word.span()))?;
+        let side = |forward: bool| scene.before_from(if forward { place.end } else { place.start }, forward);
+        let removed = |word: &Word| self.cut(word).filter(|atom| atom.new.is_empty());
         // The run's own words do not count, since what those replaced may return as well.
-        let is_foreign = |word: &&&Word| {
-            let edits = self.seen.edits_among(word.span());
-            !edits.iter().any(|edit| edit.run == self.site.run() && edit.change_with(self.new, word).is_some())
+        let nearest = |forward: bool| {
+            let mut gone = side(forward).filter(|word| word.is_value).take_while(|word| removed(word).is_some());
+            removed(&gone.find(|word| !self.edits_with(self.new, word, self.site.run()))?)
         };
-        let nearest = |side: &[&Word]| {
-            let gone = side.iter().filter(|word| word.is_value).take_while(|word| removed(word).is_some());
-            gone.filter(is_foreign).find_map(|word| removed(word))
-        };
-        let [(rest_left, _), (rest_right, stop)] =
-            [&left, &right].map(|side| side.split_at(side.iter().position(|it| it.is_stop).unwrap_or(side.len())));
-        let inner = before.iter().filter(|word| overlap(&word.span(), &place) && !self.near.contains(word));
-        let rest = Vec::from_iter(rest_left.iter().chain(rest_right).copied().chain(inner).filter(|it| it.is_value));
-        let has_stop = self.site.side(!self.new).iter().any(|word| word.is_stop);
-        let emptied: Option<Vec<Mark>> = rest.iter().map(|word| removed(word)).collect();
-        // What was removed must be of its own sentence, which may end at a hidden stop.
-        let is_beside = |word: &&Word| {
-            !(word.cells[0] + 1..place.start).chain(place.end..word.cells[0]).any(|cell| self.is_stop(cell))
-        };
-        let lost_its_stop = stop.first().is_some_and(|word| is_beside(word) && removed(word).is_some());
-        let is_last = match self.hides_a_sentence() {
-            true => lost_its_stop && self.written().is_empty(),
-            false => lost_its_stop || rest.iter().any(is_beside),
-        };
-        match (nearest(&left), nearest(&right)) {
-            (Some(left), Some(right)) => needs.extend([left, right]),
-            _ => needs.extend(emptied.filter(|_| is_last && !has_stop)?),
+        if let (Some(left), Some(right)) = (nearest(false), nearest(true)) {
+            needs.extend([left, right]);
+        } else {
+            let from = side(false).next().map_or(0, |word| word.cells[0]);
+            let inner = scene.before_from(from, true).take_while(|word| word.cells[0] < place.end);
+            let inner = inner.filter(|word| overlap(&word.span(), &place) && !self.is_near(word));
+            let rest = [false, true].into_iter().flat_map(|it| side(it).take_while(|word| !word.is_stop)).chain(inner);
+            let rest: Vec<_> = rest.filter(|it| it.is_value).map(|it| Some((removed(&it)?, it))).collect::<Option<_>>()?;
+            // What was removed must be of its own sentence, which may end at a stop that has been hidden since the site began.
+            let then = reading.seen_by(self.site.edits[0].keys[0]);
+            let has_stood = |cell: CellIx| {
+                let (own, word) = (region.cell(cell), || region.word(smallvec![cell]));
+                is_stop(own.ch)
+                    && !own.is_marker
+                    && (then.shows(cell) && then.words_over(cell..cell + 1).contains(&word())
+                        || own.writer.is_some_and(|by| {
+                            !then.knows(by) && self.seen.has(by) && self.edits_with(true, &word(), region.key(by).run)
+                        }))
+            };
+            let is_beside = |word: &Word| !(word.cells[0] + 1..place.start).chain(place.end..word.cells[0]).any(has_stood);
+            let stop = side(true).find(|word| word.is_stop);
+            let lost_its_stop = stop.is_some_and(|word| is_beside(&word) && removed(&word).is_some());
+            let is_last = lost_its_stop || rest.iter().any(|it| is_beside(&it.1)) && !self.hides_a_sentence();
+            (is_last && !self.site.side(!self.new).iter().any(|word| word.is_stop)).then_some(())?;
+            needs.extend(rest.into_iter().map(|it| it.0));
         }
-        Some(Hold::new(needs, Vec::new(), self.pins(|_| true)))
-    }
-
-    /// Whether a cell that the edit knew of, and did not write, ends a sentence.
-    fn is_stop(&self, cell: CellIx) -> bool {
-        let (reading, region) = (self.seen.reading, self.seen.reading.region);
-        let is_digit = |cell: CellIx| region.cells.get(cell as usize).is_some_and(|it| it.ch.is_ascii_digit());
-        let is_known = |key: KeyIx| self.seen.standing(key) != Standing::Absent && !self.edit.has_key(reading, key);
-        let own = region.cell(cell);
-        is_stop(own.ch)
-            && own.writer.is_none_or(is_known)
-            && !(own.ch == '.' && is_digit(cell.wrapping_sub(1)) && is_digit(cell + 1))
+        needs.iter().any(|atom| atom.date == self.key).then_some(needs)
     }
 
     /// Typing the hidden side back keeps it away.
-    fn typed_back(&self) -> Option<Hold> {
-        let (mut needs, region) = (self.bare()?, self.seen.reading.region);
-        let values = |atom: &'a Atom| atom.new.iter().filter(|word| word.is_value).map(|word| (word, atom.marks[0]));
-        let written = Vec::from_iter(self.edit.changes().flat_map(values));
-        let is_far =
-            |row: &&[(&Word, Mark)]| row.iter().zip(&self.far).all(|(new, far)| new.0.is_spelt_as(far, region));
-        needs.extend(written.windows(self.far.len()).find(is_far)?.iter().map(|it| it.1));
-        let pins = self.pins(|atom| !atom.side(!self.new).is_empty());
-        Some(Hold { force: Force::TypedBack, ..Hold::new(needs, Vec::new(), pins) })
+    fn typed_back(&self) -> Option<Needs<'s>> {
+        let (mut needs, written) = (self.bare()?, Vec::from_iter(self.edit.values(true)));
+        let is_far = |row: &&[&Word]| row.iter().zip(&self.far).all(|(new, far)| new.is_spelt_as(far, self.region));
+        for word in written.windows(self.far.len()).find(is_far)? {
+            let wrote = |it: &&Atom| self.is_written(it) && it.new.contains(word) && self.edit.has_key(it.date);
+            needs.push(self.sum.atoms_at(word.cells[0]).iter().find(wrote)?);
+        }
+        needs.iter().any(|atom| atom.date == self.key).then_some(needs)
     }
 
-    /// Writing into a line that the site added keeps the line end that was added with it.
-    fn line_ends(&self) -> Option<Hold> {
-        let (region, span, all) = (self.seen.reading.region, self.edit.span.clone()?, self.site.span());
-        let any = Some(self.written()).filter(|any| !any.is_empty() && self.far.is_empty())?;
+    /// The line end that the site added, if the edit has written into the line that came with it.
+    fn line_end(&self) -> Option<Word> {
+        let Self { reading, region, scene, .. } = *self;
+        let (span, near) = (self.edit.span.as_ref().filter(|_| self.far.is_empty())?, self.site.side(self.new));
         let is_end = |word: &Word| is_line_end(region.cell(word.cells[0]).ch);
-        let near = self.site.side(self.new);
-        // Outside its span, the page without the edit is the one that it saw.
-        let ends = |&cell: &CellIx| is_line_end(region.cell(cell).ch) && self.seen.shows(cell);
-        let (end, own) = match is_end(near.first()?) {
-            true => ((all.start..span.start).rfind(ends)?, self.edit.side(true).next()?),
-            false => ((span.end..all.end).find(ends)?, self.edit.side(true).next_back()?),
+        let is_left = near.iter().position(is_end)? == 0;
+        let is_older = |word: &Word| {
+            let is_before = |by: KeyIx| !self.site.has_key(by) && region.saw(self.site.edits[0].keys[0], by);
+            word.is_value && !has_word(near, word) && region.cell(word.cells[0]).writer.is_none_or(is_before)
         };
-        let end = *near.iter().find(|word| word.cells[..] == [end])?;
-        let mut met = self.edit.flanks().into_iter().flatten().chain(self.edit.side(false));
-        let is_inside = met.any(|word| near.contains(&word) && word != end);
-        let pins = || self.pins(|it| it.side(self.new).contains(end));
-        (is_inside && !is_end(own)).then(|| Hold::new(Vec::new(), any, pins()))
-    }
-
-    /// A long paste that alters a run's words supplies all that run's words in the sentence, as far as it reads.
-    fn supplied(&self, all: &[Meeting]) -> Option<Hold> {
-        let is_paste = self.seen.reading.region.key(self.edit.last_key).how == How::Pasted;
-        let alike = all.iter().filter(|it| is_paste && it.site.run() == self.site.run() && it.new == self.new);
-        let altered = Vec::from_iter(alike.flat_map(|it| &it.near).copied().filter(|it| self.cut(it).is_some()));
-        let needs = vec![self.cut(altered.first()?)?];
-        let sentences = self.edit.before.split_inclusive(|word| word.is_stop);
-        let supplied = Vec::from_iter(sentences.filter(|it| altered.iter().any(|word| it.contains(word))).flatten());
-        let is_whole = !self.near.is_empty() && self.near.iter().all(|word| supplied.contains(word));
-        let pins = self.pins(|atom| is_whole || atom.side(self.new).iter().any(|word| supplied.contains(&word)));
-        Some(Hold::new(needs, Vec::new(), pins))
+        let ends = [false, true].map(|forward| {
+            let mut side = scene.before_from(span.start, forward).filter(|word| !self.edit.has(false, word));
+            side.find(|word| is_end(word) || is_older(word))
+        });
+        let end = ends[usize::from(!is_left)].clone().filter(|_| ends.iter().flatten().all(is_end))?;
+        // An edit needs none if it writes a line end of its own on that side, unless it did so once this one was held.
+        let is_held = |key: KeyIx| region.marks(end.cells[0]).any(|it| reading.seen_by(key).held.marks.contains(&it));
+        let mut keys = scene.later.iter().filter(|&&key| !is_left && !is_held(key));
+        let own = if is_left { self.edit.side(true).first() } else { self.edit.side(true).last() };
+        let has_own = is_end(own?) || keys.any(|&key| self.sum.words(key)[1].iter().any(is_end));
+        (has_word(near, &end) && !has_own).then_some(end)
     }
 }

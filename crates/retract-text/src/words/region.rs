@@ -1,5 +1,6 @@
 //! One stretch of a document and all that has happened in it, as plain data.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
@@ -9,6 +10,20 @@ pub(crate) type KeyIx = u32;
 
 /// That a key wrote a cell, cut it or mended it.
 pub(crate) type Mark = (KeyIx, CellIx);
+
+pub(super) type Span = Range<CellIx>;
+
+/// For each lane with older keys that a version lacks, the first of those.
+pub(crate) type Unseen = SmallVec<[(u32, KeyIx); 2]>;
+
+pub(super) fn overlap(one: &Span, other: &Span) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
+/// From the first cell of some spans to the last.
+pub(super) fn hull(spans: impl Iterator<Item = Span>) -> Option<Span> {
+    spans.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
+}
 
 pub(crate) struct Region {
     /// In the order in which they show, hidden ones too.
@@ -29,8 +44,8 @@ pub(crate) struct Cell {
     pub menders: Vec<[KeyIx; 2]>,
     /// A space that only parted two words, until an edit near it had to write it.
     pub is_soft: bool,
-    /// The slot before it was left out, since the given text had lost that already.
-    pub follows_gap: bool,
+    /// It is where moved text starts, ends or arrives.
+    pub is_marker: bool,
 }
 
 impl Cell {
@@ -50,6 +65,8 @@ pub(crate) struct Key {
     /// Its run's step before it, if that was in this region.
     pub follows: Option<KeyIx>,
     pub how: How,
+    /// The cells that a long paste has supplied, in order.
+    pub supplies: Vec<CellIx>,
     pub saw: Sight,
 }
 
@@ -63,6 +80,8 @@ pub(crate) enum How {
     Pasted = 12,
     /// The same text in another style of quotation marks, spaces or line ends.
     Restyled = 16,
+    /// It writes a marker. That is not stored as a number.
+    Moved,
 }
 
 impl How {
@@ -87,14 +106,39 @@ pub(crate) enum Standing {
 pub(crate) struct Sight {
     /// It has the keys before this one, but for those of each lane in `unseen` from the one given there on.
     pub before: KeyIx,
-    pub unseen: SmallVec<[(u32, KeyIx); 2]>,
+    pub unseen: Unseen,
     /// By key: its standing if it is there, and whether a reviewer has named it other than with its whole run.
     pub standings: Rc<[(Standing, bool)]>,
     /// `None` unless an earlier release has edited the region.
     pub legacy: Option<Rc<crate::released::Legacy>>,
 }
 
+impl Sight {
+    /// It has all the keys before this one.
+    #[inline]
+    pub fn floor(&self) -> KeyIx {
+        self.unseen.iter().fold(self.before, |floor, it| floor.min(it.1))
+    }
+
+    /// Whether both have the same operations that turn others.
+    pub fn stands_as(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.standings, &other.standings)
+    }
+}
+
 impl Region {
+    /// The version that has only the given text.
+    pub fn given(&self) -> Sight {
+        Sight { before: 0, ..self.now.clone() }
+    }
+
+    /// By key, whether any version has it out of effect.
+    pub fn ever_out(&self) -> Vec<bool> {
+        let mut sights = Vec::from_iter(self.keys.iter().map(|key| &key.saw).chain([&self.now]));
+        sights.dedup_by(|one, other| one.stands_as(other));
+        (0..self.keys.len()).map(|key| sights.iter().any(|it| it.standings[key].0 != Standing::InEffect)).collect()
+    }
+
     #[inline]
     pub fn knows(&self, sight: &Sight, key: KeyIx) -> bool {
         let lacks = |&(lane, first): &(u32, KeyIx)| first <= key && self.keys[key as usize].lane == lane;

@@ -1,8 +1,9 @@
 //! What a report asks of the rule, besides the text.
 
-use super::edits::Word;
 use super::region::{CellIx, KeyIx, Sight};
-use super::rows::Reading;
+use super::edits::Sum;
+use super::keys::Reading;
+use super::spelling::Word;
 use super::view::{Glyph, View};
 
 impl Reading<'_> {
@@ -16,14 +17,14 @@ impl Reading<'_> {
     /// side by side and whose edits raced.
     pub(crate) fn merged(&self, page: &[Glyph]) -> Vec<[CellIx; 2]> {
         self.with_now(|view| {
+            let sum = Sum::new(view);
             let writer = |word: &Word| {
-                let mut edits = view.edits_among(word.span()).into_iter();
-                edits
-                    .rfind(|edit| edit.atoms_over(word.span()).any(|atom| atom.new.contains(word)))
-                    .map(|it| it.last_key)
+                let mut atoms = sum.atoms_at(word.cells[0]).iter();
+                atoms.rfind(|atom| atom.new.contains(word)).map(|atom| atom.date)
             };
+            let cells = page.iter().flat_map(|it| [Some(it.cell)].into_iter().chain(it.parted.then_some(None)));
             let (mut marks, mut last) = (Vec::<[CellIx; 2]>::new(), None);
-            for word in view.words(page).iter().filter(|word| !self.region.cell(word.cells[0]).is_soft) {
+            for word in self.region.words(cells).iter().filter(|word| !self.region.cell(word.cells[0]).is_soft) {
                 let own = word.is_value.then(|| (word.cells[0], writer(word)));
                 let first = match (std::mem::replace(&mut last, own), own) {
                     (_, Some((first, None))) => first,

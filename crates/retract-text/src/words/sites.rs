@@ -1,81 +1,133 @@
 //! Replacements. A site is the edits of one run that are tied, directly or through others.
 
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use rustc_hash::FxHashSet;
+use super::edits::{Edit, Sum};
+use super::region::{CellIx, KeyIx, Span, Unseen, hull, overlap};
+use super::spelling::{Word, Words, net};
 
-use super::edits::{Atom, Edit, Span, Word};
-use super::region::KeyIx;
-use super::rows::{PieceIx, Reading};
-
-pub(super) struct Site {
+pub(super) struct Site<'a> {
     /// Oldest first.
-    pub edits: Vec<Rc<Edit>>,
+    pub edits: Vec<Rc<Edit<'a>>>,
+    pub span: Span,
+    sides: OnceCell<[Words; 2]>,
 }
 
-impl Site {
+/// All that a run's sites depend on in a sight: the run, whether only what is out counts, the run's last key in it, those
+/// that it lacks, and where its standings are stored.
+pub(super) type SitesOf = (u32, bool, Option<KeyIx>, Unseen, usize);
+
+impl Site<'_> {
     pub fn run(&self) -> u32 {
         self.edits[0].run
     }
 
-    pub fn keys<'a>(&'a self, reading: &'a Reading) -> impl Iterator<Item = KeyIx> + 'a {
-        self.edits.iter().flat_map(|edit| &edit.pieces).flat_map(|&piece| reading.piece(piece).keys.clone())
-    }
-
-    pub fn atoms(&self) -> impl Iterator<Item = (&Rc<Edit>, &Atom)> {
-        self.edits.iter().flat_map(|edit| edit.changes().map(move |atom| (edit, atom)))
+    pub fn has_key(&self, key: KeyIx) -> bool {
+        self.edits.iter().any(|edit| edit.has_key(key))
     }
 
     /// The words that it leaves, or those that it replaced. What one of its edits wrote and another changed is neither.
-    pub fn side(&self, new: bool) -> Vec<&Word> {
-        let mut words = Vec::from_iter(self.edits.iter().flat_map(|edit| edit.side(new)));
-        if self.edits.len() > 1 {
-            words.sort_by_key(|word| word.cells[0]);
-            let mut is_left = vec![true; words.len()];
-            for other in self.edits.iter().flat_map(|edit| edit.side(!new)) {
-                let from = words.partition_point(|word| word.cells[0] < other.cells[0]);
-                let mut same = (from..words.len()).take_while(|&at| words[at].cells[0] == other.cells[0]);
-                same.find(|&at| is_left[at] && words[at] == other).into_iter().for_each(|at| is_left[at] = false);
-            }
-            words = words.into_iter().zip(is_left).filter_map(|(word, is_left)| is_left.then_some(word)).collect();
-        }
-        words
+    pub fn side(&self, new: bool) -> &[Word] {
+        let all = |side: bool| self.edits.iter().flat_map(|edit| edit.side(side)).cloned().collect();
+        &self.sides.get_or_init(|| net([false, true].map(all)))[usize::from(new)]
     }
 
     pub fn values(&self, new: bool) -> Vec<&Word> {
-        self.side(new).into_iter().filter(|word| word.is_value).collect()
-    }
-
-    pub fn span(&self) -> Span {
-        let spans = || self.edits.iter().filter_map(|edit| edit.span.as_ref());
-        spans().map(|it| it.start).min().unwrap_or(0)..spans().map(|it| it.end).max().unwrap_or(0)
+        self.side(new).iter().filter(|word| word.is_value).collect()
     }
 }
 
-impl Reading<'_> {
-    /// The sites that some edits are in, among the pieces that have a `standing`. Edits that differ in that are not tied.
-    pub(super) fn sites<S: PartialEq>(
-        &self,
-        edits: Vec<Rc<Edit>>,
-        standing: &impl Fn(PieceIx) -> Option<S>,
-    ) -> Vec<Site> {
-        let (mut sites, mut met) = (Vec::new(), FxHashSet::default());
-        for edit in edits {
-            let (mut edits, mut todo, own) = (Vec::new(), vec![edit.clone()], standing(edit.last()));
-            while let Some(edit) = todo.pop() {
-                if !met.insert(edit.last()) {
-                    continue;
-                }
-                let is_alike = |piece: &PieceIx| standing(*piece) == own;
-                let earlier = self.piece(edit.last()).ties.iter().copied().filter(is_alike);
-                todo.extend(self.edits_of(earlier, standing));
-                let later = edit.pieces.iter().flat_map(|&piece| &self.piece(piece).tied_by).copied().filter(is_alike);
-                todo.extend(later.filter_map(|piece| self.edit_among(piece, standing).filter(|it| it.last() == piece)));
-                edits.push(edit);
+/// The nearest value or stop among the words on each side of a span, and all that lies between them.
+pub(super) fn flanks(sides: [impl Iterator<Item = Word>; 2], end: CellIx) -> ([Option<Word>; 2], Span) {
+    let [left, right] = sides.map(|mut side| side.find(|word| word.is_value || word.is_stop));
+    let reach = left.as_ref().map_or(0, |word| word.span().end)..right.as_ref().map_or(end, |word| word.cells[0]);
+    ([left, right], reach)
+}
+
+impl<'a> Sum<'a> {
+    /// The words wholly on one side of a place, nearest first, on the page before a key or `after` it.
+    pub fn words_from(&self, (key, after): (KeyIx, bool), from: CellIx, forward: bool) -> impl Iterator<Item = Word> {
+        let (view, page, mut place) = (self.view, self.view.reading.page_of_key(key, after), from);
+        let next = move || {
+            let cell = page.shown_from(place, forward).next()?;
+            let whole = page.words_over(cell..cell + 1);
+            place = if forward { whole[0].span().end } else { whole[0].cells[0] };
+            let mut words = view.part(key, after, &whole);
+            if !forward {
+                words.reverse();
             }
-            edits.sort_by_key(|edit| edit.last());
-            sites.extend((!edits.is_empty()).then_some(Site { edits }));
+            Some(words)
+        };
+        let is_beyond = move |word: &Word| if forward { word.cells[0] >= from } else { word.span().end <= from };
+        std::iter::from_fn(next).flatten().filter(is_beyond)
+    }
+
+    /// The sites of a run that a key saw and could hold. Of its own run, those are only the ones that were out.
+    pub fn sites_seen(&self, key: KeyIx, run: u32) -> Rc<[Site<'a>]> {
+        let (reading, seen) = (self.view.reading, self.view.reading.seen_by(key));
+        let (is_own, theirs) = (reading.region.key(key).run == run, &reading.runs[&run]);
+        let keys = if is_own { &theirs.ever_out } else { &theirs.keys };
+        let last = keys[..keys.partition_point(|&it| it < key)].last().copied();
+        let unseen = seen.sight.unseen.iter().copied().filter(|it| reading.region.key(it.1).run == run).collect();
+        let name = (run, is_own, last, unseen, seen.sight.standings.as_ptr().addr());
+        let sites = || {
+            let mut rows = Vec::from_iter(theirs.rows.iter().flat_map(|&row| self.stretches(row, seen)));
+            rows.retain(|keys| !is_own || seen.is_out(keys[0]));
+            rows.sort_by_key(|keys| keys[0]);
+            self.sites(rows.into_iter().map(|keys| self.edit(keys)).collect(), key).into()
+        };
+        self.sites.borrow_mut().entry(name).or_insert_with(sites).clone()
+    }
+
+    /// The sites of some edits, which come oldest first. Edits whose standing differed for a key are not tied.
+    fn sites(&self, edits: Vec<Rc<Edit<'a>>>, key: KeyIx) -> Vec<Site<'a>> {
+        let (reading, seen) = (self.view.reading, self.view.reading.seen_by(key));
+        // Each edit leads to an older one of its site, or to itself.
+        let (mut leaders, mut by_row) = (Vec::from_iter(0..edits.len()), BTreeMap::<usize, Vec<usize>>::new());
+        let oldest = |leaders: &[usize], at: usize| {
+            std::iter::successors(Some(at), |&at| Some(leaders[at]).filter(|&it| it != at)).last().unwrap_or(at)
+        };
+        for (at, edit) in edits.iter().enumerate() {
+            let of_row = |key: KeyIx| by_row.get(&reading.fact(key).row).into_iter().flatten().copied();
+            let ties = edit.ties.get_or_init(|| self.ties(edit)).iter();
+            let tied = ties.filter_map(|&key| of_row(key).find(|&it| edits[it].has_key(key))).chain(of_row(edit.last()));
+            for other in tied.filter(|&it| seen.standing(edits[it].last()) == seen.standing(edit.last())) {
+                let [one, other] = [at, other].map(|it| oldest(&leaders, it));
+                leaders[one.max(other)] = one.min(other);
+            }
+            by_row.entry(reading.fact(edit.last()).row).or_default().push(at);
         }
-        sites
+        let mut sites = BTreeMap::<usize, Vec<_>>::new();
+        edits.into_iter().enumerate().for_each(|(at, edit)| sites.entry(oldest(&leaders, at)).or_default().push(edit));
+        let site = |edits: Vec<Rc<Edit<'a>>>| {
+            Some(Site { span: hull(edits.iter().filter_map(|edit| edit.span.clone()))?, edits, sides: OnceCell::new() })
+        };
+        sites.into_values().filter_map(site).collect()
+    }
+
+    /// An edit is tied to those of its run whose values it changes, that it writes against, that are beside it in its
+    /// change, or that are the other half of a cut and an insertion. That is read on the page of its first key.
+    fn ties(&self, edit: &Edit) -> Vec<KeyIx> {
+        let (region, key, Some(span)) = (self.view.reading.region, edit.keys[0], &edit.span) else { return Vec::new() };
+        let (first, seen) = (region.key(key), self.view.reading.seen_by(key));
+        let sides = [(span.start, false), (span.end, true)].map(|it| self.words_from((key, false), it.0, it.1));
+        let (flanks, reach) = flanks(sides, region.end());
+        let is_only = |edit: &Edit, new: bool| edit.has_values(new) && !edit.has_values(!new);
+        let adds_a_sentence = |edit: &Edit| !edit.has_values(false) && edit.side(true).iter().any(|word| word.is_stop);
+        let is_tied = |other: &Rc<Edit>| {
+            let is_against = flanks.iter().flatten().any(|word| word.is_value && other.has(true, word));
+            let is_beside = is_against || other.span.as_ref().is_some_and(|span| overlap(&reach, span));
+            let is_pair = is_only(other, false) && is_only(edit, true)
+                || is_only(other, true) && is_only(edit, false) && first.follows == Some(other.last());
+            edit.values(false).any(|word| other.has(true, word))
+                || is_beside
+                    && (is_pair || region.key(other.last()).change == first.change || is_against && edit.has_values(true))
+                    && !(adds_a_sentence(other) || adds_a_sentence(edit))
+                    && !seen.is_singled_out(other.last())
+        };
+        let earlier = self.edits_seen(key, edit.run, reach.start.saturating_sub(1)..reach.end + 1);
+        earlier.filter(|other| !seen.is_out(other.last())).filter(is_tied).map(|other| other.last()).collect()
     }
 }

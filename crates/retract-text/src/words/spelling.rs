@@ -1,44 +1,64 @@
-//! What a word is, and how far an edit looks for one. Both are part of the replicated rule.
+//! What a word is. That is part of the replicated rule.
 
 use std::ops::Range;
 
 use retract_prose::{is_letter, is_line_end, joins};
+use smallvec::SmallVec;
 
-/// An edit reads this many words on each side of what it changed, or this many characters if that is less.
-const WORDS: u32 = 3;
-const CHARS: u32 = 64;
+use super::region::{CellIx, Region};
 
-/// Counts down the text that may be read.
-#[derive(Clone, Copy)]
-pub(crate) struct Reach {
-    words: u32,
-    chars: u32,
-    in_word: bool,
+/// A value, or one other character. Two are the same word if they have the same cells, and they sort by those.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Word {
+    pub cells: SmallVec<[CellIx; 10]>,
+    pub is_value: bool,
+    pub is_stop: bool,
 }
 
-impl Reach {
-    pub(super) fn of_edit() -> Self {
-        Self { words: WORDS, chars: CHARS, in_word: false }
-    }
+/// In order.
+pub(super) type Words = Vec<Word>;
 
-    /// No edit reads across this much, from wherever it starts.
-    pub fn of_fence() -> Self {
-        Self { words: WORDS + 1, chars: CHARS + 1, in_word: false }
-    }
-
+impl Word {
     #[inline]
-    pub fn pass(&mut self, c: char) {
-        self.chars -= 1;
-        if c.is_whitespace() {
-            self.words -= u32::from(std::mem::take(&mut self.in_word));
-        } else {
-            self.in_word |= is_letter(c);
-        }
+    pub fn span(&self) -> Range<CellIx> {
+        self.cells[0]..self.cells[self.cells.len() - 1] + 1
     }
 
-    #[inline]
-    pub fn is_passed(&self) -> bool {
-        self.words == 0 || self.chars == 0
+    pub fn is_spelt_as(&self, other: &Self, region: &Region) -> bool {
+        let [own, theirs] = [self, other].map(|word| word.cells.iter().map(|&cell| region.cell(cell).ch));
+        own.eq(theirs)
+    }
+}
+
+pub(super) fn has_word(words: &[Word], word: &Word) -> bool {
+    words.binary_search(word).is_ok()
+}
+
+/// What is left of two lists, in order, once each item that both have is struck from both.
+pub(super) fn net<T: Ord>([mut old, mut new]: [Vec<T>; 2]) -> [Vec<T>; 2] {
+    old.sort();
+    new.sort();
+    let (mut rest, mut new) = (new.into_iter().peekable(), Vec::new());
+    old.retain(|item| {
+        new.extend(std::iter::from_fn(|| rest.next_if(|it| it < item)));
+        rest.next_if_eq(item).is_none()
+    });
+    new.extend(rest);
+    [old, new]
+}
+
+impl Region {
+    pub(super) fn word(&self, cells: SmallVec<[CellIx; 10]>) -> Word {
+        let text = || cells.iter().map(|&cell| self.cell(cell).ch);
+        Word { is_value: text().any(is_letter), is_stop: text().all(is_stop), cells }
+    }
+
+    /// `None` is a derived space, which always parts two words, and is none itself.
+    pub(super) fn words(&self, cells: impl Iterator<Item = Option<CellIx>>) -> Words {
+        let cells = SmallVec::<[Option<CellIx>; 48]>::from_iter(cells);
+        let text = SmallVec::<[char; 48]>::from_iter(cells.iter().map(|it| it.map_or(' ', |cell| self.cell(cell).ch)));
+        let pieces = split(&text).flat_map(|piece| cells[piece].split(Option::is_none)).filter(|it| !it.is_empty());
+        pieces.map(|cells| self.word(cells.iter().flatten().copied().collect())).collect()
     }
 }
 
@@ -48,6 +68,10 @@ pub(crate) fn is_joined(before: &[char], after: &[char]) -> bool {
     let (Some(&left), Some(&right)) = (before.last(), after.first()) else { return false };
     if left.is_ascii_alphanumeric() && right.is_ascii_alphanumeric() {
         return true;
+    }
+    // After a space these signs start the next amount, also before its first digit is typed.
+    if matches!((left, after), (_, [' ', '$' | '£', ..]) | (' ', ['$' | '£', ..])) {
+        return false;
     }
     let solid = |c: char| is_letter(c) && (c.is_ascii() || joins(&['a'], &[c])) || matches!(c, '$' | '€' | '£' | '%');
     let tie = |c: char| matches!(c, '.' | ',' | '-' | '\'' | '’');

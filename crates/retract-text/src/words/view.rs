@@ -1,26 +1,12 @@
 //! What shows in one version of a region. Nothing is worked out until it is asked for.
 
-use std::ops::Range;
-use std::rc::Rc;
-
-use rustc_hash::FxHashSet;
+use retract_prose::VALUE_CONTEXT;
 use smallvec::SmallVec;
 
-use super::edits::Edit;
-use super::region::{CellIx, KeyIx, Mark, Sight, Standing};
-use super::rows::{PieceIx, Reading};
-use super::spelling::is_joined;
-
-/// What the edits of a version hold.
-#[derive(Default)]
-pub(super) struct Held {
-    /// The marks that act otherwise than their keys.
-    pub marks: FxHashSet<Mark>,
-    /// The last pieces of the edits whose holds make a difference.
-    pub holders: FxHashSet<PieceIx>,
-    /// The edits that are out but held, as their holders saw them.
-    pub counted: Vec<Rc<Edit>>,
-}
+use super::holds::Held;
+use super::keys::Reading;
+use super::region::{CellIx, KeyIx, Mark, Sight, Span, Standing, overlap};
+use super::spelling::{Word, Words, is_joined, net};
 
 /// A character on the page.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -36,17 +22,41 @@ pub(super) struct View<'a> {
     pub reading: &'a Reading<'a>,
     pub sight: &'a Sight,
     pub held: &'a Held,
+    /// It is the page before the key that saw this, or the one after it.
+    around: Option<(KeyIx, bool)>,
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
+    pub fn new(reading: &'a Reading<'a>, sight: &'a Sight, held: &'a Held) -> Self {
+        Self { reading, sight, held, around: None }
+    }
+
+    pub fn around(self, key: KeyIx, after: bool) -> Self {
+        Self { around: Some((key, after)), ..self }
+    }
+
     #[inline]
     pub fn standing(&self, key: KeyIx) -> Standing {
-        if self.reading.region.knows(self.sight, key) { self.sight.standings[key as usize].0 } else { Standing::Absent }
+        if self.knows(key) { self.sight.standings[key as usize].0 } else { Standing::Absent }
+    }
+
+    #[inline]
+    pub fn knows(&self, key: KeyIx) -> bool {
+        self.reading.region.knows(self.sight, key)
+    }
+
+    /// Whether a key is read here at all.
+    pub fn has(&self, key: KeyIx) -> bool {
+        !matches!(self.standing(key), Standing::Absent | Standing::Restated)
     }
 
     #[inline]
     pub fn is_out(&self, key: KeyIx) -> bool {
         matches!(self.standing(key), Standing::Withdrawn | Standing::Reverted)
+    }
+
+    pub fn is_singled_out(&self, key: KeyIx) -> bool {
+        self.sight.standings[key as usize].1
     }
 
     #[inline]
@@ -55,123 +65,262 @@ impl View<'_> {
             != (!self.held.marks.is_empty() && self.held.marks.contains(&mark))
     }
 
+    /// A cell shows if its writer's mark acts, and no cutter's does. Another style of one also goes with that one's writer.
+    /// A marker shows, as a stop, in the versions in which its move stood otherwise than it does now.
     #[inline]
     pub fn shows(&self, cell: CellIx) -> bool {
-        self.shows_if(cell, &|mark| self.acts(mark) && !self.reading.region.is_spent(mark))
-    }
-
-    /// A cell shows if its writer's mark acts, and no cutter's does. Another style of one also goes with that one's writer.
-    #[inline]
-    pub fn shows_if(&self, cell: CellIx, acts: &impl Fn(Mark) -> bool) -> bool {
-        let (reading, own) = (self.reading, self.reading.region.cell(cell));
-        let is_written = |cell: CellIx| reading.region.cell(cell).writer.is_none_or(|key| acts((key, cell)));
+        let (reading, region, own) = (self.reading, self.reading.region, self.reading.region.cell(cell));
+        if own.is_marker {
+            let is_moved = |key: KeyIx| region.now.standings[key as usize].0 == Standing::InEffect;
+            return own.writer.is_some_and(|key| (self.standing(key) == Standing::InEffect) != is_moved(key));
+        }
+        let acts = |mark: Mark| match self.around {
+            Some((key, false)) if key == mark.0 => region.cell(mark.1).is_soft && region.cell(mark.1).writer == Some(key),
+            around => (around == Some((mark.0, true)) || self.acts(mark)) && !region.is_spent(mark),
+        };
+        let is_written = |cell: CellIx| region.cell(cell).writer.is_none_or(|key| acts((key, cell)));
         is_written(cell)
-            && self.cutters_if(cell, acts).next().is_none()
-            && !(own.is_soft && self.is_idle(cell))
-            && self.sight.legacy.as_ref().map_or(!own.is_guard(), |it| it.lets_show(cell, own.is_guard()))
+            && self.cutters_if(cell, &acts).next().is_none()
+            && !(own.is_soft && self.is_outlived(cell))
             && (reading.styles.is_empty() || reading.styles.get(&cell).is_none_or(|&old| is_written(old)))
     }
 
     /// The keys whose cut of a cell acts, and is not mended.
     #[inline]
-    pub fn cutters_if(&self, cell: CellIx, acts: &impl Fn(Mark) -> bool) -> impl Iterator<Item = KeyIx> {
+    fn cutters_if(&self, cell: CellIx, acts: &impl Fn(Mark) -> bool) -> impl Iterator<Item = KeyIx> {
         let own = self.reading.region.cell(cell);
         let is_mended = move |key: KeyIx| own.menders.iter().any(|it| it[1] == key && acts((it[0], cell)));
         own.cutters.iter().copied().filter(move |&key| Some(key) != own.writer && acts((key, cell)) && !is_mended(key))
     }
 
-    /// A soft space goes if its edit came to nothing.
-    fn is_idle(&self, soft: CellIx) -> bool {
-        let edit = self.reading.region.cell(soft).writer.and_then(|key| self.edit_with(key));
-        edit.is_some_and(|edit| edit.atoms.is_empty())
-    }
-
-    /// All that shows among some cells, with the spaces that are hidden only because they follow another.
-    pub fn glyphs(&self, cells: Range<CellIx>) -> Vec<Glyph> {
-        let region = self.reading.region;
-        let mut glyphs =
-            Vec::from_iter(cells.filter(|&cell| self.shows(cell)).map(|cell| Glyph { cell, parted: false }));
-        let (all, mut text) = (Vec::from_iter(glyphs.iter().map(|it| region.cell(it.cell).ch)), Vec::new());
-        for at in 0..glyphs.len() {
-            if at > 0 && self.may_part(glyphs[at - 1].cell, glyphs[at].cell) && is_joined(&text, &all[at..]) {
-                let shown = |cell| self.word_of(cell).into_iter().flat_map(|it| it.0).filter(|&it| self.shows(it));
-                let (left, right) = (glyphs[at - 1].cell, glyphs[at].cell);
-                if shown(left).next_back().is_none_or(|it| it == left)
-                    && shown(right).next().is_none_or(|it| it == right)
-                    && is_joined(&text, &all[at..all.len().min(at + shown(right).count().max(1))])
-                {
-                    glyphs[at - 1].parted = true;
-                    text.push(' ');
-                }
-            }
-            text.push(all[at]);
-        }
-        glyphs
-    }
-
-    /// Letters that one key wrote side by side, or that were given so, are always of one word.
-    #[inline]
-    fn may_part(&self, left: CellIx, right: CellIx) -> bool {
-        let [a, b] = [left, right].map(|cell| self.reading.region.cell(cell));
-        let piece = |key: Option<KeyIx>| key.map(|key| self.reading.piece_of[key as usize]);
-        let are_letters = a.ch.is_ascii_alphanumeric() && b.ch.is_ascii_alphanumeric();
-        a.ch != ' '
-            && b.ch != ' '
-            && !self.stood_together(left, right)
-            && !(are_letters && left + 1 == right && piece(a.writer) == piece(b.writer))
-    }
-
-    #[inline]
-    fn stood_together(&self, left: CellIx, right: CellIx) -> bool {
-        self.sight.legacy.as_ref().is_some_and(|legacy| legacy.stood_together(left, right))
-    }
-
-    /// A cell's word, which is that of the newest atom that acts and has it, and the last key of that one's edit.
-    pub fn word_of(&self, cell: CellIx) -> Option<(SmallVec<[CellIx; 10]>, Option<KeyIx>)> {
-        let in_edit = |edit: Rc<Edit>| {
-            let atoms = edit.atoms_over(cell..cell + 1).filter(|atom| atom.acts(self));
-            let word = atoms.flat_map(|atom| &atom.new).find(|word| word.cells.contains(&cell))?;
-            Some((word.cells.clone(), Some(edit.last_key)))
+    /// A soft space goes once the text on its two sides, or between them, comes or goes other than by keys that saw it.
+    fn is_outlived(&self, soft: CellIx) -> bool {
+        let (reading, region) = (self.reading, self.reading.region);
+        let writer_of = |cell: CellIx| region.cell(cell).writer.filter(|&key| self.knows(key));
+        let (Some(writer), Some(&[left, right])) = (writer_of(soft), reading.softs.get(&soft)) else { return false };
+        let (then, acts) = (reading.seen_by(writer), |mark| self.acts(mark));
+        let is_changed = |cell: CellIx| {
+            let own = region.cell(cell);
+            let is_written = own.writer.is_none_or(|key| acts((key, cell)) && !region.is_spent((key, cell)));
+            let shows = is_written && self.cutters_if(cell, &acts).all(|key| region.saw(key, writer));
+            own.writer.is_none_or(|key| then.knows(key)) && !own.is_soft && !own.is_marker && shows != then.shows(cell)
         };
-        let all = self.edits_among(cell..cell + 1).into_iter().chain(self.held.counted.iter().cloned());
-        let newest = all.filter_map(in_edit).max_by_key(|it| it.1);
-        newest.or_else(|| Some((self.reading.given_word(cell)?, None)))
+        // Of two that racing keys wrote for one derived space, the one stays that is farther from them.
+        let is_past = |soft: CellIx, by: KeyIx| reading.fact(by).caret[1].is_some_and(|it| it <= soft);
+        let is_twin = |cell: CellIx| {
+            writer_of(cell).is_some_and(|other| {
+                reading.softs.get(&cell) == Some(&[left, right])
+                    && region.raced(writer, other)
+                    && acts((other, cell))
+                    && [is_past(soft, writer), is_past(cell, other)] == [soft < cell; 2]
+            })
+        };
+        (left..=right).any(|cell| is_changed(cell) || is_twin(cell))
     }
 
-    /// A space after a space is hidden, unless an edit in effect left them so, or two people typed them there at once.
-    pub fn is_spare_space(&self, first: CellIx, second: CellIx) -> bool {
-        let (reading, [a, b]) = (self.reading, [first, second].map(|cell| self.reading.region.cell(cell)));
-        if a.ch != ' ' || b.ch != ' ' || self.stood_together(first, second) {
+    /// The cells that show from a place on, or those before it, nearest first. Spare spaces are among them.
+    #[inline]
+    pub fn shown_from(self, mut place: CellIx, forward: bool) -> impl Iterator<Item = CellIx> + Clone {
+        std::iter::from_fn(move || {
+            let version = (self.reading.region, self.sight);
+            let cell = self.reading.skipper.find(version, place, forward, |cell| self.shows(cell))?;
+            place = cell + CellIx::from(forward);
+            Some(cell)
+        })
+    }
+
+    /// The cells that show on the two sides of a place.
+    pub fn sides(&self, place: CellIx) -> [Option<CellIx>; 2] {
+        [false, true].map(|forward| self.shown_from(place, forward).next())
+    }
+
+    /// Some cells, and so many more that show on each side.
+    pub fn widen(&self, cells: Span, by: usize) -> Span {
+        let start = self.shown_from(cells.start, false).take(by).last().unwrap_or(cells.start);
+        start..self.shown_from(cells.end, true).take(by).last().map_or(cells.end, |it| it + 1)
+    }
+
+    /// The same, up to a place on each side at which no word can go on, whatever is written in those cells.
+    fn whole_words(&self, cells: Span) -> Span {
+        let region = self.reading.region;
+        let edge = |place: CellIx, forward: bool| {
+            let mut passed = SmallVec::<[CellIx; 48]>::new();
+            let spelt = |cells: &[CellIx]| {
+                let mut text = SmallVec::<[char; VALUE_CONTEXT]>::from_iter(cells.iter().map(|&it| region.cell(it).ch));
+                text[..if forward { 0 } else { cells.len() }].reverse();
+                text
+            };
+            self.shown_from(place, forward).find(|&cell| {
+                passed.push(cell);
+                // Nothing is read across a line end, nor across a space between two letters.
+                let last = spelt(&passed[passed.len().saturating_sub(3)..]);
+                let is_plain = matches!(last[..], [a, ' ', b] if a.is_ascii_alphabetic() && b.is_ascii_alphabetic());
+                is_plain || region.cell(cell).ch == '\n' || {
+                    let Some(far) = passed.get(VALUE_CONTEXT..).and_then(|it| it.last_chunk::<{ 2 * VALUE_CONTEXT }>())
+                    else {
+                        return false;
+                    };
+                    let [inner, outer] = [&far[..VALUE_CONTEXT], &far[VALUE_CONTEXT..]].map(spelt);
+                    !if forward { is_joined(&inner, &outer) } else { is_joined(&outer, &inner) }
+                }
+            })
+        };
+        edge(cells.start, false).unwrap_or(0)..edge(cells.end, true).map_or(region.end(), |it| it + 1)
+    }
+
+    /// The words of some cells, as if nothing else were on the page. A derived space always parts two.
+    fn words_in(&self, cells: Span) -> Words {
+        let (shown, mut last) = (self.shown_from(cells.start, true).take_while(|&cell| cell < cells.end), None);
+        self.reading.region.words(shown.flat_map(|cell| {
+            let is_parted = last.replace(cell).is_some_and(|last| self.is_parted(last, cell));
+            is_parted.then_some(None).into_iter().chain([Some(cell)])
+        }))
+    }
+
+    /// The words of the page that overlap some cells.
+    pub fn words_over(&self, cells: Span) -> Words {
+        let mut words = self.words_in(self.whole_words(cells.clone()));
+        words.retain(|word| overlap(&word.span(), &cells));
+        words
+    }
+
+    /// The words of this page and of another, which differs only in some cells, that are not on both.
+    pub fn words_changed(self, after: Self, cells: Span) -> [Words; 2] {
+        let window = self.whole_words(cells);
+        net([self, after].map(|page| page.words_in(window.clone())))
+    }
+
+    /// A space is derived between the end of one word and the start of another, if they would read as one and no key
+    /// has left them side by side. The two cells are neighbours here.
+    #[inline]
+    fn is_parted(&self, left: CellIx, right: CellIx) -> bool {
+        let [a, b] = [left, right].map(|cell| self.reading.region.cell(cell));
+        a.ch != ' ' && b.ch != ' ' && !(left + 1 == right && a.writer == b.writer) && self.needs_space(left, right)
+    }
+
+    fn needs_space(&self, left: CellIx, right: CellIx) -> bool {
+        let (reading, region, gap) = (self.reading, self.reading.region, left..right + 1);
+        if let Some((key, _)) = self.around {
+            return self.marks_of(key, gap).next().is_none() && Self { around: None, ..*self }.needs_space(left, right);
+        }
+        let left_them_so = |key: Option<KeyIx>| {
+            reading.with_page(key, |page| page.shown_from(left, true).take(2).eq([left, right]))
+        };
+        let writer = region.cell(left).writer.max(region.cell(right).writer);
+        if region.cell(left).is_marker || region.cell(right).is_marker || left_them_so(writer) {
             return false;
         }
-        let is_meant = match (a.writer, b.writer) {
-            (None, None) => (first + 1..second).all(|cell| reading.region.cell(cell).writer.is_some()),
-            (Some(a_key), Some(b_key)) => reading.region.raced(a_key, b_key) && first + 1 == second && !b.follows_gap,
-            _ => false,
+        let [Some((ended, one)), Some((begun, other))] = [left, right].map(|cell| self.word_of(cell, gap.clone())) else {
+            return false;
         };
-        let is_typed_so = |edit: &Rc<Edit>| !self.is_out(edit.last_key) && edit.doubled.contains(&[first, second]);
-        !is_meant && !self.edits_among(first..second + 1).iter().any(is_typed_so)
+        // Letters that a racing key deleted still count, so that keys which race in one word merge.
+        let is_written = |cell: &&CellIx| region.cell(**cell).writer.is_none_or(|key| self.acts((key, **cell)));
+        let mut text = Vec::from_iter(self.shown_from(right, false).take(VALUE_CONTEXT).map(|it| region.cell(it).ch));
+        text.reverse();
+        // Two who type side by side, and know of it, see their letters meet, as they would without the race.
+        let are_typing = one.zip(other).is_some_and(|(a, b)| {
+            region.raced(a, b) && (region.saw(a, reading.row(b).keys[0]) || region.saw(b, reading.row(a).keys[0]))
+        });
+        ended.cells.iter().rfind(is_written) == Some(&left)
+            && begun.cells.iter().find(is_written) == Some(&right)
+            && is_joined(&text, &Vec::from_iter(begun.cells.iter().filter(is_written).map(|&it| region.cell(it).ch)))
+            && !are_typing
+            && !self.acting_keys(gap).any(|key| left_them_so(Some(key)))
+    }
+
+    /// A key's marks on some cells.
+    fn marks_of(&self, key: KeyIx, cells: Span) -> impl Iterator<Item = Mark> {
+        let all = &self.reading.marked[key as usize];
+        let [from, to] = [cells.start, cells.end].map(|place| all.partition_point(|&cell| cell < place));
+        all[from..to].iter().map(move |&cell| (key, cell))
+    }
+
+    /// The keys with a mark on some text that acts.
+    fn acting_keys(&self, cells: Span) -> impl Iterator<Item = KeyIx> {
+        let region = self.reading.region;
+        let marks = cells.filter(|&cell| !region.cell(cell).is_marker).flat_map(|cell| region.marks(cell));
+        marks.filter(|&mark| self.acts(mark)).map(|mark| mark.0)
+    }
+
+    /// The word of a cell at one end of a `gap`, and the key that began it: the newest that acts there.
+    fn word_of(&self, cell: CellIx, gap: Span) -> Option<(Word, Option<KeyIx>)> {
+        let reading = self.reading;
+        let began = |key: KeyIx| {
+            let words = &reading.fact(key).words[1];
+            let word = words[..words.partition_point(|it| it.cells[0] <= cell)].last()?;
+            let marks = self.marks_of(key, word.cells[0].min(gap.start)..word.span().end.max(gap.end));
+            let acts = marks.map(|mark| self.acts(mark)).max().unwrap_or(self.standing(key) == Standing::InEffect);
+            (acts && word.cells.contains(&cell)).then(|| (word.clone(), Some(key)))
+        };
+        let given = || {
+            let words = reading.with_page(None, |page| page.words_over(cell..cell + 1));
+            Some((words.into_iter().find(|word| word.cells.contains(&cell))?, None))
+        };
+        reading.keys_in(reading.knots_over(cell..cell + 1).next()?).into_iter().rev().find_map(began).or_else(given)
+    }
+
+    /// A space after a space is hidden if a level has brought them together, and no key that acts there has put them so.
+    fn is_spare_space(&self, first: CellIx, second: CellIx) -> bool {
+        let (reading, region, gap) = (self.reading, self.reading.region, first..second + 1);
+        if [first, second].iter().any(|&cell| region.cell(cell).ch != ' ') {
+            return false;
+        }
+        let is_typed_so = |key: KeyIx| {
+            let are_neighbours = |after| reading.page_of_key(key, after).shown_from(first, true).take(2).eq([first, second]);
+            are_neighbours(true) && !are_neighbours(false)
+        };
+        let is_given_so = reading.with_page(None, |page| page.shown_from(first, true).take(2).eq([first, second]));
+        let marks = Vec::from_iter(gap.clone().flat_map(|cell| region.marks(cell)));
+        let (run, mut keys) = (|key: KeyIx| region.key(key).run, Vec::from_iter(marks.iter().map(|mark| mark.0)));
+        keys.sort_unstable();
+        keys.dedup();
+        let bears = |&mark: &Mark| {
+            let mut others = keys.iter().filter(|&&key| run(key) != run(mark.0)).map(|&key| reading.seen_by(key));
+            let is_parted = || marks.iter().any(|&it| run(it.0) == run(mark.0) && self.acts(it) != self.acts(mark));
+            self.has(mark.0)
+                && (region.cell(mark.1).is_marker
+                    || reading.is_ever_out[mark.0 as usize]
+                        && (others.any(|then| {
+                            self.knows(then.sight.before) && then.knows(mark.0) && then.acts(mark) != self.acts(mark)
+                        }) || self.held.marks.contains(&mark) && !self.acts(mark)
+                            || self.is_out(mark.0) && is_parted()))
+        };
+        let is_soft = [first, second].iter().all(|&cell| region.cell(cell).is_soft);
+        !is_given_so && !self.acting_keys(gap).any(is_typed_so) && (is_soft || marks.iter().any(bears))
+    }
+
+    /// All that shows, each with whether it is a spare space.
+    fn glyphs(&self) -> impl Iterator<Item = (Glyph, bool)> {
+        let (mut shown, mut last) = (self.shown_from(0, true).peekable(), None);
+        std::iter::from_fn(move || {
+            let cell = shown.next()?;
+            let parted = shown.peek().is_some_and(|&next| self.is_parted(cell, next));
+            Some((Glyph { cell, parted }, last.replace(cell).is_some_and(|last| self.is_spare_space(last, cell))))
+        })
     }
 
     pub fn page(&self) -> Vec<Glyph> {
-        let (mut glyphs, mut last) = (self.glyphs(0..self.reading.region.end()), None);
-        glyphs.retain(|glyph| !last.replace(glyph.cell).is_some_and(|last| self.is_spare_space(last, glyph.cell)));
-        glyphs
+        self.glyphs().filter(|it| !it.1 && !self.reading.region.cell(it.0.cell).is_marker).map(|it| it.0).collect()
     }
 }
 
 impl Reading<'_> {
+    /// Gives the page that a key left, or the given text.
+    fn with_page<T>(&self, key: Option<KeyIx>, read: impl FnOnce(View) -> T) -> T {
+        match key {
+            Some(key) => read(self.page_of_key(key, true)),
+            None => read(View::new(self, &self.region.given(), &Held::default())),
+        }
+    }
+
     /// Gives the version that the region was taken from.
     pub(super) fn with_now<T>(&self, read: impl FnOnce(View) -> T) -> T {
-        read(View { reading: self, sight: &self.region.now, held: &self.holds(&self.region.now) })
+        read(View::new(self, &self.region.now, &self.holds(&self.region.now)))
     }
 
     /// The spaces that are hidden now only because they follow another.
     pub(crate) fn spare_spaces(&self) -> Vec<CellIx> {
-        self.with_now(|view| {
-            let glyphs = view.glyphs(0..self.region.end());
-            glyphs.windows(2).filter(|it| view.is_spare_space(it[0].cell, it[1].cell)).map(|it| it[1].cell).collect()
-        })
+        self.with_now(|view| view.glyphs().filter(|it| it.1).map(|it| it.0.cell).collect())
     }
 
     pub(crate) fn page_now(&self) -> Vec<Glyph> {

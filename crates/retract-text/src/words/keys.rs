@@ -1,0 +1,287 @@
+//! Replays a region's keys: what each did to the words of its page, and which earlier keys it goes on from.
+
+use std::rc::Rc;
+
+use retract_prose::VALUE_CONTEXT;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::holds::Held;
+use super::region::{CellIx, How, KeyIx, Region, Sight, Span, Standing, hull};
+use super::skipping::Skipper;
+use super::spelling::{Word, Words, net};
+use super::view::View;
+use crate::local::count_step;
+
+/// All that is derived from one key and the page that it saw. Nothing later changes it.
+#[derive(Default)]
+pub(super) struct Fact {
+    /// What was held on that page.
+    held: Rc<Held>,
+    pub row: usize,
+    /// The words that it ended, and those that it began.
+    pub words: [Words; 2],
+    /// The cells on the two sides of the caret that it left.
+    pub caret: [Option<CellIx>; 2],
+}
+
+pub(super) struct Row {
+    pub keys: SmallVec<[KeyIx; 4]>,
+    /// It holds all their words.
+    pub span: Option<Span>,
+}
+
+#[derive(Default)]
+pub(super) struct Run {
+    pub rows: Vec<usize>,
+    /// Its keys, and those of them that are out in some version.
+    pub keys: Vec<KeyIx>,
+    pub ever_out: Vec<KeyIx>,
+    pub span: Option<Span>,
+}
+
+pub(crate) struct Reading<'a> {
+    pub(super) region: &'a Region,
+    pub(super) skipper: Skipper,
+    /// By key: its cells in order, and whether any of its marks fails to act in some version that has it.
+    pub(super) marked: Vec<SmallVec<[CellIx; 4]>>,
+    pub(super) is_ever_out: Vec<bool>,
+    pub(super) facts: Vec<Fact>,
+    pub(super) rows: Vec<Row>,
+    pub(super) runs: FxHashMap<u32, Run>,
+    /// By cell: the keys with a word that starts there, and those that left their caret after it.
+    pub(super) words_at: Vec<SmallVec<[KeyIx; 4]>>,
+    pub(super) carets_at: Vec<SmallVec<[KeyIx; 4]>>,
+    /// By cell: whether some key's word spans both it and the one before. Cells that are so linked are a *knot*.
+    is_linked: Vec<bool>,
+    /// For a soft space, the cells that it parted. For a cell that was pasted as another style of one, that one.
+    pub(super) softs: FxHashMap<CellIx, [CellIx; 2]>,
+    pub(super) styles: FxHashMap<CellIx, CellIx>,
+}
+
+/// What is held in each version that stands as `sight` does and has all the keys before `floor`.
+struct Calm<'a> {
+    sight: &'a Sight,
+    floor: KeyIx,
+    held: Rc<Held>,
+}
+
+impl<'a> Reading<'a> {
+    pub fn of(region: &'a Region) -> Self {
+        let (mut reading, mut calm) = (Self::empty(region), None::<Calm>);
+        for (key, sight) in (0..).zip(region.keys.iter().map(|key| &key.saw)) {
+            count_step();
+            if !reading.is_key(key) {
+                reading.add(key, Fact::default(), None);
+                continue;
+            }
+            let known = calm.take().filter(|calm| calm.sight.stands_as(sight)).unwrap_or_else(|| {
+                let whole = Sight { unseen: SmallVec::new(), ..sight.clone() };
+                Calm { sight, floor: key, held: reading.holds(&whole).into() }
+            });
+            let held = if sight.floor() >= known.floor { known.held.clone() } else { reading.holds(sight).into() };
+            let is_same = held == known.held;
+            reading.read_key(key, held);
+            calm = Some(known).filter(|calm| is_same && !reading.may_stir(key, &calm.held));
+        }
+        reading
+    }
+
+    fn empty(region: &'a Region) -> Self {
+        let mut marked = vec![SmallVec::<[CellIx; 4]>::new(); region.keys.len()];
+        for index in 0..region.end() {
+            region.marks(index).for_each(|(key, _)| marked[key as usize].push(index));
+        }
+        marked.iter_mut().for_each(SmallVec::dedup);
+        let (is_ever_out, by_cell) = (region.ever_out(), || region.cells.iter().map(|_| SmallVec::new()).collect());
+        let (rows, runs, softs, styles) = Default::default();
+        Self {
+            region,
+            skipper: Skipper::new(region, &is_ever_out),
+            marked,
+            is_ever_out,
+            facts: Vec::with_capacity(region.keys.len()),
+            rows,
+            runs,
+            words_at: by_cell(),
+            carets_at: by_cell(),
+            is_linked: vec![false; region.cells.len()],
+            softs,
+            styles,
+        }
+    }
+
+    /// Whether a step has done anything to the text here.
+    pub(super) fn is_key(&self, key: KeyIx) -> bool {
+        let own = self.region.key(key);
+        own.how != How::Moved && !(self.marked[key as usize].is_empty() && own.supplies.is_empty())
+    }
+
+    /// A key holds all as it saw it. So it can change what is held only beside a hold that bites.
+    fn may_stir(&self, key: KeyIx, held: &Held) -> bool {
+        if held.is_empty() {
+            return false;
+        }
+        let run = |key: KeyIx| self.region.key(key).run;
+        let Some(span) = self.row(key).span.clone() else { return true };
+        let near = self.knots_over(self.page_of_key(key, true).widen(span, 4 * VALUE_CONTEXT));
+        let near = near.reduce(|a, b| a.start..b.end).unwrap_or_default();
+        let mut marks = held.marks.iter().chain(&held.holders);
+        !self.region.key(key).supplies.is_empty()
+            || marks.any(|&(by, cell)| {
+                near.contains(&cell)
+                    || run(by) == run(key) && held.holders.contains(&(by, cell))
+                    || retract_prose::is_line_end(self.region.cell(cell).ch)
+            })
+    }
+
+    pub(super) fn fact(&self, key: KeyIx) -> &Fact {
+        &self.facts[key as usize]
+    }
+
+    pub(super) fn row(&self, key: KeyIx) -> &Row {
+        &self.rows[self.fact(key).row]
+    }
+
+    /// Whether a key is another, or goes on from it.
+    pub(super) fn goes_on(&self, key: KeyIx, earlier: KeyIx) -> bool {
+        earlier <= key && self.fact(key).row == self.fact(earlier).row
+    }
+
+    pub(super) fn seen_by(&self, key: KeyIx) -> View<'_> {
+        View::new(self, &self.region.key(key).saw, &self.fact(key).held)
+    }
+
+    /// The page before a key, or `after` it. The soft spaces that it wrote stand for derived ones, and are on both.
+    pub(super) fn page_of_key(&self, key: KeyIx, after: bool) -> View<'_> {
+        self.seen_by(key).around(key, after)
+    }
+
+    /// The knots that overlap some cells. No word, and so no atom, lies in two.
+    pub(super) fn knots_over(&self, cells: Span) -> impl Iterator<Item = Span> {
+        let starts = |cell: &CellIx| !self.is_linked.get(*cell as usize).is_some_and(|it| *it);
+        let from = move |start: CellIx| Some(start..(start + 1..).find(starts)?).filter(|_| start < cells.end);
+        std::iter::successors((0..=cells.start).rfind(starts).and_then(from), move |knot| from(knot.end))
+    }
+
+    /// The keys with words in a knot, oldest first.
+    pub(super) fn keys_in(&self, knot: Span) -> SmallVec<[KeyIx; 16]> {
+        let mut keys = SmallVec::from_iter(knot.flat_map(|cell| &self.words_at[cell as usize]).copied());
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+
+    fn read_key(&mut self, key: KeyIx, held: Rc<Held>) {
+        let (region, marked) = (self.region, &self.marked[key as usize]);
+        let seen = View::new(self, &region.key(key).saw, &held);
+        let [before, after] = [false, true].map(|after| seen.around(key, after));
+        let mut changed = marked.iter().copied().filter(|&cell| before.shows(cell) != after.shows(cell));
+        let changed = changed.next().map(|first| first..changed.next_back().unwrap_or(first) + 1);
+        let (mut words, mut caret, mut earlier) = Default::default();
+        if let Some(changed) = changed {
+            words = before.words_changed(after, changed.clone());
+            (caret, earlier) = (after.sides(changed.end), self.row_before(before, key, changed));
+        }
+        let written = marked.iter().copied().filter(|&cell| region.cell(cell).writer == Some(key));
+        let softs = Vec::from_iter(written.clone().filter(|&cell| region.cell(cell).is_soft).filter_map(|cell| {
+            let [left, right] = seen.sides(cell);
+            Some((cell, [left?, right?]))
+        }));
+        if region.key(key).how == How::Restyled {
+            let cut = marked.iter().copied().find(|&cell| region.cell(cell).cutters.contains(&key));
+            let old = cut.or_else(|| after.sides(written.clone().find(|&it| !region.cell(it).is_soft)?)[0]);
+            self.styles.extend(written.filter_map(|cell| Some((cell, old?))));
+        }
+        self.softs.extend(softs);
+        self.add(key, Fact { held, row: 0, words, caret }, earlier);
+    }
+
+    /// A key that has `changed` some cells goes on from its run's last, if it types or erases where that left the caret.
+    fn row_before(&self, page: View, key: KeyIx, changed: Span) -> Option<usize> {
+        let (region, last) = (self.region, self.region.key(key).follows?);
+        let [left, right] = self.fact(last).caret;
+        // What is to the left of a cut may have changed, but not by a whole row since.
+        let is_since = |cell: CellIx| {
+            region.cell(cell).writer.is_some_and(|by| region.saw(if by < key { self.row(by).keys[0] } else { by }, last))
+        };
+        let erased = page.sides(changed.end)[0].filter(|cell| changed.contains(cell));
+        let is_at_caret = [changed.end].into_iter().chain(erased).any(|at| {
+            let sides = page.sides(at);
+            left.is_some() && sides[0] == left
+                || right.is_some() && sides[1] == right && !self.wrote(last) && !sides[0].is_some_and(is_since)
+        });
+        (is_at_caret
+            && [key, last].iter().all(|&it| region.key(it).how == How::Typed)
+            && page.standing(last) == Standing::InEffect
+            && !page.is_singled_out(last))
+        .then(|| self.fact(last).row)
+    }
+
+    pub(super) fn wrote(&self, key: KeyIx) -> bool {
+        self.marked[key as usize].iter().any(|&cell| self.region.cell(cell).writer == Some(key))
+    }
+
+    pub(super) fn deleted(&self, key: KeyIx) -> bool {
+        self.marked[key as usize].iter().any(|&cell| self.region.cell(cell).cutters.contains(&key))
+    }
+
+    /// Lists a key, at the end of a `row` or in one of its own.
+    fn add(&mut self, key: KeyIx, fact: Fact, row: Option<usize>) {
+        let (is_key, run) = (self.is_key(key), self.runs.entry(self.region.key(key).run).or_default());
+        let index = row.unwrap_or(self.rows.len());
+        if row.is_none() {
+            self.rows.push(Row { keys: SmallVec::new(), span: None });
+            run.rows.extend(is_key.then_some(index));
+        }
+        let row = &mut self.rows[index];
+        row.keys.push(key);
+        run.keys.push(key);
+        run.ever_out.extend((is_key && self.is_ever_out[key as usize]).then_some(key));
+        for span in fact.words.iter().flatten().map(Word::span) {
+            self.words_at[span.start as usize].push(key);
+            self.is_linked[span.start as usize + 1..span.end as usize].fill(true);
+            row.span = hull(row.span.take().into_iter().chain([span]));
+        }
+        run.span = hull(run.span.take().into_iter().chain(row.span.clone()));
+        fact.caret[0].into_iter().for_each(|cell| self.carets_at[cell as usize].push(key));
+        self.facts.push(Fact { row: index, ..fact });
+    }
+}
+
+impl View<'_> {
+    /// The keys that go on from one here, as far as they share its standing.
+    pub fn keys_after(&self, key: KeyIx) -> impl Iterator<Item = KeyIx> {
+        let (keys, standing) = (&self.reading.row(key).keys, self.standing(key));
+        let later = keys[keys.partition_point(|&it| it <= key)..].iter().copied();
+        later.take_while(move |&it| self.has(it) && self.standing(it) == standing)
+    }
+
+    /// Parts some words of the page before a key, or `after` it, at the seams on that page. A *seam* is the caret that
+    /// a key left, if its row goes on here and leaves a blank at that place.
+    pub fn part(&self, key: KeyIx, after: bool, words: &[Word]) -> Words {
+        let (reading, region) = (self.reading, self.reading.region);
+        let is_on_page = |it: KeyIx| region.saw(key, it) && (after || it != key);
+        let is_seam = |left: CellIx, right: CellIx| {
+            reading.carets_at[left as usize].iter().filter(|&&it| is_on_page(it)).any(|&seam| {
+                let mut later = self.keys_after(seam).take_while(|&next| !is_on_page(next));
+                let caret = |it: KeyIx| reading.fact(it).caret[0];
+                later.find(|&it| caret(it).is_none_or(|it| region.cell(it).ch.is_whitespace())).is_some_and(|last| {
+                    caret(last).is_none_or(|blank| blank < right)
+                        && !region.cell(right).cutters.iter().any(|&by| reading.goes_on(last, by))
+                })
+            })
+        };
+        if !words.iter().any(|word| word.cells.windows(2).any(|pair| is_seam(pair[0], pair[1]))) {
+            return words.into();
+        }
+        let pieces = words.iter().flat_map(|word| word.cells.chunk_by(|&left, &right| !is_seam(left, right)));
+        pieces.flat_map(|piece| region.words(piece.iter().map(|&cell| Some(cell)))).collect()
+    }
+
+    /// The words that a key ended, and those that it began.
+    pub fn words_of(&self, key: KeyIx) -> [Words; 2] {
+        let whole = &self.reading.fact(key).words;
+        net([0, 1].map(|side| self.part(key, side == 1, &whole[side])))
+    }
+}

@@ -1,0 +1,55 @@
+//! Passes over long rows of cells that a version cannot show, since it has not got them yet or has lost them for good.
+
+use super::region::{Cell, CellIx, KeyIx, Region, Sight};
+use crate::local::count_step;
+
+const BITS: u32 = if cfg!(test) { 2 } else { 3 };
+
+/// Of some cells: the first key that wrote any, and the one from which on all are cut.
+#[derive(Clone, Copy)]
+struct Life {
+    start: KeyIx,
+    end: KeyIx,
+}
+
+/// The lives of ever longer blocks of cells.
+pub(super) struct Skipper(Vec<Vec<Life>>);
+
+impl Skipper {
+    pub fn new(region: &Region, is_ever_out: &[bool]) -> Self {
+        let of_cell = |cell: &Cell| {
+            let lasting = cell.cutters.iter().filter(|&&key| !is_ever_out[key as usize] && cell.menders.is_empty());
+            let start = cell.writer.filter(|_| !cell.is_marker).unwrap_or(0);
+            Life { start, end: lasting.copied().min().unwrap_or(KeyIx::MAX) }
+        };
+        let both = |a: Life, b: Life| Life { start: a.start.min(b.start), end: a.end.max(b.end) };
+        let blocks = region.cells.chunks(1 << BITS).filter_map(|cells| cells.iter().map(of_cell).reduce(both));
+        let above = |level: &Vec<Life>| {
+            let blocks = level.chunks(1 << BITS).filter_map(|lives| lives.iter().copied().reduce(both));
+            (level.len() > 1).then(|| blocks.collect())
+        };
+        Self(std::iter::successors(Some(blocks.collect()), above).collect())
+    }
+
+    /// The nearest cell that `shows` from a place on, or before it. That may be on the page of the sight's next key.
+    #[inline]
+    pub fn find(
+        &self,
+        (region, sight): (&Region, &Sight),
+        place: CellIx,
+        forward: bool,
+        shows: impl Fn(CellIx) -> bool,
+    ) -> Option<CellIx> {
+        let mut cell = if forward { place } else { place.wrapping_sub(1) };
+        while cell < region.end() && !shows(cell) {
+            count_step();
+            let is_hidden = |(level, lives): &(u32, &Vec<Life>)| {
+                let life = lives[(cell >> (level * BITS)) as usize];
+                life.start > sight.before || life.end < sight.floor()
+            };
+            let mask = (1 << ((1..).zip(&self.0).take_while(is_hidden).count() as u32 * BITS)) - 1;
+            cell = if forward { (cell | mask) + 1 } else { (cell & !mask).wrapping_sub(1) };
+        }
+        (cell < region.end()).then_some(cell)
+    }
+}
