@@ -120,7 +120,7 @@ impl History {
 
     /// Its run's step before it.
     pub(crate) fn previous(&self, op: OpId) -> Option<OpId> {
-        (0..op).rfind(|&it| self.ops[op].seen.has(it) && self.ops[it].run == self.ops[op].run)
+        self.ops[op].follows
     }
 
     /// A key that replaces a `range` goes on from its run's last, if it types or erases where that left the caret.

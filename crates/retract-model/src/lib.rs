@@ -9,6 +9,7 @@ mod meetings;
 mod moves;
 mod order;
 mod place;
+pub mod record;
 mod report;
 mod sites;
 mod spelling;
@@ -21,7 +22,7 @@ pub use choices::{Action, Choice};
 pub use levels::Target;
 pub use report::{Kept, KeptKind, Passage};
 use retract_prose::{Difference, Splice, Styles, compare, sentences};
-pub use view::View;
+pub use view::{Standing, View};
 
 /// Any number that a run's changes share. Of two that tie, the smaller comes first.
 pub type RunId = u64;
@@ -63,7 +64,7 @@ pub enum Step {
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum How {
+pub enum How {
     #[default]
     Typed,
     Compared,
@@ -84,6 +85,9 @@ struct Change {
 struct Op {
     run: RunId,
     change: ChangeId,
+    /// Its Lamport time, and its run's step before it.
+    time: usize,
+    follows: Option<OpId>,
     how: How,
     wrote: Vec<SlotId>,
     deleted: Vec<SlotId>,
@@ -133,6 +137,8 @@ pub struct History {
     slots: Vec<Slot>,
     /// The children of the tree's root.
     roots: Vec<SlotId>,
+    /// For the markers of a [`record`]: whether their step is in effect now.
+    stops: std::collections::BTreeMap<OpId, bool>,
     /// The latest views. They only save time.
     views: RefCell<Vec<Rc<View>>>,
 }
@@ -148,13 +154,14 @@ impl History {
 
     fn add_op(&mut self, run: RunId, how: How, seen: Rc<View>) -> OpId {
         let (id, change) = (self.ops.len(), self.changes.len() - 1);
-        self.ops.push(Op { run, change, how, seen, row: vec![id], ..Op::default() });
+        let (time, follows) = (self.changes[change].time, (0..id).rfind(|&it| seen.has(it) && self.ops[it].run == run));
+        self.ops.push(Op { run, change, time, follows, how, seen, row: vec![id], ..Op::default() });
         id
     }
 
     /// Orders all steps alike on every replica, each after those that it saw.
     fn age(&self, op: OpId) -> (usize, RunId, OpId) {
-        (self.changes[self.ops[op].change].time, self.ops[op].run, op)
+        (self.ops[op].time, self.ops[op].run, op)
     }
 
     fn saw(&self, later: OpId, earlier: OpId) -> bool {

@@ -26,7 +26,7 @@ impl History {
                 stack.extend(right.iter().rev().map(|&child| (child, false)));
                 stack.push((slot, true));
                 stack.extend(left.iter().rev().map(|&child| (child, false)));
-            } else if knows(*writer) {
+            } else if knows(*writer) || self.stops.contains_key(writer) {
                 order.rank[slot] = order.slots.len();
                 order.slots.push(slot);
             }

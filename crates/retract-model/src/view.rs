@@ -19,7 +19,7 @@ pub(crate) struct Cell {
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum Standing {
+pub enum Standing {
     #[default]
     Absent,
     /// A move has taken the place of this cut or copy.
@@ -135,6 +135,11 @@ impl History {
         for half in self.restated(&view).into_iter().chain(restated) {
             view.standings[half] = Standing::Restated;
         }
+        self.show(view)
+    }
+
+    /// Works out all that follows from the standings and the choices.
+    pub(crate) fn show(&self, mut view: View) -> Rc<View> {
         let is_read = |&op: &OpId| !matches!(view.standing(op), Standing::Absent | Standing::Restated);
         view.ops = (0..self.ops.len()).filter(is_read).collect();
         view.order = self.order(|op| view.has(op), |op| !view.is_out(op));
@@ -173,7 +178,8 @@ impl History {
             shown[id] = !matches!(slot.form, Form::Marker { .. })
                 && !view.outlived.contains(&id)
                 && [id].into_iter().chain(slot.styles).all(|it| acts((self.slots[it].writer, it)))
-                && self.deleters(id, &acts).next().is_none();
+                && self.deleters(id, &acts).next().is_none()
+                || self.stops.get(&slot.writer) == Some(&(view.standing(slot.writer) != Standing::InEffect));
         }
         shown
     }
@@ -254,10 +260,11 @@ impl History {
                 if self.slots[slot].letter != ' '
                     && text.last() != Some(&' ')
                     && is_joined(&text, &next)
+                    && is_joined(&text, &Vec::from_iter(slots[at..].iter().take(16).map(|&it| self.slots[it].letter)))
                     && !are_typing(slots[at - 1], slot)
+                    && !self.are_as_left(view, [slots[at - 1], slot])
                 {
                     parted.insert([slots[at - 1], slot]);
-                    text.push(' ');
                 }
             }
             text.push(self.slots[slot].letter);
@@ -265,12 +272,22 @@ impl History {
         parted
     }
 
+    /// Whether all the keys that marked two slots or the text between are in effect, and the newest left them as neighbours.
+    fn are_as_left(&self, view: &View, pair: [SlotId; 2]) -> bool {
+        let slots = &view.order.slots[view.order.rank[pair[0]]..=view.order.rank[pair[1]]];
+        let marks = || slots.iter().flat_map(|&slot| self.marks(slot)).filter(|mark| view.has(mark.0));
+        let newest = marks().map(|mark| mark.0).max_by_key(|&op| self.age(op)).expect("a slot has a writer");
+        let page = self.ops[newest].key.pages[1].iter().flat_map(|word| &word.slots).copied();
+        marks().all(|mark| view.standing(mark.0) == Standing::InEffect && view.acts(mark))
+            && page.skip_while(|&slot| slot != pair[0]).take(2).eq(pair)
+    }
+
     /// A space after a space is hidden if a level has brought them together, and no edit in effect has left them so.
     fn is_spare_space(&self, view: &View, at: usize) -> bool {
         let space = |at: usize| view.cells.get(at).filter(|cell| cell.letter == ' ')?.slot;
         let (Some(first), Some(second)) = (space(at.wrapping_sub(1)), space(at)) else { return false };
         let slots = &view.order.slots[view.order.rank[first]..=view.order.rank[second]];
-        let marks = || slots.iter().flat_map(|&slot| self.marks(slot));
+        let marks = || slots.iter().flat_map(|&slot| self.marks(slot)).filter(|mark| view.has(mark.0));
         let is_typed_so = |(key, slot): Mark| {
             let goes_on =
                 |(op, _): Mark| op > key && self.ops[op].row.contains(&key) && view.standing(op) == view.standing(key);
@@ -285,7 +302,7 @@ impl History {
                 && (has_flipped
                     || view.held.marks.contains(&mark) && !view.acts(mark)
                     || is_parted && view.is_out(mark.0)
-                    || self.ops[mark.0].moved.is_some())
+                    || self.ops[mark.0].how == crate::How::Moved)
         };
         let is_soft = [first, second].iter().all(|&it| self.slots[it].form != Form::Text);
         !marks().any(is_typed_so) && (is_soft || marks().any(bears))

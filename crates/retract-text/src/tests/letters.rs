@@ -6,7 +6,6 @@ use std::ops::Range;
 
 use fastrand::Rng;
 
-use super::oracle::Oracle;
 use super::replica::{created, signed, typed};
 use crate::{ChangeId, Choice, Choices, Document, Edit, RunId, Selection, Splice, Step, Unit};
 
@@ -202,7 +201,7 @@ impl World {
         (0..3).for_each(|who| self.finish_move(who));
         [(0, 1), (0, 2), (1, 0), (2, 0)].into_iter().for_each(|(to, from)| self.pull(to, from));
         let mut all = Document::load(&self.writers[0].document.save()).unwrap();
-        let text = Oracle::of(&all.changes_for(&Document::new())).text();
+        let text = all.text_by_the_model();
         for document in self.writers.iter().map(|writer| &writer.document).chain([&all]) {
             document.assert_invariants();
             assert_eq!(document.text(), text, "every replica follows the rule");

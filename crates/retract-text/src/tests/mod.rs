@@ -11,7 +11,6 @@ mod hops;
 mod lag;
 mod letters;
 mod moves;
-mod oracle;
 mod originals;
 mod pairs;
 mod partition;

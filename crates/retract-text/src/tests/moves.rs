@@ -2,7 +2,6 @@
 
 use fastrand::Rng;
 
-use super::oracle::Oracle;
 use super::replica::{created, signed};
 use crate::checkout::Watch;
 use crate::draft::Draft;
@@ -172,7 +171,7 @@ fn moves_that_no_release_writes_follow_the_rule_too() {
         other.pull(&document);
         other.assert_invariants();
         let loaded = Document::load(&other.save()).unwrap();
-        let wanted = Oracle::of(&document.changes_for(&Document::new())).text();
+        let wanted = document.text_by_the_model();
         assert_eq!([document.text(), other.text(), loaded.text()], [(); 3].map(|()| wanted.clone()), "seed {seed}");
         assert!(other.redline(run).is_ok() && other.places().check.is_empty());
     }

@@ -2,7 +2,6 @@
 
 use fastrand::Rng;
 
-use super::oracle::Oracle;
 use super::replica::{created, fresh, signed};
 use super::splices::{exactly, rewrite, type_keys};
 use crate::{AuthorKind, Choice, Choices, Document, Edit, OwnUndo, RunId, Selection, Signature, Splice, Step, Unit};
@@ -57,8 +56,8 @@ fn merged(mut here: Document, there: &Document) -> Document {
     other.pull(&here);
     here.pull(there);
     here.assert_invariants();
-    let oracle = Oracle::of(&here.changes_for(&Document::new())).text();
-    assert_eq!([other.text(), Document::load(&here.save()).unwrap().text(), oracle], [(); 3].map(|()| here.text()));
+    let model = here.text_by_the_model();
+    assert_eq!([other.text(), Document::load(&here.save()).unwrap().text(), model], [(); 3].map(|()| here.text()));
     here
 }
 

@@ -3,7 +3,6 @@
 
 use fastrand::Rng;
 
-use super::oracle::Oracle;
 use super::replica::{created, signed, typed};
 use crate::{
     Action, Change, ChangeId, Choice, Choices, Document, Edit, Error, Hunk, OwnUndo, Patch, Received, RunId, Selection,
@@ -299,7 +298,7 @@ impl World {
 
     fn check_end(&mut self) {
         let mut reference = self.shuffled();
-        assert_eq!(reference.text(), Oracle::of(&self.log).text(), "the engine follows the rule");
+        assert_eq!(reference.text(), reference.text_by_the_model(), "the engine follows the rule");
         // One revert of all runs, of which the first is then brought back alone.
         let (all, signature) = (Selection::Runs(self.runs.iter().map(|(run, ..)| *run).collect()), self.sign());
         self.reverts.push(reference.revert(&all, &signature, None).unwrap().id.run);
@@ -309,7 +308,7 @@ impl World {
         let passages: Vec<_> = self.runs.iter().map(|(run, ..)| reference.passages(*run)).collect();
         let places = reference.places();
         for Replica { document, versions, .. } in &mut self.replicas {
-            assert_eq!(document.text(), Oracle::of(&document.changes_for(&Document::new())).text());
+            assert_eq!(document.text(), document.text_by_the_model());
             document.pull(&reference);
             document.assert_invariants();
             document.verify().unwrap();

@@ -39,6 +39,10 @@ impl Atom {
         (self.date, self.span.end, self.index)
     }
 
+    pub fn acts(&self, view: View) -> bool {
+        self.marks.iter().all(|&mark| view.acts(mark))
+    }
+
     pub fn side(&self, new: bool) -> &[Word] {
         if new { &self.new } else { &self.old }
     }
@@ -77,6 +81,10 @@ impl Edit<'_> {
         self.side(new).iter().filter(|word| word.is_value)
     }
 
+    pub fn changes_value_of(&self, other: &Edit) -> bool {
+        self.values(false).any(|word| other.has(true, word))
+    }
+
     pub fn has_values(&self, new: bool) -> bool {
         self.values(new).next().is_some()
     }
@@ -112,7 +120,7 @@ fn group(sides: [&[Word]; 2], marks: impl Iterator<Item = Mark>, date: KeyIx) ->
 
 /// What the keys of one version add up to. Each part is worked out when it is first asked for.
 pub(super) struct Sum<'a> {
-    /// Nothing is held in it yet.
+    /// What is held in it makes no difference here.
     pub view: View<'a>,
     /// By key, the words that it ended and those that it began.
     words: Vec<OnceCell<Box<[Words; 2]>>>,
@@ -165,12 +173,24 @@ impl<'a> Sum<'a> {
         edits.entry(ends).or_insert_with(|| self.add_up(keys, None).into()).clone()
     }
 
-    /// The edits of a run that a key saw at some cells, and perhaps more: as far as they had come, and parted as then.
-    pub fn edits_seen(&self, key: KeyIx, run: u32, cells: Span) -> impl Iterator<Item = Rc<Edit<'a>>> {
+    /// The keys of the edit that one is in.
+    pub fn keys_with(&self, key: KeyIx) -> &'a [KeyIx] {
+        let mut all = self.stretches(self.view.reading.fact(key).row, self.view);
+        all.find(|keys| keys[keys.len() - 1] >= key).expect("each key is in an edit")
+    }
+
+    /// That edit, as far as it had come with the key.
+    pub fn so_far(&self, key: KeyIx) -> Rc<Edit<'a>> {
+        let keys = self.keys_with(key);
+        self.edit(&keys[..keys.partition_point(|&it| it <= key)])
+    }
+
+    /// The edits of a run that a sight has at some cells, and perhaps more: as far as they had come, and parted as then.
+    pub fn edits_seen(&self, sight: View<'a>, run: u32, cells: Span) -> impl Iterator<Item = Rc<Edit<'a>>> {
         let reading = self.view.reading;
         let is_near = move |row: &&usize| reading.rows[**row].span.as_ref().is_some_and(|span| overlap(span, &cells));
         let rows = reading.runs[&run].rows.iter().filter(is_near);
-        rows.flat_map(move |&row| self.stretches(row, reading.seen_by(key))).map(|keys| self.edit(keys))
+        rows.flat_map(move |&row| self.stretches(row, sight)).map(|keys| self.edit(keys))
     }
 
     /// The atoms of the knots that overlap some cells, with those that their own run has since revised.
@@ -194,10 +214,9 @@ impl<'a> Sum<'a> {
         let words = |key: KeyIx| self.words(key).each_ref().map(|all| &all[within(all)[0]..within(all)[1]]);
         let mut keys = reading.keys_in(knot.clone());
         keys.retain(|key| view.has(*key));
-        // A word is forked if more keys ended it than began it: they raced, or one was taken back at the time.
-        let [forked, _] = net([0, 1].map(|side| keys.iter().flat_map(|&key| words(key)[side]).collect()));
+        let is_dropped = |atom: &Atom| atom.marks.iter().any(|&mark| region.dropper(view.sight, mark).is_some());
         let (mut atoms, mut revised) = (Vec::<Atom>::new(), Vec::<Atom>::new());
-        for key in keys {
+        for &key in &keys {
             let (own, seen) = (region.key(key), reading.seen_by(key));
             let cells = words(key).into_iter().flatten().flat_map(|word| &word.cells);
             let mut fresh = group(words(key), cells.flat_map(|&it| region.marks(it)).filter(|it| it.0 == key), key);
@@ -205,15 +224,25 @@ impl<'a> Sum<'a> {
                 count_step();
                 let may_merge = |&at: &usize| {
                     let earlier = &atoms[at];
+                    // Another key has built on it, which raced this one or saw it taken back.
+                    let forks = |&other: &KeyIx| {
+                        let saw_act = |atom: &Atom| atom.acts(reading.seen_by(other));
+                        let ends = || words(other)[0].iter().any(|word| earlier.new.contains(word));
+                        !region.saw(key, other) && saw_act(earlier) && !saw_act(&atom) && ends()
+                    };
                     (region.key(earlier.date).run, view.standing(earlier.date)) == (own.run, view.standing(key))
                         && [key, earlier.date].iter().all(|&it| region.key(it).how != How::Restyled)
-                        && !earlier.new.iter().any(|word| forked.contains(&word))
+                        && is_dropped(earlier) == is_dropped(&atom)
+                        && !keys.iter().any(forks)
                         && !earlier.marks.iter().any(|mark| seen.held.holders.contains(mark))
                         && !atoms[at..].iter().any(|it| {
-                            ![key, earlier.date].contains(&it.date) && seen.knows(it.date) && overlap(&it.span, &earlier.span)
+                            ![key, earlier.date].contains(&it.date)
+                                && seen.knows(it.date)
+                                && overlap(&it.span, &earlier.span)
                         })
                 };
-                let beginner = |word: &Word| atoms.iter().rposition(|it| it.new.contains(word) && region.saw(key, it.date));
+                let beginner =
+                    |word: &Word| atoms.iter().rposition(|it| it.new.contains(word) && region.saw(key, it.date));
                 let Some(at) = atom.old.iter().filter_map(beginner).find(may_merge) else {
                     // An atom that is again what it was has its old date, so a slip counts for nothing.
                     let same = revised.iter().position(|it| {
@@ -237,12 +266,7 @@ impl<'a> Sum<'a> {
                 revised.push(earlier);
             }
         }
-        // A word that its row went on typing, or went on erasing, was only half done.
-        let is_done = |atom: &Atom| {
-            let next = atom.revised.unwrap_or(atom.date);
-            !reading.goes_on(next, atom.date) || reading.wrote(atom.date) && reading.deleted(next)
-        };
-        atoms.extend(revised.into_iter().filter(is_done));
+        atoms.extend(revised.into_iter().filter(|atom| atom.revised.is_some_and(|by| !reading.went_on(atom.date, by))));
         atoms.sort_by_key(Atom::id);
         atoms.iter_mut().enumerate().for_each(|(index, atom)| atom.index = index);
         atoms

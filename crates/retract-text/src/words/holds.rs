@@ -10,7 +10,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::edits::{Atom, AtomId, Sum};
 use super::keys::Reading;
-use super::region::{How, KeyIx, Mark, Sight, Standing, overlap};
+use super::region::{How, KeyIx, Mark, Sight, Span, Standing, overlap};
 use super::view::View;
 use crate::local::count_step;
 
@@ -41,6 +41,8 @@ pub(super) struct Held {
     pub marks: FxHashSet<Mark>,
     /// The marks of the atoms whose holds bite: without them, the text would be another.
     pub holders: FxHashSet<Mark>,
+    /// The date and span of each atom that acts although its run has revised it.
+    pub revived: FxHashSet<(KeyIx, Span)>,
 }
 
 impl Held {
@@ -99,20 +101,29 @@ impl Reading<'_> {
             let mut both = then.sight.standings.iter().zip(now.sight.standings.iter());
             let turned = || both.position(|(was, is)| is_in(was) != is_in(is));
             !then.held.is_empty()
-                || first_turned.entry(then.sight.standings.as_ptr()).or_insert_with(turned).is_some_and(|it| it < key as usize)
+                || first_turned
+                    .entry(then.sight.standings.as_ptr())
+                    .or_insert_with(turned)
+                    .is_some_and(|it| it < key as usize)
         })
     }
 
     /// Only the knots are read that have a mark which is out in some version, since no hold makes a difference elsewhere.
     pub(super) fn holds(&self, sight: &Sight) -> Held {
-        let (nothing, mut held) = (Held::default(), Held::default());
-        let view = View::new(self, sight, &nothing);
-        if !self.is_contested(view) {
+        let claimed =
+            || Held { marks: sight.legacy.iter().flat_map(|it| &it.claimed).copied().collect(), ..Held::default() };
+        let (unheld, mut held) = (claimed(), claimed());
+        let view = View::new(self, sight, &unheld);
+        let is_chosen = self.region.choices.droppers.keys().any(|&mark| self.region.dropper(sight, mark).is_some());
+        if sight.legacy.as_ref().is_some_and(|it| it.is_all())
+            || held.is_empty() && !is_chosen && !self.is_contested(view)
+        {
             return held;
         }
         let sum = Sum::new(view);
         let (mut holds, mut atoms) = (FxHashMap::<AtomId, Vec<Hold>>::default(), Vec::new());
         let mut is_held = vec![false; self.region.cells.len()];
+        held.marks.iter().for_each(|mark| is_held[mark.1 as usize] = true);
         sum.site_holds(&mut |atom, hold| {
             is_held[atom.span.start as usize] = true;
             holds.entry(atom.id()).or_default().push(hold);
@@ -129,7 +140,7 @@ impl Reading<'_> {
         atoms.sort_by_key(|it| Reverse(it.0.id()));
         let mut decided = FxHashMap::<AtomId, bool>::default();
         for (atom, knot) in atoms {
-            let acts = |it: &Atom| decided.get(&it.id()).copied().unwrap_or(it.revised.is_none() && !view.is_out(it.date));
+            let acts = |it: &Atom| decided.get(&it.id()).copied().unwrap_or(it.revised.is_none() && it.acts(view));
             let mut own = holds.remove(&atom.id()).unwrap_or_default();
             if own.is_empty() && !acts(atom) {
                 continue;
@@ -150,11 +161,16 @@ impl Reading<'_> {
             }
             for &mark in atom.marks.iter().chain(&atom.slips) {
                 let (acts, holder) = self.decide(view, mark, &own);
-                held.marks.extend((acts == view.is_out(mark.0)).then_some(mark));
+                if acts == view.is_out(mark.0) {
+                    held.marks.insert(mark);
+                } else if unheld.marks.contains(&mark) {
+                    held.marks.remove(&mark);
+                }
                 held.holders.extend(holder.iter().flat_map(|hold| &hold.needs).flat_map(|it| &it.marks));
             }
             let acts = atom.marks.iter().all(|mark| view.is_out(mark.0) == held.marks.contains(mark));
             decided.insert(atom.id(), acts);
+            held.revived.extend((acts && atom.revised.is_some()).then(|| (atom.date, atom.span.clone())));
             let hold = Hold { force: Force::Word, key: atom.date, needs: smallvec![atom] };
             ground.into_iter().filter(|_| acts).for_each(|it| holds.entry(it.id()).or_default().push(hold.clone()));
         }
@@ -164,8 +180,22 @@ impl Reading<'_> {
     /// Whether a mark acts, given the holds on it, strongest first. Also gives the hold that bites: the oldest that
     /// would be enough.
     fn decide<'h, 'a>(&self, view: View, mark: Mark, holds: &'h [Hold<'a>]) -> (bool, Option<&'h Hold<'a>>) {
-        let prevails = |hold: &&Hold| self.region.saw(hold.key, mark.0);
-        let (holds, unheld) = (holds.iter().filter(prevails), !view.is_out(mark.0));
+        let (region, chosen) = (self.region, self.region.dropper(view.sight, mark));
+        // What an earlier release wrote holds by its claims alone, while both sides are as it left them.
+        let is_as_released = |hold: &Hold| {
+            view.sight.legacy.as_ref().is_some_and(|legacy| {
+                let did_act = |&mark: &Mark| legacy.did_act(mark, view.standing(mark.0) == Standing::InEffect);
+                legacy.is_settled(mark)
+                    && !hold.needs.is_empty()
+                    && hold.needs.iter().flat_map(|it| &it.marks).all(did_act)
+            })
+        };
+        let prevails = |hold: &&Hold| {
+            region.saw(hold.key, mark.0)
+                && chosen.is_none_or(|choice| region.prevails(hold.key, hold.force == Force::Word, choice))
+                && !is_as_released(hold)
+        };
+        let (holds, unheld) = (holds.iter().filter(prevails), chosen.is_none() && view.acts(mark));
         let acts = holds.clone().next().map_or(unheld, |hold| self.acted(hold.key, mark));
         let agrees = |hold: &&Hold| self.acted(hold.key, mark) == acts;
         let bites = acts != unheld || !holds.clone().all(|hold| agrees(&hold));

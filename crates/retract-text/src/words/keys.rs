@@ -23,6 +23,9 @@ pub(super) struct Fact {
     pub words: [Words; 2],
     /// The cells on the two sides of the caret that it left.
     pub caret: [Option<CellIx>; 2],
+    /// Whether it took characters from the page, and whether it added some. Letters that it only wrote again are neither.
+    erases: bool,
+    writes: bool,
 }
 
 pub(super) struct Row {
@@ -148,6 +151,11 @@ impl<'a> Reading<'a> {
         earlier <= key && self.fact(key).row == self.fact(earlier).row
     }
 
+    /// Whether a word was only half done after a key, given the `next` that changed it: its row went on typing, or erasing.
+    pub(super) fn went_on(&self, key: KeyIx, next: KeyIx) -> bool {
+        self.goes_on(next, key) && !(self.fact(key).writes && self.fact(next).erases)
+    }
+
     pub(super) fn seen_by(&self, key: KeyIx) -> View<'_> {
         View::new(self, &self.region.key(key).saw, &self.fact(key).held)
     }
@@ -178,9 +186,12 @@ impl<'a> Reading<'a> {
         let [before, after] = [false, true].map(|after| seen.around(key, after));
         let mut changed = marked.iter().copied().filter(|&cell| before.shows(cell) != after.shows(cell));
         let changed = changed.next().map(|first| first..changed.next_back().unwrap_or(first) + 1);
-        let (mut words, mut caret, mut earlier) = Default::default();
+        let (mut words, mut caret, mut earlier, [mut erases, mut writes]): (_, _, _, [bool; 2]) = Default::default();
         if let Some(changed) = changed {
             words = before.words_changed(after, changed.clone());
+            let letters = [before, after].map(|page| page.shown_in(changed.clone()).map(|cell| region.cell(cell).ch));
+            let kept = letters[0].clone().zip(letters[1].clone()).take_while(|(was, is)| was == is).count();
+            [erases, writes] = letters.map(|mut letters| letters.nth(kept).is_some());
             (caret, earlier) = (after.sides(changed.end), self.row_before(before, key, changed));
         }
         let written = marked.iter().copied().filter(|&cell| region.cell(cell).writer == Some(key));
@@ -194,7 +205,7 @@ impl<'a> Reading<'a> {
             self.styles.extend(written.filter_map(|cell| Some((cell, old?))));
         }
         self.softs.extend(softs);
-        self.add(key, Fact { held, row: 0, words, caret }, earlier);
+        self.add(key, Fact { held, row: 0, words, caret, erases, writes }, earlier);
     }
 
     /// A key that has `changed` some cells goes on from its run's last, if it types or erases where that left the caret.
@@ -203,27 +214,23 @@ impl<'a> Reading<'a> {
         let [left, right] = self.fact(last).caret;
         // What is to the left of a cut may have changed, but not by a whole row since.
         let is_since = |cell: CellIx| {
-            region.cell(cell).writer.is_some_and(|by| region.saw(if by < key { self.row(by).keys[0] } else { by }, last))
+            region
+                .cell(cell)
+                .writer
+                .is_some_and(|by| region.saw(if by < key { self.row(by).keys[0] } else { by }, last))
         };
         let erased = page.sides(changed.end)[0].filter(|cell| changed.contains(cell));
         let is_at_caret = [changed.end].into_iter().chain(erased).any(|at| {
             let sides = page.sides(at);
             left.is_some() && sides[0] == left
-                || right.is_some() && sides[1] == right && !self.wrote(last) && !sides[0].is_some_and(is_since)
+                || right.is_some() && sides[1] == right && !self.fact(last).writes && !sides[0].is_some_and(is_since)
         });
         (is_at_caret
+            && self.row(last).keys.last() == Some(&last)
             && [key, last].iter().all(|&it| region.key(it).how == How::Typed)
             && page.standing(last) == Standing::InEffect
             && !page.is_singled_out(last))
         .then(|| self.fact(last).row)
-    }
-
-    pub(super) fn wrote(&self, key: KeyIx) -> bool {
-        self.marked[key as usize].iter().any(|&cell| self.region.cell(cell).writer == Some(key))
-    }
-
-    pub(super) fn deleted(&self, key: KeyIx) -> bool {
-        self.marked[key as usize].iter().any(|&cell| self.region.cell(cell).cutters.contains(&key))
     }
 
     /// Lists a key, at the end of a `row` or in one of its own.

@@ -1,6 +1,6 @@
 //! Rules 3 and 4 of docs/reverts.md, and pastes: what a key holds of the replacements that it meets.
 
-use retract_prose::{is_letter, is_line_end};
+use retract_prose::is_line_end;
 use smallvec::smallvec;
 
 use super::edits::{Atom, Edit, Sum};
@@ -70,6 +70,15 @@ impl<'a> Sum<'a> {
         }
     }
 
+    /// Whether a site was seen in the middle of a word, which its run went on with before any hold of it bit.
+    fn is_half_done(&self, site: &Site) -> bool {
+        let (reading, last) = (self.view.reading, site.edits[site.edits.len() - 1].last());
+        self.view.keys_after(last).next().is_some_and(|next| {
+            let is_same_word = self.words(next)[0].iter().any(|word| has_word(&self.words(last)[1], word));
+            is_same_word && reading.went_on(last, next) && !site.is_held(reading.seen_by(next))
+        })
+    }
+
     /// The atoms that a key made what they are.
     fn atoms_dated(&self, key: KeyIx) -> impl Iterator<Item = &Atom> {
         let span = hull(self.words(key).iter().flatten().map(Word::span));
@@ -115,9 +124,10 @@ impl<'s, 'a> Scene<'s, 'a> {
         if !reading.runs[&run].span.as_ref().is_some_and(is_met) {
             return;
         }
-        let is_held = || seen.held.marks.iter().any(|mark| region.key(mark.0).run == run);
-        for site in sum.sites_seen(key, run).iter().filter(|site| is_met(&site.span)) {
-            for new in [true, false].into_iter().filter(|&new| seen.is_out(site.edits[0].last()) != new || is_held()) {
+        for site in sum.sites_seen(key, run).iter().filter(|site| is_met(&site.span) && !sum.is_half_done(site)) {
+            for new in
+                [true, false].into_iter().filter(|&new| seen.is_out(site.edits[0].last()) != new || site.is_held(seen))
+            {
                 let [near, far] = [new, !new].map(|side| site.values(side));
                 Meeting { reading, region, sum, seen, key, scene: self, edit, site, new, near, far }.hold(add);
             }
@@ -207,26 +217,41 @@ impl<'s> Meeting<'_, 's, '_> {
     /// Writing over a value of a short replacement, or over the last value left of a long one, holds all of it.
     /// Gives what that needs, once for each value that is written there.
     fn overwritten(&self) -> Option<Vec<Needs<'s>>> {
-        let (&Self { reading, region, .. }, Scene { flanks, reach, .. }) = (self, self.scene);
+        let Self { reading, region, sum, key, .. } = *self;
         let mut cuts = self.near.iter().filter(|_| !self.far.is_empty()).filter_map(|word| self.cut(word));
         let (cut, is_short) = (cuts.find(|atom| atom.date == self.key)?, self.near.len() <= SHORT);
         let needs = if is_short { smallvec![cut] } else { self.all_struck()? };
-        let (first, previous) = (self.edit.keys[0], region.key(self.edit.keys[0]).follows);
-        self.edit.span.as_ref()?;
-        // It is of the cut's row. Or it is new, and was written between the cut's flanks later, or as one of them just before.
-        let is_in_place = |atom: &&Atom| {
-            let is_flank = flanks.iter().flatten().any(|word| atom.new.contains(word));
-            let [left, right] = flanks.each_ref().map(|word| Some(word.as_ref()?.cells[0]));
-            let is_between = left < Some(atom.span.start) && right.is_none_or(|right| atom.span.start < right);
-            reading.goes_on(atom.date, first)
-                || atom.old.is_empty()
-                    && (region.saw(atom.date, self.key) && is_between
-                        || previous.is_some_and(|last| reading.goes_on(last, atom.date)) && is_flank)
+        // In its place is what the cut's edit writes, and each edit that changes a value of such an edit.
+        let (mut heirs, mut done) = (vec![sum.edit(sum.keys_with(key))], 0);
+        while let Some(heir) = heirs.get(done).cloned() {
+            for edit in heir.span.iter().flat_map(|span| sum.edits_seen(sum.view, heir.run, span.clone())) {
+                if edit.changes_value_of(&heir)
+                    && heirs.iter().all(|it| it.last() != edit.last())
+                    && (done == 0 || heir.keys[0] < edit.keys[0])
+                {
+                    heirs.push(edit);
+                }
+            }
+            done += 1;
+        }
+        // So is a later insertion between the same flanks, and a flank that the row before has inserted.
+        let previous = region.key(self.edit.keys[0]).follows;
+        let [whole, so_far] = [&*heirs[0], self.edit].map(|edit| sum.flanks(edit));
+        let is_in_place = |atom: &&Atom| match atom.date {
+            date if region.key(date).run != self.edit.run || atom.new.is_empty() => false,
+            date if heirs.iter().any(|heir| heir.has_key(date)) => true,
+            date if region.saw(date, key) => sum.flanks(&sum.so_far(date)).0 == whole.0,
+            date => {
+                atom.new[0].is_value
+                    && so_far.0.contains(&atom.new.first().cloned())
+                    && previous.is_some_and(|last| reading.goes_on(last, date))
+                    && !sum.edit(sum.keys_with(date)).has_values(false)
+            }
         };
-        let cells = hull(reading.row(first).span.iter().cloned().chain([reach.start.saturating_sub(1)..reach.end]))?;
-        let near = self.sum.atoms_near(cells.start..region.end().min(cells.end + 1));
-        let own = near.filter(|it| self.is_change(it) && region.key(it.date).run == self.edit.run).filter(is_in_place);
-        let mut own = Vec::from_iter(own);
+        let rows = heirs.iter().filter_map(|heir| reading.row(heir.last()).span.clone());
+        let cells = hull(rows.chain([whole.1.clone(), so_far.1.clone()]))?;
+        let near = sum.atoms_near(cells.start.saturating_sub(1)..region.end().min(cells.end + 1));
+        let mut own = Vec::from_iter(near.filter(|atom| self.is_change(atom)).filter(is_in_place));
         own.sort_by_key(|atom| atom.id());
         let stop = match is_short && self.hides_a_sentence() {
             true => Some(*own.iter().find(|atom| atom.new.iter().any(|word| word.is_stop))?),
@@ -236,21 +261,19 @@ impl<'s> Meeting<'_, 's, '_> {
         Some(own.into_iter().map(|atom| needs.iter().copied().chain([atom]).chain(stop).collect()).collect())
     }
 
+    /// Whether the hidden side has all the values of a sentence, and more than one, on the page of one of its edits.
     fn hides_a_sentence(&self) -> bool {
-        // It is enough that a stop stood there when one of the site's rows was begun.
-        let is_edge = |place: CellIx, forward: bool| {
-            self.site.edits.iter().map(|edit| self.reading.seen_by(edit.keys[0])).any(|then| {
-                let mut letters = then.shown_from(place, forward).map(|cell| self.region.cell(cell).ch);
-                letters.find(|&it| is_letter(it) || is_stop(it)).is_none_or(is_stop)
+        self.site.edits.iter().any(|edit| {
+            let page = self.reading.page_of_key(if self.new { edit.keys[0] } else { edit.last() }, !self.new);
+            let is_hidden = |word: &Word| has_word(self.site.side(!self.new), word) || edit.has(!self.new, word);
+            let sides = [(self.site.span.start, false), (self.site.span.end, true)]
+                .map(|it| page.words_from(it.0, it.1).filter(|word| !overlap(&word.span(), &self.site.span)));
+            let (_, reach) = flanks(sides, self.region.end());
+            let words = page.words_over(reach.start.saturating_sub(1)..self.region.end().min(reach.end + 1));
+            words.split(|word| word.is_stop).any(|sentence| {
+                let values = || sentence.iter().filter(|word| word.is_value);
+                values().all(is_hidden) && values().count() > 1
             })
-        };
-        self.site.edits.iter().map(|edit| edit.side(!self.new)).chain([self.site.side(!self.new)]).any(|far| {
-            let rows = Vec::from_iter(far.split(|word| word.is_stop));
-            let is_whole = |index: usize| {
-                (index > 0 || is_edge(far[0].cells[0], false))
-                    && (index + 1 < rows.len() || is_edge(far[far.len() - 1].span().end, true))
-            };
-            (0..rows.len()).any(|index| rows[index].iter().filter(|word| word.is_value).count() > 1 && is_whole(index))
         })
     }
 
@@ -261,7 +284,7 @@ impl<'s> Meeting<'_, 's, '_> {
 
     /// The edits that the key saw with a word on one side.
     fn edits_with(&self, new: bool, word: &Word, run: u32) -> bool {
-        self.sum.edits_seen(self.key, run, word.span()).any(|edit| edit.has(new, word))
+        self.sum.edits_seen(self.seen, run, word.span()).any(|edit| edit.has(new, word))
     }
 
     /// Removing the nearest word on each side of a bare site, or the last word left in its sentence, keeps it away.
@@ -282,7 +305,8 @@ impl<'s> Meeting<'_, 's, '_> {
             let inner = scene.before_from(from, true).take_while(|word| word.cells[0] < place.end);
             let inner = inner.filter(|word| overlap(&word.span(), &place) && !self.is_near(word));
             let rest = [false, true].into_iter().flat_map(|it| side(it).take_while(|word| !word.is_stop)).chain(inner);
-            let rest: Vec<_> = rest.filter(|it| it.is_value).map(|it| Some((removed(&it)?, it))).collect::<Option<_>>()?;
+            let rest: Vec<_> =
+                rest.filter(|it| it.is_value).map(|it| Some((removed(&it)?, it))).collect::<Option<_>>()?;
             // What was removed must be of its own sentence, which may end at a stop that has been hidden since the site began.
             let then = reading.seen_by(self.site.edits[0].keys[0]);
             let has_stood = |cell: CellIx| {
@@ -294,7 +318,8 @@ impl<'s> Meeting<'_, 's, '_> {
                             !then.knows(by) && self.seen.has(by) && self.edits_with(true, &word(), region.key(by).run)
                         }))
             };
-            let is_beside = |word: &Word| !(word.cells[0] + 1..place.start).chain(place.end..word.cells[0]).any(has_stood);
+            let is_beside =
+                |word: &Word| !(word.cells[0] + 1..place.start).chain(place.end..word.cells[0]).any(has_stood);
             let stop = side(true).find(|word| word.is_stop);
             let lost_its_stop = stop.is_some_and(|word| is_beside(&word) && removed(&word).is_some());
             let is_last = lost_its_stop || rest.iter().any(|it| is_beside(&it.1)) && !self.hides_a_sentence();

@@ -10,6 +10,7 @@
 //!
 //! `report.rs` is no part of the replicated rule.
 
+mod choices;
 mod edits;
 mod holds;
 mod keys;
@@ -21,9 +22,9 @@ mod skipping;
 pub(crate) mod spelling;
 mod view;
 
-pub(crate) use region::{Cell, How, Key, KeyIx, Region, Sight, Standing, Unseen};
+pub(crate) use region::{Cell, CellIx, How, Key, KeyIx, Mark, Region, Sight, Standing, Unseen};
 
-pub(crate) use rows::Reading;
+pub(crate) use keys::Reading;
 pub(crate) use view::Glyph;
 
 pub(crate) use crate::editing::{MORE, SOFT};

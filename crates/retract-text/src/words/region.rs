@@ -123,20 +123,25 @@ impl Sight {
     /// Whether both have the same operations that turn others.
     pub fn stands_as(&self, other: &Self) -> bool {
         Rc::ptr_eq(&self.standings, &other.standings)
+            && self.legacy.as_ref().map(Rc::as_ptr) == other.legacy.as_ref().map(Rc::as_ptr)
     }
 }
 
 impl Region {
     /// The version that has only the given text.
     pub fn given(&self) -> Sight {
-        Sight { before: 0, ..self.now.clone() }
+        Sight { before: 0, legacy: None, ..self.now.clone() }
     }
 
-    /// By key, whether any version has it out of effect.
+    /// By key, whether any version has it out of effect, or has a choice or a claim that names one of its marks.
     pub fn ever_out(&self) -> Vec<bool> {
         let mut sights = Vec::from_iter(self.keys.iter().map(|key| &key.saw).chain([&self.now]));
         sights.dedup_by(|one, other| one.stands_as(other));
-        (0..self.keys.len()).map(|key| sights.iter().any(|it| it.standings[key].0 != Standing::InEffect)).collect()
+        let is_out = |key: usize| sights.iter().any(|it| it.standings[key].0 != Standing::InEffect);
+        let mut all = Vec::from_iter((0..self.keys.len()).map(is_out));
+        let claimed = sights.iter().flat_map(|it| &it.legacy).flat_map(|it| &it.claimed);
+        claimed.chain(self.choices.droppers.keys()).for_each(|mark| all[mark.0 as usize] = true);
+        all
     }
 
     #[inline]

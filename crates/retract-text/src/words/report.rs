@@ -1,8 +1,8 @@
 //! What a report asks of the rule, besides the text.
 
-use super::region::{CellIx, KeyIx, Sight};
 use super::edits::Sum;
 use super::keys::Reading;
+use super::region::{CellIx, KeyIx, Sight};
 use super::spelling::Word;
 use super::view::{Glyph, View};
 
@@ -10,7 +10,7 @@ impl Reading<'_> {
     /// The page that a key saw, or the one that it left.
     pub(crate) fn page_of(&self, key: KeyIx, is_made: bool) -> Vec<Glyph> {
         let sight = &Sight { before: key + KeyIx::from(is_made), ..self.region.key(key).saw.clone() };
-        View { reading: self, sight, held: &self.holds(sight) }.page()
+        View::new(self, sight, &self.holds(sight)).page()
     }
 
     /// The first and the last cell of each value on a page that no edit began, and of each row of values that stand

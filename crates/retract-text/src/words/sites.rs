@@ -7,6 +7,7 @@ use std::rc::Rc;
 use super::edits::{Edit, Sum};
 use super::region::{CellIx, KeyIx, Span, Unseen, hull, overlap};
 use super::spelling::{Word, Words, net};
+use super::view::View;
 
 pub(super) struct Site<'a> {
     /// Oldest first.
@@ -26,6 +27,10 @@ impl Site<'_> {
 
     pub fn has_key(&self, key: KeyIx) -> bool {
         self.edits.iter().any(|edit| edit.has_key(key))
+    }
+
+    pub fn is_held(&self, view: View) -> bool {
+        view.held.marks.iter().any(|mark| self.has_key(mark.0))
     }
 
     /// The words that it leaves, or those that it replaced. What one of its edits wrote and another changed is neither.
@@ -49,19 +54,16 @@ pub(super) fn flanks(sides: [impl Iterator<Item = Word>; 2], end: CellIx) -> ([O
 impl<'a> Sum<'a> {
     /// The words wholly on one side of a place, nearest first, on the page before a key or `after` it.
     pub fn words_from(&self, (key, after): (KeyIx, bool), from: CellIx, forward: bool) -> impl Iterator<Item = Word> {
-        let (view, page, mut place) = (self.view, self.view.reading.page_of_key(key, after), from);
-        let next = move || {
-            let cell = page.shown_from(place, forward).next()?;
-            let whole = page.words_over(cell..cell + 1);
-            place = if forward { whole[0].span().end } else { whole[0].cells[0] };
-            let mut words = view.part(key, after, &whole);
+        let (view, page) = (self.view, self.view.reading.page_of_key(key, after));
+        let parts = move |whole: Word| {
+            let mut words = view.part(key, after, &[whole]);
             if !forward {
                 words.reverse();
             }
-            Some(words)
+            words
         };
         let is_beyond = move |word: &Word| if forward { word.cells[0] >= from } else { word.span().end <= from };
-        std::iter::from_fn(next).flatten().filter(is_beyond)
+        page.words_from(from, forward).flat_map(parts).filter(is_beyond)
     }
 
     /// The sites of a run that a key saw and could hold. Of its own run, those are only the ones that were out.
@@ -92,7 +94,8 @@ impl<'a> Sum<'a> {
         for (at, edit) in edits.iter().enumerate() {
             let of_row = |key: KeyIx| by_row.get(&reading.fact(key).row).into_iter().flatten().copied();
             let ties = edit.ties.get_or_init(|| self.ties(edit)).iter();
-            let tied = ties.filter_map(|&key| of_row(key).find(|&it| edits[it].has_key(key))).chain(of_row(edit.last()));
+            let tied =
+                ties.filter_map(|&key| of_row(key).find(|&it| edits[it].has_key(key))).chain(of_row(edit.last()));
             for other in tied.filter(|&it| seen.standing(edits[it].last()) == seen.standing(edit.last())) {
                 let [one, other] = [at, other].map(|it| oldest(&leaders, it));
                 leaders[one.max(other)] = one.min(other);
@@ -107,27 +110,35 @@ impl<'a> Sum<'a> {
         sites.into_values().filter_map(site).collect()
     }
 
+    /// The flanks of an edit on the page of its first key, and all that lies between them.
+    pub fn flanks(&self, edit: &Edit) -> ([Option<Word>; 2], Span) {
+        let Some(span) = &edit.span else { return Default::default() };
+        let sides =
+            [(span.start, false), (span.end, true)].map(|it| self.words_from((edit.keys[0], false), it.0, it.1));
+        flanks(sides, self.view.reading.region.end())
+    }
+
     /// An edit is tied to those of its run whose values it changes, that it writes against, that are beside it in its
     /// change, or that are the other half of a cut and an insertion. That is read on the page of its first key.
     fn ties(&self, edit: &Edit) -> Vec<KeyIx> {
-        let (region, key, Some(span)) = (self.view.reading.region, edit.keys[0], &edit.span) else { return Vec::new() };
-        let (first, seen) = (region.key(key), self.view.reading.seen_by(key));
-        let sides = [(span.start, false), (span.end, true)].map(|it| self.words_from((key, false), it.0, it.1));
-        let (flanks, reach) = flanks(sides, region.end());
+        let (region, key, Some(_)) = (self.view.reading.region, edit.keys[0], &edit.span) else { return Vec::new() };
+        let (first, seen, (flanks, reach)) = (region.key(key), self.view.reading.seen_by(key), self.flanks(edit));
         let is_only = |edit: &Edit, new: bool| edit.has_values(new) && !edit.has_values(!new);
         let adds_a_sentence = |edit: &Edit| !edit.has_values(false) && edit.side(true).iter().any(|word| word.is_stop);
         let is_tied = |other: &Rc<Edit>| {
             let is_against = flanks.iter().flatten().any(|word| word.is_value && other.has(true, word));
             let is_beside = is_against || other.span.as_ref().is_some_and(|span| overlap(&reach, span));
-            let is_pair = is_only(other, false) && is_only(edit, true)
+            let is_pair = is_only(other, false) && is_only(edit, true) && self.flanks(other).0 == flanks
                 || is_only(other, true) && is_only(edit, false) && first.follows == Some(other.last());
-            edit.values(false).any(|word| other.has(true, word))
+            edit.changes_value_of(other)
                 || is_beside
-                    && (is_pair || region.key(other.last()).change == first.change || is_against && edit.has_values(true))
+                    && (is_pair
+                        || region.key(other.last()).change == first.change
+                        || is_against && edit.has_values(true))
                     && !(adds_a_sentence(other) || adds_a_sentence(edit))
                     && !seen.is_singled_out(other.last())
         };
-        let earlier = self.edits_seen(key, edit.run, reach.start.saturating_sub(1)..reach.end + 1);
+        let earlier = self.edits_seen(seen, edit.run, reach.start.saturating_sub(1)..reach.end + 1);
         earlier.filter(|other| !seen.is_out(other.last())).filter(is_tied).map(|other| other.last()).collect()
     }
 }

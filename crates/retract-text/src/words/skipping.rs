@@ -1,6 +1,8 @@
 //! Passes over long rows of cells that a version cannot show, since it has not got them yet or has lost them for good.
 
-use super::region::{Cell, CellIx, KeyIx, Region, Sight};
+use std::ops::Range;
+
+use super::region::{Cell, CellIx, KeyIx, Region};
 use crate::local::count_step;
 
 const BITS: u32 = if cfg!(test) { 2 } else { 3 };
@@ -13,7 +15,10 @@ struct Life {
 }
 
 /// The lives of ever longer blocks of cells.
-pub(super) struct Skipper(Vec<Vec<Life>>);
+pub(super) struct Skipper {
+    levels: Vec<Vec<Life>>,
+    end: CellIx,
+}
 
 impl Skipper {
     pub fn new(region: &Region, is_ever_out: &[bool]) -> Self {
@@ -28,28 +33,29 @@ impl Skipper {
             let blocks = level.chunks(1 << BITS).filter_map(|lives| lives.iter().copied().reduce(both));
             (level.len() > 1).then(|| blocks.collect())
         };
-        Self(std::iter::successors(Some(blocks.collect()), above).collect())
+        Self { levels: std::iter::successors(Some(blocks.collect()), above).collect(), end: region.end() }
     }
 
-    /// The nearest cell that `shows` from a place on, or before it. That may be on the page of the sight's next key.
+    /// The nearest cell that `shows` from a place on, or before it. The version has all keys before that range, and
+    /// none after its end.
     #[inline]
     pub fn find(
         &self,
-        (region, sight): (&Region, &Sight),
+        version: Range<KeyIx>,
         place: CellIx,
         forward: bool,
         shows: impl Fn(CellIx) -> bool,
     ) -> Option<CellIx> {
         let mut cell = if forward { place } else { place.wrapping_sub(1) };
-        while cell < region.end() && !shows(cell) {
+        while cell < self.end && !shows(cell) {
             count_step();
             let is_hidden = |(level, lives): &(u32, &Vec<Life>)| {
                 let life = lives[(cell >> (level * BITS)) as usize];
-                life.start > sight.before || life.end < sight.floor()
+                life.start > version.end || life.end < version.start
             };
-            let mask = (1 << ((1..).zip(&self.0).take_while(is_hidden).count() as u32 * BITS)) - 1;
+            let mask = (1 << ((1..).zip(&self.levels).take_while(is_hidden).count() as u32 * BITS)) - 1;
             cell = if forward { (cell | mask) + 1 } else { (cell & !mask).wrapping_sub(1) };
         }
-        (cell < region.end()).then_some(cell)
+        (cell < self.end).then_some(cell)
     }
 }

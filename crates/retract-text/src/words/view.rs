@@ -3,6 +3,7 @@
 use retract_prose::VALUE_CONTEXT;
 use smallvec::SmallVec;
 
+use super::edits::{Atom, Sum};
 use super::holds::Held;
 use super::keys::Reading;
 use super::region::{CellIx, KeyIx, Mark, Sight, Span, Standing, overlap};
@@ -75,13 +76,16 @@ impl<'a> View<'a> {
             return own.writer.is_some_and(|key| (self.standing(key) == Standing::InEffect) != is_moved(key));
         }
         let acts = |mark: Mark| match self.around {
-            Some((key, false)) if key == mark.0 => region.cell(mark.1).is_soft && region.cell(mark.1).writer == Some(key),
+            Some((key, false)) if key == mark.0 => {
+                region.cell(mark.1).is_soft && region.cell(mark.1).writer == Some(key)
+            }
             around => (around == Some((mark.0, true)) || self.acts(mark)) && !region.is_spent(mark),
         };
         let is_written = |cell: CellIx| region.cell(cell).writer.is_none_or(|key| acts((key, cell)));
         is_written(cell)
             && self.cutters_if(cell, &acts).next().is_none()
             && !(own.is_soft && self.is_outlived(cell))
+            && self.sight.legacy.as_ref().map_or(!own.is_guard(), |it| it.lets_show(cell, own.is_guard()))
             && (reading.styles.is_empty() || reading.styles.get(&cell).is_none_or(|&old| is_written(old)))
     }
 
@@ -102,7 +106,10 @@ impl<'a> View<'a> {
         let is_changed = |cell: CellIx| {
             let own = region.cell(cell);
             let is_written = own.writer.is_none_or(|key| acts((key, cell)) && !region.is_spent((key, cell)));
-            let shows = is_written && self.cutters_if(cell, &acts).all(|key| region.saw(key, writer));
+            let is_aware = |key: KeyIx| {
+                key == writer || region.saw(key, writer) && (reading.seen_by(key).shows(soft) || !then.shows(cell))
+            };
+            let shows = is_written && self.cutters_if(cell, &acts).all(is_aware);
             own.writer.is_none_or(|key| then.knows(key)) && !own.is_soft && !own.is_marker && shows != then.shows(cell)
         };
         // Of two that racing keys wrote for one derived space, the one stays that is farther from them.
@@ -122,11 +129,15 @@ impl<'a> View<'a> {
     #[inline]
     pub fn shown_from(self, mut place: CellIx, forward: bool) -> impl Iterator<Item = CellIx> + Clone {
         std::iter::from_fn(move || {
-            let version = (self.reading.region, self.sight);
+            let version = self.sight.floor()..self.sight.before;
             let cell = self.reading.skipper.find(version, place, forward, |cell| self.shows(cell))?;
             place = cell + CellIx::from(forward);
             Some(cell)
         })
+    }
+
+    pub fn shown_in(self, cells: Span) -> impl Iterator<Item = CellIx> + Clone {
+        self.shown_from(cells.start, true).take_while(move |&cell| cell < cells.end)
     }
 
     /// The cells that show on the two sides of a place.
@@ -170,7 +181,7 @@ impl<'a> View<'a> {
 
     /// The words of some cells, as if nothing else were on the page. A derived space always parts two.
     fn words_in(&self, cells: Span) -> Words {
-        let (shown, mut last) = (self.shown_from(cells.start, true).take_while(|&cell| cell < cells.end), None);
+        let (shown, mut last) = (self.shown_in(cells), None);
         self.reading.region.words(shown.flat_map(|cell| {
             let is_parted = last.replace(cell).is_some_and(|last| self.is_parted(last, cell));
             is_parted.then_some(None).into_iter().chain([Some(cell)])
@@ -184,18 +195,35 @@ impl<'a> View<'a> {
         words
     }
 
+    /// Those from a place on, or before it, nearest first. The first may span that place.
+    pub fn words_from(self, mut place: CellIx, forward: bool) -> impl Iterator<Item = Word> {
+        std::iter::from_fn(move || {
+            let cell = self.shown_from(place, forward).next()?;
+            let word = self.words_over(cell..cell + 1).pop()?;
+            place = if forward { word.span().end } else { word.cells[0] };
+            Some(word)
+        })
+    }
+
     /// The words of this page and of another, which differs only in some cells, that are not on both.
     pub fn words_changed(self, after: Self, cells: Span) -> [Words; 2] {
         let window = self.whole_words(cells);
         net([self, after].map(|page| page.words_in(window.clone())))
     }
 
-    /// A space is derived between the end of one word and the start of another, if they would read as one and no key
-    /// has left them side by side. The two cells are neighbours here.
+    /// A space is derived between the end of one word and the start of another, if they would read as one. The two cells
+    /// are neighbours here.
     #[inline]
     fn is_parted(&self, left: CellIx, right: CellIx) -> bool {
         let [a, b] = [left, right].map(|cell| self.reading.region.cell(cell));
-        a.ch != ' ' && b.ch != ' ' && !(left + 1 == right && a.writer == b.writer) && self.needs_space(left, right)
+        a.ch != ' '
+            && b.ch != ' '
+            && !(left + 1 == right
+                && a.writer == b.writer
+                && a.writer.is_none_or(|key| !self.reading.is_ever_out[key as usize])
+                && a.cutters.is_empty()
+                && b.cutters.is_empty())
+            && self.needs_space(left, right)
     }
 
     fn needs_space(&self, left: CellIx, right: CellIx) -> bool {
@@ -203,20 +231,27 @@ impl<'a> View<'a> {
         if let Some((key, _)) = self.around {
             return self.marks_of(key, gap).next().is_none() && Self { around: None, ..*self }.needs_space(left, right);
         }
-        let left_them_so = |key: Option<KeyIx>| {
-            reading.with_page(key, |page| page.shown_from(left, true).take(2).eq([left, right]))
-        };
-        let writer = region.cell(left).writer.max(region.cell(right).writer);
-        if region.cell(left).is_marker || region.cell(right).is_marker || left_them_so(writer) {
+        if region.cell(left).is_marker
+            || region.cell(right).is_marker
+            || self.stood_together(left, right)
+            || self.are_as_left(left, right)
+        {
             return false;
         }
-        let [Some((ended, one)), Some((begun, other))] = [left, right].map(|cell| self.word_of(cell, gap.clone())) else {
+        let [mut text, next] = [false, true].map(|forward| {
+            let cells = self.shown_from(right, forward).take(VALUE_CONTEXT);
+            SmallVec::<[char; VALUE_CONTEXT]>::from_iter(cells.map(|cell| region.cell(cell).ch))
+        });
+        text.reverse();
+        if !is_joined(&text, &next) {
+            return false;
+        }
+        let sum = Sum::new(*self);
+        let [Some((ended, one)), Some((begun, other))] = [left, right].map(|cell| sum.word_of(cell)) else {
             return false;
         };
         // Letters that a racing key deleted still count, so that keys which race in one word merge.
         let is_written = |cell: &&CellIx| region.cell(**cell).writer.is_none_or(|key| self.acts((key, **cell)));
-        let mut text = Vec::from_iter(self.shown_from(right, false).take(VALUE_CONTEXT).map(|it| region.cell(it).ch));
-        text.reverse();
         // Two who type side by side, and know of it, see their letters meet, as they would without the race.
         let are_typing = one.zip(other).is_some_and(|(a, b)| {
             region.raced(a, b) && (region.saw(a, reading.row(b).keys[0]) || region.saw(b, reading.row(a).keys[0]))
@@ -225,7 +260,32 @@ impl<'a> View<'a> {
             && begun.cells.iter().find(is_written) == Some(&right)
             && is_joined(&text, &Vec::from_iter(begun.cells.iter().filter(is_written).map(|&it| region.cell(it).ch)))
             && !are_typing
-            && !self.acting_keys(gap).any(|key| left_them_so(Some(key)))
+    }
+
+    /// Whether all the keys that marked two cells or the text between are in effect, and the newest left them as neighbours.
+    fn are_as_left(&self, left: CellIx, right: CellIx) -> bool {
+        let (reading, region, mut newest) = (self.reading, self.reading.region, None);
+        let is_known = |cell: CellIx| region.cell(cell).writer.is_none_or(|key| self.knows(key));
+        let next = |&cell: &CellIx| {
+            (cell < right).then(|| reading.skipper.find(0..self.sight.before, cell + 1, true, is_known))?
+        };
+        for mark in std::iter::successors(Some(left), next).flat_map(|cell| region.marks(cell)) {
+            match self.standing(mark.0) {
+                Standing::Absent => {}
+                Standing::InEffect if self.acts(mark) => newest = newest.max(Some(mark.0)),
+                _ => return false,
+            }
+        }
+        newest.is_none_or(|key| reading.is_key(key))
+            && reading.with_page(newest, |page| page.are_neighbours(left, right))
+    }
+
+    fn are_neighbours(&self, left: CellIx, right: CellIx) -> bool {
+        self.shown_from(left, true).take(2).eq([left, right])
+    }
+
+    fn stood_together(&self, left: CellIx, right: CellIx) -> bool {
+        self.sight.legacy.as_ref().is_some_and(|legacy| legacy.stood_together(left, right))
     }
 
     /// A key's marks on some cells.
@@ -235,42 +295,20 @@ impl<'a> View<'a> {
         all[from..to].iter().map(move |&cell| (key, cell))
     }
 
-    /// The keys with a mark on some text that acts.
-    fn acting_keys(&self, cells: Span) -> impl Iterator<Item = KeyIx> {
-        let region = self.reading.region;
-        let marks = cells.filter(|&cell| !region.cell(cell).is_marker).flat_map(|cell| region.marks(cell));
-        marks.filter(|&mark| self.acts(mark)).map(|mark| mark.0)
-    }
-
-    /// The word of a cell at one end of a `gap`, and the key that began it: the newest that acts there.
-    fn word_of(&self, cell: CellIx, gap: Span) -> Option<(Word, Option<KeyIx>)> {
-        let reading = self.reading;
-        let began = |key: KeyIx| {
-            let words = &reading.fact(key).words[1];
-            let word = words[..words.partition_point(|it| it.cells[0] <= cell)].last()?;
-            let marks = self.marks_of(key, word.cells[0].min(gap.start)..word.span().end.max(gap.end));
-            let acts = marks.map(|mark| self.acts(mark)).max().unwrap_or(self.standing(key) == Standing::InEffect);
-            (acts && word.cells.contains(&cell)).then(|| (word.clone(), Some(key)))
-        };
-        let given = || {
-            let words = reading.with_page(None, |page| page.words_over(cell..cell + 1));
-            Some((words.into_iter().find(|word| word.cells.contains(&cell))?, None))
-        };
-        reading.keys_in(reading.knots_over(cell..cell + 1).next()?).into_iter().rev().find_map(began).or_else(given)
-    }
-
     /// A space after a space is hidden if a level has brought them together, and no key that acts there has put them so.
     fn is_spare_space(&self, first: CellIx, second: CellIx) -> bool {
         let (reading, region, gap) = (self.reading, self.reading.region, first..second + 1);
-        if [first, second].iter().any(|&cell| region.cell(cell).ch != ' ') {
+        if [first, second].iter().any(|&cell| region.cell(cell).ch != ' ') || self.stood_together(first, second) {
             return false;
         }
-        let is_typed_so = |key: KeyIx| {
-            let are_neighbours = |after| reading.page_of_key(key, after).shown_from(first, true).take(2).eq([first, second]);
-            are_neighbours(true) && !are_neighbours(false)
+        let marks = Vec::from_iter(gap.flat_map(|cell| region.marks(cell)).filter(|mark| self.knows(mark.0)));
+        let is_typed_so = |&(key, cell): &Mark| {
+            let are_neighbours = |after| reading.page_of_key(key, after).are_neighbours(first, second);
+            let goes_on =
+                |it: &Mark| it.0 > key && reading.goes_on(it.0, key) && self.standing(it.0) == self.standing(key);
+            self.acts((key, cell)) && are_neighbours(true) && !are_neighbours(false) && !marks.iter().any(goes_on)
         };
-        let is_given_so = reading.with_page(None, |page| page.shown_from(first, true).take(2).eq([first, second]));
-        let marks = Vec::from_iter(gap.clone().flat_map(|cell| region.marks(cell)));
+        let is_given_so = reading.with_page(None, |page| page.are_neighbours(first, second));
         let (run, mut keys) = (|key: KeyIx| region.key(key).run, Vec::from_iter(marks.iter().map(|mark| mark.0)));
         keys.sort_unstable();
         keys.dedup();
@@ -280,13 +318,12 @@ impl<'a> View<'a> {
             self.has(mark.0)
                 && (region.cell(mark.1).is_marker
                     || reading.is_ever_out[mark.0 as usize]
-                        && (others.any(|then| {
-                            self.knows(then.sight.before) && then.knows(mark.0) && then.acts(mark) != self.acts(mark)
-                        }) || self.held.marks.contains(&mark) && !self.acts(mark)
+                        && (others.any(|then| then.knows(mark.0) && then.acts(mark) != self.acts(mark))
+                            || self.held.marks.contains(&mark) && !self.acts(mark)
                             || self.is_out(mark.0) && is_parted()))
         };
         let is_soft = [first, second].iter().all(|&cell| region.cell(cell).is_soft);
-        !is_given_so && !self.acting_keys(gap).any(is_typed_so) && (is_soft || marks.iter().any(bears))
+        !is_given_so && (is_soft || marks.iter().any(bears)) && !marks.iter().any(is_typed_so)
     }
 
     /// All that shows, each with whether it is a spare space.
@@ -301,6 +338,21 @@ impl<'a> View<'a> {
 
     pub fn page(&self) -> Vec<Glyph> {
         self.glyphs().filter(|it| !it.1 && !self.reading.region.cell(it.0.cell).is_marker).map(|it| it.0).collect()
+    }
+}
+
+impl Sum<'_> {
+    /// A cell's word, which is that of the newest atom that acts and has it, and that atom's date.
+    pub fn word_of(&self, cell: CellIx) -> Option<(Word, Option<KeyIx>)> {
+        let (view, has) = (self.view, |word: &&Word| word.cells.contains(&cell));
+        let acts = |atom: &&Atom| {
+            atom.acts(view) && (atom.revised.is_none() || view.held.revived.contains(&(atom.date, atom.span.clone())))
+        };
+        let mut atoms = self.atoms_at(cell).iter().rev().filter(acts);
+        let given = || {
+            view.reading.with_page(None, |page| Some((page.words_over(cell..cell + 1).iter().find(has)?.clone(), None)))
+        };
+        atoms.find_map(|atom| Some((atom.new.iter().find(has)?.clone(), Some(atom.date)))).or_else(given)
     }
 }
 
@@ -325,5 +377,23 @@ impl Reading<'_> {
 
     pub(crate) fn page_now(&self) -> Vec<Glyph> {
         self.with_now(|view| view.page())
+    }
+}
+
+#[cfg(test)]
+impl Reading<'_> {
+    fn spell(&self, view: View) -> String {
+        let spelt = |glyph: Glyph| [self.region.cell(glyph.cell).ch].into_iter().chain(glyph.parted.then_some(' '));
+        view.glyphs().filter(|it| !it.1).flat_map(|it| spelt(it.0)).collect()
+    }
+
+    pub(crate) fn text(&self) -> String {
+        self.with_now(|view| self.spell(view))
+    }
+
+    /// What each key saw that did anything, and then the present text.
+    pub(crate) fn texts(&self) -> Vec<Option<String>> {
+        let seen = (0..self.facts.len() as KeyIx).map(|key| self.is_key(key).then(|| self.spell(self.seen_by(key))));
+        seen.chain([Some(self.text())]).collect()
     }
 }

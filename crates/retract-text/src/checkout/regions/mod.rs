@@ -241,14 +241,15 @@ impl View<'_> {
         spare
     }
 
-    /// The text as if the whole document were one region, with all of its past replayed.
+    /// The whole document as one region, with all of its past.
+    #[cfg(test)]
+    pub(crate) fn whole_region(self) -> crate::words::Region {
+        self.gather(self.fragments_from(self.start(), u32::MAX).map(|(at, one)| (at, one.slots))).region
+    }
+
     #[cfg(test)]
     pub(crate) fn text_by_one_reading(self) -> String {
-        let all = self.fragments_from(self.start(), u32::MAX).map(|(at, one)| survey::Strip::of(self, at, one.slots));
-        let region = Gathered::new(self, &Vec::from_iter(all), 0, [false; 2]).expect("nothing is given").region;
-        let spelt =
-            |glyph: crate::words::Glyph| [region.cell(glyph.cell).ch].into_iter().chain(glyph.parted.then_some(' '));
-        Reading::of(&region).page_now().into_iter().flat_map(spelt).collect()
+        Reading::of(&self.whole_region()).text()
     }
 
     /// Parts of some fragments in a row, with all of their past. With no fences, it reads right only away from its ends.

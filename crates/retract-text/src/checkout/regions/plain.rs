@@ -9,7 +9,10 @@ use super::survey::Strip;
 use crate::checkout::{Form, MarkKind, Standing, View};
 use crate::history::History;
 use crate::local::{Effect, Link, Lv, Op, Ops, Slot};
-use crate::words::{self, Cell, How, Key, KeyIx, MORE, Region, SOFT, Sight};
+use crate::words::{self, Cell, CellIx, How, Key, KeyIx, MORE, Region, SOFT, Sight, Unseen};
+
+/// A marker reads as a stop, to the keys that saw its move otherwise than it stands now.
+const SEAM: char = '!';
 
 /// A region, with the names that its cells and keys have in the history.
 pub(crate) struct Gathered {
@@ -30,23 +33,22 @@ struct Event {
     is_switch: bool,
 }
 
-/// For each chain with older events that one had not seen, the first of those.
-type Unseen = SmallVec<[(u32, KeyIx); 2]>;
-
 impl Gathered {
     /// What is older than `since` is taken as one given text. If a part of that raced anything, its time is the error.
     pub(super) fn new(view: View, strips: &[Strip], since: u32, is_cut: [bool; 2]) -> Result<Self, u32> {
         let history = view.history;
         let is_present = |op: &Op| op.seq < view.cut(op.chain);
         let (mut marked, mut ops) = (Vec::new(), Vec::new());
-        for strip in strips.iter().filter(|strip| strip.form != Form::Marker) {
+        for strip in strips {
             for slot in strip.slots.each() {
                 let Some(writer) = Some(history.writer(slot)).filter(is_present) else { break };
                 let (writer, (cutters, menders)) = (step_of(history, writer), cutters_and_menders(view, strip, slot));
                 let writer = (!strip.is_guard()).then_some(writer);
                 ops.extend(writer.filter(|writer| ops.last() != Some(writer)));
                 ops.extend(cutters.iter().chain(menders.iter().map(|it| &it[0])));
-                marked.push((slot, writer, cutters, menders));
+                let suppliers = suppliers(view, strip, slot);
+                ops.extend(&suppliers);
+                marked.push((slot, strip.form == Form::Marker, writer, cutters, menders, suppliers));
             }
         }
         let mut events = events_of(view, ops);
@@ -58,23 +60,30 @@ impl Gathered {
         events.drain(..ground);
         let index: FxHashMap<Op, KeyIx> = events.iter().map(|event| event.op).zip(0..).collect();
         let (mut cells, mut slots) = (Vec::with_capacity(marked.len()), Vec::with_capacity(marked.len()));
-        let mut follows_gap = false;
-        for (slot, writer, mut cutters, menders) in marked {
+        let mut supplied = Vec::new();
+        for (slot, is_marker, writer, mut cutters, menders, suppliers) in marked {
             // What the given text had lost already, no key has seen. A key only mends what its own run has cut.
             cutters.retain(|op| !menders.iter().any(|it| it[1] == *op && !index.contains_key(&it[0])));
             let cutters: Option<_> = cutters.iter().map(|op| index.get(op).copied()).collect();
-            let follows_gap = std::mem::replace(&mut follows_gap, cutters.is_none());
+
             let Some(cutters) = cutters else { continue };
             let menders = menders.iter().filter_map(|it| Some([*index.get(&it[0])?, *index.get(&it[1])?])).collect();
             let (ch, is_guard, writer) =
                 (history.char(slot), writer.is_none(), writer.and_then(|it| index.get(&it).copied()));
             let is_soft = is_guard || ch == ' ' && writer.is_some() && history.is_soft(slot.into());
-            cells.push(Cell { ch, writer, cutters, menders, is_soft, follows_gap });
+            supplied.extend(suppliers.iter().filter_map(|op| Some((*index.get(op)?, cells.len() as CellIx))));
+            cells.push(Cell { ch: if is_marker { SEAM } else { ch }, writer, cutters, menders, is_soft, is_marker });
             slots.push(slot);
         }
         let unseen =
             unseen.into_iter().skip(ground).map(|all| all.iter().map(|it| (it.0, it.1 - ground as KeyIx)).collect());
-        let keys = keys_of(history, &events, unseen, &index);
+        let mut keys = keys_of(history, &events, unseen, &index);
+        supplied.into_iter().for_each(|(key, cell)| keys[key as usize].supplies.push(cell));
+        cells
+            .iter()
+            .filter(|it| it.is_marker)
+            .filter_map(|it| it.writer)
+            .for_each(|key| keys[key as usize].how = How::Moved);
         // The checkout may only suppose that some edits are taken back, or not.
         let has = |op: Op| index.contains_key(&op);
         let stored = history.standings_among(events.iter().map(|event| event.op), &has);
@@ -119,6 +128,13 @@ fn cutters_and_menders(view: View, strip: &Strip, slot: Slot) -> (SmallVec<[Op; 
     }
     cutters.sort_by(|a: &Op, b| view.history.by_age(a, b));
     (cutters, menders)
+}
+
+/// The long pastes of this version that supplied a slot.
+fn suppliers(view: View, strip: &Strip, slot: Slot) -> SmallVec<[Op; 1]> {
+    let (history, keepers) = (view.history, view.marks().of_kind(strip.marks, slot.n, MarkKind::Keep));
+    let is_paste = |op: Op| kind_of(history, op) == Some(How::Pasted as u32) && !history.claims(op);
+    keepers.filter(|&op| op.seq < view.cut(op.chain) && is_paste(op)).collect()
 }
 
 /// The first operation of the step that one belongs to.
@@ -215,6 +231,7 @@ fn keys_of(
     let key = |((before, event), unseen): ((KeyIx, &Event), Unseen)| Key {
         run: history.chain(event.op.chain).run,
         lane: event.op.chain,
+        supplies: Vec::new(),
         change: history.graph.change_of(event.lv).start,
         follows: step_before(history, event.op).and_then(|prev| index.get(&prev).copied()),
         how: kind_of(history, event.op).and_then(How::from_number).unwrap_or(How::Typed),

@@ -12,7 +12,7 @@ use super::plain::Gathered;
 use super::{ByChain, Cause};
 use crate::checkout::{Cursor, Form, Fragment, Mark, MarkKind, MarkList, Standing, View};
 use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots};
-use crate::words::{MORE, Reach};
+use crate::words::MORE;
 
 /// Some slots of one fragment, present or absent.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +35,35 @@ impl Strip {
         let fragment = view.fragment(at);
         let parted = fragment.has(Fragment::PARTED) && slots.end == fragment.slots.end;
         Self { at, slots, marks: fragment.marks(), form: fragment.form(), visible: fragment.visible(), parted }
+    }
+}
+
+/// Counts down the text of a fence. No key reads across so many words, or so many characters that stand alone.
+#[derive(Clone, Copy)]
+struct Reach {
+    words: u32,
+    chars: u32,
+    in_word: bool,
+}
+
+impl Reach {
+    fn of_fence() -> Self {
+        Self { words: 4, chars: 65, in_word: false }
+    }
+
+    #[inline]
+    fn pass(&mut self, c: char) {
+        self.chars -= u32::from(!c.is_ascii_graphic() && !retract_prose::joins(&['a'], &[c]));
+        if c.is_whitespace() {
+            self.words -= u32::from(std::mem::take(&mut self.in_word));
+        } else {
+            self.in_word |= c.is_alphabetic();
+        }
+    }
+
+    #[inline]
+    fn is_passed(&self) -> bool {
+        self.words == 0 || self.chars == 0
     }
 }
 
