@@ -5,7 +5,7 @@ use std::ops::Range;
 use retract_prose::Splice;
 use retract_prose::placing::{Gap, Lean, NOW, Role, begins_row, most_typed};
 
-use crate::spelling::{is_joined, is_stop};
+use crate::spelling::is_joined;
 use crate::view::{Cell, Standing, View};
 use crate::{Form, History, OpId, SlotId};
 
@@ -93,14 +93,6 @@ impl History {
         row.sort_by_key(|&slot| rank[slot]);
         cells.splice(start..start, row.iter().map(|&it| Cell { letter: self.slots[it].letter, slot: Some(it) }));
         (cells, range.start..start + row.len())
-    }
-
-    /// Whether the slot at a place ends a sentence. A marker does, as its move takes lines or sentences.
-    pub(crate) fn ends(&self, order: &crate::order::Order, at: usize, _: bool) -> bool {
-        let is_digit = |at: usize| order.slots.get(at).is_some_and(|&it| self.slots[it].letter.is_ascii_digit());
-        let slot = &self.slots[order.slots[at]];
-        matches!(slot.form, Form::Marker { .. })
-            || is_stop(slot.letter) && !(slot.letter == '.' && is_digit(at.wrapping_sub(1)) && is_digit(at + 1))
     }
 
     /// Reads the gap between some cells, in which a row has given some slots a `role`. Also gives where that starts.

@@ -341,10 +341,12 @@ impl Gap<'_> {
     }
 
     /// A replacement goes before what it cut, so that words which are stranded in it later stand before a sentence that
-    /// returns. It goes after a cut that has a stop, or that ends with the space before the next word.
+    /// returns. It goes after a cut that has a stop, that ends the word before it, or that ends with a space.
     fn beside_cut(&self, cut: &[usize]) -> Option<(usize, Lean)> {
         let (&first, &last) = (cut.first()?, cut.last()?);
-        let is_after = cut.iter().any(|&at| self.ends(at, false)) || self.slots[last].0 == ' ';
+        let joins = |one: Option<&char>, at: usize| one.is_some_and(|&it| is_letter(it)) && is_letter(self.slots[at].0);
+        let ends_word = joins(self.before.last(), first) && !joins(self.after.first(), last);
+        let is_after = ends_word || cut.iter().any(|&at| self.ends(at, false)) || self.slots[last].0 == ' ';
         let place = if is_after { (last + 1, Lean::Ends) } else { (first, Lean::Replaces) };
         cut.iter().any(|&at| is_letter(self.slots[at].0)).then_some(place)
     }

@@ -73,3 +73,44 @@ impl Drift {
         shown
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_step_does_the_same_to_what_both_texts_have_and_spares_the_rest() {
+        for seed in 0..500 {
+            let (mut rng, mut drift, mut fresh) = (fastrand::Rng::with_seed(seed), Drift::new(), 20..);
+            let ([mut spelt, mut shown], mut unseen) = ([(); 2].map(|()| Vec::from_iter(0..20)), Vec::<i32>::new());
+            for _ in 0..12 {
+                let (kind, new) = (rng.u8(..3), Vec::from_iter(fresh.by_ref().take(rng.usize(..4))));
+                let len = if kind == 0 { shown.len() } else { spelt.len() };
+                let (start, to) = (rng.usize(..=len), rng.usize(..=len));
+                let range = start..len.min(start + rng.usize(..5));
+                if kind == 0 {
+                    drift.slip(range.clone(), new.len());
+                    unseen.extend(&new);
+                    shown.splice(range, new);
+                } else if kind == 1 {
+                    let gone = Vec::from_iter(spelt.splice(range.clone(), new.clone()));
+                    let cuts = drift.splice(range, new.len());
+                    cuts.iter().for_each(|cut| assert!(shown.drain(cut.clone()).all(|it| gone.contains(&it))));
+                    let at = cuts[cuts.len() - 1].start;
+                    shown.splice(at..at, new);
+                    assert!(!shown.iter().any(|it| gone.contains(it)), "seed {seed}");
+                } else {
+                    let asked = [range.start, range.end, to];
+                    for (text, [start, end, to]) in [(&mut shown, drift.carry(asked)), (&mut spelt, asked)] {
+                        text[to.min(start)..end].rotate_right(end - start);
+                        text[start..to.max(end)].rotate_left(end - start);
+                    }
+                }
+                let common =
+                    |one: &[i32], other: &[i32]| Vec::from_iter(one.iter().copied().filter(|it| other.contains(it)));
+                assert_eq!(common(&spelt, &shown), common(&shown, &spelt), "seed {seed}");
+                assert!(shown.iter().all(|it| spelt.contains(it) || unseen.contains(it)), "seed {seed}");
+            }
+        }
+    }
+}

@@ -50,6 +50,10 @@ pub(crate) fn write(draft: &mut Draft, steps: &[Step], unit: Unit) {
             }
         });
         for &step in carried.as_deref().unwrap_or(&[step]) {
+            // One part of a splice may let go of the text that another was to delete.
+            if carried.is_some() && draft.view().check_steps(&[step], unit).is_err() {
+                continue;
+            }
             let step = draft.view().in_scalars(step, unit);
             let Some(Slip { at, shown, wanted }) = write_step(draft, step, index + 1 == steps.len()) else { continue };
             let (start, shown) = (len(&draft.view().slice(0..at)), &shown);
