@@ -19,7 +19,6 @@ impl History {
         let (range, mut cells) = (seen.cells_of(splice.at..splice.at + splice.delete), seen.cells.clone());
         let is_own = |op: OpId| seen.has(op) && self.ops[op].run == run;
         let own: Vec<SlotId> = (0..self.slots.len()).filter(|&slot| is_own(self.slots[slot].writer)).collect();
-        let newest = range.start.checked_sub(1).and_then(|left| cells[left].slot).filter(|it| own.last() == Some(it));
         for at in range.start.saturating_sub(NEAR)..cells.len().min(range.end + NEAR) {
             if cells[at].slot.is_none() {
                 // It goes on the far side of any hidden text, so that typing may go anywhere in that.
@@ -63,10 +62,7 @@ impl History {
             return (cells, range.start..range.start);
         }
         let order = self.order(|it| it == op || seen.has(it), |it| !seen.is_out(it)).slots;
-        let place = |gap: Gap| {
-            Gap { goes_on, is_newest: newest.is_some(), ..gap }
-                .place(if is_slip { &erased } else { "" }, &splice.insert)
-        };
+        let place = |gap: Gap| Gap { goes_on, ..gap }.place(if is_slip { &erased } else { "" }, &splice.insert);
         let (first, placed) = self.gap(&seen, &order, [&cells[..start], &cells[range.start..]], role, place);
 
         let mut row: Vec<SlotId> = cells.drain(start..range.start).filter_map(|cell| cell.slot).collect();
@@ -126,6 +122,6 @@ impl History {
         let slots =
             &Vec::from_iter(order[start..after.iter().find_map(rank).unwrap_or(order.len())].iter().map(describe));
         let [before, after] = &[before, after].map(|cells| Vec::from_iter(cells.iter().map(|cell| cell.letter)));
-        (start, read(Gap { before, slots, after, goes_on: false, is_newest: false, is_joined }))
+        (start, read(Gap { before, slots, after, goes_on: false, is_joined }))
     }
 }

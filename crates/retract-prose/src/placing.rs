@@ -69,8 +69,6 @@ pub struct Gap<'a> {
     pub after: &'a [char],
     /// The row began before the gap, and has its place.
     pub goes_on: bool,
-    /// The last letter of the row is the last that its run has written.
-    pub is_newest: bool,
     /// Whether the texts on the two sides of a place are one word there.
     pub is_joined: fn(&[char], &[char]) -> bool,
 }
@@ -97,6 +95,9 @@ enum Kind {
 impl Gap<'_> {
     /// Places the row after a splice that has `erased` its end, and adds some text.
     pub fn place(&self, erased: &str, text: &str) -> Placed {
+        if self.all(|it| matches!(it, Role::Cut { .. })).next().is_none() {
+            return self.mend_and_lay_out(erased, text);
+        }
         let (mut slots, (cut, since)) = (self.slots.to_vec(), self.latest_cut().unwrap_or_default());
         for (at, (_, role)) in slots.iter_mut().enumerate() {
             *role = match *role {
@@ -239,11 +240,7 @@ impl Gap<'_> {
             if due.is_some() || placed.parts.is_empty() {
                 let lean = match due {
                     Some((_, lean)) => lean,
-                    None if old.is_some()
-                        || self.is_newest && !row[..index].last().is_some_and(|&it| is_line_end(it)) =>
-                    {
-                        Lean::Free
-                    }
+                    None if old.is_some() || !row[..index].last().is_some_and(|&it| is_line_end(it)) => Lean::Free,
                     None if kind == Kind::Body => self.lean(place, &row[index..]),
                     None if kind == Kind::Tail => Lean::Starts,
                     None => self.due(kind, cut, &row[..index], &row[index..]).1,

@@ -85,14 +85,14 @@ fn place_key(view: View, last: Op, cut: Range<u32>, key: Option<char>) -> Option
     let (left, point) = view.slot_at(cut.start.checked_sub(1)?);
     let (chain, own) = (view.history.chain(left.chain), view.fragment(point.at));
     let pair = [chain.char(left.n), key.or(erased.map(|it| view.history.char(it)))?];
-    if key.is_some() && (pair.into_iter().any(is_line_end) || (Slot { n: left.n + 1, ..left }) != view.next_slot(last))
-    {
+    if key.is_some() && (pair.into_iter().any(is_line_end) || !view.are_one_run(left.chain, last.chain)) {
         return None;
     }
     // After a space that no key can tie into a number, only the word on the right can draw letters away.
     let answer = key.map(|_| (Some(left), Lean::Free));
     let mut earlier = (own.slots.start..=left.n).rev().take(2 * SWAY).map(|n| chain.char(n));
-    let is_settled = (key.is_none() || chain.chars_before(last.seq) <= left.n)
+    let types_on = || Some(view.history.written(last.into())).is_some_and(|it| !it.is_empty() && it.last() == left);
+    let is_settled = (key.is_none() || types_on())
         && earlier.any(|c| c == ' ')
         && earlier.next().is_some_and(is_plain)
         && !view.history.is_soft(own.slots);

@@ -46,10 +46,16 @@ impl Reading {
     /// Of the text in `range`, the row has typed the start and the splice cuts the rest. `left` is the slot before that.
     fn of(view: View, row: &Row, range: Range<u32>, left: Option<Slot>) -> Self {
         let (sides, mut shown) = ([left, view.slots_from(range.end).next()], Vec::new());
-        let [mut before, mut after] = CONTEXT.map(Vec::with_capacity);
-        before.extend(view.chars_from(range.start, false).take(CONTEXT[0]));
-        before.reverse();
-        after.extend(view.chars_from(range.end, true).take(CONTEXT[1]));
+        let text = |start: u32, end: u32| {
+            let mut text = Vec::with_capacity((end - start) as usize);
+            view.each_visible(start..end.min(view.size().chars), |slots| {
+                let chain = view.history.chain(slots.chain);
+                text.extend((slots.start..slots.end).map(|n| chain.char(n)));
+            });
+            text
+        };
+        let before = text(range.start.saturating_sub(CONTEXT[0] as u32), range.start);
+        let after = text(range.end, range.end + CONTEXT[1] as u32);
         let mut reading = Self { sides, slots: Vec::with_capacity(64), roles: Vec::with_capacity(64), before, after };
         view.each_visible(range, |slots| shown.push(slots));
         let (mut from, mut typed) =
@@ -107,14 +113,7 @@ impl Reading {
     }
 
     fn gap(&self) -> Gap<'_> {
-        Gap {
-            before: &self.before,
-            slots: &self.roles,
-            after: &self.after,
-            goes_on: false,
-            is_newest: false,
-            is_joined,
-        }
+        Gap { before: &self.before, slots: &self.roles, after: &self.after, goes_on: false, is_joined }
     }
 
     fn slot_before(&self, place: usize) -> Option<Slot> {
@@ -138,9 +137,8 @@ pub(super) fn place(view: View, last: Op, cut: Range<u32>, text: &str, spare: Op
     }
     let start = cut.start - row.typed;
     let reading = Reading::of(view, &row, start..cut.end, spare.or_else(|| view.slot_left_of(start)));
-    let is_newest = row.typed > 0 && view.slot_at(cut.start - 1).0.n + 1 == view.next_slot(last).n;
     let erased = if is_slip { view.slice(cut.start as usize..cut.end as usize) } else { String::new() };
-    let placed = Gap { goes_on: row.goes_on, is_newest, ..reading.gap() }.place(&erased, text);
+    let placed = Gap { goes_on: row.goes_on, ..reading.gap() }.place(&erased, text);
     let [erased, mended] = [placed.erased, placed.mended]
         .map(|all| all.iter().map(|&at| reading.slots[at]).filter(|it| !it.is_space()).collect());
     let parts =

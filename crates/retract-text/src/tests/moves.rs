@@ -280,3 +280,22 @@ fn an_agents_line_with_a_new_number_is_one_passage() {
         passages.iter().map(|it| (&it.original[..], &it.written[..], it.moved_from.map(|at| at.chars))).collect();
     assert_eq!(told, [(old, "4. Term. One year.\n\n", Some(19))]);
 }
+
+#[test]
+fn the_blank_lines_that_a_move_to_the_end_needs_go_back_with_it() {
+    let text = "1. Fees. Pay in euros.\n\n2. Law. Ohio law applies.\n";
+    let mut document = created(text);
+    let ([agent, lee], len) = (["agent", "lee"].map(|author| document.start(author)), document.find("2."));
+    let blank = |at, delete, insert| Step::Compared(Splice { at, delete, insert });
+    let moved = Step::Move { at: 0, len: len + 2, to: text.len() + 1 };
+    document.steps(agent, &[blank(0, 0, "\n\n"), moved, blank(text.len() - 1, 2, "")]);
+    document.splice(lee, document.find("euros"), 5, "cash");
+    assert_eq!(document.text(), "2. Law. Ohio law applies.\n\n1. Fees. Pay in cash.\n");
+    let ids = Vec::from_iter(document.redline(agent).unwrap().into_iter().map(|it| it.id));
+    assert_eq!(ids.len(), 1);
+    for selection in [Selection::Runs(vec![agent]), Selection::Passages { run: agent, ids }] {
+        let mut document = document.clone();
+        document.revert(&selection, &signed("reviewer", 1), None).unwrap();
+        assert_eq!(document.text(), text.replace("euros", "cash"));
+    }
+}
