@@ -139,10 +139,14 @@ impl Gap<'_> {
         let (since, ..) = cuts().filter(|it| !it.3).max()?;
         let all = Vec::from_iter(cuts().filter(|it| it.0 == since));
         let steps = Vec::from_iter(all.chunk_by(|a, b| a.1 == b.1));
-        let newest = (0..steps.len()).max_by_key(|&at| steps[at][0].1)?;
-        let first = steps[..newest].iter().rposition(|it| it.len() > 1).map_or(0, |at| at + 1);
+        let mut by_age = Vec::from_iter(0..steps.len());
+        by_age.sort_by_key(|&at| steps[at][0].1);
+        let [mut first, mut last] = [by_age.pop()?; 2];
+        while let Some(next) = by_age.pop_if(|at| *at == last + 1 || *at + 1 == first && steps[*at].len() == 1) {
+            (first, last) = (first.min(next), last.max(next));
+        }
         // The rest of its last word may have gone before a slip.
-        let end = all[all.len() - 1].2 + 1;
+        let end = steps[last][steps[last].len() - 1].2 + 1;
         let rest = (end..self.slots.len()).take_while(|&at| cut(at).is_some() && is_letter(self.slots[at].0));
         Some((steps[first][0].2..end + rest.count(), since))
     }

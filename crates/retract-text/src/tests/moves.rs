@@ -296,6 +296,6 @@ fn the_blank_lines_that_a_move_to_the_end_needs_go_back_with_it() {
     for selection in [Selection::Runs(vec![agent]), Selection::Passages { run: agent, ids }] {
         let mut document = document.clone();
         document.revert(&selection, &signed("reviewer", 1), None).unwrap();
-        assert_eq!(document.text(), text.replace("euros", "cash"));
+        assert_eq!(document.text(), text.replace("euros", "cash"), "{selection:?}");
     }
 }
