@@ -11,6 +11,7 @@ mod levels;
 mod naming;
 mod outlook;
 mod past;
+mod seen;
 pub(crate) mod strokes;
 mod switches;
 mod walk;
@@ -76,6 +77,7 @@ pub(crate) struct History {
     pub chars: usize,
     pub chains: Vec<Chain>,
     pub graph: Graph,
+    seen: seen::Seen,
     pub hashes: Hashes,
     pub targets: Vec<Target>,
     target_index: HashTable<u32>,

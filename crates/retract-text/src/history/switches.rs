@@ -8,11 +8,6 @@ use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Slot, Slots};
 use crate::words::{SOFT, Standing};
 
 impl History {
-    /// Whether one operation's writer had seen another.
-    pub fn saw(&self, op: Op, other: Op) -> bool {
-        if op.chain == other.chain { other.seq <= op.seq } else { self.saw_at(self.lv(op), self.lv(other)) }
-    }
-
     pub fn saw_at(&self, op: Lv, other: Lv) -> bool {
         other <= op && self.graph.reaches(&[op], other)
     }

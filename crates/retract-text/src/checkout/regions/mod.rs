@@ -4,7 +4,9 @@
 //! raced something near it. Any other key changes the page by its splice alone, which the rule for slots does.
 
 mod choices;
+mod fence;
 mod plain;
+mod spent;
 mod survey;
 
 use std::ops::Range;
@@ -79,7 +81,9 @@ impl Checkout {
         let mut surveyor = Surveyor::new(self.view(history));
         let mut decide = |gathered: Gathered| {
             gathered.decide(&mut verdicts);
+            let first = read.len();
             read.extend(gathered.strips.iter().map(|strip| strip.slots));
+            read[first].start += u32::from(gathered.is_cut[0]);
             guards.extend(gathered.strips.iter().filter(|strip| strip.is_guard()).map(|strip| strip.slots));
         };
         seeds.iter().for_each(|&ops| surveyor.each_region(ops, cause, &mut decide));

@@ -42,6 +42,9 @@ impl Gathered {
         for strip in strips {
             for slot in strip.slots.each() {
                 let Some(writer) = Some(history.writer(slot)).filter(is_present) else { break };
+                if strip.spent & 1 != 0 {
+                    break;
+                }
                 let (writer, (cutters, menders)) = (step_of(history, writer), cutters_and_menders(view, strip, slot));
                 let writer = (!strip.is_guard()).then_some(writer);
                 ops.extend(writer.filter(|writer| ops.last() != Some(writer)));
@@ -115,7 +118,8 @@ impl Gathered {
 /// The steps of this version that deleted a slot, and those that typed it again, each with the deletion that it ends.
 fn cutters_and_menders(view: View, strip: &Strip, slot: Slot) -> (SmallVec<[Op; 1]>, Vec<[Op; 2]>) {
     let (mut cutters, mut menders, mut excused) = (SmallVec::new(), Vec::new(), SmallVec::<[Op; 1]>::new());
-    for mark in view.marks().iter(strip.marks) {
+    let is_spent = |bit: u32| strip.spent.checked_shr(bit).is_some_and(|bits| bits & 1 != 0);
+    for (mark, _) in view.marks().iter(strip.marks).zip(1..).filter(|it| !is_spent(it.1)) {
         let (op, step) = (mark.op(slot.n), |op| step_of(view.history, op));
         let is_present = op.seq < view.cut(op.chain);
         match mark.kind {

@@ -1,14 +1,16 @@
 //! Says where a region ends, and whether it needs reading at all.
 //!
-//! A region ends at a *fence* on each side: more words than any edit reads, which no level has ever named and which
-//! were there before everything that matters inside. So the result does not depend on which fence is taken.
+//! A region ends at a *fence* on each side: text that no level bears on, and that
+//! was there before everything that matters inside. So the result does not depend on which fence is taken.
 
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
+use super::fence::{Fence, Walker};
 use super::plain::Gathered;
+use super::spent::Spent;
 use super::{ByChain, Cause};
 use crate::checkout::{Cursor, Form, Fragment, Mark, MarkKind, MarkList, Standing, View};
 use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots};
@@ -23,6 +25,8 @@ pub(crate) struct Strip {
     pub form: Form,
     pub visible: bool,
     pub parted: bool,
+    /// A bit for its writer and one for each of its marks, which says that a read can leave that out.
+    pub spent: u64,
 }
 
 impl Strip {
@@ -34,86 +38,15 @@ impl Strip {
     pub(super) fn of(view: View, at: Cursor, slots: Slots) -> Self {
         let fragment = view.fragment(at);
         let parted = fragment.has(Fragment::PARTED) && slots.end == fragment.slots.end;
-        Self { at, slots, marks: fragment.marks(), form: fragment.form(), visible: fragment.visible(), parted }
-    }
-}
-
-/// Counts down the text of a fence. No key reads across so many words, or so many characters that stand alone.
-#[derive(Clone, Copy)]
-struct Reach {
-    words: u32,
-    chars: u32,
-    in_word: bool,
-}
-
-impl Reach {
-    fn of_fence() -> Self {
-        Self { words: 4, chars: 65, in_word: false }
-    }
-
-    #[inline]
-    fn pass(&mut self, c: char) {
-        self.chars -= u32::from(!c.is_ascii_graphic() && !retract_prose::joins(&['a'], &[c]));
-        if c.is_whitespace() {
-            self.words -= u32::from(std::mem::take(&mut self.in_word));
-        } else {
-            self.in_word |= c.is_alphabetic();
+        Self {
+            at,
+            slots,
+            marks: fragment.marks(),
+            form: fragment.form(),
+            visible: fragment.visible(),
+            parted,
+            spent: 0,
         }
-    }
-
-    #[inline]
-    fn is_passed(&self) -> bool {
-        self.words == 0 || self.chars == 0
-    }
-}
-
-/// Walks away from a fragment, and hands out long ones a few words at a time.
-struct Walker {
-    forward: bool,
-    at: Cursor,
-    /// What is left of the fragment at `at`.
-    rest: Slots,
-}
-
-impl Walker {
-    fn new(view: View, at: Cursor, forward: bool) -> Self {
-        let slots = view.fragment(at).slots;
-        Self { forward, at, rest: Slots { end: slots.start, ..slots } }
-    }
-
-    /// All that is left of the next fragment. `None` at the end of the text.
-    #[inline]
-    fn peek(&mut self, view: View) -> Option<Strip> {
-        if self.rest.is_empty() {
-            self.at = if self.forward { view.next(self.at) } else { view.prev(self.at) }?;
-            self.rest = view.fragment(self.at).slots;
-        }
-        Some(Strip::of(view, self.at, self.rest))
-    }
-
-    fn take_all(&mut self) {
-        self.rest.end = self.rest.start;
-    }
-
-    /// Takes as much as a fence still needs.
-    #[inline]
-    fn take_for(&mut self, view: View, fence: &mut Reach) -> Strip {
-        let (mut taken, chain) = (self.rest, view.history.chain(self.rest.chain));
-        while !self.rest.is_empty() && !fence.is_passed() {
-            if self.forward {
-                fence.pass(chain.char(self.rest.start));
-                self.rest.start += 1;
-            } else {
-                self.rest.end -= 1;
-                fence.pass(chain.char(self.rest.end));
-            }
-        }
-        if self.forward {
-            taken.end = self.rest.start
-        } else {
-            taken.start = self.rest.end
-        }
-        Strip::of(view, self.at, taken)
     }
 }
 
@@ -163,27 +96,31 @@ impl Seed {
 }
 
 pub(super) struct Surveyor<'a> {
-    view: View<'a>,
+    pub view: View<'a>,
+    pub spent: Spent,
     /// The operations that some level or Ctrl-Z has named, in any version, or that are supposed out of effect.
     named: ByChain<SmallVec<[Ops; 1]>>,
     /// For the seed in hand, by chain: whether it had seen all of that, of which no level has named any.
     plainly_older: ByChain<bool>,
+    /// Likewise, whether it had seen all the switches of that.
+    saw_switches: ByChain<bool>,
     /// The fragments that have been read, and those that the seed in hand has found unmet.
     read: FxHashSet<Cursor>,
     unmet: FxHashSet<Cursor>,
-    /// Whether the window in hand has had something that a level named, and something that the seed raced.
+    /// Whether the window in hand has had something that a level bears on, and something that the seed raced.
     found: [bool; 2],
 }
 
 impl<'a> Surveyor<'a> {
     pub fn new(view: View<'a>) -> Self {
-        let (named, plainly_older, read, unmet, found) = Default::default();
-        Self { view, named, plainly_older, read, unmet, found }
+        let (spent, named, plainly_older, saw_switches, read, unmet, found) = Default::default();
+        Self { view, spent, named, plainly_older, saw_switches, read, unmet, found }
     }
 
     /// Visits the regions of some operations in which the rule for slots may not do.
     pub fn each_region(&mut self, ops: Ops, cause: Cause, visit: &mut dyn FnMut(Gathered)) {
         self.plainly_older.clear();
+        self.saw_switches.clear();
         self.unmet.clear();
         // An aside that only deletes has deleted spaces that the rule for slots knows nothing of.
         let (view, mut asides) = (self.view, SmallVec::<[Op; 2]>::new());
@@ -202,7 +139,7 @@ impl<'a> Surveyor<'a> {
         let seed = Seed { ops, written: view.history.written(ops), first, cause, is_named: self.is_named(ops) };
         for at in fragments_of(view, ops) {
             if !self.read.contains(&at) && !self.unmet.contains(&at) && self.is_met(at, &seed) {
-                visit(self.gather(at, ops.chain));
+                visit(self.gather(at, Some(ops.chain)));
             }
         }
     }
@@ -210,12 +147,13 @@ impl<'a> Surveyor<'a> {
     pub fn region_at(&mut self, slot: Slot, visit: &mut dyn FnMut(Gathered)) {
         let at = self.view.point_before(slot).at;
         if !self.read.contains(&at) {
-            visit(self.gather(at, slot.chain));
+            // A marker's move is replayed, but not the writer of any other slot, who may have written the whole text.
+            visit(self.gather(at, (self.view.fragment(at).form() == Form::Marker).then_some(slot.chain)));
         }
     }
 
     /// Spans that hold the operations which wrote or deleted a strip, absent ones too.
-    fn ops_in(&self, strip: &Strip) -> SmallVec<[Ops; 2]> {
+    pub fn ops_in(&self, strip: &Strip) -> SmallVec<[Ops; 2]> {
         let (history, slots) = (self.view.history, strip.slots);
         let between = |a: Op, b: Op| Ops { chain: a.chain, start: a.seq.min(b.seq), end: a.seq.max(b.seq) + 1 };
         let cuts = self.view.marks().iter(strip.marks).filter(|mark| mark.kind != MarkKind::Excuse);
@@ -241,43 +179,67 @@ impl<'a> Surveyor<'a> {
         })
     }
 
-    fn is_named(&mut self, ops: Ops) -> bool {
+    pub fn is_named(&mut self, ops: Ops) -> bool {
         let named = self.named_in(ops.chain);
         named.get(named.partition_point(|span| span.end <= ops.start)).is_some_and(|span| span.start < ops.end)
     }
 
     /// Whether anything within the fences could make the rule for words differ, now that the seed has come, gone or turned.
     fn is_met(&mut self, at: Cursor, seed: &Seed) -> bool {
-        let (view, has_levels) = (self.view, seed.is_named || !self.view.history.targets.is_empty());
+        let (view, mut passed) = (self.view, SmallVec::new());
         self.found = [false; 2];
         if self.kind(&Strip::of(view, at, view.fragment(at).slots), seed, true) == Kind::Met {
             return true;
         }
-        let mut passed = SmallVec::<[Cursor; 8]>::new();
-        for forward in [false, true] {
-            let (mut walker, mut fence, mut blanks) = (Walker::new(view, at, forward), Reach::of_fence(), CONTACT);
-            while let Some(strip) = walker.peek(view).filter(|_| !fence.is_passed() && (has_levels || blanks > 0)) {
-                let kind = self.kind(&strip, seed, seed.is_named || blanks > 0);
-                if kind == Kind::Met {
-                    return true;
-                }
-                if seed.has_touched(view, &strip) {
-                    blanks = CONTACT;
-                    passed.push(walker.at);
-                } else if strip.visible && blanks > 0 && !seed.is_named && kind != Kind::Later {
-                    blanks = blanks_left(view, strip.slots, forward, blanks);
-                }
-                match kind {
-                    Kind::Fence if strip.visible => _ = walker.take_for(view, &mut fence),
-                    Kind::Fence | Kind::Later => walker.take_all(),
-                    _ => {
-                        fence = Reach::of_fence();
-                        walker.take_all();
-                    }
+        let is_met = [false, true].into_iter().any(|forward| match seed.is_named {
+            true => self.meets_before_fence(Walker::new(view, at, forward), seed, &mut passed),
+            false => self.meets_along_row(Walker::new(view, at, forward), seed, &mut passed),
+        });
+        self.unmet.extend(passed.into_iter().filter(|_| !is_met));
+        is_met
+    }
+
+    /// Adds the seed's own fragments to those that were `passed`.
+    fn meets_before_fence(&mut self, mut walker: Walker, seed: &Seed, passed: &mut SmallVec<[Cursor; 8]>) -> bool {
+        let (view, mut fence) = (self.view, Fence::default());
+        while let Some(strip) = walker.peek(view).filter(|_| !fence.is_passed()) {
+            passed.extend(seed.has_touched(view, &strip).then_some(strip.at));
+            match self.kind(&strip, seed, true) {
+                Kind::Met => return true,
+                Kind::Fence if strip.visible => _ = walker.take_for(view, &mut fence),
+                Kind::Fence => walker.take_all(),
+                Kind::Passed | Kind::Later => {
+                    fence = Fence::default();
+                    walker.take_all();
                 }
             }
         }
-        self.unmet.extend(passed);
+        false
+    }
+
+    /// The same for keys that no level has named. They hold only what lies along their row, or in the next word.
+    fn meets_along_row(&mut self, mut walker: Walker, seed: &Seed, passed: &mut SmallVec<[Cursor; 8]>) -> bool {
+        let (view, own, has_levels) = (self.view, seed.ops.chain, !self.view.history.targets.is_empty());
+        let (mut contact, mut reach, is_plain) = (CONTACT, CONTACT, self.is_plainly_older(own, seed));
+        while let Some(strip) = walker.peek(view).filter(|_| reach > 0) {
+            walker.take_all();
+            let mut chains = view.marks().iter(strip.marks).map(|mark| mark.chain).chain([strip.slots.chain]);
+            let is_all_own = contact == 0 && is_plain && chains.clone().all(|chain| chain == own);
+            let kind = if is_all_own { Kind::Passed } else { self.kind(&strip, seed, contact > 0) };
+            if kind == Kind::Met {
+                return true;
+            }
+            if contact > 0 && seed.has_touched(view, &strip) {
+                (contact, reach) = (CONTACT, CONTACT);
+                passed.push(strip.at);
+            } else if strip.visible && kind != Kind::Later {
+                [contact, reach] =
+                    [contact, reach].map(|blanks| blanks_left(view, strip.slots, walker.forward, blanks));
+            }
+            if has_levels && chains.any(|chain| chain == own) {
+                reach = CONTACT;
+            }
+        }
         false
     }
 
@@ -285,7 +247,9 @@ impl<'a> Surveyor<'a> {
     #[inline]
     fn kind(&mut self, strip: &Strip, seed: &Seed, in_contact: bool) -> Kind {
         let (view, history, own) = (self.view, self.view.history, seed.ops.chain);
-        let is_irregular = || view.is_irregular && seed.cause == Cause::Arrived && !view.is_regular(strip.at);
+        // What has just turned still has its old flags.
+        let is_stale = || seed.cause == Cause::Turned && (seed.is_named || seed.has_touched(view, strip));
+        let is_irregular = || view.is_irregular && !is_stale() && !view.is_regular(strip.at);
         // The seed's own soft space can show only by something else that is met.
         let is_idle = || strip.is_guard() && !strip.visible && strip.marks == 0 && seed.written.covers(strip.slots);
         if in_contact
@@ -307,13 +271,15 @@ impl<'a> Surveyor<'a> {
                 continue;
             }
             if self.is_named(ops) {
+                if is_stale() && ops.chain != own && self.was_spent_for(strip.at, ops.chain, seed.first) {
+                    continue;
+                }
                 // A key that knew how all of this stood changes nothing about it.
-                if seed.cause == Cause::Turned
-                    || !history.switches_of(ops).into_iter().all(|op| history.saw(seed.first, op))
-                {
+                if is_stale() || !self.saw_switches(seed.first, ops) {
                     return Kind::Met;
                 }
-                (kind, self.found[0]) = (kind.max(Kind::Passed), true);
+                kind = kind.max(Kind::Passed);
+                self.found[0] |= seed.is_named || is_irregular();
             }
             if history.chain(ops.chain).run == history.chain(own).run {
                 kind = kind.max(Kind::Passed);
@@ -331,6 +297,14 @@ impl<'a> Surveyor<'a> {
             }
         }
         if self.found == [true; 2] { Kind::Met } else { kind }
+    }
+
+    fn saw_switches(&mut self, key: Op, ops: Ops) -> bool {
+        let (history, held) = (self.view.history, self.view.history.chain(ops.chain));
+        let saw_all = |ops| history.switches_of(ops).into_iter().all(|op| history.saw(key, op));
+        let all = Ops { start: held.first_seq, end: held.next_seq, ..ops };
+        history.withdrawals(held.run).is_empty() && *self.saw_switches.entry(ops.chain).or_insert_with(|| saw_all(all))
+            || saw_all(ops)
     }
 
     /// For the seed's own chain: whether all of it stands or falls together.
@@ -358,12 +332,12 @@ impl<'a> Surveyor<'a> {
         is_unnamed || cause == Cause::Turned && history.targets_in(held.run).all(is_whole) && is_alike
     }
 
-    /// The region around a fragment in which a chain has something.
-    fn gather(&mut self, at: Cursor, chain: ChainIx) -> Gathered {
+    /// The region around a fragment in which a chain may have something that must be replayed.
+    fn gather(&mut self, at: Cursor, chain: Option<ChainIx>) -> Gathered {
         let (view, own) = (self.view, self.view.fragment(at));
         let mut strips = VecDeque::from([Strip::of(view, at, own.slots)]);
         let mut walkers = [false, true].map(|forward| Walker::new(view, at, forward));
-        let mut unrest = Unrest { since: u32::MAX, runs: SmallVec::from_slice(&[view.history.chain(chain).run]) };
+        let mut unrest = Unrest { since: u32::MAX, runs: chain.iter().map(|&it| view.history.chain(it).run).collect() };
         let (mut fences, mut inside) = ([Some(0); 2], vec![at]);
         self.is_calm(&strips[0], &mut unrest);
         loop {
@@ -384,6 +358,7 @@ impl<'a> Surveyor<'a> {
             if before != (unrest.since, unrest.runs.len()) || !self.fences_hold(&strips, fences, &mut unrest) {
                 continue;
             }
+            strips.iter_mut().for_each(|strip| self.note_spent(strip));
             match Gathered::new(view, strips.make_contiguous(), unrest.since, fences.map(|fence| fence.is_some())) {
                 Ok(gathered) => {
                     self.read.extend(inside);
@@ -413,12 +388,13 @@ impl<'a> Surveyor<'a> {
         unrest: &mut Unrest,
         inside: &mut Vec<Cursor>,
     ) -> Option<usize> {
-        let (view, mut fence, mut len) = (self.view, Reach::of_fence(), 0);
+        let (view, mut fence, mut len) = (self.view, Fence::default(), 0);
         while !fence.is_passed() {
             let mut strip = walker.peek(view)?;
             let is_calm = self.is_calm(&strip, unrest);
-            let stands = |mark: Mark| mark.kind != MarkKind::Delete;
             let is_there = strip.slots.end <= view.cut_char(strip.slots.chain) && strip.form == Form::Text;
+            let is_there = is_there && !self.is_spent(strip.at, strip.slots.chain);
+            let stands = |mark: Mark| mark.kind != MarkKind::Delete || self.is_spent(strip.at, mark.chain);
             if is_calm && is_there && view.marks().iter(strip.marks).all(stands) {
                 strip = walker.take_for(view, &mut fence);
             } else {
@@ -427,7 +403,7 @@ impl<'a> Surveyor<'a> {
             inside.extend((!is_calm).then_some(walker.at));
             len += 1;
             if !is_calm || least > 0 {
-                (fence, len, least) = (Reach::of_fence(), 0, least.saturating_sub(1));
+                (fence, len, least) = (Fence::default(), 0, least.saturating_sub(1));
             }
             if walker.forward { strips.push_back(strip) } else { strips.push_front(strip) }
         }
@@ -438,6 +414,9 @@ impl<'a> Surveyor<'a> {
     fn is_calm(&mut self, strip: &Strip, unrest: &mut Unrest) -> bool {
         let (history, mut is_calm) = (self.view.history, true);
         for ops in self.ops_in(strip) {
+            if self.is_spent(strip.at, ops.chain) {
+                continue;
+            }
             let (run, clock) = (history.chain(ops.chain).run, |seq| history.clock(Op { chain: ops.chain, seq }));
             let is_restless = unrest.runs.contains(&run);
             if is_restless || self.is_named(ops) || clock(ops.end - 1) >= unrest.since {
