@@ -118,16 +118,18 @@ pub fn receive_in_any_order(
     mut refused: impl FnMut(retract_text::Error),
 ) -> Vec<Change> {
     let (mut waiting, mut ready) = (BTreeMap::<Head, Vec<Change>>::new(), Vec::new());
-    for change in changes {
-        ready.push(change);
-        while let Some(change) = ready.pop() {
-            match document.receive(&change) {
-                Ok(_) => ready.extend(waiting.remove(&change.id().head()).into_iter().flatten()),
-                Err(retract_text::Error::Missing(parent)) => waiting.entry(parent).or_default().push(change),
-                Err(error) => refused(error),
+    document.in_bulk(|document| {
+        for change in changes {
+            ready.push(change);
+            while let Some(change) = ready.pop() {
+                match document.receive(&change) {
+                    Ok(_) => ready.extend(waiting.remove(&change.id().head()).into_iter().flatten()),
+                    Err(retract_text::Error::Missing(parent)) => waiting.entry(parent).or_default().push(change),
+                    Err(error) => refused(error),
+                }
             }
         }
-    }
+    });
     waiting.into_values().flatten().collect()
 }
 

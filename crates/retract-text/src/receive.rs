@@ -80,6 +80,16 @@ impl Document {
         Ok(Received::Applied(patches))
     }
 
+    /// Lets `receive` take many changes, and reads each place that they contest once, at the end. Until then the text and
+    /// the patches may be wrong, so it must do nothing else.
+    pub fn in_bulk<T>(&mut self, receive: impl FnOnce(&mut Self) -> T) -> T {
+        self.present.puts_off_reads = true;
+        let result = receive(self);
+        self.present.puts_off_reads = false;
+        self.present.finish(&self.history, Unsettled::new(), &mut Watch::Nothing);
+        result
+    }
+
     /// Applies a change that is known to be new and sound.
     pub(crate) fn commit(&mut self, resolved: &Resolved, patches: &mut Patches) {
         let Resolved { id, ref path, parents, mut key, operations, verbatim } = *resolved;
@@ -103,12 +113,16 @@ impl Document {
     #[cold]
     pub(crate) fn replayed(&self) -> Result<Self, Error> {
         let (mut replayed, mut backlog) = (Self::new(), self.backlog(&[]));
-        while !backlog.is_empty() {
-            for change in self.next_changes(&mut backlog, 1 << 20) {
-                replayed.receive(&Change::decode(change.bytes())?).map_err(|_| DAMAGED)?;
-            }
-        }
-        Ok(replayed)
+        replayed
+            .in_bulk(|replayed| {
+                while !backlog.is_empty() {
+                    for change in self.next_changes(&mut backlog, 1 << 20) {
+                        replayed.receive(&Change::decode(change.bytes())?).map_err(|_| DAMAGED)?;
+                    }
+                }
+                Ok(())
+            })
+            .map(|()| replayed)
     }
 
     /// Rehashes the whole history, replays it, and compares the result with this state.

@@ -50,7 +50,7 @@ pub(crate) fn merge(mut document: Document, theirs: &[u8]) -> Option<(Box<Merged
     let gained = {
         let theirs = Document::load(theirs).ok()?;
         let known = document.landmarks_shared_with(&theirs);
-        take_changes(&mut document, &theirs, &known).ok()?
+        document.in_bulk(|document| take_changes(document, &theirs, &known)).ok()?
     };
     let (summary, bytes) = (Summary::of(&document), document.save());
     Some((Box::new(Merged { document, copied_at, copied_operations, before, summary, gained }), bytes))

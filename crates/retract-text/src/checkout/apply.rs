@@ -94,7 +94,7 @@ impl Checkout {
     /// Does what the operations that were just applied left to do.
     #[inline(always)]
     pub fn finish(&mut self, history: &History, unsettled: Unsettled, watch: &mut Watch) {
-        if !self.arrived.is_empty() {
+        if !self.arrived.is_empty() && !self.puts_off_reads {
             self.read_arrivals(history, watch);
         }
         if !unsettled.is_empty() {

@@ -76,8 +76,10 @@ pub(crate) struct Checkout {
     lapsed: FxHashSet<Op>,
     /// Slots beside which a soft space may have to come or go. Empty between calls.
     stirred: Vec<Slots>,
-    /// Operations that have just been applied, and whose regions may have to be read. Empty between calls.
+    /// Operations that have just been applied, and whose regions may have to be read. Empty between calls,
+    /// unless that is put off until many changes are in.
     arrived: Vec<Ops>,
+    pub puts_off_reads: bool,
     /// Somewhere the text may be otherwise than the rule for slots says.
     pub is_irregular: bool,
     /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.

@@ -4,8 +4,8 @@
 //! A version that has only their changes is read as they read it, by the rule for slots and `checkout/spaces.rs`. In any
 //! other, the rule for words reads their edits like its own, with these exceptions:
 //!
-//! 1. A released mark is *settled* while its key stands, and claims hold it, as they would without any newer change.
-//!    It then acts as those claims say, unless a hold says otherwise.
+//! 1. A released mark is *settled* while its key stands, and claims hold it, as they would without any newer change,
+//!    and no newer revert has taken it back anew. It then acts as those claims say, unless a hold says otherwise.
 //! 2. A released edit holds no settled mark, as long as its own marks are settled and act as they did.
 //! 3. A soft space shows if it would without any newer change, and all the marks of its gap are settled.
 //! 4. No space comes or goes between two characters that would be neighbours without any newer change.

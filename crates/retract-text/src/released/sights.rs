@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::claims::{Claimed, Space};
 use super::{Legacy, Since};
+use crate::change::Role;
 use crate::checkout::{Form, Gathered, Links, MarkKind, Standing, View, would_touch};
 use crate::history::Past;
 use crate::local::{Op, Slot};
@@ -202,7 +203,9 @@ impl<'a> Reader<'a> {
     /// What some released changes showed, and of that what still holds in a version that has `newer` ones too.
     fn legacy(&self, released: &Version, newer: Option<&Version>) -> Result<Legacy, u32> {
         let (mut legacy, mut freed) = (Legacy::default(), FxHashSet::default());
-        let is_turned = |key: &Option<KeyIx>| newer.is_some_and(|newer| newer.of(*key) != released.of(*key));
+        let turned = newer.map(|newer| self.turned(released, newer));
+        let is_turned =
+            |key: &Option<KeyIx>| turned.as_ref().zip(*key).is_some_and(|(turned, key)| turned[key as usize]);
         let mut states = Vec::with_capacity(self.entries.len());
         for entry in &self.entries {
             let mut acts = entry.keys.iter().map(|&key| released.of(key) == Standing::InEffect);
@@ -243,6 +246,28 @@ impl<'a> Reader<'a> {
             }
         });
         Ok(legacy)
+    }
+
+    /// By key: it stands otherwise than it did, or a newer revert has taken it back anew.
+    fn turned(&self, released: &Version, newer: &Version) -> Vec<bool> {
+        let (history, mut by_run) = (self.view.history, FxHashMap::default());
+        let is_anew = |&target: &u32| {
+            let is_newer =
+                |op: Op| !history.is_released(op.chain) && history.run_of(op.chain).opening.role == Role::Revert;
+            let mut writes = history.uses(target).levels.iter().filter(|it| is_newer(it.0));
+            writes.any(|&(op, level)| newer.links.counts(history, op) && level > released.links.level(target))
+                && newer.links.level(target) % 2 == 1
+                && released.links.level(target) % 2 == 1
+        };
+        let is_turned = |(key, op): (KeyIx, &Op)| {
+            let run = history.chain(op.chain).run;
+            let anew = by_run.entry(run).or_insert_with(|| {
+                let targets = history.run(run).targets.iter().copied().filter(is_anew);
+                Vec::from_iter(targets.flat_map(|target| history.target_ops(&history.targets[target as usize])))
+            });
+            newer.of(Some(key)) != released.of(Some(key)) || anew.iter().any(|ops| ops.covers((*op).into()))
+        };
+        (0..).zip(self.ops).map(is_turned).collect()
     }
 
     /// The rule of `checkout/spaces.rs`.

@@ -25,7 +25,8 @@ impl Fence {
 
     #[inline]
     fn pass(&mut self, c: char, forward: bool) {
-        (self.chars, self.has_letter) = (self.chars + 1, self.has_letter || is_letter(c));
+        let stands_alone = !c.is_ascii() && !joins(&['a'], &[c]);
+        (self.chars, self.has_letter) = (self.chars + u32::from(stands_alone), self.has_letter || is_letter(c));
         if !c.is_whitespace() {
             return self.word.iter_mut().for_each(|word| word.push(c));
         }

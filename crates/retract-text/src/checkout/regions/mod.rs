@@ -4,6 +4,7 @@
 //! raced something near it. Any other key changes the page by its splice alone, which the rule for slots does.
 
 mod choices;
+mod contact;
 mod fence;
 mod plain;
 mod spent;

@@ -109,12 +109,15 @@ pub(super) struct Surveyor<'a> {
     unmet: FxHashSet<Cursor>,
     /// Whether the window in hand has had something that a level bears on, and something that the seed raced.
     found: [bool; 2],
+    /// What is in contact with a seed that no level has named, and whether some of that is named or mended, and raced.
+    contact: SmallVec<[Strip; 8]>,
+    touches: [bool; 2],
 }
 
 impl<'a> Surveyor<'a> {
     pub fn new(view: View<'a>) -> Self {
-        let (spent, named, plainly_older, saw_switches, read, unmet, found) = Default::default();
-        Self { view, spent, named, plainly_older, saw_switches, read, unmet, found }
+        let (spent, named, plainly_older, saw_switches, read, unmet, found, contact, touches) = Default::default();
+        Self { view, spent, named, plainly_older, saw_switches, read, unmet, found, contact, touches }
     }
 
     /// Visits the regions of some operations in which the rule for slots may not do.
@@ -187,14 +190,18 @@ impl<'a> Surveyor<'a> {
     /// Whether anything within the fences could make the rule for words differ, now that the seed has come, gone or turned.
     fn is_met(&mut self, at: Cursor, seed: &Seed) -> bool {
         let (view, mut passed) = (self.view, SmallVec::new());
-        self.found = [false; 2];
+        (self.found, self.touches) = Default::default();
+        self.contact.clear();
         if self.kind(&Strip::of(view, at, view.fragment(at).slots), seed, true) == Kind::Met {
             return true;
         }
-        let is_met = [false, true].into_iter().any(|forward| match seed.is_named {
-            true => self.meets_before_fence(Walker::new(view, at, forward), seed, &mut passed),
-            false => self.meets_along_row(Walker::new(view, at, forward), seed, &mut passed),
-        });
+        let is_met = [false, true].into_iter().any(|forward| {
+            self.contact.reverse();
+            match seed.is_named {
+                true => self.meets_before_fence(Walker::new(view, at, forward), seed, &mut passed),
+                false => self.meets_along_row(Walker::new(view, at, forward), seed, &mut passed),
+            }
+        }) || self.touches[1] && (self.touches[0] || self.may_part(&self.contact));
         self.unmet.extend(passed.into_iter().filter(|_| !is_met));
         is_met
     }
@@ -260,6 +267,10 @@ impl<'a> Surveyor<'a> {
         {
             return Kind::Met;
         }
+        if in_contact && !seed.is_named {
+            self.contact.push(*strip);
+            self.touches[0] |= view.marks().iter(strip.marks).any(|mark| mark.kind != MarkKind::Delete);
+        }
         let (mut is_own, mut is_plain) = (false, true);
         for chain in view.marks().iter(strip.marks).map(|mark| mark.chain).chain([strip.slots.chain]) {
             is_own |= chain == own;
@@ -279,6 +290,7 @@ impl<'a> Surveyor<'a> {
                     return Kind::Met;
                 }
                 kind = kind.max(Kind::Passed);
+                self.touches[0] |= in_contact;
                 self.found[0] |= seed.is_named || is_irregular();
             }
             if history.chain(ops.chain).run == history.chain(own).run {
@@ -288,10 +300,11 @@ impl<'a> Surveyor<'a> {
                 // Edits that came after the seed have come or gone with it, unless it was a level that turned it.
                 let is_later =
                     || history.saw(Op { chain: ops.chain, seq: ops.start }, Op { chain: own, seq: seed.ops.end - 1 });
-                let is_race = seed.cause == Cause::Arrived || seed.is_named || in_contact && !is_later();
-                if is_race && in_contact {
+                let is_race = seed.cause == Cause::Arrived || in_contact && !is_later();
+                if seed.is_named {
                     return Kind::Met;
                 }
+                self.touches[1] |= is_race && in_contact;
                 self.found[1] |= is_race;
                 kind = kind.max(Kind::Later);
             }
