@@ -8,7 +8,7 @@ use crate::local::{Slot, Slots};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Fragment {
     pub slots: Slots,
-    /// From the lowest bits up: three flags, the form, the marks and [`Self::PARTED`].
+    /// From the lowest bits up: three flags, the form and the marks.
     pub meta: u32,
 }
 
@@ -26,20 +26,22 @@ pub(crate) enum Form {
 
 impl Fragment {
     const FORM: u32 = 3 << 3;
+    /// The form of text that [is parted](Self::is_parted).
+    const PARTED: u32 = 1 << 3;
+    /// With [`Self::WIDE`], which means nothing to a slot that never shows, it is a marker.
+    const SOFT: u32 = 2 << 3;
     pub const VISIBLE: u32 = 1;
     /// Each character takes two UTF-16 units.
     pub const WIDE: u32 = 2;
     /// Its last slot has a right child, so text that follows it has siblings to be sorted among.
     pub const HAS_RIGHT: u32 = 4;
     pub const FLAG_BITS: u32 = 5;
-    /// A space that nobody typed follows its last slot, to part two words. It has no slot, but counts in its size.
-    pub const PARTED: u32 = 1 << 31;
 
     #[inline(always)]
     pub fn form(&self) -> Form {
         match self.meta >> 3 & 3 {
-            0 => Form::Text,
-            1 => Form::Marker,
+            0 | 1 => Form::Text,
+            2 if self.has(Self::WIDE) => Form::Marker,
             2 => Form::Soft,
             _ => Form::Ready,
         }
@@ -48,6 +50,26 @@ impl Fragment {
     #[inline(always)]
     pub fn is_ready(&self) -> bool {
         self.meta & Self::FORM == Self::FORM
+    }
+
+    /// A space that nobody typed follows its last slot, to part two words. It has no slot, but counts in its size.
+    #[inline(always)]
+    pub fn is_parted(&self) -> bool {
+        self.meta & Self::FORM == Self::PARTED
+    }
+
+    /// Only text is ever parted.
+    #[inline(always)]
+    pub fn set_parted(&mut self, parted: bool) {
+        if !self.has(Self::SOFT) {
+            self.set(Self::PARTED, parted);
+        }
+    }
+
+    #[inline(always)]
+    pub fn unparted(mut self) -> Self {
+        self.set_parted(false);
+        self
     }
 
     /// It shows, whatever its neighbours are.
@@ -59,11 +81,17 @@ impl Fragment {
     /// It is hidden, and what follows it in slot order also shows after it.
     #[inline(always)]
     pub fn is_in_gap(&self) -> bool {
-        !self.visible() && self.meta & Self::FORM != (Form::Marker as u32) << 3
+        !self.visible() && self.form() != Form::Marker
     }
 
     pub fn set_form(&mut self, form: Form) {
-        self.meta = self.meta & !Self::FORM | (form as u32) << 3;
+        let bits = match form {
+            Form::Text => 0,
+            Form::Marker => Self::SOFT | Self::WIDE,
+            Form::Soft => Self::SOFT,
+            Form::Ready => Self::FORM,
+        };
+        self.meta = self.meta & !Self::FORM | bits;
     }
 
     pub fn has(&self, flag: u32) -> bool {
@@ -83,11 +111,11 @@ impl Fragment {
     }
 
     pub fn marks(&self) -> MarkList {
-        (self.meta & !Self::PARTED) >> Self::FLAG_BITS
+        self.meta >> Self::FLAG_BITS
     }
 
     pub fn set_marks(&mut self, marks: MarkList) {
-        self.meta = self.meta & Self::PARTED | self.flags() | marks << Self::FLAG_BITS;
+        self.meta = self.flags() | marks << Self::FLAG_BITS;
     }
 
     /// The size of `chars` of its characters.
@@ -104,7 +132,7 @@ impl Fragment {
     /// The size of the space that follows it, if it is parted.
     #[inline(always)]
     pub fn parting(&self) -> Size {
-        Size { chars: self.meta >> 31, utf16: self.meta >> 31 }
+        Size { chars: self.is_parted().into(), utf16: self.is_parted().into() }
     }
 
     /// That space, as if it were a fragment.
@@ -133,7 +161,7 @@ impl Fragment {
             && self.has(Self::HAS_RIGHT)
             && self.slots.chain == next.slots.chain
             && (self.meta ^ next.meta) & !(Self::HAS_RIGHT | Self::PARTED) == 0
-            && self.meta & (Self::FORM | Self::PARTED) == 0
+            && self.meta & Self::FORM == 0
     }
 
     /// Keeps the slots before `n`, and returns the rest.
@@ -141,7 +169,7 @@ impl Fragment {
     pub fn split_off(&mut self, n: u32) -> Self {
         let rest = Self { slots: Slots { start: n, ..self.slots }, meta: self.meta };
         self.slots.end = n;
-        self.meta = self.meta & !Self::PARTED | Self::HAS_RIGHT;
+        self.meta = self.unparted().meta | Self::HAS_RIGHT;
         rest
     }
 }

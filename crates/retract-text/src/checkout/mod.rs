@@ -157,9 +157,7 @@ impl Checkout {
             spans
         };
         let parted = |checkout: &Self| {
-            Vec::from_iter(
-                checkout.tree.fragments().filter(|one| one.has(Fragment::PARTED)).map(|one| one.slots.last()),
-            )
+            Vec::from_iter(checkout.tree.fragments().filter(|one| one.is_parted()).map(|one| one.slots.last()))
         };
         slots(self) == slots(other)
             && parted(self) == parted(other)

@@ -67,9 +67,9 @@ impl Checkout {
             let (form, bytes) = forms.first_of(rest, start == slots.start);
             let end = if bytes == rest.len() { slots.end } else { start + rest[..bytes].chars().count() as u32 };
             let mut fragment = Fragment { slots: Slots { start, end, ..slots }, meta: 0 };
+            fragment.set(Fragment::WIDE, form == Form::Text && rest.as_bytes()[0] >= 0xf0);
             fragment.set_form(if form == Form::Soft && in_effect { Form::Ready } else { form });
             fragment.set(Fragment::VISIBLE, in_effect && form == Form::Text);
-            fragment.set(Fragment::WIDE, rest.as_bytes()[0] >= 0xf0);
             fragment.set(Fragment::HAS_RIGHT, end < slots.end);
             let watched = after.filter(|_| fragment.visible() && watch.is_on());
             let at = watched.map_or_else(Default::default, |(at, n)| {

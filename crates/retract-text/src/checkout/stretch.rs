@@ -241,11 +241,11 @@ impl<'v> View<'v> {
             loop {
                 let Point { at, n } = point?;
                 let mut fragment = self.tree.get(at);
-                fragment.set(Fragment::PARTED, fragment.has(Fragment::PARTED) && n <= fragment.slots.end);
+                fragment.set_parted(fragment.is_parted() && n <= fragment.slots.end);
                 fragment.slots.start = n.clamp(fragment.slots.start, fragment.slots.end);
                 point = self.next(at).map(|at| Point { at, n: 0 });
                 if fragment.size().chars > left {
-                    fragment.set(Fragment::PARTED, false);
+                    fragment.set_parted(false);
                     point = None;
                     if fragment.visible() {
                         fragment.slots.end = fragment.slots.start + left;

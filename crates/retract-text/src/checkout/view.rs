@@ -80,7 +80,7 @@ impl<'a> View<'a> {
             let marker = pieces.filter(|_| piece > 0).map(|pieces| tree.find(pieces.marker(piece)));
             tree.fragments_after(marker).take_while(|fragment| fragment.form() != Form::Marker)
         };
-        let with_space = |one: Fragment| [Some(Fragment { meta: one.meta & !Fragment::PARTED, ..one }), one.space()];
+        let with_space = |one: Fragment| [Some(one.unparted()), one.space()];
         with_text.flat_map(piece).flat_map(with_space).flatten().filter(Fragment::visible)
     }
 

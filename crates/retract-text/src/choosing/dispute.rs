@@ -95,7 +95,7 @@ impl Reader<'_> {
                 MarkKind::Delete | MarkKind::Cover => {}
             }
         }
-        let is_parted = fragment.has(Fragment::PARTED) && slot == fragment.slots.last();
+        let is_parted = fragment.is_parted() && slot == fragment.slots.last();
         Marked { slot, shows: stretch.visible, is_parted, writer, cutters }
     }
 

@@ -180,6 +180,10 @@ impl Loader<'_> {
             let near = near.get_mut(chain as usize).ok_or(DAMAGED)?;
             let start = if let Some(end) = known { end.1 } else { undo_delta(from.fragment_starts.u32()?, *near) };
             let mut fragment = Fragment { slots: span(chain, start, 1)?, meta };
+            // Format 2 has that number for a marker.
+            if self.format == 2 && fragment.is_parted() {
+                fragment.set_form(Form::Marker);
+            }
             if fragment.form() == Form::Text {
                 fragment.slots = span(chain, start, from.fragment_lengths.u32()?)?;
             }
@@ -188,11 +192,6 @@ impl Loader<'_> {
             fragments.push(fragment);
         }
         self.is_irregular = self.format > 2 && from.tables.byte()? != 0;
-        let mut index = 0_usize;
-        for _ in 0..if self.format > 2 { from.tables.count()? } else { 0 } {
-            index = index.saturating_add(from.tables.u32()? as usize);
-            fragments.get_mut(index).ok_or(DAMAGED)?.set(Fragment::PARTED, true);
-        }
         Ok(fragments)
     }
 }

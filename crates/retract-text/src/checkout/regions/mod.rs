@@ -118,9 +118,9 @@ impl Checkout {
         }
         let at = self.tree.find(slots.last());
         let was = self.tree.get(at);
-        if parted != (was.has(Fragment::PARTED) && was.slots.end == slots.end) {
+        if parted != (was.is_parted() && was.slots.end == slots.end) {
             let (space, offset) = (Slot::space(slots.chain).into(), self.tree.position_in(at, slots.end));
-            self.tree.update(at, slots.last().into(), |fragment| fragment.set(Fragment::PARTED, parted));
+            self.tree.update(at, slots.last().into(), |fragment| fragment.set_parted(parted));
             self.flipped(history, Flip { slots: space, size: Size::of(" "), shown: parted, at: offset }, watch);
         }
     }
@@ -175,7 +175,7 @@ impl View<'_> {
             }
             rest.start = slots.end;
         }
-        !fragment.has(Fragment::PARTED)
+        !fragment.is_parted()
     }
 
     /// The same for the words in a range of the text. No edit within it that has seen everything is then read.

@@ -37,7 +37,7 @@ impl Strip {
 
     pub(super) fn of(view: View, at: Cursor, slots: Slots) -> Self {
         let fragment = view.fragment(at);
-        let parted = fragment.has(Fragment::PARTED) && slots.end == fragment.slots.end;
+        let parted = fragment.is_parted() && slots.end == fragment.slots.end;
         Self {
             at,
             slots,
