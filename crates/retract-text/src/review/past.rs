@@ -41,11 +41,12 @@ impl When<'_> {
 }
 
 impl View<'_> {
-    /// Some of the text, for the rule to read. `None` if the review is given up.
-    pub(super) fn gather_around(self, text: Range<u32>) -> Option<Gathered> {
+    /// Some of the text, for the rule to read in versions that have all the reverts of the runs that are old. `None` if the review is given up.
+    pub(super) fn gather_around(self, text: Range<u32>, is_old: &dyn Fn(ChainIx) -> bool) -> Option<Gathered> {
         let around = text.start.saturating_sub(RULE_MARGIN)..self.size().chars.min(text.end + RULE_MARGIN);
         let parts = Vec::from_iter(self.fragments_in(around).map(|(at, fragment)| (at, fragment.slots)));
-        affords(parts.iter().map(|it| REPLAY_STEPS * it.1.len() as usize).sum()).then(|| self.gather(parts.into_iter()))
+        affords(parts.iter().map(|it| REPLAY_STEPS * it.1.len() as usize).sum())
+            .then(|| self.gather(parts.into_iter(), is_old))
     }
 }
 
@@ -59,7 +60,7 @@ impl Lines<'_> {
         let (view, memo) = (self.reader.view, self.reader.memo);
         let gathered = LazyCell::new(|| {
             let (at, len) = self.extent(cells);
-            view.gather_around(at.chars..(at + len).chars)
+            view.gather_around(at.chars..(at + len).chars, &|chain| self.reader.is_old(chain))
         });
         let reading = LazyCell::new(|| gathered.as_ref().map(|it| (it, Reading::of(&it.region))));
         let by_words = |when: When| {

@@ -174,7 +174,7 @@ impl<'a> Sieve<'a> {
     /// `None` if it needed no reading.
     fn judge(&self, token: &[Strip], text: Range<u32>) -> Option<Vec<Mark>> {
         let (view, by) = (self.memo.view, if text.is_empty() { Vec::new() } else { self.racers(token) });
-        let gathered = (!by.is_empty()).then(|| view.gather_around(text.clone()))??;
+        let gathered = (!by.is_empty()).then(|| view.gather_around(text.clone(), &|_| true))??;
         let (mut cells, mut page) = ((0..).zip(&gathered.slots), Vec::<Glyph>::new());
         view.each_visible(text, |slots| match page.last_mut().filter(|_| slots.first().is_space()) {
             Some(last) => last.parted = true,

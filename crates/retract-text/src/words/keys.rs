@@ -125,17 +125,20 @@ impl<'a> Reading<'a> {
         if held.is_empty() {
             return false;
         }
-        let run = |key: KeyIx| self.region.key(key).run;
-        let Some(span) = self.row(key).span.clone() else { return true };
-        let near = self.knots_over(self.page_of_key(key, true).widen(span, 4 * VALUE_CONTEXT));
-        let near = near.reduce(|a, b| a.start..b.end).unwrap_or_default();
-        let mut marks = held.marks.iter().chain(&held.holders);
+        let (run, Row { keys, span }) = (|key: KeyIx| self.region.key(key).run, self.row(key));
+        let is_in_word =
+            |&key: &KeyIx| self.fact(key).caret[0].is_none_or(|it| self.is_linked.get(it as usize + 1) == Some(&true));
+        // Only so can it close a seam, or finish a word that was half done.
+        let rewords = || keys.len() > 1 && (!self.fact(key).words[0].is_empty() || keys.iter().any(is_in_word));
+        let is_beside = |span: Span| {
+            let near = self.knots_over(self.page_of_key(key, true).widen(span, 4 * VALUE_CONTEXT));
+            let near = near.reduce(|a, b| a.start..b.end).unwrap_or_default();
+            let mut cells = held.marks.iter().chain(&held.holders).map(|mark| mark.1);
+            cells.any(|cell| near.contains(&cell) || retract_prose::is_line_end(self.region.cell(cell).ch))
+        };
         !self.region.key(key).supplies.is_empty()
-            || marks.any(|&(by, cell)| {
-                near.contains(&cell)
-                    || run(by) == run(key) && held.holders.contains(&(by, cell))
-                    || retract_prose::is_line_end(self.region.cell(cell).ch)
-            })
+            || held.holders.iter().any(|mark| run(mark.0) == run(key))
+            || span.clone().is_none_or(|span| rewords() && is_beside(span))
     }
 
     pub(super) fn fact(&self, key: KeyIx) -> &Fact {

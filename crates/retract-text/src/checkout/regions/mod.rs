@@ -249,7 +249,7 @@ impl View<'_> {
     /// The whole document as one region, with all of its past.
     #[cfg(test)]
     pub(crate) fn whole_region(self) -> crate::words::Region {
-        self.gather(self.fragments_from(self.start(), u32::MAX).map(|(at, one)| (at, one.slots))).region
+        self.gather(self.fragments_from(self.start(), u32::MAX).map(|(at, one)| (at, one.slots)), &|_| false).region
     }
 
     #[cfg(test)]
@@ -257,9 +257,16 @@ impl View<'_> {
         Reading::of(&self.whole_region()).text()
     }
 
-    /// Parts of some fragments in a row, with all of their past. With no fences, it reads right only away from its ends.
-    pub(crate) fn gather(self, parts: impl Iterator<Item = (Cursor, Slots)>) -> Gathered {
-        let strips = Vec::from_iter(parts.map(|(at, slots)| survey::Strip::of(self, at, slots)));
+    /// Parts of some fragments in a row, with all of their past but the spent edits that it `may_omit`.
+    /// With no fences, it reads right only away from its ends.
+    pub(crate) fn gather(
+        self,
+        parts: impl Iterator<Item = (Cursor, Slots)>,
+        may_omit: &dyn Fn(ChainIx) -> bool,
+    ) -> Gathered {
+        let (mut surveyor, mut strips) =
+            (Surveyor::new(self), Vec::from_iter(parts.map(|(at, slots)| survey::Strip::of(self, at, slots))));
+        strips.iter_mut().for_each(|strip| surveyor.note_spent(strip, may_omit));
         Gathered::new(self, &strips, 0, [true; 2]).expect("nothing is given")
     }
 }

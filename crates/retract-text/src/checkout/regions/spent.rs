@@ -139,9 +139,11 @@ impl Surveyor<'_> {
     }
 
     /// Notes in a strip which of its marks are spent.
-    pub(super) fn note_spent(&mut self, strip: &mut Strip) {
+    pub(super) fn note_spent(&mut self, strip: &mut Strip, counts: &dyn Fn(ChainIx) -> bool) {
         let chains = [strip.slots.chain].into_iter().chain(self.view.marks().iter(strip.marks).map(|mark| mark.chain));
-        strip.spent =
-            chains.zip(0..u64::BITS).map(|(chain, bit)| u64::from(self.is_spent(strip.at, chain)) << bit).sum();
+        strip.spent = chains
+            .zip(0..u64::BITS)
+            .map(|(chain, bit)| u64::from(counts(chain) && self.is_spent(strip.at, chain)) << bit)
+            .sum();
     }
 }

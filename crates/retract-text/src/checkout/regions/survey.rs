@@ -371,7 +371,7 @@ impl<'a> Surveyor<'a> {
             if before != (unrest.since, unrest.runs.len()) || !self.fences_hold(&strips, fences, &mut unrest) {
                 continue;
             }
-            strips.iter_mut().for_each(|strip| self.note_spent(strip));
+            strips.iter_mut().for_each(|strip| self.note_spent(strip, &|_| true));
             match Gathered::new(view, strips.make_contiguous(), unrest.since, fences.map(|fence| fence.is_some())) {
                 Ok(gathered) => {
                     self.read.extend(inside);
