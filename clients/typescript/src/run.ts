@@ -105,9 +105,12 @@ export class Run {
         if (!(error instanceof Refused && error.version && !error.uncertain && onlyQuotes)) throw error;
         // The caller has now been told that clauses have other names, and uses those from here on.
         if (error.code === "conflict") this.version = this.#adjusted = error.version;
-        // A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
+        // The quotes have been edited since their base, and match all the same.
         if (error.code !== "no_match" || error.edit !== undefined) throw error;
-        return this.#send(edits, error.version, key, start, { unread: true, jumps: [], restyled: false });
+        // A repeat with the caller's key would be given another version, and make another change of it.
+        const present = key ? undefined : error.version;
+        const reply = await this.#send(edits, present, key, start, { unread: true, jumps: [], restyled: false });
+        return { ...reply, adjusted: true };
       }
     });
   }
@@ -132,7 +135,7 @@ export class Run {
 
   async #send(
     edits: Edit[],
-    base: string,
+    base: string | undefined,
     key: string | undefined,
     start: string,
     { unread, jumps, restyled }: Doubts,

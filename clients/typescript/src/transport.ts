@@ -1,4 +1,4 @@
-// Sends one request until a peer answers it. Every request that this client makes is safe to repeat on any peer.
+// Sends one request until a peer answers it. Each is safe to repeat on any peer, until one is told to write alone.
 // The editor uses it too, so it needs nothing that a browser lacks, also on a page served without TLS.
 
 import { Incomplete, Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
@@ -47,6 +47,27 @@ export interface Line {
 }
 
 export type Query = Record<string, string | number | boolean | undefined>;
+
+/** What the attempts at one keyed write have shown. A caller that sends the key again passes the same object. */
+export class Tries {
+  /** A peer may have taken it. */
+  inDoubt = false;
+  /** The first peer that answered `cut_off`, and those that were tried since. */
+  readonly cutOff: string[] = [];
+  /** That first peer is to write it without the others, so no other may get it again. */
+  alone = false;
+
+  note(url: string, answer: { status: number; reply: Reply } | Lost): void {
+    if (answer instanceof Lost) this.inDoubt ||= answer.sent;
+    else if (answer.reply.error?.code === "cut_off") this.cutOff.push(url);
+    else this.inDoubt ||= (answer.status < 400 || answer.status >= 500) && answer.reply.error?.code !== "catching_up";
+  }
+
+  addTo(route: string): string {
+    if (!route.startsWith("/v1/docs/") || !(this.inDoubt || this.cutOff.length)) return route;
+    return `${route}${route.includes("?") ? "&" : "?"}${this.alone ? "alone" : "resent"}=true`;
+  }
+}
 
 /** The parts of any reply that decide what happens next. */
 interface Reply {
@@ -138,8 +159,12 @@ export class Transport {
   async leaveCutOffPeer(): Promise<void> {
     const [first, ...others] = this.#urls;
     if (!others.length || (await this.#isReady(first!)) !== false) return;
-    const ready = await Promise.all(others.map((url) => this.#isReady(url)));
-    this.prefer(others.filter((_, index) => ready[index]));
+    this.prefer(await this.#ready(others));
+  }
+
+  async #ready(urls: string[]): Promise<string[]> {
+    const ready = await Promise.all(urls.map((url) => this.#isReady(url)));
+    return urls.filter((_, index) => ready[index]);
   }
 
   async #isReady(url: string): Promise<boolean | undefined> {
@@ -165,20 +190,20 @@ export class Transport {
     if (unreachable.size) throw new Incomplete([...unreachable].sort());
   }
 
-  async post<T>(path: string[], body: object, query: Query = {}): Promise<T> {
-    return (await this.#call(route(path, query), waitOf(query, body), JSON.stringify(body, refuseBadDates))) as T;
+  async post<T>(path: string[], body: object, query: Query = {}, tries?: Tries): Promise<T> {
+    return (await this.#call(route(path, query), waitOf(query, body), JSON.stringify(body, refuseBadDates), tries)) as T;
   }
 
   write<T>(path: string[], body: { key?: string } & Record<string, unknown>, query: Query = {}): Promise<T> {
     return this.post(path, { ...body, key: body.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-") }, query);
   }
 
-  async #call(route: string, waitMs: number, body?: string): Promise<Reply> {
+  async #call(route: string, waitMs: number, body?: string, tries = new Tries()): Promise<Reply> {
     const probes = new Probes(this.#line);
-    return this.#retry(route, waitMs, body, probes).finally(() => probes.end());
+    return this.#retry(route, waitMs, body, probes, tries).finally(() => probes.end());
   }
 
-  async #retry(route: string, waitMs: number, body: string | undefined, probes: Probes): Promise<Reply> {
+  async #retry(route: string, waitMs: number, body: string | undefined, probes: Probes, tries: Tries): Promise<Reply> {
     let deadline = performance.now() + (this.#options.patienceMs ?? 15_000) + ROUND_TRIPS * this.#line.roundTripMs;
     let prolonged = false;
     let pause = 20;
@@ -189,7 +214,7 @@ export class Transport {
     let dueMs = this.#options.patienceMs === 0 ? undefined : waitMs + OVERDUE_MS;
     for (let tried = 1; ; tried++) {
       this.#options.signal?.throwIfAborted();
-      const [url, peers] = [this.#urls[0]!, this.#urls.length];
+      const [url, peers] = tries.alone ? [tries.cutOff[0]!, 1] : [this.#urls[0]!, this.#urls.length];
       // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
       const began = performance.now();
       const pulse = tried < peers && url === this.#last.url ? this.#last.pulse : PULSE_MS;
@@ -202,10 +227,11 @@ export class Transport {
       const attempt = async () =>
         isDown
           ? new Lost("it does not answer", false)
-          : this.#attempt(url, route, body, probes, { pulse, limit, dueMs });
+          : this.#attempt(url, tries.addTo(route), body, probes, { pulse, limit, dueMs });
       const answer = await attempt().catch((error: unknown) => {
         throw unsaved ?? (error instanceof RetractError ? new RetractError(error.message, uncertain) : error);
       });
+      if (body !== undefined) tries.note(url, answer);
       let cause = "not saved";
       let asked: number | undefined;
       if (answer instanceof Lost) {
@@ -229,7 +255,15 @@ export class Transport {
         if (answer.status !== 202 || answer.reply.saved !== false || this.#options.acceptUnsaved) return answer.reply;
         unsaved = new Unsaved(answer.reply);
       }
-      if (!asked) this.#reorder([...this.#urls.filter((each) => each !== url), url]);
+      if (tries.cutOff.length && !(tries.inDoubt || tries.alone || asked)) {
+        // A peer that is not ready could leave the write in doubt, and then none could take it alone.
+        tries.cutOff.push(url);
+        const ready = await this.#ready(this.#urls.filter((other) => !tries.cutOff.includes(other)));
+        this.prefer(ready.length ? ready : [tries.cutOff[0]!]);
+        [tries.alone, lacking] = [!ready.length, undefined];
+        continue;
+      }
+      if (!asked && !tries.alone) this.#reorder([...this.#urls.filter((each) => each !== url), url]);
       if (lacking && tried >= peers) throw unsaved ?? new Refused(lacking, uncertain);
       if (asked || tried >= peers) {
         // At random, so that clients that failed together do not try again together.

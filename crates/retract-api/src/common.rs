@@ -139,3 +139,18 @@ pub struct Signed {
     pub reason: String,
     pub time_ms: u64,
 }
+
+/// What the caller of a keyed write knows of its other tries.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct Tries {
+    /// Another peer may have had this key. If this one answers `cut_off`, it has stored nothing.
+    #[serde(skip_serializing_if = "is_default")]
+    pub resent: bool,
+    // Gains a write where the peer would answer `cut_off`. Off because a retry on another peer could then take effect a second
+    // time. Turn it on after that answer, as the clients do. See journal/one-key-one-change.md.
+    /// Write without the other holders. The caller vouches that no other peer has taken this key, and that none will get it.
+    #[serde(skip_serializing_if = "is_default")]
+    pub alone: bool,
+}

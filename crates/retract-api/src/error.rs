@@ -80,6 +80,8 @@ pub enum Code {
     RateLimited,
     /// 503: this peer has just started and may hold an old copy.
     CatchingUp,
+    /// 503: too few holders are in reach to agree on a keyed write. Try another peer with `resent`, or this one with `alone`.
+    CutOff,
     /// 503: no replica could be reached, or this peer cannot write to its disk.
     Unavailable,
     /// 500, and any code that is newer than this client.
@@ -106,7 +108,7 @@ impl Code {
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::Internal => 500,
-            Self::CatchingUp | Self::Unavailable => 503,
+            Self::CatchingUp | Self::CutOff | Self::Unavailable => 503,
         }
     }
 }

@@ -4,7 +4,7 @@ use retract_api as api;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::transport::{Request, Retry, Transport, ensure_key};
+use crate::transport::{Request, Transport, ensure_key};
 use crate::{Error, Result};
 
 /// A handle on one document. It remembers the replicas that replies name, and falls back on them.
@@ -34,6 +34,12 @@ impl Doc {
         self.reading(api::Read { after: Some(version.into()), ..self.read.clone() })
     }
 
+    /// A handle whose writes go to the peer in use and no other, which takes them without the other holders. The caller vouches
+    /// that no other peer has taken their keys. A call does this by itself after `cut_off`, unless it is made in process.
+    pub fn alone(&self) -> Self {
+        Self { transport: self.transport.alone(), ..self.clone() }
+    }
+
     pub(crate) fn learn(&self, replicas: &[api::Replica]) {
         self.transport.learn(replicas.iter().map(|replica| &replica.url));
     }
@@ -43,9 +49,9 @@ impl Doc {
         self.transport.call(request.query(&self.read).query(query)).await
     }
 
-    async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize, retry: Retry) -> Result<T> {
+    async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<T> {
         let request = Request::post(&[&["docs", &self.id], path].concat(), body);
-        self.transport.call(request.query(&self.read).retry(retry)).await
+        self.transport.call(request.query(&self.read)).await
     }
 
     pub async fn read(&self) -> Result<api::Doc> {
@@ -94,12 +100,12 @@ impl Doc {
 
     pub async fn rename(&self, mut request: api::Rename) -> Result<api::Receipt> {
         ensure_key(&mut request.key);
-        self.post(&["rename"], &request, Retry::Anywhere).await
+        self.post(&["rename"], &request).await
     }
 
     pub async fn share(&self, mut request: api::Share) -> Result<api::Shared> {
         ensure_key(&mut request.key);
-        self.post(&["share"], &request, Retry::Anywhere).await
+        self.post(&["share"], &request).await
     }
 
     /// Who can open the document, and a page of the history of that.
@@ -107,16 +113,28 @@ impl Doc {
         self.get(&["access"], query).await
     }
 
-    /// Only an edit that names its `run` and `base` can move to another peer once it is sent. [`Run`] sees to that.
+    /// An edit that names its `run` and `base` needs no word from the other holders. [`Run`] sees to that.
+    ///
+    /// Quotes that have been edited since `base`, and match all the same, are placed in the present text. The reply is then `adjusted`.
     pub async fn edit(&self, mut request: api::EditRequest) -> Result<api::EditReply> {
+        let may_be_repeated = request.key.is_some();
         ensure_key(&mut request.key);
-        self.post(&["edits"], &request, retry_of(&request.run, &request.base)).await
+        match self.post(&["edits"], &request).await {
+            Err(Error::Peer(error))
+                if error.code == api::Code::NoMatch && error.edit.is_none() && error.version.is_some() =>
+            {
+                // A repeat of the call would be given another version, and make another change of it.
+                request.base = error.version.filter(|_| !may_be_repeated);
+                Ok(api::EditReply { adjusted: true, ..self.post(&["edits"], &request).await? })
+            }
+            reply => reply,
+        }
     }
 
     /// Ctrl-Z or redo.
     pub async fn undo_own(&self, mut request: api::UndoOwn) -> Result<api::EditReply> {
         ensure_key(&mut request.key);
-        self.post(&["edits", "undo"], &request, retry_of(&request.run, &request.base)).await
+        self.post(&["edits", "undo"], &request).await
     }
 
     /// Opens a run, and gives a writer that starts from the present text.
@@ -128,11 +146,11 @@ impl Doc {
     /// A retry on another peer may leave an empty run behind, which does no harm.
     pub async fn open_run(&self, mut request: api::OpenRun) -> Result<api::RunOpened> {
         ensure_key(&mut request.key);
-        self.post(&["runs"], &request, Retry::Anywhere).await
+        self.post(&["runs"], &request).await
     }
 
     pub async fn close_run(&self, run: &str, request: &api::Write) -> Result<api::RunClosed> {
-        self.post(&["runs", run, "close"], request, Retry::Anywhere).await
+        self.post(&["runs", run, "close"], request).await
     }
 
     pub async fn runs(&self, page: &api::Page) -> Result<api::RunList> {
@@ -147,16 +165,15 @@ impl Doc {
         self.get(&["runs", run, "passages"], &()).await
     }
 
-    /// A retry on another peer may get another name. The two have the effect of one, and are listed as one.
     pub async fn revert(&self, mut request: api::RevertRequest) -> Result<api::RevertReply> {
         ensure_key(&mut request.key);
-        self.post(&["reverts"], &request, Retry::Anywhere).await
+        self.post(&["reverts"], &request).await
     }
 
     /// Undoes a revert, a settlement or an undo.
     pub async fn undo(&self, revert: &str, mut request: api::UndoRevert) -> Result<api::RevertReply> {
         ensure_key(&mut request.key);
-        self.post(&["reverts", revert, "undo"], &request, Retry::Anywhere).await
+        self.post(&["reverts", revert, "undo"], &request).await
     }
 
     pub async fn reverts(&self, page: &api::Page) -> Result<api::RevertList> {
@@ -177,13 +194,8 @@ impl Doc {
 
     pub async fn settle(&self, place: &str, mut request: api::Settle) -> Result<api::Settled> {
         ensure_key(&mut request.key);
-        self.post(&["places", place, "settle"], &request, Retry::Anywhere).await
+        self.post(&["places", place, "settle"], &request).await
     }
-}
-
-/// With both, every peer builds the same change, and its hash removes the duplicate.
-fn retry_of(run: &Option<String>, base: &Option<String>) -> Retry {
-    if run.is_some() && base.is_some() { Retry::Anywhere } else { Retry::SamePeer }
 }
 
 /// The writer of an open run. Each edit sees the text at `base` with this writer's earlier edits, and no others.

@@ -56,7 +56,7 @@ impl Error {
     /// Whether the request may have taken effect in spite of this error.
     pub fn is_uncertain(&self) -> bool {
         match self {
-            Self::Peer(error) => matches!(error.code, api::Code::Unavailable | api::Code::Internal),
+            Self::Peer(error) => matches!(error.code, api::Code::Unavailable | api::Code::CutOff | api::Code::Internal),
             Self::Unreachable { sent, .. } => *sent,
             Self::Invalid(_) => false,
             Self::Uncertain(_) => true,

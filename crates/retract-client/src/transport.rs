@@ -35,19 +35,11 @@ const OVERDUE: Duration = Duration::from_secs(2);
 pub(crate) const PER_BYTE: Duration = Duration::from_micros(32);
 const PAUSES: std::ops::RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_millis(500);
 
-/// Where a request may go after an attempt whose outcome is unknown.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Retry {
-    Anywhere,
-    /// Another peer that has not yet seen the key would apply it a second time.
-    SamePeer,
-}
-
+#[derive(Clone)]
 pub(crate) struct Request {
     method: Method,
     path: String,
     body: Bytes,
-    retry: Retry,
     /// The longest `wait_ms` in its body and query.
     wait: Option<Duration>,
 }
@@ -68,7 +60,6 @@ impl Fields {
 /// What the attempts of one call have in common.
 #[derive(Clone, Copy)]
 pub(crate) struct Terms {
-    pub retry: Retry,
     pub writes: bool,
     /// How much longer than usual an attempt may take, for its size.
     pub sending: Duration,
@@ -81,18 +72,14 @@ struct Answer<T> {
     url: String,
     /// It is a write that only that peer's machine has.
     unsaved: bool,
+    /// That peer has been told that no other will get it.
+    is_alone: bool,
 }
 
 impl Request {
     pub fn new(method: Method, segments: &[&str]) -> Self {
         let path = segments.iter().map(|segment| format!("/{}", utf8_percent_encode(segment, NON_ALPHANUMERIC)));
-        Self {
-            method,
-            path: format!("/v1{}", path.collect::<String>()),
-            body: Bytes::new(),
-            retry: Retry::Anywhere,
-            wait: None,
-        }
+        Self { method, path: format!("/v1{}", path.collect::<String>()), body: Bytes::new(), wait: None }
     }
 
     pub fn get(segments: &[&str]) -> Self {
@@ -112,10 +99,6 @@ impl Request {
             self.path = format!("{}{}{query}", self.path, if self.path.contains('?') { '&' } else { '?' });
         }
         self
-    }
-
-    pub fn retry(self, retry: Retry) -> Self {
-        Self { retry, ..self }
     }
 
     pub fn path(&self) -> &str {
@@ -157,6 +140,8 @@ pub(crate) struct Transport {
     pub patience: Duration,
     /// Tries only the peers that it was given.
     pub fixed: bool,
+    /// Its caller vouches that its one peer alone gets each key.
+    pub is_alone: bool,
     /// Takes the place of the network.
     pub handler: Option<Handler>,
     pub is_trusted: Arc<dyn Fn() -> bool + Send + Sync>,
@@ -182,6 +167,7 @@ impl Transport {
             token: token.trim().into(),
             patience: PATIENCE,
             fixed: false,
+            is_alone: false,
             handler: None,
             is_trusted: Arc::new(|| true),
             seeds: urls.clone(),
@@ -193,6 +179,12 @@ impl Transport {
     /// A transport whose order of peers changes apart from this one's.
     pub fn fork(&self) -> Self {
         Self { urls: Arc::new(self.urls().clone().into()), ..self.clone() }
+    }
+
+    /// A transport that keeps to the peer in use, and has it write alone.
+    pub fn alone(&self) -> Self {
+        let urls = Arc::new(Urls::new(self.urls()[..1].to_vec()));
+        Self { urls, fixed: true, is_alone: true, ..self.clone() }
     }
 
     pub fn http(&self) -> reqwest::Client {
@@ -233,18 +225,18 @@ impl Transport {
             return Err(api::Error::new(api::Code::BadRequest, "a name cannot be empty, `.` or `..`").into());
         }
         let (sending, writes) = (PER_BYTE * request.body.len() as u32, request.method != Method::GET);
-        let terms =
-            Terms { retry: request.retry, writes, sending, wait: request.wait.unwrap_or_default().max(USUAL_WAIT) };
-        let first: Answer<T> = self.persist(terms, |url, read| self.attempt(url, read, &request)).await?;
-        if !first.unsaved || terms.retry == Retry::SamePeer {
+        let terms = Terms { writes, sending, wait: request.wait.unwrap_or_default().max(USUAL_WAIT) };
+        let first: Answer<T> = self.persist(terms, |url, read, tries| self.attempt(url, read, &request, tries)).await?;
+        if !first.unsaved || first.is_alone {
             return Ok(first.reply);
         }
         // A short wait can end before a peer that is well has saved.
         let has_waited = request.wait.is_none_or(|wait| wait >= USUAL_WAIT);
         let Some(other) = self.better_than(&first.url, has_waited).await else { return Ok(first.reply) };
         let read = Progress::default();
-        match read.unless_quiet(terms.wait + OVERDUE + sending, self.attempt(other, read.clone(), &request)).await {
-            Some(Ok(Answer { reply, url, unsaved: false })) => {
+        let second = self.attempt(other, read.clone(), &request, api::Tries { resent: true, alone: false });
+        match read.unless_quiet(terms.wait + OVERDUE + sending, second).await {
+            Some(Ok(Answer { reply, url, unsaved: false, .. })) => {
                 self.prefer(&url);
                 Ok(reply)
             }
@@ -260,10 +252,14 @@ impl Transport {
 
     /// Another peer that says that it can save, if this one `has_failed` to, or says that it cannot.
     pub async fn better_than(&self, url: &str, has_failed: bool) -> Option<String> {
-        let others: Vec<String> = self.urls().iter().filter(|other| *other != url).take(MOST_SEEDS).cloned().collect();
-        if others.is_empty() || !has_failed && self.is_ready(url).await != Some(false) {
+        if self.urls().iter().all(|other| other == url) || !has_failed && self.is_ready(url).await != Some(false) {
             return None;
         }
+        self.ready_peer(&[url.to_owned()]).await
+    }
+
+    async fn ready_peer(&self, but: &[String]) -> Option<String> {
+        let others = Vec::from_iter(self.urls().iter().filter(|other| !but.contains(other)).take(MOST_SEEDS).cloned());
         let ready = join_all(others.iter().map(|other| self.is_ready(other))).await;
         others.into_iter().zip(ready).find(|(_, ready)| *ready == Some(true)).map(|(other, _)| other)
     }
@@ -280,31 +276,34 @@ impl Transport {
 
     /// Makes attempts, one peer after another, until one succeeds, one is refused, or patience runs out. Each notes
     /// when bytes come back.
-    pub async fn persist<T, F>(&self, terms: Terms, attempt: impl Fn(String, Progress) -> F) -> Result<T>
+    ///
+    /// A write that is `cut_off` goes only to peers that are ready, since any other could leave it in doubt. When none is left,
+    /// the first is told to write it alone, and no other gets it again.
+    pub async fn persist<T, F>(&self, terms: Terms, attempt: impl Fn(String, Progress, api::Tries) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let Terms { retry, writes, sending, wait } = terms;
+        let Terms { writes, sending, wait } = terms;
         let mut deadline = Instant::now() + self.patience;
         let mut pause = *PAUSES.start();
-        let mut bound: Option<(String, Error)> = None;
+        let (mut cut_off, mut tries) = (Vec::<String>::new(), api::Tries::default());
         let mut lacking: Option<Error> = None;
         let (mut tried, mut gave_up, mut in_doubt) = (0, false, false);
         let marked = |error: Error, in_doubt: bool| if in_doubt { error.in_doubt() } else { error };
         // Only once, so that a call which is merely slow still gets its answer.
         let mut may_be_overdue = self.handler.is_none() && !self.patience.is_zero();
         loop {
-            let url = bound.as_ref().map_or_else(|| self.urls()[0].clone(), |(url, _)| url.clone());
-            let peers = if bound.is_some() { 1 } else { self.urls().len() };
+            let url = if tries.alone { cut_off[0].clone() } else { self.urls()[0].clone() };
+            let peers = if tries.alone { 1 } else { self.urls().len() };
             tried += 1;
             // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
-            let hurried = tried < peers && retry == Retry::Anywhere;
+            let hurried = tried < peers;
             let (began, earned) = (Instant::now(), self.pulse(&url));
             let (pulse, limit) = if hurried { (earned, earned) } else { (PULSE, PATIENCE) };
             let read = Progress::default();
             let error = tokio::select! {
                 biased;
-                result = read.unless_quiet(ATTEMPT_TIMEOUT + sending, attempt(url.clone(), read.clone())) => match result {
+                result = read.unless_quiet(ATTEMPT_TIMEOUT + sending, attempt(url.clone(), read.clone(), tries)) => match result {
                     Some(Err(error)) if error.is_transient() => error,
                     // That speaks of this peer only, which may be cut off.
                     Some(Err(error)) if error.code() == Some(api::Code::MissingChanges) && lacking.is_none() => {
@@ -312,7 +311,7 @@ impl Transport {
                     }
                     Some(result) => {
                         self.note_answer(url, began.elapsed(), gave_up || earned > PULSE);
-                        return result.map_err(|error| marked(error, in_doubt));
+                        return result.map_err(|error| marked(error, tries.resent));
                     }
                     None => Error::silent(&url),
                 },
@@ -328,25 +327,34 @@ impl Transport {
                     Error::silent(&url)
                 }
             };
-            let was_in_doubt = in_doubt;
-            in_doubt |= writes && error.is_uncertain();
-            let asked = error.retry_after();
-            if asked.is_none() {
+            let (was_sent, is_cut_off, asked) =
+                (tries.resent, error.code() == Some(api::Code::CutOff), error.retry_after());
+            tries.resent |= writes && error.is_uncertain();
+            in_doubt |= writes && error.is_uncertain() && !is_cut_off;
+            if is_cut_off && self.handler.is_some() {
+                // Only its own caller knows of the other tries.
+                return Err(marked(error, was_sent));
+            }
+            if (is_cut_off || !cut_off.is_empty()) && !in_doubt && !tries.alone && asked.is_none() {
+                cut_off.push(url);
+                let next = self.ready_peer(&cut_off).await;
+                self.prefer(next.as_ref().unwrap_or(&cut_off[0]));
+                (tries.alone, lacking) = (next.is_none(), None);
+                continue;
+            }
+            if asked.is_none() && !tries.alone {
                 self.demote(&url);
             }
             if matches!(error, Error::Unreachable { .. }) {
                 lock(&self.seeds).sort_by_key(|each| *each == url);
             }
-            if retry == Retry::SamePeer && error.is_uncertain() {
-                bound = Some((url, error.clone()));
-            }
             if let Some(lacking) = lacking.take_if(|_| tried >= peers) {
-                return Err(marked(lacking, in_doubt));
+                return Err(marked(lacking, tries.resent));
             }
             if asked.is_some() || tried >= peers {
                 let wait = asked.unwrap_or_else(|| jitter(pause));
                 if Instant::now() + wait >= deadline {
-                    return Err(bound.map_or_else(|| marked(error, was_in_doubt), |(_, uncertain)| uncertain));
+                    return Err(marked(error, was_sent));
                 }
                 sleep(wait).await;
                 pause = (pause * 2).min(*PAUSES.end());
@@ -379,8 +387,19 @@ impl Transport {
         }
     }
 
-    async fn attempt<T: DeserializeOwned>(&self, url: String, read: Progress, request: &Request) -> Result<Answer<T>> {
+    async fn attempt<T: DeserializeOwned>(
+        &self,
+        url: String,
+        read: Progress,
+        request: &Request,
+        tries: api::Tries,
+    ) -> Result<Answer<T>> {
         self.check_trust(&url)?;
+        let is_alone = tries.alone || self.is_alone;
+        let request = match request.method == Method::POST && request.path.starts_with("/v1/docs/") {
+            true => &request.clone().query(&api::Tries { resent: tries.resent && !is_alone, alone: is_alone }),
+            false => request,
+        };
         let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token))
             .map_err(|_| Error::Invalid("the token holds characters that no token has".into()))?;
         bearer.set_sensitive(true);
@@ -413,7 +432,7 @@ impl Transport {
         let reply = reply.map_err(|error| Error::Invalid(format!("{url} is not a Retract peer: {error}")))?;
         let unsaved = response.status() == StatusCode::ACCEPTED
             && serde_json::from_slice::<Fields>(&body).is_ok_and(|fields| fields.saved == Some(false));
-        Ok(Answer { reply, url, unsaved })
+        Ok(Answer { reply, url, unsaved, is_alone })
     }
 }
 

@@ -7,7 +7,7 @@ use retract_sync::{
     DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerId, Query,
     SURVEY_PAGE, Survey, Time, attribute,
 };
-use retract_text::{ChangeId, Key, Version};
+use retract_text::{AuthorKind, ChangeId, Key, Version};
 
 use self::cursor::Cursor;
 use super::cluster::{peer_names, survey};
@@ -50,8 +50,9 @@ pub(super) async fn create(api: Api, caller: Caller, Body(mut request): Body<Cre
     let key = caller.key(request.key.as_deref(), &("create", &request.title, &request.text, replicas, &access))?;
     let content = NewDocument { title: request.title, text: request.text, replicas, access };
     let key_id = request.key.map(|key| DocId::for_key(caller.author(), &key));
+    let mut writer = caller.writer();
     let mut doc = match key_id {
-        Some(key_id) => key_id.with_content(&content),
+        Some(key_id) => key_id.with_content(&content, writer.kind),
         None => api.core.with(|node, _| node.new_doc_id()),
     };
     let wait = wait_ms(request.wait_ms);
@@ -60,12 +61,18 @@ pub(super) async fn create(api: Api, caller: Caller, Body(mut request): Body<Cre
         let is_retry = key.is_some() && api.core.request(Need::Open { doc, stale: false }, wait).await.is_ok();
         is_retry.then_some(()).ok_or(refusal)?;
     }
+    let mut kinds = vec![AuthorKind::Person, AuthorKind::Agent, AuthorKind::Admin];
     let change = loop {
-        let need = Need::Create { doc, content: content.clone(), writer: caller.writer(), key };
+        let need = Need::Create { doc, content: content.clone(), writer: writer.clone(), key };
         match api.core.request_as(&caller.0, need, wait, false).await?? {
             // The first release named a document by its key alone. That document can tell whether this is a retry.
             Outcome::KeyTaken(first) if Some(first) == key_id => doc = first,
-            Outcome::KeyTaken(_) => return Err(retract_text::Error::KeyReused.into()),
+            // The first try may have come with another kind of token.
+            Outcome::KeyTaken(first) => {
+                let is_its = |kind: &AuthorKind| key_id.map(|id| id.with_content(&content, *kind)) == Some(first);
+                let kind = kinds.extract_if(.., |kind| is_its(kind)).next().ok_or(retract_text::Error::KeyReused)?;
+                (doc, writer.kind) = (first, kind);
+            }
             outcome => break written(outcome),
         }
     };
@@ -216,18 +223,11 @@ pub async fn rename(handle: Handle, Body(request): Body<Rename>) -> Result<Reply
     let key = handle.caller.key(request.key.as_deref(), &("rename", &request.title))?;
     handle.caller.require_writer()?;
     let title = [(attribute::TITLE, request.title.as_str())];
-    let change = handle.with(|node, now| write_attributes(node, now, &handle, &title, key)).await?;
+    let made = handle.with(|node, now| {
+        let signature = node.sign(now, &handle.caller.writer(), "");
+        handle.make(node, now, key, |document| document.set_attributes(&title, &signature, key))
+    });
+    let change = handle.conclude(made.await?, wait_ms(request.wait_ms)).await?;
     let saved = handle.saved(change, wait_ms(request.wait_ms)).await?;
     Reply::written(saved, Receipt { version: Version::from(change).to_string(), saved })
-}
-
-pub fn write_attributes(
-    node: &mut Node,
-    now: Time,
-    handle: &Handle,
-    attributes: &[(&str, &str)],
-    key: Option<Key>,
-) -> Result<ChangeId> {
-    let signature = node.sign(now, &handle.caller.writer(), "");
-    Ok(node.write(now, handle.doc, |document| document.set_attributes(attributes, &signature, key))?)
 }

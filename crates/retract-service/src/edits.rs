@@ -9,6 +9,7 @@ use retract_text::{ChangeId, Document, Key, OwnUndo, Splice, Step, Unit, Version
 use super::extract::{Body, Reply, parse_change, parse_run, parse_version, to_json, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::lane::Permit;
 use super::wording::{self, Wording};
 use super::{taken_back, views, write};
 
@@ -24,6 +25,10 @@ pub struct Outcome {
 impl Outcome {
     pub fn repeat(change: ChangeId) -> Self {
         Self { change, repeated: true, resized: false, restyled: false }
+    }
+
+    fn agreed((change, is_new): (ChangeId, bool)) -> Self {
+        Self { repeated: !is_new, ..Self::repeat(change) }
     }
 }
 
@@ -50,11 +55,14 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
         return Err(Failure::bad("the `unit` of an edit's offsets belongs in its body"));
     }
     let asked = base.clone().filter(|_| only_quotes);
-    if let Some(first) = handle.first_copy(key).await? {
+    let is_fixed = run.is_some() && base.is_some();
+    let turn = take_turn(&handle, key.is_some() && !is_fixed, (run, base.as_ref()), wait).await?;
+    if let Some(first) = handle.earlier_try(key, wait).await? {
+        drop(turn);
         let undone = wording::is_worded(&request.edits) && wording::is_undone(&handle, first).await?;
         let wording = Wording { handle: &handle, edits: Arc::new(request.edits), run, unit, key, wait };
         let outcome = wording.repeat(first, base.as_ref()).await;
-        let Reply(status, receipt) = reply(&handle, outcome, (key, asked.as_ref()), wait).await?;
+        let Reply(status, receipt) = reply(&handle, outcome, asked.as_ref(), wait).await?;
         return Ok(Reply(status, EditReply { undone, ..receipt }));
     }
     let splices = request.edits.iter().map(|edit| match edit {
@@ -65,7 +73,7 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     let outcome = match splices.collect::<Option<Vec<_>>>() {
         Some(splices) => {
             let edit = retract_sync::EditRequest { run, base: base.as_ref(), steps: &splices, unit, key };
-            write(&handle, &edit, wait).await?
+            write(&handle, &edit, is_fixed, wait).await?
         }
         None => {
             // The first copy changes the very passage that a retry quotes, so only a key can tell it from a stale one.
@@ -74,7 +82,22 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
             Wording { handle: &handle, edits: Arc::new(request.edits), run, unit, key, wait }.write(base).await?
         }
     };
-    reply(&handle, outcome, (key, asked.as_ref()), wait).await
+    drop(turn);
+    reply(&handle, outcome, asked.as_ref(), wait).await
+}
+
+/// An author's edits that the holders must agree on go one at a time, each once all that it names is here.
+async fn take_turn(
+    handle: &Handle,
+    is_agreed: bool,
+    needs: (Option<RunId>, Option<&Version>),
+    wait: u64,
+) -> Result<Option<Permit>> {
+    if !is_agreed {
+        return Ok(None);
+    }
+    handle.await_named(needs, wait).await?;
+    Ok(Some(handle.line_up(handle.caller.author()).await))
 }
 
 /// A move by clause or quote counts as one.
@@ -121,13 +144,22 @@ pub fn apply_undo(
     written.map_err(|error| taken_back::explain_on(node, now, doc, error))
 }
 
-pub async fn write(handle: &Handle, edit: &retract_sync::EditRequest<'_>, wait: u64) -> Result<Outcome> {
+/// `is_fixed` if every peer would make the same change of the request.
+pub async fn write(
+    handle: &Handle,
+    edit: &retract_sync::EditRequest<'_>,
+    is_fixed: bool,
+    wait: u64,
+) -> Result<Outcome> {
     let (doc, writer) = (handle.doc, handle.caller.writer());
     handle.await_named((edit.run, edit.base), wait).await?;
     if let Some(base) = edit.base {
         handle.bring_near(base).await?;
     }
     let attempt = || async {
+        if let Some(key) = edit.key.filter(|_| !is_fixed) {
+            return Box::pin(write::agree(handle, edit, key, wait)).await.map(Outcome::agreed);
+        }
         let draft = write::draft(handle, edit).await?;
         let commit = |node: &mut Node, now| {
             observe(node, now, doc, |node| write::commit(node, now, doc, &writer, edit, draft.as_deref()))
@@ -164,24 +196,15 @@ fn observe(
 }
 
 /// `asked` is the base of a request that may have been placed in a later text instead.
-async fn reply(
-    handle: &Handle,
-    outcome: Outcome,
-    (key, asked): (Option<Key>, Option<&Version>),
-    wait: u64,
-) -> Result<Reply<EditReply>> {
-    let Outcome { mut change, mut repeated, resized, restyled } = outcome;
+async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, wait: u64) -> Result<Reply<EditReply>> {
+    let Outcome { change, repeated, resized, restyled } = outcome;
     handle.note_written();
     // Before the wait, while a checkout is still near.
     let changed = resized || {
         handle.bring_near(&change.into()).await?;
         handle.read(|document| Ok(document.changes_text(&change)?)).await?
     };
-    let mut saved = handle.saved(change, wait).await?;
-    // Another peer may have taken the request at the same time, and then only one of the two copies stands.
-    if let Some(standing) = handle.first_copy(key).await?.filter(|&standing| standing != change) {
-        (change, repeated, saved) = (standing, true, handle.saved(standing, if saved { wait } else { 0 }).await?);
-    }
+    let saved = handle.saved(change, wait).await?;
     let about = |document: &mut Document| {
         // A repeat may bring a base that this peer lacks.
         let left_base = asked.is_some_and(|base| document.builds_beyond(&change, base).unwrap_or(true));
@@ -215,16 +238,32 @@ pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Re
     let key = handle.caller.key(request.key.as_deref(), &("undo own", first, last, request.redo, run, &base))?;
     let (doc, writer, wait) = (handle.doc, handle.caller.writer(), wait_ms(request.wait_ms));
     let receipt = async |outcome| {
-        let Reply(status, receipt) = reply(&handle, outcome, (key, None), wait).await?;
+        let Reply(status, receipt) = reply(&handle, outcome, None, wait).await?;
         let kept = handle.read(|document| Ok(document.left_by_undo(&first, &last)?)).await?;
         Ok(Reply(status, EditReply { kept, ..receipt }))
     };
-    if let Some(first) = handle.first_copy(key).await? {
+    if let Some(first) = handle.earlier_try(key, wait).await? {
         return receipt(Outcome::repeat(first)).await;
     }
     handle.await_version(&last.into(), wait).await?;
     if let Some(base) = &base {
         handle.bring_near(base).await?;
+    }
+    if let Some(name) = key.filter(|_| run.is_none() || base.is_none()) {
+        let turn = take_turn(&handle, true, (run, base.as_ref()), wait).await?;
+        let mut runs = [first.run].into_iter().chain(run);
+        handle.with(|node, now| Ok(runs.try_for_each(|run| node.check_author(now, doc, &writer, run))?)).await?;
+        if let Some(run) = handle.await_old_run(run, wait).await? {
+            let first = handle.first_copy(key).await?.ok_or(retract_text::Error::RunClosed(run))?;
+            return receipt(Outcome::repeat(first)).await;
+        }
+        let redo = request.redo;
+        let make = move |copy: &mut Document, run| {
+            Ok(copy.undo_own(&OwnUndo { run, base: base.as_ref(), first, last, redo, key }))
+        };
+        let outcome = Outcome::agreed(handle.agree_in_run((run, name), wait, make).await?);
+        drop(turn);
+        return receipt(outcome).await;
     }
     let undo = |node: &mut Node, now| {
         node.check_author(now, doc, &writer, first.run)?;

@@ -74,11 +74,16 @@ impl From<retract_sync::Error> for Failure {
         use retract_sync::Error as Sync;
         let code = match error {
             Sync::Text(error) => return error.into(),
+            Sync::CutOff { .. } => {
+                let advice =
+                    "send it to another peer with `?resent=true`, or here with `?alone=true` if no other has taken it";
+                return Self::new(Code::CutOff, format!("{error}; {advice}"));
+            }
             Sync::NoSuchDocument | Sync::NothingSelected => Code::NotFound,
             Sync::CatchingUp => Code::CatchingUp,
             Sync::MissingChanges(_) => Code::MissingChanges,
             Sync::NotYourRun(_) => Code::Forbidden,
-            Sync::NotOpen | Sync::DiskFailed(_) | Sync::Busy(_) => Code::Unavailable,
+            Sync::NotOpen | Sync::Undecided | Sync::DiskFailed(_) | Sync::Busy(_) => Code::Unavailable,
             Sync::Panicked => Code::Internal,
             Sync::Refused(_) => Code::Conflict,
         };

@@ -61,7 +61,16 @@ impl Forwarding {
             Attempt::Unanswered => (None, true),
             Attempt::Unsent => (None, false),
             Attempt::Answered(reply) if reply.status() == StatusCode::MISDIRECTED_REQUEST => (Some(reply), false),
-            Attempt::Answered(reply) if reply.status() == StatusCode::SERVICE_UNAVAILABLE => unavailable(reply).await,
+            Attempt::Answered(reply) if reply.status() == StatusCode::SERVICE_UNAVAILABLE => {
+                let (refusal, code) = unavailable(reply).await;
+                // The others may be out of this peer's reach too, and trying them would put the write in doubt.
+                if code == Some(Code::CutOff) && !self.in_doubt {
+                    self.reply = None;
+                    return false;
+                }
+                // A peer whose disk fails or stalls may already have sent the change to the others.
+                (refusal, !matches!(code, Some(Code::CatchingUp | Code::CutOff)))
+            }
             Attempt::Answered(reply) => {
                 self.in_doubt &= !reply.status().is_success();
                 self.reply = Some(reply);
@@ -81,12 +90,11 @@ impl Forwarding {
     }
 }
 
-/// The refusal, and whether the request may have had its effect. A peer whose disk fails or stalls may already have
-/// sent the change to the others.
-async fn unavailable(reply: Response) -> (Option<Response>, bool) {
+/// The refusal, and its code.
+async fn unavailable(reply: Response) -> (Option<Response>, Option<Code>) {
     let (parts, body) = reply.into_parts();
-    let Ok(body) = Limited::new(body, REFUSAL_BYTES).boxed_unsync().collect().await else { return (None, true) };
+    let Ok(body) = Limited::new(body, REFUSAL_BYTES).boxed_unsync().collect().await else { return (None, None) };
     let body = body.to_bytes();
-    let untouched = serde_json::from_slice(&body).is_ok_and(|reply: ErrorReply| reply.error.code == Code::CatchingUp);
-    (Some(Response::from_parts(parts, payload(body))), !untouched)
+    let code = serde_json::from_slice(&body).ok().map(|reply: ErrorReply| reply.error.code);
+    (Some(Response::from_parts(parts, payload(body))), code)
 }

@@ -4,15 +4,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use http::request::Parts;
-use retract_api::{Code, Read};
-use retract_sync::{DocId, Need, Node, Outcome, Time};
+use retract_api::{Code, Read, Tries};
+use retract_sync::{DocId, Need, Node, Outcome, Time, Try};
 use retract_text::{ChangeId, Document, Patience, RunId, Unit, Version};
 
+use super::agreeing::Sender;
 use super::extract::{Caller, Params, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::message::FromRequestParts;
 use super::pace::Held;
-use super::{Api, relay, views};
+use super::{Api, Forwarded, relay, views};
 
 /// Work on a text shorter than this many bytes costs less than handing it to another thread.
 const SMALL_TEXT: usize = 16 << 10;
@@ -30,6 +31,7 @@ pub struct Handle {
     /// What offsets in the reply count, by the query.
     pub unit: Unit,
     pub(crate) stale: bool,
+    pub(crate) sender: Sender,
     request: Arc<Request>,
 }
 
@@ -45,7 +47,15 @@ impl Handle {
     pub(super) async fn open(api: Api, caller: Caller, doc: DocId, read: &Read) -> Result<Self> {
         let request =
             Arc::new(Request { has_written: false.into(), held: api.pace.account(&caller).hold_nothing().into() });
-        let handle = Self { api, doc, caller, unit: views::unit(read.unit), stale: read.stale, request };
+        let handle = Self {
+            api,
+            doc,
+            caller,
+            unit: views::unit(read.unit),
+            stale: read.stale,
+            sender: Sender::Client(Try::First),
+            request,
+        };
         if !handle.caller.covers(doc) {
             return Err(Failure::new(Code::Forbidden, "this token is limited to other documents"));
         }
@@ -322,6 +332,12 @@ impl FromRequestParts for Handle {
         let doc = DocId::from_request_parts(parts, api).await?;
         let caller = Caller::from_request_parts(parts, api).await?;
         let Params(read) = Params::from_request_parts(parts, api).await?;
-        Self::open(api.clone(), caller, doc, &read).await
+        let which = match Params::from_request_parts(parts, api).await?.0 {
+            Tries { alone: true, .. } => Try::Alone,
+            Tries { resent: true, .. } => Try::Again,
+            _ => Try::First,
+        };
+        let sender = if parts.extensions.get::<Forwarded>().is_some() { Sender::Relay } else { Sender::Client }(which);
+        Ok(Self { sender, ..Self::open(api.clone(), caller, doc, &read).await? })
     }
 }

@@ -6,6 +6,7 @@
 //! There are no sockets, clocks or threads here. A [`Host`] lends them, so the simulator runs the same handlers.
 
 pub mod access;
+mod agreeing;
 mod clause_passages;
 mod cluster;
 mod core;
@@ -67,4 +68,5 @@ struct Api {
     core: Core,
     pace: Arc<Pace>,
     texts: Arc<Texts>,
+    lines: Arc<agreeing::Lines>,
 }

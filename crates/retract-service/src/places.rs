@@ -5,6 +5,7 @@ use retract_sync::Node;
 use retract_text::{Action, ChangeId, Document, Hunk, Key, Patience, Refusal, Report, Size, Unit, Version};
 use rustc_hash::FxHashMap;
 
+use super::agreeing::Made;
 use super::extract::{Body, Name, Reply, check_name, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
@@ -72,7 +73,8 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     if let Some(previewed) = &previewed {
         handle.await_version(previewed, wait_ms(request.wait_ms)).await?;
     }
-    let first = match handle.first_copy(key).await {
+    let wait = wait_ms(request.wait_ms);
+    let first = match handle.earlier_try(key, wait).await {
         // The first release stored its keys without `whole_spot`.
         Err(failure) if failure.code() == Code::KeyReused && !request.whole_spot => {
             let key = handle.caller.key(request.key.as_deref(), &("settle", &place, request.action))?;
@@ -82,9 +84,13 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     };
     let change = match first? {
         Some(first) => first,
-        None => write(&handle, place, (views::action(request.action), request.whole_spot), previewed, key).await?,
+        None => {
+            let made =
+                write(&handle, place, (views::action(request.action), request.whole_spot), previewed, key).await?;
+            handle.conclude(made, wait).await?
+        }
     };
-    let saved = handle.saved(change, wait_ms(request.wait_ms)).await?;
+    let saved = handle.saved(change, wait).await?;
     let (version, revert) = (Version::from(change).to_string(), change.run.to_string());
     let lost = move |document: &mut Document| match document.revert_info(change.run) {
         Some(_) => Ok((
@@ -105,7 +111,7 @@ async fn write(
     how: (Action, bool),
     previewed: Option<Version>,
     key: Option<Key>,
-) -> Result<ChangeId> {
+) -> Result<Made> {
     let is_far = |document: &Document| previewed.as_ref().is_some_and(|version| document.is_far_back(version));
     let is_heavy = handle.read(|document| Ok(document.has_heavy_places() || is_far(document))).await?;
     let plan = move |document: &mut Document| {
@@ -120,16 +126,14 @@ async fn write(
         let brief = |document: &mut Document| Patience::BRIEF.review(|| plan(document));
         let Some(plan) = node.read(now, handle.doc, brief)?.transpose()? else { return Ok(None) };
         let signature = sign(node, now);
-        Ok(Some(node.write(now, handle.doc, |document| document.settle(plan, &signature, key))?))
+        handle.make(node, now, key, |document| document.settle(plan, &signature, key)).map(Some)
     };
-    if !is_heavy && let Some(change) = handle.with(write).await? {
-        return Ok(change);
+    if !is_heavy && let Some(made) = handle.with(write).await? {
+        return Ok(made);
     }
     let signature = handle.with(|node, now| Ok(sign(node, now))).await?;
     let drafted = handle.on_copy(move |copy| plan(copy).and_then(|plan| Ok(copy.settle(plan, &signature, key)?)));
-    let drafted = drafted.await?;
-    let Some(change) = drafted.change else { return Ok(drafted.id) };
-    handle.with(|node, now| Ok(node.write(now, handle.doc, |document| document.take_over(change, key))?)).await
+    handle.adopt(drafted.await?, key).await
 }
 
 /// Refuses if anything was written or deleted in what the action would decide, or at its edge.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use http::request::Parts;
 use http::{Method, Request, StatusCode, header};
-use retract_api::RevertRequest;
+use retract_api::{RevertRequest, Tries};
 use retract_sync::{DocId, Node, PeerId};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -25,6 +25,11 @@ pub fn split_path(path: &str) -> Option<(Result<DocId>, &str)> {
 pub(super) async fn pass_on(api: &Api, parts: &Parts, body: &Bytes) -> Result<Option<Response>> {
     let Some((doc, call)) = split_path(parts.uri.path()) else { return pass_to_stand_in(api, parts, body).await };
     let doc = doc?;
+    // The caller has vouched for this peer, and a retry that was passed on could reach another than the first try did.
+    let query = parts.uri.query().filter(|_| parts.method == Method::POST);
+    if query.is_some_and(|query| matches!(serde_urlencoded::from_str(query), Ok(Tries { alone: true, .. }))) {
+        return Ok(None);
+    }
     let route = api.core.peek(|node| node.route(doc));
     if route.local {
         return pass_to_writer(api, doc, call, parts, body).await;
@@ -129,15 +134,21 @@ pub(super) fn new_key(api: &Api) -> String {
     format!("{:032x}", u128::from_le_bytes(api.core.random()))
 }
 
-/// Whether a second replica may get the request if the first dies with it. Reverts merge by level, attributes by
-/// time, and a spare run is empty. Only text can double, unless the edit names its run and base.
+/// Whether a second replica may get the request if the first dies with it. A key stands for one change, undos merge by
+/// level, and a spare run is empty. Only text can double, unless the edit names its run and base.
 fn repeat(method: &Method, call: &str, body: &[u8]) -> Repeat {
     #[derive(Deserialize)]
     struct Anchors {
         run: Option<IgnoredAny>,
         base: Option<IgnoredAny>,
+        key: Option<IgnoredAny>,
     }
     let writes_text = method == Method::POST && (call.starts_with("edits") || call.starts_with("places"));
-    let anchored = || matches!(serde_json::from_slice(body), Ok(Anchors { run: Some(_), base: Some(_) }));
+    let anchored = || {
+        matches!(
+            serde_json::from_slice(body),
+            Ok(Anchors { run: Some(_), base: Some(_), .. } | Anchors { key: Some(_), .. })
+        )
+    };
     if !writes_text || anchored() { Repeat::Safe } else { Repeat::Never }
 }

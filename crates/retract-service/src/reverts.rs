@@ -12,6 +12,7 @@ use retract_text::{
     ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
 };
 
+use super::agreeing::Made;
 use super::clause_passages::InClause;
 use super::cluster::peer_names;
 use super::extract::{
@@ -56,7 +57,7 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     let content =
         RevertRequest { key: None, wait_ms: None, previewed: None, unit: Default::default(), ..request.clone() };
     let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;
-    let first = handle.first_copy(key).await?;
+    let first = handle.earlier_try(key, wait).await?;
     let change = match first {
         Some(first) => Some(first),
         None => write(&handle, &request, (choices.clone(), previewed.as_ref()), key).await?,
@@ -122,21 +123,22 @@ async fn write(
         _ => Ok(selection.clone()),
     };
     if let Some(selection) = &handle.read(to_its_end).await?
-        && let Some(change) = write_if_slow(handle, selection, &choices, &request.reason, key).await?
+        && let Some(made) = make_if_slow(handle, selection, &choices, &request.reason, key).await?
     {
-        return Ok(Some(change));
+        return handle.conclude(made, wait_ms(request.wait_ms)).await.map(Some);
     }
     let write = |node: &mut Node, now| {
         let selection = node.read(now, handle.doc, to_its_end)??;
         let signature = node.sign(now, &handle.caller.writer(), &request.reason);
-        // The key alone is stored, or a retry would take back the runs begun since.
-        let key_alone = |document: &mut Document| document.set_attributes(&[], &signature, key);
-        Ok(match &selection {
-            Some(selection) => Some(node.revert(now, handle.doc, selection, &choices, (&signature, key))?),
-            None => key.map(|_| node.write(now, handle.doc, key_alone)).transpose()?,
-        })
+        let make = |document: &mut Document| match &selection {
+            Some(selection) => document.revert_with(selection, &choices, &signature, key),
+            // The key alone is stored, or a retry would take back the runs begun since.
+            None => document.set_attributes(&[], &signature, key),
+        };
+        (selection.is_some() || key.is_some()).then(|| handle.make(node, now, key, make)).transpose()
     };
-    handle.with(write).await
+    let Some(made) = handle.with(write).await? else { return Ok(None) };
+    handle.conclude(made, wait_ms(request.wait_ms)).await.map(Some)
 }
 
 /// Refuses what the caller may not take back, or has not seen. Choices that delete nobody's words now get the present
@@ -171,29 +173,20 @@ fn runs_of(selection: &Selection) -> Vec<RunId> {
 }
 
 /// Makes a revert on a copy, if working out its repairs and choices would hold up typing.
-pub async fn write_if_slow(
+pub async fn make_if_slow(
     handle: &Handle,
     selection: &Selection,
     choices: &Choices,
     reason: &str,
     key: Option<Key>,
-) -> Result<Option<ChangeId>> {
+) -> Result<Option<Made>> {
     if !handle.is_slow(|document: &mut Document| document.try_planning(selection, choices)).await? {
         return Ok(None);
     }
     let (selection, choices) = (selection.clone(), choices.clone());
     let draft =
         move |copy: &mut Document, signature: &Signature| copy.revert_with(&selection, &choices, signature, key);
-    let drafted = draft_on_copy(handle, reason, draft).await?;
-    handle.with(|node, now| Ok(Some(node.write_revert(now, handle.doc, |it| take_over(it, drafted, key))?))).await
-}
-
-/// Takes in what a copy has written, unless that was a retry.
-fn take_over(document: &mut Document, drafted: Written, key: Option<Key>) -> Result<Written, retract_text::Error> {
-    match drafted.change {
-        Some(change) => document.take_over(change, key),
-        None => Ok(drafted),
-    }
+    handle.adopt(draft_on_copy(handle, reason, draft).await?, key).await.map(Some)
 }
 
 async fn draft_on_copy(
@@ -461,26 +454,26 @@ pub async fn undo(handle: Handle, name: Name, Body(request): Body<UndoRevert>) -
 pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Option<Key>, wait: u64) -> Result<ChangeId> {
     handle.caller.require_writer()?;
     handle.await_run(revert, wait).await?;
+    if let Some(first) = handle.earlier_try(key, wait).await? {
+        return Ok(first);
+    }
     let check = |document: &mut Document| {
         let is_retry = key.is_some_and(|key| document.written_with(key) != Ok(None));
         if is_retry { Ok(()) } else { rights::require_undoing(&handle.caller, document, revert) }
     };
     let plan = |document: &mut Document| document.try_undoing(revert, &undone_with(document, revert));
-    let mut drafted = None;
     if handle.is_slow(plan).await? {
         handle.read(check).await?;
         let draft = move |copy: &mut Document, signature: &Signature| undo_request(copy, revert, signature, key);
-        drafted = Some(draft_on_copy(handle, reason, draft).await?);
+        let made = handle.adopt(draft_on_copy(handle, reason, draft).await?, key).await?;
+        return handle.conclude(made, wait).await;
     }
     let undo = |node: &mut Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), reason);
         node.read(now, handle.doc, check)??;
-        Ok(match drafted {
-            Some(drafted) => node.write_revert(now, handle.doc, |it| take_over(it, drafted, key)),
-            None => node.undo(now, handle.doc, revert, &signature, key),
-        }?)
+        handle.make(node, now, key, |document| undo_request(document, revert, &signature, key))
     };
-    handle.with(undo).await
+    handle.conclude(handle.with(undo).await?, wait).await
 }
 
 pub async fn report(handle: Handle, name: Name, Params(query): Params<ReportQuery>) -> Result<Reply<Report>> {

@@ -55,7 +55,9 @@ pub struct Service {
 
 impl Service {
     pub fn new(core: Core) -> Self {
-        Self { api: Api { pace: Arc::new(Pace::new(core.clone())), texts: Arc::default(), core } }
+        Self {
+            api: Api { pace: Arc::new(Pace::new(core.clone())), texts: Arc::default(), lines: Arc::default(), core },
+        }
     }
 
     pub async fn answer(&self, request: Request) -> Response {

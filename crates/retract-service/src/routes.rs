@@ -30,9 +30,9 @@ fn documents(table: &mut Table) {
     table.call("GET /v1/docs/{doc}", "readDoc", docs::read)
         .about("Read a document, now or as it was").query::<ReadDoc>().reply::<Doc>();
     table.call("POST /v1/docs/{doc}/rename", "renameDoc", docs::rename)
-        .about("Change the title").body::<Rename>().saves::<Receipt>(200);
+        .about("Change the title").query::<Tries>().body::<Rename>().saves::<Receipt>(200);
     table.call("POST /v1/docs/{doc}/share", "shareDoc", sharing::share)
-        .about("Restrict a document to named authors, or open it").body::<Share>().saves::<Shared>(200);
+        .about("Restrict a document to named authors, or open it").query::<Tries>().body::<Share>().saves::<Shared>(200);
     table.call("GET /v1/docs/{doc}/access", "readAccess", sharing::read)
         .about("Who can open a document, and who changed that").query::<ReadAccess>().reply::<Access>();
 }
@@ -54,9 +54,9 @@ fn parts(table: &mut Table) {
 #[rustfmt::skip]
 fn editing(table: &mut Table) {
     table.call("POST /v1/docs/{doc}/edits", "edit", edits::edit)
-        .about("Edit by offset, quote or whole text").body::<EditRequest>().saves::<EditReply>(200);
+        .about("Edit by offset, quote or whole text").query::<Tries>().body::<EditRequest>().saves::<EditReply>(200);
     table.call("POST /v1/docs/{doc}/edits/undo", "undoOwn", edits::undo_own)
-        .about("Undo or redo one's own changes").body::<UndoOwn>().saves::<EditReply>(200);
+        .about("Undo or redo one's own changes").query::<Tries>().body::<UndoOwn>().saves::<EditReply>(200);
     table.call("POST /v1/docs/{doc}/runs", "openRun", runs::open)
         .about("Open a run").body::<OpenRun>().saves::<RunOpened>(201);
     table.call("GET /v1/docs/{doc}/runs", "listRuns", runs::list)
@@ -75,7 +75,7 @@ fn editing(table: &mut Table) {
 #[rustfmt::skip]
 fn taking_back(table: &mut Table) {
     table.call("POST /v1/docs/{doc}/reverts", "revert", reverts::revert)
-        .about("Take edits back, or preview that").body::<RevertRequest>().saves::<RevertReply>(200);
+        .about("Take edits back, or preview that").query::<Tries>().body::<RevertRequest>().saves::<RevertReply>(200);
     table.call("GET /v1/docs/{doc}/reverts", "listReverts", reverts::list)
         .about("List reverts and undos, newest first").query::<Page>().reply::<RevertList>();
     table.call("GET /v1/docs/{doc}/reverts/{revert}", "readReport", reverts::report)
@@ -83,11 +83,11 @@ fn taking_back(table: &mut Table) {
     table.call("GET /v1/docs/{doc}/reverts/{revert}/effect", "readEffect", reverts::effect)
         .about("What a revert removed and restored").reply::<Effect>();
     table.call("POST /v1/docs/{doc}/reverts/{revert}/undo", "undoRevert", reverts::undo)
-        .about("Undo a revert or an undo").body::<UndoRevert>().saves::<RevertReply>(200);
+        .about("Undo a revert or an undo").query::<Tries>().body::<UndoRevert>().saves::<RevertReply>(200);
     table.call("GET /v1/docs/{doc}/places", "listPlaces", places::list)
         .about("The kept and stranded places that nobody has settled").reply::<Places>();
     table.call("POST /v1/docs/{doc}/places/{place}/settle", "settlePlace", places::settle)
-        .about("Settle a place for everyone").body::<Settle>().saves::<Settled>(200);
+        .about("Settle a place for everyone").query::<Tries>().body::<Settle>().saves::<Settled>(200);
 }
 
 #[rustfmt::skip]

@@ -6,6 +6,7 @@ use retract_api::{self as api, Code, ReadAccess, Share, Shared, limits};
 use retract_sync::{Access, AccessAction, AccessChange, Need, Node, Query, Time, attribute, fold_name};
 use retract_text::{AuthorKind, ChangeId, Document, Key, Version};
 
+use super::agreeing::Made;
 use super::cluster::survey;
 use super::extract::{Body, Caller, Params, Reply, check_name, page_size, wait_ms};
 use super::failure::{Failure, Result};
@@ -172,7 +173,7 @@ pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<S
     let key = handle.caller.key(request.key.as_deref(), &("share", wanted.content()))?;
     // The change is the difference from this copy, so a name that only another replica has would not be removed.
     handle.request(Need::CaughtUp { doc: handle.doc }, wait).await?;
-    let unknown = match handle.first_copy(key).await? {
+    let unknown = match handle.earlier_try(key, wait).await? {
         Some(first) => {
             let added = handle.read(|document| Ok(added_by(document, first))).await?;
             look_up(&handle.api, &handle.caller, &added).await?.0
@@ -184,12 +185,11 @@ pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<S
             check_names(&handle.api, &handle.caller, &added).await?
         }
     };
-    let (change, access) = handle
-        .with(|node, now| {
-            let change = write(node, now, &handle, &wanted, request.seen.as_deref(), key)?;
-            Ok((change, node.read(now, handle.doc, |document| Access::of(document))?))
-        })
-        .await?;
+    let turn = handle.line_up("").await;
+    let made = handle.with(|node, now| write(node, now, &handle, &wanted, request.seen.as_deref(), key)).await?;
+    let change = handle.conclude(made, wait).await?;
+    let access = handle.api.core.with(|node, now| node.read(now, handle.doc, |document| Access::of(document)))?;
+    drop(turn);
     let (saved, version) = (handle.saved(change, wait).await?, Version::from(change).to_string());
     Reply::written(saved, Shared { version, saved, authors: access.authors(), revision: access.revision(), unknown })
 }
@@ -207,10 +207,10 @@ fn write(
     wanted: &Wanted,
     seen: Option<&str>,
     key: Option<Key>,
-) -> Result<ChangeId> {
+) -> Result<Made> {
     let earlier = node.read(now, handle.doc, |document| key.map(|key| document.written_with(key)).transpose())??;
     if let Some(change) = earlier.flatten() {
-        return Ok(change);
+        return Ok(Made::Written(change));
     }
     let signature = node.sign(now, &handle.caller.writer(), "");
     let change = node.read(now, handle.doc, |document| {
@@ -223,7 +223,7 @@ fn write(
         }
         Ok::<_, Failure>(change)
     })??;
-    Ok(node.write(now, handle.doc, |document| Access::write(document, change.as_ref(), &signature, key))?)
+    handle.make(node, now, key, |document| Access::write(document, change.as_ref(), &signature, key))
 }
 
 fn check_seen(access: &Access, seen: Option<&str>) -> Result<()> {

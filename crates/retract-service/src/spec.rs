@@ -33,7 +33,8 @@ impl Table {
         let responses = json!({"default": self.response::<ErrorReply>("A refusal. Its `code` says why.")});
         let operation = json!({"operationId": id, "parameters": parameters, "responses": responses});
         // Any call may say that it accepts a cut-off peer's copy, and one on a document what that copy must hold.
-        let for_document = ["after", "wait_ms", "unit"].into_iter().filter(|_| path.contains("{doc}"));
+        let for_document =
+            ["after", "wait_ms", "unit", "resent", "alone"].into_iter().filter(|_| path.contains("{doc}"));
         let query = ["stale"].into_iter().chain(for_document).map(str::to_owned).collect();
         self.calls.push(Call { route: Route { methods, path, handler, needs_token: true, query }, operation });
         if line.starts_with("GET /v1/docs/") && !line.ends_with("/live") { self.query::<Read>() } else { self }

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use retract_api::{Code, Edit, Rewrite, limits};
-use retract_sync::{Need, Node};
 use retract_text::{ChangeId, Key, RunId, Unit, Version};
 
 use super::edits::{Outcome, only_quotes, write};
-use super::extract::wait_ms;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::resolve::{Resolved, Resolver, named_by, new_bytes, own_bytes};
@@ -42,13 +40,14 @@ impl Wording<'_> {
             Some(base) => self.place_at_base(base).await,
             None => self.place_now().await,
         };
-        let (base, resolved) = match placed {
+        let (version, resolved) = match placed {
             Ok(placed) => placed,
             Err(failure) => return self.refuse(failure, base.as_ref()).await,
         };
         let (run, key, steps) = (self.run, self.key, resolved.steps());
-        let edit = retract_sync::EditRequest { run, base: Some(&base), steps: &steps, unit: Unit::Scalar, key };
-        Ok(Outcome { restyled: resolved.is_restyled, ..write(self.handle, &edit, self.wait).await? })
+        let edit = retract_sync::EditRequest { run, base: Some(&version), steps: &steps, unit: Unit::Scalar, key };
+        let is_fixed = run.is_some() && base.as_ref() == Some(&version);
+        Ok(Outcome { restyled: resolved.is_restyled, ..write(self.handle, &edit, is_fixed, self.wait).await? })
     }
 
     async fn earlier_copy(&self, base: Option<&Version>) -> Result<Option<Outcome>> {
@@ -126,6 +125,7 @@ impl Wording<'_> {
         let (edits, unit, now) = (self.edits.clone(), self.unit, version.to_string());
         let work =
             if hunks.is_empty() { 0 } else { text.len() + hunks.iter().map(|it| it.inserted.len()).sum::<usize>() };
+        let is_fixed = resolved.is_some() && self.run.is_some();
         let judge = move || {
             let since = Since::new(text, &hunks);
             let stale = resolved.as_ref().and_then(|resolved| since.first_stale(&resolved.relied_on));
@@ -139,7 +139,7 @@ impl Wording<'_> {
         };
         match self.handle.compute(work, judge).await?? {
             Ok(resolved) => Ok((base, resolved)),
-            Err(present) => self.place_in_present(present, version).await,
+            Err(present) => self.place_in_present(present, version, is_fixed).await,
         }
     }
 
@@ -161,19 +161,10 @@ impl Wording<'_> {
             .with(|error| (error.edit, error.version) = (Some(edit as u32), Some(version.to_string()))))
     }
 
-    /// The change then depends on what this peer holds, so a copy of the request that another peer took would not
-    /// be the same change. It goes ahead only if every replica has answered, which lets the key find such a copy.
-    async fn place_in_present(&self, text: String, version: Version) -> Result<(Version, Resolved)> {
+    /// A request that `is_fixed` is never placed there: a peer that has not seen what made it stale takes it at its base.
+    async fn place_in_present(&self, text: String, version: Version, is_fixed: bool) -> Result<(Version, Resolved)> {
         let (version, resolved) = self.place(text, version).await?;
-        if self.run.is_none() {
-            return Ok((version, resolved));
-        }
-        let (doc, since) = (self.handle.doc, self.handle.api.core.with(|node, _| node.moment()));
-        self.handle.request(Need::CaughtUp { doc }, self.wait.max(wait_ms(None))).await?;
-        let all_answered = |node: &mut Node, _| {
-            Ok(node.unheard(doc, since).is_empty() && node.placement(doc).iter().all(|replica| replica.in_touch))
-        };
-        if self.handle.with(all_answered).await? {
+        if !is_fixed {
             return Ok((version, resolved));
         }
         let message = "the quote is in the present text, but not as it was at `base`; send it with this `version`";

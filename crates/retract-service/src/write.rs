@@ -1,7 +1,7 @@
 //! The path of a write: look up its key, wait for what it names, bring its base near, check it, and commit it.
 //!
 //! Nothing is written before the last step, which nothing interrupts. So a refusal leaves no trace, and neither does a
-//! client that hangs up. The receipt is read from the change afterwards, which makes a retry's the same as the first.
+//! client that hangs up, unless its plan is [being agreed](super::agreeing). The receipt is read from the change afterwards, which makes a retry's the same as the first.
 
 use retract_api::{Code, limits};
 use retract_sync::{DocId, EditRequest, Need, Node, Time, Writer};
@@ -122,27 +122,45 @@ async fn draft_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option
         Ok(is_new.then(|| run.ok_or_else(|| node.sign_automatic(now, &writer))))
     };
     let Some(run) = handle.with(choose_run).await? else { return Ok(None) };
-    let text = |step: &Step| step.splice().map_or("", |splice| splice.insert).to_owned();
-    let owned: Vec<_> = edit.steps.iter().map(|step| (step.inserting(""), text(step))).collect();
-    let (base, unit, key) = (edit.base.cloned(), edit.unit, edit.key);
-    let is_automatic = edit.run.is_none();
+    let (is_automatic, edit) = (edit.run.is_none(), for_copy(edit));
     let make = move |copy: &mut Document| {
         let (run, opening) = match run {
             Ok(run) => (run, None),
             Err(opening) => (copy.open_run(&opening, None)?.id.run, Some(opening)),
         };
-        let steps: Vec<_> = owned.iter().map(|(step, insert)| step.inserting(insert)).collect();
-        let (edit, markers) = (Edit { run, base: base.as_ref(), steps: &steps, unit, key }, copy.markers());
-        try_moves(copy, &edit)?;
-        let change = match copy.edit(&edit) {
+        let change = match edit(copy, run)? {
             // The loop must not be left to plan it in a new run.
             Err(ended @ Error::RunClosed(_)) if is_automatic => return Err(ended.into()),
             written => written.ok().and_then(|written| written.change),
         };
-        check_markers(markers, copy)?;
         Ok(change.map(|change| Box::new(Draft { opening, change })))
     };
     handle.on_copy(make).await
+}
+
+/// Makes an edit on a copy of the document. The inner error is the document's, and the outer one a limit.
+fn for_copy(edit: &EditRequest) -> impl FnOnce(&mut Document, RunId) -> Result<Result<Written, Error>> + Send + use<> {
+    let text = |step: &Step| step.splice().map_or("", |splice| splice.insert).to_owned();
+    let owned: Vec<_> = edit.steps.iter().map(|step| (step.inserting(""), text(step))).collect();
+    let (base, unit, key) = (edit.base.cloned(), edit.unit, edit.key);
+    move |copy, run| {
+        let steps: Vec<_> = owned.iter().map(|(step, insert)| step.inserting(insert)).collect();
+        let (edit, markers) = (Edit { run, base: base.as_ref(), steps: &steps, unit, key }, copy.markers());
+        try_moves(copy, &edit)?;
+        let written = copy.edit(&edit);
+        check_markers(markers, copy).map(|()| written)
+    }
+}
+
+/// For a keyed edit that another peer would make differently. Gives its change, and whether that is new.
+pub async fn agree(handle: &Handle, edit: &EditRequest<'_>, key: Key, wait: u64) -> Result<(ChangeId, bool)> {
+    let writer = handle.caller.writer();
+    let old_run = handle.await_old_run(edit.run, wait).await?;
+    match (handle.with(|node, now| check(node, now, handle.doc, &writer, edit)).await?, old_run) {
+        (Some(first), _) => Ok((first, false)),
+        (None, Some(run)) => Err(Error::RunClosed(run).into()),
+        (None, None) => handle.agree_in_run((edit.run, key), wait, for_copy(edit)).await,
+    }
 }
 
 /// Drafts a Ctrl-Z or a redo off the event loop, in the same way. `undo` may open its run.

@@ -138,6 +138,7 @@ impl World {
         match request {
             Request::Append(appends) => {
                 for (doc, changes) in appends.changes() {
+                    self.audit_carriers(peer, DocId(doc), &changes);
                     self.judge_append(peer, DocId(doc), &changes);
                     self.note_appends_to_damage(peer, DocId(doc), &changes);
                     self.audit.written.entry((peer, DocId(doc))).or_default().changes.extend(changes);

@@ -32,6 +32,8 @@ pub(crate) struct Request {
     pub doc: Option<DocId>,
     /// It is for this process alone, and may not be passed on.
     pub only: Option<Served>,
+    /// Another client sends the same key, so neither can vouch for it.
+    pub is_shared: bool,
 }
 
 impl Request {
@@ -40,7 +42,7 @@ impl Request {
     }
 
     pub fn post(path: &str, body: Value) -> Self {
-        Self { method: Method::POST, path: path.to_owned(), body, doc: None, only: None }
+        Self { method: Method::POST, path: path.to_owned(), body, doc: None, only: None, is_shared: false }
     }
 
     pub fn get_in(doc: DocId, rest: &str) -> Self {
@@ -71,6 +73,7 @@ pub(crate) struct Answer<T> {
     /// The process that answered, or else the one that was asked.
     pub by: Served,
     pub call: check::Call,
+    pub is_cut_off: bool,
 }
 
 impl<T> Answer<T> {
@@ -156,6 +159,7 @@ impl Client {
     pub async fn ask<T: DeserializeOwned>(&self, peer: usize, request: &Request, patience: Option<u64>) -> Answer<T> {
         let (sim, sent_us) = (&self.sim, self.sim.now());
         let asked = Served { peer, start: sim.world().peers[peer].starts, repeated: false };
+        sim.world().note_key(&self.claims.author, request);
         let response = match request.only {
             Some(only) if (only.peer, only.start) != (peer, asked.start) => None,
             _ => {
@@ -198,7 +202,14 @@ impl Client {
             },
         };
         let doc = request.doc.map(|doc| doc.to_string()).unwrap_or_default();
-        Answer { result, by, call: check::Call { doc, peer: format!("p{}", by.peer), sent_us, ended_us: sim.now() } }
+        let is_cut_off =
+            status == 503 && serde_json::from_slice(body).is_ok_and(|it: ErrorReply| it.error.code == Code::CutOff);
+        Answer {
+            result,
+            by,
+            is_cut_off,
+            call: check::Call { doc, peer: format!("p{}", by.peer), sent_us, ended_us: sim.now() },
+        }
     }
 
     /// A request that a healed cluster must grant.
@@ -214,19 +225,36 @@ impl Client {
         entry: &mut usize,
         observer: Option<Observer<T>>,
     ) -> Option<T> {
-        let mut best = None;
+        let (mut best, mut in_doubt, mut cut_off, mut is_alone) = (None, request.is_shared, None, false);
         for _ in 0..4 {
             let patience = if self.sim.chance(0.05) { MS } else { self.sim.draw(200 * MS..3 * SECOND) };
-            let attempt = self.clone().attempt(*entry, request.clone(), patience, observer.clone());
-            match self.sim.within(patience, attempt).await {
-                Some(Ok(receipt)) if receipt.is_saved() || self.sim.chance(0.7) => return Some(receipt),
-                Some(Ok(receipt)) => best = Some(receipt),
-                Some(Err(Failed::Refused(error))) if !matches!(error.code, Code::MissingChanges | Code::CatchingUp) => {
+            let request = match request.clone() {
+                request if is_alone => request.with_query("alone=true"),
+                // A bare retry does not say that it is one.
+                request if cut_off.is_some() || (in_doubt && request.doc.is_some() && self.sim.chance(0.5)) => {
+                    request.with_query("resent=true")
+                }
+                request => request,
+            };
+            let attempt = self.clone().attempt::<T>(*entry, request.clone(), patience, observer.clone());
+            let answer = self.sim.within(patience, attempt).await;
+            match answer.map(|answer| (answer.is_cut_off, answer.result)) {
+                Some((_, Ok(receipt))) if receipt.is_saved() || self.sim.chance(0.7) => return Some(receipt),
+                Some((_, Ok(receipt))) => (best, in_doubt) = (Some(receipt), true),
+                Some((_, Err(Failed::Refused(error))))
+                    if !matches!(error.code, Code::MissingChanges | Code::CatchingUp) =>
+                {
                     break;
                 }
-                Some(Err(_)) | None => {}
+                Some((_, Err(Failed::Refused(_)))) => {}
+                Some((true, _)) => _ = cut_off.get_or_insert(*entry),
+                Some(_) | None => in_doubt = true,
             }
-            if request.only.is_none() {
+            // As the shipped clients do, once they know of no other peer that is ready.
+            if let Some(first) = cut_off.filter(|_| !is_alone && !in_doubt && self.sim.chance(0.6)) {
+                (*entry, is_alone) = (first, true);
+                self.sim.world().count("keyed writes sent alone", 1);
+            } else if request.only.is_none() && !is_alone {
                 *entry = self.any_server();
             }
         }
@@ -239,7 +267,7 @@ impl Client {
         mut request: Request,
         patience: u64,
         observer: Option<Observer<T>>,
-    ) -> Result<T, Failed> {
+    ) -> Answer<T> {
         request.body["wait_ms"] = self.any_wait_ms().into();
         if self.sim.world().peers[peer].is_laptop() {
             request = request.with_query("stale=true");
@@ -256,11 +284,11 @@ impl Client {
         }
         if let Some(observer) = observer {
             if answer.by.repeated {
-                observer(&Answer { result: Err(Failed::Unknown), by: answer.by, call: answer.call.clone() });
+                observer(&Answer { result: Err(Failed::Unknown), call: answer.call.clone(), ..answer });
             }
             observer(&answer);
         }
-        answer.result
+        answer
     }
 
     pub fn encode(&self, request: &Request) -> http::Request<Bytes> {

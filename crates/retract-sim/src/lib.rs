@@ -6,6 +6,7 @@
 
 mod audit;
 mod calls;
+mod carriers;
 mod clients;
 mod copies;
 mod errands;

@@ -9,6 +9,7 @@ use std::task::Waker;
 use fastrand::Rng;
 
 use crate::audit::Audit;
+use crate::carriers::Carriers;
 use crate::evidence::Evidence;
 use crate::network::Network;
 use crate::peer::{Input, Peer};
@@ -42,6 +43,7 @@ pub(crate) struct World {
     pub peers: Vec<Peer>,
     pub network: Network,
     pub audit: Audit,
+    pub carriers: Carriers,
     pub evidence: Evidence,
     /// What clients sent and got back, for the checker.
     pub record: Vec<retract_check::Event>,
@@ -77,6 +79,7 @@ impl World {
             peers: Vec::new(),
             network,
             audit: Audit::default(),
+            carriers: Carriers::default(),
             evidence: Evidence::default(),
             record: Vec::new(),
             failure: None,

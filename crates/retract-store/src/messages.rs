@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use retract_text::Head;
 
 use crate::Appends;
+use crate::MemoName;
 
 /// The 16 bytes that name a document.
 pub type DocKey = [u8; 16];
@@ -42,6 +43,9 @@ pub enum Request {
     /// Replaces a small named value, such as the roster. Names use `a-z`, `0-9` and `-`.
     /// Answered by [`Completion::BlobStored`].
     PutBlob { name: String, bytes: Vec<u8> },
+    /// Replaces a short-lived value in the log, which costs no more than an append. Empty `bytes` erase it. Backups leave it
+    /// out. Answered by [`Completion::Durable`].
+    PutMemo { name: MemoName, bytes: Vec<u8>, ticket: Ticket },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,6 +115,8 @@ pub struct Recovered {
     pub docs: Vec<Listed>,
     /// A damaged blob is left out, set aside, and named in `damage`.
     pub blobs: BTreeMap<String, Vec<u8>>,
+    /// The values of [`Request::PutMemo`] that are not erased.
+    pub memos: Vec<Vec<u8>>,
     /// Bytes of an unfinished write that were cut from the end of the log.
     pub torn_bytes: u64,
     /// Other damage, in words for the operator.

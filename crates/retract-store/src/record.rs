@@ -23,6 +23,8 @@ pub(crate) enum Kind {
     /// All that the index knows of a document but its tail. It replaces the note before.
     Note = 3,
     Drop = 4,
+    /// A value that replaces the last of its name, which is in the place of a document. An empty one erases it.
+    Memo = 5,
 }
 
 impl Kind {
@@ -32,6 +34,7 @@ impl Kind {
             2 => Some(Kind::Changes),
             3 => Some(Kind::Note),
             4 => Some(Kind::Drop),
+            5 => Some(Kind::Memo),
             _ => None,
         }
     }

@@ -25,6 +25,7 @@ use std::collections::BTreeSet;
 use crate::files::{self, Name};
 use crate::findings::Findings;
 use crate::index::{Appended, Index, Note};
+use crate::memos::Memos;
 use crate::reading::Readable;
 use crate::record::{self, Header, Kind, Place, Remains};
 use crate::span::Span;
@@ -34,6 +35,7 @@ use crate::{DocKey, Error};
 /// What the segments that were read add up to.
 pub(crate) struct Replayed {
     pub index: Index,
+    pub memos: Memos,
     /// The documents that the log shows leaving, and not coming back.
     pub dropped: BTreeSet<DocKey>,
     pub end: End,
@@ -58,8 +60,21 @@ pub(crate) enum End {
 }
 
 enum Found {
-    Record { place: Place, size: u32, header: Header, note: Option<Note>, unlisted: Vec<Witnessed> },
-    Unreadable { place: Place, size: u64, owner: Owner, witnessed: Vec<Witnessed>, is_traced: bool },
+    Record {
+        place: Place,
+        size: u32,
+        header: Header,
+        note: Option<Note>,
+        memo: Option<Vec<u8>>,
+        unlisted: Vec<Witnessed>,
+    },
+    Unreadable {
+        place: Place,
+        size: u64,
+        owner: Owner,
+        witnessed: Vec<Witnessed>,
+        is_traced: bool,
+    },
 }
 
 /// Whose append some unreadable bytes began with.
@@ -72,6 +87,7 @@ enum Owner {
 #[derive(Default)]
 pub(crate) struct Replay {
     index: Index,
+    memos: Memos,
     dropped: BTreeSet<DocKey>,
     /// All since the start of the newest commit. It is judged when another starts, or when the log ends.
     undecided: Vec<Found>,
@@ -125,8 +141,16 @@ impl Replay {
             if let Some((header, Some(body))) = parsed {
                 let size = record::HEADER_BYTES + body.len();
                 let note = if header.kind == Kind::Note { Note::parse(body, header.count) } else { None };
+                let memo = (header.kind == Kind::Memo).then(|| body.to_vec());
                 let unlisted = testimony.lacks(place(at), header, body);
-                self.undecided.push(Found::Record { place: place(at), size: size as u32, header, note, unlisted });
+                self.undecided.push(Found::Record {
+                    place: place(at),
+                    size: size as u32,
+                    header,
+                    note,
+                    memo,
+                    unlisted,
+                });
                 at += size;
             } else {
                 let next = (at + 1..used).find(|&at| record::parse(from(at), place(at)).is_some());
@@ -193,9 +217,9 @@ impl Replay {
         let last_gap = self.damage.untraced().0.pop_last();
         has_lost_log |= matches!((end, last_gap), (End::Commit(_, end), Some(gap)) if gap.segment > end.segment);
         self.find_damaged_documents(names, is_open);
-        let Self { index, mut dropped, damage, damaged_segments, unlisted, .. } = self;
+        let Self { index, memos, mut dropped, damage, damaged_segments, unlisted, .. } = self;
         dropped.retain(|doc| !index.contains_key(doc));
-        Replayed { index, dropped, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted }
+        Replayed { index, memos, dropped, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted }
     }
 
     fn cut_torn_tail(&mut self) -> (End, u64) {
@@ -222,8 +246,9 @@ impl Replay {
     fn settle(&mut self) {
         for found in std::mem::take(&mut self.undecided) {
             match found {
-                Found::Record { place, size, header, note, unlisted } => {
+                Found::Record { place, size, header, note, memo, unlisted } => {
                     self.apply(place, size, header, note);
+                    memo.into_iter().for_each(|bytes| self.memos.put(header.doc, place.segment, bytes));
                     self.unlisted.extend(unlisted);
                 }
                 Found::Unreadable { place, size, owner, witnessed, is_traced } => {
@@ -246,7 +271,7 @@ impl Replay {
                         match kind {
                             Kind::Changes => self.count_lost_append(doc, entries),
                             Kind::Drop => self.drop_document(doc),
-                            Kind::Begin | Kind::Note => {}
+                            Kind::Begin | Kind::Note | Kind::Memo => {}
                         }
                     }
                 }
@@ -291,7 +316,7 @@ impl Replay {
         }
         (self.end, self.skipped) = (Some(after(place, size)), false);
         match (kind, note) {
-            (Kind::Begin, _) | (Kind::Note, None) => {}
+            (Kind::Begin | Kind::Memo, _) | (Kind::Note, None) => {}
             (Kind::Drop, _) => self.drop_document(doc),
             (_, note) => {
                 let entry = self.index.entry(doc).or_default();

@@ -15,6 +15,7 @@ use crate::findings::Met;
 use crate::index::{Appended, Entry, Index, Note, OUTDATED};
 use crate::job::{self, Load, Outcome, Work};
 use crate::log::Log;
+use crate::memos::{MemoName, Memos};
 use crate::reading::{Readable, patiently, read_around_errors};
 use crate::record::{Kind, Place};
 use crate::recovery::{End, Replay, Replayed};
@@ -60,6 +61,7 @@ pub struct Store<D: Disk> {
     options: Options,
     log: Log<D::File>,
     pub(crate) index: Index,
+    memos: Memos,
     cleaner: Cleaner,
     met: Met,
     /// The untraced stretches that the start found.
@@ -88,10 +90,11 @@ impl<D: Disk> Store<D> {
     pub fn open(disk: D, options: Options) -> Result<(Self, Recovered), Error> {
         let names = files::list(&disk)?;
         let has_lost_span = Span::is_missing(&disk, &names);
-        let Replayed { index, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted, .. } =
+        let Replayed { index, memos, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted, .. } =
             replay(&disk, &names, has_lost_span)?;
         let docs = index.iter().map(|(&doc, entry)| entry.listed(doc)).collect();
-        let mut recovered = Recovered { docs, torn_bytes, damage: damage.in_words(), ..Recovered::default() };
+        let mut recovered =
+            Recovered { docs, memos: memos.values(), torn_bytes, damage: damage.in_words(), ..Recovered::default() };
         let mut damaged_blobs = files::read_blobs(&disk, &names, &mut recovered)?;
         let mut stored_span = Span::among(&names);
         if stored_span.is_none() && !has_lost_span {
@@ -149,6 +152,7 @@ impl<D: Disk> Store<D> {
             options,
             log,
             index,
+            memos,
             last_ticket: 0,
             ticket: None,
             staged_answers: Vec::new(),
@@ -221,6 +225,10 @@ impl<D: Disk> Store<D> {
                 }
             }
             Request::PutBlob { name, bytes } => self.staged_jobs.push(Work::Blob { name, bytes }),
+            Request::PutMemo { name, bytes, ticket } => {
+                (self.ticket, self.last_ticket) = (Some(ticket), ticket);
+                self.put_memo(name, bytes);
+            }
         }
     }
 
@@ -291,6 +299,11 @@ impl<D: Disk> Store<D> {
         let step = self.cleaner.step(&self.index);
         for doc in step.copy_notes {
             self.put_note(doc);
+        }
+        if self.closed_segments.front().is_some_and(|oldest| *oldest < self.cleaner.free_before) {
+            for (name, bytes) in self.memos.take_before(self.cleaner.free_before) {
+                self.put_memo(name, bytes);
+            }
         }
         self.log.commit()?;
         self.answers.extend(self.ticket.take().map(|through| Completion::Durable { through }));
@@ -391,6 +404,11 @@ impl<D: Disk> Store<D> {
         let entry = self.index.get_mut(&doc).expect("only indexed documents have notes");
         let (place, _) = self.log.put(Kind::Note, doc, entry.count, |out| entry.note.put(out));
         entry.noted_in = Some(place.segment);
+    }
+
+    fn put_memo(&mut self, name: MemoName, bytes: Vec<u8>) {
+        let (place, _) = self.log.put(Kind::Memo, name, 0, |out| out.extend_from_slice(&bytes));
+        self.memos.put(name, place.segment, bytes);
     }
 
     /// After a failed write or fsync nobody knows what the disk holds, and a retry that succeeds proves nothing.

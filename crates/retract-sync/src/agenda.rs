@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::agreement::Agreements;
 use crate::catalog::Changes;
 use crate::catch_up::Turns;
 use crate::handoff::Handoffs;
@@ -26,6 +27,7 @@ pub(crate) struct Agenda {
     pub residency: Residency,
     pub handoffs: Handoffs,
     pub seating: Seating,
+    pub agreements: Agreements,
     /// Partial copies, and documents with automatic runs that this peer left open when it stopped.
     pub mending: Turns,
     pub resuming: Turns,

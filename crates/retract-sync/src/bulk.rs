@@ -24,6 +24,7 @@ pub(crate) enum Subject {
     /// An answer to a pull.
     Changes(DocId),
     Pushes(DocId),
+    Plans(DocId),
     Listing,
 }
 
@@ -43,6 +44,7 @@ impl Subject {
         match message {
             Message::Doc(doc, _) if pushed(message).is_some() => Some(Self::Pushes(*doc)),
             Message::Doc(doc, Slice(_) | Part { .. } | Sealed { .. }) => Some(Self::Changes(*doc)),
+            Message::Doc(doc, DocMessage::Key(_, message)) if message.has_plan() => Some(Self::Plans(*doc)),
             Message::Listing(_) => Some(Self::Listing),
             _ => None,
         }
@@ -86,7 +88,7 @@ impl Bulk {
             || matches!(subject, Subject::Changes(doc) if self.is_underway(Subject::Pushes(doc)));
         let is_prompt = bytes <= large_bytes
             && ((bytes <= TRIFLE_BYTES && !follows)
-                || matches!(subject, Subject::Pushes(_))
+                || matches!(subject, Subject::Pushes(_) | Subject::Plans(_))
                 || (!follows && self.fits_ration(bytes, large_bytes, now_ms)));
         if is_prompt {
             return None;

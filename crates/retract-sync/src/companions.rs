@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use retract_text::{ChangeId, Document, Key, RevertInfo, RunId, Signature, Written};
 
-use crate::{DocId, Error, Node, Time, attribute};
+use crate::attribute;
 
 fn signed_with<'a>(document: &'a Document, signature: &'a Signature) -> impl Iterator<Item = RunId> {
     document.reverts_at(signature.time_ms).filter(move |&other| document.signature(other) == Some(signature))
@@ -74,7 +74,7 @@ impl SweepKeys {
         Key::new("", &format!("sweep revert {}{suffix}", self.name), self.content.as_bytes())
     }
 
-    /// Of the change by which an undo stops the sweep in a document that it has yet to reach.
+    /// Of the change by which an undo stops the sweep in a document.
     pub fn called_off(&self) -> Key {
         self.of(u32::MAX as usize)
     }
@@ -90,12 +90,14 @@ impl SweepKeys {
     }
 }
 
-/// Of a sweep that has been called off here, unless someone has undone it before.
+/// Of a sweep that has been called off here, unless that had seen it, or someone has undone it before.
 fn called_off_part(document: &Document) -> Option<(RunId, Signature)> {
     document.attributes(attribute::CALLED_OFF).find_map(|(name, content)| {
         let keys = SweepKeys { name: name[attribute::CALLED_OFF.len()..].to_owned(), content: content.to_owned() };
-        let reverts = keys.parts(document).concat();
-        let signature = document.signature(document.written_with(keys.called_off()).ok()??.run)?;
+        let mut reverts = keys.parts(document).concat();
+        let note = document.written_with(keys.called_off()).ok()??;
+        let signature = document.signature(note.run)?;
+        reverts.retain(|&revert| document.includes(&note.into(), &revert.into()) == Ok(false));
         let own = Vec::from_iter(reverts.iter().flat_map(|revert| parts(document, revert.run)));
         let undone = BTreeSet::from_iter(
             own.first().into_iter().flat_map(|_| document.reverts()).filter_map(|it| document.undone_by_undo(it)),
@@ -107,21 +109,7 @@ fn called_off_part(document: &Document) -> Option<(RunId, Signature)> {
     })
 }
 
-impl Node {
-    /// Undoes a revert, a settlement or an undo, with all that its request became.
-    pub fn undo(
-        &mut self,
-        now: Time,
-        doc: DocId,
-        revert: RunId,
-        signature: &Signature,
-        key: Option<Key>,
-    ) -> Result<ChangeId, Error> {
-        self.write_revert(now, doc, |document| undo_request(document, revert, signature, key))
-    }
-}
-
-/// What [`Node::undo`] writes.
+/// Undoes a revert, a settlement or an undo, with its companions.
 pub fn undo_request(
     document: &mut Document,
     revert: RunId,

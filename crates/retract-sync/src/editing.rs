@@ -60,13 +60,18 @@ impl Node {
             begins_stint = is_new && document.needs_handover(written.id, writer.token);
             Ok(written)
         })?;
-        if begins_stint
-            || is_new && self.docs.get_mut(&doc).is_some_and(|it| it.follows_readmission(id, &writer.author))
-        {
-            let signature = self.sign(now, writer, "");
-            self.write_after(doc, |document| document.hand_over(id, &signature));
+        if is_new {
+            self.mark_stint(now, doc, writer, id, begins_stint);
         }
         Ok(id)
+    }
+
+    /// Records who made a new edit, if it `has_new_token`, or is its run's first since its author was let in again.
+    pub fn mark_stint(&mut self, now: Time, doc: DocId, writer: &Writer, edit: ChangeId, has_new_token: bool) {
+        if has_new_token || self.docs.get_mut(&doc).is_some_and(|it| it.follows_readmission(edit, &writer.author)) {
+            let signature = self.sign(now, writer, "");
+            self.write_after(doc, |document| document.hand_over(edit, &signature));
+        }
     }
 
     /// Writes a change that builds on all the others, in the name of the run's author.

@@ -78,10 +78,24 @@ pub enum Need {
     /// Works on any peer, which hands the document to its homes. With a key, `doc` is `DocId::with_content`;
     /// without, `Node::new_doc_id`. Ends in `Written` or `KeyTaken`.
     Create { doc: DocId, content: NewDocument, writer: Writer, key: Option<Key> },
+    /// The key has its change here: that of `plan`, or of an earlier try's plan. `plan` may be empty if [`crate::Node::has_plan`].
+    /// Ends in `Written`, `KeyReused`, `CutOff` or `Undecided`. Unlike any other, it may take effect after it has failed.
+    Agree { doc: DocId, key: Key, plan: Vec<retract_text::Change>, which: Try },
     /// On a laptop: keep a copy of the document, or stop. Ends in `Written`.
     Pin { doc: DocId, pinned: bool },
     /// Asks every peer in the cluster. Ends in `Surveyed`, with what has arrived if the wait runs out.
     Survey(Query),
+}
+
+/// What a caller knows of the other tries of its keyed write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Try {
+    /// Nothing. If there was one after all, that costs only time.
+    First,
+    /// Another peer may have had one. No plan is stored unless a quorum has answered.
+    Again,
+    /// No other peer has had one, or ever will.
+    Alone,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -149,6 +163,13 @@ pub enum Error {
     NoSuchDocument,
     #[error("this peer is still catching up, and cannot reach a replica that would know")]
     CatchingUp,
+    /// With `has_plan`, this peer has sent one out. It writes that when the holders are back, or when told to go on alone.
+    #[error("this peer cannot reach enough of the document's holders to make sure that this key takes effect once")]
+    CutOff { has_plan: bool },
+    #[error(
+        "the document's holders stopped answering, and the write may or may not take effect; send it again with its key"
+    )]
+    Undecided,
     /// Wait for `Need::Open`, then try again.
     #[error("the document is not in memory")]
     NotOpen,

@@ -12,6 +12,7 @@
 //! | --- | --- | --- |
 //! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
 //! | Which servers hold it | | `holders` |
+//! | Which change a key stands for | | `agreement` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
 //! | The cluster's time | | `clocks`, `growth` |
@@ -26,6 +27,7 @@
 mod access;
 mod actions;
 mod agenda;
+mod agreement;
 mod anti_entropy;
 mod authors;
 mod bounds;

@@ -6,6 +6,7 @@ use retract_store::{Completion, Recovered, Request};
 
 use crate::actions::Actions;
 use crate::agenda::{Agenda, Index};
+use crate::agreement::Agreements;
 use crate::anti_entropy::Digests;
 use crate::bounds;
 use crate::bulk::Subject;
@@ -110,6 +111,7 @@ impl Node {
             keeping: recovered.blobs.get(provenance::BLOB).and_then(|bytes| Keeping::decode(bytes)).unwrap_or_default(),
         };
         node.clock = Clock::starting_at(node.random() >> 9);
+        node.agenda.agreements = Agreements::recover(&recovered.memos, now.steady_ms);
         recovered.docs.into_iter().for_each(|listed| node.recover_entry(listed));
         if me.owner.is_some() {
             node.recover_bounds(&recovered.blobs);
@@ -228,6 +230,7 @@ impl Node {
 
     /// Does what replicas have asked for that concerns more than themselves.
     fn follow_agenda(&mut self) {
+        self.review_woken_cases();
         self.advance_woken();
         self.do_woken_chores();
         self.store_bounds();
@@ -271,6 +274,7 @@ impl Node {
             || self.surveys.is_busy()
             || self.knowledge.is_busy()
             || self.agenda.seating.is_busy()
+            || self.agenda.agreements.is_busy()
             || self.gossip.is_busy()
             || self.contacts.is_dialling();
         (self.ticked_ms + if busy { BUSY_TICK_MS } else { IDLE_TICK_MS }).min(self.next_beat_ms())
@@ -308,6 +312,7 @@ impl Node {
         self.tick_links();
         self.announce_if_due();
         self.catch_up_some();
+        self.review_cases();
         self.review_lists();
         self.give_receipts();
         self.chase_unsaved();
@@ -404,7 +409,9 @@ impl Node {
         let needs_document = match &message {
             DocMessage::Push { .. } => self.disk.failure.is_none(),
             DocMessage::Pull { known, .. } => self.docs.get(&doc).is_some_and(|it| it.pull_needs_document(known)),
-            DocMessage::Warm | DocMessage::AskPart { offset: 0, .. } => self.docs.contains_key(&doc),
+            DocMessage::Warm | DocMessage::Key(..) | DocMessage::AskPart { offset: 0, .. } => {
+                self.docs.contains_key(&doc)
+            }
             _ => false,
         };
         let is_errand = matches!(message, DocMessage::Pull { .. } | DocMessage::AskPart { .. });
@@ -440,6 +447,7 @@ impl Node {
             DocMessage::AskExcuse { stamp, saved, held } => self.on_ask_excuse(from, doc, stamp, [&saved, &held]),
             DocMessage::Excused { stamp } => self.on_shown(from, doc, stamp),
             DocMessage::BarredPin { laptop, is_released } => self.on_barred_pin(from, doc, laptop, is_released),
+            DocMessage::Key(key, message) => self.on_key_message(from, doc, key, *message),
             DocMessage::Warm => _ = self.document(doc),
             DocMessage::Presence(bytes) => {
                 if self.docs.get(&doc).is_some_and(Replica::is_watched) {

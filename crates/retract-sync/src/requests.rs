@@ -67,6 +67,7 @@ impl Need {
             | Need::Select { doc, .. }
             | Need::Passages { doc, .. }
             | Need::Create { doc, .. }
+            | Need::Agree { doc, .. }
             | Need::Pin { doc, .. } => Some(*doc),
             Need::Survey(_) => None,
         }
@@ -230,6 +231,7 @@ impl Node {
             Need::WholeRun { run, .. } => self.step_whole_run(doc, request, *run),
             Need::Passages { run, .. } => self.step_redline(doc, request, *run),
             Need::Select { target, choices, .. } => self.step_revert(doc, request, target, choices),
+            Need::Agree { key, plan, which, .. } => self.step_agree(doc, request, *key, plan, *which),
             Need::Pin { pinned, .. } => Some(self.pin(doc, *pinned)),
             Need::Open { .. } | Need::Create { .. } | Need::Survey(_) => Some(Ok(Outcome::Ready)),
         }

@@ -251,7 +251,7 @@ impl Node {
 }
 
 /// Whether patches, in document order, leave some place longer or shorter. If not, they may put back the same words.
-fn resizes(patches: &[Patch]) -> bool {
+pub(crate) fn resizes(patches: &[Patch]) -> bool {
     let written = |patch: &Patch| patch.insert.chars().count() as u32;
     let mut places = patches.chunk_by(|patch, next| patch.at.chars + written(patch) == next.at.chars);
     let deleted = |patch: &Patch| patch.delete.chars;

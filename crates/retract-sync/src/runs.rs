@@ -69,6 +69,17 @@ impl Node {
         Ok(run)
     }
 
+    /// After an edit that the holders have agreed on: if its plan opened an automatic run here, that takes the next edits.
+    pub fn note_agreed_edit(&mut self, now: Time, doc: DocId, writer: &Writer, edit: ChangeId) {
+        let (me, has_run) = (self.me, self.automatic_run(now, doc, writer).is_some());
+        let now = self.now;
+        let Some(loaded) = self.loaded_mut(doc) else { return };
+        if !has_run && loaded.document.signature(edit.run).is_some_and(|it| it.automatic && it.origin.parse() == Ok(me))
+        {
+            loaded.activity.take_up(writer.author.clone(), edit.run, now);
+        }
+    }
+
     /// The writer's automatic run. If there is none, one is begun, unless `check` refuses the change that it is for.
     pub fn automatic_run_for(
         &mut self,

@@ -144,7 +144,8 @@ impl Node {
     }
 
     pub(crate) fn on_durable(&mut self, through: u64) {
-        self.disk.durable = self.disk.durable.max(through);
+        let before = self.disk.durable;
+        self.disk.durable = before.max(through);
         let saving = &mut self.agenda.saving;
         while let Some((_, peer, doc, message)) = saving.owed.pop_front_if(|owed| owed.0 <= through) {
             self.links.tell(peer, doc, message);
@@ -153,6 +154,7 @@ impl Node {
         for (_, doc, stamp) in durable {
             self.with(doc, |replica, cx| replica.end_saving(cx, stamp));
         }
+        self.on_records_stored(before);
     }
 
     pub(crate) fn expire_save_waits(&mut self) {

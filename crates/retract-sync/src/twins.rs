@@ -5,17 +5,23 @@
 
 use std::collections::BTreeSet;
 
+use retract_text::AuthorKind;
+
 use crate::ids::mix;
 use crate::{DocId, NewDocument, Node};
 
 impl DocId {
     /// The document with this content, among those of the key that `self` [stands for](Self::for_key).
-    pub fn with_content(self, content: &NewDocument) -> Self {
+    pub fn with_content(self, content: &NewDocument, kind: AuthorKind) -> Self {
         let NewDocument { title, text, replicas, access } = content;
         let mut hasher = blake3::Hasher::new_derive_key("retract document for content");
         hasher.update(&self.0).update(&[*replicas]);
         for part in [title, text].into_iter().chain(access) {
             hasher.update(&(part.len() as u64).to_le_bytes()).update(part.as_bytes());
+        }
+        // The first change names it. A person's ID is the one that earlier releases gave to all.
+        if kind != AuthorKind::Person {
+            hasher.update(&[kind as u8]);
         }
         let high = u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"));
         // The low half makes up for the high one, so that `scrambled`, which places a document, stays the same.

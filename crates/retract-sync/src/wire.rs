@@ -4,10 +4,11 @@
 
 use std::sync::Arc;
 
-use retract_text::{Change, Head, Version};
+use retract_text::{Change, Head, KeyName, Version};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
+use crate::agreement::KeyMessage;
 use crate::knowledge::{Lack, Notices};
 use crate::placement::Epoch;
 use crate::provenance::{Evidence, Seal};
@@ -189,6 +190,8 @@ pub(crate) enum DocMessage<'a> {
         laptop: PeerId,
         is_released: bool,
     },
+    /// A step in agreeing on the change that a key stands for.
+    Key(KeyName, Box<KeyMessage>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use crate::change::Role;
 use crate::checkout::Watch;
 use crate::local::{Effect, Lv, Op, RunIx};
-use crate::{ChangeId, Document, Edit, Error, Key, RunId};
+use crate::{ChangeId, Document, Edit, Error, Key, KeyName, RunId, Written};
 
 impl Document {
     /// The change that an edit has made before, for a caller that would refuse a new one.
@@ -20,6 +20,22 @@ impl Document {
         let mut all: Vec<ChangeId> = self.history.carriers(key).map(|change| self.history.id(change)).collect();
         all.sort();
         all
+    }
+
+    /// The first change here that carries a key of this name, whatever its request was.
+    pub fn carrier_of(&self, name: KeyName) -> Option<ChangeId> {
+        self.history.first_carrier(name).map(|change| self.history.id(change))
+    }
+
+    /// Gives the change that `make` would write, and leaves it out of the document. That must be one change which opens a
+    /// run: a revert, an undo, a settlement or a write of attributes.
+    pub fn planned(&mut self, make: impl FnOnce(&mut Self) -> Result<Written, Error>) -> Result<Written, Error> {
+        let attributes = self.history.attributes.len();
+        self.history.is_planning = true;
+        let planned = make(self);
+        self.history.is_planning = false;
+        self.history.attributes.truncate(attributes);
+        planned
     }
 
     /// Whether any request became several changes.

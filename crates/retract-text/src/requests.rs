@@ -41,9 +41,11 @@ pub struct TokenId {
 /// Makes a write take effect once. It is stored in the change, so it outlives restarts and reaches every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
-    pub(crate) name: [u8; 12],
+    pub(crate) name: KeyName,
     pub(crate) content: [u8; 4],
 }
+
+pub type KeyName = [u8; 12];
 
 impl Key {
     /// `content` is any canonical form of the request, without parts such as `wait_ms` that a retry may change.
@@ -54,6 +56,11 @@ impl Key {
             name: *name.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"),
             content: *blake3::hash(content).as_bytes().first_chunk().expect("a hash has 32 bytes"),
         }
+    }
+
+    /// What all requests share that one author has sent with one key.
+    pub fn name(&self) -> KeyName {
+        self.name
     }
 }
 

@@ -121,6 +121,9 @@ impl Document {
             return Err(Error::Malformed("this document or run exists already, with other content"));
         }
         let (id, mut patches) = (change.id(), Patches::new());
+        if history.is_planning {
+            return Ok(Written { id, change: Some(change), patches });
+        }
         self.history.add_run(id.run, opening);
         let verbatim = irregular.then(|| change.bytes());
         self.commit(&Resolved { id: &id, path, parents: &parents, key, operations, verbatim }, &mut patches);

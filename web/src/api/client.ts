@@ -1,7 +1,7 @@
 // HTTP calls. The TypeScript client's transport does the retries and moves on from a peer that does not answer.
 
 import { Refused, RetractError, Unreachable } from "../../../clients/typescript/src/errors";
-import { type Line, type Query, Transport } from "../../../clients/typescript/src/transport";
+import { type Line, type Query, Transport, Tries } from "../../../clients/typescript/src/transport";
 import type { Health } from "./types";
 
 export { Refused as ApiError };
@@ -70,7 +70,7 @@ export class Client {
   /** Documents whose peer could reach no other replica, with that peer. */
   private readonly stale = new Map<string, string>();
   /** The keys of writes that may or may not have taken effect, by what they asked for. */
-  private readonly inDoubt = new Map<string, { key: string; wasSent: boolean }>();
+  private readonly inDoubt = new Map<string, { key: string; wasSent: boolean; tries: Tries }>();
   private readonly closing = new AbortController();
   private readonly options = { acceptUnsaved: true, signal: this.closing.signal };
 
@@ -115,20 +115,20 @@ export class Client {
   }
 
   /** For calls that are safe to repeat as they are. */
-  async post<Reply>(route: string, body: object): Promise<Reply> {
+  async post<Reply>(route: string, body: object, tries?: Tries): Promise<Reply> {
     const transport = JSON.stringify(body).length < LARGE_BODY ? this.transport : await this.patientTransport();
-    return this.call(route, (parts, extra) => transport.post(parts, body, extra));
+    return this.call(route, (parts, extra) => transport.post(parts, body, extra, tries));
   }
 
   /** Adds a key, so that it takes effect once: on another peer, and when the user asks again after a lost reply. */
   async write<Reply>(route: string, body: object): Promise<Reply> {
     const request = route + JSON.stringify(body);
-    const { key, wasSent } = this.inDoubt.get(request) ?? { key: randomId(), wasSent: false };
-    this.inDoubt.set(request, { key, wasSent });
+    const { key, wasSent, tries } = this.inDoubt.get(request) ?? { key: randomId(), wasSent: false, tries: new Tries() };
+    this.inDoubt.set(request, { key, wasSent, tries });
     try {
-      const first = await this.post<Reply>(route, { ...body, key });
-      const isUnsaved = (first as { saved?: boolean }).saved === false;
-      const reply = (isUnsaved && (await this.saveElsewhere<Reply>(route, { ...body, key }))) || first;
+      const first = await this.post<Reply>(route, { ...body, key }, tries);
+      const mayMove = (first as { saved?: boolean }).saved === false && !tries.alone;
+      const reply = (mayMove && (await this.saveElsewhere<Reply>(route, { ...body, key }, tries))) || first;
       // After another write, asking the same again is a new wish. A new document depends on nothing before it.
       for (const other of this.inDoubt.keys()) if (!other.startsWith("/docs{")) this.inDoubt.delete(other);
       this.inDoubt.delete(request);
@@ -136,7 +136,7 @@ export class Client {
     } catch (error) {
       if (error instanceof Refused && error.code === "key_reused") this.inDoubt.delete(request);
       else if (error instanceof RetractError && (error.uncertain || wasSent)) {
-        this.inDoubt.set(request, { key, wasSent: true });
+        this.inDoubt.set(request, { key, wasSent: true, tries });
         throw new InDoubt(error);
       }
       throw error;
@@ -144,12 +144,12 @@ export class Client {
   }
 
   /** Sends a write that only its peer has to one that says it can save. The key makes the two one write. */
-  private async saveElsewhere<Reply>(route: string, body: object): Promise<Reply | undefined> {
+  private async saveElsewhere<Reply>(route: string, body: object, tries: Tries): Promise<Reply | undefined> {
     const [first] = this.peers;
     const better = await Promise.any(this.peers.map(ready)).catch(() => undefined);
     if (!better) return undefined;
     this.prefer([better]);
-    const reply = await this.post<Reply & { saved?: boolean }>(route, body).catch(() => undefined);
+    const reply = await this.post<Reply & { saved?: boolean }>(route, body, tries).catch(() => undefined);
     if (reply?.saved) return reply;
     this.prefer([first!]);
     return undefined;

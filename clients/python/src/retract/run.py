@@ -155,20 +155,22 @@ class Run:
             # The caller has now been told that clauses have other names, and uses those from here on.
             if error.code == "conflict":
                 self.version = self._adjusted = error.version
-            # A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
+            # The quotes have been edited since their base, and match all the same.
             if error.code != "no_match" or error.edit is not None:
                 raise
-            return self._send(edits, error.version, key, start, unread=True, jumps=[], restyled=False)
+            # A repeat with the caller's key would be given another version, and make another change of it.
+            return self._send(edits, None if key else error.version, key, start, unread=True, jumps=[], restyled=False, has_left_base=True)
 
     def _send(
         self,
         edits: Sequence[Edit],
-        base: str,
+        base: str | None,
         key: str | None,
         start: str,
         unread: bool,
         jumps: list[tuple[str, str]],
         restyled: bool,
+        has_left_base: bool = False,
     ) -> EditReply:
         def advance(reply: Json) -> None:
             # The receipt of an earlier edit must not take the run back behind its later ones.
@@ -190,6 +192,7 @@ class Run:
             if key and is_new and not error.uncertain:
                 del self._keyed[key]
             raise
+        reply["adjusted"] = reply.get("adjusted", False) or has_left_base
         advance(reply)
         return decode(EditReply, reply)
 

@@ -1,4 +1,4 @@
-"""Sends one request until a peer answers it. Every request that this client makes is safe to repeat on any peer."""
+"""Sends one request until a peer answers it. Each is safe to repeat on any peer, until one is told to write alone."""
 
 import json
 import math
@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -42,6 +43,30 @@ PROXY_REFUSALS = {413: ("too_large", "the request is too large"), 429: ("rate_li
 
 class _Overdue(TimeoutError):
     """No byte of an answer has come, although the peer answers its health calls."""
+
+
+@dataclass
+class _Tries:
+    """What the attempts at one write have shown, which the next peer needs to know if it `is_told`."""
+
+    is_told: bool
+    in_doubt: bool = False
+    """A peer may have taken it."""
+    cut_off: list[str] = field(default_factory=list)
+    """The first peer that answered `cut_off`, and those that were tried since."""
+    alone: bool = False
+    """That first peer is to write it without the others, so no other may get it again."""
+
+    def note(self, url: str, status: int, code: str | None) -> None:
+        if code == "cut_off":
+            self.cut_off.append(url)
+        else:
+            self.in_doubt |= not 400 <= status < 500 and code != "catching_up"
+
+    def add_to(self, route: str) -> str:
+        if not self.is_told or not (self.in_doubt or self.cut_off):
+            return route
+        return f"{route}{'&' if '?' in route else '?'}{'alone' if self.alone else 'resent'}=true"
 
 
 class Transport:
@@ -94,10 +119,15 @@ class Transport:
         first, *others = self._urls
         if not others or self._is_ready(first) is not False:
             return
+        self._prefer(self._ready(others))
+
+    def _ready(self, urls: Sequence[str]) -> list[str]:
         with ThreadPoolExecutor() as threads:
-            ready = dict(zip(others, threads.map(self._is_ready, others), strict=True))
+            return [url for url, ready in zip(urls, threads.map(self._is_ready, urls), strict=True) if ready]
+
+    def _prefer(self, urls: Sequence[str]) -> None:
         with self._lock:
-            self._urls = sorted(self._urls, key=lambda each: not ready.get(each))
+            self._urls = sorted(self._urls, key=lambda each: each not in urls)
 
     def _is_ready(self, url: str) -> bool | None:
         try:
@@ -113,8 +143,9 @@ class Transport:
         lacking: Refused | None = None
         # Only once, so that a call which is merely slow still gets its answer.
         overdue = OVERDUE if self._patience else math.inf
+        tries = _Tries(is_told=body is not None and route.startswith("/v1/docs/"))
         while True:
-            url, peers = self._urls[0], len(self._urls)
+            url, peers = (tries.cut_off[0], 1) if tries.alone else (self._urls[0], len(self._urls))
             tried += 1
             asked = 0.0
             try:
@@ -122,12 +153,13 @@ class Transport:
                 began, (last_url, earned) = time.monotonic(), self._last
                 pulse = earned if tried < peers and url == last_url else PULSE
                 limit = pulse if tried < peers else max(PULSE, (deadline - began) / peers)
-                status, reply = self._attempt(url, method, route, body, pulse, limit, overdue)
+                status, reply = self._attempt(url, method, tries.add_to(route), body, pulse, limit, overdue)
             except RetractError as error:
                 raise unsaved or _marked(error, uncertain) from None
             except (HTTPError, TimeoutError) as error:
                 cause, gave_up = f"{url}: {error}", gave_up or isinstance(error, TimeoutError)
                 uncertain |= body is not None and not _was_not_sent(error)
+                tries.in_doubt |= not _was_not_sent(error)
                 if isinstance(error, TimeoutError):
                     # The other kept connections may have been forgotten with this one.
                     self._pool.clear()
@@ -136,6 +168,7 @@ class Transport:
             else:
                 self._note_answer(url, time.monotonic() - began, seems_far=gave_up or earned > PULSE)
                 self._learn(replica["url"] for replica in reply.get("replicas", []))
+                tries.note(url, status, reply.get("error", {}).get("code") if status >= 300 else None)
                 if status == 202 and reply.get("saved") is False and not self._accept_unsaved:
                     unsaved, cause, uncertain = Unsaved(reply), f"{url}: not saved", True
                 elif status < 300:
@@ -148,7 +181,14 @@ class Transport:
                 else:
                     cause, asked = f"{url}: {reply['error']['message']}", reply["error"].get("retry_after_ms", 0) / 1000
                     uncertain |= body is not None and status != 429
-            if not asked:
+            if tries.cut_off and not (tries.in_doubt or tries.alone or asked):
+                # A peer that is not ready could leave the write in doubt, and then none could take it alone.
+                tries.cut_off.append(url)
+                ready = self._ready([other for other in self._urls if other not in tries.cut_off])
+                self._prefer(ready or tries.cut_off[:1])
+                tries.alone, lacking = not ready, None
+                continue
+            if not asked and not tries.alone:
                 self._demote(url)
             if lacking and tried >= peers:
                 raise unsaved or _marked(lacking, uncertain)

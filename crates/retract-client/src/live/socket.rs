@@ -14,7 +14,7 @@ use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
 use super::noting::Noting;
 use crate::progress::Progress;
-use crate::transport::{Request, Retry, Terms, USUAL_WAIT, refusal};
+use crate::transport::{Request, Terms, USUAL_WAIT, refusal};
 use crate::{Doc, Error, Result};
 
 /// A peer speaks at least every 5 s.
@@ -42,8 +42,8 @@ impl Doc {
     /// Connects to a replica, whichever peer the client started with. The client fills in `hello.token`.
     pub async fn live(&self, hello: Hello) -> Result<(Welcome, Sender, Receiver)> {
         let hello = ClientMessage::Hello(Hello { token: self.transport.token.to_string(), ..hello });
-        let terms = Terms { retry: Retry::Anywhere, writes: false, sending: Duration::ZERO, wait: USUAL_WAIT };
-        self.transport.persist(terms, |url, read| self.greet(url, read, &hello)).await
+        let terms = Terms { writes: false, sending: Duration::ZERO, wait: USUAL_WAIT };
+        self.transport.persist(terms, |url, read, _| self.greet(url, read, &hello)).await
     }
 
     /// After a lost connection: tries that peer last from now on.

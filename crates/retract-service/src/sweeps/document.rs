@@ -8,7 +8,7 @@ use retract_text::{ChangeId, Document, Key, Preview, Report, RevertInfo, RunId, 
 
 use super::plan::{Plan, parse_scope};
 use super::sighting::{Left, Scope, Site, has_seen};
-use crate::docs::write_attributes;
+use crate::agreeing::Sender;
 use crate::extract::{Body, Caller, Name, Params, Reply, check_name, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
@@ -61,10 +61,11 @@ pub(super) async fn take_step(
     request: SweepStep,
 ) -> Result<SweptDoc> {
     request.key.iter().try_for_each(|key| check_name("key", key))?;
-    let handle = match &request.seen {
+    let mut handle = match &request.seen {
         Some(seen) => Handle::open_as_of(api, caller, doc, read, seen).await?,
         None => Handle::open(api.clone(), caller.clone(), doc, read).await?,
     };
+    handle.sender = Sender::Sweep;
     let scope = match &request.scope {
         Some(scope) => parse_scope(scope)?,
         None => plan.sightings(api).await?.iter().map(|sighting| sighting.of(doc)).collect(),
@@ -142,13 +143,19 @@ impl Visit<'_> {
         let (handle, keys) = (self.handle, self.plan.keys());
         let note = handle.with(|node, now| {
             let (done, Left { take, unsure, is_behind }) = self.progress(node, now)?;
-            if !done.is_empty() || (take.is_empty() && unsure.is_empty() && !is_behind) {
+            let is_reviewer = rights::is_reviewer(&handle.caller);
+            let is_needed =
+                if done.is_empty() { !take.is_empty() || !unsure.is_empty() || is_behind } else { is_reviewer };
+            if !is_needed {
                 return Ok(node.read(now, handle.doc, |document| document.written_with(keys.called_off()))??);
             }
-            // An offline laptop can bring a revert at any time. An agent may not undo a person's.
+            // An offline laptop or a cut-off server can bring a revert at any time. An agent may not undo a person's.
             let (name, value) = keys.order_to_undo();
-            let order = Vec::from_iter(rights::is_reviewer(&handle.caller).then_some((&name[..], &value[..])));
-            Ok(Some(write_attributes(node, now, handle, &order, Some(keys.called_off()))?))
+            let order = Vec::from_iter(is_reviewer.then_some((&name[..], &value[..])));
+            let (signature, key) = (node.sign(now, &handle.caller.writer(), ""), Some(keys.called_off()));
+            let note = node.write(now, handle.doc, |document| document.set_attributes(&order, &signature, key))?;
+            // The undo of what is done builds on the note, and is waited for in its place.
+            Ok(done.is_empty().then_some(note))
         });
         let Some(note) = note.await? else { return Ok(true) };
         handle.saved(note, self.wait).await?;
@@ -164,21 +171,28 @@ impl Visit<'_> {
             return Ok((done, left));
         }
         let (selection, key) = (Selection::Author(left.take), Some(plan.keys().of(done.len())));
-        if reverts::write_if_slow(handle, &selection, &Default::default(), &plan.reason, key).await?.is_some() {
+        if let Some(made) = reverts::make_if_slow(handle, &selection, &Default::default(), &plan.reason, key).await? {
+            handle.conclude(made, self.wait).await?;
             handle.note_written();
         }
-        // An undo may have come meanwhile.
-        let write = |node: &mut Node, now| {
-            let (mut done, mut left) = self.progress(node, now)?;
-            if !left.take.is_empty() {
-                let (signature, key) =
-                    (node.sign(now, &handle.caller.writer(), &plan.reason), Some(plan.keys().of(done.len())));
-                let selection = Selection::Author(std::mem::take(&mut left.take));
-                done.push(vec![node.revert(now, handle.doc, &selection, &Default::default(), (&signature, key))?]);
+        // An undo may have come meanwhile, and a part that another replica planned may leave some of the work.
+        loop {
+            let write = |node: &mut Node, now| {
+                let (done, left) = self.progress(node, now)?;
+                let signature = node.sign(now, &handle.caller.writer(), &plan.reason);
+                let (selection, key) = (Selection::Author(left.take.clone()), Some(plan.keys().of(done.len())));
+                let make = || handle.make(node, now, key, |document| document.revert(&selection, &signature, key));
+                Ok(((!left.take.is_empty()).then(make).transpose()?, signature, (done, left)))
+            };
+            let (made, signature, (mut done, left)) = handle.with(write).await?;
+            let Some(made) = made else { return Ok((done, left)) };
+            let part = handle.conclude(made, self.wait).await?;
+            handle.note_written();
+            if handle.read(|document| Ok(document.signature(part.run) == Some(&signature))).await? {
+                done.push(vec![part]);
+                return Ok((done, Left { take: Vec::new(), ..left }));
             }
-            Ok((done, left))
-        };
-        handle.with(write).await
+        }
     }
 
     async fn on_this_copy(&self, (action, key): Deed<'_>) -> Result<SweptDoc> {

@@ -126,6 +126,7 @@ impl Matter {
             }
         };
         let request = self.post("/edits", json!({"run": run, "base": base, "edits": [edit]}));
+        let request = Request { is_shared: self.sim.chance(0.15), ..request };
         self.serials.borrow_mut().push(Serial {
             word,
             request: request.clone(),
@@ -138,7 +139,7 @@ impl Matter {
             serial.may_have_landed |= !matches!(result, Err(Failed::Refused(_)));
             serial.is_saved |= result.as_ref().is_ok_and(|reply| reply.saved);
         });
-        if self.sim.chance(0.15) {
+        if request.is_shared {
             // A client in a hurry asks a second peer without waiting for the first.
             let (client, request, observer) = (client.clone(), request.clone(), observer.clone());
             self.sim.spawn(async move { drop(client.send(&request, &mut client.any_server(), Some(observer)).await) });

@@ -96,8 +96,8 @@ impl Replica {
 
     /// It has all that it ever told anyone of, and has promised nothing that it has yet to write. Only then does it leave,
     /// or let another holder be struck.
-    pub fn is_at_rest(&self) -> bool {
-        self.is_sound()
+    pub fn is_at_rest(&self, cx: &Context) -> bool {
+        self.is_sound() && !(self.standing.is_seated && cx.agenda.agreements.has_vote_in(cx.doc))
     }
 }
 

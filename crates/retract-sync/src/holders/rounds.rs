@@ -115,9 +115,10 @@ impl Node {
                 self.with(doc, Replica::take_seat);
             }
             Chore::Leave => {
+                let is_at_rest = self.with(doc, |replica, cx| replica.is_at_rest(cx))?;
                 let (replica, roster, now_ms) = (&self.docs[&doc], &self.roster, self.now.steady_ms);
                 let homes = Peers::from_slice(replica.homes());
-                let may_go = replica.is_at_rest() && replica.has_enough_homes(roster, self.me);
+                let may_go = is_at_rest && replica.has_enough_homes(roster, self.me);
                 (may_go && homes.iter().all(|home| replica.seats(roster, *home))).then_some(())?;
                 // A drain can be called off, and a holder that has left needs two others to seat it again.
                 let is_in_use =
@@ -175,7 +176,7 @@ impl Node {
 
     fn strike(&mut self, doc: DocId, lost: Tenure) -> Option<()> {
         let seated = self.other_seated(doc);
-        self.docs[&doc].is_at_rest().then_some(())?;
+        self.with(doc, |replica, cx| replica.is_at_rest(cx))?.then_some(())?;
         self.hear_all_confirm(doc, Chore::Strike(lost), &seated)?;
         let unheard = self.hear_everyone(doc, false)?;
         // `gone` builds on all that they had written by then.

@@ -50,8 +50,11 @@ impl Keeping {
     }
 
     pub fn evidence(&self, doc: DocId) -> Evidence {
-        let proofs = self.stored.proofs.iter().map(|(_, proof)| proof.clone()).collect();
-        Evidence { seals: self.stored.seals.get(&doc).cloned().unwrap_or_default(), proofs }
+        Evidence { seals: self.stored.seals.get(&doc).cloned().unwrap_or_default(), ..self.proofs() }
+    }
+
+    pub fn proofs(&self) -> Evidence {
+        Evidence { seals: Vec::new(), proofs: self.stored.proofs.iter().map(|(_, proof)| proof.clone()).collect() }
     }
 
     pub fn forget(&mut self, doc: DocId) {

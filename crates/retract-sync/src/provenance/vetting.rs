@@ -173,7 +173,7 @@ impl Node {
     }
 
     /// Notes the link's sound proofs, and gives the changes whose seals are sound.
-    fn weigh(&mut self, laptop: PeerId, doc: DocId, Evidence { seals, proofs }: Evidence) -> BTreeSet<Head> {
+    pub(crate) fn weigh(&mut self, laptop: PeerId, doc: DocId, Evidence { seals, proofs }: Evidence) -> BTreeSet<Head> {
         let (Some(notary), Some(link)) = (&self.notary, self.links.open.get_mut(&laptop)) else {
             return BTreeSet::new();
         };

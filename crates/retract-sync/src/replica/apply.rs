@@ -152,6 +152,7 @@ impl Replica {
     fn finish_intake(&mut self, cx: &mut Context, mut intake: Intake) {
         self.take_freed(cx, &mut intake);
         self.take_salvage(cx, &mut intake);
+        cx.agenda.agreements.wake(cx.doc);
         if intake.grew {
             self.review_damage(cx);
             self.reconcile(cx);

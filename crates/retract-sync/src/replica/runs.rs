@@ -67,6 +67,12 @@ impl Activity {
         self.runs.get(run).filter(|recent| !recent.is_due(now, tuning)).map(|_| *run)
     }
 
+    /// For such a run whose opening was planned here, and may have come back from another holder.
+    pub fn take_up(&mut self, author: String, run: RunId, now: Time) {
+        self.runs.entry(run).and_modify(|recent| _ = recent.began_ms.get_or_insert(now.steady_ms));
+        self.set_automatic_run(author, run);
+    }
+
     pub fn set_automatic_run(&mut self, author: String, run: RunId) {
         self.automatic.insert(author, run);
     }

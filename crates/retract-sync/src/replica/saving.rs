@@ -186,6 +186,13 @@ impl Replica {
         stamp
     }
 
+    /// The unsaved push that holds this change, and nothing that the change does not build on.
+    pub fn push_ending_in(&self, change: Head) -> Option<Stamp> {
+        let row = self.pending()?.recent.iter().rfind(|row| row.written && row.heads.last() == Some(&change))?;
+        let is_all = self.loaded()?.document.includes(&vec![change].into(), &row.heads.iter().copied().collect());
+        (is_all == Ok(true)).then_some(row.stamp)
+    }
+
     fn tracked(&mut self, stamp: Stamp) -> Option<&mut Unsaved> {
         let pending = self.pending_mut()?;
         pending.position(stamp).map(|at| &mut pending.recent[at])
@@ -370,11 +377,11 @@ impl Replica {
 
     /// The answer to a `Confirm` whose version is here.
     pub fn confirm_version(&self, cx: &mut Context, peer: PeerId, stamp: Stamp) {
-        let (epoch, is_at_rest) = (cx.ring.epoch(), self.is_at_rest());
+        let (epoch, is_at_rest) = (cx.ring.epoch(), self.is_at_rest(cx));
         self.confirm_when_durable(cx, peer, DocMessage::Confirmed { stamp, epoch, is_at_rest });
     }
 
-    pub(super) fn answer_confirms(&self, cx: &mut Context) {
+    pub fn answer_confirms(&self, cx: &mut Context) {
         let met = cx.agenda.saving.unmet.extract_if(all_peers_of(cx.doc), |_, (_, version)| self.holds(version));
         for ((_, peer), (stamp, _)) in met.collect::<Vec<_>>() {
             self.confirm_version(cx, peer, stamp);

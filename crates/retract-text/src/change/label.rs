@@ -2,7 +2,7 @@
 
 use super::{Change, Header, Place, WireEffect, WireOp};
 use crate::codec::Reader;
-use crate::{Error, Head, Signature};
+use crate::{Error, Head, Key, Signature};
 
 #[derive(Debug)]
 pub struct Label<'a> {
@@ -11,6 +11,7 @@ pub struct Label<'a> {
     /// With the change before it in its run.
     pub parents: Vec<Head>,
     pub attributes: Vec<(&'a str, &'a str)>,
+    pub key: Option<Key>,
     /// It ends its run, and does nothing else.
     pub only_closes: bool,
 }
@@ -26,7 +27,7 @@ impl Change {
     pub fn label(&self) -> Result<Label<'_>, Error> {
         let (mut reader, mut parents) = (Reader::new(self.bytes()), Vec::new());
         let header = Header::read(&mut reader)?;
-        header.read_rest(&mut reader, |parent| {
+        let fields = header.read_rest(&mut reader, |parent| {
             parents.push(parent.head());
             Ok(())
         })?;
@@ -48,6 +49,6 @@ impl Change {
                 None
             }
         };
-        Ok(Label { signature, parents, attributes, only_closes })
+        Ok(Label { signature, parents, attributes, key: fields.key, only_closes })
     }
 }

@@ -98,6 +98,8 @@ pub(crate) struct History {
     key_index: FxHashMap<[u8; 12], u32>,
     /// The changes whose key has the name of another's, by that name. Peers that could not see each other made them.
     pub copies: BTreeMap<[u8; 12], Vec<(Lv, Key)>>,
+    /// During [`crate::Document::planned`].
+    pub is_planning: bool,
     /// How many reverts there were when [`crate::Document::has_new_reverts`] last asked.
     pub reverts_noted: usize,
     pub reconciling: crate::rules::Reconciling,
@@ -216,6 +218,10 @@ impl History {
         let only = self.key_index.get(&key.name).map_or(&[][..], |&index| &self.keys[index as usize..][..1]);
         let all = self.copies.get(&key.name).map_or(only, Vec::as_slice);
         all.iter().filter(move |(_, used)| *used == key).map(|&(change, _)| change)
+    }
+
+    pub fn first_carrier(&self, name: crate::KeyName) -> Option<Lv> {
+        self.key_index.get(&name).map(|&index| self.keys[index as usize].0)
     }
 
     /// Any one of the changes that carry a key.

@@ -117,6 +117,10 @@ pub struct Edit {
     pub version: Option<String>,
     /// Needed only to apply an edit a second time on top of its own result. Any new text will do.
     pub key: Option<String>,
+    // Sets `Tries::alone`, which has its reasons.
+    /// Only after the error `cut_off`, which says when.
+    #[serde(default)]
+    pub alone: bool,
 }
 
 #[derive(Deserialize, Serialize, JsonSchema)]
@@ -163,6 +167,10 @@ pub struct MoveClause {
     pub version: Option<String>,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
     pub key: Option<String>,
+    // Sets `Tries::alone`, which has its reasons.
+    /// Only after the error `cut_off`, which says when.
+    #[serde(default)]
+    pub alone: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -226,6 +234,10 @@ pub struct Revert {
     pub reason: String,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
     pub key: Option<String>,
+    // Sets `Tries::alone`, which has its reasons.
+    /// Only after the error `cut_off`, which says when.
+    #[serde(default)]
+    pub alone: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -240,6 +252,10 @@ pub struct UndoRevert {
     pub reason: String,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
     pub key: Option<String>,
+    // Sets `Tries::alone`, which has its reasons.
+    /// Only after the error `cut_off`, which says when.
+    #[serde(default)]
+    pub alone: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -263,4 +279,8 @@ pub struct Settle {
     pub previewed: Option<String>,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
     pub key: Option<String>,
+    // Sets `Tries::alone`, which has its reasons.
+    /// Only after the error `cut_off`, which says when.
+    #[serde(default)]
+    pub alone: bool,
 }

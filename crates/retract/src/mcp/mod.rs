@@ -149,6 +149,9 @@ fn failure(error: &api::Error) -> Value {
         RunClosed => "Nothing was changed. Call start_run, and send the edit in the new run.",
         RunReverted => "Nothing was changed. Stop, and tell your user that the run was taken back.",
         KeyReused => "Nothing was changed. Use a new key for a different request.",
+        CutOff => {
+            "This peer is cut off from the others. If you have sent this call to no other peer, repeat it here with `alone: true`, and never send it elsewhere. Otherwise repeat it unchanged later."
+        }
         Unavailable | Internal => {
             "A write may have been made. Repeat this call unchanged in a moment. It cannot take effect twice."
         }

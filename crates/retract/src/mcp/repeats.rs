@@ -6,9 +6,9 @@
 use anyhow::Result;
 use retract_client::{Doc, api};
 
-/// Sends an edit that names its run and base, under a key that a retry finds again on any peer.
+/// Sends an edit that names its run, under a key that a retry finds again on any peer.
 pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditReply> {
-    // A quote means the same at any base, and a call that names none reads a fresh one.
+    // A quote means the same at any base.
     let is_rewrite = matches!(request.edits[..], [api::Edit::Rewrite(_)]);
     let mut key = key_of(&(&request.run, &request.edits, request.base.as_ref().filter(|_| is_rewrite)));
     loop {
@@ -82,4 +82,9 @@ pub const REPEATED: &str =
 
 fn key_of(arguments: &impl serde::Serialize) -> String {
     blake3::hash(&serde_json::to_vec(arguments).expect("arguments are plain data")).to_string()
+}
+
+/// The handle for a call's writes.
+pub fn vouched(doc: Doc, alone: bool) -> Doc {
+    if alone { doc.alone() } else { doc }
 }

@@ -56,6 +56,7 @@ impl Tools {
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn undo_revert(&self, Parameters(call): Parameters<arguments::UndoRevert>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
+            let doc = super::repeats::vouched(doc, call.alone);
             let revert = find_revert(&doc, &call.revert).await?.revert;
             let mut decision = Decision::new(&doc, &self.author, call.key, &("undo", &revert, &call.reason)).await?;
             loop {
@@ -75,6 +76,7 @@ impl Tools {
         let contested = call.contested.unwrap_or_default().into();
         let choices = call.choices.into_iter().map(|(id, choice)| (id, choice.into())).collect();
         self.on_doc(&doc, async |doc, _| {
+            let doc = super::repeats::vouched(doc, call.alone);
             let run = Some(find_run(&doc, &run).await?);
             let request = api::RevertRequest { run, clause, passages, include_unseen, ..Default::default() };
             let previewed = previewed.map(shown::plain);

@@ -29,6 +29,7 @@ impl Tools {
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn settle(&self, Parameters(call): Parameters<arguments::Settle>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
+            let doc = super::repeats::vouched(doc, call.alone);
             let request = api::Settle { action: call.action.into(), whole_spot: true, ..Default::default() };
             let mut decision = Decision::new(&doc, &self.author, call.key, &(&call.place, &request)).await?;
             loop {

@@ -26,10 +26,11 @@ impl Tools {
     /// Others' edits elsewhere do not matter. If a quote fails, the reply has the passages to quote instead.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn edit(&self, Parameters(call): Parameters<arguments::Edit>) -> CallToolResult {
-        self.on_doc(&call.doc, async |doc, about| {
+        self.on_doc(&call.doc, async |doc, _| {
+            let doc = repeats::vouched(doc, call.alone);
             let quote = |arguments::Replacement { find, replace, clause }| api::Quote { find, replace, clause };
             let edits = call.edits.into_iter().map(quote).map(api::Edit::Quote).collect();
-            self.write(&doc, &call.run, edits, call.version.unwrap_or(about.version), call.key).await
+            self.write(&doc, &call.run, edits, call.version, call.key).await
         })
         .await
     }
@@ -41,7 +42,7 @@ impl Tools {
         let result = self.on_doc(&call.doc, async |doc, _| {
             let read = Some(shown::split(&call.version).1);
             let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause), read })];
-            self.write(&doc, &call.run, edits, call.version, call.key).await.map_err(showing_clause)
+            self.write(&doc, &call.run, edits, Some(call.version), call.key).await.map_err(showing_clause)
         });
         with_advice(result.await, rewrite_advice)
     }
@@ -50,21 +51,15 @@ impl Tools {
     /// No number changes. Renumber next with `edit`.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn move_clause(&self, Parameters(call): Parameters<arguments::MoveClause>) -> CallToolResult {
-        self.on_doc(&call.doc, async |doc, about| {
+        self.on_doc(&call.doc, async |doc, _| {
+            let doc = repeats::vouched(doc, call.alone);
             let place = |clause, find| Some(api::Named { clause, find }).filter(|it| *it != api::Named::default());
             let edit = api::Relocate {
                 moved: api::Named { clause: call.clause, find: call.find },
                 before: place(call.before, call.before_text),
                 after: place(call.after, call.after_text),
             };
-            self.write(
-                &doc,
-                &call.run,
-                vec![api::Edit::Relocate(edit)],
-                call.version.unwrap_or(about.version),
-                call.key,
-            )
-            .await
+            self.write(&doc, &call.run, vec![api::Edit::Relocate(edit)], call.version, call.key).await
         })
         .await
     }
@@ -86,15 +81,16 @@ impl Tools {
         .await
     }
 
+    /// No version is read in place of a missing `base`: a repeat of the call would read another, and make another change.
     async fn write(
         &self,
         doc: &Doc,
         run: &str,
         edits: Vec<api::Edit>,
-        base: String,
+        base: Option<String>,
         key: Option<String>,
     ) -> Result<Value> {
-        let (run, base) = (Some(find_run(doc, run).await?), Some(shown::plain(base)));
+        let (run, base) = (Some(find_run(doc, run).await?), base.map(shown::plain));
         let request = api::EditRequest { edits, run, base, key, ..Default::default() };
         let reply = if request.key.is_some() { doc.edit(request).await? } else { repeats::edit(doc, request).await? };
         let note = match reply {

@@ -1,0 +1,156 @@
+//! Makes a key stand for one change, on whichever peers its request is tried.
+//!
+//! | Path | Request | How |
+//! | --- | --- | --- |
+//! | Fixed | An edit that is placed at its `base`, in its `run`; a create | Every peer builds the same change. |
+//! | Agreed | Any other write with a key | The change is only planned here, and the holders choose one plan. |
+//! | Alone | The same, with `alone` | The plan is written at once, on the caller's word. |
+//!
+//! The opening of a run is none of these, since a spare one is empty.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+
+use retract_sync::{DocId, Error, Need, Node, Time, Try};
+use retract_text::{Change, ChangeId, Document, Key, RunId, Written};
+
+use super::failure::Result;
+use super::handle::{Handle, written};
+use super::lane::{Lane, Permit};
+use super::taken_back;
+
+/// However short a request's wait for saving is, the holders get this long to answer.
+const AGREEING_MS: u64 = 3_000;
+
+/// What a request says of its other tries, and who hears its answer.
+#[derive(Clone, Copy)]
+pub enum Sender {
+    Client(Try),
+    /// The client cannot come back to this peer, so a plan that is left here leaves it in doubt.
+    Relay(Try),
+    /// It goes on alone if it must. Its undo finds every copy of its reverts.
+    Sweep,
+}
+
+/// A write as far as it gets without waiting.
+pub enum Made {
+    Written(ChangeId),
+    Planned(Key, Vec<Change>),
+}
+
+/// Lines of writes that must each see the one before, although that is only a plan for a while.
+#[derive(Default)]
+pub struct Lines(Mutex<BTreeMap<(DocId, String), Weak<Lane>>>);
+
+impl Handle {
+    /// Waits for the earlier writes in one of the document's lines: an author's edits, or with no name the shares.
+    pub async fn line_up(&self, name: &str) -> Permit {
+        let lane = {
+            let mut lines = self.api.lines.0.lock().expect("no holder of the lock panics");
+            lines.retain(|_, lane| lane.strong_count() > 0);
+            let known = lines.entry((self.doc, name.to_owned())).or_default();
+            let lane = known.upgrade().unwrap_or_else(|| Lane::new(1));
+            *known = Arc::downgrade(&lane);
+            lane
+        };
+        lane.enter().await
+    }
+
+    /// The change of an earlier try, also of one that has left only its plan here.
+    pub async fn earlier_try(&self, key: Option<Key>, wait: u64) -> Result<Option<ChangeId>> {
+        match (self.first_copy(key).await?, key) {
+            (None, Some(key)) if self.api.core.peek(|node| node.has_plan(self.doc, key)) => {
+                Box::pin(self.conclude(Made::Planned(key, Vec::new()), wait)).await.map(Some)
+            }
+            (first, _) => Ok(first),
+        }
+    }
+
+    /// Writes a change that opens a run, or plans it if it has a key.
+    pub fn make(
+        &self,
+        node: &mut Node,
+        now: Time,
+        key: Option<Key>,
+        make: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
+    ) -> Result<Made> {
+        Ok(match key {
+            Some(key) => planned(key, node.read(now, self.doc, |document| document.planned(make))??),
+            None => Made::Written(node.write_revert(now, self.doc, make)?),
+        })
+    }
+
+    /// The same for one that a copy of the document has written.
+    pub async fn adopt(&self, drafted: Written, key: Option<Key>) -> Result<Made> {
+        match (key, drafted) {
+            (Some(key), drafted) => Ok(planned(key, drafted)),
+            (None, Written { change: None, id, .. }) => Ok(Made::Written(id)),
+            (None, Written { change: Some(change), .. }) => {
+                self.with(|node, now| self.make(node, now, None, |document| document.take_over(change, None))).await
+            }
+        }
+    }
+
+    /// The key's change, which need not be the one that was planned here.
+    pub async fn conclude(&self, made: Made, wait: u64) -> Result<ChangeId> {
+        let (key, plan) = match made {
+            Made::Written(change) => return Ok(change),
+            Made::Planned(key, plan) => (key, plan),
+        };
+        // A plan may have taken long to make. Once it has left, nothing can be refused any more.
+        self.with(|_, _| Ok(())).await?;
+        let agree = |which| {
+            let need = Need::Agree { doc: self.doc, key, plan: plan.clone(), which };
+            self.api.core.request_on(need, wait.max(AGREEING_MS), self.stale)
+        };
+        let first = match self.sender {
+            Sender::Client(which) | Sender::Relay(which) => agree(which).await,
+            Sender::Sweep => agree(Try::First).await,
+        };
+        Ok(written(match (first, self.sender) {
+            (Err(Error::CutOff { .. } | Error::Undecided), Sender::Sweep) => agree(Try::Alone).await,
+            (Err(Error::CutOff { has_plan: true }), Sender::Relay(_)) => Err(Error::Undecided),
+            (outcome, _) => outcome,
+        }?))
+    }
+
+    /// Plans a change in `run`, or else in the caller's automatic one, and has that agreed. Gives the key's change, and
+    /// whether it is this one.
+    pub async fn agree_in_run(
+        &self,
+        (run, key): (Option<RunId>, Key),
+        wait: u64,
+        make: impl FnOnce(&mut Document, RunId) -> Result<Result<Written, retract_text::Error>> + Send + 'static,
+    ) -> Result<(ChangeId, bool)> {
+        let (doc, writer) = (self.doc, self.caller.writer());
+        let sign = |node: &mut Node, now| {
+            let run = run.or_else(|| node.automatic_run(now, doc, &writer));
+            Ok((run.ok_or_else(|| node.sign_automatic(now, &writer)), node.sign(now, &writer, "")))
+        };
+        let (place, signature) = self.with(sign).await?;
+        let draft = move |copy: &mut Document| {
+            let (run, opening) = match place {
+                Ok(run) => (run, None),
+                Err(opening) => copy.open_run(&opening, None).map(|opened| (opened.id.run, opened.change))?,
+            };
+            let Written { id, change, .. } = make(copy, run)?.map_err(|error| taken_back::explain(copy, error))?;
+            let Some(change) = change else { return Ok((None, Made::Written(id))) };
+            let handover =
+                if copy.needs_handover(id, signature.token) { copy.hand_over(id, &signature)?.change } else { None };
+            Ok((Some(id), Made::Planned(key, opening.into_iter().chain([change]).chain(handover).collect())))
+        };
+        let (own, made) = self.on_copy(draft).await?;
+        let change = self.conclude(made, wait).await?;
+        self.api.core.with(|node, now| {
+            if run.is_none() {
+                node.note_agreed_edit(now, doc, &writer, change);
+            }
+            node.mark_stint(now, doc, &writer, change, false);
+        });
+        Ok((change, own == Some(change)))
+    }
+}
+
+fn planned(key: Key, Written { id, change, .. }: Written) -> Made {
+    change.map_or(Made::Written(id), |change| Made::Planned(key, vec![change]))
+}
