@@ -130,11 +130,6 @@ impl Core {
         Ok(result)
     }
 
-    /// As [`Self::request`]. With `own_copy`, this peer's copy will do although it has not caught up.
-    pub(crate) fn request_on(&self, need: Need, wait_ms: u64, own_copy: bool) -> Pending {
-        self.submit(None, need, wait_ms, own_copy)
-    }
-
     fn submit(&self, claims: Option<Arc<Claims>>, need: Need, wait_ms: u64, own_copy: bool) -> Pending {
         let (answer, pending) = oneshot::channel();
         let mut state = self.state();

@@ -4,10 +4,10 @@ mod cursor;
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerId, Query,
-    SURVEY_PAGE, Survey, Time, attribute,
+    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Outcome, PeerId, Query, SURVEY_PAGE,
+    Survey, attribute,
 };
-use retract_text::{AuthorKind, ChangeId, Key, Version};
+use retract_text::{AuthorKind, Version};
 
 use self::cursor::Cursor;
 use super::cluster::{peer_names, survey};

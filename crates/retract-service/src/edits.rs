@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use retract_api::{Code, Edit, EditReply, EditRequest, MoveEdit, UndoOwn, limits};
 use retract_sync::{DocId, Node, Time, Writer};
-use retract_text::{ChangeId, Document, Key, OwnUndo, Splice, Step, Unit, Version, Written};
+use retract_text::{ChangeId, Document, Key, OwnUndo, RunId, Splice, Step, Unit, Version, Written};
 
 use super::extract::{Body, Reply, parse_change, parse_run, parse_version, to_json, wait_ms};
 use super::failure::{Failure, Result};

@@ -2,7 +2,7 @@
 
 use retract_api::{Code, Place, Places, Settle, Settled, Settlement};
 use retract_sync::Node;
-use retract_text::{Action, ChangeId, Document, Hunk, Key, Patience, Refusal, Report, Size, Unit, Version};
+use retract_text::{Action, Document, Hunk, Key, Patience, Refusal, Report, Size, Unit, Version};
 use rustc_hash::FxHashMap;
 
 use super::agreeing::Made;

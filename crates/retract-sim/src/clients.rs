@@ -242,7 +242,7 @@ impl Desk {
 
     fn observe_edit(&self, edit: check::Edit, expected: String) -> Observer<EditReply> {
         let (sim, doc) = (self.sim.clone(), self.doc());
-        Rc::new(move |Answer { result, by, call }| {
+        Rc::new(move |Answer { result, by, call, .. }| {
             if let Ok(reply) = result {
                 sim.world().audit_text(by.peer, doc, &name(&reply.version), &expected, "an edit");
             }
@@ -312,7 +312,7 @@ impl Desk {
         }
         let (desk, run, recorded_key) = (self.clone(), self.runs.borrow()[known].run.clone(), key.clone());
         let named = ["through", "last"].iter().find_map(|field| request.body[field].as_str().map(name::<ChangeId>));
-        let observer: Observer<RevertReply> = Rc::new(move |Answer { result, by, call }| {
+        let observer: Observer<RevertReply> = Rc::new(move |Answer { result, by, call, .. }| {
             let name = |reply: &RevertReply| reply.revert.clone().expect("something was selected");
             if let (Ok(reply), Some(named)) = (result, named) {
                 desk.audit_revert(*by, &name(reply), named);

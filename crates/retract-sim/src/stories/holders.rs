@@ -18,11 +18,11 @@ use crate::world::{MS, SECOND};
 
 const PATIENCE: Option<u64> = Some(3 * SECOND);
 
-fn with_grace(grace_ms: u64) -> Setup {
+pub(super) fn with_grace(grace_ms: u64) -> Setup {
     setup(Tuning { grace_ms, ..Tuning::default() }, Options::default())
 }
 
-fn join_through(sim: &Sim, setup: &Setup, server: usize) -> usize {
+pub(super) fn join_through(sim: &Sim, setup: &Setup, server: usize) -> usize {
     let mut world = sim.world();
     let machine = world.machines();
     let peer = world.add_peer(setup, machine, &[server], |_| {});
@@ -63,7 +63,7 @@ async fn read(sim: &Sim, peers: impl IntoIterator<Item = usize>, docs: &[DocId])
     reads.into_iter().flatten().filter(|doc| doc.replicas.iter().all(|it| it.in_touch)).count()
 }
 
-async fn come_to_rest(sim: &Sim) {
+pub(super) async fn come_to_rest(sim: &Sim) {
     await_copies(sim).await;
     expect_certainty(sim).await;
 }

@@ -4,6 +4,7 @@ mod claims;
 mod clocks;
 mod dates;
 mod holders;
+mod keys;
 mod links;
 mod missing;
 mod paging;

@@ -9,7 +9,7 @@ use serde_bytes::ByteBuf;
 use crate::placement::Peers;
 use crate::provenance::Evidence;
 use crate::wire::{self, DocMessage};
-use crate::{DocId, Node, Stage, Tenure};
+use crate::{DocId, Node, PeerId, Stage, Tenure};
 
 /// Any peer may use round 0 without asking, so a holder votes in that only once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,6 +50,8 @@ pub(crate) struct Vote {
     pub ballot: Ballot,
     /// How many such votes choose the plan.
     pub quorum: usize,
+    /// No other holder is sent it.
+    pub asked: Vec<PeerId>,
     pub plan: Plan,
 }
 
@@ -118,47 +120,53 @@ impl Node {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Tie;
 
-/// The plan that a ballot must carry, by the last `votes` of a quorum. `unheard` seats have not answered.
-pub(super) fn binding_plan<'a>(votes: &[&'a Vote], unheard: usize) -> Result<Option<&'a Plan>, Tie> {
-    let lacking = |vote: &Vote| vote.quorum.saturating_sub(votes.iter().filter(|it| it.ballot == vote.ballot).count());
+/// The plan that a ballot must carry, by the last `votes` of a quorum. The other holders are `unheard`.
+pub(super) fn binding_plan<'a>(votes: &[&'a Vote], unheard: &[PeerId]) -> Result<Option<&'a Plan>, Tie> {
     if let Some(latest) = votes.iter().filter(|it| it.ballot.round > 0).max_by_key(|it| it.ballot) {
         return Ok(Some(&latest.plan));
     }
-    let Some(best) = votes.iter().min_by_key(|it| (lacking(it), it.ballot)) else { return Ok(None) };
-    match votes.iter().any(|it| it.plan != best.plan && lacking(it) <= unheard) {
-        true => Err(Tie),
-        false => Ok(Some(&best.plan)),
-    }
+    let may_be_chosen = |vote: &&&Vote| {
+        let known = votes.iter().filter(|it| it.ballot == vote.ballot).count();
+        known + vote.asked.iter().filter(|peer| unheard.contains(peer)).count() >= vote.quorum
+    };
+    let mut candidates = votes.iter().filter(may_be_chosen);
+    let Some(first) = candidates.next().or(votes.first()) else { return Ok(None) };
+    if candidates.any(|other| other.plan != first.plan) { Err(Tie) } else { Ok(Some(&first.plan)) }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn vote(nonce: u64, holders: u64) -> Vote {
+        let plan = Plan { row: vec![nonce as u8].into(), parents: Version::default() };
+        let (quorum, asked) = ((holders as usize - 1).max(2), (0..holders).map(PeerId).collect());
+        Vote { ballot: Ballot { round: 0, nonce }, quorum, asked, plan }
+    }
+
     /// Every way in which up to seven holders can have split their first votes, with any one of them silent or none.
     #[test]
     fn a_plan_that_was_chosen_in_round_0_binds_every_later_ballot() {
-        for seats in 2..=7usize {
-            let quorum = (seats - 1).max(2);
-            let vote = |nonce: u64| {
-                let plan = Plan { row: vec![nonce as u8].into(), parents: Version::default() };
-                Vote { ballot: Ballot { round: 0, nonce }, quorum, plan }
-            };
-            let choices = [None, Some(vote(1)), Some(vote(2)), Some(vote(3))];
-            for split in 0..4usize.pow(seats as u32) {
-                let cast = Vec::from_iter((0..seats).map(|seat| choices[split >> (2 * seat) & 3].as_ref()));
-                let chosen = cast
-                    .iter()
-                    .flatten()
-                    .find(|it| cast.iter().flatten().filter(|other| other == it).count() >= quorum);
-                for silent in (0..=seats).filter(|&silent| silent == seats || seats > quorum) {
-                    let heard = Vec::from_iter((0..seats).filter(|&seat| seat != silent).filter_map(|seat| cast[seat]));
-                    match binding_plan(&heard, usize::from(silent < seats)) {
-                        Ok(plan) => assert!(chosen.is_none_or(|it| plan == Some(&it.plan)), "{cast:?} but {silent}"),
-                        Err(Tie) => assert!(seats == 3 && silent < seats, "{cast:?} waits without cause"),
+        for holders in 2..=7 {
+            let choices = [None, Some(vote(1, holders)), Some(vote(2, holders)), Some(vote(3, holders))];
+            for split in 0..4usize.pow(holders as u32) {
+                let cast = |holder: u64| choices[split >> (2 * holder) & 3].as_ref();
+                let count = |vote: &Vote| (0..holders).filter(|&it| cast(it) == Some(vote)).count();
+                let chosen = choices.iter().flatten().find(|it| count(it) >= it.quorum);
+                for silent in (0..=holders).filter(|&silent| silent == holders || holders > 2) {
+                    let heard = Vec::from_iter((0..holders).filter(|&it| it != silent).filter_map(cast));
+                    match binding_plan(&heard, &[PeerId(silent)]) {
+                        Ok(plan) => assert!(chosen.is_none_or(|it| plan == Some(&it.plan)), "{heard:?}"),
+                        Err(Tie) => assert!(holders == 3 && silent < holders, "{heard:?} waits without cause"),
                     }
                 }
             }
         }
+    }
+
+    #[test]
+    fn nobody_waits_for_a_holder_that_was_not_asked() {
+        let votes = [&vote(1, 2), &vote(2, 2)];
+        assert_eq!(binding_plan(&votes, &[PeerId(2)]), Ok(Some(&votes[0].plan)));
     }
 }

@@ -21,6 +21,7 @@ pub(super) struct Attempt {
     pub ballot: Ballot,
     /// Of the list that it is held under.
     digest: u64,
+    asked: Vec<PeerId>,
     plan: Plan,
     /// The promises so far. `None` once the plan is out for votes.
     promises: Option<BTreeMap<PeerId, Option<Vote>>>,
@@ -62,7 +63,7 @@ impl Node {
         let plan = self.plan_for(id, own);
         if self.case(id).record.plan().is_none() {
             let ballot = Ballot { round: 0, nonce: self.random() };
-            self.case(id).record.offer = Some(Vote { ballot, quorum: usize::MAX, plan: plan.clone() });
+            self.case(id).record.offer = Some(Vote { ballot, quorum: 1, asked: Vec::new(), plan: plan.clone() });
             self.store_record(id);
         }
         (Some(self.disk.durable) >= self.case(id).logged).then(|| self.write_plan(id, &plan, true))
@@ -110,19 +111,20 @@ impl Node {
     /// Begins a ballot if none is under way, and repeats what has gone unanswered.
     fn propose(&mut self, id: CaseId, electorate: &Electorate, own: &[Change], which: Try) {
         let (now_ms, digest) = (self.now.steady_ms, electorate.digest);
+        let healthy = Vec::from_iter(electorate.voters.iter().copied().filter(|peer| self.is_healthy(*peer)));
         let case = self.case(id);
-        case.attempt.take_if(|attempt| attempt.digest != digest);
+        case.attempt.take_if(|it| it.digest != digest || healthy.iter().any(|peer| !it.asked.contains(peer)));
         if case.attempt.is_none() && now_ms >= case.next_ms && electorate.seats > 0 {
-            // Two first tries that split the votes need every holder to tell which has won.
-            let may_hurry = which == Try::First
-                && electorate.voters.iter().filter(|peer| self.is_healthy(**peer)).count() == electorate.seats;
+            let may_hurry = which == Try::First && healthy.len() >= electorate.quorum;
             let (plan, nonce) = (self.plan_for(id, own), self.random());
             let case = self.case(id);
             let known = case.record.promised.max(case.record.plan().map(|it| it.ballot)).map(|it| it.round);
             let round = known.max(case.round).map_or(u64::from(!may_hurry), |known| known.saturating_add(1));
             let (ballot, promises) = (Ballot { round, nonce }, (round > 0).then(BTreeMap::new));
+            // If two first tries split the votes, a later ballot has to hear every holder that they went to.
+            let asked = if round == 0 { healthy } else { electorate.voters.to_vec() };
             case.round = Some(round);
-            case.attempt = Some(Attempt { ballot, digest, plan, promises, repeat_ms: 0, driven_ms: now_ms });
+            case.attempt = Some(Attempt { ballot, digest, asked, plan, promises, repeat_ms: 0, driven_ms: now_ms });
         }
         self.canvass_votes(id, electorate);
         self.write_if_chosen(id);
@@ -137,9 +139,10 @@ impl Node {
         }
         let Some(version) = self.loaded(doc).map(|it| it.document.version()) else { return };
         let (list, pause_ms) = (List { digest: electorate.digest, version }, REPEAT_MS + self.slowest_round_trip_ms());
-        let (me, mut silent, case) = (self.me, electorate.voters.clone(), self.case(id));
-        let Some(Attempt { ballot, plan, promises, repeat_ms, .. }) = &mut case.attempt else { return };
+        let (me, case) = (self.me, self.case(id));
+        let Some(Attempt { ballot, asked, plan, promises, repeat_ms, .. }) = &mut case.attempt else { return };
         *repeat_ms = now_ms + pause_ms;
+        let mut silent = asked.clone();
         silent.retain(|peer| match promises {
             Some(promises) => !promises.contains_key(peer),
             None => !case.tally.contains(&(*ballot, *peer)),
@@ -147,7 +150,12 @@ impl Node {
         // Its own answer can move the ballot on.
         silent.sort_by_key(|peer| *peer == me);
         let ballot = *ballot;
-        let vote = promises.is_none().then(|| Vote { ballot, quorum: electorate.quorum, plan: plan.clone() });
+        let vote = promises.is_none().then(|| Vote {
+            ballot,
+            quorum: electorate.quorum,
+            asked: asked.clone(),
+            plan: plan.clone(),
+        });
         for peer in silent {
             let (list, evidence) = (list.clone(), self.own_entry().is_laptop().then(|| self.keeping.proofs()));
             let store = |vote| KeyMessage::Store { vote, list: list.clone(), evidence };
@@ -170,8 +178,9 @@ impl Node {
         let Some(promises) = &mut attempt.promises else { return };
         promises.insert(from, vote);
         let votes = Vec::from_iter(promises.values().flatten());
+        let unheard = Vec::from_iter(electorate.voters.iter().copied().filter(|it| !promises.contains_key(it)));
         if promises.len() >= electorate.quorum
-            && let Ok(earlier) = binding_plan(&votes, electorate.seats.saturating_sub(promises.len()))
+            && let Ok(earlier) = binding_plan(&votes, &unheard)
         {
             earlier.into_iter().for_each(|earlier| attempt.plan = earlier.clone());
             (attempt.promises, attempt.repeat_ms) = (None, 0);

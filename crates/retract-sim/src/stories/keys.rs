@@ -1,0 +1,354 @@
+//! One key, one change. `carriers` judges every change that any peer logs, and these stories look at the rest.
+
+use fastrand::Rng;
+use futures_util::future::join_all;
+use retract_api::{Doc, EditReply, RevertList, RevertReply, RunList, RunOpened};
+use retract_service::access::Kind;
+use retract_sync::{DocId, Node};
+use serde_json::{Value, json};
+
+use super::claims::{cut_off, replace_disk};
+use super::holders::{come_to_rest, join_through, with_grace};
+use super::{TERMS, add_machine, create, pass, play, play_on, terms, texts};
+use crate::calls::{Answer, Client, Request};
+use crate::tasks::Sim;
+use crate::world::{MS, SECOND};
+
+const EDITED: &str = "Pay in 45 days.";
+
+fn keyed(doc: DocId, rest: &str, key: &str, mut body: Value) -> Request {
+    (body["key"], body["wait_ms"]) = (key.into(), 1_000.into());
+    Request::post_in(doc, rest, body)
+}
+
+fn quote(find: &str, replace: &str) -> Value {
+    json!({"edits": [{"find": find, "replace": replace}]})
+}
+
+async fn ask(client: &Client, peer: usize, request: &Request, query: &str) -> Answer<Value> {
+    client.ask(peer, &request.clone().with_query(query), Some(10 * SECOND)).await
+}
+
+/// An agent's closed run that makes [`EDITED`] of [`TERMS`].
+async fn edited(sim: &Sim, doc: DocId) -> EditReply {
+    let agent = Client::new(sim, "agent", Kind::Agent);
+    let edit: EditReply = agent.require(0, &Request::post_in(doc, "/edits", quote("30", "45"))).await.unwrap();
+    agent.require::<Value>(0, &Request::post_in(doc, &format!("/runs/{}/close", edit.run), json!({}))).await;
+    pass(sim, 1).await;
+    edit
+}
+
+fn open_plans(sim: &Sim) -> usize {
+    sim.world().peers.iter().filter_map(|peer| peer.peek(Node::open_plans)).sum()
+}
+
+fn restart(sim: &Sim, peer: usize) {
+    sim.world().stop(peer, true);
+    sim.world().start(peer);
+}
+
+/// Every message takes the same long time, so the clock counts how many of them follow each other.
+#[test]
+fn a_keyed_revert_and_its_undo_are_saved_after_one_round_trip_also_with_a_holder_paused_or_dead() {
+    const MESSAGE: u64 = 50 * MS;
+    for (is_paused, seconds) in [(false, 0), (true, 0), (true, 10)] {
+        play(async move |sim, ada| {
+            let (doc, _) = terms(ada).await;
+            let run = edited(sim, doc).await.run;
+            sim.world().network.latency = MESSAGE..MESSAGE + 1;
+            pass(sim, 2).await;
+            sim.world().set_paused(2, is_paused);
+            pass(sim, seconds).await;
+            let mut request = keyed(doc, "/reverts", "revert", json!({"run": run}));
+            for _ in 0..2 {
+                let began = sim.now();
+                let reply: RevertReply = ada.require(1, &request).await.unwrap();
+                assert_eq!((reply.saved, reply.changed, (sim.now() - began) / MESSAGE), (true, true, 2));
+                request = keyed(doc, &format!("/reverts/{}/undo", reply.revert.unwrap()), "undo", json!({}));
+            }
+        });
+    }
+}
+
+/// The first try comes before its peer has noticed the cut, so it leaves a plan.
+#[test]
+fn a_stranded_try_of_any_write_adds_nothing_to_its_retry_and_what_followed_that() {
+    for kind in 0..8 {
+        play(async move |sim, ada| {
+            let (doc, _) = terms(ada).await;
+            let EditReply { run, change, .. } = edited(sim, doc).await;
+            let own: EditReply = ada.require(0, &Request::post_in(doc, "/edits", quote("Pay", "Remit"))).await.unwrap();
+            let (rest, body, text) = match kind {
+                0 => ("/edits", quote("days", "working days"), "Remit in 45 working days."),
+                1 => (
+                    "/edits",
+                    json!({"base": own.version, "edits": [{"at": 0, "insert": "1 "}]}),
+                    "1 Remit in 45 days.",
+                ),
+                2 => ("/edits/undo", json!({"first": own.change, "last": own.change}), EDITED),
+                3 => ("/rename", json!({"title": "Fees"}), "Remit in 45 days."),
+                4 => ("/share", json!({"authors": ["ada", "agent"]}), "Remit in 45 days."),
+                5 => ("/reverts", json!({"run": run}), "Remit in 45 days."),
+                6 => ("/reverts", json!({"first": change, "last": change}), "Remit in 45 days."),
+                _ => ("/reverts", json!({"author": "agent"}), "Remit in 45 days."),
+            };
+            pass(sim, 1).await;
+            cut_off(sim, &[0], 1);
+            let mut request = keyed(doc, rest, "k", body);
+            request.body["wait_ms"] = 5_000.into();
+            assert!(ask(ada, 0, &request, "").await.is_cut_off, "{request:?}");
+            let retry = ask(ada, 1, &request, "").await.result.unwrap();
+            assert_eq!(retry["saved"], true);
+            if let Some(revert) = retry["revert"].as_str() {
+                ada.require::<Value>(1, &keyed(doc, &format!("/reverts/{revert}/undo"), "u", json!({}))).await;
+            }
+            restart(sim, 0);
+            cut_off(sim, &[0], -1);
+            pass(sim, 6).await;
+            assert_eq!(texts(ada, doc).await, [text; 3]);
+            let again = ask(ada, 0, &request, "").await.result.unwrap();
+            assert_eq!([&again["change"], &again["revert"]], [&retry["change"], &retry["revert"]]);
+            let RevertList { reverts, .. } = ada.require(0, &Request::get_in(doc, "/reverts")).await.unwrap();
+            assert_eq!((reverts.len(), open_plans(sim)), (if kind >= 5 { 2 } else { 0 }, 0));
+        });
+    }
+}
+
+#[test]
+fn a_saved_retry_that_found_its_quote_elsewhere_stands_whatever_the_cut_off_side_does() {
+    play(async |sim, ada| {
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": "Pay in 30 days. Notice is 60 days."})).await;
+        let ben = Client::new(sim, "ben", Kind::Person);
+        let edit = async |peer, find, replace| {
+            ben.require::<Value>(peer, &Request::post_in(doc, "/edits", quote(find, replace))).await
+        };
+        pass(sim, 1).await;
+        cut_off(sim, &[0], 1);
+        let request = keyed(doc, "/edits", "k", quote("30 days", "30 working days"));
+        assert!(ask(ada, 0, &request, "").await.is_cut_off);
+        edit(1, "Pay in 30 days. ", "").await;
+        edit(1, "60", "30").await;
+        assert_eq!(ask(ada, 1, &request, "resent=true").await.result.unwrap()["saved"], true);
+        edit(0, "Pay in 30 days. ", "").await;
+        edit(0, "Notice", "Warning").await;
+        cut_off(sim, &[0], -1);
+        pass(sim, 6).await;
+        assert_eq!(texts(ada, doc).await, ["Warning is 30 working days."; 3]);
+    });
+}
+
+#[test]
+fn a_peer_that_goes_on_alone_writes_the_plan_that_it_had_sent_out() {
+    play(async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        let deaf = [(1, 0), (2, 0)];
+        sim.world().block(&deaf, 1);
+        let request = keyed(doc, "/edits?stale=true", "k", quote("days", "working days"));
+        assert!(ask(ada, 0, &request, "").await.is_cut_off);
+        let elsewhere: Doc = ada.require(1, &Request::get_in(doc, "")).await.unwrap();
+        assert_eq!(elsewhere.text, "Pay in 30 working days.");
+        restart(sim, 0);
+        assert_eq!(ask(ada, 0, &request, "alone=true").await.result.unwrap()["saved"], false);
+        sim.world().block(&deaf, -1);
+        pass(sim, 6).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 working days."; 3]);
+    });
+}
+
+#[test]
+fn a_plan_that_nobody_retries_is_finished_once_the_holders_meet() {
+    play(async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        cut_off(sim, &[0], 1);
+        assert!(ask(ada, 0, &keyed(doc, "/edits", "k", quote("30", "45")), "").await.is_cut_off);
+        // The cut is known by now, so this one leaves nothing.
+        assert!(ask(ada, 0, &keyed(doc, "/edits", "l", quote("Pay", "Remit")), "").await.is_cut_off);
+        restart(sim, 0);
+        cut_off(sim, &[0], -1);
+        pass(sim, 6).await;
+        assert_eq!((texts(ada, doc).await, open_plans(sim)), (vec![EDITED.to_owned(); 3], 0));
+    });
+}
+
+#[test]
+fn tries_on_several_holders_at_once_get_one_receipt_also_with_one_holder_dead() {
+    for holders in [3, 2] {
+        play(async move |sim, ada| {
+            let (doc, _) = terms(ada).await;
+            (holders..3).for_each(|peer| sim.world().stop(peer, true));
+            pass(sim, 3).await;
+            for key in 0..20 {
+                let request = keyed(doc, "/edits", &key.to_string(), quote("days", &format!("w{key} days")));
+                let answers = join_all((0..holders).map(|peer| ask(ada, peer, &request, ""))).await;
+                let replies = Vec::from_iter(answers.into_iter().map(|it| it.result.unwrap()));
+                assert!(replies.iter().all(|it| it["change"] == replies[0]["change"] && it["saved"] == true));
+                assert_eq!(replies.iter().filter(|it| it["repeated"] != true).count(), 1);
+            }
+        });
+    }
+}
+
+#[test]
+fn an_authors_bare_edits_on_one_peer_see_each_other_and_share_a_run() {
+    play(async |_, ada| {
+        let (doc, _) = terms(ada).await;
+        let step = |n: u32| keyed(doc, "/edits", &n.to_string(), quote(&n.to_string(), &(n + 1).to_string()));
+        let requests = Vec::from_iter((30..45).map(step));
+        join_all(requests.iter().map(|request| ada.require::<EditReply>(0, request))).await;
+        let RunList { runs, .. } = ada.require(0, &Request::get_in(doc, "/runs")).await.unwrap();
+        assert_eq!((&texts(ada, doc).await[0][..], runs.len()), (EDITED, 2));
+    });
+}
+
+#[test]
+fn a_relay_that_leaves_a_paused_holder_for_another_makes_one_revert() {
+    for paused in 0..3 {
+        play_on(4, with_grace(300_000), async move |sim, ada| {
+            let (doc, _) = terms(ada).await;
+            let run = edited(sim, doc).await.run;
+            pass(sim, 5).await;
+            let holders = Vec::from_iter(sim.world().replicas(doc));
+            let relay = (0..4).find(|peer| !holders.contains(peer)).unwrap();
+            let mut request = keyed(doc, "/reverts", "k", json!({"run": run}));
+            // What the relay has sent waits in the paused holder's socket.
+            sim.world().set_paused(holders[paused], true);
+            let late = sim.world().serve(holders[paused], ada.encode(&request));
+            request.body["wait_ms"] = 5_000.into();
+            let reply: RevertReply = ada.require(relay, &request).await.unwrap();
+            cut_off(sim, &[holders[paused]], 1);
+            sim.world().set_paused(holders[paused], false);
+            pass(sim, 2).await;
+            cut_off(sim, &[holders[paused]], -1);
+            late.await.unwrap();
+            pass(sim, 6).await;
+            let RevertList { reverts, .. } = ada.require(relay, &Request::get_in(doc, "/reverts")).await.unwrap();
+            assert_eq!(Vec::from_iter(reverts.into_iter().map(|it| it.revert)), [reply.revert.unwrap()]);
+        });
+    }
+}
+
+#[test]
+fn a_peer_without_a_copy_takes_an_alone_write_itself() {
+    play_on(4, with_grace(300_000), async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        pass(sim, 5).await;
+        let holders = Vec::from_iter(sim.world().replicas(doc));
+        let relay = (0..4).find(|peer| !holders.contains(peer)).unwrap();
+        cut_off(sim, &[relay, holders[0]], 1);
+        pass(sim, 4).await;
+        let request = keyed(doc, "/edits", "k", quote("days", "working days"));
+        assert!(ask(ada, relay, &request, "").await.is_cut_off);
+        let first = ask(ada, relay, &request, "alone=true").await;
+        assert_eq!(first.by.peer, relay);
+        // Its retry finds the relay on the other side.
+        cut_off(sim, &[holders[0]], 1);
+        cut_off(sim, &[relay, holders[0]], -1);
+        let again = ask(ada, relay, &request, "alone=true").await;
+        assert_eq!(again.result.unwrap()["change"], first.result.unwrap()["change"]);
+        cut_off(sim, &[holders[0]], -1);
+        pass(sim, 6).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 working days."; 3]);
+    });
+}
+
+#[test]
+fn a_laptop_has_its_plans_agreed_while_online_and_goes_on_alone_offline() {
+    play(async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        let laptop = add_machine(sim, &with_grace(300_000), Some("ada"));
+        pass(sim, 3).await;
+        let pin = Request { method: http::Method::PUT, ..Request::get(&format!("/v1/pins/{doc}")) };
+        ada.require::<Value>(laptop, &pin).await;
+        let agent = Client::new(sim, "agent", Kind::Agent);
+        let edit: EditReply = agent.require(laptop, &keyed(doc, "/edits", "k", quote("30", "45"))).await.unwrap();
+        assert!(edit.saved);
+        cut_off(sim, &[laptop], 1);
+        let revert = keyed(doc, "/reverts", "k", json!({"run": edit.run}));
+        assert!(ask(ada, laptop, &revert, "").await.is_cut_off);
+        assert_eq!(ask(ada, laptop, &revert, "alone=true").await.result.unwrap()["changed"], true);
+        assert_eq!(texts(ada, doc).await, [EDITED; 3]);
+        cut_off(sim, &[laptop], -1);
+        pass(sim, 8).await;
+        assert_eq!(texts(ada, doc).await, [TERMS; 3]);
+    });
+}
+
+#[test]
+fn an_edit_that_names_its_run_and_base_is_one_change_on_both_sides_of_a_cut() {
+    play(async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        let RunOpened { run, version, .. } = ada.require(0, &keyed(doc, "/runs", "r", json!({}))).await.unwrap();
+        pass(sim, 1).await;
+        cut_off(sim, &[0], 1);
+        let mut request = keyed(doc, "/edits", "k", quote("30", "45"));
+        (request.body["run"], request.body["base"]) = (run.into(), version.into());
+        for peer in [0, 1] {
+            assert_eq!(ask(ada, peer, &request, "").await.result.unwrap()["saved"], peer == 1);
+        }
+        cut_off(sim, &[0], -1);
+        pass(sim, 6).await;
+        assert_eq!(texts(ada, doc).await, [EDITED; 3]);
+    });
+}
+
+/// Keys are tried on any server, again and again, while links fail one way, servers restart, join and are drained, and one
+/// loses its disk. In the end a calm retry of each must succeed, and its word must show once.
+fn try_at_random(seed: u64) {
+    let mut rng = Rng::with_seed(seed);
+    let setup = with_grace(if rng.bool() { 3_000 } else { 300_000 });
+    play_on(rng.usize(3..6), setup.clone(), async move |sim, ada| {
+        println!("seed {seed}");
+        let replicas = if rng.u8(..4) == 0 { sim.world().machines() } else { 3 };
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "replicas": replicas})).await;
+        let request = |key: usize| keyed(doc, "/edits", &key.to_string(), quote("days", &format!("w{key}x days")));
+        let author = |key: usize| Client::new(sim, &format!("author{key}"), Kind::Person);
+        let (admin, loss_step, mut blocked) = (Client::new(sim, "operator", Kind::Admin), rng.usize(..160), Vec::new());
+        pass(sim, 3).await;
+        sim.world().network.latency = MS..rng.u64(2..60) * MS;
+        for step in 0..120 {
+            let servers = sim.world().servers();
+            let any = servers[rng.usize(..servers.len())];
+            match rng.u8(..20) {
+                _ if step == loss_step => replace_disk(sim, any),
+                0..4 => {
+                    sim.world().block(&blocked, -1);
+                    let (pairs, share) = ((0..9).flat_map(|from| (0..9).map(move |to| (from, to))), rng.u8(..3));
+                    blocked = pairs.filter(|(from, to)| from != to && rng.u8(..5) < share).collect();
+                    sim.world().block(&blocked, 1);
+                }
+                4 | 5 => restart(sim, any),
+                6 if sim.world().machines() < 9 => _ = join_through(sim, &setup, any),
+                _ => {
+                    let key = step / 8 + rng.usize(..2);
+                    let (client, request) = match rng.u8(..16) {
+                        0 => (admin.clone(), Request::post("/v1/cluster/drain", json!({"machine": format!("m{any}")}))),
+                        1..6 => (author(key), request(key).with_query("resent=true")),
+                        _ => (author(key), request(key)),
+                    };
+                    let patience = Some(rng.u64(MS..3 * SECOND));
+                    sim.spawn(async move { drop(client.ask::<Value>(any, &request, patience).await) });
+                }
+            }
+            sim.sleep(0..[10 * MS, 100 * MS, SECOND][rng.usize(..3)]).await;
+        }
+        sim.world().block(&blocked, -1);
+        sim.world().network.latency = 500..MS;
+        pass(sim, 8).await;
+        come_to_rest(sim).await;
+        assert_eq!(open_plans(sim), 0);
+        let server = Vec::from_iter(sim.world().replicas(doc))[0];
+        for key in 0..16 {
+            assert!(author(key).require::<EditReply>(server, &request(key)).await.unwrap().saved);
+        }
+        let Doc { text, .. } = ada.require(server, &Request::get_in(doc, "")).await.unwrap();
+        assert!((0..16).all(|key| text.matches(&format!("w{key}x")).count() == 1), "{text}");
+    });
+}
+
+/// `KEY_SEEDS=100..300` plays others.
+#[test]
+fn keys_that_are_tried_at_random_while_holders_move_get_one_change_each() {
+    let seeds = std::env::var("KEY_SEEDS").unwrap_or("0..12".into());
+    let (from, to) = seeds.split_once("..").expect("a range");
+    (from.parse().unwrap()..to.parse().unwrap()).for_each(try_at_random);
+}
