@@ -514,3 +514,22 @@ async def test_a_blank_optional_argument_counts_as_left_out(cluster: Cluster) ->
         assert (await agent.call("read"))["text"] == "1. Term. Two years.\n\n2. Fees. 60 days.\n"
         for tool in ("outline", "read", "list_runs", "list_places"):
             assert await with_blanks(tool) == await agent.call(tool)
+
+
+@pytest.mark.parametrize("transport", ["stdio", "http"])
+async def test_an_agent_goes_on_writing_where_no_other_peer_is_in_reach(cluster: Cluster, transport: str) -> None:
+    async with agent_on(cluster, transport, "Pay in 30 days.") as agent:
+        run = await agent.start()
+        for pid in cluster.pids[1:]:
+            os.kill(pid, signal.SIGKILL)
+        calls: list[tuple[str, dict[str, Any], str]] = [
+            ("edit", {"edits": change("days", "working days")}, "Pay in 30 working days."),
+            ("revert", {}, "Pay in 30 days."),
+        ]
+        for tool, arguments, text in calls:
+            if transport == "http":
+                refusal = await agent.refused(tool, run=run, **arguments)
+                assert refusal["error"] == "cut_off" and "alone" in refusal["next"]
+                arguments["alone"] = True
+            assert (await agent.call(tool, run=run, **arguments))["saved"] is False
+            assert (await agent.call("read"))["text"] == text

@@ -98,3 +98,18 @@ def test_a_far_client_learns_its_distance_and_stops_giving_healthy_peers_up(clus
         for _ in range(3):
             assert list(client.documents()) == []
     assert sum(data.startswith(b"GET /v1/docs") for data in asked) == 1
+
+
+def test_edits_and_reverts_go_on_where_no_other_peer_is_in_reach(cluster: Cluster) -> None:
+    doc = Client(cluster.urls, cluster.token("ada"), accept_unsaved=True).create("Terms", "Pay in 30 days.")
+    for pid in cluster.pids[1:]:
+        os.kill(pid, signal.SIGSTOP)
+    run = doc.run("Lengthen")
+    assert not run.replace("30", "60").saved
+    revert = doc.revert(run.id)
+    assert (revert.saved, revert.changed) == (False, True)
+    for pid in cluster.pids[1:]:
+        os.kill(pid, signal.SIGCONT)
+    elsewhere = Client(cluster.urls[1], cluster.token("ada")).document(doc.id)
+    assert elsewhere.read(revert.version).text == "Pay in 30 days."
+    assert [each.revert for each in elsewhere.reverts()] == [revert.revert]

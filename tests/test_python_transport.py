@@ -24,17 +24,20 @@ def serving(handler: type[BaseHTTPRequestHandler]) -> Iterator[str]:
 
 
 @contextmanager
-def scripted(script: list[str]) -> Iterator[tuple[str, list[bytes]]]:
-    """A peer's URL, and the bodies that it gets."""
+def scripted(script: list[str]) -> Iterator[tuple[str, list[bytes], list[str]]]:
+    """A peer's URL, and the bodies and queries that it gets."""
     bodies: list[bytes] = []
+    queries: list[str] = []
     ended = threading.Event()
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             self.send_response(200)
             self.end_headers()
+            self.wfile.write(json.dumps({"ready": script[0] != "cut off"}).encode())
 
         def do_POST(self) -> None:
+            queries.append(self.path.partition("?")[2])
             bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
             if reply := TABLE["replies"][script[min(len(bodies), len(script)) - 1]]:
                 if not reply["status"]:
@@ -45,7 +48,7 @@ def scripted(script: list[str]) -> Iterator[tuple[str, list[bytes]]]:
                 self.wfile.write(reply["body"].encode())
 
     with serving(Handler) as url:
-        yield url, bodies
+        yield url, bodies, queries
         ended.set()
 
 
@@ -64,12 +67,14 @@ def outcome(client: Client) -> tuple[str, str | None, bool]:
 @pytest.mark.parametrize("case", TABLE["cases"], ids=lambda case: str(case["peers"]))
 def test_scripted_replies(case: dict[str, Any]) -> None:
     with ExitStack() as stack:
-        urls, bodies = zip(*(stack.enter_context(scripted(script)) for script in case["peers"]), strict=True)
+        urls, bodies, queries = zip(*(stack.enter_context(scripted(script)) for script in case["peers"]), strict=True)
         ended, code, uncertain = outcome(Client(urls, "token", patience=15 if "sent" in case else 0.1))
     assert (ended, code, uncertain) == (case["outcome"], case.get("code", code), case.get("uncertain", uncertain))
     assert len({body for each in bodies for body in each}) == 1
     if "sent" in case:
         assert [len(each) for each in bodies] == case["sent"]
+    if "queries" in case:
+        assert list(queries) == case["queries"]
 
 
 class NamesTheConnection(BaseHTTPRequestHandler):

@@ -80,6 +80,9 @@ class Client:
         self.w, self.author, self.laptop, self.record = world, author, laptop, world.record
         self.token, self.dice = world.token(author, kind), random.Random(f"{world.seed} {author}")
         self.written: list[str] = []
+        # The keys that go to two peers at once, and those that one peer has been told to write alone.
+        self.shared: set[str | None] = set()
+        self.alone: set[str | None] = set()
 
     def name(self) -> int:
         return next(self.w.counter)
@@ -161,17 +164,30 @@ class Client:
         **notes: Any,
     ) -> Json | None:
         """Sends a write to one peer after another until it is saved, or only accepted if `unsaved`. Gives the reply or None."""
-        end = now() + patience
+        end, key = now() + patience, body.get("key")
+        in_doubt, alone, cut_off = key is None or key in self.shared, False, list[str]()
         while now() < end and not self.stopped():
-            peer = peer or self.peer()
+            peer = cut_off[0] if alone else peer or self.peer()
+            query = "?alone=true" if alone else "?resent=true" if cut_off else ""
             if not after or self.read(notes["doc"], peer, after):
                 status, reply = self.call(
-                    peer, path, {**body, "wait_ms": 100 if self.laptop else self.dice.choice([300, 1200])}, **notes
+                    peer,
+                    path + query,
+                    {**body, "wait_ms": 100 if self.laptop else self.dice.choice([300, 1200])},
+                    **notes,
                 )
                 if ok(status) and (reply.get("saved") or unsaved or self.laptop):
                     return reply
                 if 400 <= status < 500 and code(reply) not in ("missing_changes", "rate_limited", "not_found"):
                     return None
+                if code(reply) == "cut_off":
+                    cut_off.append(peer)
+                else:
+                    in_doubt |= not 400 <= status < 500 and code(reply) != "catching_up"
+                # A shipped client does so once it knows of no other peer that is ready.
+                if cut_off and not (in_doubt or alone) and (self.laptop or self.dice.random() < 0.5):
+                    alone = True
+                    self.alone.add(key)
             peer = None
         return None
 
@@ -315,6 +331,7 @@ def writer(world: World, author: str, kind: str = "person", laptop: bool = False
         if c.dice.random() < 0.1:
             c.pause(0.5)
         if not laptop and c.dice.random() < 0.12:
+            c.shared.add(body.get("key"))
             reply = together(*[lambda p=p: c.edit(doc, op, body, peer=p, patience=8) for p in (peer, c.peer())])[0]
         else:
             reply = c.edit(
@@ -328,6 +345,7 @@ def writer(world: World, author: str, kind: str = "person", laptop: bool = False
             and (view := c.read(doc, c.peer(), reply["version"], shows=op))
             and "key" in body
             and c.dice.random() < 0.3
+            and body["key"] not in c.alone
         ):
             c.call(c.peer(), f"/docs/{doc}/edits", {**body, "wait_ms": 300}, tag="edit", doc=doc, op=op)
             if other := c.plan(doc, view, body.get("run"), "splice", clauses[:1], insert_only=True):

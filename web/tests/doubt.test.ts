@@ -6,6 +6,22 @@ import { World } from "./browser";
 describe("a server that can be cut off", () => {
   const world = World.forEachTest({ machines: 2 });
 
+  test("a reviewer who reaches no other server still takes a run back, once", async () => {
+    const { cluster } = world;
+    const sever = await cluster.addSeverable();
+    const doc = await cluster.author("Ines", "person", 2).create("t", "Pay within 30 days.\n");
+    const run = await cluster.author("bot", "agent", 2).open(doc, "x");
+    await run.replace("30", "60");
+    const rae = await world.open("Rae", 2, { doc, run: run.id });
+    await rae.button("Take back 1 change").waitFor();
+    await sever();
+    await Promise.all([cluster.kill(0), cluster.kill(1)]);
+    const answered = rae.page.waitForResponse((reply) => reply.url().includes("alone=true"));
+    await rae.button("Take back 1 change").click();
+    expect((await answered).status()).toBe(202);
+    await world.agreeOn("Pay within 30 days.\n", doc, [], [2]);
+  });
+
   test("a revert whose reply was lost is not said to have changed nothing", async () => {
     const { cluster } = world;
     const sever = await cluster.addSeverable();

@@ -191,7 +191,12 @@ export class Transport {
   }
 
   async post<T>(path: string[], body: object, query: Query = {}, tries?: Tries): Promise<T> {
-    return (await this.#call(route(path, query), waitOf(query, body), JSON.stringify(body, refuseBadDates), tries)) as T;
+    return (await this.#call(
+      route(path, query),
+      waitOf(query, body),
+      JSON.stringify(body, refuseBadDates),
+      tries,
+    )) as T;
   }
 
   write<T>(path: string[], body: { key?: string } & Record<string, unknown>, query: Query = {}): Promise<T> {

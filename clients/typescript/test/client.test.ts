@@ -297,3 +297,15 @@ test("a renumbered clause is refused once, and then goes by its new name", async
   });
   expect((await doc.read()).text).toBe(renumbered.replace("within 30", "within 60"));
 });
+
+test("edits and reverts go on where no other peer is in reach", { timeout: 60_000 }, async () => {
+  const { cluster, doc, lawyer } = await start({ acceptUnsaved: true });
+  const { run } = await doc.withRun("Lengthen", (run) => {
+    [1, 2].forEach((peer) => cluster.fail(peer, "SIGSTOP"));
+    return run.replace("post", "email");
+  });
+  const revert = await doc.revert({ run });
+  expect(revert).toMatchObject({ saved: false, changed: true });
+  [1, 2].forEach((peer) => cluster.fail(peer, "SIGCONT"));
+  expect((await lawyer(1).document(doc.id).read(revert.version)).text).toBe(TEXT);
+});

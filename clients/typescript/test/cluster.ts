@@ -45,7 +45,7 @@ export async function startCluster(backedUp?: string) {
     url: (peer: number) => peers[peer]!.url,
     token: (author: string, kind: string) =>
       execFileSync(binary, ["token", "--key", key_file, "--author", author, "--kind", kind], { encoding: "utf8" }),
-    fail(peer: number, signal: "SIGKILL" | "SIGSTOP") {
+    fail(peer: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT") {
       process.kill(peers[peer]!.pid, signal);
       if (signal === "SIGSTOP") paused.push(peers[peer]!.pid);
     },

@@ -12,7 +12,14 @@ import { Transport } from "../src/transport.js";
 
 interface Table {
   replies: Record<string, { status: number; body: string } | null>;
-  cases: { peers: string[][]; outcome: string; code?: string; uncertain?: boolean; sent?: number[] }[];
+  cases: {
+    peers: string[][];
+    outcome: string;
+    code?: string;
+    uncertain?: boolean;
+    queries?: string[][];
+    sent?: number[];
+  }[];
 }
 
 const table = JSON.parse(readFileSync(join(import.meta.dirname, "../../retries.json"), "utf8")) as Table;
@@ -24,10 +31,12 @@ async function listen(listener: RequestListener): Promise<string> {
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-async function scripted(script: string[]): Promise<{ url: string; bodies: string[] }> {
+async function scripted(script: string[]): Promise<{ url: string; bodies: string[]; queries: string[] }> {
+  const queries: string[] = [];
   const bodies: string[] = [];
   const url = await listen((request, response) => {
-    if (request.method === "GET") return void response.end();
+    if (request.method === "GET") return void response.end(JSON.stringify({ ready: script[0] !== "cut off" }));
+    queries.push(request.url!.split("?")[1] ?? "");
     void text(request).then((body) => {
       const reply = table.replies[script[Math.min(bodies.push(body), script.length) - 1]!];
       if (reply?.status === 0) return;
@@ -35,7 +44,7 @@ async function scripted(script: string[]): Promise<{ url: string; bodies: string
       else response.destroy();
     });
   });
-  return { url, bodies };
+  return { url, bodies, queries };
 }
 
 function outcomeOf(error: Error): { outcome: string; code?: string } {
@@ -44,7 +53,7 @@ function outcomeOf(error: Error): { outcome: string; code?: string } {
   return { outcome: error.message.includes("is not a Retract peer") ? "not a peer" : error.message };
 }
 
-test.for(table.cases)("$peers: $outcome", async ({ peers: scripts, sent, ...expected }) => {
+test.for(table.cases)("$peers: $outcome", async ({ peers: scripts, sent, queries, ...expected }) => {
   const peers = await Promise.all(scripts.map(scripted));
   const urls = peers.map(({ url }) => url);
   // Node loads its HTTP client at the first call, which on a busy machine takes long enough to pass for a silent peer.
@@ -59,6 +68,7 @@ test.for(table.cases)("$peers: $outcome", async ({ peers: scripts, sent, ...expe
   ).toMatchObject(expected);
   expect(new Set(peers.flatMap(({ bodies }) => bodies)).size).toBe(1);
   if (sent) expect(peers.map(({ bodies }) => bodies.length)).toEqual(sent);
+  if (queries) expect(peers.map((peer) => peer.queries)).toEqual(queries);
 });
 
 test("a page is told of each change to the order of peers, and can set it", async () => {

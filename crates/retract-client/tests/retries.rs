@@ -12,12 +12,18 @@ use serde_json::{Value, json};
 const SAVED: Option<(u16, &str)> =
     Some((200, r#"{"change":"c","run":"r","version":"v","saved":true,"changed":true,"repeated":false}"#));
 const CATCHING_UP: Option<(u16, &str)> = Some((503, r#"{"error":{"code":"catching_up","message":""}}"#));
-const HEALTHY: Option<(u16, &str)> = Some((200, r#"{"ready":true,"peers":3}"#));
+const HEALTH: [&str; 2] = [r#"{"ready":false,"peers":3}"#, r#"{"ready":true,"peers":3}"#];
 /// Takes the request, and dies before it answers.
 const HANGS_UP: Option<(u16, &str)> = None;
 
-/// A peer that gives these replies in turn and then stops listening. Returns its URL and the bodies that it gets.
-fn peer(replies: impl IntoIterator<Item = Option<(u16, &'static str)>> + Send + 'static) -> (String, Receiver<String>) {
+/// The body and the query of each request.
+type Requests = Receiver<(String, String)>;
+
+/// A peer that gives these replies in turn and then stops listening. Returns its URL and what it gets.
+fn peer(
+    replies: impl IntoIterator<Item = Option<(u16, &'static str)>> + Send + 'static,
+    is_ready: bool,
+) -> (String, Requests) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let (sender, bodies) = channel();
@@ -28,8 +34,9 @@ fn peer(replies: impl IntoIterator<Item = Option<(u16, &'static str)>> + Send + 
             let head: Vec<_> =
                 (&mut stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
             let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-            let reply = length.map_or(HEALTHY, |length| {
-                sender.send(std::io::read_to_string((&mut stream).take(length)).unwrap()).unwrap();
+            let reply = length.map_or(Some((200, HEALTH[usize::from(is_ready)])), |length| {
+                let query = head[0].split(' ').nth(1).unwrap().split('?').nth(1).unwrap_or_default();
+                sender.send((std::io::read_to_string((&mut stream).take(length)).unwrap(), query.into())).unwrap();
                 replies.next().unwrap()
             });
             match reply {
@@ -46,31 +53,22 @@ fn peer(replies: impl IntoIterator<Item = Option<(u16, &'static str)>> + Send + 
 
 /// Sends one edit to two scripted peers. Returns the outcome, and what each of them got.
 async fn edit(placed: bool, scripts: [Vec<Option<(u16, &'static str)>>; 2]) -> (Result<(), Error>, [Vec<String>; 2]) {
-    let peers = scripts.map(peer);
+    let peers = scripts.map(|script| peer(script, true));
     let client = Client::new(peers.iter().map(|(url, _)| url), "token").unwrap().patience(Duration::from_secs(2));
     let edits = vec![api::Edit::Quote(api::Quote { find: "a".into(), replace: "b".into(), clause: None })];
     let (run, base) = (placed.then(|| "r".into()), placed.then(|| "v".into()));
     let result = client.doc("d").edit(api::EditRequest { edits, run, base, ..Default::default() }).await;
-    (result.map(drop), peers.map(|(_, bodies)| bodies.try_iter().collect()))
+    (result.map(drop), peers.map(|(_, bodies)| bodies.try_iter().map(|(body, _)| body).collect()))
 }
 
 #[tokio::test]
-async fn an_edit_with_run_and_base_moves_on_with_the_same_key() {
-    let (result, [first, second]) = edit(true, [vec![HANGS_UP], vec![SAVED]]).await;
-    result.unwrap();
-    assert_eq!(first, second);
-    assert!(serde_json::from_str::<api::EditRequest>(&first[0]).unwrap().key.is_some());
-}
-
-#[tokio::test]
-async fn an_edit_without_them_stays_with_the_peer_that_may_have_it() {
-    let (result, [first, second]) = edit(false, [vec![HANGS_UP, SAVED], vec![SAVED]]).await;
-    result.unwrap();
-    assert_eq!((&first[0], second.len()), (&first[1], 0));
-
-    let (result, [_, second]) = edit(false, [vec![HANGS_UP], vec![SAVED]]).await;
-    assert!(matches!(result, Err(Error::Unreachable { sent: true, .. })), "{result:?}");
-    assert!(second.is_empty());
+async fn an_edit_moves_on_with_the_same_key() {
+    for placed in [true, false] {
+        let (result, [first, second]) = edit(placed, [vec![HANGS_UP], vec![SAVED]]).await;
+        result.unwrap();
+        assert_eq!(first, second);
+        assert!(serde_json::from_str::<api::EditRequest>(&first[0]).unwrap().key.is_some());
+    }
 }
 
 #[tokio::test]
@@ -83,14 +81,14 @@ async fn any_edit_moves_on_from_a_peer_that_did_not_take_it() {
 static TABLE: LazyLock<Value> =
     LazyLock::new(|| serde_json::from_str(include_str!("../../../clients/retries.json")).unwrap());
 
-fn scripted(script: &Value) -> (String, Receiver<String>) {
+fn scripted(script: &Value) -> (String, Requests) {
     let reply = |name: &Value| {
         let reply = TABLE["replies"][name.as_str().unwrap()].as_object()?;
         Some((reply["status"].as_u64().unwrap() as u16, reply["body"].as_str().unwrap()))
     };
     let replies: Vec<_> = script.as_array().unwrap().iter().map(reply).collect();
     let last = replies[replies.len() - 1];
-    peer(replies.into_iter().chain(std::iter::repeat(last)))
+    peer(replies.into_iter().chain(std::iter::repeat(last)), script[0] != "cut off")
 }
 
 #[tokio::test]
@@ -110,7 +108,9 @@ async fn scripted_replies_end_as_for_every_client() {
         };
         assert_eq!(case["outcome"], outcome, "{case}");
         assert!(case["code"].is_null() || case["code"] == json!(code), "{case}: {code:?}");
-        let bodies = peers.map(|(_, bodies)| bodies.try_iter().collect::<Vec<_>>());
+        let got: [(Vec<_>, Vec<_>); 2] = peers.map(|(_, requests)| requests.try_iter().unzip());
+        assert!(case["queries"].is_null() || case["queries"] == json!([got[0].1, got[1].1]), "{case}: {got:?}");
+        let bodies = got.map(|(bodies, _)| bodies);
         assert!(bodies.concat().iter().all(|body| *body == bodies[0][0]), "{case}");
         assert!(case["sent"].is_null() || case["sent"] == json!(bodies.each_ref().map(Vec::len)), "{case}: {bodies:?}");
     }

@@ -12,7 +12,7 @@ use crate::span::Span;
 use crate::{Disk, DiskFile, DocKey, Error, Recovered};
 
 /// Rises with any format that a file may hold, so that an earlier release refuses the folder before it changes anything.
-pub(crate) const VERSION: u32 = 2;
+pub(crate) const VERSION: u32 = 3;
 pub(crate) const HEADER_BYTES: usize = 16;
 /// No count or generation that was really written comes near this, so adding to a smaller one cannot overflow.
 pub(crate) const MAX_COUNT: u64 = 1 << 62;

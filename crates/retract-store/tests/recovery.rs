@@ -268,12 +268,12 @@ fn a_later_format_version_is_refused_untouched() {
     let mut peer = Peer::new();
     peer.commit(&[(A, "one")]);
     peer.disk.tamper(FIRST, |bytes| {
-        bytes[8] = 3;
+        bytes[8] = 4;
         let checksum = crc32fast::hash(&bytes[..12]);
         bytes[12..16].copy_from_slice(&checksum.to_le_bytes());
     });
     peer.disk.fail_after(Some(0));
-    assert!(matches!(Store::open(peer.disk, options()), Err(Error::Version { found: 3, .. })));
+    assert!(matches!(Store::open(peer.disk, options()), Err(Error::Version { found: 4, .. })));
 }
 
 fn contents(disk: &MemoryDisk, name: &str) -> Vec<u8> {
@@ -312,7 +312,7 @@ fn a_blob_shows_that_the_span_is_missing_if_only_segments_of_the_first_version_a
     make_first_version(&peer.disk);
     let mut peer = peer.restart();
     peer.ask(Request::PutBlob { name: "roster".into(), bytes: vec![1] });
-    let upgraded = segments(&peer.disk).into_iter().filter(|name| contents(&peer.disk, name)[8] == 2);
+    let upgraded = segments(&peer.disk).into_iter().filter(|name| contents(&peer.disk, name)[8] == 3);
     upgraded.for_each(|name| peer.disk.remove(&name).unwrap());
     ["witness-", "span-"].iter().for_each(|prefix| remove_all(&peer.disk, prefix));
     assert!(Peer::on(peer.disk).found.damage[0].contains("span- file is missing"));
@@ -325,7 +325,7 @@ fn a_folder_of_the_first_version_opens_and_is_then_closed_to_its_release() {
     peer.commit(&[(A, "one")]);
     make_first_version(&peer.disk);
     let mut peer = peer.restart();
-    assert_eq!(contents(&peer.disk.durable_copy(), FIRST)[8], 2);
+    assert_eq!(contents(&peer.disk.durable_copy(), FIRST)[8], 3);
     assert_eq!((peer.read(A).as_str(), peer.found.damage.len()), ("start one", 0));
 }
 
@@ -601,4 +601,25 @@ fn a_job_that_was_queued_behind_a_failed_one_changes_nothing() {
     assert!(!jobs.is_empty());
     jobs.into_iter().for_each(|job| drop(job.run(&peer.disk)));
     assert_eq!(peer.disk.list().unwrap(), before);
+}
+
+#[test]
+fn a_memo_outlasts_its_segment_and_restarts_until_it_is_erased() {
+    let open = |disk: &MemoryDisk| Store::open(disk.clone(), Options { log_segments: 2, ..options() }).unwrap();
+    let (disk, mut ticket) = (MemoryDisk::default(), 0);
+    let (mut store, _) = open(&disk);
+    let mut put = |name, text: &str| {
+        ticket += 1;
+        store.submit(Request::PutMemo { name, bytes: text.into(), ticket });
+        assert_eq!(store.settle(), [Completion::Durable { through: ticket }]);
+        let found = open(&disk.durable_copy()).1;
+        assert!(found.docs.is_empty() && found.damage.is_empty());
+        String::from_utf8(found.memos.join(&b' ')).unwrap()
+    };
+    assert_eq!(put(A, "old"), "old");
+    for number in 0..100 {
+        assert_eq!(put(B, &number.to_string()), format!("old {number}"));
+    }
+    assert!(!disk.list().unwrap().contains(&FIRST.to_owned()));
+    assert_eq!(put(A, ""), "99");
 }

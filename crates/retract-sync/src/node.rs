@@ -428,9 +428,7 @@ impl Node {
             }
             DocMessage::Stored { stamp, .. } => self.on_stored(from, doc, stamp),
             DocMessage::Confirm { stamp, version } => self.on_confirm(from, doc, stamp, version),
-            DocMessage::Confirmed { stamp, epoch, is_at_rest } => {
-                self.on_confirmed(from, doc, stamp, epoch, is_at_rest)
-            }
+            DocMessage::Confirmed { stamp, epoch, rest } => self.on_confirmed(from, doc, stamp, epoch, rest),
             DocMessage::Have(held) => self.on_have(from, doc, held, Order::Newest),
             DocMessage::Pull { stamp, known, takes_snapshot } => self.on_pull(from, doc, stamp, &known, takes_snapshot),
             DocMessage::Bulky(version) => self.on_bulky(from, doc, version),

@@ -7,6 +7,7 @@ use retract_text::Version;
 use smallvec::SmallVec;
 
 use crate::bounds::Bounds;
+use crate::holders::Rest;
 use crate::placement::Epoch;
 use crate::replica::{Replica, Wait};
 use crate::wire::{DocMessage, Stamp};
@@ -106,7 +107,7 @@ impl Node {
     }
 
     /// A home has all that this peer held at `stamp`.
-    pub(crate) fn on_confirmed(&mut self, from: PeerId, doc: DocId, stamp: Stamp, epoch: Epoch, is_at_rest: bool) {
+    pub(crate) fn on_confirmed(&mut self, from: PeerId, doc: DocId, stamp: Stamp, epoch: Epoch, rest: Rest) {
         if !self.clock.has_made(stamp) || !self.links.is_server(from) {
             return;
         }
@@ -114,7 +115,7 @@ impl Node {
             self.with(doc, |replica, cx| replica.on_confirmed(cx, home, stamp));
         }
         self.on_shown(from, doc, stamp);
-        self.on_list_confirmed(from, doc, stamp, epoch, is_at_rest);
+        self.on_list_confirmed(from, doc, stamp, epoch, rest);
         self.on_handed_over(from, doc, stamp, epoch);
     }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
 use crate::agreement::KeyMessage;
+use crate::holders::Rest;
 use crate::knowledge::{Lack, Notices};
 use crate::placement::Epoch;
 use crate::provenance::{Evidence, Seal};
@@ -122,7 +123,7 @@ pub(crate) enum DocMessage<'a> {
     Confirmed {
         stamp: Stamp,
         epoch: Epoch,
-        is_at_rest: bool,
+        rest: Rest,
     },
     /// The sender's copy changed lately, and is now this.
     Have(Held),

@@ -123,7 +123,11 @@ export class Client {
   /** Adds a key, so that it takes effect once: on another peer, and when the user asks again after a lost reply. */
   async write<Reply>(route: string, body: object): Promise<Reply> {
     const request = route + JSON.stringify(body);
-    const { key, wasSent, tries } = this.inDoubt.get(request) ?? { key: randomId(), wasSent: false, tries: new Tries() };
+    const { key, wasSent, tries } = this.inDoubt.get(request) ?? {
+      key: randomId(),
+      wasSent: false,
+      tries: new Tries(),
+    };
     this.inDoubt.set(request, { key, wasSent, tries });
     try {
       const first = await this.post<Reply>(route, { ...body, key }, tries);

@@ -159,7 +159,16 @@ class Run:
             if error.code != "no_match" or error.edit is not None:
                 raise
             # A repeat with the caller's key would be given another version, and make another change of it.
-            return self._send(edits, None if key else error.version, key, start, unread=True, jumps=[], restyled=False, has_left_base=True)
+            return self._send(
+                edits,
+                None if key else error.version,
+                key,
+                start,
+                unread=True,
+                jumps=[],
+                restyled=False,
+                has_left_base=True,
+            )
 
     def _send(
         self,

@@ -55,10 +55,13 @@ fn a_quote_that_needs_the_present_text_is_refused_from_the_first_moment_of_a_par
             Request::post_in(doc, "/edits", json!({"edits": edits, "run": run["run"], "base": base, "wait_ms": 0}));
         let cut = [(0, 1), (1, 0), (0, 2), (2, 0)];
         sim.world().block(&cut, 1);
-        assert_eq!(ada.ask::<Value>(0, &quote, None).await.refusal(), Some(Code::NoMatch));
+        assert!(ada.ask::<Value>(0, &quote, None).await.is_cut_off);
+        assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
         sim.world().block(&cut, -1);
         pass(sim, 5).await;
         assert!(ada.require::<EditReply>(0, &quote).await.unwrap().changed);
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 60 long days."; 3]);
     });
 }
 
@@ -70,7 +73,7 @@ fn a_keyed_edit_without_a_run_shows_once_when_its_first_copy_turns_up_later() {
             let (body, expected) = keyed_edits(&base)[form].clone();
             let (edit, cut) = (Request::post_in(doc, "/edits", body), [(0, 1), (1, 0), (0, 2), (2, 0)]);
             sim.world().block(&cut, 1);
-            assert!(!ada.require::<EditReply>(0, &edit).await.unwrap().saved);
+            assert!(ada.ask::<Value>(0, &edit, None).await.is_cut_off);
             assert!(ada.require::<EditReply>(1, &edit).await.unwrap().saved);
             // Both runs have ended by then.
             pass(sim, 70).await;

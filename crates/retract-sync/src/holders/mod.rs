@@ -21,6 +21,8 @@ mod departures;
 mod rounds;
 mod tenure;
 
+use serde::{Deserialize, Serialize};
+
 pub(crate) use self::departures::{BLOB, Departures};
 pub(crate) use self::rounds::Seating;
 pub(crate) use self::tenure::read_tenures;
@@ -38,6 +40,17 @@ pub(crate) struct Standing {
     pub has_gap: bool,
     /// The list has a tenure that this disk has ended, so the copy is not the one that its readers mean.
     pub has_left: bool,
+}
+
+/// What a holder can say of itself when it confirms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Rest {
+    /// It may lack something that it has told another of.
+    Unsound,
+    /// It has voted for a plan that it has yet to write.
+    HasOpenPlan,
+    /// Only then does it leave, or let another holder be struck.
+    AtRest,
 }
 
 impl Replica {
@@ -94,10 +107,12 @@ impl Replica {
         self.tenures(cx.roster).filter(is_own).max_by_key(|it| it.stage).copied()
     }
 
-    /// It has all that it ever told anyone of, and has promised nothing that it has yet to write. Only then does it leave,
-    /// or let another holder be struck.
-    pub fn is_at_rest(&self, cx: &Context) -> bool {
-        self.is_sound() && !(self.standing.is_seated && cx.agenda.agreements.has_vote_in(cx.doc))
+    pub fn state_of_rest(&self, cx: &Context) -> Rest {
+        match self.is_sound() {
+            false => Rest::Unsound,
+            true if self.standing.is_seated && cx.agenda.agreements.has_vote_in(cx.doc) => Rest::HasOpenPlan,
+            true => Rest::AtRest,
+        }
     }
 }
 

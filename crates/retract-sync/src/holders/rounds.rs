@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use super::chores::Chore;
-use super::{Stage, Tenure};
+use super::{Rest, Stage, Tenure};
 use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
 use crate::contacts::Reach;
@@ -115,7 +115,7 @@ impl Node {
                 self.with(doc, Replica::take_seat);
             }
             Chore::Leave => {
-                let is_at_rest = self.with(doc, |replica, cx| replica.is_at_rest(cx))?;
+                let is_at_rest = self.with(doc, |replica, cx| replica.state_of_rest(cx) == Rest::AtRest)?;
                 let (replica, roster, now_ms) = (&self.docs[&doc], &self.roster, self.now.steady_ms);
                 let homes = Peers::from_slice(replica.homes());
                 let may_go = is_at_rest && replica.has_enough_homes(roster, self.me);
@@ -176,7 +176,7 @@ impl Node {
 
     fn strike(&mut self, doc: DocId, lost: Tenure) -> Option<()> {
         let seated = self.other_seated(doc);
-        self.with(doc, |replica, cx| replica.is_at_rest(cx))?.then_some(())?;
+        self.with(doc, |replica, cx| replica.state_of_rest(cx) == Rest::AtRest)?.then_some(())?;
         self.hear_all_confirm(doc, Chore::Strike(lost), &seated)?;
         let unheard = self.hear_everyone(doc, false)?;
         // `gone` builds on all that they had written by then.
@@ -228,11 +228,13 @@ impl Node {
     }
 
     /// A seated holder has on disk all that this peer held at `stamp`.
-    pub(crate) fn on_list_confirmed(&mut self, from: PeerId, doc: DocId, stamp: Stamp, epoch: Epoch, is_at_rest: bool) {
+    pub(crate) fn on_list_confirmed(&mut self, from: PeerId, doc: DocId, stamp: Stamp, epoch: Epoch, rest: Rest) {
         let Some(round) = self.agenda.seating.rounds.get_mut(&doc).filter(|round| stamp > round.began) else { return };
         let counts = match round.chore {
             Chore::Seat => true,
-            _ => epoch == round.epoch && is_at_rest,
+            // Their plans may need a quorum that only its leaving brings within reach.
+            Chore::Leave => epoch == round.epoch && rest > Rest::Unsound,
+            _ => epoch == round.epoch && rest == Rest::AtRest,
         };
         if counts && !round.confirmed.contains(&from) {
             round.confirmed.push(from);

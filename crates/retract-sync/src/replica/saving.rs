@@ -377,8 +377,8 @@ impl Replica {
 
     /// The answer to a `Confirm` whose version is here.
     pub fn confirm_version(&self, cx: &mut Context, peer: PeerId, stamp: Stamp) {
-        let (epoch, is_at_rest) = (cx.ring.epoch(), self.is_at_rest(cx));
-        self.confirm_when_durable(cx, peer, DocMessage::Confirmed { stamp, epoch, is_at_rest });
+        let (epoch, rest) = (cx.ring.epoch(), self.state_of_rest(cx));
+        self.confirm_when_durable(cx, peer, DocMessage::Confirmed { stamp, epoch, rest });
     }
 
     pub fn answer_confirms(&self, cx: &mut Context) {

@@ -77,7 +77,9 @@ fn a_slow_link_brings_all_of_a_revert_of_an_author_or_of_its_undo_or_nothing() {
                 let signature = cluster.node(from).sign(now, &writer("lou"), &"?".repeat(LIFTS * 5_000));
                 match revert {
                     None => revert = Some(cluster.take_back_bot(from, doc, 5_000).unwrap().run),
-                    Some(revert) => _ = cluster.node(from).undo(now, doc, revert, &signature, None).unwrap(),
+                    Some(revert) => {
+                        _ = cluster.node(from).write_revert(now, doc, |it| it.undo(revert, &signature, None)).unwrap()
+                    }
                 }
                 cluster.mend(from, to);
                 cluster.expect_leap(to, doc, wanted);

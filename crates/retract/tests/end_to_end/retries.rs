@@ -1,59 +1,58 @@
-//! Requests that two peers take, each without hearing of the other's copy.
+//! Keyed writes that reach a peer which is cut off.
 
-use retract_client::{Doc, api};
+use retract_client::{Client, Doc, api};
 
-use crate::cluster::{Cluster, SOON, eventually, replace};
+use crate::cluster::{Cluster, SOON, replace};
 
-/// Sends a request to peers 0 and 1 while they are cut off from each other. Gives the name that each made.
-async fn on_both(cluster: &Cluster, doc: &str, send: impl AsyncFn(Doc) -> api::RevertReply) -> [String; 2] {
+/// Sends a request to peer 0 just after that is cut off, by a client that knows peer 1 too. Gives the name that it is saved under.
+async fn across_a_cut(cluster: &Cluster, doc: &str, send: impl AsyncFn(Doc) -> api::RevertReply) -> String {
+    cluster.ready(0).await;
     cluster.agreed(doc, 0..3, SOON).await;
-    cluster.cut(true);
-    let at = |peer| cluster.only(peer, "admin").doc(doc).reading(api::Read { stale: true, ..Default::default() });
-    let names = [send(at(0)).await, send(at(1)).await].map(|reply| reply.revert.unwrap());
+    cluster.split(&[0]);
+    let client = Client::new([&cluster.peers[0].url, &cluster.peers[1].url], &cluster.token("admin")).unwrap();
+    let reply = send(client.doc(doc)).await;
+    assert!(reply.saved);
     cluster.cut(false);
-    for name in &names {
-        for peer in 0..3 {
-            eventually(SOON, async || at(peer).report(name).await).await;
-        }
+    cluster.agreed(doc, 0..3, SOON).await;
+    for peer in 0..3 {
+        assert_eq!(send(cluster.only(peer, "admin").doc(doc)).await.revert, reply.revert);
     }
-    assert_ne!(names[0], names[1]);
-    names
+    reply.revert.unwrap()
 }
 
-async fn listed(doc: &Doc, prefix: Option<&str>) -> Vec<String> {
-    let page = api::Page { prefix: prefix.map(Into::into), ..Default::default() };
-    doc.reverts(&page).await.unwrap().reverts.into_iter().map(|revert| revert.revert).collect()
+async fn listed(doc: &Doc) -> Vec<String> {
+    doc.reverts(&api::Page::default()).await.unwrap().reverts.into_iter().map(|revert| revert.revert).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_revert_or_an_undo_that_is_retried_elsewhere_is_listed_once_and_either_name_serves() {
+async fn a_revert_or_an_undo_that_is_retried_elsewhere_has_one_name() {
     let cluster = Cluster::start(3).await;
     let doc = cluster.import("Terms", "Pay within 30 days.").await;
     let run = replace(&doc, "30", "60").await;
-    let revert = |key: &str| api::RevertRequest {
-        run: Some(run.clone()),
-        key: Some(key.into()),
-        wait_ms: Some(0),
-        ..Default::default()
-    };
-    let [first, retry] = on_both(&cluster, doc.id(), async |doc| doc.revert(revert("r")).await.unwrap()).await;
-    for peer in 0..3 {
-        let doc = cluster.only(peer, "admin").doc(doc.id());
-        assert_eq!(listed(&doc, None).await, [&*retry]);
-        assert_eq!(listed(&doc, Some(&first)).await, [&*first]);
-        assert_eq!(doc.run(&run).await.unwrap().reverted_by.len(), 1);
-    }
+    let request = api::RevertRequest { run: Some(run.clone()), key: Some("r".into()), ..Default::default() };
+    let revert = across_a_cut(&cluster, doc.id(), async |doc| doc.revert(request.clone()).await.unwrap()).await;
+    assert_eq!(doc.run(&run).await.unwrap().reverted_by.len(), 1);
 
-    let undo = api::UndoRevert { key: Some("u".into()), wait_ms: Some(0), ..Default::default() };
-    let [_, undone] = on_both(&cluster, doc.id(), async |doc| doc.undo(&first, undo.clone()).await.unwrap()).await;
-    assert_eq!(listed(&doc, None).await, [undone, retry]);
+    let request = api::UndoRevert { key: Some("u".into()), ..Default::default() };
+    let undo = across_a_cut(&cluster, doc.id(), async |doc| doc.undo(&revert, request.clone()).await.unwrap()).await;
+    assert_eq!(listed(&doc).await, [undo, revert]);
     assert_eq!(doc.read().await.unwrap().text, "Pay within 60 days.");
+}
 
-    // Two requests are two reverts, although they do the same.
-    let keys = std::sync::Mutex::new(vec!["one", "other"]);
-    let next = || revert(keys.lock().unwrap().pop().unwrap());
-    on_both(&cluster, doc.id(), async |doc| doc.revert(next()).await.unwrap()).await;
-    assert_eq!(listed(&doc, None).await.len(), 4);
+#[tokio::test(flavor = "multi_thread")]
+async fn the_client_and_the_commands_go_on_writing_where_no_other_peer_is_in_reach() {
+    let cluster = Cluster::start(3).await;
+    let doc = cluster.import("Terms", "Pay within 30 days.").await;
+    let run = replace(&doc, "30", "60").await;
+    cluster.agreed(doc.id(), 0..3, SOON).await;
+    (1..3).for_each(|peer| cluster.freeze(peer));
+    let reply = doc.revert(api::RevertRequest { run: Some(run), ..Default::default() }).await.unwrap();
+    assert_eq!((reply.saved, &doc.read().await.unwrap().text[..]), (false, "Pay within 30 days."));
+    cluster.command(0, "ada", &["undo", doc.id(), &reply.revert.unwrap()]).output().unwrap();
+    assert_eq!(doc.read().await.unwrap().text, "Pay within 60 days.");
+    (1..3).for_each(|peer| cluster.thaw(peer));
+    assert_eq!(cluster.agreed(doc.id(), 0..3, SOON).await.text, "Pay within 60 days.");
+    assert_eq!(listed(&doc).await.len(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -69,9 +68,9 @@ async fn an_author_who_is_taken_back_on_two_peers_has_their_revert_lifted_once()
         wait_ms: Some(3_000),
         ..Default::default()
     };
-    on_both(&cluster, doc.id(), async |doc| doc.revert(request.clone()).await.unwrap()).await;
+    across_a_cut(&cluster, doc.id(), async |doc| doc.revert(request.clone()).await.unwrap()).await;
     assert_eq!(cluster.agreed(doc.id(), 0..3, SOON).await.text, "Pay within 60 days, by post.");
-    assert_eq!(listed(&doc, None).await.len(), 2, "Kim's revert, and one take-back");
+    assert_eq!(listed(&doc).await.len(), 2, "Kim's revert, and one take-back");
 }
 
 #[tokio::test(flavor = "multi_thread")]
