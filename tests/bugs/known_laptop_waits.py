@@ -3,7 +3,6 @@ homes are away.
 """
 
 # needs: time
-# open: known-16
 
 import subprocess
 import time

@@ -1,5 +1,5 @@
 """An edit is saved on a laptop and one server. The laptop goes off, and that server loses its disk, so `status` awaits the laptop.
-Its owner is then taken off the document. `status` must not say Safe until the edit is back, which takes a new share.
+Its owner is then taken off the document. `status` must not say Safe until the edit is back.
 
 CONTROL=1: the owner keeps their access.
 """
@@ -36,6 +36,4 @@ L.start()
 until(lambda: "60" in text(P[1], doc), 12)
 is_safe = until(lambda: status(P[1])["safe"], 5)
 print("with the laptop back:", is_safe, text(P[1], doc), "| on the laptop:", text(L, doc, L.token))
-is_dropped = is_safe and "60" not in text(P[1], doc)
-ok(P[1], ADA, doc + "/share", {"authors": ["ada", "lee"]})
-verdict(is_dropped or not until(lambda: "60" in text(P[1], doc) and status(P[1])["safe"], 60))
+verdict(not is_safe or "60" not in text(P[1], doc))

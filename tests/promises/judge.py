@@ -134,6 +134,11 @@ class Judge:
             for f in self.faults + self.laptop_faults
         )
 
+    def uncut(self, t: float) -> float:
+        """The first time from `t` on after which no cut parts the servers for 2 s."""
+        cuts = [f["t1"] for f in self.during(t, t + 2) if f["kind"] in CUTS]
+        return self.uncut(max(cuts)) if cuts else t
+
     def returning(self, c: Json) -> Json | None:
         """The fault from which the call's peer has just come back to an otherwise sound cluster."""
         mine = [
@@ -862,9 +867,9 @@ class Judge:
                 continue
             text, laptop = self.text(c["reply"]), c["peer"] == "lap"
             # A home that is in touch may trail by 2 s, so an edit before then races the removal.
-            raced = any(x["doc"] == c["doc"] and x["t0"] < r["t"] + 2 for x in self.tagged["late"])
+            raced = any(x["doc"] == c["doc"] and x["t0"] < self.uncut(r["t"]) + 2 for x in self.tagged["late"])
             if c["who"] == "admin" and raced:
-                self.notes["reads with a laptop's edit of under 2 s after its owner's removal"] += r["late"] in text
+                self.notes["reads with a laptop's edit from before every home had heard of the removal"] += r["late"] in text
             elif c["who"] == "admin":
                 self.check(
                     "L2",

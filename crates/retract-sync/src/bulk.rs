@@ -42,7 +42,8 @@ impl Subject {
         use DocMessage::{Part, Sealed, Slice};
         match message {
             Message::Doc(doc, _) if pushed(message).is_some() => Some(Self::Pushes(*doc)),
-            Message::Doc(doc, Slice(_) | Part { .. } | Sealed { .. }) => Some(Self::Changes(*doc)),
+            Message::Doc(doc, Slice(_) | Part { .. }) => Some(Self::Changes(*doc)),
+            Message::Doc(_, Sealed { message, .. }) => Self::carried_by(&wire::take(message).ok()?.0?),
             Message::Listing(_) => Some(Self::Listing),
             _ => None,
         }

@@ -121,7 +121,7 @@ impl Replica {
         // Its heartbeats stop covering the document here, which the laptop must learn before the next.
         for peer in self.pins() {
             if cx.links.is_shut_out(*peer, &self.summary) {
-                cx.tell(*peer, DocMessage::Refused { stamp: 0 });
+                cx.tell(*peer, DocMessage::Refused { stamp: 0, has_saved: false });
             }
         }
         let compared = Peers::from_slice(if self.is_in_digests() { self.servers() } else { &[] });
@@ -321,7 +321,7 @@ impl Node {
         self.knowledge.unread.extend(summary_is_old.then_some(doc));
         self.docs.insert(doc, replica);
         self.twins.insert(doc);
-        self.with(doc, |replica, cx| replica.recover_unsaved(cx, unsaved_changes, &replica.summary.version.clone()));
+        self.with(doc, |replica, cx| replica.recover_unsaved(cx, unsaved_changes));
         if has_unsaved_pin {
             self.with(doc, |replica, _| replica.note_unsaved_pin());
         }

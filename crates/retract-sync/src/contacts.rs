@@ -313,6 +313,7 @@ impl Node {
             has_stored_receiver: self.has_stored_entry(peer),
             stored_visitors: self.stored_visitors(peer),
             is_visit_stored: self.is_visit_stored(peer),
+            witnessed: self.last_witnessed(peer),
             sent_ms: self.elapsed_ms(),
             echo_ms: self.links.open.get(&peer).and_then(|link| link.comparison.echo_ms(self.now.steady_ms)),
             roster: self.roster.digest(),

@@ -61,6 +61,7 @@ impl Node {
     pub(crate) fn end_exchanges_with(&mut self, peer: PeerId) {
         self.with_each(|index| &index.exchanging, |replica, _| replica.forget_peer(peer));
         self.agenda.lags.forget(peer);
+        self.keeping.forget_peer(peer);
     }
 
     /// A slow peer can hold its transfers for minutes, so as many again are kept for peers that have none.

@@ -2,7 +2,6 @@
 
 use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
-use crate::contacts::Reach;
 use crate::replica::Reply;
 use crate::wire::{DocMessage, Stamp};
 use crate::{DocId, Node, PeerId};
@@ -21,17 +20,22 @@ impl Node {
         }
         match message {
             DocMessage::Pull { stamp, .. } | DocMessage::Confirm { stamp, .. } if !self.link_may_touch(peer, doc) => {
-                self.links.tell(peer, doc, DocMessage::Refused { stamp: *stamp });
+                self.links.tell(peer, doc, DocMessage::Refused { stamp: *stamp, has_saved: false });
+                if let DocMessage::Confirm { version, saved: Some(saved), .. } = message {
+                    self.take_back_saved(peer, doc, *stamp, version, saved);
+                }
                 false
             }
-            DocMessage::AskExcuse { .. } => !self.link_may_touch(peer, doc),
+            DocMessage::Absent { .. } => true,
             // It may never take the answer, so asking again would keep its copy here for good.
             DocMessage::Slice(_) if self.docs.get(&doc).is_some_and(|replica| replica.role != CopyRole::Home) => {
                 self.with(doc, |replica, _| replica.forget_peer(peer));
                 self.agenda.lags.note_answer(doc, peer, Stamp::MAX);
                 false
             }
-            DocMessage::Push { .. } | DocMessage::Confirm { .. } | DocMessage::Have(_) | DocMessage::Slice(_) => {
+            // Of an owner who is out, only the sealed changes are taken from it.
+            DocMessage::Slice(_) => self.knows_access(doc),
+            DocMessage::Push { .. } | DocMessage::Confirm { .. } | DocMessage::Have(_) => {
                 self.link_may_write(peer, doc)
             }
             // A partial copy may lack the change that restricted the document.
@@ -44,10 +48,14 @@ impl Node {
     }
 
     /// On a laptop: the server tells it nothing more of the document, so its heartbeats and answers show nothing.
-    pub(crate) fn on_refused(&mut self, from: PeerId, doc: DocId, stamp: Stamp) {
+    pub(crate) fn on_refused(&mut self, from: PeerId, doc: DocId, stamp: Stamp, has_saved: bool) {
         if self.links.is_server(from) && self.docs.contains_key(&doc) {
-            self.knowledge.note_refusal(doc, from);
-            self.ask_to_be_excused(from, doc);
+            let is_news = self.knowledge.note_refusal(doc, from);
+            if has_saved {
+                self.on_shown(from, doc, stamp);
+            } else if is_news && self.knowledge.losses.is_showing(doc) {
+                self.show_copy(doc, Some(from));
+            }
             self.with(doc, |replica, cx| {
                 if replica.awaits(cx, from, stamp) {
                     replica.end_pull(cx, from, stamp, Reply::default());
@@ -60,8 +68,8 @@ impl Node {
         self.links.is_server(peer) || (self.knows_access(doc) && self.link_may_touch(peer, doc))
     }
 
-    /// The other homes trust a server, so one that took the changes of a laptop whose owner has been removed would
-    /// spread them. So only a home takes any, and only while a saved removal would have reached it.
+    /// Only a home takes a laptop's changes. Like any other client's, they wait after its start or return until it has
+    /// caught up. What it takes without knowing of a removal is marked later.
     fn knows_access(&mut self, doc: DocId) -> bool {
         let is_caught_up = match self.docs.get(&doc).filter(|replica| replica.is_sound()) {
             Some(replica) if replica.role != CopyRole::Home => return false,
@@ -77,12 +85,6 @@ impl Node {
             poll.unreachable.retain(|peer| !self.is_down(*peer));
             return !poll.waiting && self.count_machines(&poll.unreachable) <= 1;
         }
-        if self.catch_up(doc, 0) != CatchUp::CaughtUp {
-            return false;
-        }
-        let missing: Vec<PeerId> = holders.iter().copied().filter(|peer| !self.keeps_up_with(doc, *peer)).collect();
-        let has_witness = self.docs[&doc].homes().iter().any(|home| !missing.contains(home));
-        let are_gone = missing.iter().all(|peer| self.reach(*peer) == Reach::Unreachable);
-        self.count_machines(&missing) <= 1 || (has_witness && are_gone)
+        self.catch_up(doc, 0) == CatchUp::CaughtUp && !self.has_just_returned(doc)
     }
 }

@@ -15,7 +15,7 @@
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
 //! | The cluster's time | | `clocks`, `growth` |
-//! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `bounds`, `runs` |
+//! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `runs` |
 //! | Finding what is missing | | `anti_entropy`, `lags`, `catch_up`, `handoff` |
 //! | Fetching it | `pull`, `transfer`, `merge`, `serve` | `exchanges` |
 //! | What a copy is known to have, and so what may be claimed | `knowledge` |
@@ -28,7 +28,6 @@ mod actions;
 mod agenda;
 mod anti_entropy;
 mod authors;
-mod bounds;
 mod bulk;
 mod catalog;
 mod catch_up;

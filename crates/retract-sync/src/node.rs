@@ -7,7 +7,6 @@ use retract_store::{Completion, Recovered, Request};
 use crate::actions::Actions;
 use crate::agenda::{Agenda, Index};
 use crate::anti_entropy::Digests;
-use crate::bounds;
 use crate::bulk::Subject;
 use crate::clocks::Clocks;
 use crate::contacts::Contacts;
@@ -107,12 +106,12 @@ impl Node {
             notary: None,
             endings: Endings::default(),
             clocks: Clocks::new(now, seed),
-            keeping: recovered.blobs.get(provenance::BLOB).and_then(|bytes| Keeping::decode(bytes)).unwrap_or_default(),
+            keeping: Keeping::default(),
         };
         node.clock = Clock::starting_at(node.random() >> 9);
         recovered.docs.into_iter().for_each(|listed| node.recover_entry(listed));
         if me.owner.is_some() {
-            node.recover_bounds(&recovered.blobs);
+            node.recover_evidence(&recovered.blobs);
         }
         retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
         node.start_membership(me, key_mark, join, &recovered.blobs);
@@ -187,7 +186,7 @@ impl Node {
             roster: &self.roster,
             ring: &self.ring,
             notary: self.notary.as_ref(),
-            keeping: &self.keeping,
+            keeping: &mut self.keeping,
             endings: &self.endings,
             clocks: &self.clocks,
             links: &mut self.links,
@@ -230,7 +229,7 @@ impl Node {
     fn follow_agenda(&mut self) {
         self.advance_woken();
         self.do_woken_chores();
-        self.store_bounds();
+        self.store_evidence();
         self.start_waiting_loads();
         if self.agenda.lags.due {
             self.start_background_pulls();
@@ -325,7 +324,6 @@ impl Node {
             Completion::SnapshotWanted { doc } => _ = self.with(DocId(doc), Replica::want_snapshot),
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
             Completion::BlobStored { name } if name == provenance::BLOB => self.on_evidence_stored(),
-            Completion::BlobStored { name } if name == bounds::BLOB => self.on_bounds_stored(),
             Completion::BlobStored { name } if name == holders::BLOB => self.on_departures_stored(),
             Completion::BlobStored { .. } => {}
             Completion::Kept { doc } => self.on_kept(DocId(doc)),
@@ -420,7 +418,7 @@ impl Node {
                 self.with(doc, |replica, cx| replica.on_push(cx, Pushed { origin: from, stamp, urgency }, changes));
             }
             DocMessage::Stored { stamp, .. } => self.on_stored(from, doc, stamp),
-            DocMessage::Confirm { stamp, version } => self.on_confirm(from, doc, stamp, version),
+            DocMessage::Confirm { stamp, version, .. } => self.on_confirm(from, doc, stamp, version),
             DocMessage::Confirmed { stamp, epoch, is_at_rest } => {
                 self.on_confirmed(from, doc, stamp, epoch, is_at_rest)
             }
@@ -436,9 +434,7 @@ impl Node {
             DocMessage::Absent { stamp, homes, twin, has_left } => {
                 self.on_absent(from, doc, stamp, homes, Reply { quality: None, twin, has_left })
             }
-            DocMessage::Refused { stamp } => self.on_refused(from, doc, stamp),
-            DocMessage::AskExcuse { stamp, saved, held } => self.on_ask_excuse(from, doc, stamp, [&saved, &held]),
-            DocMessage::Excused { stamp } => self.on_shown(from, doc, stamp),
+            DocMessage::Refused { stamp, has_saved } => self.on_refused(from, doc, stamp, has_saved),
             DocMessage::BarredPin { laptop, is_released } => self.on_barred_pin(from, doc, laptop, is_released),
             DocMessage::Warm => _ = self.document(doc),
             DocMessage::Presence(bytes) => {

@@ -65,7 +65,6 @@ impl Node {
         self.agenda.residency.room.note_weight(doc, 0);
         self.twins.remove(doc);
         self.keeping.forget(doc);
-        self.agenda.saving.bounds.forget(doc);
     }
 
     pub(crate) fn examine_some(&mut self) {

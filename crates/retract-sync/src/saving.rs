@@ -3,13 +3,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use retract_text::Version;
+use retract_text::{Head, Version};
 use smallvec::SmallVec;
 
-use crate::bounds::Bounds;
 use crate::placement::Epoch;
 use crate::replica::{Replica, Wait};
-use crate::wire::{DocMessage, Stamp};
+use crate::wire::{DocMessage, Stamp, Witnessed};
 use crate::{DocId, MAX_REPLICAS, Node, PeerId, Time};
 
 /// A home that has confirmed something.
@@ -28,11 +27,10 @@ pub(crate) struct Saving {
     pub waits: BTreeMap<Wait, (DocId, Stamp, u64)>,
     /// Changes confirmed elsewhere before they were durable here, each after the ticket of its append.
     pub awaiting_disk: Vec<(u64, DocId, Stamp)>,
-    /// Confirmations for others, each to send once its append is durable. In that order.
-    pub owed: VecDeque<(u64, PeerId, DocId, DocMessage<'static>)>,
+    /// Confirmations for others, each to send once its append is durable. In that order. A laptop's names what to seal.
+    pub owed: VecDeque<(u64, PeerId, DocId, DocMessage<'static>, Vec<Head>)>,
     /// `Confirm`s that name changes which have yet to arrive, perhaps of a document that has no replica here.
     pub unmet: BTreeMap<(DocId, PeerId), (Stamp, Version)>,
-    pub bounds: Bounds,
 }
 
 impl Saving {
@@ -92,15 +90,29 @@ impl Node {
     /// `None` if what that peer confirms cannot count yet.
     fn confirmer(&self, peer: PeerId) -> Option<Confirmer> {
         let link = self.links.open.get(&peer).filter(|link| link.is_server())?;
-        let is_unwitnessed = self.own_entry().is_laptop() && !link.last_beat.is_visit_stored;
+        let (own, beat) = (self.own_entry(), &link.last_beat);
+        let is_unwitnessed = own.is_laptop() && !beat.is_visit_stored && beat.witnessed != Some(Witnessed::of(own));
         let home = Confirmer { peer, is_elsewhere: self.is_second_machine(peer), is_unwitnessed };
         (self.is_known(self.me) && self.is_known(peer)).then_some(home)
     }
 
+    /// This is a laptop, and the linked server reaches no machine that has stored their link.
+    fn is_cut_off_with(&self, server: PeerId) -> bool {
+        self.own_entry().is_laptop() && !self.links.open[&server].last_beat.is_visit_stored
+    }
+
+    /// The peer as one that saves the document's changes, if any wait for that.
+    fn save_with(&mut self, peer: PeerId, doc: DocId, stamp: Stamp) -> Option<Confirmer> {
+        let home = self.agenda.index.saving.contains(&doc).then(|| self.confirmer(peer))??;
+        if self.is_cut_off_with(peer) {
+            self.knowledge.losses.show_also(doc, stamp);
+        }
+        // A laptop whose disk has failed has not stored the seal.
+        (self.disk.failure.is_none() || !self.own_entry().is_laptop()).then_some(home)
+    }
+
     pub(crate) fn on_stored(&mut self, from: PeerId, doc: DocId, stamp: Stamp) {
-        if self.agenda.index.saving.contains(&doc)
-            && let Some(home) = self.confirmer(from)
-        {
+        if let Some(home) = self.save_with(from, doc, stamp) {
             self.with(doc, |replica, cx| replica.on_stored(cx, home, stamp));
         }
     }
@@ -110,7 +122,7 @@ impl Node {
         if !self.clock.has_made(stamp) || !self.links.is_server(from) {
             return;
         }
-        if let Some(home) = self.confirmer(from) {
+        if let Some(home) = self.save_with(from, doc, stamp) {
             self.with(doc, |replica, cx| replica.on_confirmed(cx, home, stamp));
         }
         self.on_shown(from, doc, stamp);
@@ -122,7 +134,7 @@ impl Node {
     pub(crate) fn on_shown(&mut self, from: PeerId, doc: DocId, stamp: Stamp) {
         let Some(home) = self.confirmer(from).filter(|_| self.clock.has_made(stamp)) else { return };
         // Or a server that is cut off could clear a laptop of the doubt about that very server.
-        let is_only_one = |replica: &Replica| home.is_unwitnessed && replica.other_homes > 2;
+        let is_only_one = |replica: &Replica| self.is_cut_off_with(from) && replica.other_homes > 2;
         if home.is_elsewhere && !self.docs.get(&doc).is_some_and(is_only_one) {
             self.note_shown(doc, stamp);
         }
@@ -135,7 +147,7 @@ impl Node {
             _ = self.document(doc);
         }
         if self.holds(doc, &version) {
-            self.with(doc, |replica, cx| replica.confirm_version(cx, from, stamp));
+            self.with(doc, |replica, cx| replica.confirm_version(cx, from, stamp, &version));
         } else {
             // The older question stays: under load the newest is always a little ahead.
             self.agenda.saving.unmet.entry((doc, from)).or_insert_with(|| (stamp, version.clone()));
@@ -145,10 +157,11 @@ impl Node {
 
     pub(crate) fn on_durable(&mut self, through: u64) {
         self.disk.durable = self.disk.durable.max(through);
-        let saving = &mut self.agenda.saving;
-        while let Some((_, peer, doc, message)) = saving.owed.pop_front_if(|owed| owed.0 <= through) {
-            self.links.tell(peer, doc, message);
+        while let Some((_, peer, doc, message, heads)) = self.agenda.saving.owed.pop_front_if(|owed| owed.0 <= through)
+        {
+            self.context(doc).tell_sealed(peer, message, || heads);
         }
+        let saving = &mut self.agenda.saving;
         let durable: Vec<_> = saving.awaiting_disk.extract_if(.., |(appended, ..)| *appended <= through).collect();
         for (_, doc, stamp) in durable {
             self.with(doc, |replica, cx| replica.end_saving(cx, stamp));

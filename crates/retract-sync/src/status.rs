@@ -96,7 +96,7 @@ impl Node {
         }
     }
 
-    /// A laptop whose owner has lost access is not held up: its edits are never taken.
+    /// A laptop whose owner has lost access is not held up: its unsaved edits are never taken.
     fn refused_work(&self) -> Vec<(PeerId, DocId)> {
         let refused = self.links.open.iter().flat_map(|(peer, link)| link.refused.iter().map(|it| (*peer, it)));
         // If even its first change is refused, there is no copy here. And another server may have taken the work since.

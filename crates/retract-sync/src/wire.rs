@@ -10,7 +10,7 @@ use serde_bytes::{ByteBuf, Bytes};
 
 use crate::knowledge::{Lack, Notices};
 use crate::placement::Epoch;
-use crate::provenance::{Evidence, Seal};
+use crate::provenance::{Evidence, Saved, Seal};
 use crate::survey::{Offer, Wanted};
 use crate::{Channel, ClusterId, DocId, Doubt, Life, Member, Names, PeerId, Query, Status};
 
@@ -116,6 +116,8 @@ pub(crate) enum DocMessage<'a> {
     Confirm {
         stamp: Stamp,
         version: Version,
+        /// From a laptop that has to show a copy which it is refused.
+        saved: Option<Box<Saved>>,
     },
     /// A seated holder has that version on disk.
     Confirmed {
@@ -163,7 +165,7 @@ pub(crate) enum DocMessage<'a> {
     /// An editor has opened the document, so edits will follow: load it.
     Warm,
     Presence(#[serde(borrow)] &'a Bytes),
-    /// For a laptop: a whole message that carries changes, and the seals to store before taking it.
+    /// For a laptop: a whole message that carries or confirms changes, and the seals to store before taking it.
     Sealed {
         seals: Vec<Seal>,
         #[serde(borrow)]
@@ -172,17 +174,8 @@ pub(crate) enum DocMessage<'a> {
     /// For a laptop: its owner may not read the document. It answers a `Pull` or a `Confirm`, or nothing.
     Refused {
         stamp: Stamp,
-    },
-    /// From a laptop that is refused a copy which it has to show: all that it can have saved of that.
-    AskExcuse {
-        stamp: Stamp,
-        saved: Version,
-        /// All that it holds. After damage, that can be less.
-        held: Version,
-    },
-    /// The answer, if the homes lack none of that.
-    Excused {
-        stamp: Stamp,
+        /// A seated holder has on disk all that the `Confirm` named as saved.
+        has_saved: bool,
     },
     /// Between homes: whether the sender has released the pin of a laptop that is shut out. If not, it is a question.
     BarredPin {
@@ -282,9 +275,24 @@ pub(crate) struct Beat {
     pub stored_visitors: Option<Stamp>,
     /// To a laptop: another machine has stored that it is here.
     pub is_visit_stored: bool,
+    /// How it stood when such a machine was last heard from.
+    pub witnessed: Option<Witnessed>,
     pub sent_ms: u64,
     /// By the receiver's clock, this was sent no earlier.
     pub echo_ms: Option<u64>,
+}
+
+/// Another machine keeps a laptop among a server's visitors for at least as long as this describes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Witnessed {
+    life: Life,
+    shown: u64,
+}
+
+impl Witnessed {
+    pub fn of(laptop: &Member) -> Self {
+        Self { life: laptop.life, shown: laptop.marks.shown }
+    }
 }
 
 /// The laptops that may have saved a change with a server alone, at one time of one life.
@@ -408,6 +416,17 @@ pub(crate) fn put_change(out: &mut Vec<u8>, change: &[u8]) {
 pub(crate) fn heads_in(mut row: &[u8]) -> Vec<Head> {
     let next = || take_change(row).ok().inspect(|(_, rest)| row = rest).map(|(change, _)| change.id().head());
     std::iter::from_fn(next).collect()
+}
+
+/// Those of them that the next does not build on.
+pub(crate) fn tips_in(mut row: &[u8]) -> Vec<Head> {
+    let mut tips = Vec::new();
+    while let Ok((change, rest)) = take_change(row) {
+        tips.pop_if(|last| change.label().is_ok_and(|label| label.parents.contains(last)));
+        tips.push(change.id().head());
+        row = rest;
+    }
+    tips
 }
 
 /// The first change of a push, and the bytes after it.

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use retract_store::{LOST_LOG, Request};
 
 use crate::catalog::{CopyRole, pins_of};
+use crate::ids::all_peers_of;
 use crate::member::Start;
 use crate::wire::Stamp;
 use crate::{Action, DocId, Member, MemberState, Node, PeerId, Summary};
@@ -60,6 +61,18 @@ impl Losses {
         losses
     }
 
+    /// A showing that is under way must also cover what this peer held at `stamp`.
+    pub fn show_also(&mut self, doc: DocId, stamp: Stamp) {
+        if let Some(showing) = &mut self.showing {
+            let least = showing.docs.entry(doc).or_default();
+            *least = stamp.max(*least);
+        }
+    }
+
+    pub fn is_showing(&self, doc: DocId) -> bool {
+        self.showing.as_ref().is_some_and(|showing| showing.docs.contains_key(&doc))
+    }
+
     /// The folder is new, or older than this peer's last start.
     pub fn note_lost_disk(&mut self) {
         (self.is_unannounced, self.is_of_disk, self.is_roster_old) = (true, true, true);
@@ -69,8 +82,8 @@ impl Losses {
 /// The copies that no home has confirmed since the loss with this number.
 struct Showing {
     loss: u64,
-    began: Stamp,
-    docs: BTreeSet<DocId>,
+    /// Each with the earliest time as of which that counts.
+    docs: BTreeMap<DocId, Stamp>,
     /// The last one that was offered, and when the next are due.
     last: Option<DocId>,
     due_ms: u64,
@@ -150,13 +163,14 @@ impl Node {
             return;
         }
         let mut showing = self.knowledge.losses.showing.take().filter(|it| it.loss == loss).unwrap_or_else(|| {
-            Showing { loss, began: self.stamp(), docs: self.docs.keys().copied().collect(), last: None, due_ms: 0 }
+            let began = self.stamp();
+            Showing { loss, docs: self.docs.keys().map(|doc| (*doc, began)).collect(), last: None, due_ms: 0 }
         });
         if now_ms >= showing.due_ms {
-            showing.docs.retain(|doc| self.summary(*doc).is_some());
-            let (done, rest): (Vec<DocId>, Vec<_>) = showing.docs.iter().partition(|doc| Some(**doc) <= showing.last);
+            showing.docs.retain(|doc, _| self.summary(*doc).is_some());
+            let (done, rest): (Vec<DocId>, Vec<_>) = showing.docs.keys().partition(|doc| Some(**doc) <= showing.last);
             for doc in rest.into_iter().chain(done).take(BATCH) {
-                self.with(doc, |replica, cx| replica.ask_to_confirm(cx, None));
+                self.show_copy(doc, None);
                 showing.last = Some(doc);
             }
             showing.due_ms = now_ms + REPEAT_MS;
@@ -165,9 +179,18 @@ impl Node {
         self.end_showing_if_done();
     }
 
+    /// A laptop that is refused the document answers only for what it may have called saved.
+    pub(crate) fn show_copy(&mut self, doc: DocId, only: Option<PeerId>) {
+        let is_refused = self.knowledge.refusals.range(all_peers_of(doc)).next().is_some();
+        // The doubt that follows a restart is about a visit, and a laptop has kept a record in every visit.
+        let saved = is_refused.then(|| self.saved_here(doc, self.may_hold_only_copies(self.own_entry())));
+        self.with(doc, |replica, cx| replica.show(cx, only, saved));
+    }
+
     /// A home on another machine has all that this peer held at `stamp`, or has no need of it.
     pub(crate) fn note_shown(&mut self, doc: DocId, stamp: Stamp) {
-        if let Some(showing) = self.knowledge.losses.showing.as_mut().filter(|showing| stamp > showing.began) {
+        let is_covered = |showing: &&mut Showing| showing.docs.get(&doc).is_some_and(|least| stamp >= *least);
+        if let Some(showing) = self.knowledge.losses.showing.as_mut().filter(is_covered) {
             showing.docs.remove(&doc);
             self.end_showing_if_done();
         }

@@ -121,8 +121,9 @@ impl Knowledge {
         self.dues.settle(doc, peer, stamp);
     }
 
-    pub fn note_refusal(&mut self, doc: DocId, peer: PeerId) {
-        self.refusals.insert((doc, peer));
+    /// Says whether that is news.
+    pub fn note_refusal(&mut self, doc: DocId, peer: PeerId) -> bool {
+        self.refusals.insert((doc, peer))
     }
 
     /// The server has told of its copy.

@@ -18,6 +18,7 @@ const LONGEST_ROUND_TRIP_MS: u64 = 3_000;
 #[derive(Clone, Copy)]
 pub(super) struct Return {
     at_ms: u64,
+    stamp: Stamp,
     /// Its links look dead until it has dialled again or read its sockets.
     has_slept: bool,
 }
@@ -44,7 +45,7 @@ impl Node {
     fn note_return(&mut self, has_slept: bool) {
         // A laptop opens its pins at once, and the servers judge what it writes.
         if !self.own_entry().is_laptop() {
-            self.knowledge.returned = Some(Return { at_ms: self.elapsed_ms(), has_slept });
+            self.knowledge.returned = Some(Return { at_ms: self.elapsed_ms(), stamp: self.stamp(), has_slept });
         }
     }
 
@@ -64,24 +65,27 @@ impl Node {
     /// the peer's patience does not stop its typists.
     pub(crate) fn awaits_news(&mut self, doc: DocId, asked: Stamp, waited_ms: u64) -> bool {
         let Some(at_ms) = self.unchecked_return_ms(doc) else { return false };
-        let mut unheard = self.possible_holders(doc);
-        unheard.retain(|peer| !self.was_in_touch_at(doc, *peer, at_ms));
-        let is_patient = waited_ms < self.tuning.patience_ms + self.slowest_round_trip_ms().min(LONGEST_ROUND_TRIP_MS);
-        // Any other copy is about to catch up.
-        if self.docs[&doc].stays_caught_up() && self.count_machines(&unheard) > 1 && is_patient {
-            let poll = self.poll_peers(doc, &unheard, asked);
-            if poll.waiting || (self.is_waking() && !poll.unreachable.is_empty()) {
-                return true;
-            }
-        }
-        self.loaded_mut(doc).into_iter().for_each(|loaded| loaded.checked_return_ms = Some(at_ms));
-        false
+        let is_waiting = self.polls_holders(doc, at_ms, asked, waited_ms);
+        self.loaded_mut(doc).filter(|_| !is_waiting).into_iter().for_each(|it| it.checked_return_ms = Some(at_ms));
+        is_waiting
     }
 
-    /// The copy is as much in touch with this possible holder as the length of their link allows.
-    pub(crate) fn keeps_up_with(&self, doc: DocId, peer: PeerId) -> bool {
-        let sent_ms = self.elapsed_ms().saturating_sub(self.round_trip_ms(peer).min(LONGEST_ROUND_TRIP_MS));
-        self.is_in_touch(doc, peer) || (self.reach(peer) == Reach::InTouch && self.was_in_touch_at(doc, peer, sent_ms))
+    /// The same for a laptop's changes, which it repeats, so that they wait from the return on.
+    pub(crate) fn has_just_returned(&mut self, doc: DocId) -> bool {
+        let returned = self.knowledge.returned.filter(|_| self.unchecked_return_ms(doc).is_some());
+        returned.is_some_and(|it| self.polls_holders(doc, it.at_ms, it.stamp, self.elapsed_ms() - it.at_ms))
+    }
+
+    fn polls_holders(&mut self, doc: DocId, returned_ms: u64, asked: Stamp, waited_ms: u64) -> bool {
+        let mut unheard = self.possible_holders(doc);
+        unheard.retain(|peer| !self.was_in_touch_at(doc, *peer, returned_ms));
+        let is_patient = waited_ms < self.tuning.patience_ms + self.slowest_round_trip_ms().min(LONGEST_ROUND_TRIP_MS);
+        // Any other copy is about to catch up.
+        if !self.docs[&doc].stays_caught_up() || self.count_machines(&unheard) <= 1 || !is_patient {
+            return false;
+        }
+        let poll = self.poll_peers(doc, &unheard, asked);
+        poll.waiting || (self.is_waking() && !poll.unreachable.is_empty())
     }
 
     fn was_in_touch_at(&self, doc: DocId, peer: PeerId, time_ms: u64) -> bool {

@@ -4,15 +4,17 @@
 //! | --- | --- |
 //! | The owner's | The link's certificate |
 //! | By another token's holder, on that laptop | A proof that the laptop has seen the token |
-//! | Anyone's, passed on | A seal that a server sent with it, or with a descendant |
+//! | Anyone's, which a server has held | The seal that came with it or its confirmation, or with a descendant's |
 //!
-//! The last is needed because a laptop can be the only one to hold a server's unsaved change, and all that its owner
-//! writes afterwards builds on that. `keeping` is the laptop's side, and `vetting` the server's.
+//! The last is needed because a laptop can be the only one to hold a change: a server's unsaved one, on which all its later
+//! work builds, or one that it saved with a server whose disk is then lost. A seal is good also once the owner is shut out,
+//! and the other two are not. `keeping` is the laptop's side, and `vetting` the server's.
 
 mod keeping;
+mod unsealed;
 mod vetting;
 
-use retract_text::{AuthorKind, Head};
+use retract_text::{AuthorKind, Head, Version};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::keeping::{BLOB, Keeping};
@@ -66,4 +68,21 @@ impl Notary {
 pub(crate) struct Evidence {
     seals: Vec<Seal>,
     proofs: Vec<String>,
+}
+
+/// All that a laptop may have called saved of a document.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Saved {
+    seals: Vec<Seal>,
+    unsealed: Vec<Head>,
+}
+
+impl Saved {
+    /// What a home takes back, and the rest. That includes what was sealed under an earlier key.
+    pub fn weigh(&self, notary: Option<&Notary>, doc: DocId) -> (Version, Version) {
+        let (sound, unsound): (Vec<&Seal>, _) =
+            self.seals.iter().partition(|seal| notary.is_some_and(|notary| notary.made(doc, seal)));
+        let rest = unsound.iter().map(|seal| seal.head).chain(self.unsealed.iter().copied());
+        (sound.iter().map(|seal| seal.head).collect(), rest.collect())
+    }
 }

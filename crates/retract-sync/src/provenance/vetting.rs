@@ -19,6 +19,8 @@ pub(crate) struct Suspects {
     sealed: BTreeSet<Head>,
     /// One of those has come since the changes were last judged.
     has_new_seal: bool,
+    /// The owner was out when the last slice came, so only seals count. That slice may itself have her leave.
+    is_shut_out: bool,
 }
 
 fn size(changes: &[Change]) -> usize {
@@ -46,7 +48,7 @@ fn is_honest((name, value): &(&str, &str), by: &Signature) -> bool {
 }
 
 impl Context<'_> {
-    /// Sends a message that carries changes. To a laptop, it goes with seals for those that `heads` gives.
+    /// Sends a message that carries or confirms changes. To a laptop, it goes with seals for those that `heads` gives.
     pub fn tell_sealed(&mut self, to: PeerId, message: DocMessage, heads: impl FnOnce() -> Vec<Head>) {
         let Some(notary) = self.notary.filter(|_| self.links.is_laptop(to)) else { return self.tell(to, message) };
         let (seals, mut encoded) = (heads().into_iter().map(|head| notary.seal(self.doc, head)).collect(), Vec::new());
@@ -76,9 +78,9 @@ impl Node {
         label.only_closes || (known && label.attributes.iter().all(|attribute| is_honest(attribute, by)))
     }
 
-    fn needs_no_seal(&self, laptop: PeerId, doc: DocId, change: &Change) -> bool {
+    fn needs_no_seal(&self, laptop: PeerId, doc: DocId, change: &Change, is_shut_out: bool) -> bool {
         let (Some(live), Ok(label)) = (self.loaded(doc), change.label()) else { return false };
-        self.may_have_written(laptop, doc, &label, live.document.signature(change.id().run))
+        (!is_shut_out && self.may_have_written(laptop, doc, &label, live.document.signature(change.id().run)))
             || live.document.holds(&change.id().into())
     }
 
@@ -110,14 +112,15 @@ impl Node {
     ) -> Verdict {
         let kept = self.suspects(doc, laptop).map(std::mem::take);
         let mut suspects = kept.filter(|kept| kept.stamp == stamp).unwrap_or(Suspects { stamp, ..Suspects::default() });
+        suspects.is_shut_out = !self.link_may_touch(laptop, doc);
         let (has_evidence, mut unweighed) = (evidence.is_some(), evidence);
         if let Some(evidence) = unweighed.take_if(|_| !is_last) {
             suspects.sealed = self.weigh(laptop, doc, evidence);
         }
         for change in changes {
-            if suspects.changes.is_empty() && self.needs_no_seal(laptop, doc, &change) {
+            if suspects.changes.is_empty() && self.needs_no_seal(laptop, doc, &change, suspects.is_shut_out) {
                 self.with(doc, |replica, cx| replica.receive(cx, [change]));
-            } else {
+            } else if !self.holds(doc, &change.id().into()) {
                 suspects.bytes += change.bytes().len();
                 suspects.has_new_seal |= suspects.sealed.contains(&change.id().head());
                 suspects.changes.push(change);
@@ -159,7 +162,9 @@ impl Node {
             lacking
                 .retain(|parent| !self.loaded(doc).is_some_and(|it| it.document.holds(&Version::from(vec![*parent]))));
             has_gap |= lacking.iter().any(|parent| !refused.contains(parent));
-            if lacking.is_empty() && (sealed.contains(&change.id().head()) || self.needs_no_seal(laptop, doc, &change))
+            if lacking.is_empty()
+                && (sealed.contains(&change.id().head())
+                    || self.needs_no_seal(laptop, doc, &change, suspects.is_shut_out))
             {
                 self.with(doc, |replica, cx| replica.receive(cx, [change]));
             } else {

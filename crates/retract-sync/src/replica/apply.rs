@@ -8,7 +8,7 @@ use retract_text::{Change, ChangeId, Head, Patches, Received, Written};
 use super::orphans::Orphan;
 use super::{Context, Loaded, Replica};
 use crate::companions::undo_late_revert;
-use crate::wire::{self, DocMessage, Stamp, Urgency};
+use crate::wire::{self, Stamp, Urgency};
 use crate::{Action, Changed, PeerId};
 
 /// Changes came live from their origin, which awaits an answer.
@@ -109,11 +109,7 @@ impl Replica {
             self.note_whole(cx);
             if cx.links.is_laptop(push.origin) && self.is_unlisted(cx.roster) {
                 self.found_list(cx, &[]);
-                self.confirm_when_durable(
-                    cx,
-                    push.origin,
-                    DocMessage::Stored { stamp: push.stamp, urgency: push.urgency },
-                );
+                self.confirm_push(cx, push, changes);
             }
         }
     }
@@ -182,7 +178,8 @@ impl Replica {
     }
 
     /// A push is answered only when all of it is held, so the rest waits with the first change that has to.
-    fn take_row(&mut self, cx: &mut Context, mut row: &[u8], push: Option<Pushed>, intake: &mut Intake) -> bool {
+    fn take_row(&mut self, cx: &mut Context, whole: &[u8], push: Option<Pushed>, intake: &mut Intake) -> bool {
+        let mut row = whole;
         while !row.is_empty() {
             let Ok((change, rest)) = wire::take_change(row) else {
                 cx.counters.bad_frames += 1;
@@ -190,7 +187,9 @@ impl Replica {
             };
             if let Err(NotTaken(missing)) = self.take(cx, &change, push.map(|push| push.origin), intake) {
                 if let Some(parent) = missing {
-                    self.keep_orphan(cx, parent, Orphan { changes: row.to_vec(), push });
+                    // The answer to a laptop has to seal all of its push.
+                    let kept = if push.is_some_and(|push| !cx.links.is_server(push.origin)) { whole } else { row };
+                    self.keep_orphan(cx, parent, Orphan { changes: kept.to_vec(), push });
                 }
                 if let Some(push) = push {
                     cx.note_lag(push.origin, change.id().into(), false);
@@ -199,8 +198,8 @@ impl Replica {
             }
             row = rest;
         }
-        if let Some(Pushed { origin, stamp, urgency }) = push {
-            self.confirm_when_durable(cx, origin, DocMessage::Stored { stamp, urgency });
+        if let Some(push) = push {
+            self.confirm_push(cx, push, whole);
         }
         true
     }

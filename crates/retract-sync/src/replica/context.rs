@@ -82,7 +82,7 @@ pub(crate) struct Context<'a> {
     pub roster: &'a Roster,
     pub ring: &'a Ring,
     pub notary: Option<&'a Notary>,
-    pub keeping: &'a Keeping,
+    pub keeping: &'a mut Keeping,
     pub endings: &'a Endings,
     pub clocks: &'a Clocks,
 

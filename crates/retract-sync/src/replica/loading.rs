@@ -126,11 +126,9 @@ impl Replica {
         if summary_was_old {
             // The log does not say which of these were written here, or who has confirmed them.
             let unnoted = built.tail.iter().rev().take_while(|head| !self.summary.version.heads().contains(head));
-            self.recover_unsaved(cx, unnoted.count() as u64, &built.summary.version);
-        } else if damaged {
-            self.recover_unsaved(cx, 0, &built.summary.version);
+            self.recover_unsaved(cx, unnoted.count() as u64);
         }
-        cx.agenda.saving.bounds.note_loaded(cx.doc, &built.summary.version);
+        cx.keeping.note_loaded(cx.doc, &built.summary.version);
         let access = self.summary.access.clone();
         built.summary.succeed(&self.summary, cx.agenda.changes.learning_ms(cx.now));
         built.summary.forget_growth_after(if damaged { 0 } else { built.document.operations() });

@@ -6,16 +6,16 @@
 
 use std::collections::VecDeque;
 
-use retract_text::{Document, Head, Version};
+use retract_text::{Head, Version};
 use smallvec::{SmallVec, smallvec};
 
-use super::{Context, Replica};
-use crate::bounds::{Confirmed, joined};
+use super::{Context, Pushed, Replica};
 use crate::catalog::CopyRole;
 use crate::ids::all_peers_of;
+use crate::provenance::Saved;
 use crate::roster::Roster;
 use crate::saving::Confirmer;
-use crate::wire::{DocMessage, Stamp};
+use crate::wire::{self, DocMessage, Stamp};
 use crate::{DocId, Error, Outcome, PeerId, Ticket};
 
 /// A push that goes unanswered this long is followed by a `Confirm`, which needs no earlier message to have arrived.
@@ -49,8 +49,6 @@ struct Unsaved {
 struct Backlog {
     count: u64,
     newest: Stamp,
-    /// On a laptop: has them all, and nothing that came after `newest`.
-    heads: Version,
     /// With the time of what it has confirmed.
     first_home: Option<(Confirmer, Stamp)>,
     since_ms: u64,
@@ -68,7 +66,7 @@ pub(super) struct Pending {
 
 impl Backlog {
     fn since(since_ms: u64) -> Self {
-        Self { count: 0, newest: 0, heads: Version::default(), first_home: None, since_ms }
+        Self { count: 0, newest: 0, first_home: None, since_ms }
     }
 }
 
@@ -95,23 +93,19 @@ impl Pending {
         self.recent.binary_search_by_key(&stamp, |change| change.stamp).ok()
     }
 
-    fn fold_abandoned(&mut self, now_ms: u64, bounded: Option<&Document>) {
+    fn fold_abandoned(&mut self, now_ms: u64) {
         let abandoned = |change: &mut Unsaved| {
             change.waits.is_empty() && !change.confirmed && now_ms - change.since_ms >= CONFIRM_AFTER_MS
         };
         while let Some(change) = self.recent.pop_front_if(abandoned) {
-            self.fold(&change, bounded);
+            self.fold(&change);
         }
     }
 
-    /// `bounded` is the document, if this peer keeps a bound of what it has saved of it.
-    fn fold(&mut self, change: &Unsaved, bounded: Option<&Document>) {
+    fn fold(&mut self, change: &Unsaved) {
         if change.written {
             let older = self.older.get_or_insert(Backlog::since(change.since_ms));
             (older.count, older.newest) = (older.count + change.heads.len() as u64, change.stamp);
-            if bounded.is_some() {
-                older.heads = joined(&older.heads, &change.heads, bounded);
-            }
         }
     }
 }
@@ -153,15 +147,12 @@ impl Replica {
         true
     }
 
-    /// After a start or a load: so many more changes on this disk are not known to be saved. `held` is all that it has.
-    pub fn recover_unsaved(&mut self, cx: &mut Context, count: u64, held: &Version) {
+    /// After a start or a load: so many more changes on this disk are not known to be saved.
+    pub fn recover_unsaved(&mut self, cx: &mut Context, count: u64) {
         if count > 0 {
             let older =
                 self.ongoing().pending.get_or_insert_default().older.get_or_insert(Backlog::since(cx.now.steady_ms));
             (older.count, older.newest) = (older.count + count, cx.clock.stamp());
-        }
-        if let Some(older) = self.pending_mut().and_then(|pending| pending.older.as_mut()) {
-            older.heads = held.clone();
         }
     }
 
@@ -169,7 +160,7 @@ impl Replica {
     pub(super) fn abandon_saves(&mut self, cx: &mut Context) {
         let Some(pending) = self.pending_mut() else { return };
         while let Some(change) = pending.recent.pop_front() {
-            pending.fold(&change, None);
+            pending.fold(&change);
             for wait in change.waits {
                 cx.agenda.saving.waits.remove(&wait);
                 cx.finish(wait.1, Err(Error::Busy("it is reading the document again")));
@@ -207,6 +198,11 @@ impl Replica {
 
     /// Asks the holders, or one of them, to confirm all that this peer holds.
     pub fn ask_to_confirm(&mut self, cx: &mut Context, only: Option<PeerId>) {
+        self.show(cx, only, None);
+    }
+
+    /// The same, with the part of it that holders who refuse this laptop are to confirm.
+    pub fn show(&mut self, cx: &mut Context, only: Option<PeerId>, saved: Option<Saved>) {
         // The answer would be taken to cover changes that the summary does not name.
         if self.summary_is_old && self.is_loading() {
             return;
@@ -214,8 +210,8 @@ impl Replica {
         self.refresh_summary(cx);
         let homes: SmallVec<[PeerId; 8]> =
             self.servers().iter().copied().filter(|home| only.is_none_or(|only| only == *home)).collect();
-        let confirm = DocMessage::Confirm { stamp: cx.clock.stamp(), version: self.summary.version.clone() };
-        cx.links.tell_each(&homes, cx.doc, confirm);
+        let (stamp, version) = (cx.clock.stamp(), self.summary.version.clone());
+        cx.links.tell_each(&homes, cx.doc, DocMessage::Confirm { stamp, version, saved: saved.map(Box::new) });
         if !self.is_in_digests() {
             cx.agenda.wanted.extend(homes);
         }
@@ -243,13 +239,15 @@ impl Replica {
             let first = older.first_home.replace((home, stamp)).filter(|(_, stamp)| older.newest < *stamp);
             older.newest < stamp && home.completes(first.map(|(first, _)| first), needs_two, cx.roster)
         };
-        let backlog = pending.older.as_mut().and_then(|it| is_saved(it).then(|| (it.newest, it.heads.clone())));
+        let had_backlog = pending.older.take_if(is_saved).is_some();
         let covered = pending.recent.iter().map(|change| change.stamp).take_while(|other| *other < stamp);
         for stamp in covered.collect::<Vec<_>>() {
             self.on_stored(cx, home, stamp);
         }
-        if let Some((newest, heads)) = backlog {
-            self.bound_and_call_saved(cx, Confirmed::Backlog(newest), heads.heads());
+        if had_backlog {
+            self.forget_if_saved();
+            // The stored summary counts those as unsaved.
+            self.store_summary(cx);
         }
     }
 
@@ -269,38 +267,21 @@ impl Replica {
         let Some(change) = self.tracked(stamp) else { return };
         let was_confirmed = std::mem::replace(&mut change.confirmed, true);
         if change.appended <= cx.disk.durable {
-            let heads = change.heads.clone();
-            self.bound_and_call_saved(cx, Confirmed::Push(stamp), &heads);
+            self.call_saved(cx, stamp);
         } else if !was_confirmed {
             cx.agenda.saving.awaiting_disk.push((change.appended, cx.doc, stamp));
         }
     }
 
-    fn bound_and_call_saved(&mut self, cx: &mut Context, confirmed: Confirmed, heads: &[Head]) {
-        if cx.is_on_laptop() {
-            cx.raise_bound(confirmed, heads, self.loaded().map(|loaded| &loaded.document));
-        } else {
-            self.call_saved(cx, confirmed);
-        }
-    }
-
-    /// The only way in which a change stops counting as unsaved.
-    pub fn call_saved(&mut self, cx: &mut Context, confirmed: Confirmed) {
+    fn call_saved(&mut self, cx: &mut Context, stamp: Stamp) {
         let Some(pending) = self.pending_mut() else { return };
-        let (has_pin, mut had_backlog) = (pending.has_pin, false);
-        match confirmed {
-            Confirmed::Push(stamp) => {
-                let change = pending.position(stamp).and_then(|at| pending.recent.remove(at));
-                for wait in change.into_iter().flat_map(|change| change.waits) {
-                    cx.agenda.saving.waits.remove(&wait);
-                    cx.finish(wait.1, Ok(Outcome::Saved(true)));
-                }
-            }
-            Confirmed::Backlog(newest) => had_backlog = pending.older.take_if(|it| it.newest == newest).is_some(),
+        let (had_pin, change) = (pending.has_pin, pending.position(stamp).and_then(|at| pending.recent.remove(at)));
+        for wait in change.into_iter().flat_map(|change| change.waits) {
+            cx.agenda.saving.waits.remove(&wait);
+            cx.finish(wait.1, Ok(Outcome::Saved(true)));
         }
         self.forget_if_saved();
-        // The stored summary counts those as unsaved.
-        if had_backlog || (has_pin && !self.is_saving()) {
+        if had_pin && !self.is_saving() {
             self.store_summary(cx);
         }
     }
@@ -331,7 +312,7 @@ impl Replica {
     pub fn chase_unsaved(&mut self, cx: &mut Context) {
         let Some(pending) = self.ongoing.as_mut().and_then(|ongoing| ongoing.pending.as_mut()) else { return };
         let now_ms = cx.now.steady_ms;
-        pending.fold_abandoned(now_ms, self.loaded.as_ref().filter(|_| cx.is_on_laptop()).map(|it| &it.document));
+        pending.fold_abandoned(now_ms);
         let Some(since_ms) = pending.since_ms() else { return self.forget_if_saved() };
         if now_ms - since_ms.max(pending.asked_ms) >= CONFIRM_AFTER_MS {
             pending.asked_ms = now_ms;
@@ -356,28 +337,40 @@ impl Replica {
     // ---- A home's side ----
 
     /// Sends a confirmation once all that this peer holds of the document is durable. Only a seated holder confirms:
-    /// no reader would know to ask any other.
-    pub fn confirm_when_durable(&self, cx: &mut Context, peer: PeerId, message: DocMessage<'static>) {
+    /// no reader would know to ask any other. A laptop gets seals for the changes that `heads` gives.
+    pub fn confirm_when_durable(
+        &self,
+        cx: &mut Context,
+        peer: PeerId,
+        message: DocMessage<'static>,
+        heads: impl FnOnce() -> Vec<Head>,
+    ) {
         if !self.standing.is_seated || cx.disk.failure.is_some() {
             return;
         }
         if self.appended <= cx.disk.durable {
-            cx.tell(peer, message);
+            cx.tell_sealed(peer, message, heads);
         } else if cx.agenda.saving.owed.len() < MAX_OWED {
-            cx.agenda.saving.owed.push_back((cx.disk.appended, peer, cx.doc, message));
+            let heads = if cx.links.is_server(peer) { Vec::new() } else { heads() };
+            cx.agenda.saving.owed.push_back((cx.disk.appended, peer, cx.doc, message, heads));
         }
     }
 
+    /// The answer to a push, all of whose changes are here.
+    pub(super) fn confirm_push(&self, cx: &mut Context, Pushed { origin, stamp, urgency }: Pushed, changes: &[u8]) {
+        self.confirm_when_durable(cx, origin, DocMessage::Stored { stamp, urgency }, || wire::tips_in(changes));
+    }
+
     /// The answer to a `Confirm` whose version is here.
-    pub fn confirm_version(&self, cx: &mut Context, peer: PeerId, stamp: Stamp) {
-        let (epoch, is_at_rest) = (cx.ring.epoch(), self.is_at_rest());
-        self.confirm_when_durable(cx, peer, DocMessage::Confirmed { stamp, epoch, is_at_rest });
+    pub fn confirm_version(&self, cx: &mut Context, peer: PeerId, stamp: Stamp, version: &Version) {
+        let confirmed = DocMessage::Confirmed { stamp, epoch: cx.ring.epoch(), is_at_rest: self.is_at_rest() };
+        self.confirm_when_durable(cx, peer, confirmed, || version.heads().to_vec());
     }
 
     pub(super) fn answer_confirms(&self, cx: &mut Context) {
         let met = cx.agenda.saving.unmet.extract_if(all_peers_of(cx.doc), |_, (_, version)| self.holds(version));
-        for ((_, peer), (stamp, _)) in met.collect::<Vec<_>>() {
-            self.confirm_version(cx, peer, stamp);
+        for ((_, peer), (stamp, version)) in met.collect::<Vec<_>>() {
+            self.confirm_version(cx, peer, stamp, &version);
         }
     }
 }

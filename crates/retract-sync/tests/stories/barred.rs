@@ -22,29 +22,81 @@ fn remove_lou_at_ben(cluster: &mut Cluster, doc: DocId) {
     cluster.pass(10_000);
 }
 
+/// A saved edit is on the laptop alone, which is off, and its owner is out.
+fn strand_and_remove(is_removed_first: bool) -> (Cluster, DocId) {
+    let (mut cluster, doc) = office();
+    strand(&mut cluster, doc);
+    if is_removed_first {
+        remove_lou_at_ben(&mut cluster, doc);
+    }
+    lose_disk(&mut cluster, "ada");
+    cluster.heal();
+    cluster.pass(6_000);
+    if !is_removed_first {
+        remove_lou_at_ben(&mut cluster, doc);
+    }
+    let (laptop, now) = (cluster.id("laptop"), cluster.now());
+    assert!(cluster.node("ben").replicas(now, doc).iter().any(|it| it.peer == laptop && !it.in_touch));
+    (cluster, doc)
+}
+
+fn assert_awaited_after_each_start(cluster: &mut Cluster, doc: DocId, starts: &[&[Name]]) {
+    for starting in starts {
+        starting.iter().for_each(|name| (cluster.power_off(name), cluster.start(name)).1);
+        cluster.pass(10_000);
+        assert!(!says_safe(cluster, "ben"), "{starting:?}");
+        assert!(matches!(cluster.drain("ben", "laptop"), Err(Error::Refused(_))));
+    }
+    assert_eq!(cluster.read("ada", doc).unwrap(), "Pay.");
+}
+
 #[test]
-fn a_saved_edit_that_is_left_on_a_removed_owners_laptop_is_awaited_until_it_is_let_in_or_given_up() {
-    for (is_removed_first, is_let_in) in [(false, true), (true, true), (false, false), (true, false)] {
-        let (mut cluster, doc) = office();
-        strand(&mut cluster, doc);
-        if is_removed_first {
-            remove_lou_at_ben(&mut cluster, doc);
-        }
-        lose_disk(&mut cluster, "ada");
+fn a_removed_owners_laptop_gives_back_its_saved_edit_and_no_other_and_gets_nothing() {
+    for is_removed_first in [false, true] {
+        let (mut cluster, doc) = strand_and_remove(is_removed_first);
+        assert_awaited_after_each_start(&mut cluster, doc, &[&[], &SERVERS]);
+        cluster.append_saved("ben", doc, " Secret.");
+        cluster.isolate("laptop");
+        cluster.start("laptop");
+        let late = cluster.append("laptop", doc, "lou", None, " Late.");
         cluster.heal();
-        cluster.pass(6_000);
-        if !is_removed_first {
-            remove_lou_at_ben(&mut cluster, doc);
+        cluster.pass(4_000);
+        assert!(says_safe(&mut cluster, "ben") && !cluster.is_saved("laptop", doc, late));
+        for text in SERVERS.map(|name| cluster.own_text(name, doc)) {
+            assert!(text.contains(" Mine.") && !text.contains(" Late."), "{text}");
         }
-        let (laptop, now) = (cluster.id("laptop"), cluster.now());
-        assert!(cluster.node("ben").replicas(now, doc).iter().any(|it| it.peer == laptop && !it.in_touch));
-        for starting in [&[][..], &["laptop"], &SERVERS] {
-            starting.iter().for_each(|name| (cluster.power_off(name), cluster.start(name)).1);
-            cluster.pass(10_000);
-            assert!(!says_safe(&mut cluster, "ben"), "{is_removed_first} {starting:?}");
-            assert!(matches!(cluster.drain("ben", "laptop"), Err(Error::Refused(_))));
-        }
-        assert_eq!(cluster.read("ada", doc).unwrap(), "Pay.");
+        assert_eq!(cluster.own_text("laptop", doc), "Pay. Mine. Late.");
+    }
+}
+
+#[test]
+fn also_if_the_confirmation_was_on_its_way_when_the_disk_was_lost() {
+    let (mut cluster, doc) = office();
+    ["ben", "cyd"].into_iter().for_each(|far| ["laptop", "ada"].into_iter().for_each(|near| cluster.cut(near, far)));
+    cluster.peer("laptop").files_stalled = true;
+    let change = cluster.append("laptop", doc, "lou", None, " Mine.");
+    let wait = cluster.begin("laptop", Need::Saved { doc, change }, 1_000);
+    cluster.pass(20);
+    assert_eq!(cluster.result("laptop", wait), None);
+    cluster.isolate("ada");
+    lose_disk(&mut cluster, "ada");
+    cluster.peer("laptop").files_stalled = false;
+    cluster.pass(20);
+    assert_eq!(cluster.result("laptop", wait), Some(Ok(Outcome::Saved(true))));
+    remove_lou_at_ben(&mut cluster, doc);
+    cluster.heal();
+    cluster.pass(5_000);
+    assert_eq!(SERVERS.map(|name| cluster.own_text(name, doc)), ["Pay. Mine."; 3]);
+    assert!(says_safe(&mut cluster, "ben"));
+}
+
+#[test]
+fn without_its_seal_it_is_awaited_until_it_is_let_in_or_given_up() {
+    for (is_removed_first, is_let_in) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (mut cluster, doc) = strand_and_remove(is_removed_first);
+        cluster.peer("laptop").disk.remove("blob-evidence").unwrap();
+        cluster.start("laptop");
+        assert_awaited_after_each_start(&mut cluster, doc, &[&[], &["laptop"], &SERVERS]);
         if is_let_in {
             restrict(&mut cluster, doc, "lou");
         } else {
@@ -98,8 +150,9 @@ fn its_unsaved_edits_neither_hold_it_up_nor_hide_a_saved_one() {
         }
         cluster.heal();
         cluster.pass(6_000);
-        assert_eq!(says_safe(&mut cluster, "ben"), !is_stranded, "{is_stranded} {is_restarted}");
-        assert!(!cluster.read("ben", doc).unwrap().contains("Offline"));
+        assert!(says_safe(&mut cluster, "ben"), "{is_stranded} {is_restarted}");
+        let text = cluster.read("ben", doc).unwrap();
+        assert!(text.contains("Mine") && !text.contains("Offline"), "{text}");
     }
 }
 
@@ -135,14 +188,14 @@ fn a_removed_owners_laptop_that_stays_off_is_not_awaited_after_a_later_loss() {
 
 #[test]
 fn nor_do_they_hold_up_a_restart_that_comes_before_the_release_if_the_laptop_crashes() {
-    for has_bound in [true, false] {
+    for has_seals in [true, false] {
         let (mut cluster, doc) = office();
         cluster.isolate("laptop");
         let change = cluster.append("laptop", doc, "lou", None, " Late.");
         assert!(!cluster.is_saved("laptop", doc, change));
         cluster.power_off("laptop");
-        if !has_bound {
-            cluster.peer("laptop").disk.remove("blob-saved").unwrap();
+        if !has_seals {
+            cluster.peer("laptop").disk.remove("blob-evidence").unwrap();
         }
         SERVERS.into_iter().for_each(|name| cluster.power_off(name));
         cluster.heal();
@@ -174,7 +227,7 @@ fn nor_a_lost_disk_if_it_crashes_while_they_wait() {
 }
 
 #[test]
-fn a_saved_edit_on_a_removed_owners_crashed_laptop_is_awaited_if_a_disk_is_put_back_unnoticed() {
+fn a_saved_edit_on_a_removed_owners_crashed_laptop_comes_back_if_a_disk_is_put_back_unnoticed() {
     let (mut cluster, doc) = office();
     let old = cluster.peer("ada").disk.durable_copy();
     strand(&mut cluster, doc);
@@ -182,9 +235,11 @@ fn a_saved_edit_on_a_removed_owners_crashed_laptop_is_awaited_if_a_disk_is_put_b
     cluster.heal();
     cluster.pass(6_000);
     remove_lou_at_ben(&mut cluster, doc);
-    cluster.start("laptop");
-    cluster.pass(10_000);
     assert!(!says_safe(&mut cluster, "ben"));
+    cluster.start("laptop");
+    cluster.pass(4_000);
+    assert!(says_safe(&mut cluster, "ben"));
+    assert_eq!(cluster.read("ben", doc).unwrap(), "Pay. Mine.");
 }
 
 /// The words that the laptop has written, and how many of them it has called saved: in a reply, or by counting none as unsaved.
@@ -217,7 +272,7 @@ fn work_and_crash(cluster: &mut Cluster, doc: DocId, dice: &mut fastrand::Rng, w
 }
 
 #[test]
-fn whenever_it_stops_it_is_awaited_for_what_it_called_saved_and_not_for_what_no_server_had() {
+fn whenever_it_stops_it_gives_back_all_that_it_called_saved_and_nothing_that_no_server_had() {
     let mut verdicts = [0, 0];
     for seed in 0..40 {
         let (dice, (mut cluster, doc)) = (&mut fastrand::Rng::with_seed(seed), office());
@@ -241,28 +296,27 @@ fn whenever_it_stops_it_is_awaited_for_what_it_called_saved_and_not_for_what_no_
             saved.extend(words[before..count.max(before)].iter().cloned());
             cluster.pass(5);
         }
-        let had = cluster.own_text("ada", doc);
+        let had = SERVERS.map(|name| cluster.own_text(name, doc)).concat();
         cluster.peer("ada").config.join = SERVERS.map(String::from).into();
         cluster.restart_with("ada", old);
         cluster.heal();
         cluster.pass(6_000);
         remove_lou_at_ben(&mut cluster, doc);
+        let before = cluster.read("ben", doc).unwrap();
         cluster.start("laptop");
         cluster.pass(4_000);
         let text = cluster.read("ben", doc).unwrap();
-        if saved.iter().any(|word| !text.contains(word)) {
-            assert!(!says_safe(&mut cluster, "ben"), "seed {seed}: {saved:?} {text}");
-            verdicts[0] += 1;
-        } else if words.iter().all(|word| text.contains(word) || !had.contains(word)) {
-            assert!(says_safe(&mut cluster, "ben"), "seed {seed}: {words:?} {text}");
-            verdicts[1] += 1;
-        }
+        assert!(saved.iter().all(|word| text.contains(word)), "seed {seed}: {saved:?} {text}");
+        assert!(words.iter().all(|word| had.contains(word) || !text.contains(word)), "seed {seed}: {had} {text}");
+        assert!(says_safe(&mut cluster, "ben"), "seed {seed}: {words:?} {text}");
+        verdicts[0] += usize::from(saved.iter().any(|word| !before.contains(word)));
+        verdicts[1] += usize::from(words.iter().any(|word| !had.contains(word)));
     }
     assert!(verdicts.iter().all(|count| *count >= 4), "{verdicts:?}");
 }
 
 #[test]
-fn edits_from_an_offline_spell_count_as_unsaved_until_the_bound_is_stored() {
+fn edits_from_an_offline_spell_count_as_unsaved_until_the_seal_is_stored() {
     for is_restarted in [false, true] {
         let (mut cluster, doc) = office();
         cluster.isolate("laptop");
@@ -278,7 +332,7 @@ fn edits_from_an_offline_spell_count_as_unsaved_until_the_bound_is_stored() {
         cluster.pass(3_000);
         let now = cluster.now();
         assert_eq!(cluster.own_text("ada", doc), "Pay. Mine.");
-        assert!(cluster.node("laptop").unsaved_ms(now, doc) > 0, "the bound is not stored");
+        assert!(cluster.node("laptop").unsaved_ms(now, doc) > 0, "the seal is not stored");
         cluster.peer("laptop").files_stalled = false;
         cluster.pass(10);
         let now = cluster.now();
@@ -287,14 +341,14 @@ fn edits_from_an_offline_spell_count_as_unsaved_until_the_bound_is_stored() {
 }
 
 #[test]
-fn a_folder_without_a_bound_answers_for_all_that_it_held_and_for_nothing_later() {
+fn a_folder_without_seals_answers_for_all_that_it_held_and_for_nothing_later() {
     for is_stranded in [false, true] {
         let (mut cluster, doc) = office();
         if is_stranded {
             strand(&mut cluster, doc);
         }
         cluster.power_off("laptop");
-        cluster.peer("laptop").disk.remove("blob-saved").unwrap();
+        cluster.peer("laptop").disk.remove("blob-evidence").unwrap();
         cluster.isolate("laptop");
         cluster.start("laptop");
         cluster.append("laptop", doc, "lou", None, " Late.");
@@ -319,7 +373,7 @@ fn an_unsaved_edit_from_before_an_upgrade_holds_up_no_loss() {
     let change = cluster.append("laptop", doc, "lou", None, " Late.");
     assert!(!cluster.is_saved("laptop", doc, change));
     cluster.power_off("laptop");
-    cluster.peer("laptop").disk.remove("blob-saved").unwrap();
+    cluster.peer("laptop").disk.remove("blob-evidence").unwrap();
     lose_disk(&mut cluster, "ada");
     cluster.heal();
     cluster.pass(6_000);
@@ -327,4 +381,36 @@ fn an_unsaved_edit_from_before_an_upgrade_holds_up_no_loss() {
     cluster.start("laptop");
     cluster.pass(4_000);
     assert!(says_safe(&mut cluster, "ben"), "open: removal-drops-awaited-edit");
+}
+
+#[test]
+fn what_is_saved_with_a_cut_off_home_is_awaited_if_its_disk_is_put_back_whomever_the_laptop_has_reached() {
+    let mut stranded = 0;
+    for seed in 0..24 {
+        let (dice, (mut cluster, doc)) = (&mut fastrand::Rng::with_seed(seed), office());
+        ["ben", "cyd"].into_iter().for_each(|far| cluster.cut("ada", far));
+        let (old, mut saved) = (cluster.peer("ada").disk.durable_copy(), Vec::new());
+        for turn in 0..dice.usize(1..5) {
+            for (name, odds) in [("ada", 0.8), ("ben", 0.25), ("cyd", 0.25)] {
+                if dice.f64() < odds { cluster.mend("laptop", name) } else { cluster.cut("laptop", name) }
+            }
+            cluster.pass(dice.choice([0, 3_000, 12_000]).unwrap());
+            let word = format!(" w{turn}.");
+            let change = cluster.append("laptop", doc, "lou", None, &word);
+            saved.extend(cluster.is_saved("laptop", doc, change).then_some(word));
+        }
+        cluster.power_off("laptop");
+        cluster.restart_with("ada", old);
+        cluster.heal();
+        cluster.pass(6_000);
+        let lacks_some = |cluster: &mut Cluster| saved.iter().any(|word| !cluster.own_text("ben", doc).contains(word));
+        if lacks_some(&mut cluster) {
+            assert!(!says_safe(&mut cluster, "ben"), "seed {seed}");
+            stranded += 1;
+        }
+        cluster.start("laptop");
+        cluster.pass(4_000);
+        assert!(says_safe(&mut cluster, "ben") && !lacks_some(&mut cluster), "seed {seed}");
+    }
+    assert!(stranded >= 4, "{stranded}");
 }

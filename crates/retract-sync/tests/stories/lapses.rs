@@ -546,3 +546,22 @@ fn honest_work_stays_unmarked_however_often_the_copies_grow_restart_and_are_repl
         assert_eq!(story.marks(), [""; 0], "{name}");
     }
 }
+
+#[test]
+fn a_laptop_saves_with_a_cut_off_home_and_is_marked_if_its_owner_was_removed_meanwhile() {
+    for is_removed in [false, true] {
+        let (cluster, doc) = office();
+        let mut story = Story { cluster, doc };
+        for (near, far) in ["laptop", "cyd"].into_iter().flat_map(|near| [(near, "ada"), (near, "ben")]) {
+            story.cluster.cut(near, far);
+        }
+        story.cluster.pass(30_000);
+        if is_removed {
+            story.share("ada", "clerk", Some(&["clerk"]));
+        }
+        let change = story.cluster.append("laptop", doc, "lou", None, "\nMine.");
+        assert!(story.cluster.is_saved("laptop", doc, change));
+        assert_eq!(story.marks(), Vec::from_iter(is_removed.then_some("lou: \nMine.")));
+        assert_eq!(story.cluster.read("ben", doc).unwrap(), "Pay.\nMine.");
+    }
+}

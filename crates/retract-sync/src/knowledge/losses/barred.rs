@@ -1,14 +1,15 @@
 //! Laptops whose owners have lost access to a document that they pin.
 //!
-//! Servers take nothing more of it from such a laptop, so a change that it saved before must not be left on it alone. Its pin
-//! is *barred*, and has the laptop awaited like any other, until the homes have had time to share all that it saved with any
-//! of them. Then each *releases* it, and tells any that asks. A laptop answers for a barred copy only to a home that has released it, or holds all that it has saved.
+//! Servers take only sealed changes from such a laptop, which include all that it has saved. Its pin is *barred*, and has the
+//! laptop awaited like any other, until the homes have had time to share all that it saved with any of them. Then each
+//! *releases* it, and tells any that asks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_text::Version;
 
 use crate::catalog::CopyRole;
+use crate::provenance::Saved;
 use crate::wire::{DocMessage, Stamp};
 use crate::{DocId, MemberState, Node, PeerId, Summary};
 
@@ -89,29 +90,20 @@ impl Node {
         }
     }
 
-    /// On a laptop that the server has refused.
-    pub(crate) fn ask_to_be_excused(&mut self, server: PeerId, doc: DocId) {
-        if self.knowledge.losses.showing.as_ref().is_some_and(|showing| showing.docs.contains(&doc)) {
-            // The doubt that follows a restart is about a visit, and a laptop has kept its bound in every visit.
-            let is_after_loss = self.may_hold_only_copies(self.own_entry());
-            self.with(doc, |replica, cx| {
-                replica.refresh_summary(cx);
-                let (stamp, held) = (cx.clock.stamp(), replica.summary.version.clone());
-                let saved = cx.agenda.saving.bounds.of(doc, &held, is_after_loss);
-                if !replica.summary_is_old {
-                    cx.tell(server, DocMessage::AskExcuse { stamp, saved, held });
-                }
-            });
+    /// The laptop has to show a copy that it is refused. It `held` that version, which after damage can be less than it saved.
+    pub(crate) fn take_back_saved(&mut self, laptop: PeerId, doc: DocId, stamp: Stamp, held: &Version, saved: &Saved) {
+        // A summary knows only the latest changes.
+        if !self.ensure_loaded(doc) {
+            return;
         }
-    }
-
-    /// Each of the `bounds` has all that the laptop has saved and could give back.
-    pub(crate) fn on_ask_excuse(&mut self, laptop: PeerId, doc: DocId, stamp: Stamp, bounds: [&Version; 2]) {
-        if bounds.iter().any(|bound| self.holds(doc, bound)) || self.unreleased_pins(doc).all(|it| it != laptop) {
-            self.with(doc, |replica, cx| replica.confirm_when_durable(cx, laptop, DocMessage::Excused { stamp }));
-        } else {
-            // A summary knows only the latest changes.
-            self.ensure_loaded(doc);
+        let ((sealed, unsealed), is_home) =
+            (saved.weigh(self.notary.as_ref(), doc), self.docs[&doc].role == CopyRole::Home);
+        let is_released = is_home && self.unreleased_pins(doc).all(|it| it != laptop);
+        if self.holds(doc, held) || (self.holds(doc, &sealed) && (is_released || self.holds(doc, &unsealed))) {
+            let answer = DocMessage::Refused { stamp, has_saved: true };
+            self.with(doc, |replica, cx| replica.confirm_when_durable(cx, laptop, answer, Vec::new));
+        } else if is_home && !self.holds(doc, &sealed) {
+            self.context(doc).note_lag(laptop, sealed, true);
         }
     }
 }

@@ -6,7 +6,7 @@
 //! find the server in another life, they have those laptops show their copies as after a loss.
 //!
 //! While that server is out of reach they ask the same, but wait for nobody. So a laptop that has worked on without it is
-//! not awaited when it returns.
+//! not awaited when it returns. One that is cut off with it shows nothing, stays on their lists, and so goes on saving with it.
 //!
 //! A neighbour that was away has an old list. So a server's entry has the last that it stored in each of its latest lives,
 //! less the laptops that have shown their copies since.
@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use crate::member::PastVisitors;
-use crate::wire::{Message, Stamp, Visitors};
+use crate::wire::{Message, Stamp, Visitors, Witnessed};
 use crate::{Member, MemberState, Node, PeerId};
 
 /// How often the homes are asked whether they have what a laptop left here.
@@ -27,6 +27,7 @@ const PAST_LIVES: usize = 8;
 struct Visit {
     since: Stamp,
     unlinked: Option<Stamp>,
+    witnessed: Option<Witnessed>,
 }
 
 #[derive(Default)]
@@ -48,8 +49,8 @@ impl Node {
     /// Call it when a link has been opened.
     pub(crate) fn begin_visit(&mut self, peer: PeerId) {
         if self.links.is_laptop(peer) {
-            let since = self.stamp();
-            self.knowledge.losses.visits.own.insert(peer, Visit { since, unlinked: None });
+            let (since, witnessed) = (self.stamp(), self.last_witnessed(peer));
+            self.knowledge.losses.visits.own.insert(peer, Visit { since, unlinked: None, witnessed });
             self.tell_of_visitors();
         }
     }
@@ -140,6 +141,7 @@ impl Node {
 
     /// Follows each heartbeat. `before` is what the one before it said.
     pub(crate) fn compare_visitors(&mut self, peer: PeerId, before: Option<Stamp>) {
+        self.note_witness(peer);
         let Visits { own, changed, .. } = &self.knowledge.losses.visits;
         let stored = self.links.open.get(&peer).and_then(|link| link.last_beat.stored_visitors);
         if stored == (!own.is_empty()).then_some(*changed) {
@@ -152,6 +154,21 @@ impl Node {
         } else if stored.is_some() || self.neighbours().contains(&peer) {
             self.send_visitors(peer);
         }
+    }
+
+    /// With the same roster, the witness knows what the visitors have shown, and will ask for more before it strikes one.
+    fn note_witness(&mut self, peer: PeerId) {
+        let Some(link) = self.links.open.get(&peer).filter(|_| self.is_second_machine(peer)) else { return };
+        let Visits { own, changed, .. } = &mut self.knowledge.losses.visits;
+        if link.last_beat.stored_visitors == Some(*changed) && link.last_beat.roster == self.roster.digest() {
+            for (laptop, visit) in own {
+                visit.witnessed = self.roster.get(*laptop).map(|it| Witnessed::of(it));
+            }
+        }
+    }
+
+    pub(crate) fn last_witnessed(&self, laptop: PeerId) -> Option<Witnessed> {
+        self.knowledge.losses.visits.own.get(&laptop)?.witnessed
     }
 
     pub(crate) fn is_visit_stored(&self, laptop: PeerId) -> bool {
