@@ -869,7 +869,9 @@ class Judge:
             # A home that is in touch may trail by 2 s, so an edit before then races the removal.
             raced = any(x["doc"] == c["doc"] and x["t0"] < self.uncut(r["t"]) + 2 for x in self.tagged["late"])
             if c["who"] == "admin" and raced:
-                self.notes["reads with a laptop's edit from before every home had heard of the removal"] += r["late"] in text
+                self.notes["reads with a laptop's edit from before every home had heard of the removal"] += (
+                    r["late"] in text
+                )
             elif c["who"] == "admin":
                 self.check(
                     "L2",
