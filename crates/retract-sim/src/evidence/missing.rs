@@ -98,3 +98,21 @@ pub(crate) async fn give_up_dead_founder(sim: &Sim) {
     sim.world().audit.is_dead_given_up = true;
     give_up(sim, by, &machine_name(dead)).await;
 }
+
+/// A plan was open when a second of its document's holders failed. Its voters cannot leave until the dead one is given up.
+pub(crate) async fn give_up_for_open_plans(sim: &Sim) {
+    let find = |world: &World| {
+        let is_held_up = |node: &Node| {
+            let is_silent = |it: &retract_sync::Tenure| {
+                it.stage == retract_sync::Stage::Lost || world.peers[world.owner_of(it.peer)].process.is_none()
+            };
+            node.open_plans().any(|doc| node.tenures(doc).into_iter().filter(is_silent).count() >= 2)
+        };
+        let by = world.servers().into_iter().find(|&peer| world.peers[peer].peek(is_held_up) == Some(true))?;
+        Some((by, world.audit.dead.filter(|_| !world.audit.is_dead_given_up)?))
+    };
+    let Some((by, dead)) = find(&sim.world()) else { return };
+    sim.world().audit.is_dead_given_up = true;
+    sim.world().count("dead machines given up for an open plan", 1);
+    give_up(sim, by, &machine_name(dead)).await;
+}

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use futures_util::future::join_all;
 use retract_api::{Doc, EditReply, RevertList, RevertReply, RunList, RunOpened};
 use retract_service::access::Kind;
-use retract_sync::{DocId, Node};
+use retract_sync::DocId;
 use serde_json::{Value, json};
 
 use super::claims::{cut_off, replace_disk};
@@ -39,7 +39,7 @@ async fn edited(sim: &Sim, doc: DocId) -> EditReply {
 }
 
 fn open_plans(sim: &Sim) -> usize {
-    sim.world().peers.iter().filter_map(|peer| peer.peek(Node::open_plans)).sum()
+    sim.world().peers.iter().filter_map(|peer| peer.peek(|node| node.open_plans().count())).sum()
 }
 
 fn restart(sim: &Sim, peer: usize) {

@@ -117,14 +117,10 @@ impl Node {
         self.agenda.agreements.cases.get(&(doc, key.name())).is_some_and(|case| case.record.plan().is_some())
     }
 
-    /// How many plans this peer has voted for, and has yet to see written.
-    pub fn open_plans(&self) -> usize {
-        self.agenda
-            .agreements
-            .cases
-            .iter()
-            .filter(|((doc, _), it)| it.record.vote.is_some() && self.is_seated(*doc))
-            .count()
+    /// The document of each plan that this peer has voted for, and has yet to see written.
+    pub fn open_plans(&self) -> impl Iterator<Item = DocId> {
+        let voted = self.agenda.agreements.cases.iter().filter(|(_, case)| case.record.vote.is_some());
+        voted.map(|((doc, _), _)| *doc).filter(|doc| self.is_seated(*doc))
     }
 
     fn case(&mut self, id: CaseId) -> &mut Case {

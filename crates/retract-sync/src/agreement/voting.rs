@@ -42,7 +42,7 @@ impl Node {
     pub(super) fn say_if_written(&mut self, to: PeerId, id: CaseId) -> bool {
         let Some(change) = self.carrier(id) else { return false };
         let written = KeyMessage::Written(change.head()).about(id.1);
-        self.with(id.0, |replica, cx| replica.confirm_when_durable(cx, to, written));
+        self.with(id.0, |replica, cx| replica.confirm_when_durable(cx, to, written, || vec![change.head()]));
         true
     }
 
