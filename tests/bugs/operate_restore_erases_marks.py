@@ -24,7 +24,12 @@ time.sleep(3)
 stop(*P[:2])
 start(P[2:], P)
 need(
-    until(lambda: edit(P[2], BOT, D, "Start.", "Start. ROGUE", "?stale=true", run=r, key="k", wait_ms=9)[0] == 202, 20),
+    until(
+        lambda: (
+            edit(P[2], BOT, D, "Start.", "Start. ROGUE", "?stale=true&alone=true", run=r, key="k", wait_ms=9)[0] == 202
+        ),
+        20,
+    ),
     "no edit",
 )
 start(P[:2], P)

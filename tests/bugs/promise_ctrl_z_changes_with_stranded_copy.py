@@ -3,7 +3,7 @@ before it. The text must not change when the first copy arrives.
 """
 
 from _known import cluster, cut, heal, settle, text
-from _peers import new, ok, token, verdict
+from _peers import new, ok, strand, token, verdict
 
 a, b, c = peers = cluster(3)
 LEE, WAIT = token("lee"), {"wait_ms": 60_000}
@@ -12,7 +12,7 @@ first = ok(b, LEE, doc + "/edits", {"edits": [{"find": "correct", "replace": "va
 settle(peers, 120)
 cut([a], [b, c])
 request = {"edits": [{"find": "valid", "replace": "proper"}], "key": "once"}
-ok(a, LEE, doc + "/edits?stale=true", {**request, "wait_ms": 0})
+strand(a, LEE, doc + "/edits?stale=true", {**request, "wait_ms": 0})
 ok(b, LEE, doc + "/edits", {**request, **WAIT})
 ok(b, LEE, doc + "/edits/undo", {"first": first, "last": first, **WAIT})
 before = text(b, doc)

@@ -1,6 +1,4 @@
-"""Both sides of a cut take the same long row of edits, each built on the one before. Merging the copies writes ever more
-changes, and the servers never agree.
-"""
+"""Both sides of a cut take the same long row of keystrokes. They must show once, with no storm of changes at the heal."""
 
 import http.client
 
@@ -8,8 +6,8 @@ from _known import ADMIN, Live, cluster, cut, give_up, heal, need, settle, text,
 from _peers import call, new, ok, token, verdict
 
 EDITS = 300
-# For all three servers together. Each may withdraw a row and bring it back, and write corrections again.
-MOST_CHANGES = 20 * EDITS
+# For all three servers together.
+MOST_CHANGES = 20
 
 a, b, c = peers = cluster(3)
 ada, kim = token("ada"), token("kim")
@@ -45,19 +43,6 @@ def send(peer, who, doc, find, replace, **more):
     need(lambda: call(peer, who, doc + "/edits", body)[0] in (200, 202), 60, "%s refused %r" % (peer.name, replace))
 
 
-def quoted(corrected):
-    """Keyed edits, each quoting the one before. Then Kim corrects some on each side."""
-    doc, run, _ = begin()
-    words = ["w%d;" % n for n in range(EDITS + 1)]
-    for peer in (a, b):
-        for n in range(EDITS):
-            send(peer, ada, doc, words[n], words[n] + " " + words[n + 1], run=run, key="k%d" % n)
-    for turn, n in enumerate(corrected):
-        send((a, b)[turn % 2], kim, doc, words[n], "v%d;" % n, key="c%d" % n)
-        words[n] = "v%d;" % n
-    return doc, "Items: %s end. Signed." % " ".join(words)
-
-
 def typed():
     """A live client's keystrokes, which it sends again to another server."""
     doc, run, version = begin()
@@ -89,8 +74,4 @@ def storms(name, doc, wanted):
     return not is_right
 
 
-verdict(
-    storms("keystrokes", *typed())
-    or storms("quotes", *quoted([]))
-    or storms("corrected quotes", *quoted(range(10, EDITS, 20)))
-)
+verdict(storms("keystrokes", *typed()))

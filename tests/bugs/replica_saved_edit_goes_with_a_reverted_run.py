@@ -6,7 +6,7 @@ import itertools
 import time
 
 from _known import cluster, cut, heal, settle, text
-from _peers import new, ok, token
+from _peers import new, ok, strand, token
 from _user import Cases, quote
 
 P, cases, keys = cluster(3), Cases(), itertools.count()
@@ -25,7 +25,7 @@ class Trial:
         """As a client does whose first server is cut off."""
         body = {**body, "key": f"k{next(keys)}"}
         if self.stranded:
-            ok(A, who, path, {**body, "wait_ms": 800})
+            strand(A, who, path, {**body, "wait_ms": 800})
         return ok(B, who, path, body)
 
 

@@ -5,7 +5,7 @@ At the heal the saved edit is withdrawn, if the sentence went by an undo or a re
 import time
 
 from _known import cluster, cut, heal, settle, text
-from _peers import new, ok, token
+from _peers import new, ok, strand, token
 from _user import Cases, quote
 
 P, cases = cluster(3), Cases()
@@ -38,7 +38,7 @@ for stranded, _, doc, (path, body), run in trials:
         ok(A, rae, doc + "/edits", {"edits": [quote(old, now)], "wait_ms": 0})
     edit = {"key": "k", "run": run, "edits": [quote("30 days", "60 days")]}
     if stranded:
-        ok(A, bot, doc + "/edits", {**edit, "wait_ms": 0})
+        strand(A, bot, doc + "/edits", {**edit, "wait_ms": 0})
     ok(B, lee, doc + path, body)
     assert ok(B, bot, doc + "/edits", edit)["saved"] and "after 60 days" in text(B, doc)
 heal()

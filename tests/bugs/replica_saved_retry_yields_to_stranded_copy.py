@@ -6,7 +6,7 @@ import os
 import time
 
 from _known import cluster, cut, heal, settle, text
-from _peers import new, ok, token, verdict
+from _peers import new, ok, strand, token, verdict
 
 P = cluster(3)
 ada, bot = token("ada"), token("bot", "agent")
@@ -23,7 +23,7 @@ time.sleep(3)
 for doc, run in zip(docs, runs, strict=True):
     edit = {"key": "k", "run": run, "edits": [{"find": "30 days", "replace": "60 days"}]}
     if not os.environ.get("CONTROL"):
-        assert not ok(P[0], bot, doc + "/edits", {**edit, "wait_ms": 0})["saved"]
+        strand(P[0], bot, doc + "/edits", {**edit, "wait_ms": 0})
     gone = {"find": " The buyer pays within 30 days.", "replace": ""}
     ok(
         P[1],

@@ -62,6 +62,7 @@ export type Code =
   | "too_large"
   | "rate_limited"
   | "catching_up"
+  | "cut_off"
   | "unavailable"
   | "internal";
 export type NotReady = "joining" | "cut_off" | "disk_failed" | "draining" | "left" | "twin";

@@ -22,6 +22,10 @@ impl Memos {
         self.0.values().map(|(_, bytes)| bytes.clone()).collect()
     }
 
+    pub fn oldest_segment(&self) -> Option<u64> {
+        self.0.values().map(|(segment, _)| *segment).min()
+    }
+
     /// Takes out those that are in segments before this one.
     pub fn take_before(&mut self, segment: u64) -> Vec<(MemoName, Vec<u8>)> {
         self.0.extract_if(.., |_, (held_in, _)| *held_in < segment).map(|(name, (_, bytes))| (name, bytes)).collect()

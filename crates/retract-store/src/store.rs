@@ -334,6 +334,7 @@ impl<D: Disk> Store<D> {
         }
         // The segment with the newest record always stays, so that a log without records is known to be new or lost.
         let free_before = self.cleaner.free_before.min(self.log.durable.segment - u64::from(self.log.is_unused()));
+        let free_before = free_before.min(self.memos.oldest_segment().unwrap_or(u64::MAX));
         while let Some(number) = self.closed_segments.pop_front_if(|segment| *segment < free_before) {
             let first = self.closed_segments.front().copied().unwrap_or(self.log.durable.segment);
             self.staged_jobs.push(Work::Retire { number, shift: self.span.shift(Span { first, ..self.span }) });

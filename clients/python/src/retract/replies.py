@@ -26,6 +26,7 @@ Code = (
         "too_large",
         "rate_limited",
         "catching_up",
+        "cut_off",
         "unavailable",
         "internal",
     ]

@@ -78,7 +78,10 @@ fn a_quote_of_words_that_were_changed_and_changed_back_replaces_them() {
     ada.replace(&doc, None, "30 days", "45 days").ok();
     cluster.person(0, "ben").replace(&doc, None, "45 days", "30 days").ok();
     let edits = json!([{"find": "30 days", "replace": "60 days"}]);
-    agent.post(&format!("{doc}/edits"), json!({"run": run, "base": base, "edits": edits})).ok();
+    let send = |base: &str| agent.post(&format!("{doc}/edits"), json!({"run": run, "base": base, "edits": edits}));
+    let refusal = send(&base).refused(409, "no_match");
+    assert!(refusal["edit"].is_null());
+    send(&string(&refusal["version"])).ok();
     assert_eq!(cluster.settled_text(&doc), CONTRACT.replace("30", "60"));
 }
 

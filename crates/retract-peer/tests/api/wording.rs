@@ -88,7 +88,13 @@ fn after_a_lawyer(cluster: &Cluster, text: &str, typed: &[[&str; 2]], edit: Valu
         let splice = json!({"at": at, "delete": old.len() - same, "insert": new[same..]});
         lee.post(&format!("{doc}/edits"), json!({"base": lee.version(&doc), "edits": [splice]})).ok();
     }
-    let reply = agent.post(&format!("{doc}/edits"), json!({"run": run, "base": base, "edits": [edit]}));
+    let send = |base: &Value| agent.post(&format!("{doc}/edits"), json!({"run": run, "base": base, "edits": [edit]}));
+    let mut reply = send(&base.into());
+    // As the clients do.
+    let error = &reply.body["error"];
+    if error["code"] == "no_match" && error["edit"].is_null() {
+        reply = send(&error["version"]);
+    }
     (reply, cluster.settled_text(&doc))
 }
 

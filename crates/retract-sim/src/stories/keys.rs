@@ -291,6 +291,29 @@ fn an_edit_that_names_its_run_and_base_is_one_change_on_both_sides_of_a_cut() {
     });
 }
 
+#[test]
+fn a_plan_may_be_as_large_as_any_edit() {
+    play(async |sim, ada| {
+        let ((doc, base), words) = (terms(ada).await, "word ".repeat(150_000));
+        let request = keyed(doc, "/edits", "k", json!({"base": base, "edits": [{"at": 0, "insert": words}]}));
+        assert!(ada.require::<EditReply>(0, &request).await.unwrap().saved);
+        pass(sim, 1).await;
+        assert!(texts(ada, doc).await == [&[&words, TERMS].concat()[..]; 3]);
+    });
+}
+
+#[test]
+fn a_create_that_is_retried_with_another_kind_of_token_finds_its_document() {
+    play(async |sim, _| {
+        let kinds = [Kind::Person, Kind::Agent, Kind::Admin];
+        for (key, (one, other)) in kinds.into_iter().flat_map(|one| kinds.map(|other| (one, other))).enumerate() {
+            let body = json!({"title": "Terms", "text": TERMS, "key": key.to_string()});
+            let (first, _) = create(&Client::new(sim, "ada", one), body.clone()).await;
+            assert_eq!(create(&Client::new(sim, "ada", other), body).await.0, first);
+        }
+    });
+}
+
 /// Keys are tried on any server, again and again, while links fail one way, servers restart, join and are drained, and one
 /// loses its disk. In the end a calm retry of each must succeed, and its word must show once.
 fn try_at_random(seed: u64) {

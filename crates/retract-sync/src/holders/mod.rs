@@ -50,7 +50,7 @@ pub(crate) enum Rest {
     /// It has voted for a plan that it has yet to write.
     HasOpenPlan,
     /// Only then does it leave, or let another holder be struck.
-    AtRest,
+    Complete,
 }
 
 impl Replica {
@@ -111,7 +111,7 @@ impl Replica {
         match self.is_sound() {
             false => Rest::Unsound,
             true if self.standing.is_seated && cx.agenda.agreements.has_vote_in(cx.doc) => Rest::HasOpenPlan,
-            true => Rest::AtRest,
+            true => Rest::Complete,
         }
     }
 }

@@ -115,7 +115,7 @@ impl Node {
                 self.with(doc, Replica::take_seat);
             }
             Chore::Leave => {
-                let is_at_rest = self.with(doc, |replica, cx| replica.state_of_rest(cx) == Rest::AtRest)?;
+                let is_at_rest = self.with(doc, |replica, cx| replica.state_of_rest(cx) == Rest::Complete)?;
                 let (replica, roster, now_ms) = (&self.docs[&doc], &self.roster, self.now.steady_ms);
                 let homes = Peers::from_slice(replica.homes());
                 let may_go = is_at_rest && replica.has_enough_homes(roster, self.me);
@@ -176,7 +176,7 @@ impl Node {
 
     fn strike(&mut self, doc: DocId, lost: Tenure) -> Option<()> {
         let seated = self.other_seated(doc);
-        self.with(doc, |replica, cx| replica.state_of_rest(cx) == Rest::AtRest)?.then_some(())?;
+        self.with(doc, |replica, cx| replica.state_of_rest(cx) == Rest::Complete)?.then_some(())?;
         self.hear_all_confirm(doc, Chore::Strike(lost), &seated)?;
         let unheard = self.hear_everyone(doc, false)?;
         // `gone` builds on all that they had written by then.
@@ -234,7 +234,7 @@ impl Node {
             Chore::Seat => true,
             // Their plans may need a quorum that only its leaving brings within reach.
             Chore::Leave => epoch == round.epoch && rest > Rest::Unsound,
-            _ => epoch == round.epoch && rest == Rest::AtRest,
+            _ => epoch == round.epoch && rest == Rest::Complete,
         };
         if counts && !round.confirmed.contains(&from) {
             round.confirmed.push(from);
