@@ -113,9 +113,9 @@ export class Cluster {
     await this.end("SIGKILL");
     for (const { dir } of this.peers)
       for (const file of readdirSync(dir, { withFileTypes: true }).filter((entry) => entry.isFile())) {
-        const bytes = readFileSync(join(dir, file.name));
-        const at = bytes.indexOf(word);
-        if (at >= 0) writeFileSync(join(dir, file.name), bytes.fill("x", at, at + word.length));
+        const path = join(dir, file.name);
+        const bytes = readFileSync(path, "latin1");
+        if (bytes.includes(word)) writeFileSync(path, bytes.replaceAll(word, "x".repeat(word.length)), "latin1");
       }
     for (const peer of this.peers) await this.run(peer);
   }

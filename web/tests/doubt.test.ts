@@ -35,7 +35,7 @@ describe("a server that can be cut off", () => {
     let lost: Promise<unknown> | undefined;
     await rae.page.route(isRevert, async (route) => {
       if ((route.request().postDataJSON() as { dry_run?: boolean } | null)?.dry_run) return route.fallback();
-      await (lost ??= route.fetch().then(() => cluster.kill(2)));
+      await (lost ??= route.fetch({ url: `${route.request().url()}?alone=true` }).then(() => cluster.kill(2)));
       await route.abort("connectionreset").catch(String);
     });
     await rae.button("Take back 1 change").click();

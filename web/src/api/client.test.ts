@@ -11,7 +11,7 @@ async function revertWith(healthy: boolean): Promise<string[]> {
   vi.useFakeTimers();
   const asked: string[] = [];
   vi.stubGlobal("fetch", (url: string, { signal }: { signal: AbortSignal }) => {
-    if (url.endsWith("/reverts")) asked.push(url);
+    if (url.includes("/reverts")) asked.push(url);
     if (url === "http://a/v1/health" && !healthy) return Promise.reject(new Error("timed out"));
     if (url !== "http://a/v1/docs/d/reverts") return Promise.resolve(new Response("{}"));
     return new Promise((_, reject) => signal.addEventListener("abort", () => reject(new Error("aborted"))));

@@ -56,6 +56,8 @@ export class Link implements Wire {
   private peers: string[];
   /** The replicas on other machines than the present peer's. */
   private others: string[] = [];
+  /** The peer that calls went to when this one welcomed the tab. */
+  private called?: string;
   private seeking?: Promise<string | undefined>;
   private stay = { ms: 0, until: 0 };
   private failures = 0;
@@ -150,7 +152,11 @@ export class Link implements Wire {
       // Offsets in HTTP replies can be mapped to the screen only if they come from the peer that the screen follows.
       const own = welcome.replicas.filter(({ peer, url }) => peer === welcome.peer && this.peers.includes(url));
       this.client.prefer([...own.map(({ url }) => url), ...this.peers.slice(0, welcome.replicas.length + 1)]);
+      this.called = this.client.peers[0];
     }
+    // A write has left this peer, perhaps because it is cut off. Calls can then no longer tell that the screen is behind.
+    if (this.called !== this.client.peers[0] && messages.some(({ pong }) => pong))
+      void ready(this.peers[0]!).catch(() => this.leaveIf(() => true));
     if (messages.length) this.events.received(messages);
   }
 
