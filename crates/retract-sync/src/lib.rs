@@ -12,10 +12,11 @@
 //! | --- | --- | --- |
 //! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
 //! | Which servers hold it | | `holders` |
+//! | Which change a key stands for | | `agreement` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
 //! | The cluster's time | | `clocks`, `growth` |
-//! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `bounds`, `runs` |
+//! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `runs` |
 //! | Finding what is missing | | `anti_entropy`, `lags`, `catch_up`, `handoff` |
 //! | Fetching it | `pull`, `transfer`, `merge`, `serve` | `exchanges` |
 //! | What a copy is known to have, and so what may be claimed | `knowledge` |
@@ -26,9 +27,9 @@
 mod access;
 mod actions;
 mod agenda;
+mod agreement;
 mod anti_entropy;
 mod authors;
-mod bounds;
 mod bulk;
 mod catalog;
 mod catch_up;

@@ -6,8 +6,8 @@ use retract_store::{Completion, Recovered, Request};
 
 use crate::actions::Actions;
 use crate::agenda::{Agenda, Index};
+use crate::agreement::Agreements;
 use crate::anti_entropy::Digests;
-use crate::bounds;
 use crate::bulk::Subject;
 use crate::clocks::Clocks;
 use crate::contacts::Contacts;
@@ -107,12 +107,13 @@ impl Node {
             notary: None,
             endings: Endings::default(),
             clocks: Clocks::new(now, seed),
-            keeping: recovered.blobs.get(provenance::BLOB).and_then(|bytes| Keeping::decode(bytes)).unwrap_or_default(),
+            keeping: Keeping::default(),
         };
         node.clock = Clock::starting_at(node.random() >> 9);
+        node.agenda.agreements = Agreements::recover(&recovered.memos, now.steady_ms);
         recovered.docs.into_iter().for_each(|listed| node.recover_entry(listed));
         if me.owner.is_some() {
-            node.recover_bounds(&recovered.blobs);
+            node.recover_evidence(&recovered.blobs);
         }
         retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
         node.start_membership(me, key_mark, join, &recovered.blobs);
@@ -187,7 +188,7 @@ impl Node {
             roster: &self.roster,
             ring: &self.ring,
             notary: self.notary.as_ref(),
-            keeping: &self.keeping,
+            keeping: &mut self.keeping,
             endings: &self.endings,
             clocks: &self.clocks,
             links: &mut self.links,
@@ -228,9 +229,10 @@ impl Node {
 
     /// Does what replicas have asked for that concerns more than themselves.
     fn follow_agenda(&mut self) {
+        self.review_woken_cases();
         self.advance_woken();
         self.do_woken_chores();
-        self.store_bounds();
+        self.store_evidence();
         self.start_waiting_loads();
         if self.agenda.lags.due {
             self.start_background_pulls();
@@ -271,6 +273,7 @@ impl Node {
             || self.surveys.is_busy()
             || self.knowledge.is_busy()
             || self.agenda.seating.is_busy()
+            || self.agenda.agreements.is_busy()
             || self.gossip.is_busy()
             || self.contacts.is_dialling();
         (self.ticked_ms + if busy { BUSY_TICK_MS } else { IDLE_TICK_MS }).min(self.next_beat_ms())
@@ -308,6 +311,7 @@ impl Node {
         self.tick_links();
         self.announce_if_due();
         self.catch_up_some();
+        self.review_cases();
         self.review_lists();
         self.give_receipts();
         self.chase_unsaved();
@@ -325,7 +329,6 @@ impl Node {
             Completion::SnapshotWanted { doc } => _ = self.with(DocId(doc), Replica::want_snapshot),
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
             Completion::BlobStored { name } if name == provenance::BLOB => self.on_evidence_stored(),
-            Completion::BlobStored { name } if name == bounds::BLOB => self.on_bounds_stored(),
             Completion::BlobStored { name } if name == holders::BLOB => self.on_departures_stored(),
             Completion::BlobStored { .. } => {}
             Completion::Kept { doc } => self.on_kept(DocId(doc)),
@@ -404,7 +407,9 @@ impl Node {
         let needs_document = match &message {
             DocMessage::Push { .. } => self.disk.failure.is_none(),
             DocMessage::Pull { known, .. } => self.docs.get(&doc).is_some_and(|it| it.pull_needs_document(known)),
-            DocMessage::Warm | DocMessage::AskPart { offset: 0, .. } => self.docs.contains_key(&doc),
+            DocMessage::Warm | DocMessage::Key(..) | DocMessage::AskPart { offset: 0, .. } => {
+                self.docs.contains_key(&doc)
+            }
             _ => false,
         };
         let is_errand = matches!(message, DocMessage::Pull { .. } | DocMessage::AskPart { .. });
@@ -420,10 +425,8 @@ impl Node {
                 self.with(doc, |replica, cx| replica.on_push(cx, Pushed { origin: from, stamp, urgency }, changes));
             }
             DocMessage::Stored { stamp, .. } => self.on_stored(from, doc, stamp),
-            DocMessage::Confirm { stamp, version } => self.on_confirm(from, doc, stamp, version),
-            DocMessage::Confirmed { stamp, epoch, is_at_rest } => {
-                self.on_confirmed(from, doc, stamp, epoch, is_at_rest)
-            }
+            DocMessage::Confirm { stamp, version, .. } => self.on_confirm(from, doc, stamp, version),
+            DocMessage::Confirmed { stamp, epoch, rest } => self.on_confirmed(from, doc, stamp, epoch, rest),
             DocMessage::Have(held) => self.on_have(from, doc, held, Order::Newest),
             DocMessage::Pull { stamp, known, takes_snapshot } => self.on_pull(from, doc, stamp, &known, takes_snapshot),
             DocMessage::Bulky(version) => self.on_bulky(from, doc, version),
@@ -436,10 +439,9 @@ impl Node {
             DocMessage::Absent { stamp, homes, twin, has_left } => {
                 self.on_absent(from, doc, stamp, homes, Reply { quality: None, twin, has_left })
             }
-            DocMessage::Refused { stamp } => self.on_refused(from, doc, stamp),
-            DocMessage::AskExcuse { stamp, saved, held } => self.on_ask_excuse(from, doc, stamp, [&saved, &held]),
-            DocMessage::Excused { stamp } => self.on_shown(from, doc, stamp),
+            DocMessage::Refused { stamp, has_saved } => self.on_refused(from, doc, stamp, has_saved),
             DocMessage::BarredPin { laptop, is_released } => self.on_barred_pin(from, doc, laptop, is_released),
+            DocMessage::Key(key, message) => self.on_key_message(from, doc, key, *message),
             DocMessage::Warm => _ = self.document(doc),
             DocMessage::Presence(bytes) => {
                 if self.docs.get(&doc).is_some_and(Replica::is_watched) {
