@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use retract_api::{
     Choice, Effect, Kept, Page, Report, ReportQuery, RevertList, RevertReply, RevertRequest, State, Tally, UndoRevert,
 };
-use retract_sync::{AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by};
+use retract_sync::{AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by, undo_request};
 use retract_text::{
     ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
 };
