@@ -170,9 +170,13 @@ impl History {
         }
     }
 
-    /// Whether a word was only half done after a key, given the `next` that changed it: its row went on typing, or erasing.
-    pub(crate) fn goes_on(&self, key: OpId, next: OpId) -> bool {
-        self.ops[next].row.contains(&key) && !(self.ops[key].key.writes && self.ops[next].key.erases)
+    /// Whether a word was only half done after a key, given the `next` that changed it: its row went on erasing, or went
+    /// on typing with at most one slip.
+    pub(crate) fn goes_on(&self, view: &View, key: OpId, next: OpId) -> bool {
+        let mut later = view.ops.iter().filter(|&&op| self.ops[op].row.contains(&next)).map(|&op| &self.ops[op].key);
+        let (own, mut is_erasing) = (&self.ops[next].key, || later.nth(1).is_some_and(|it| it.erased > 0));
+        let turns = self.ops[key].key.writes && (own.erased > 1 || !own.writes && is_erasing());
+        self.ops[next].row.contains(&key) && !turns
     }
 
     /// Each key's atoms are merged with those of its run that began their old words.
@@ -230,7 +234,9 @@ impl History {
                 revised.push(earlier);
             }
         }
-        atoms.extend(revised.into_iter().filter(|atom| atom.revised.is_some_and(|by| !self.goes_on(atom.date, by))));
+        atoms.extend(
+            revised.into_iter().filter(|atom| atom.revised.is_some_and(|by| !self.goes_on(view, atom.date, by))),
+        );
         atoms.sort_by_key(|atom| (self.age(atom.date), *atom.span(&self.ops[atom.date].key.order).end()));
         atoms.into_iter().map(Rc::new).collect()
     }

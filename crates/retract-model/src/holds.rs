@@ -56,7 +56,9 @@ impl History {
     fn rests_on(&self, atom: &Atom, other: &Atom) -> Option<bool> {
         let (op, is_known) = (&self.ops[atom.date], other.revised.is_none() && self.saw(atom.date, other.date));
         let meets = is_known && overlap(&atom.span(&op.key.order), &other.span(&op.key.order));
-        (meets && op.how != How::Restyled).then(|| self.as_seen(atom.date, other))?
+        // A word that only stands between the halves of one that it split is none of its ground.
+        let stands = || other.old.is_empty() && other.new.iter().all(|word| op.key.pages[1].contains(word));
+        (meets && op.how != How::Restyled && !stands()).then(|| self.as_seen(atom.date, other))?
     }
 
     /// What an atom holds so that its words stay whole: all that it rests on, and in turn all that those rest on which

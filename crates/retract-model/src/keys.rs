@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -23,10 +22,11 @@ pub(crate) struct Key {
     words: Rc<[Vec<Word>; 2]>,
     /// The pairs of spaces that it put side by side.
     pub(crate) doubled: Vec<[SlotId; 2]>,
-    /// The slots on the two sides of the caret that it left.
+    /// The slot before the caret that it started from, and those on the two sides of the one that it left.
+    from: Option<SlotId>,
     pub(crate) caret: [Option<SlotId>; 2],
-    /// Whether it took characters from the page, and whether it added some. Letters that it only wrote again are neither.
-    pub(crate) erases: bool,
+    /// How many characters it took from the page, and whether it added some. Letters that it only wrote again are neither.
+    pub(crate) erased: usize,
     pub(crate) writes: bool,
     /// The scene that it was last read in. This only saves time.
     pub(crate) scene: RefCell<Option<Rc<Scene>>>,
@@ -54,17 +54,16 @@ impl History {
 
     /// A long paste names the text of each run in a sentence where it alters a value of that run's. This is policy.
     fn supplies(&self, op: OpId) -> Vec<SlotId> {
-        let (Key { pages, words, order, .. }, seen) = (&*self.ops[op].key, &self.ops[op].seen);
+        let Key { pages, words, .. } = &*self.ops[op].key;
         let runs = |word: &Word| {
-            let marks = order.slots[word.span(order)].iter().flat_map(|&slot| self.marks(slot));
-            let ops = BTreeSet::from_iter(marks.map(|mark| mark.0).filter(|op| seen.ops.contains(op)));
-            Vec::from_iter(ops.into_iter().map(|op| self.ops[op].run))
+            let writers = word.slots.iter().map(|&slot| self.slots[slot].writer).filter(|&op| op > 0);
+            Vec::from_iter(writers.map(|op| self.ops[op].run))
         };
         let mut named = Vec::new();
         for sentence in pages[0].split_inclusive(Word::is_stop).filter(|_| self.ops[op].how == How::Pasted) {
             let altered = words[0].iter().filter(|it| it.is_value() && sentence.contains(it));
             let altered = Vec::from_iter(altered.flat_map(runs));
-            let theirs = sentence.iter().filter(|word| runs(word).last().is_some_and(|run| altered.contains(run)));
+            let theirs = sentence.iter().filter(|word| runs(word).iter().any(|run| altered.contains(run)));
             named.extend(theirs.flat_map(|word| &word.slots));
         }
         named
@@ -100,7 +99,8 @@ impl History {
         let caret = if tail < before.len().max(after.len()) { sides(after, after.len() - tail) } else { [None; 2] };
         let kept = before[..before.len() - tail].iter().zip(after).take_while(|it| it.0.letter == it.1.letter);
         let kept = kept.count().min(after.len() - tail);
-        let [erases, writes] = [before, after].map(|page| kept + tail < page.len());
+        let (erased, writes) = (before.len() - tail - kept, kept + tail < after.len());
+        let [from, _] = sides(before, before.len() - tail);
         let pages = cells.each_ref().map(|cells| words(cells));
         let [_, doubled] = net(cells.each_ref().map(|cells| {
             let pairs = cells.windows(2).filter(|pair| pair.iter().all(|cell| cell.letter == ' '));
@@ -111,8 +111,9 @@ impl History {
             words: net(pages.clone()).into(),
             pages,
             doubled,
+            from,
             caret,
-            erases,
+            erased,
             writes,
             scene: None.into(),
         });
@@ -151,6 +152,7 @@ impl History {
             for pair in row.windows(2).rev() {
                 let [was, is] = [0, 1].map(|at| self.ops[pair[at]].key.caret[0]);
                 blank = if is.is_none_or(|it| self.slots[it].letter.is_whitespace()) { Some(pair[1]) } else { blank };
+                blank = blank.filter(|_| self.ops[pair[1]].key.from == was);
                 if let Some((slot, last)) = was.zip(blank) {
                     seams[slot].push(Seam { key: pair[0], next: pair[1], last });
                 }
@@ -164,9 +166,10 @@ impl History {
         let is_on_page = |key: OpId| self.ops[op].seen.has(key) || after && key == op;
         let is_seam = |left: SlotId, right: SlotId| {
             let mut there = view.seams[left].iter().filter(|seam| is_on_page(seam.key) && !is_on_page(seam.next));
-            there.any(|seam| {
-                self.ops[seam.last].key.caret[0].is_none_or(|blank| view.order.rank[blank] < view.order.rank[right])
-                    && !self.slots[right].deleters.iter().any(|by| self.ops[seam.last].row.contains(by))
+            there.map(|seam| &self.ops[seam.last]).any(|last| {
+                let rank =
+                    if last.seen.has(self.slots[right].writer) { &last.key.order.rank } else { &view.order.rank };
+                last.key.caret[0].is_none_or(|blank| rank[blank] < rank[right])
             })
         };
         if !all.iter().any(|word| word.slots.windows(2).any(|pair| is_seam(pair[0], pair[1]))) {

@@ -64,11 +64,11 @@ impl History {
 
     /// Whether a site was seen in the middle of a word, which its run went on with before any hold of it bit.
     fn is_half_done(&self, view: &View, site: &Site) -> bool {
-        let last = site.edits[site.edits.len() - 1].last();
-        view.edit_of(last).ops.iter().find(|&&op| op > last).is_some_and(|&next| {
-            let is_same_word = view.words[next][0].iter().any(|word| view.words[last][1].contains(word));
-            is_same_word && self.goes_on(last, next) && !site.is_held(&self.ops[next].seen)
-        })
+        let edit = &site.edits[site.edits.len() - 1];
+        let changes_it =
+            |op: &&OpId| **op > edit.last() && edit.side(true).any(|word| view.words[**op][0].contains(word));
+        let next = view.edit_of(edit.last()).ops.iter().find(changes_it);
+        next.is_some_and(|&next| self.goes_on(view, edit.last(), next) && !site.is_held(&self.ops[next].seen))
     }
 
     pub(crate) fn site_holds(&self, view: &View, key: OpId, mut add: impl FnMut(AtomId, Hold)) {
@@ -108,10 +108,13 @@ impl<'a> Meeting<'a> {
         // A run holds only what all the keys that the hold rests on saw alike.
         let mut hold = |force, needs: Vec<AtomId>, wanted: &dyn Fn(&Atom) -> bool| {
             let own = needs.iter().map(|&at| &view.atoms[at]).filter(|atom| history.ops[atom.date].run == op.run);
-            let keys = own.flat_map(|it| it.slips.iter().map(|slip| slip.0.max(it.date)).chain([it.date])).chain([key]);
+            let keys = own
+                .clone()
+                .flat_map(|it| it.slips.iter().map(|slip| slip.0.max(it.date)).chain([it.date]))
+                .chain([key]);
             for &at in theirs.iter().filter(|&&at| wanted(&view.atoms[at])) {
                 if keys.clone().all(|key| history.as_seen(key, &view.atoms[at]) == Some(new)) {
-                    let dates = needs.iter().map(|&at| view.atoms[at].date).filter(|&date| history.saw(date, key));
+                    let dates = own.clone().map(|atom| atom.date).filter(|&date| history.saw(date, key));
                     add(at, Hold { force, key: dates.max().unwrap_or(key), needs: needs.clone() });
                 }
             }
@@ -131,7 +134,8 @@ impl<'a> Meeting<'a> {
             return;
         }
         let is_supplied = |word: &Word| op.supplies.contains(&word.slots[0]);
-        let is_whole = !self.near.is_empty() && self.near.iter().all(|word| is_supplied(word));
+        let is_whole =
+            self.near.iter().any(|word| self.cut(word).is_none()) && self.near.iter().all(|word| is_supplied(word));
         hold(Force::Site, Vec::new(), &|atom| is_whole || atom.side(new).iter().any(is_supplied));
     }
 
@@ -158,7 +162,7 @@ impl<'a> Meeting<'a> {
     fn struck(&self, word: &Word) -> Option<AtomId> {
         let strikes = |(_, atom): &(AtomId, &Atom)| {
             atom.old.contains(word)
-                && self.history.as_seen(self.key, atom) == Some(true)
+                && atom.marks.iter().any(|&mark| self.history.ops[self.key].seen.acts(mark))
                 && self.history.ops[atom.date].run != self.site.run()
                 && self.site.ops().any(|op| self.history.saw(atom.date, op))
         };
@@ -262,9 +266,10 @@ impl<'a> Meeting<'a> {
         needs.iter().any(|&at| self.view.atoms[at].date == self.key).then_some(needs)
     }
 
-    /// Typing the hidden side back keeps it away.
+    /// Typing the hidden side back keeps it away, over a value of the other side or where nothing is left of that.
     fn typed_back(&self) -> Option<Vec<AtomId>> {
-        let (mut needs, written) = (self.bare()?, Vec::from_iter(self.edit.values(true)));
+        let cut = self.near.iter().filter(|_| !self.far.is_empty()).find_map(|word| Some(vec![self.cut(word)?]));
+        let (mut needs, written) = (cut.or_else(|| self.bare())?, Vec::from_iter(self.edit.values(true)));
         let is_far = |row: &&[&Word]| row.iter().zip(&self.far).all(|(new, far)| new.text == far.text);
         for word in written.windows(self.far.len()).find(is_far)? {
             needs.push(self.written().find(|it| it.1.new.contains(word) && self.edit.ops.contains(&it.1.date))?.0);

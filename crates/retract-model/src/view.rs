@@ -9,7 +9,7 @@ use crate::holds::Held;
 use crate::keys::Seam;
 use crate::order::Order;
 use crate::spelling::{Word, is_joined};
-use crate::{Form, History, Mark, OpId, SlotId, Target, Version};
+use crate::{Form, History, How, Mark, OpId, SlotId, Target, Version};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Cell {
@@ -199,7 +199,30 @@ impl History {
         cells
     }
 
-    /// A soft space goes once the text on its two sides, or between them, comes or goes other than by keys that saw it.
+    /// The marks on two slots, and on those between.
+    fn marks_between(&self, view: &View, ends: [SlotId; 2]) -> impl Iterator<Item = Mark> {
+        let slots = &view.order.slots[view.order.rank[ends[0]]..=view.order.rank[ends[1]]];
+        slots.iter().flat_map(|&slot| self.marks(slot)).filter(|mark| view.has(mark.0))
+    }
+
+    /// The last keys that act on two slots or between them, and whether those raced, with no level or move there since.
+    fn last_keys(&self, view: &View, ends: [SlotId; 2]) -> (BTreeSet<OpId>, bool) {
+        let marks = Vec::from_iter(self.marks_between(view, ends));
+        let follows = |mark: Mark, key: OpId| {
+            let goes_on = self.ops[mark.0].row.contains(&key) && view.standing(mark.0) == view.standing(key);
+            mark.0 != key && self.saw(mark.0, key) && (view.acts(mark) || goes_on)
+        };
+        let acting = marks.iter().filter(|&&mark| view.acts(mark)).map(|mark| mark.0);
+        let last = BTreeSet::from_iter(acting.filter(|&key| !marks.iter().any(|&mark| follows(mark, key))));
+        let is_as_seen = |&mark: &Mark| {
+            let mut views = last.iter().map(|&key| &self.ops[key].seen).filter(|seen| seen.has(mark.0));
+            self.ops[mark.0].how != How::Moved && views.all(|seen| seen.acts(mark) == view.acts(mark))
+        };
+        let have_raced = last.len() > 1 && marks.iter().all(is_as_seen);
+        (last, have_raced)
+    }
+
+    /// A soft space goes once the text on its two sides, or between them, comes or goes other than by keys that saw it show.
     fn is_outlived(&self, view: &View, soft: SlotId) -> bool {
         let (Form::Soft([left, right]), writer) = (self.slots[soft].form, self.slots[soft].writer) else {
             return false;
@@ -208,11 +231,10 @@ impl History {
         let is_changed = |&slot: &SlotId| {
             let is_written =
                 view.acts((self.slots[slot].writer, slot)) && !self.is_spent((self.slots[slot].writer, slot));
-            let is_aware =
-                |op: OpId| op == writer || self.saw(op, writer) && (self.ops[op].seen.shows(soft) || !then.shows(slot));
-            let shows = is_written && self.deleters(slot, |mark| view.acts(mark)).all(is_aware);
+            let shows = is_written && self.deleters(slot, |mark| view.acts(mark)).all(|op| self.saw(op, writer));
             then.has(self.slots[slot].writer) && self.slots[slot].form == Form::Text && shows != then.shows(slot)
         };
+        let saw_it_gone = |seen: &View| seen.has(writer) && !seen.shows(soft);
         // Of two that racing keys wrote for one derived space, the one stays that is farther from them.
         let is_past =
             |soft: SlotId| self.ops[self.slots[soft].writer].key.caret[1].is_some_and(|it| rank[it] <= rank[soft]);
@@ -224,6 +246,9 @@ impl History {
         };
         rank[left] > rank[right]
             || view.order.slots[rank[left]..=rank[right]].iter().any(|it| is_changed(it) || is_twin(it))
+            || self
+                .marks_between(view, [left, right])
+                .any(|mark| view.acts(mark) && saw_it_gone(&self.ops[mark.0].seen))
     }
 
     /// By slot, its word: that of the newest atom that acts and has it.
@@ -248,8 +273,8 @@ impl History {
         };
         // Two who type side by side, and know of it, see their letters meet, as they would without the race.
         let are_typing = |a: SlotId, b: SlotId| {
-            let [Some((_, a)), Some((_, b))] = [words[a], words[b]] else { return false };
-            self.raced(a, b) && (self.saw(a, self.ops[b].row[0]) || self.saw(b, self.ops[a].row[0]))
+            let (last, have_raced) = self.last_keys(view, [a, b]);
+            have_raced && last.iter().any(|&a| last.iter().any(|&b| a != b && self.saw(a, self.ops[b].row[0])))
         };
         for (at, &slot) in slots.iter().enumerate() {
             if at > 0
@@ -274,37 +299,19 @@ impl History {
 
     /// Whether all the keys that marked two slots or the text between are in effect, and the newest left them as neighbours.
     fn are_as_left(&self, view: &View, pair: [SlotId; 2]) -> bool {
-        let slots = &view.order.slots[view.order.rank[pair[0]]..=view.order.rank[pair[1]]];
-        let marks = || slots.iter().flat_map(|&slot| self.marks(slot)).filter(|mark| view.has(mark.0));
+        let marks = || self.marks_between(view, pair);
         let newest = marks().map(|mark| mark.0).max_by_key(|&op| self.age(op)).expect("a slot has a writer");
         let page = self.ops[newest].key.pages[1].iter().flat_map(|word| &word.slots).copied();
         marks().all(|mark| view.standing(mark.0) == Standing::InEffect && view.acts(mark))
             && page.skip_while(|&slot| slot != pair[0]).take(2).eq(pair)
     }
 
-    /// A space after a space is hidden if a level has brought them together, and no edit in effect has left them so.
+    /// A space after a space is hidden unless the last edit there that acts left them so, or racing ones did with no level between.
     fn is_spare_space(&self, view: &View, at: usize) -> bool {
         let space = |at: usize| view.cells.get(at).filter(|cell| cell.letter == ' ')?.slot;
         let (Some(first), Some(second)) = (space(at.wrapping_sub(1)), space(at)) else { return false };
-        let slots = &view.order.slots[view.order.rank[first]..=view.order.rank[second]];
-        let marks = || slots.iter().flat_map(|&slot| self.marks(slot)).filter(|mark| view.has(mark.0));
-        let is_typed_so = |(key, slot): Mark| {
-            let goes_on =
-                |(op, _): Mark| op > key && self.ops[op].row.contains(&key) && view.standing(op) == view.standing(key);
-            view.acts((key, slot)) && self.ops[key].key.doubled.contains(&[first, second]) && !marks().any(goes_on)
-        };
-        let bears = |mark: Mark| {
-            let mut others = marks().map(|it| &self.ops[it.0]).filter(|op| op.run != self.ops[mark.0].run);
-            let has_flipped = others.any(|op| op.seen.has(mark.0) && op.seen.acts(mark) != view.acts(mark));
-            let is_parted =
-                marks().any(|it| self.ops[it.0].run == self.ops[mark.0].run && view.acts(it) != view.acts(mark));
-            view.standing(mark.0) != Standing::Restated
-                && (has_flipped
-                    || view.held.marks.contains(&mark) && !view.acts(mark)
-                    || is_parted && view.is_out(mark.0)
-                    || self.ops[mark.0].how == crate::How::Moved)
-        };
+        let (last, have_raced) = self.last_keys(view, [first, second]);
         let is_soft = [first, second].iter().all(|&it| self.slots[it].form != Form::Text);
-        !marks().any(is_typed_so) && (is_soft || marks().any(bears))
+        (is_soft || !have_raced) && !last.iter().any(|&key| self.ops[key].key.doubled.contains(&[first, second]))
     }
 }

@@ -162,36 +162,3 @@ fn a_revert_that_goes_wrong_only_in_the_middle_of_a_word_is_noticed() {
     bites(story, Plant::Shows("is includ.", "is  includ."), EditDiffers);
     bites(story, Plant::Shows("is inclu.", "is inclux."), WordFormed);
 }
-
-/// The engine gets these wrong without any help, and the judge must say so.
-#[test]
-fn the_engines_own_faults_in_live_work_are_noticed() {
-    let fails = |steps: &str, kind| {
-        let story = format!("text \"Tax is due. Fees are paid in 30 days.\\n\"\n{steps}").replace(" / ", "\n");
-        let failure = trial(&Product::boxed, &story.parse().unwrap()).expect_err(steps);
-        assert_eq!(failure.fault.kind, kind, "{failure}");
-    };
-    fails(
-        r#"lee1 select "[|business ]days" / kim1 select "[|calendar ]business" / meanwhile 5 lee1 ctrl-z"#,
-        WordStays,
-    );
-    fails(
-        r#"agent1 send "[Fees are paid in 30 days.|]" / agent1 send "due. [|Fees]" / agent1 send "Fees[| may]" / agent1 send "may[| rise]" / agent1 send "rise[| yearly.]" / lee1 select "Fees [|and costs ]" / revert agent1"#,
-        Intrudes,
-    );
-    fails(r#"agent1 quote "[30|60]" / revert agent1 / lee1 select "[30|45]" / undo agent1"#, Unlisted);
-    fails(r#"lee1 select "days.[| Payment.]" / meanwhile aaaaaaa-ba- bot1 send "days.[| Refunds.]""#, Garbled);
-    fails(
-        r#"lee1 select slip-space "[|oldest ]days" / meanwhile aaaabbb-ab- kim1 select slip-space "[|5000 ]days""#,
-        Garbled,
-    );
-    fails(
-        r#"try choices / kim1 select "[30 days|sixty working weeks]" / bot1 quote "[working|business]" / lee1 select "[sixty business weeks|one year]" / agent1 quote "[year|month]" / revert lee1"#,
-        ChoiceWrong,
-    );
-    fails(
-        r#"try choices / kim1 select "[paid |]" / bot1 quote "[30 days|nine weeks]" / lee1 select "[ Fees are in nine weeks.|]" / revert bot1"#,
-        ChoiceWrong,
-    );
-    fails(r#"split / lee1 select "[paid|owed]" / kim1 select "[paid|settled]" / heal"#, RivalsJoined);
-}

@@ -284,6 +284,10 @@ impl Player {
                 self.ledger.acts[act].saw_either_length = typist.saw_either_length;
                 self.ledger.acts[act].saw &= if raced && !typist.saw_either_length { !earlier } else { Set::MAX };
             }
+            // If each changed the other's replacement, the first has seen the keys of the second too.
+            for first in members(earlier).filter(|_| pair.iter().all(|it| it.saw_either_length)) {
+                self.ledger.acts[first].saw |= act;
+            }
             let run = self.open(&typist.name)?;
             self.close_step(run, &typist.made, act);
             earlier = act;
