@@ -81,7 +81,8 @@ export type Why =
   | "unauthorized"
   | "renamed"
   | "shared"
-  | "created";
+  | "created"
+  | "repeated";
 export type Place = Kept & {
   passage: Passage | null;
   revert: string;

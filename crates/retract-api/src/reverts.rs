@@ -334,6 +334,8 @@ pub enum Why {
     Shared,
     /// Such a token made the document. The mark is empty, at the start.
     Created,
+    /// One of several edits that were made of one keyed request, on peers that could not hear of each other.
+    Repeated,
 }
 
 /// Text that someone should read. It is settled with `leave`.

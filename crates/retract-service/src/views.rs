@@ -177,6 +177,7 @@ pub fn check(Check { id, why, at, len, text, by, settled_by }: Check, unit: Unit
         Why::Unauthorized => api::Why::Unauthorized,
         Why::Renamed => api::Why::Renamed,
         Why::Shared => api::Why::Shared,
+        Why::Repeated => api::Why::Repeated,
         Why::Created => api::Why::Created,
     };
     api::Check { id, why, at: at.get(unit), len: len.get(unit), text, by: responsible(by), settled_by }

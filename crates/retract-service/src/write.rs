@@ -5,9 +5,7 @@
 
 use retract_api::{Code, limits};
 use retract_sync::{DocId, EditRequest, Need, Node, Time, Writer};
-use retract_text::{
-    Change, ChangeId, Document, Edit, Error, Key, OwnUndo, RunId, Signature, Step, Unit, Version, Written,
-};
+use retract_text::{Change, ChangeId, Document, Edit, Error, Key, RunId, Signature, Step, Unit, Version, Written};
 
 use super::docs::{check_size, check_wide_rows};
 use super::extract::wait_ms;

@@ -118,6 +118,7 @@ const CHECKS: Record<Why, Wording> = {
   renamed: afterAccess("set the title"),
   shared: afterAccess("changed who can open this document"),
   created: afterAccess("made this document"),
+  repeated: ["Made twice", (entries) => `${who(entries)} sent one edit to two peers, and each has made it.`],
   merged: ["Merged edits", (entries) => `Two edits made at the same time formed ${what(entries)}, which nobody wrote.`],
   numbering: ["Numbering", (entries) => `The number ${what(entries)} is doubled or out of sequence.`],
   reference: ["Cross-reference", (entries) => `${what(entries)} cites a clause whose number has changed or gone.`],

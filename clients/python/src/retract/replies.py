@@ -53,6 +53,7 @@ Why = (
         "renamed",
         "shared",
         "created",
+        "repeated",
     ]
     | str
 )

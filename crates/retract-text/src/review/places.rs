@@ -80,7 +80,7 @@ impl<'v> Memo<'v> {
     /// The marks that belong to no revert.
     fn loose_marks(&self, merged: Vec<Mark>) -> Vec<Mark> {
         let view = self.view;
-        [merged, view.crossed_moves(self), view.stranded_by_moves(self), view.unauthorized(self)]
+        [merged, view.crossed_moves(self), view.stranded_by_moves(self), view.unauthorized(self), view.repeated(self)]
             .into_iter()
             .flatten()
             .collect()

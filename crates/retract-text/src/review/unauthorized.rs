@@ -1,4 +1,5 @@
 //! Marks what edits and reverts did to the text, and the settings that were made, after their writer's access had ended. [`crate::stints`] says which those are.
+//! Edits that share a key are marked in the same way.
 
 use retract_prose::is_line_end;
 
@@ -41,9 +42,31 @@ impl View<'_> {
                 let decided = Reader::new(memo, self.decided_by(run), None);
                 traces.extend(decided.traces(|_| true).into_iter().map(|(start, end, _)| (start, end, opening)));
             }
-            let own = Reader::new(memo, vec![Target { run, edits, own: false }], Some(Standing::InEffect));
-            traces.extend(own.traces(|one| if one.stretch.visible { one.wrote } else { one.deleted && !one.wrote }));
+            traces.extend(traces_of(memo, Target { run, edits, own: false }));
         }
+        settings.sort_by(|a, b| history.by_age(&a.by[0], &b.by[0]));
+        self.marks_at(traces, Why::Unauthorized).into_iter().chain(settings).collect()
+    }
+
+    /// The edits that carry one key, while more than one of them is in effect.
+    pub(super) fn repeated(self, memo: &Memo) -> Vec<Mark> {
+        let (history, mut edits) = (self.history, Vec::new());
+        let edit = |&(change, _): &(_, _)| {
+            let all = history.graph.change_of(change);
+            let first = history.graph.op(all.start);
+            let stands = first.seq > 0 && self.standing(first) == Standing::InEffect;
+            stands.then_some(Ops { end: first.seq + all.len() as u32, ..first.into() })
+        };
+        for copies in history.copies.values() {
+            edits.extend(
+                Some(Vec::from_iter(copies.iter().filter_map(edit))).filter(|it| it.len() > 1).into_iter().flatten(),
+            );
+        }
+        let traces = history.by_run(edits, false).into_iter().flat_map(|target| traces_of(memo, target));
+        self.marks_at(traces.collect(), Why::Repeated)
+    }
+
+    fn marks_at(self, mut traces: Vec<Trace>, why: Why) -> Vec<Mark> {
         traces.sort_unstable();
         let mut joined: Vec<(u32, u32, Vec<Op>)> = Vec::new();
         for (start, end, by) in traces {
@@ -63,10 +86,9 @@ impl View<'_> {
             let rest =
                 |edge, forward: bool| if start == end || word(edge, !forward) > 0 { word(edge, forward) } else { 0 };
             let [start, end] = [start - rest(start, false), end + rest(end, true)].map(|offset| size_at(self, offset));
-            Mark::new(Why::Unauthorized, (start, end - start), by)
+            Mark::new(why, (start, end - start), by)
         };
-        settings.sort_by(|a, b| history.by_age(&a.by[0], &b.by[0]));
-        joined.into_iter().map(mark).chain(settings).collect()
+        joined.into_iter().map(mark).collect()
     }
 
     /// The edits that stand as a revert, an undo or a settlement has decided.
@@ -85,6 +107,12 @@ impl View<'_> {
         targets.dedup();
         targets.into_iter().map(|target| history.targets[target as usize].clone()).collect()
     }
+}
+
+/// Where some edits that are in effect have written or deleted.
+fn traces_of(memo: &Memo, edits: Target) -> Vec<Trace> {
+    let own = Reader::new(memo, vec![edits], Some(Standing::InEffect));
+    own.traces(|one| if one.stretch.visible { one.wrote } else { one.deleted && !one.wrote })
 }
 
 impl Reader<'_> {

@@ -156,6 +156,7 @@ fn check(entry: &api::Check) -> String {
         api::Why::Term => ("term", "is now undefined, or replaced everywhere else"),
         api::Why::Markup => ("markup", "has marks that no longer pair"),
         api::Why::Merged => ("merged", "was formed by two edits made at once"),
+        api::Why::Repeated => ("repeated", "is from an edit that was made twice"),
         api::Why::Unauthorized => ("access ended", "was changed by someone whose access had ended"),
         api::Why::Renamed => ("access ended", "the title was set by someone whose access had ended"),
         api::Why::Shared => ("access ended", "sharing was changed by someone whose access had ended"),
