@@ -83,7 +83,10 @@ impl Checkout {
         let mut decide = |gathered: Gathered| {
             gathered.decide(&mut verdicts);
             let first = read.len();
+            let first = read.len();
             read.extend(gathered.strips.iter().map(|strip| strip.slots));
+            // It has not been decided.
+            read[first].start += u32::from(gathered.is_cut[0]);
             read[first].start += u32::from(gathered.is_cut[0]);
             guards.extend(gathered.strips.iter().filter(|strip| strip.is_guard()).map(|strip| strip.slots));
         };

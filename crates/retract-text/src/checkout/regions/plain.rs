@@ -5,8 +5,8 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::survey::Strip;
-use crate::checkout::{Form, MarkKind, Standing, View};
+use super::survey::{Strip, fragments_of};
+use crate::checkout::{Cursor, Form, MarkKind, Point, Standing, View};
 use crate::history::History;
 use crate::local::{Effect, Link, Lv, Op, Ops, Slot};
 use crate::words::{self, Cell, CellIx, How, Key, KeyIx, MORE, Region, SOFT, Sight, Unseen};
@@ -112,6 +112,21 @@ impl Gathered {
         };
         gathered.add_choices(history);
         crate::released::add_legacies(view, &mut gathered).map(|()| gathered)
+    }
+
+    /// A move can take some of a step's marks beyond a fence. Gives a side on which it has, 1 for after the region.
+    pub(super) fn side_that_lacks_marks(&self, view: View) -> Option<usize> {
+        self.strips.iter().find(|strip| strip.form == Form::Marker)?;
+        let (history, order) = (view.history, |at: Cursor| view.order(Point { at, n: 0 }));
+        let (first, last) = (order(self.strips.first()?.at), order(self.strips.last()?.at));
+        let step = |op: Op| {
+            let is_next =
+                |&seq: &u32| seq == history.chain(op.chain).next_seq || step_of(history, Op { seq, ..op }).seq == seq;
+            Ops { end: (op.seq + 1..).find(is_next).unwrap_or(op.seq), ..op.into() }
+        };
+        let steps = self.ops.iter().zip(&self.region.keys).filter(|it| it.1.how != How::Moved).map(|it| step(*it.0));
+        let beyond = steps.flat_map(|ops| fragments_of(view, ops)).map(order).find(|&at| at < first || at > last)?;
+        Some(usize::from(beyond > last))
     }
 }
 

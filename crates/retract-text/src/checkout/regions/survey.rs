@@ -374,8 +374,11 @@ impl<'a> Surveyor<'a> {
             strips.iter_mut().for_each(|strip| self.note_spent(strip, &|_| true));
             match Gathered::new(view, strips.make_contiguous(), unrest.since, fences.map(|fence| fence.is_some())) {
                 Ok(gathered) => {
-                    self.read.extend(inside);
-                    return gathered;
+                    let Some(side) = gathered.side_that_lacks_marks(view) else {
+                        self.read.extend(inside);
+                        return gathered;
+                    };
+                    fences[side] = self.extend(&mut walkers[side], strips.len(), &mut strips, &mut unrest, &mut inside);
                 }
                 Err(race) => unrest.since = race,
             }
@@ -426,13 +429,15 @@ impl<'a> Surveyor<'a> {
     /// Whether all that has touched a strip is older than the unrest. Whatever is not becomes part of that.
     fn is_calm(&mut self, strip: &Strip, unrest: &mut Unrest) -> bool {
         let (history, mut is_calm) = (self.view.history, true);
+        // What shows beside these depends on the pages that their keys saw.
+        let is_seam = strip.form == Form::Marker || history.is_soft(strip.slots);
         for ops in self.ops_in(strip) {
             if self.is_spent(strip.at, ops.chain) {
                 continue;
             }
             let (run, clock) = (history.chain(ops.chain).run, |seq| history.clock(Op { chain: ops.chain, seq }));
             let is_restless = unrest.runs.contains(&run);
-            if is_restless || self.is_named(ops) || clock(ops.end - 1) >= unrest.since {
+            if is_restless || is_seam || self.is_named(ops) || clock(ops.end - 1) >= unrest.since {
                 unrest.runs.extend((!is_restless).then_some(run));
                 (unrest.since, is_calm) = (unrest.since.min(clock(ops.start)), false);
             }

@@ -25,7 +25,8 @@ use story::{Act, Story, Way};
 
 fn fault_of(story: &Story, compares_origins: bool) -> Option<(Fault, String)> {
     let mut play = Play::new(story, compares_origins);
-    let result = catch_unwind(AssertUnwindSafe(|| play.run(story))).unwrap_or(Err(("panic", String::new())));
+    let result = catch_unwind(AssertUnwindSafe(|| play.run(story)))
+        .unwrap_or_else(|panic| Err(("panic", format!("{:?}", panic.downcast_ref::<String>()))));
     Some((result.err()?, play.log))
 }
 
