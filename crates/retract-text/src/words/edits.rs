@@ -266,7 +266,7 @@ impl<'a> Sum<'a> {
                 revised.push(earlier);
             }
         }
-        atoms.extend(revised.into_iter().filter(|atom| atom.revised.is_some_and(|by| !reading.went_on(atom.date, by))));
+        atoms.extend(revised.into_iter().filter(|atom| atom.revised.is_some_and(|by| !view.went_on(atom.date, by))));
         atoms.sort_by_key(Atom::id);
         atoms.iter_mut().enumerate().for_each(|(index, atom)| atom.index = index);
         atoms

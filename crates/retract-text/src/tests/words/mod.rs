@@ -9,7 +9,7 @@
 //! | `origin` | A replica's text from that of a model which was given the same requests |
 //!
 //! `SEEDS=FIRST..END THREADS=8 cargo test -p retract-text --lib tests::words::the_engine` plays other stories, and
-//! prints a shrunk one for each kind of fault, or `SHOW` of them.
+//! prints a shrunk one for each kind of fault, or `SHOW` of them. `STOP_AFTER` ends a long run after so many seconds.
 
 mod play;
 mod rule;
@@ -18,7 +18,7 @@ mod twin;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Mutex;
+use std::sync::Mutex;use std::time::Instant;
 
 use play::{Fault, Play};
 use story::{Act, Story, Way};
@@ -36,15 +36,16 @@ fn play_seeds(usual: &str, compares_origins: bool, story: impl Fn(u64) -> Story 
     let (first, end) = range.split_once("..").expect("SEEDS is FIRST..END");
     let (seeds, failed) =
         (Mutex::new(first.parse::<u64>().unwrap()..end.parse().unwrap()), Mutex::new(BTreeMap::new()));
-    let work = || {
-        for seed in std::iter::from_fn(|| seeds.lock().unwrap().next()) {
+    let (start, limit) = (Instant::now(), std::env::var("STOP_AFTER").map_or(u64::MAX, |it| it.parse().unwrap()));
+let work = || { for seed in std::iter::from_fn(|| (start.elapsed().as_secs() < limit).then(|| seeds.lock().unwrap().next())?) {
             if let Some(((kind, _), log)) = fault_of(&story(seed), compares_origins) {
                 failed.lock().unwrap().entry(kind).or_insert_with(Vec::new).push((log.len(), seed));
             }
         }
     };
     std::thread::scope(|scope| (0..number("THREADS")).for_each(|_| _ = scope.spawn(work)));
-    let mut report = String::new();
+    let (mut report, range) = (String::new(), format!("{first}..{}", seeds.into_inner().unwrap().start));
+println!("Played {range}");
     for (kind, mut seeds) in failed.into_inner().unwrap() {
         seeds.sort_unstable();
         report += &format!("\n== {kind}: {} of {range}", seeds.len());
