@@ -67,10 +67,11 @@ impl Reading<'_> {
     fn rests_on(&self, atom: &Atom, other: &Atom) -> Option<bool> {
         let meets = other.revised.is_none() && overlap(&atom.span, &other.span);
         // A word that only stands between the halves of one that it split is none of its ground.
-let page = self.page_of_key(atom.date, true);
-let stands = |word: &Word| page.shows(word.cells[0]) && page.words_over(word.span()).contains(word);
-let seen = (meets && self.region.key(atom.date).how != How::Restyled).then(|| self.as_seen(atom.date, other))?;
-seen.filter(|_| !(other.old.is_empty() && other.new.iter().all(stands)))
+        let page = self.page_of_key(atom.date, true);
+        let stands = |word: &Word| page.shows(word.cells[0]) && page.words_over(word.span()).contains(word);
+        let seen =
+            (meets && self.region.key(atom.date).how != How::Restyled).then(|| self.as_seen(atom.date, other))?;
+        seen.filter(|_| !(other.old.is_empty() && other.new.iter().all(stands)))
     }
 
     /// What an atom holds of its `knot` so that its words stay whole: all that it rests on, and in turn all that those

@@ -23,11 +23,13 @@ pub(super) struct Fact {
     /// The words that it ended, and those that it began.
     pub words: [Words; 2],
     /// The cell before the caret that it started from, and those on the two sides of the one that it left.
-from: Option<CellIx>, pub caret: [Option<CellIx>; 2],
-/// How many characters it took from the page, and whether it added some. Letters that it only wrote again are neither.
-erased: usize, writes: bool,
-/// The key that goes on from it. This alone is set later.
-next: Option<KeyIx>,
+    from: Option<CellIx>,
+    pub caret: [Option<CellIx>; 2],
+    /// How many characters it took from the page, and whether it added some. Letters that it only wrote again are neither.
+    erased: usize,
+    writes: bool,
+    /// The key that goes on from it. This alone is set later.
+    next: Option<KeyIx>,
 }
 
 pub(super) struct Row {
@@ -62,8 +64,8 @@ pub(crate) struct Reading<'a> {
     /// For a soft space, the cells that it parted. For a cell that was pasted as another style of one, that one.
     pub(super) softs: FxHashMap<CellIx, [CellIx; 2]>,
     pub(super) styles: FxHashMap<CellIx, CellIx>,
-/// What [`View::remembered`] has worked out. It only saves time.
-pub(super) answers: RefCell<FxHashMap<(KeyIx, [CellIx; 2]), bool>>,
+    /// What [`View::remembered`] has worked out. It only saves time.
+    pub(super) answers: RefCell<FxHashMap<(KeyIx, [CellIx; 2]), bool>>,
 }
 
 /// What is held in each version that stands as `sight` does and has all the keys before `floor`.
@@ -78,7 +80,8 @@ impl<'a> Reading<'a> {
         let (mut reading, mut calm) = (Self::empty(region), None::<Calm>);
         for (key, sight) in (0..).zip(region.keys.iter().map(|key| &key.saw)) {
             count_step();
-            if !reading.is_key(key) && reading.marked[key as usize].is_empty() { reading.add(key, Fact::default(), None);
+            if !reading.is_key(key) && reading.marked[key as usize].is_empty() {
+                reading.add(key, Fact::default(), None);
                 continue;
             }
             let known = calm.take().filter(|calm| calm.sight.stands_as(sight)).unwrap_or_else(|| {
@@ -112,7 +115,10 @@ impl<'a> Reading<'a> {
             words_at: by_cell(),
             carets_at: by_cell(),
             is_linked: vec![false; region.cells.len()],
-            softs, styles, answers: RefCell::default() }
+            softs,
+            styles,
+            answers: RefCell::default(),
+        }
     }
 
     /// Whether a step has done anything to the text here.
@@ -186,12 +192,12 @@ impl<'a> Reading<'a> {
         let mut changed = marked.iter().copied().filter(|&cell| before.shows(cell) != after.shows(cell));
         let changed = changed.next().map(|first| first..changed.next_back().unwrap_or(first) + 1);
         let (mut fact, mut earlier) = (Fact { held: held.clone(), ..Fact::default() }, None);
-if let Some(changed) = changed {
+        if let Some(changed) = changed {
             fact.words = before.words_changed(after, changed.clone());
             let letters = [before, after].map(|page| page.shown_in(changed.clone()).map(|cell| region.cell(cell).ch));
             let kept = letters[0].clone().zip(letters[1].clone()).take_while(|(was, is)| was == is).count();
             let [erased, written] = letters.map(|letters| letters.count() - kept);
-(fact.erased, fact.writes, fact.from) = (erased, written > 0, before.shown_from(changed.end, false).next());
+            (fact.erased, fact.writes, fact.from) = (erased, written > 0, before.shown_from(changed.end, false).next());
             (fact.caret, earlier) = (after.sides(changed.end), self.row_before(before, key, changed));
         }
         let written = marked.iter().copied().filter(|&cell| region.cell(cell).writer == Some(key));
@@ -243,7 +249,7 @@ if let Some(changed) = changed {
         }
         let row = &mut self.rows[index];
         row.keys.last().into_iter().for_each(|&last| self.facts[last as usize].next = Some(key));
-row.keys.push(key);
+        row.keys.push(key);
         run.keys.push(key);
         run.ever_out.extend((is_key && self.is_ever_out[key as usize]).then_some(key));
         for span in fact.words.iter().flatten().map(Word::span) {
@@ -261,31 +267,37 @@ impl View<'_> {
     /// The keys that go on from one here, as far as they share its standing.
     pub fn keys_after(&self, key: KeyIx) -> impl Iterator<Item = KeyIx> {
         let (next, standing) = (|&key: &KeyIx| self.reading.fact(key).next, self.standing(key));
-std::iter::successors(next(&key), next).take_while(move |&it| self.has(it) && self.standing(it) == standing)
-}
+        std::iter::successors(next(&key), next).take_while(move |&it| self.has(it) && self.standing(it) == standing)
+    }
 
-/// Whether a word was only half done after a key, given the `next` that changed it: its row went on erasing, or went
-/// on typing with at most one slip.
-pub fn went_on(&self, key: KeyIx, next: KeyIx) -> bool {
-let (reading, own) = (self.reading, self.reading.fact(next));
-let later = std::iter::successors(own.next, |&key| reading.fact(key).next).find(|&key| self.standing(key) != Standing::Restated);
-let is_erasing = later.is_some_and(|key| self.has(key) && reading.fact(key).erased > 0);
-reading.goes_on(next, key) && !(reading.fact(key).writes && (own.erased > 1 || !own.writes && is_erasing))
-}
+    /// Whether a word was only half done after a key, given the `next` that changed it: its row went on erasing, or went
+    /// on typing with at most one slip.
+    pub fn went_on(&self, key: KeyIx, next: KeyIx) -> bool {
+        let (reading, own) = (self.reading, self.reading.fact(next));
+        let later = std::iter::successors(own.next, |&key| reading.fact(key).next)
+            .find(|&key| self.standing(key) != Standing::Restated);
+        let is_erasing = later.is_some_and(|key| self.has(key) && reading.fact(key).erased > 0);
+        reading.goes_on(next, key) && !(reading.fact(key).writes && (own.erased > 1 || !own.writes && is_erasing))
+    }
 
-/// Parts some words of the page before a key, or `after` it, at the seams on that page. A *seam* is the caret that
+    /// Parts some words of the page before a key, or `after` it, at the seams on that page. A *seam* is the caret that
     /// a key left, if its row goes on here and leaves a blank at that place.
     pub fn part(&self, key: KeyIx, after: bool, words: &[Word]) -> Words {
         let (reading, region) = (self.reading, self.reading.region);
         let is_on_page = |it: KeyIx| region.saw(key, it) && (after || it != key);
         let is_seam = |left: CellIx, right: CellIx| {
-            let is_open = |&&seam: &&KeyIx| is_on_page(seam) && reading.fact(seam).next.is_some_and(|it| !is_on_page(it));
-reading.carets_at[left as usize].iter().filter(is_open).any(|&seam| {
-let (mut caret, later) = (Some(left), self.keys_after(seam).map(|key| reading.fact(key)));
-let mut carets = later.take_while(|it| it.from == std::mem::replace(&mut caret, it.caret[0])).map(|it| it.caret[0]);
-carets.find(|it| it.is_none_or(|it| region.cell(it).ch.is_whitespace())).is_some_and(|it| it < Some(right))
-}) };
-if !words.iter().any(|word| word.cells.windows(2).any(|pair| is_seam(pair[0], pair[1]))) {
+            let is_open =
+                |&&seam: &&KeyIx| is_on_page(seam) && reading.fact(seam).next.is_some_and(|it| !is_on_page(it));
+            reading.carets_at[left as usize].iter().filter(is_open).any(|&seam| {
+                let (mut caret, later) = (Some(left), self.keys_after(seam).map(|key| reading.fact(key)));
+                let mut carets =
+                    later.take_while(|it| it.from == std::mem::replace(&mut caret, it.caret[0])).map(|it| it.caret[0]);
+                carets
+                    .find(|it| it.is_none_or(|it| region.cell(it).ch.is_whitespace()))
+                    .is_some_and(|it| it < Some(right))
+            })
+        };
+        if !words.iter().any(|word| word.cells.windows(2).any(|pair| is_seam(pair[0], pair[1]))) {
             return words.into();
         }
         let pieces = words.iter().flat_map(|word| word.cells.chunk_by(|&left, &right| !is_seam(left, right)));

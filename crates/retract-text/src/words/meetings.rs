@@ -73,11 +73,11 @@ impl<'a> Sum<'a> {
     /// Whether a site was seen in the middle of a word, which its run went on with before any hold of it bit.
     fn is_half_done(&self, site: &Site) -> bool {
         let (view, edit) = (self.view, &site.edits[site.edits.len() - 1]);
-let next = view.keys_after(edit.last()).find(|&key| self.words(key)[0].iter().any(|word| edit.has(true, word)));
-next.is_some_and(|next| view.went_on(edit.last(), next) && !site.is_held(view.reading.seen_by(next)))
-}
+        let next = view.keys_after(edit.last()).find(|&key| self.words(key)[0].iter().any(|word| edit.has(true, word)));
+        next.is_some_and(|next| view.went_on(edit.last(), next) && !site.is_held(view.reading.seen_by(next)))
+    }
 
-/// The atoms that a key made what they are.
+    /// The atoms that a key made what they are.
     fn atoms_dated(&self, key: KeyIx) -> impl Iterator<Item = &Atom> {
         let span = hull(self.words(key).iter().flatten().map(Word::span));
         span.into_iter().flat_map(|span| self.atoms_near(span)).filter(move |it| it.date == key && it.revised.is_none())
@@ -147,7 +147,10 @@ impl<'s> Meeting<'_, 's, '_> {
         // A run holds only what all the keys that the hold rests on saw alike.
         let mut hold = |force, needs: Needs<'s>, cells: &Span, wanted: &dyn Fn(&Atom) -> bool| {
             let own = needs.iter().filter(|atom| region.key(atom.date).run == self.edit.run);
-            let keys = own.clone().flat_map(|it| it.slips.iter().map(|slip| slip.0.max(it.date)).chain([it.date])).chain([key]);
+            let keys = own
+                .clone()
+                .flat_map(|it| it.slips.iter().map(|slip| slip.0.max(it.date)).chain([it.date]))
+                .chain([key]);
             let newest = own.map(|atom| atom.date).filter(|&date| region.saw(date, key)).max();
             for atom in self.sum.atoms_near(cells.clone()).filter(|atom| wanted(atom)).filter(is_as_seen) {
                 if keys.clone().all(|key| reading.as_seen(key, atom) == Some(new)) {
@@ -172,7 +175,8 @@ impl<'s> Meeting<'_, 's, '_> {
             return;
         }
         let is_supplied = |word: &Word| supplies.binary_search(&word.cells[0]).is_ok();
-        let is_whole = self.near.iter().any(|word| self.cut(word).is_none()) && self.near.iter().all(|word| is_supplied(word));
+        let is_whole =
+            self.near.iter().any(|word| self.cut(word).is_none()) && self.near.iter().all(|word| is_supplied(word));
         hold(Force::Site, Needs::new(), all, &|atom| is_whole || atom.side(new).iter().any(is_supplied));
     }
 
@@ -330,7 +334,7 @@ impl<'s> Meeting<'_, 's, '_> {
     /// Typing the hidden side back keeps it away, over a value of the other side or where nothing is left of that.
     fn typed_back(&self) -> Option<Needs<'s>> {
         let cut = self.near.iter().filter(|_| !self.far.is_empty()).find_map(|word| Some(smallvec![self.cut(word)?]));
-let (mut needs, written) = (cut.or_else(|| self.bare())?, Vec::from_iter(self.edit.values(true)));
+        let (mut needs, written) = (cut.or_else(|| self.bare())?, Vec::from_iter(self.edit.values(true)));
         let is_far = |row: &&[&Word]| row.iter().zip(&self.far).all(|(new, far)| new.is_spelt_as(far, self.region));
         for word in written.windows(self.far.len()).find(is_far)? {
             let wrote = |it: &&Atom| self.is_written(it) && it.new.contains(word) && self.edit.has_key(it.date);

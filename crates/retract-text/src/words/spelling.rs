@@ -70,9 +70,11 @@ pub(crate) fn is_joined(before: &[char], after: &[char]) -> bool {
         return true;
     }
     // These signs start an amount, so one that has no digit yet must not join the number beside it.
-let is_sign = |c: Option<&char>| matches!(c, Some('$' | '£'));
-if left == ' ' && (is_sign(before.iter().nth_back(1)) || is_sign(Some(&right))) || right == ' ' && (is_sign(Some(&left)) || is_sign(after.get(1))) {
-return false;
+    let is_sign = |c: Option<&char>| matches!(c, Some('$' | '£'));
+    if left == ' ' && (is_sign(before.iter().nth_back(1)) || is_sign(Some(&right)))
+        || right == ' ' && (is_sign(Some(&left)) || is_sign(after.get(1)))
+    {
+        return false;
     }
     let solid = |c: char| is_letter(c) && (c.is_ascii() || joins(&['a'], &[c])) || matches!(c, '$' | '€' | '£' | '%');
     let tie = |c: char| matches!(c, '.' | ',' | '-' | '\'' | '’');

@@ -108,7 +108,7 @@ impl<'a> View<'a> {
             let own = region.cell(cell);
             let is_written = own.writer.is_none_or(|key| acts((key, cell)) && !region.is_spent((key, cell)));
             let shows = is_written && self.cutters_if(cell, &acts).all(|key| region.saw(key, writer));
-own.writer.is_none_or(|key| then.knows(key)) && !own.is_soft && !own.is_marker && shows != then.shows(cell)
+            own.writer.is_none_or(|key| then.knows(key)) && !own.is_soft && !own.is_marker && shows != then.shows(cell)
         };
         // Of two that racing keys wrote for one derived space, the one stays that is farther from them.
         let is_past = |soft: CellIx, by: KeyIx| reading.fact(by).caret[1].is_some_and(|it| it <= soft);
@@ -120,46 +120,61 @@ own.writer.is_none_or(|key| then.knows(key)) && !own.is_soft && !own.is_marker &
                     && [is_past(soft, writer), is_past(cell, other)] == [soft < cell; 2]
             })
         };
-        let saw_it_gone = |mark: Mark| acts(mark) && mark.0 != writer && region.saw(mark.0, writer) && !reading.seen_by(mark.0).shows(soft);
-self.remembered([soft; 2], || (left..=right).any(|cell| is_changed(cell) || is_twin(cell)) || self.marks_between(left, right).any(saw_it_gone))
-}
+        let saw_it_gone = |mark: Mark| {
+            acts(mark) && mark.0 != writer && region.saw(mark.0, writer) && !reading.seen_by(mark.0).shows(soft)
+        };
+        self.remembered([soft; 2], || {
+            (left..=right).any(|cell| is_changed(cell) || is_twin(cell))
+                || self.marks_between(left, right).any(saw_it_gone)
+        })
+    }
 
-/// Works out something about two cells, but only once for the page that a key saw.
-fn remembered(&self, cells: [CellIx; 2], work_out: impl FnOnce() -> bool) -> bool {
-let (reading, key) = (self.reading, self.sight.before);
-if !reading.region.keys.get(key as usize).is_some_and(|it| std::ptr::eq(&raw const it.saw, self.sight)) { return work_out(); }
-let known = reading.answers.borrow().get(&(key, cells)).copied();
-known.unwrap_or_else(|| { let answer = work_out(); reading.answers.borrow_mut().insert((key, cells), answer); answer })
-}
+    /// Works out something about two cells, but only once for the page that a key saw.
+    fn remembered(&self, cells: [CellIx; 2], work_out: impl FnOnce() -> bool) -> bool {
+        let (reading, key) = (self.reading, self.sight.before);
+        if !reading.region.keys.get(key as usize).is_some_and(|it| std::ptr::eq(&raw const it.saw, self.sight)) {
+            return work_out();
+        }
+        let known = reading.answers.borrow().get(&(key, cells)).copied();
+        known.unwrap_or_else(|| {
+            let answer = work_out();
+            reading.answers.borrow_mut().insert((key, cells), answer);
+            answer
+        })
+    }
 
-/// The marks on two cells, and on those between.
-fn marks_between(&self, left: CellIx, right: CellIx) -> impl Iterator<Item = Mark> {
-let (reading, region) = (self.reading, self.reading.region);
-let is_known = |cell: CellIx| region.cell(cell).writer.is_none_or(|key| self.knows(key));
-let next = move |&cell: &CellIx| (cell < right).then(|| reading.skipper.find(0..self.sight.before, cell + 1, true, is_known))?;
-let cells = std::iter::successors(Some(left), next).take_while(move |&cell| cell <= right);
-cells.flat_map(|cell| region.marks(cell)).filter(|mark| self.knows(mark.0))
-}
+    /// The marks on two cells, and on those between.
+    fn marks_between(&self, left: CellIx, right: CellIx) -> impl Iterator<Item = Mark> {
+        let (reading, region) = (self.reading, self.reading.region);
+        let is_known = |cell: CellIx| region.cell(cell).writer.is_none_or(|key| self.knows(key));
+        let next = move |&cell: &CellIx| {
+            (cell < right).then(|| reading.skipper.find(0..self.sight.before, cell + 1, true, is_known))?
+        };
+        let cells = std::iter::successors(Some(left), next).take_while(move |&cell| cell <= right);
+        cells.flat_map(|cell| region.marks(cell)).filter(|mark| self.knows(mark.0))
+    }
 
-/// The last keys that act on two cells or between them, and whether those raced, with no level or move there since.
-fn last_keys(&self, left: CellIx, right: CellIx) -> (Vec<KeyIx>, bool) {
-let (reading, region, mut marks) = (self.reading, self.reading.region, Vec::from_iter(self.marks_between(left, right)));
-marks.sort_unstable();
-let (mut last, mut unfollowed, mut rows) = (Vec::new(), Vec::new(), FxHashSet::default());
-for marks in marks.chunk_by(|a, b| a.0 == b.0).rev() {
-let key = marks[0].0;
-let goes_on = !rows.insert((reading.fact(key).row, self.standing(key) as u8));
-if marks.iter().any(|&mark| self.acts(mark)) && !unfollowed.iter().any(|&later| region.saw(later, key)) {
-unfollowed.push(key);
-last.extend((!goes_on).then_some(key));
-} }
-let is_as_seen = |&mark: &Mark| {
-let mut views = last.iter().map(|&key| reading.seen_by(key)).filter(|seen| seen.knows(mark.0));
-!region.cell(mark.1).is_marker && views.all(|seen| seen.acts(mark) == self.acts(mark))
-};
-let have_raced = last.len() > 1 && marks.iter().all(is_as_seen);
-(last, have_raced)
-}
+    /// The last keys that act on two cells or between them, and whether those raced, with no level or move there since.
+    fn last_keys(&self, left: CellIx, right: CellIx) -> (Vec<KeyIx>, bool) {
+        let (reading, region, mut marks) =
+            (self.reading, self.reading.region, Vec::from_iter(self.marks_between(left, right)));
+        marks.sort_unstable();
+        let (mut last, mut unfollowed, mut rows) = (Vec::new(), Vec::new(), FxHashSet::default());
+        for marks in marks.chunk_by(|a, b| a.0 == b.0).rev() {
+            let key = marks[0].0;
+            let goes_on = !rows.insert((reading.fact(key).row, self.standing(key) as u8));
+            if marks.iter().any(|&mark| self.acts(mark)) && !unfollowed.iter().any(|&later| region.saw(later, key)) {
+                unfollowed.push(key);
+                last.extend((!goes_on).then_some(key));
+            }
+        }
+        let is_as_seen = |&mark: &Mark| {
+            let mut views = last.iter().map(|&key| reading.seen_by(key)).filter(|seen| seen.knows(mark.0));
+            !region.cell(mark.1).is_marker && views.all(|seen| seen.acts(mark) == self.acts(mark))
+        };
+        let have_raced = last.len() > 1 && marks.iter().all(is_as_seen);
+        (last, have_raced)
+    }
 
     /// The cells that show from a place on, or those before it, nearest first. Spare spaces are among them.
     #[inline]
@@ -280,22 +295,22 @@ let have_raced = last.len() > 1 && marks.iter().all(is_as_seen);
         });
         text.reverse();
         is_joined(&text, &next) && self.remembered([left, right], || self.are_two_words(left, right, &text))
-}
+    }
 
-/// Whether one cell ends a word, and the next begins one that would be read as joined to the `text` before it.
-fn are_two_words(&self, left: CellIx, right: CellIx, text: &[char]) -> bool {
-let (reading, region, sum) = (self.reading, self.reading.region, Sum::new(*self));
-let [Some(ended), Some(begun)] = [left, right].map(|cell| sum.word_of(cell)) else {
+    /// Whether one cell ends a word, and the next begins one that would be read as joined to the `text` before it.
+    fn are_two_words(&self, left: CellIx, right: CellIx, text: &[char]) -> bool {
+        let (reading, region, sum) = (self.reading, self.reading.region, Sum::new(*self));
+        let [Some(ended), Some(begun)] = [left, right].map(|cell| sum.word_of(cell)) else {
             return false;
         };
         // Letters that a racing key deleted still count, so that keys which race in one word merge.
         let is_written = |cell: &&CellIx| region.cell(**cell).writer.is_none_or(|key| self.acts((key, **cell)));
         // Two who type side by side, and know of it, see their letters meet, as they would without the race.
         let are_typing = || {
-let (last, have_raced) = self.last_keys(left, right);
-have_raced && last.iter().any(|&a| last.iter().any(|&b| a != b && region.saw(a, reading.row(b).keys[0])))
-};
-ended.cells.iter().rfind(is_written) == Some(&left)
+            let (last, have_raced) = self.last_keys(left, right);
+            have_raced && last.iter().any(|&a| last.iter().any(|&b| a != b && region.saw(a, reading.row(b).keys[0])))
+        };
+        ended.cells.iter().rfind(is_written) == Some(&left)
             && begun.cells.iter().find(is_written) == Some(&right)
             && is_joined(text, &Vec::from_iter(begun.cells.iter().filter(is_written).map(|&it| region.cell(it).ch)))
             && !are_typing()
@@ -304,7 +319,8 @@ ended.cells.iter().rfind(is_written) == Some(&left)
     /// Whether all the keys that marked two cells or the text between are in effect, and the newest left them as neighbours.
     fn are_as_left(&self, left: CellIx, right: CellIx) -> bool {
         let (reading, mut newest) = (self.reading, None);
-for mark in self.marks_between(left, right) {match self.standing(mark.0) {
+        for mark in self.marks_between(left, right) {
+            match self.standing(mark.0) {
                 Standing::Absent => {}
                 Standing::InEffect if self.acts(mark) => newest = newest.max(Some(mark.0)),
                 _ => return false,
@@ -330,22 +346,22 @@ for mark in self.marks_between(left, right) {match self.standing(mark.0) {
     }
 
     /// A space after a space is hidden unless the last edit there that acts left them so, or racing ones did with no level between.
-fn is_spare_space(&self, first: CellIx, second: CellIx) -> bool {
-let (reading, region) = (self.reading, self.reading.region);
-if [first, second].iter().any(|&cell| region.cell(cell).ch != ' ') || self.stood_together(first, second) {
+    fn is_spare_space(&self, first: CellIx, second: CellIx) -> bool {
+        let (reading, region) = (self.reading, self.reading.region);
+        if [first, second].iter().any(|&cell| region.cell(cell).ch != ' ') || self.stood_together(first, second) {
             return false;
         }
         let (last, have_raced) = self.last_keys(first, second);
-let doubled = |&key: &KeyIx| {
-let are_neighbours = |after| reading.page_of_key(key, after).are_neighbours(first, second);
-reading.is_key(key) && are_neighbours(true) && !are_neighbours(false)
-};
-let is_given_so = last.is_empty() && reading.with_page(None, |page| page.are_neighbours(first, second));
-let is_soft = [first, second].iter().all(|&cell| region.cell(cell).is_soft);
-(is_soft || !have_raced) && !is_given_so && !last.iter().any(doubled)
-}
+        let doubled = |&key: &KeyIx| {
+            let are_neighbours = |after| reading.page_of_key(key, after).are_neighbours(first, second);
+            reading.is_key(key) && are_neighbours(true) && !are_neighbours(false)
+        };
+        let is_given_so = last.is_empty() && reading.with_page(None, |page| page.are_neighbours(first, second));
+        let is_soft = [first, second].iter().all(|&cell| region.cell(cell).is_soft);
+        (is_soft || !have_raced) && !is_given_so && !last.iter().any(doubled)
+    }
 
-/// All that shows, each with whether it is a spare space.
+    /// All that shows, each with whether it is a spare space.
     fn glyphs(&self) -> impl Iterator<Item = (Glyph, bool)> {
         let (mut shown, mut last) = (self.shown_from(0, true).peekable(), None);
         std::iter::from_fn(move || {
@@ -362,15 +378,13 @@ let is_soft = [first, second].iter().all(|&cell| region.cell(cell).is_soft);
 
 impl Sum<'_> {
     /// A cell's word, which is that of the newest atom that acts and has it.
-fn word_of(&self, cell: CellIx) -> Option<Word> {
+    fn word_of(&self, cell: CellIx) -> Option<Word> {
         let (view, has) = (self.view, |word: &&Word| word.cells.contains(&cell));
         let acts = |atom: &&Atom| {
             atom.acts(view) && (atom.revised.is_none() || view.held.revived.contains(&(atom.date, atom.span.clone())))
         };
         let mut atoms = self.atoms_at(cell).iter().rev().filter(acts);
-        let given = || {
-            view.reading.with_page(None, |page| page.words_over(cell..cell + 1).iter().find(has).cloned())
-        };
+        let given = || view.reading.with_page(None, |page| page.words_over(cell..cell + 1).iter().find(has).cloned());
         atoms.find_map(|atom| atom.new.iter().find(has).cloned()).or_else(given)
     }
 }

@@ -350,7 +350,11 @@ impl<'a> Surveyor<'a> {
         let (view, own) = (self.view, self.view.fragment(at));
         let mut strips = VecDeque::from([Strip::of(view, at, own.slots)]);
         let mut walkers = [false, true].map(|forward| Walker::new(view, at, forward));
-        let mut unrest = Unrest { since: u32::MAX, runs: chain.iter().map(|&it| view.history.chain(it).run).collect() };
+        let mut unrest = Unrest {
+            since: u32::MAX,
+            absent: SmallVec::new(),
+            runs: chain.iter().map(|&it| view.history.chain(it).run).collect(),
+        };
         let (mut fences, mut inside) = ([Some(0); 2], vec![at]);
         self.is_calm(&strips[0], &mut unrest);
         loop {
@@ -437,7 +441,18 @@ impl<'a> Surveyor<'a> {
             }
             let (run, clock) = (history.chain(ops.chain).run, |seq| history.clock(Op { chain: ops.chain, seq }));
             let is_restless = unrest.runs.contains(&run);
-            if is_restless || is_seam || self.is_named(ops) || clock(ops.end - 1) >= unrest.since {
+            if is_restless
+                || is_seam
+                || self.is_named(ops)
+                || clock(ops.end - 1) >= unrest.since
+                || unrest.absent.iter().any(|&op| !history.saw(op, Op { chain: ops.chain, seq: ops.end - 1 }))
+            {
+                if ops.end > self.view.cut(ops.chain) {
+                    match unrest.absent.iter_mut().find(|op| op.chain == ops.chain) {
+                        Some(op) => op.seq = op.seq.min(ops.start),
+                        None => unrest.absent.push(Op { chain: ops.chain, seq: ops.start }),
+                    }
+                }
                 unrest.runs.extend((!is_restless).then_some(run));
                 (unrest.since, is_calm) = (unrest.since.min(clock(ops.start)), false);
             }
@@ -450,6 +465,9 @@ impl<'a> Surveyor<'a> {
 struct Unrest {
     since: u32,
     runs: SmallVec<[RunIx; 8]>,
+    /// The first of each chain's operations there that this version lacks. They may have just gone, and have read across
+    /// any text that they had not seen.
+    absent: SmallVec<[Op; 2]>,
 }
 
 /// The fragments that some operations wrote or deleted.

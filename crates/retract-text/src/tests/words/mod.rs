@@ -18,7 +18,8 @@ mod twin;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Mutex;use std::time::Instant;
+use std::sync::Mutex;
+use std::time::Instant;
 
 use play::{Fault, Play};
 use story::{Act, Story, Way};
@@ -37,7 +38,8 @@ fn play_seeds(usual: &str, compares_origins: bool, story: impl Fn(u64) -> Story 
     let (seeds, failed) =
         (Mutex::new(first.parse::<u64>().unwrap()..end.parse().unwrap()), Mutex::new(BTreeMap::new()));
     let (start, limit) = (Instant::now(), std::env::var("STOP_AFTER").map_or(u64::MAX, |it| it.parse().unwrap()));
-let work = || { for seed in std::iter::from_fn(|| (start.elapsed().as_secs() < limit).then(|| seeds.lock().unwrap().next())?) {
+    let work = || {
+        for seed in std::iter::from_fn(|| (start.elapsed().as_secs() < limit).then(|| seeds.lock().unwrap().next())?) {
             if let Some(((kind, _), log)) = fault_of(&story(seed), compares_origins) {
                 failed.lock().unwrap().entry(kind).or_insert_with(Vec::new).push((log.len(), seed));
             }
@@ -45,7 +47,7 @@ let work = || { for seed in std::iter::from_fn(|| (start.elapsed().as_secs() < l
     };
     std::thread::scope(|scope| (0..number("THREADS")).for_each(|_| _ = scope.spawn(work)));
     let (mut report, range) = (String::new(), format!("{first}..{}", seeds.into_inner().unwrap().start));
-println!("Played {range}");
+    println!("Played {range}");
     for (kind, mut seeds) in failed.into_inner().unwrap() {
         seeds.sort_unstable();
         report += &format!("\n== {kind}: {} of {range}", seeds.len());

@@ -27,14 +27,20 @@ struct Writer {
 }
 
 impl Writer {
-    fn follow(&mut self, patches: &Patches) -> Result<(), Fault> {
+    /// `versions` has what one reading of the whole document gives in each.
+    fn follow(&mut self, patches: &Patches, versions: &mut Vec<(Version, String)>) -> Result<(), Fault> {
         for patch in patches {
             let at = patch.at.chars as usize;
             self.mirror.splice(at..at + patch.delete.chars as usize, patch.insert.chars());
         }
         let text = self.document.text();
         expect("patches", &String::from_iter(&self.mirror), &text)?;
-        expect("regions", &text, &self.document.view().text_by_one_reading())
+        let version = self.document.version();
+        let at = versions.iter().position(|it| it.0 == version).unwrap_or_else(|| {
+            versions.push((version, self.document.view().text_by_one_reading()));
+            versions.len() - 1
+        });
+        expect("regions", &text, &versions[at].1)
     }
 }
 
@@ -80,7 +86,7 @@ impl Play {
             let index = rng.usize(..waiting.len());
             match late.document.receive(&waiting[index]) {
                 Err(Error::Missing(_)) => continue,
-                Ok(Received::Applied(patches)) => late.follow(&patches)?,
+                Ok(Received::Applied(patches)) => late.follow(&patches, &mut self.versions)?,
                 other => panic!("{other:?}"),
             }
             waiting.remove(index);
@@ -98,8 +104,7 @@ impl Play {
     fn note(&mut self, who: usize, what: &str, patches: &Patches) -> Result<(), Fault> {
         let (writer, text) = (&mut self.writers[who], |it: &Writer| it.document.text());
         self.log += &format!("\n{who} {what}: {:?}", text(writer));
-        self.versions.push((writer.document.version(), text(writer)));
-        writer.follow(patches)?;
+        writer.follow(patches, &mut self.versions)?;
         self.twin.iter().try_for_each(|twin| expect("origin", &text(writer), &twin.text(who)))
     }
 
@@ -207,6 +212,11 @@ impl Play {
             Way::Keys => {
                 (at..end).rev().try_for_each(|at| self.splice(who, at, 1, ""))?;
                 (at..).zip(text.chars()).try_for_each(|(at, key)| self.splice(who, at, 0, &key.to_string()))
+            }
+            Way::Tokens => {
+                let (text, mut erase) = (Vec::from_iter(text.chars()), end - at);
+                let mut tokens = (at..).step_by(3).zip(text.chunks(3).map(String::from_iter));
+                tokens.try_for_each(|(at, token)| self.splice(who, at, std::mem::take(&mut erase), &token))
             }
             Way::Splice => self.splice(who, at, end - at, text),
             Way::Paste => self.splice(who, 0, len, &whole.replacen('\'', "’", 1)),

@@ -61,6 +61,8 @@ pub enum Act {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Way {
     Keys,
+    /// Three characters at a time, as an agent streams.
+    Tokens,
     Splice,
     /// It pastes over the whole text.
     Paste,
@@ -97,8 +99,10 @@ impl Story {
                 let at = [None, None, Some(rng.usize(..200)), Some(spot + rng.usize(..12))][rng.usize(..4)];
                 let text =
                     [" ", word(rng), " ", word(rng)].into_iter().zip([2, 3, 2, 1]).filter(|it| rng.u8(..4) < it.1);
-                let text = String::from_iter(text.map(|it| it.0));
-                let way = [Way::Keys, Way::Splice, Way::Splice, Way::Paste, Way::Compared]
+                let mut text = String::from_iter(text.map(|it| it.0));
+                // This could be taken for a fence.
+                text += ["", "", "", "", " to be so "][rng.usize(..5)];
+                let way = [Way::Keys, Way::Tokens, Way::Splice, Way::Paste, Way::Compared]
                     [rng.usize(..if pastes { 5 } else { 3 })];
                 let most = if way == Way::Keys { 4 } else { usize::MAX };
                 Act::Type {
