@@ -27,10 +27,25 @@ impl Desk {
 
     /// In a run of its own, replaces the text `old` that follows `before`.
     fn edit(&mut self, author: &str, before: &str, old: &str, insert: &str) -> ChangeId {
-        let at = self.text().find(&format!("{before}{old}")).unwrap() + before.len();
-        let (signature, steps) = (self.by(author), &[Step::Typed(Splice { at, delete: old.len(), insert })]);
-        let run = self.document.open_run(&signature, None).unwrap().id.run;
+        let run = self.open(author);
+        self.edit_in(run, before, old, insert)
+    }
+
+    fn open(&mut self, author: &str) -> RunId {
+        let signature = self.by(author);
+        self.document.open_run(&signature, None).unwrap().id.run
+    }
+
+    fn edit_in(&mut self, run: RunId, before: &str, old: &str, insert: &str) -> ChangeId {
+        let at = self.document.text().find(&format!("{before}{old}")).unwrap() + before.len();
+        let steps = &[Step::Typed(Splice { at, delete: old.len(), insert })];
         self.document.edit(&Edit { run, base: None, steps, unit: Unit::Scalar, key: None }).unwrap().id
+    }
+
+    /// The same by backspacing and typing.
+    fn type_in(&mut self, run: RunId, before: &str, old: &str, keys: &str) {
+        (0..old.len()).rev().for_each(|at| _ = self.edit_in(run, &[before, &old[..at]].concat(), &old[at..=at], ""));
+        (0..keys.len()).for_each(|at| _ = self.edit_in(run, &[before, &keys[..at]].concat(), "", &keys[at..=at]));
     }
 
     fn revert(&mut self, runs: &[RunId], contested: Choice) -> RunId {
@@ -69,11 +84,18 @@ fn another_run_in_a_sentence_that_original_brought_back_can_still_be_reverted() 
         ("shall", "", " never ever promptly gladly"),
         ("the ", "whole price", "agreed fee"),
         ("The ", "buyer", "firm"),
+        ("the ", "whole ", ""),
+        ("shall", "", &" never".repeat(90)),
     ];
     for (before, old, new) in edits {
-        for is_settled in [false, true] {
+        for (is_settled, is_typed) in [(false, false), (false, true), (true, false), (true, true)] {
             let mut desk = Desk::new(&first, 0);
-            let one = desk.edit("one", before, old, new).run;
+            let one = desk.open("one");
+            if is_typed {
+                desk.type_in(one, before, old, new)
+            } else {
+                _ = desk.edit_in(one, before, old, new)
+            }
             let edited = desk.text();
             let two = desk.edit("two", "within ", "thirty days", "nine weeks").run;
             let line = desk.text().split_inclusive('\n').nth(1).unwrap().to_owned();
@@ -127,4 +149,59 @@ fn a_removal_goes_when_one_of_its_passages_runs_comes_back() {
         assert!(desk.text().contains("over 365 days"), "{nonce}: {}", desk.text());
     }
     assert_eq!(orders, [true; 2]);
+}
+
+#[test]
+fn a_corrected_phrase_that_original_brought_back_is_still_held_whole() {
+    for is_ctrl_z in [false, true] {
+        let mut desk = Desk::new("Pay within thirty days of invoice.", 0);
+        let change = desk.edit("agent", "within ", "thirty days", "sixty working days");
+        desk.edit("kim", "sixty ", "working", "business");
+        let lee = desk.edit("lee", "within ", "sixty business days", "a week").run;
+        desk.edit("eve", "a ", "week", "month");
+        desk.revert(&[lee], Choice::Original);
+        assert_eq!(desk.text(), "Pay within sixty business days of invoice.");
+        if is_ctrl_z {
+            let undo = OwnUndo { run: change.run, base: None, first: change, last: change, redo: false, key: None };
+            desk.document.undo_own(&undo).unwrap();
+        } else {
+            desk.revert(&[change.run], Choice::Exact);
+        }
+        assert_eq!(desk.text(), "Pay within sixty business days of invoice.");
+    }
+}
+
+#[test]
+fn original_brings_no_value_back_against_the_one_that_was_typed_over_it() {
+    let mut desk = Desk::new("Escrow vendor 8.8% infringe respond.\n", 0);
+    let (agent, lee) = (desk.edit("agent", "infringe", " respond", "").run, desk.open("lee"));
+    desk.type_in(lee, "Escrow ", "vendor 8.8%", "31.5%");
+    desk.edit_in(lee, "Escrow ", "31.5% infringe", "protect");
+    desk.revert(&[agent], Choice::Original);
+    assert_eq!(desk.text(), "Escrow 31.5% infringe respond.\n");
+}
+
+#[test]
+fn the_space_between_a_restored_sentence_and_a_spared_one_goes_with_either() {
+    let mut desk = Desk::new("Pending. Tail stays.\n", 0);
+    let lee = desk.edit("lee", "", "Pending.", "Prompt 509.").run;
+    let kim = desk.edit("kim", "509", "", "0").run;
+    let eve = desk.edit("eve", "", "Prompt 5090.", "Annual present.").run;
+    desk.revert(&[kim], Choice::Original);
+    assert_eq!(desk.text(), "Prompt 509. Annual present. Tail stays.\n");
+    let revert = desk.revert(&[eve], Choice::Exact);
+    assert_eq!(desk.text(), "Prompt 509. Tail stays.\n");
+    desk.undo(revert);
+    desk.revert(&[lee], Choice::Keep);
+    assert!(!desk.text().contains("  "), "{}", desk.text());
+}
+
+#[test]
+fn original_is_served_however_much_others_have_written_in_the_passage() {
+    const TEXT: &str = "One.\nPay within 30 days.\nTwo.\n";
+    let mut desk = Desk::new(TEXT, 0);
+    let agent = desk.edit("agent", "within ", "30", "sixty long").run;
+    desk.edit("lee", "sixty ", "", &"very ".repeat(900_000));
+    desk.revert(&[agent], Choice::Original);
+    assert_eq!(desk.document.text(), TEXT);
 }

@@ -38,6 +38,8 @@ struct Reader<'a> {
     named: &'a OpSet,
     own: OpSet,
     first: Op,
+    /// The slots to read around, if they all show and the rest of the passage does not matter.
+    focus: Option<&'a OpSet>,
     steps: FxHashMap<Op, Step>,
 }
 
@@ -48,12 +50,16 @@ impl View<'_> {
 
     /// All that some edits wrote or deleted, in document order.
     pub(super) fn work_of(self, edits: &[Ops]) -> Vec<Stretch> {
-        let (mut written, mut deleted, nobody) = (Vec::new(), Vec::new(), OpSet::EMPTY);
+        let (mut written, mut deleted) = (Vec::new(), Vec::new());
         for spans in edits.chunk_by(|a, b| a.chain == b.chain) {
             self.history.chain(spans[0].chain).add_work(spans, &mut written, &mut deleted);
         }
-        let slots = Slots::normalize(written.into_iter().chain(deleted)).into_iter();
-        let mut all = Vec::from_iter(slots.flat_map(|slots| self.stretches_in(slots, &nobody)));
+        self.in_order(&Slots::normalize(written.into_iter().chain(deleted)))
+    }
+
+    fn in_order(self, slots: &[Slots]) -> Vec<Stretch> {
+        let nobody = OpSet::EMPTY;
+        let mut all = Vec::from_iter(slots.iter().flat_map(|&slots| self.stretches_in(slots, &nobody)));
         all.sort_by_cached_key(|it| self.order(it.start()));
         all
     }
@@ -65,7 +71,7 @@ impl Reader<'_> {
     }
 
     fn step(&mut self, op: Op) -> Step {
-        let Self { view, named, own, first, steps } = self;
+        let Self { view, named, own, first, steps, .. } = self;
         *steps.entry(op).or_insert_with(|| {
             let party = match () {
                 _ if own.holds(op) => Party::Passage,
@@ -126,13 +132,16 @@ impl Reader<'_> {
                 );
                 let was_there =
                     parties[0] == Party::Older && (cell.shows || parties.iter().any(|&it| it != Party::Older));
-                let ends = parties.contains(&Party::Neighbour)
-                    || was_there && (cell.shows || is_line_end(view.history.char(slot)));
-                let counts = was_there || cell.shows && parties[0] != Party::Later;
-                margin = margin
-                    .or(ends.then_some(MARGIN))
-                    .filter(|_| !parties.contains(&Party::Passage))
-                    .map(|it| it - usize::from(counts));
+                let (is_subject, ends, counts) = match self.focus {
+                    Some(focus) => (focus.wrote(slot), cell.shows, cell.shows),
+                    None => (
+                        parties.contains(&Party::Passage),
+                        parties.contains(&Party::Neighbour)
+                            || was_there && (cell.shows || is_line_end(view.history.char(slot))),
+                        was_there || cell.shows && parties[0] != Party::Later,
+                    ),
+                };
+                margin = margin.or(ends.then_some(MARGIN)).filter(|_| !is_subject).map(|it| it - usize::from(counts));
                 if forward { cells.push_back(cell) } else { cells.push_front(cell) }
             }
         }
@@ -158,16 +167,20 @@ impl Reader<'_> {
 
 impl Chooser<'_> {
     /// One for each part of a passage that moves have taken far from the others.
-    fn excerpts(&self, edits: &[Ops], left: &OpSet) -> Vec<Excerpt> {
+    fn excerpts(&self, edits: &[Ops], focus: Option<&OpSet>, left: &OpSet) -> Vec<Excerpt> {
         let (view, history) = (self.view, self.view.history);
         let standings = edits.iter().flat_map(|&ops| view.standings_of(ops));
         let firsts =
             standings.filter(|it| it.0 != Standing::Withdrawn).map(|(_, ops)| Op { chain: ops.chain, seq: ops.start });
         let Some(first) = firsts.min_by(|a, b| history.by_age(a, b)) else { return Vec::new() };
         let own = OpSet::new(history, edits.iter().copied());
-        let mut reader = Reader { view, named: &self.named, own, first, steps: FxHashMap::default() };
+        let mut reader = Reader { view, named: &self.named, own, first, focus, steps: FxHashMap::default() };
         let mut all = Vec::<Excerpt>::new();
-        for stretch in view.work_of(edits).into_iter().filter(|it| it.form == Form::Text) {
+        for stretch in focus
+            .map_or_else(|| view.work_of(edits), |focus| view.in_order(&focus.written))
+            .into_iter()
+            .filter(|it| it.form == Form::Text)
+        {
             let end = all.last().and_then(|it| it.slots.last()).map(|&slot| view.order(view.point_before(slot)));
             if end.is_none_or(|end| end < view.order(stretch.start())) {
                 all.push(reader.excerpt(stretch.start(), left));
@@ -179,7 +192,7 @@ impl Chooser<'_> {
     /// What `original` turns off. It spares the slots that were `left`.
     pub(super) fn original(&self, edits: &[Ops], left: &OpSet) -> Drops {
         let (history, mut marks) = (self.view.history, Vec::<(Op, Slots, bool)>::new());
-        for Excerpt { cells, steps, slots, ops } in self.excerpts(edits, left) {
+        for Excerpt { cells, steps, slots, ops } in self.excerpts(edits, None, left) {
             for (step, cell) in Dispute::new(&cells, steps, &|a, b| history.saw(ops[a], ops[b])).original() {
                 let (op, slot, wrote) = (ops[step], slots[cell].into(), cells[cell].writer == step);
                 if !marks.last_mut().is_some_and(|last| (last.0, last.2) == (op, wrote) && last.1.join(slot)) {
@@ -193,7 +206,8 @@ impl Chooser<'_> {
     /// The words and the spaces that `remove` deletes at some slots, in document order.
     pub(super) fn removal(&self, edits: &[Ops], named: &[Slots], left: &OpSet) -> [Vec<Slots>; 2] {
         let (named, mut all) = (OpSet::of_slots(named.iter().copied()), [Vec::<Slots>::new(), Vec::new()]);
-        for Excerpt { cells, steps, slots, ops } in self.excerpts(edits, left) {
+        let focus = self.view.in_order(&named.written).iter().all(|it| it.visible).then_some(&named);
+        for Excerpt { cells, steps, slots, ops } in self.excerpts(edits, focus, left) {
             let saw = |a: usize, b: usize| self.view.history.saw(ops[a], ops[b]);
             let removal = Dispute::new(&cells, steps, &saw).remove(|cell| named.wrote(slots[cell]));
             for (all, cells) in all.iter_mut().zip([removal.words, removal.blanks]) {
