@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use retract_prose::choosing::{Cell, Dispute, Party, Step};
+use retract_prose::placing::Lean;
 
 use crate::levels::Review;
 use crate::view::{Standing, View};
@@ -93,6 +94,9 @@ impl History {
                     Dispute::new(&cells, steps, &|a, b| self.saw(a, b)).remove(|cell| stranded.contains(&slots[cell]));
                 let deletion = self.add_op(RunId::MAX - change as RunId, How::Compared, now);
                 removal.words.iter().chain(&removal.blanks).for_each(|&cell| self.delete(deletion, slots[cell]));
+                for sides in removal.spaces {
+                    self.write(deletion, Some(sides[0]), ' ', Form::Soft(sides), Lean::Ends);
+                }
                 self.read_key(deletion);
                 Outcome::Removed(deletion)
             }

@@ -6,10 +6,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use crate::{holds_sentence, is_line_end, joins, sentences, values};
+use crate::{holds_sentence, is_letter, is_line_end, joins, sentences, values};
 
 /// Parts of a passage that more older characters than this lie between, as after a move, are read apart.
 const LONGEST_GAP: usize = 40;
+/// A key writes its letter, and perhaps the derived spaces beside it.
+const LONGEST_KEY: usize = 3;
 
 /// Who made a step, as the passage sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +54,8 @@ pub struct Removal {
     pub words: Vec<usize>,
     /// The spaces that would be left doubled or loose.
     pub blanks: Vec<usize>,
+    /// The two sides of each derived space that it must write, so that the words which are left stay apart.
+    pub spaces: Vec<[usize; 2]>,
 }
 
 /// Some cells as they read. A derived space has the cell before it.
@@ -170,7 +174,10 @@ impl<'a> Dispute<'a> {
         let is_whole = |it: &Range<usize>| {
             let is_line = chars[..it.start].last().is_some_and(|&c| is_line_end(c))
                 && chars.get(it.end).is_none_or(|&c| is_line_end(c));
-            it.clone().all(is_theirs)
+            // The run may in turn have changed some of its words.
+            let writer = |at: usize| self.cells[cells[at]].writer;
+            is_theirs(it.end - 1)
+                && it.clone().all(|at| is_theirs(at) || (self.saw)(writer(at), writer(it.end - 1)))
                 && (is_line || holds_sentence(&chars[it.clone()]))
                 && !own.iter().any(|own| restates(it, own))
         };
@@ -302,6 +309,20 @@ impl<'a> Dispute<'a> {
         if !(0..chars.len()).any(|at| goes[at] && !chars[at].is_whitespace()) {
             return Removal::default();
         }
+        // A word that stays keeps the space before it.
+        let mut end = 0;
+        for row in goes.clone().chunk_by(|a, b| a == b) {
+            let is_solid = |at: usize| chars.get(at).is_some_and(|&c| !c.is_whitespace());
+            let start = end;
+            end += row.len();
+            if row[0]
+                && is_solid(start.wrapping_sub(1))
+                && chars.get(end).is_some_and(|&c| is_letter(c))
+                && chars[end - 1] == ' '
+            {
+                goes[end - 1] = false;
+            }
+        }
         let typed = |at: usize| (at == 0 || cells[at - 1] != cells[at]).then_some(cells[at]);
         // A space that is hidden only because it follows another would show in that one's place.
         let is_spare = |&cell: &usize| {
@@ -311,43 +332,50 @@ impl<'a> Dispute<'a> {
         };
         let gaps = (1..chars.len()).filter(|&at| chars[at - 1] == ' ' && (goes[at - 1] || goes[at]));
         let mut blanks = BTreeSet::from_iter(gaps.flat_map(|at| cells[at - 1] + 1..cells[at]).filter(is_spare));
-        blanks.extend(loose_blanks(chars, &goes).into_iter().filter_map(typed));
+        let loose = loose_blanks(chars, &goes);
+        blanks.extend(loose.iter().copied().filter_map(typed));
+        let is_needed =
+            |&at: &usize| typed(at).is_none() && !goes[at] && !loose.contains(&at) && (goes[at - 1] || goes[at + 1]);
         Removal {
+            spaces: (1..chars.len() - 1).filter(is_needed).map(|at| [cells[at], cells[at + 1]]).collect(),
             words: (0..chars.len()).filter(|&at| goes[at]).filter_map(typed).collect(),
             blanks: blanks.into_iter().collect(),
         }
     }
 }
 
-/// By step, the first of its row: a step goes on from its run's last if one of its ends is at that one's caret. A row
-/// that was still being typed beside the passage becomes later as a whole, so that no half of a word is left of it.
+/// By step, the first of its row: a step goes on from its run's last if one of its ends is at that one's caret. Keys
+/// that finish a word which the passage saw half done become older too.
 fn join_rows(cells: &[Cell], steps: &mut [Step], saw: Saw) -> Vec<usize> {
-    let (mut ends, mut typed_to, mut own) = (vec![None; steps.len()], vec![None; steps.len()], Vec::new());
+    let (mut ends, mut typed, mut written) = (vec![None; steps.len()], vec![None; steps.len()], vec![0; steps.len()]);
     for (index, cell) in cells.iter().enumerate() {
         for &step in cell.cutters.iter().chain([&cell.writer]).filter(|&&step| steps[step].is_in_effect) {
             ends[step].get_or_insert([index; 2])[1] = index + 1;
-            own.extend((steps[step].party == Party::Passage).then_some(index));
         }
-        typed_to[cell.writer] = Some(index + 1);
+        written[cell.writer] += 1;
+        typed[cell.writer].get_or_insert([index; 2])[1] = index + 1;
     }
     let goes_on = |step: usize, last: usize| {
         let acted = |other: usize| other != step && steps[other].is_in_effect && saw(step, other);
         let showed = |cell: &Cell| acted(cell.writer) && !cell.cutters.iter().any(|&it| acted(it));
-        let caret = typed_to[last].unwrap_or(ends[last]?[1]);
+        let caret = typed[last].or(ends[last])?[1];
         ends[step]?.iter().any(|&end| !cells[end.min(caret)..end.max(caret)].iter().any(showed)).then_some(last)
     };
-    let (mut rows, mut is_late, mut begun) = (Vec::new(), vec![false; steps.len()], vec![[usize::MAX, 0]; steps.len()]);
-    for (index, step) in steps.iter().enumerate() {
-        let row = step.follows.and_then(|last| goes_on(index, last)).map_or(index, |last| rows[last]);
-        rows.push(row);
-        is_late[row] |= step.party == Party::Later;
-        if let (Party::Older, Some([start, end])) = (step.party, ends[index]) {
-            begun[row] = [start.min(begun[row][0]), end.max(begun[row][1])];
+    let starts_blank = |step: usize| typed[step].or(ends[step]).is_some_and(|it| cells[it[0]].ch.is_whitespace());
+    let is_key = |step: usize| {
+        if written[step] > 0 { written[step] <= LONGEST_KEY } else { ends[step].is_some_and(|it| it[0] + 1 == it[1]) }
+    };
+    let lasts = Vec::from_iter((0..steps.len()).map(|step| goes_on(step, steps[step].follows?)));
+    let (mut rows, followed) = (Vec::new(), BTreeSet::from_iter(lasts.iter().flatten()));
+    for (step, &last) in lasts.iter().enumerate() {
+        rows.push(last.map_or(step, |last| rows[last]));
+        let is_half_done = last.is_some_and(|last| steps[last].party == Party::Older && is_key(last));
+        if steps[step].party == Party::Later
+            && is_half_done
+            && !(starts_blank(step) && (followed.contains(&step) || !is_key(step)))
+        {
+            steps[step].party = Party::Older;
         }
-    }
-    for (step, &row) in steps.iter_mut().zip(&rows).filter(|it| it.0.party == Party::Older && is_late[*it.1]) {
-        let [start, end] = begun[row].map(|cell| own.partition_point(|&it| it < cell));
-        step.party = if start == end { Party::Later } else { Party::Older };
     }
     rows
 }

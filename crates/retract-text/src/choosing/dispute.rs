@@ -203,14 +203,16 @@ impl Chooser<'_> {
         Drops::new(history, &marks)
     }
 
-    /// The words and the spaces that `remove` deletes at some slots, in document order.
-    pub(super) fn removal(&self, edits: &[Ops], named: &[Slots], left: &OpSet) -> [Vec<Slots>; 2] {
-        let (named, mut all) = (OpSet::of_slots(named.iter().copied()), [Vec::<Slots>::new(), Vec::new()]);
+    /// The words and the spaces that `remove` deletes at some slots, and the slots after which it writes a soft space.
+    pub(super) fn removal(&self, edits: &[Ops], named: &[Slots], left: &OpSet) -> [Vec<Slots>; 3] {
+        let (named, mut all) = (OpSet::of_slots(named.iter().copied()), <[Vec<Slots>; 3]>::default());
         let focus = self.view.in_order(&named.written).iter().all(|it| it.visible).then_some(&named);
         for Excerpt { cells, steps, slots, ops } in self.excerpts(edits, focus, left) {
             let saw = |a: usize, b: usize| self.view.history.saw(ops[a], ops[b]);
             let removal = Dispute::new(&cells, steps, &saw).remove(|cell| named.wrote(slots[cell]));
-            for (all, cells) in all.iter_mut().zip([removal.words, removal.blanks]) {
+            for (all, cells) in
+                all.iter_mut().zip([removal.words, removal.blanks, removal.spaces.iter().map(|it| it[0]).collect()])
+            {
                 all.extend(cells.into_iter().map(|cell| Slots::from(slots[cell])));
                 all.dedup_by(|next, last| last.join(*next));
             }

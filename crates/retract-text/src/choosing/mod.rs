@@ -25,14 +25,18 @@ pub(crate) use rehearsal::{Ask, Rehearsed};
 pub use settling::Refusal;
 
 use crate::checkout::{Move, OpSet, View};
+use crate::editing::SOFT;
+use crate::editing::gaps::origins_after;
 use crate::history::History;
-use crate::local::{Effect, Link, Op, Operation, Ops, Slots, Target};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Origins, Slots, Target};
 use crate::review::meter::spend;
 
 /// One operation of a revert or a settlement, whose targets have no index yet.
 #[derive(Default)]
 struct Decision {
     effects: Vec<Effect>,
+    /// Where it writes a space.
+    space: Option<Origins>,
     links: Vec<(Link, Target)>,
     drops: Drops,
 }
@@ -40,6 +44,9 @@ struct Decision {
 impl Decision {
     fn intern(self, history: &mut History) -> Operation<'static> {
         let mut operation = Operation::with(self.effects);
+        if let Some(origins) = self.space {
+            (operation.text, operation.origins) = (" ".into(), origins);
+        }
         operation.effects.extend(self.links.into_iter().map(|(link, it)| Effect::Target(link, history.intern(it))));
         self.drops.write(history, &mut operation);
         operation
@@ -135,13 +142,19 @@ impl<'v> Chooser<'v> {
 
     /// Deletes some words. A space that they would leave loose stays deleted only while their last edit is in effect.
     fn removing(&self, edits: &[Ops], words: &[Slots], left: &OpSet) -> Vec<Decision> {
-        let (history, [words, blanks]) = (self.view.history, self.removal(edits, words, left));
+        let (history, [words, blanks, spaces]) = (self.view.history, self.removal(edits, words, left));
         let writers = words.iter().map(|slots| history.writer(slots.last())).filter(|&op| !self.named.holds(op));
         let last = writers.filter(|&op| self.view.is_in_effect(op)).max_by(|a, b| history.by_age(a, b));
         let deletion = |(slots, needs): (Vec<Slots>, Option<Op>)| Decision {
             effects: slots.into_iter().map(Effect::Delete).chain(needs.map(|op| Effect::Op(Link::Needs, op))).collect(),
             ..Decision::default()
         };
-        [(words, None), (blanks, last)].into_iter().filter(|it| !it.0.is_empty()).map(deletion).collect()
+        let space = |after| Decision {
+            effects: vec![Aside::Upkeep.effect(), Effect::Number(Link::Soft, SOFT)],
+            space: Some(origins_after(self.view, Some(after), false)),
+            ..Decision::default()
+        };
+        let [words, blanks] = [(words, None), (blanks, last)].map(|it| (!it.0.is_empty()).then(|| deletion(it)));
+        words.into_iter().chain(spaces.into_iter().flat_map(Slots::each).map(space)).chain(blanks).collect()
     }
 }
