@@ -13,7 +13,7 @@ use crate::{Action, AuthorKind, Document, Hunk, Patch, Size};
 const BYTES_PER_STEP: usize = 32;
 /// Decisions this many characters apart are tried together, and closer ones too once there are so many copies.
 const APART: u32 = 64;
-const MOST_COPIES: usize = 24;
+const MOST_COPIES: usize = 12;
 
 /// A decision about a passage. Edits that are in effect are taken back with it, and `Leave` then stands for `exact`.
 pub(crate) struct Ask<'a> {
@@ -35,6 +35,8 @@ struct Trial {
     /// Where it marks the present text.
     span: Range<u32>,
     taken: Vec<Ops>,
+    /// Those include moves, whose other ends are no part of the passage.
+    takes_moves: bool,
     decisions: Vec<Decision>,
     /// What it may delete.
     words: Vec<Slots>,
@@ -81,7 +83,8 @@ impl View<'_> {
             let next = trials.partition_point(|it| it.span.end < own.start);
             let near = trials[next.saturating_sub(1)..].iter().take(2);
             let distance = |it: &&Trial| it.span.start.saturating_sub(own.end) + own.start.saturating_sub(it.span.end);
-            near.min_by_key(distance).into_iter().for_each(|trial| results[trial.ask].hunks.push(hunk.clone()));
+            let nearest = near.min_by_key(distance).filter(|it| !it.takes_moves || distance(it) == 0);
+            nearest.into_iter().for_each(|trial| results[trial.ask].hunks.push(hunk.clone()));
         }
         trials.into_iter().for_each(|trial| results[trial.ask].removes = self.words_lost(copy.view(), &trial.words));
     }
@@ -129,11 +132,12 @@ impl Chooser<'_> {
     fn trial(&self, index: usize, ask: &Ask, left: &OpSet) -> Option<Trial> {
         let (view, nobody) = (self.view, OpSet::EMPTY);
         let is_open = ask.edits.iter().flat_map(|&ops| view.standings_of(ops)).all(|it| it.0 != Standing::Reverted);
-        if is_open && ask.action == Action::Keep {
+        let stays = is_open && ask.action == Action::Keep;
+        if stays && self.moves().is_empty() {
             return None;
         }
-        let mut decisions = self.settling(ask, left);
-        for (edits, target) in self.by_target(ask.edits).into_iter().filter(|_| is_open) {
+        let mut decisions = if stays { Vec::new() } else { self.settling(ask, left) };
+        for (edits, target) in self.by_target(ask.edits).into_iter().filter(|_| is_open && !stays) {
             decisions.extend(view.ending_keeps(&edits, Vec::new(), target));
         }
         // The copy has a level of its own for them, and nothing races it.
@@ -155,7 +159,9 @@ impl Chooser<'_> {
             is_open && (span.start + 1..span.end).contains(&view.offset_of(view.point_before(one.to)).chars)
         };
         let moves = self.moves().iter().filter(is_inside).map(|one| view.history.whole_edits(one.op.into()));
-        let taken = ask.edits.iter().copied().filter(|_| is_open).chain(moves).collect();
-        Some(Trial { ask: index, span, taken, decisions, words })
+        let mut taken = Vec::from_iter(moves);
+        let takes_moves = !taken.is_empty();
+        taken.extend(ask.edits.iter().filter(|_| is_open && !stays));
+        Some(Trial { ask: index, span, taken, takes_moves, decisions, words })
     }
 }

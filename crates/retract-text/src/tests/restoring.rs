@@ -330,7 +330,7 @@ fn original_and_restore_bring_back_whole_words_and_all_of_one_cut() {
 }
 
 #[test]
-fn original_and_restore_write_again_a_word_that_has_a_whole_sentence_inside_it() {
+fn original_and_restore_leave_the_halves_of_a_word_that_has_a_whole_sentence_inside_it() {
     let typed = "Suppl[|y ends.\nTax is extra.\nA carr]";
     for cuts in [&["[The Supply ends.\n|]", "[A carrier shares all costs.\n|]"][..], &["[shares|bears]"]] {
         let (mut chosen, agent, _) =
@@ -343,7 +343,7 @@ fn original_and_restore_write_again_a_word_that_has_a_whole_sentence_inside_it()
         let wanted = chosen.text();
         assert_eq!(wanted, [&before[..start], &passage.readings.unwrap().original, &before[end..]].concat());
         if cuts.len() > 1 {
-            assert_eq!(wanted, "Tax is extra.\nSupplier pays all costs.\n");
+            assert_eq!(wanted, "Tax is extra.\nA carrier pays all costs.\n");
         }
         assert!(values(&wanted).is_subset(&values(&format!("The Supplier pays all costs. {before}"))), "{wanted}");
         let mut other = Document::new();
@@ -456,7 +456,7 @@ fn each_spot_of_a_long_passage_names_the_words_that_its_actions_delete() {
         );
         document.take_back(agent);
         let (spots, before) = (document.places().spots, values(&document.text()));
-        assert_eq!(spots.iter().filter(|it| it.actions.contains(&Action::Restore)).count(), offers);
+        assert_eq!(spots.iter().filter(|it| it.actions.contains(&Action::Restore)).count(), offers, "{:?}", &spots[0]);
         for spot in &spots[..2] {
             for &action in spot.actions.iter().filter(|&&action| action != Action::Keep) {
                 let outcome = spot.outcomes.iter().find(|it| it.action == action).unwrap();
@@ -564,7 +564,7 @@ fn restore_loses_no_word_that_was_changed_after_the_revert_and_then_cut() {
         let (text, cy) = (document.text(), document.start("cy"));
         document.splice(cy, 5, text.len() - 11, "");
         document.decide(KeptKind::NotRestored, Action::Restore).unwrap();
-        assert_eq!(document.text(), "One.\nThe Buyer pays all fees monthly.\nTwo.\n");
+        assert_eq!(document.text(), text.replace("Agent", "Buyer"));
     }
 }
 

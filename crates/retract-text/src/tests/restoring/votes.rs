@@ -111,9 +111,9 @@ fn replicas_that_made_the_same_decisions_apart_keep_their_text() {
 }
 
 #[test]
-fn a_word_that_two_reviewers_write_again_shows_once_and_goes_with_their_choices() {
+fn a_sentence_that_two_reviewers_restore_shows_once_and_goes_with_their_choices() {
     let Dispute { document: mut here, run, .. } = Dispute::new(2);
-    let (mut there, before, wanted) = (here.clone(), here.text(), "Tax is extra.\nSupplier pays $250,000 per year.\n");
+    let (mut there, before, wanted) = (here.clone(), here.text(), "Tax is extra.\nA carrier pays $250,000 per year.\n");
     let mut exact = here.clone();
     exact.take_back(run);
     let mut settlers = [exact.clone(), exact.clone()];
