@@ -94,7 +94,7 @@ impl History {
                     Dispute::new(&cells, steps, &|a, b| self.saw(a, b)).remove(|cell| stranded.contains(&slots[cell]));
                 let deletion = self.add_op(RunId::MAX - change as RunId, How::Compared, now);
                 removal.words.iter().chain(&removal.blanks).for_each(|&cell| self.delete(deletion, slots[cell]));
-                for sides in removal.spaces {
+                for sides in removal.spaces.iter().map(|sides| sides.map(|cell| slots[cell])) {
                     self.write(deletion, Some(sides[0]), ' ', Form::Soft(sides), Lean::Ends);
                 }
                 self.read_key(deletion);

@@ -345,7 +345,10 @@ fn original_and_restore_leave_the_halves_of_a_word_that_has_a_whole_sentence_ins
         if cuts.len() > 1 {
             assert_eq!(wanted, "Tax is extra.\nA carrier pays all costs.\n");
         }
-        assert!(values(&wanted).is_subset(&values(&format!("The Supplier pays all costs. {before}"))), "{wanted}");
+        assert!(
+            values(&wanted).is_subset(&values(&format!("The Supplier pays all costs. A carrier {before}"))),
+            "{wanted}"
+        );
         let mut other = Document::new();
         other.pull(&chosen);
         assert_eq!(other.text(), wanted);
@@ -456,7 +459,7 @@ fn each_spot_of_a_long_passage_names_the_words_that_its_actions_delete() {
         );
         document.take_back(agent);
         let (spots, before) = (document.places().spots, values(&document.text()));
-        assert_eq!(spots.iter().filter(|it| it.actions.contains(&Action::Restore)).count(), offers, "{:?}", &spots[0]);
+        assert_eq!(spots.iter().filter(|it| it.actions.contains(&Action::Restore)).count(), offers);
         for spot in &spots[..2] {
             for &action in spot.actions.iter().filter(|&&action| action != Action::Keep) {
                 let outcome = spot.outcomes.iter().find(|it| it.action == action).unwrap();

@@ -3,15 +3,21 @@
 //! Both are worked out once, where the reviewer decides, and then stored. So they are policy, which may change without
 //! changing any stored text. They read characters and who marked them, and nothing of the rule for words.
 
-use std::collections::BTreeSet;
+mod page;
+mod removal;
+mod rows;
+
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::{holds_sentence, is_letter, is_line_end, joins, sentences, values};
+use page::Page;
+pub use removal::Removal;
+use rows::{join_rows, showed_to};
+
+use crate::{VALUE_CONTEXT, holds_sentence, sentences};
 
 /// Parts of a passage that more older characters than this lie between, as after a move, are read apart.
 const LONGEST_GAP: usize = 40;
-/// A key writes its letter, and perhaps the derived spaces beside it.
-const LONGEST_KEY: usize = 3;
 
 /// Who made a step, as the passage sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,57 +52,6 @@ pub struct Cell {
     pub writer: usize,
     /// Without those whose cut is mended.
     pub cutters: Vec<usize>,
-}
-
-/// The cells that `remove` deletes.
-#[derive(Debug, Default)]
-pub struct Removal {
-    pub words: Vec<usize>,
-    /// The spaces that would be left doubled or loose.
-    pub blanks: Vec<usize>,
-    /// The two sides of each derived space that it must write, so that the words which are left stay apart.
-    pub spaces: Vec<[usize; 2]>,
-}
-
-/// Some cells as they read. A derived space has the cell before it.
-#[derive(Default)]
-struct Page {
-    chars: Vec<char>,
-    cells: Vec<usize>,
-}
-
-impl Page {
-    fn of(cells: &[Cell], has_spaces: bool, shows: impl Fn(&Cell) -> bool) -> Self {
-        let mut page = Self::default();
-        for (index, cell) in cells.iter().enumerate().filter(|it| shows(it.1)) {
-            page.chars.extend([cell.ch].into_iter().chain((has_spaces && cell.is_parted).then_some(' ')));
-            page.cells.resize(page.chars.len(), index);
-        }
-        page
-    }
-
-    fn at(&self, cell: usize) -> usize {
-        self.cells.partition_point(|&it| it < cell)
-    }
-
-    fn has(&self, cell: usize) -> bool {
-        self.cells.binary_search(&cell).is_ok()
-    }
-
-    fn span(&self, chars: &Range<usize>) -> Range<usize> {
-        self.cells[chars.start]..self.cells[chars.end - 1] + 1
-    }
-
-    /// Whether one value spans the place before a cell.
-    fn joins(&self, cell: usize) -> bool {
-        let (before, after) = self.chars.split_at(self.at(cell));
-        joins(before, after)
-    }
-
-    fn words(&self, chars: &Range<usize>) -> BTreeSet<&[char]> {
-        let text = &self.chars[chars.clone()];
-        values(text).map(|value| &text[value]).collect()
-    }
 }
 
 /// Whether one step's writer had seen another.
@@ -156,36 +111,55 @@ impl<'a> Dispute<'a> {
         met.reduce(|first, last| first.start..last.end)
     }
 
-    /// Others' whole sentences and lines, with the blanks that they typed around them. One that stands alone in place of
-    /// the passage's own sentence, with most words the same, is a correction.
+    /// Others' whole sentences and lines, as they read without the revert or as one row typed them. One that stands alone in
+    /// place of the passage's own sentence, with most words the same, is a correction.
     fn whole_sentences(&self) -> Vec<Range<usize>> {
-        let Page { chars, cells } = &self.with;
-        let is_theirs = |at: usize| self.writer(cells[at]) == Party::Later;
-        let is_their_blank = |&at: &usize| chars[at].is_whitespace() && is_theirs(at);
         let own = Vec::from_iter(self.cores.iter().filter_map(|core| self.sentences_at(core)));
         let restates = |new: &Range<usize>, old: &Range<usize>| {
-            let [a, b] = [self.with.span(new), self.base.span(old)];
-            let mut there = self.with.at(a.start.min(b.start))..self.with.at(a.end.max(b.end));
-            there.all(|at| new.contains(&at) || chars[at].is_whitespace()) && {
-                let (new, old) = (self.with.words(new), self.base.words(old));
+            let (with, span) = (&self.with, self.base.span(old));
+            let (chars, mut there) = (
+                with.at(new.start)..with.at(new.end),
+                with.at(new.start.min(span.start))..with.at(new.end.max(span.end)),
+            );
+            there.all(|at| chars.contains(&at) || with.chars[at].is_whitespace()) && {
+                let (new, old) = (with.words(&chars), self.base.words(old));
                 2 * old.intersection(&new).count() > old.len().max(new.len())
             }
         };
-        let is_whole = |it: &Range<usize>| {
-            let is_line = chars[..it.start].last().is_some_and(|&c| is_line_end(c))
-                && chars.get(it.end).is_none_or(|&c| is_line_end(c));
-            // The run may in turn have changed some of its words.
-            let writer = |at: usize| self.cells[cells[at]].writer;
-            is_theirs(it.end - 1)
-                && it.clone().all(|at| is_theirs(at) || (self.saw)(writer(at), writer(it.end - 1)))
-                && (is_line || holds_sentence(&chars[it.clone()]))
-                && !own.iter().any(|own| restates(it, own))
+        // The run may in turn have changed some words of one.
+        let is_theirs = |cell: usize, last: usize| {
+            self.writer(last) == Party::Later
+                && (self.writer(cell) == Party::Later || (self.saw)(self.cells[cell].writer, self.cells[last].writer))
         };
-        let with_blanks = |Range { start, end }| {
-            let start = (0..start).rev().take_while(is_their_blank).last().unwrap_or(start);
-            self.with.span(&(start..(end..chars.len()).take_while(is_their_blank).last().map_or(end, |at| at + 1)))
-        };
-        sentences(chars).filter(is_whole).map(with_blanks).collect()
+        let mut all = self.with.whole_sentences(is_theirs);
+        for (row, page) in self.typed_sentences() {
+            all.extend(page.whole_sentences(|cell, _| self.rows[self.cells[cell].writer] == row));
+        }
+        all.retain(|it| self.with.at(it.start) < self.with.at(it.end) && !own.iter().any(|own| restates(it, own)));
+        all
+    }
+
+    /// Each later row that may have typed a sentence, with its text and a little of what it saw on each side.
+    fn typed_sentences(&self) -> impl Iterator<Item = (usize, Page)> {
+        let later = (0..self.steps.len()).filter(|&step| self.steps[step].party == Party::Later);
+        let mut typed = BTreeMap::from_iter(later.map(|step| (self.rows[step], (step, Vec::new()))));
+        for (index, cell) in self.cells.iter().enumerate() {
+            let row = self.rows[cell.writer];
+            let own = typed.get_mut(&row).filter(|_| cell.cutters.iter().all(|&it| self.rows[it] != row));
+            own.into_iter().for_each(|(_, cells)| cells.push(index));
+        }
+        let page = |cells: Vec<usize>| Page { chars: cells.iter().map(|&cell| self.cells[cell].ch).collect(), cells };
+        typed.into_iter().filter_map(move |(row, (last, cells))| {
+            let Page { cells, .. } = Some(page(cells)).filter(|it| holds_sentence(&it.chars))?;
+            let (start, end) = (cells[0], cells[cells.len() - 1] + 1);
+            let showed = |cell: &usize| {
+                showed_to(&self.cells[*cell], last, &self.steps, self.saw) && !self.cells[*cell].cutters.contains(&last)
+            };
+            let [mut before, after] = [(start, false), (end, true)]
+                .map(|it| Vec::from_iter(self.beyond(it.0, it.1).filter(showed).take(VALUE_CONTEXT)));
+            before.reverse();
+            (self.base.at(start) == self.base.at(end)).then(|| (row, page([before, cells, after].concat())))
+        })
     }
 
     fn is_in_word(&self, before: usize) -> bool {
@@ -281,116 +255,4 @@ impl<'a> Dispute<'a> {
         };
         (0..self.cells.len()).flat_map(|cell| self.marks(cell).map(move |step| (step, cell))).filter(is_off).collect()
     }
-
-    /// Deletes what shows of some cells, and what others wrote in place of those that are hidden. Values go whole, and none
-    /// goes that the text had before the passage.
-    pub fn remove(&self, is_named: impl Fn(usize) -> bool) -> Removal {
-        let (Page { chars, cells }, mut goes) = (&self.now, vec![false; self.now.chars.len()]);
-        let is_correction = |at: usize| self.writer(cells[at]) == Party::Later && !self.spared[cells[at]];
-        let mut gaps = Vec::from_iter((0..self.cells.len()).filter(|&it| !self.cells[it].shows && is_named(it)));
-        gaps.dedup_by_key(|cell| self.now.at(*cell));
-        for at in gaps.into_iter().map(|cell| self.now.at(cell)) {
-            let before = (0..at).rev().take_while(|&at| is_correction(at));
-            before.chain((at..chars.len()).take_while(|&at| is_correction(at))).for_each(|at| goes[at] = true);
-        }
-        (0..chars.len()).for_each(|at| goes[at] |= is_named(cells[at]) && !self.base.has(cells[at]));
-        let is_away = |value: &Range<usize>| {
-            let span = self.base.span(value);
-            self.cores.iter().any(|core| core.start < span.end && span.start < core.end)
-                && !self.base.cells[value.clone()].iter().any(|&cell| self.cells[cell].shows)
-        };
-        let away = BTreeSet::from_iter(values(&self.base.chars).filter(is_away).map(|it| &self.base.chars[it]));
-        for value in values(chars) {
-            let is_older = value.clone().any(|at| self.base.has(cells[at])) || away.contains(&chars[value.clone()]);
-            let is_going = !is_older && goes[value.clone()].contains(&true);
-            goes[value].fill(is_going);
-        }
-        // Blanks alone would only push the words that stay together.
-        if !(0..chars.len()).any(|at| goes[at] && !chars[at].is_whitespace()) {
-            return Removal::default();
-        }
-        // A word that stays keeps the space before it.
-        let mut end = 0;
-        for row in goes.clone().chunk_by(|a, b| a == b) {
-            let is_solid = |at: usize| chars.get(at).is_some_and(|&c| !c.is_whitespace());
-            let start = end;
-            end += row.len();
-            if row[0]
-                && is_solid(start.wrapping_sub(1))
-                && chars.get(end).is_some_and(|&c| is_letter(c))
-                && chars[end - 1] == ' '
-            {
-                goes[end - 1] = false;
-            }
-        }
-        let typed = |at: usize| (at == 0 || cells[at - 1] != cells[at]).then_some(cells[at]);
-        // A space that is hidden only because it follows another would show in that one's place.
-        let is_spare = |&cell: &usize| {
-            self.cells[cell].ch == ' '
-                && matches!(self.writer(cell), Party::Older | Party::Later)
-                && self.marks(cell).eq([self.cells[cell].writer])
-        };
-        let gaps = (1..chars.len()).filter(|&at| chars[at - 1] == ' ' && (goes[at - 1] || goes[at]));
-        let mut blanks = BTreeSet::from_iter(gaps.flat_map(|at| cells[at - 1] + 1..cells[at]).filter(is_spare));
-        let loose = loose_blanks(chars, &goes);
-        blanks.extend(loose.iter().copied().filter_map(typed));
-        let is_needed =
-            |&at: &usize| typed(at).is_none() && !goes[at] && !loose.contains(&at) && (goes[at - 1] || goes[at + 1]);
-        Removal {
-            spaces: (1..chars.len() - 1).filter(is_needed).map(|at| [cells[at], cells[at + 1]]).collect(),
-            words: (0..chars.len()).filter(|&at| goes[at]).filter_map(typed).collect(),
-            blanks: blanks.into_iter().collect(),
-        }
-    }
-}
-
-/// By step, the first of its row: a step goes on from its run's last if one of its ends is at that one's caret. Keys
-/// that finish a word which the passage saw half done become older too.
-fn join_rows(cells: &[Cell], steps: &mut [Step], saw: Saw) -> Vec<usize> {
-    let (mut ends, mut typed, mut written) = (vec![None; steps.len()], vec![None; steps.len()], vec![0; steps.len()]);
-    for (index, cell) in cells.iter().enumerate() {
-        for &step in cell.cutters.iter().chain([&cell.writer]).filter(|&&step| steps[step].is_in_effect) {
-            ends[step].get_or_insert([index; 2])[1] = index + 1;
-        }
-        written[cell.writer] += 1;
-        typed[cell.writer].get_or_insert([index; 2])[1] = index + 1;
-    }
-    let goes_on = |step: usize, last: usize| {
-        let acted = |other: usize| other != step && steps[other].is_in_effect && saw(step, other);
-        let showed = |cell: &Cell| acted(cell.writer) && !cell.cutters.iter().any(|&it| acted(it));
-        let caret = typed[last].or(ends[last])?[1];
-        ends[step]?.iter().any(|&end| !cells[end.min(caret)..end.max(caret)].iter().any(showed)).then_some(last)
-    };
-    let starts_blank = |step: usize| typed[step].or(ends[step]).is_some_and(|it| cells[it[0]].ch.is_whitespace());
-    let is_key = |step: usize| {
-        if written[step] > 0 { written[step] <= LONGEST_KEY } else { ends[step].is_some_and(|it| it[0] + 1 == it[1]) }
-    };
-    let lasts = Vec::from_iter((0..steps.len()).map(|step| goes_on(step, steps[step].follows?)));
-    let (mut rows, followed) = (Vec::new(), BTreeSet::from_iter(lasts.iter().flatten()));
-    for (step, &last) in lasts.iter().enumerate() {
-        rows.push(last.map_or(step, |last| rows[last]));
-        let is_half_done = last.is_some_and(|last| steps[last].party == Party::Older && is_key(last));
-        if steps[step].party == Party::Later
-            && is_half_done
-            && !(starts_blank(step) && (followed.contains(&step) || !is_key(step)))
-        {
-            steps[step].party = Party::Older;
-        }
-    }
-    rows
-}
-
-/// The spaces that are left next to another space, a line's end or a tight mark once some characters go.
-fn loose_blanks(chars: &[char], goes: &[bool]) -> BTreeSet<usize> {
-    let is_space = |&at: &usize| chars.get(at).is_some_and(|&c| c.is_whitespace() && !is_line_end(c));
-    let (mut blanks, mut end) = (BTreeSet::new(), 0_usize);
-    for row in goes.chunk_by(|a, b| a == b) {
-        let before = end.checked_sub(1);
-        end += row.len();
-        let closes = chars.get(end).is_none_or(|&c| c.is_whitespace() || ")]”’.,;:!?".contains(c));
-        let opens = before.is_none_or(|at| is_line_end(chars[at]) || "([“‘".contains(chars[at]));
-        let loose = before.filter(|at| closes && is_space(at)).or(Some(end).filter(|at| opens && is_space(at)));
-        blanks.extend(loose.filter(|_| row[0]));
-    }
-    blanks
 }

@@ -1,0 +1,95 @@
+//! What `remove` deletes.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use super::{Dispute, Page, Party};
+use crate::{is_letter, is_line_end, values};
+
+/// The cells that `remove` deletes.
+#[derive(Debug, Default)]
+pub struct Removal {
+    pub words: Vec<usize>,
+    /// The spaces that would be left doubled or loose.
+    pub blanks: Vec<usize>,
+    /// The two sides of each derived space that it must write, so that the words which are left stay apart.
+    pub spaces: Vec<[usize; 2]>,
+}
+
+impl Dispute<'_> {
+    /// Deletes what shows of some cells, and what others wrote in place of those that are hidden. Values go whole, and none
+    /// goes that the text had before the passage.
+    pub fn remove(&self, is_named: impl Fn(usize) -> bool) -> Removal {
+        let (Page { chars, cells }, mut goes) = (&self.now, vec![false; self.now.chars.len()]);
+        let is_correction = |at: usize| self.writer(cells[at]) == Party::Later && !self.spared[cells[at]];
+        let mut gaps = Vec::from_iter((0..self.cells.len()).filter(|&it| !self.cells[it].shows && is_named(it)));
+        gaps.dedup_by_key(|cell| self.now.at(*cell));
+        for at in gaps.into_iter().map(|cell| self.now.at(cell)) {
+            let before = (0..at).rev().take_while(|&at| is_correction(at));
+            before.chain((at..chars.len()).take_while(|&at| is_correction(at))).for_each(|at| goes[at] = true);
+        }
+        (0..chars.len()).for_each(|at| goes[at] |= is_named(cells[at]) && !self.base.has(cells[at]));
+        let is_away = |value: &Range<usize>| {
+            let span = self.base.span(value);
+            self.cores.iter().any(|core| core.start < span.end && span.start < core.end)
+                && !self.base.cells[value.clone()].iter().any(|&cell| self.cells[cell].shows)
+        };
+        let away = BTreeSet::from_iter(values(&self.base.chars).filter(is_away).map(|it| &self.base.chars[it]));
+        for value in values(chars) {
+            let is_older = value.clone().any(|at| self.base.has(cells[at])) || away.contains(&chars[value.clone()]);
+            let is_going = !is_older && goes[value.clone()].contains(&true);
+            goes[value].fill(is_going);
+        }
+        // Blanks alone would only push the words that stay together.
+        if !(0..chars.len()).any(|at| goes[at] && !chars[at].is_whitespace()) {
+            return Removal::default();
+        }
+        // A word that stays keeps the space before it.
+        let mut end = 0;
+        for row in goes.clone().chunk_by(|a, b| a == b) {
+            let is_solid = |at: usize| chars.get(at).is_some_and(|&c| !c.is_whitespace());
+            let start = end;
+            end += row.len();
+            if row[0]
+                && is_solid(start.wrapping_sub(1))
+                && chars.get(end).is_some_and(|&c| is_letter(c))
+                && chars[end - 1] == ' '
+            {
+                goes[end - 1] = false;
+            }
+        }
+        let typed = |at: usize| (at == 0 || cells[at - 1] != cells[at]).then_some(cells[at]);
+        // A space that is hidden only because it follows another would show in that one's place.
+        let is_spare = |&cell: &usize| {
+            self.cells[cell].ch == ' '
+                && matches!(self.writer(cell), Party::Older | Party::Later)
+                && self.marks(cell).eq([self.cells[cell].writer])
+        };
+        let gaps = (1..chars.len()).filter(|&at| chars[at - 1] == ' ' && (goes[at - 1] || goes[at]));
+        let mut blanks = BTreeSet::from_iter(gaps.flat_map(|at| cells[at - 1] + 1..cells[at]).filter(is_spare));
+        let loose = loose_blanks(chars, &goes);
+        blanks.extend(loose.iter().copied().filter_map(typed));
+        let is_needed =
+            |&at: &usize| typed(at).is_none() && !goes[at] && !loose.contains(&at) && (goes[at - 1] || goes[at + 1]);
+        Removal {
+            spaces: (1..chars.len() - 1).filter(is_needed).map(|at| [cells[at], cells[at + 1]]).collect(),
+            words: (0..chars.len()).filter(|&at| goes[at]).filter_map(typed).collect(),
+            blanks: blanks.into_iter().collect(),
+        }
+    }
+}
+
+/// The spaces that are left next to another space, a line's end or a tight mark once some characters go.
+fn loose_blanks(chars: &[char], goes: &[bool]) -> BTreeSet<usize> {
+    let is_space = |&at: &usize| chars.get(at).is_some_and(|&c| c.is_whitespace() && !is_line_end(c));
+    let (mut blanks, mut end) = (BTreeSet::new(), 0_usize);
+    for row in goes.chunk_by(|a, b| a == b) {
+        let before = end.checked_sub(1);
+        end += row.len();
+        let closes = chars.get(end).is_none_or(|&c| c.is_whitespace() || ")]”’.,;:!?".contains(c));
+        let opens = before.is_none_or(|at| is_line_end(chars[at]) || "([“‘".contains(chars[at]));
+        let loose = before.filter(|at| closes && is_space(at)).or(Some(end).filter(|at| opens && is_space(at)));
+        blanks.extend(loose.filter(|_| row[0]));
+    }
+    blanks
+}
