@@ -330,7 +330,7 @@ fn original_and_restore_bring_back_whole_words_and_all_of_one_cut() {
 }
 
 #[test]
-fn original_and_restore_write_again_a_word_that_has_a_whole_sentence_inside_it() {
+fn original_and_restore_leave_the_halves_of_a_word_that_has_a_whole_sentence_inside_it() {
     let typed = "Suppl[|y ends.\nTax is extra.\nA carr]";
     for cuts in [&["[The Supply ends.\n|]", "[A carrier shares all costs.\n|]"][..], &["[shares|bears]"]] {
         let (mut chosen, agent, _) =
@@ -343,9 +343,12 @@ fn original_and_restore_write_again_a_word_that_has_a_whole_sentence_inside_it()
         let wanted = chosen.text();
         assert_eq!(wanted, [&before[..start], &passage.readings.unwrap().original, &before[end..]].concat());
         if cuts.len() > 1 {
-            assert_eq!(wanted, "Tax is extra.\nSupplier pays all costs.\n");
+            assert_eq!(wanted, "Tax is extra.\nA carrier pays all costs.\n");
         }
-        assert!(values(&wanted).is_subset(&values(&format!("The Supplier pays all costs. {before}"))), "{wanted}");
+        assert!(
+            values(&wanted).is_subset(&values(&format!("The Supplier pays all costs. A carrier {before}"))),
+            "{wanted}"
+        );
         let mut other = Document::new();
         other.pull(&chosen);
         assert_eq!(other.text(), wanted);
@@ -564,7 +567,7 @@ fn restore_loses_no_word_that_was_changed_after_the_revert_and_then_cut() {
         let (text, cy) = (document.text(), document.start("cy"));
         document.splice(cy, 5, text.len() - 11, "");
         document.decide(KeptKind::NotRestored, Action::Restore).unwrap();
-        assert_eq!(document.text(), "One.\nThe Buyer pays all fees monthly.\nTwo.\n");
+        assert_eq!(document.text(), text.replace("Agent", "Buyer"));
     }
 }
 
