@@ -52,7 +52,7 @@ impl History {
             let typed = Role::Typed { n, has_passed: self.slots[slot].lean == Lean::Passed };
             let cut = cutter.map(|by| Role::Cut {
                 n,
-                step: if by == op { NOW } else { by as u32 },
+                time: if by == op { NOW } else { by as u32 },
                 is_slip: is_in_row(slot),
             });
             cut.or(cells[start..range.start].iter().any(|it| it.slot == Some(slot)).then_some(typed))
@@ -110,12 +110,13 @@ impl History {
                 let mut earlier = (0..=by).rev().filter(|&op| run(op) == run(by));
                 earlier.by_ref().take_while(|&op| op == by || self.ops[op].wrote.is_empty()).last().unwrap_or(by) + 1
             };
+            let newest = cutters().max_by_key(|&by| self.age(by));
             let role = match (slot.form, role(id)) {
                 (Form::Marker { opens, by_lines }, _) => Role::Marker { opens, by_lines },
                 (_, Some(role)) => role,
                 (Form::Soft(_), _) => Role::Slip,
                 _ if cutters().any(|by| run(by) == run(slot.writer)) => Role::Erased,
-                _ => Role::Hidden(cutters().max_by_key(|&by| self.age(by)).map_or(0, go) as u32),
+                _ => Role::Hidden { go: newest.map_or(0, go) as u32, time: newest.unwrap_or(0) as u32 },
             };
             (slot.letter, role)
         };

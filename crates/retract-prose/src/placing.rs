@@ -10,7 +10,7 @@ use crate::{Grain, grain_at, is_letter, is_line_end};
 /// So many characters on each side of a gap are enough to tell what ends and starts there.
 pub const CONTEXT: [usize; 2] = [40, 12];
 
-/// The step of the splice in hand.
+/// The time of the splice in hand.
 pub const NOW: u32 = u32::MAX;
 /// A cut is followed past so many older ones inside it.
 const MOST_NESTED: usize = 32;
@@ -30,11 +30,11 @@ pub fn begins_row([left, right]: [Option<char>; 2]) -> bool {
 pub enum Role {
     /// A letter of the row: the `n`th slot of its run, and whether it was written with [`Lean::Passed`].
     Typed { n: u32, has_passed: bool },
-    /// The run has cut it by some `step`, when it had written `n` slots, and has typed nothing elsewhere since. It `is_slip`
+    /// The run has cut it at some Lamport `time`, when it had written `n` slots, and has typed nothing elsewhere since. It `is_slip`
     /// if the row had typed it.
-    Cut { n: u32, step: u32, is_slip: bool },
-    /// A revert or an undo could show it. Slots that were cut at one go have one number, and the others 0.
-    Hidden(u32),
+    Cut { n: u32, time: u32, is_slip: bool },
+    /// A revert or an undo could show it. Slots that were cut at one go have one number, and those that nobody cut have 0.
+    Hidden { go: u32, time: u32 },
     /// Its own writer has erased it.
     Erased,
     /// It has no bearing on where text goes.
@@ -102,7 +102,7 @@ impl Gap<'_> {
         for (at, (_, role)) in slots.iter_mut().enumerate() {
             *role = match *role {
                 Role::Cut { n, is_slip: true, .. } if n != since || !cut.contains(&at) => Role::Slip,
-                Role::Cut { n, .. } if !cut.contains(&at) => Role::Hidden(!n),
+                Role::Cut { n, time, .. } if !cut.contains(&at) => Role::Hidden { go: !n, time },
                 role => role,
             };
         }
@@ -122,17 +122,17 @@ impl Gap<'_> {
     /// own, with the keys that erased their way to that.
     fn latest_cut(&self) -> Option<(Range<usize>, u32)> {
         // One is over if someone has since cut the text on both its sides.
-        let mut spans = Vec::<(Role, Range<usize>)>::new();
-        for at in self.all(|it| matches!(it, Role::Hidden(1..))) {
-            match spans.iter_mut().rev().take(MOST_NESTED).find(|it| it.0 == self.slots[at].1) {
-                Some((_, span)) => span.end = at,
-                None => spans.push((self.slots[at].1, at..at)),
+        let mut spans = Vec::<(u32, u32, Range<usize>)>::new();
+        for (at, slot) in self.slots.iter().enumerate() {
+            let Role::Hidden { go: go @ 1.., time } = slot.1 else { continue };
+            match spans.iter_mut().rev().take(MOST_NESTED).find(|it| it.0 == go) {
+                Some((.., span)) => span.end = at,
+                None => spans.push((go, time, at..at)),
             }
         }
+        let is_over = |at: usize, time: u32| spans.iter().any(|it| it.1 > time && it.2.contains(&at));
         let cut = |at: usize| match self.slots[at].1 {
-            Role::Cut { n, step, is_slip } if step == NOW || !spans.iter().any(|it| it.1.contains(&at)) => {
-                Some((n, step, at, is_slip))
-            }
+            Role::Cut { n, time, is_slip } if !is_over(at, time) => Some((n, time, at, is_slip)),
             _ => None,
         };
         let cuts = || (0..self.slots.len()).filter_map(cut);
@@ -259,7 +259,7 @@ impl Gap<'_> {
     }
 
     fn are_apart(&self, one: usize, other: usize) -> bool {
-        let bears = |it: &(char, Role)| matches!(it.1, Role::Cut { .. } | Role::Hidden(_) | Role::Marker { .. });
+        let bears = |it: &(char, Role)| matches!(it.1, Role::Cut { .. } | Role::Hidden { .. } | Role::Marker { .. });
         self.slots[one.min(other)..one.max(other)].iter().any(bears)
     }
 
@@ -300,7 +300,7 @@ impl Gap<'_> {
 
     /// How a text stands to the sentences and lines around a place, as if the hidden text before that showed.
     fn lean(&self, place: usize, text: &[char]) -> Lean {
-        let shows = |it: &&(char, Role)| matches!(it.1, Role::Typed { .. } | Role::Cut { .. } | Role::Hidden(_));
+        let shows = |it: &&(char, Role)| matches!(it.1, Role::Typed { .. } | Role::Cut { .. } | Role::Hidden { .. });
         let earlier = self.slots[..place].iter().rev().filter(shows).map(|it| it.0);
         let mut before = Vec::from_iter(earlier.chain(self.before.iter().rev().copied()).take(CONTEXT[0]));
         before.reverse();
@@ -386,10 +386,10 @@ impl Gap<'_> {
             && !is_against
             && let Some(last) = self.hidden(places.clone()).next_back().filter(is_word)
         {
-            let role = self.slots[last].1;
-            let is_alike = |&at: &usize| self.slots[at].1 == role;
-            places.end = match role {
-                Role::Hidden(1..) => (0..last).find(is_alike),
+            let go = |at: usize| if let Role::Hidden { go, .. } = self.slots[at].1 { Some(go) } else { None };
+            let is_alike = |&at: &usize| go(at) == go(last);
+            places.end = match go(last) {
+                Some(1..) => (0..last).find(is_alike),
                 _ => self
                     .hidden(0..last)
                     .rev()

@@ -68,7 +68,7 @@ impl Row {
     /// The role of a slot that the splice in hand deletes.
     pub fn cutting(&self, view: View, slot: Slot) -> Role {
         let is_slip = !slot.is_space() && self.wrote(view, slot);
-        Role::Cut { n: view.next_slot(self.last).n, step: NOW, is_slip }
+        Role::Cut { n: view.next_slot(self.last).n, time: NOW, is_slip }
     }
 
     pub fn wrote(&self, view: View, slot: Slot) -> bool {
@@ -95,8 +95,12 @@ impl Row {
 
     pub fn role(&self, view: View, stretch: &Stretch, slot: Slot) -> Role {
         let (history, cutters) = (view.history, view.cutters(stretch.marks, slot.n));
-        let own =
-            cutters.as_slice().iter().filter(|op| view.are_one_run(op.chain, self.last.chain)).map(|op| op.seq).max();
+        let own = cutters
+            .as_slice()
+            .iter()
+            .filter(|op| view.are_one_run(op.chain, self.last.chain))
+            .copied()
+            .max_by_key(|op| op.seq);
         // A run's cuts are at one go if it typed nothing between them.
         let go = |op: Op| {
             let chain = history.chain(op.chain);
@@ -104,13 +108,15 @@ impl Row {
         };
         match own {
             _ if stretch.form == Form::Marker => Role::Marker { opens: false, by_lines: false },
-            Some(step) if step >= self.first_op && !is_worn(view, stretch) => {
-                let n = history.chain(history.holder::<true>(self.last.chain, step)).chars_before(step);
-                Role::Cut { n, step, is_slip: self.wrote(view, slot) }
+            Some(op) if op.seq >= self.first_op && !is_worn(view, stretch) => {
+                let n = history.chain(op.chain).chars_before(op.seq);
+                Role::Cut { n, time: history.clock(op), is_slip: self.wrote(view, slot) }
             }
             _ if stretch.form != Form::Text || history.is_soft(slot.into()) => Role::Slip,
             _ if cutters.as_slice().iter().any(|op| view.are_one_run(op.chain, slot.chain)) => Role::Erased,
-            _ => Role::Hidden(cutters.max_by(|a, b| history.by_age(a, b)).map_or(0, go)),
+            _ => cutters
+                .max_by(|a, b| history.by_age(a, b))
+                .map_or(Role::Hidden { go: 0, time: 0 }, |op| Role::Hidden { go: go(op), time: history.clock(op) }),
         }
     }
 }
