@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use crate::checkout::{Checkout, Rewrites, Trail, Unsettled, View, Watch};
+use crate::checkout::{Checkout, OpSet, Rewrites, Trail, Unsettled, View, Watch};
 use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
@@ -107,10 +107,12 @@ impl<'a> Draft<'a> {
         self.history.intern(target)
     }
 
-    /// The way to the text as it is from the text without some operations.
+    /// The way to the text as it is from the text in which a move has taken the place of some operations.
     pub fn rewrites_without(&mut self, targets: &[Target]) -> Vec<crate::Hunk> {
         let history = &*self.history;
+        self.checkout.restating = OpSet::new(history, targets.iter().flat_map(|it| it.edits.iter().copied()));
         let hunks = self.checkout.rewrites_undone_by(|checkout, watch| checkout.suppose(history, targets, &[], watch));
+        self.checkout.restating = OpSet::EMPTY;
         self.checkout.suppose(history, &[], targets, &mut Watch::Nothing);
         hunks
     }

@@ -63,6 +63,8 @@ pub(crate) struct Checkout {
     levels: Vec<u32>,
     /// The levels of a step that is being planned, by target. Empty between calls.
     supposed: rustc_hash::FxHashMap<u32, u32>,
+    /// The cuts or the copy whose place a move that is being planned would take. Empty between calls.
+    pub restating: OpSet,
     /// What the history holds beyond this version.
     cuts: Cuts,
     /// The part of that which is not even in the tree.

@@ -73,7 +73,24 @@ impl History {
             for &Ops { chain, start, end } in spans.iter().filter(|_| !chain.edits_text) {
                 (start..end).for_each(|seq| self.add_conditions(Op { chain, seq }, found));
             }
+            spans.iter().filter(|_| chain.edits_text).for_each(|&ops| found.add(self.overruling(ops)));
         }
+    }
+
+    /// What decides whether some edits give way where moves meet: the paste that overrules a rival's cut, and the vetoes
+    /// that end a deletion of scraps or a move to a copy.
+    fn overruling(&self, Ops { chain, start, end }: Ops) -> Vec<Op> {
+        let [from, to] = [start, end].map(|seq| (Op { chain, seq }, Op { chain: 0, seq: 0 }));
+        let mut all = Vec::from_iter(self.released.range(from..to).map(|it| it.1).filter(|&op| self.is_aside(op)));
+        if !self.needed.is_empty() {
+            self.chain(chain).each_effect(start..end, |_, effect| match effect {
+                Effect::Op(Link::Needs, needed) => all.push(needed),
+                Effect::Op(Link::Unless, edit) => all.extend(self.vetoing(edit)),
+                _ => {}
+            });
+        }
+        all.retain(|op| self.run_of(op.chain).opening.has_present_rules());
+        all
     }
 
     fn add_deciders(&self, target: u32, found: &mut Found) {
@@ -155,9 +172,14 @@ impl History {
                 let after = spans.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq));
                 spans.get(after).is_some_and(|ops| ops.covers(op.into()))
             });
+            let is_overruled = || match self.overruling(op.into()).into_iter().any(has).then(|| past.standing(op)) {
+                Some(checkout::Standing::Reverted) => !is_reverted,
+                standing => standing == Some(checkout::Standing::Withdrawn),
+            };
             let standing = match () {
                 _ if is_restated => Standing::Restated,
                 _ if is_withdrawn => Standing::Withdrawn,
+                _ if is_overruled() => Standing::Restated,
                 _ if is_reverted && !is_kept => Standing::Reverted,
                 _ => Standing::InEffect,
             };

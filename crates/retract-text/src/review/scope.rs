@@ -128,6 +128,13 @@ impl Scope {
             named.extend((standing == Standing::Withdrawn || wanted.is_none_or(|it| it == standing)).then_some(ops));
             withdrawn.extend((standing == Standing::Withdrawn).then_some(ops));
         }
+        // What deletes the rest of a cut that a paste has overruled stands for that cut.
+        for (_, op) in targets.iter().flat_map(|it| crate::editing::scraps_of(view, it)) {
+            let standing = view.standing_of_scrap(op);
+            named.extend(
+                (standing != Standing::Withdrawn && wanted.is_none_or(|it| it == standing)).then_some(Ops::from(op)),
+            );
+        }
         let mut scope = Self::of(view, named);
         withdrawn.extend(scope.follow_withdrawals(view));
         Self { edits: OpSet::new(history, without(&scope.named.ops, &Ops::normalize(withdrawn))), ..scope }

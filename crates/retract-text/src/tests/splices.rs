@@ -136,7 +136,7 @@ fn a_word_that_was_typed_against_as_its_revert_came_goes_once_it_stands_alone() 
     for (edit, before, erased, after, wanted) in [
         ("[pays|owes 12%] interest", "at mos", 0, "t ", "Lee at most pays interest."),
         ("[pays|owes 12%] interest", "at mos", 0, "t, ", "Lee at most, pays interest."),
-        ("[pays|owes 12%] interest", "at mos", 0, "t,", "Lee at most,pays interest."),
+        ("[pays|owes 12%] interest", "at mos", 0, "t,", "Lee at most,owes 12% interest."),
         ("[pays|owes] interest", "still", 0, ":", "Lee still:pays interest."),
         ("[pays|owes] interest", "still", 0, ": ", "Lee still: pays interest."),
         ("[pays|owes] interest", "still", 0, " ", "Lee still pays interest."),

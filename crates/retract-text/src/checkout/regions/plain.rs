@@ -92,7 +92,9 @@ impl Gathered {
         let stored = history.standings_among(events.iter().map(|event| event.op), &has);
         let standings = stored.zip(&events).map(|((stored, is_singled_out), event)| match view.standing(event.op) {
             Standing::InEffect => (words::Standing::InEffect, is_singled_out),
-            _ if stored == words::Standing::Restated => (stored, is_singled_out),
+            _ if stored == words::Standing::Restated || view.restating.holds(event.op) => {
+                (words::Standing::Restated, is_singled_out)
+            }
             Standing::Withdrawn => (words::Standing::Withdrawn, is_singled_out),
             _ => (words::Standing::Reverted, is_singled_out),
         });

@@ -96,6 +96,7 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
     // The character before the place is not in the cut, so it still tells the place when the text is back.
     let outside = carried.iter().rev().fold(to, |at, (range, _)| if range.end == at { range.start } else { at });
     let before = view.slot_left_of(outside);
+    let spaces = soft_spaces_beside(view, &carried);
     cut.withdraw(draft);
     rivals.overrule(draft);
     let vetoes = rivals.spent().chain(cut.edits(draft.view())).map(|edit| Effect::Op(Link::Vetoes, edit));
@@ -112,17 +113,28 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
         let ends = (pieces.len() == 1 && staying == 0).then_some(pieces[0].0);
         gather(draft, &moving, ends, before);
     }
+    for space in spaces {
+        let Range { start, end } = offsets(draft.view(), [space; 2]);
+        splice::write_upkeep(draft, &Splice { at: start as usize, delete: (end - start) as usize, insert: "" });
+    }
     let gone_before = |(range, _): &(Range<u32>, _)| range.end.min(to).saturating_sub(range.start);
     let at = to - carried.iter().map(gone_before).sum::<u32>();
     let gone = carried.iter().rev().map(|(range, removed)| Wanted { at: range.start, removed, inserted: "" });
     let arrival = Wanted { at, removed: "", inserted: if is_adjusted { &moved } else { &text } };
     let end = at + arrival.inserted.chars().count() as u32;
     let wanted = Vec::from_iter(gone.chain([arrival]));
-    // The spaces that set others' words apart go as those come along.
+    // Nobody has spelt out the spaces around what others have changed, so those are left as the rule has them.
     let is_near = || draft.slip(start, &wanted).is_none_or(|it| differ_in_spaces_at_most(&it.shown, &it.wanted));
-    let is_done = !carried.is_empty() && is_near() || draft.confirm(start, &wanted);
+    let is_done = is_adjusted && is_near() || draft.confirm(start, &wanted);
     draft.is_adjusted |= is_done && is_adjusted;
     is_done.then_some(end)
+}
+
+/// The spaces that only set some text apart from its neighbours, and so go when it does.
+fn soft_spaces_beside(view: View, text: &[(Range<u32>, String)]) -> Vec<Slot> {
+    let sides = text.iter().flat_map(|(range, _)| [range.start.wrapping_sub(1), range.end]);
+    let is_free = |at: &u32| *at < view.size().chars && !text.iter().any(|(range, _)| range.contains(at));
+    sides.filter(is_free).map(|at| view.slot_at(at).0).filter(|&slot| view.history.is_soft(slot.into())).collect()
 }
 
 /// Moves some stretches, in their order, to the place after a slot.
