@@ -194,7 +194,7 @@ impl History {
         let seen = self.view(base);
         let (text, new): (Vec<char>, Vec<char>) = (seen.text().chars().collect(), splice.insert.chars().collect());
         let is_long = |text: &[char]| sentences(text).nth(1).is_some();
-        if is_long(&text[splice.at..splice.at + splice.delete]) && is_long(&new) {
+        if is_long(&text[splice.at..splice.at + splice.delete]) && retract_prose::values(&new).nth(1).is_some() {
             let wanted = retract_prose::apply(&seen.text(), std::slice::from_ref(splice));
             self.compared(base, run, compare(&seen.text(), &wanted, Styles::Take), How::Pasted);
         } else if let Some(end) = splice.insert.find(' ').filter(|&end| {

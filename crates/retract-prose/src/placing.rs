@@ -242,14 +242,7 @@ impl Gap<'_> {
                 continue;
             }
             if due.is_some() || placed.parts.is_empty() {
-                let lean = match due {
-                    Some((_, lean)) => lean,
-                    None if old.is_some() || !row[..index].last().is_some_and(|&it| is_line_end(it)) => Lean::Free,
-                    None if kind == Kind::Body => self.lean(place, &row[index..]),
-                    None if kind == Kind::Tail => Lean::Starts,
-                    None => self.due(kind, cut, &row[..index], &row[index..]).1,
-                };
-                placed.parts.push((place, lean, String::new()));
+                placed.parts.push((place, due.map_or(Lean::Free, |it| it.1), String::new()));
             }
             placed.erased.extend(typed.get(index));
             placed.parts.last_mut().expect("it has one by now").2.push(letter);

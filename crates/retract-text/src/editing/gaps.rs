@@ -29,10 +29,14 @@ pub(super) fn slot_before(view: View, slot: Slot) -> Option<Slot> {
 }
 
 /// The same place as [`origins_after`], but as a sibling of the slots around it where its lean allows, and not as their
-/// child. Only then does it sort by its lean among markers that it has not seen.
-pub(super) fn leaning_after(view: View, left: Option<Slot>, lean: u16) -> Origins {
+/// child. Only then does it sort by its lean among markers that it has not seen. Text does so only beside a marker.
+pub(super) fn leaning_after(view: View, left: Option<Slot>, lean: u16, is_for_marker: bool) -> Origins {
     let child_of = |left| Origins { left, right: None, replaces: false, lean };
     let Some(next) = view.successor(left) else { return child_of(past_markers(view, left, lean)) };
+    let follows_marker = left.is_some_and(|left| is_marker(view, left));
+    if !is_for_marker && !follows_marker && !is_marker(view, next) {
+        return Origins { lean, ..origins_after(view, left, false) };
+    }
     // `next` is the first descendant of each of these, and they all have one left origin.
     let mut parents = SmallVec::<[(Slot, Origins); 4]>::from_slice(&[(next, origins_of(view, next))]);
     while let Some(parent) = parents[parents.len() - 1].1.right.filter(|_| parents.len() < MOST_PARENTS) {
@@ -45,7 +49,7 @@ pub(super) fn leaning_after(view: View, left: Option<Slot>, lean: u16) -> Origin
     }
     if let Some(left) = left.filter(|&left| Some(left) != shared) {
         // The place is at the end of an earlier sibling's descendants.
-        let sibling = (!is_early).then(|| root_of(view, left, shared)).flatten();
+        let sibling = (follows_marker && !is_early).then(|| root_of(view, left, shared)).flatten();
         match sibling.map(|(_, origins)| origins).filter(|origins| origins.lean < lean) {
             Some(Origins { right: None, .. }) if top.right.is_none() && lean < top.lean => return child_of(shared),
             Some(Origins { right: None, .. }) => {}
@@ -80,14 +84,15 @@ pub(super) fn root_of(view: View, mut slot: Slot, shared: Option<Slot>) -> Optio
 
 /// The parent for a right child that goes after `left`, which has none: markers that lean less become its siblings.
 fn past_markers(view: View, mut left: Option<Slot>, lean: u16) -> Option<Slot> {
-    let is_marker = |slot: &Slot| {
-        view.stretch_after(view.point_before(*slot), NOBODY).is_some_and(|stretch| stretch.form == Form::Marker)
-    };
-    while let Some(origins) = left.filter(is_marker).map(|marker| origins_of(view, marker))
+    while let Some(origins) = left.filter(|&it| is_marker(view, it)).map(|marker| origins_of(view, marker))
         && origins.right.is_none()
         && origins.lean < lean
     {
         left = origins.left;
     }
     left
+}
+
+fn is_marker(view: View, slot: Slot) -> bool {
+    view.fragment(view.point_before(slot).at).form() == Form::Marker
 }

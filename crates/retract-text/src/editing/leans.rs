@@ -34,12 +34,7 @@ pub(super) fn origins(view: View, left: Option<Slot>, lean: Lean) -> Origins {
         Lean::Passed => PASSED,
         Lean::Replaces => PASSED + 1,
     };
-    // No move starts after a word and a space, so text there has no marker to sort with.
-    let char_at = |slot: Slot, n: u32| view.history.chain(view.history.holder::<false>(slot.chain, n)).char(n);
-    if left.is_some_and(|it| it.n > 0 && char_at(it, it.n) == ' ' && char_at(it, it.n - 1).is_alphanumeric()) {
-        return Origins { lean, ..origins_after(view, left, false) };
-    }
-    leaning_after(view, left, lean)
+    leaning_after(view, left, lean, false)
 }
 
 pub(super) fn has_passed(view: View, slot: Slot) -> bool {

@@ -18,7 +18,7 @@ mod splice;
 mod write;
 
 pub(crate) use keys::plain_key;
-pub(crate) use moves::{Reconciling, deleted, possible_scraps_of, scraps_of};
+pub(crate) use moves::{Reconciling, cut_behind, deleted, scraps_of};
 pub(crate) use write::{MORE, SOFT};
 
 use attempt::{Slip, Wanted};

@@ -236,10 +236,12 @@ impl Scope {
     pub fn edits_behind(&self, view: View, strip: &Strip) -> SmallVec<[Ops; 2]> {
         let (history, Stretch { slots, marks, .. }) = (view.history, strip.stretch);
         let between = |a: Op, b: Op| Ops { chain: a.chain, start: a.seq.min(b.seq), end: a.seq.max(b.seq) + 1 };
+        let edit = |op: Op| crate::editing::cut_behind(view, op).unwrap_or(op);
         let is_mended = view.marked_by(&strip.stretch, MarkKind::Excuse, &self.edits);
         let counts = |mark: &Mark| mark.kind == MarkKind::Delete || is_mended && mark.kind == MarkKind::Keep;
         let cuts = view.marks().iter(marks).filter(|it| counts(it) && self.edits.holds(it.op(slots.start)));
-        let mut edits: SmallVec<[Ops; 2]> = cuts.map(|it| between(it.op(slots.start), it.op(slots.end - 1))).collect();
+        let mut edits: SmallVec<[Ops; 2]> =
+            cuts.map(|it| between(edit(it.op(slots.start)), edit(it.op(slots.end - 1)))).collect();
         if self.named.wrote(slots.first()) && !strip.is_soft {
             // Between the edits that wrote neighbouring characters, others may have deleted text elsewhere.
             let chain = history.chain(slots.chain);

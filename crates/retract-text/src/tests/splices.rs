@@ -137,7 +137,7 @@ fn a_word_that_was_typed_against_as_its_revert_came_goes_once_it_stands_alone() 
         ("[pays|owes 12%] interest", "at mos", 0, "t ", "Lee at most pays interest."),
         ("[pays|owes 12%] interest", "at mos", 0, "t, ", "Lee at most, pays interest."),
         ("[pays|owes 12%] interest", "at mos", 0, "t,", "Lee at most,owes 12% interest."),
-        ("[pays|owes] interest", "still", 0, ":", "Lee still:pays interest."),
+        ("[pays|owes] interest", "still", 0, ":", "Lee still:owes interest."),
         ("[pays|owes] interest", "still", 0, ": ", "Lee still: pays interest."),
         ("[pays|owes] interest", "still", 0, " ", "Lee still pays interest."),
         ("[pays|owes] interest", "st", 2, "", "Lee pays interest."),

@@ -15,7 +15,7 @@ pub(super) use cuts::complete;
 pub(crate) use halves::deleted;
 pub(super) use named_cut::paste_named;
 pub(crate) use races::Reconciling;
-pub(crate) use rivals::{possible_scraps_of, scraps_of};
+pub(crate) use rivals::{cut_behind, possible_scraps_of, scraps_of};
 
 use std::ops::Range;
 
@@ -133,8 +133,8 @@ fn write_markers(
     let mut markers = vec![(Link::Destination, destination)];
     for (count, &(opening, closing)) in (1..).zip(parts) {
         let closing_lean = if count == parts.len() { last_lean } else { leans::CLOSES };
-        markers.push((Link::Opens, leaning_after(draft.view(), opening, opening_lean)));
-        markers.push((Link::Closes, leaning_after(draft.view(), closing, closing_lean)));
+        markers.push((Link::Opens, leaning_after(draft.view(), opening, opening_lean, true)));
+        markers.push((Link::Closes, leaning_after(draft.view(), closing, closing_lean, true)));
     }
     let mut operation = Operation::with([Aside::Upkeep.effect()]);
     for (link, origins) in markers {

@@ -125,7 +125,7 @@ fn claimed(effect: &Effect) -> Option<Slots> {
 }
 
 /// The cut whose scraps an operation deletes.
-pub(super) fn cut_behind(view: View, op: Op) -> Option<Op> {
+pub(crate) fn cut_behind(view: View, op: Op) -> Option<Op> {
     match *view.history.effects(op) {
         [.., Effect::Delete(_), Effect::Op(Link::Unless, cut)] => Some(cut),
         _ => None,
