@@ -29,12 +29,12 @@ pub(super) fn slot_before(view: View, slot: Slot) -> Option<Slot> {
 }
 
 /// The same place as [`origins_after`], but as a sibling of the slots around it where its lean allows, and not as their
-/// child. Only then does it sort by its lean among markers that it has not seen. Text does so only beside a marker.
+/// child. Only then does it sort by its lean among markers that it has not seen. Text does so only where one is, or a move could start.
 pub(super) fn leaning_after(view: View, left: Option<Slot>, lean: u16, is_for_marker: bool) -> Origins {
     let child_of = |left| Origins { left, right: None, replaces: false, lean };
     let Some(next) = view.successor(left) else { return child_of(past_markers(view, left, lean)) };
-    let follows_marker = left.is_some_and(|left| is_marker(view, left));
-    if !is_for_marker && !follows_marker && !is_marker(view, next) {
+    let is_at_edge = left.is_some_and(|left| is_marker(view, left) || may_end_sentence(view, left));
+    if !is_for_marker && !is_at_edge && !is_marker(view, next) {
         return Origins { lean, ..origins_after(view, left, false) };
     }
     // `next` is the first descendant of each of these, and they all have one left origin.
@@ -49,7 +49,7 @@ pub(super) fn leaning_after(view: View, left: Option<Slot>, lean: u16, is_for_ma
     }
     if let Some(left) = left.filter(|&left| Some(left) != shared) {
         // The place is at the end of an earlier sibling's descendants.
-        let sibling = (follows_marker && !is_early).then(|| root_of(view, left, shared)).flatten();
+        let sibling = (!is_early).then(|| root_of(view, left, shared)).flatten();
         match sibling.map(|(_, origins)| origins).filter(|origins| origins.lean < lean) {
             Some(Origins { right: None, .. }) if top.right.is_none() && lean < top.lean => return child_of(shared),
             Some(Origins { right: None, .. }) => {}
@@ -95,4 +95,9 @@ fn past_markers(view: View, mut left: Option<Slot>, lean: u16) -> Option<Slot> {
 
 fn is_marker(view: View, slot: Slot) -> bool {
     view.fragment(view.point_before(slot).at).form() == Form::Marker
+}
+
+fn may_end_sentence(view: View, slot: Slot) -> bool {
+    let char_at = |n: u32| view.history.chain(view.history.holder::<false>(slot.chain, n)).char(n);
+    (0..=slot.n).rev().take(2).map(char_at).any(retract_prose::placing::is_stop)
 }

@@ -95,7 +95,9 @@ fn the_word_goes_with_its_sentence_and_comes_along_if_that_is_pasted() {
             [&here, &without].into_iter().take(heard).for_each(|other| there.pull(other));
             there.splice(bob, there.text().len(), 0, &sentence);
             let mut both = meet([without, there]);
-            let pasted = |word| format!("Law applies.  Tax is extra.\n{before}New {word}{after}");
+            // Two spaces that only the paste brings together show as one.
+            let hole = if heard == 0 { "  " } else { " " };
+            let pasted = |word| format!("Law applies.{hole}Tax is extra.\n{before}New {word}{after}");
             assert_eq!(both.text(), pasted("valid"), "{heard}");
             both.take_back(agent);
             assert_eq!(both.text(), pasted("correct"), "{heard}");
