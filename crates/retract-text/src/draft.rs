@@ -135,7 +135,10 @@ impl<'a> Draft<'a> {
         self.irregular |= namer.irregular;
         let (pushed, mut unsettled) = (self.history.push(self.path.chain, operation), Unsettled::new());
         self.checkout.apply(self.history, pushed, operation, &mut unsettled, &mut Watch::Trail(&mut self.trail));
-        self.checkout.finish(self.history, unsettled, &mut Watch::Trail(&mut self.trail));
+        // A marker is read with its move, which follows.
+        if !(unsettled.is_empty() && operation.effects.contains(&Effect::Number(Link::Marker, 0))) {
+            self.checkout.finish(self.history, unsettled, &mut Watch::Trail(&mut self.trail));
+        }
         self.path.advance(&operation.text);
         pushed
     }

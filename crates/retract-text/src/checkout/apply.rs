@@ -86,7 +86,7 @@ impl Checkout {
             self.note_arrival(
                 history,
                 op,
-                !in_effect || history.is_released(op.chain) || [SOFT, MORE].contains(&forms.soft_edges),
+                !in_effect || history.is_released(op.chain) || forms.marker || [SOFT, MORE].contains(&forms.soft_edges),
             );
         }
     }

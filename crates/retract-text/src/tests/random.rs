@@ -162,7 +162,9 @@ impl World {
         let again = self.replicas[peer].document.clone().edit(edit).unwrap();
         assert!(again.id == id && again.change.is_none(), "a resend writes nothing");
         if self.rng.u8(..3) == 0 {
-            match self.shuffled().edit(edit) {
+            let mut other = Document::new();
+            other.in_bulk(|other| self.shuffle_into(other));
+            match other.edit(edit) {
                 Err(Error::RunClosed(_) | Error::RunReverted(_)) => {}
                 again => assert_eq!(again.unwrap().id, id, "a retry builds the same change"),
             }
@@ -172,14 +174,21 @@ impl World {
     /// A replica that holds just a version.
     fn up_to(&self, version: &Version) -> Document {
         let (mut all, mut part) = (Document::new(), Document::new());
+        all.present.puts_off_reads = true;
         self.log.iter().for_each(|change| _ = all.receive(change).unwrap());
         let seen = self.log.iter().filter(|change| all.includes(version, &change.id().into()).unwrap());
-        seen.for_each(|change| _ = part.receive(change).unwrap());
+        part.in_bulk(|part| seen.for_each(|change| _ = part.receive(change).unwrap()));
         part
     }
 
     fn shuffled(&mut self) -> Document {
-        let (mut document, mut waiting) = (Document::new(), self.log.iter().collect::<Vec<_>>());
+        let mut document = Document::new();
+        self.shuffle_into(&mut document);
+        document
+    }
+
+    fn shuffle_into(&mut self, document: &mut Document) {
+        let mut waiting = Vec::from_iter(&self.log);
         while !waiting.is_empty() {
             let index = self.rng.usize(..waiting.len().min(24));
             match document.receive(waiting[index]) {
@@ -187,7 +196,6 @@ impl World {
                 received => _ = (received.unwrap(), waiting.remove(index)),
             }
         }
-        document
     }
 
     fn span(&mut self, index: usize) -> Option<(ChangeId, ChangeId)> {

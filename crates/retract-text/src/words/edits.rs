@@ -153,10 +153,15 @@ impl<'a> Sum<'a> {
 
     /// The edit that some keys add up to, if `earlier` is that of the first few.
     pub fn add_up(&self, keys: &'a [KeyIx], earlier: Option<Edit<'a>>) -> Edit<'a> {
+        const FEW: usize = if cfg!(test) { 3 } else { 64 };
         let first = self.view.reading.region.key(keys[0]);
         let (done, mut words) = earlier.map_or_else(Default::default, |edit| (edit.keys.len(), edit.words));
         for &key in keys[done..].iter().filter(|_| first.how != How::Restyled) {
             count_step();
+            if self.words(key).iter().any(|side| side.len() > FEW) {
+                words = net([0, 1].map(|side| [&words[side][..], &self.words(key)[side]].concat()));
+                continue;
+            }
             for (side, word) in (0..2).flat_map(|side| self.words(key)[side].iter().map(move |word| (side, word))) {
                 match words[1 - side].binary_search(word) {
                     Ok(at) => _ = words[1 - side].remove(at),

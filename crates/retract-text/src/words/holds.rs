@@ -3,7 +3,9 @@
 //! A hold only ever says "as I saw it". So it changes nothing when it is made, and reverts and undos mirror each other.
 //! It names only older atoms, so one pass from the newest atom to the oldest settles all.
 
+use std::cell::{Cell, OnceCell};
 use std::cmp::Reverse;
+use std::rc::Rc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::{SmallVec, smallvec};
@@ -17,13 +19,22 @@ use crate::local::count_step;
 
 pub(super) type Needs<'a> = SmallVec<[&'a Atom; 2]>;
 
-#[derive(Clone)]
 pub(super) struct Hold<'a> {
-    pub force: Force,
+    force: Force,
     /// The key that saw the held atoms as they are to be.
-    pub key: KeyIx,
-    /// It counts while all of these act.
-    pub needs: Needs<'a>,
+    key: KeyIx,
+    /// It counts while all of these act. The oldest is first.
+    needs: Needs<'a>,
+    /// Whether they do, once all are decided, and whether it has been found to bite.
+    counts: OnceCell<bool>,
+    bites: Cell<bool>,
+}
+
+impl<'a> Hold<'a> {
+    pub fn new(force: Force, key: KeyIx, mut needs: Needs<'a>) -> Rc<Self> {
+        needs.sort_unstable_by_key(|atom| atom.id());
+        Rc::new(Self { force, key, needs, counts: OnceCell::new(), bites: Cell::new(false) })
+    }
 }
 
 /// A hold gives way to one of a later kind here, and then to a newer one.
@@ -63,12 +74,17 @@ impl Reading<'_> {
         self.region.saw(key, atom.date).then(|| atom.marks.iter().all(|&mark| self.acted(key, mark)))
     }
 
+    /// Whether a key saw all that an earlier one did, and as that one did.
+    pub(super) fn sees_as(&self, key: KeyIx, earlier: KeyIx) -> bool {
+        let [own, then] = [key, earlier].map(|key| self.seen_by(key));
+        self.region.saw(key, earlier) && own.sight.stands_as(then.sight) && std::ptr::eq(own.held, then.held)
+    }
+
     /// Whether an atom lies on another, and then whether it saw that act.
     fn rests_on(&self, atom: &Atom, other: &Atom) -> Option<bool> {
         let meets = other.revised.is_none() && overlap(&atom.span, &other.span);
         // A word that only stands between the halves of one that it split is none of its ground.
-        let page = self.page_of_key(atom.date, true);
-        let stands = |word: &Word| page.shows(word.cells[0]) && page.words_over(word.span()).contains(word);
+        let stands = |word: &Word| self.page_of_key(atom.date, true).has_word(word);
         let seen =
             (meets && self.region.key(atom.date).how != How::Restyled).then(|| self.as_seen(atom.date, other))?;
         seen.filter(|_| !(other.old.is_empty() && other.new.iter().all(stands)))
@@ -127,7 +143,7 @@ impl Reading<'_> {
             return held;
         }
         let sum = Sum::new(view);
-        let (mut holds, mut atoms) = (FxHashMap::<AtomId, Vec<Hold>>::default(), Vec::new());
+        let (mut holds, mut atoms) = (FxHashMap::<AtomId, Vec<Rc<Hold>>>::default(), Vec::new());
         let mut is_held = vec![false; self.region.cells.len()];
         held.marks.iter().for_each(|mark| is_held[mark.1 as usize] = true);
         sum.site_holds(&mut |atom, hold| {
@@ -151,7 +167,15 @@ impl Reading<'_> {
             if own.is_empty() && !acts(atom) {
                 continue;
             }
-            let (ground, counts) = (self.ground(knot, atom), |hold: &Hold| hold.needs.iter().all(|it| acts(it)));
+            let ground = self.ground(knot, atom);
+            let counts = |hold: &Rc<Hold>| {
+                let all_act = || hold.needs.iter().all(|it| acts(it));
+                if hold.needs.first().is_some_and(|it| it.id() > atom.id()) {
+                    *hold.counts.get_or_init(all_act)
+                } else {
+                    all_act()
+                }
+            };
             // What would not return anyway need not be kept away.
             let has_ground = ground.iter().all(|it| {
                 let mut all = holds.get(&it.id()).into_iter().flatten();
@@ -172,12 +196,13 @@ impl Reading<'_> {
                 } else if unheld.marks.contains(&mark) {
                     held.marks.remove(&mark);
                 }
+                let holder = holder.filter(|hold| !hold.bites.replace(true));
                 held.holders.extend(holder.iter().flat_map(|hold| &hold.needs).flat_map(|it| &it.marks));
             }
             let acts = atom.marks.iter().all(|mark| view.is_out(mark.0) == held.marks.contains(mark));
             decided.insert(atom.id(), acts);
             held.revived.extend((acts && atom.revised.is_some()).then(|| (atom.date, atom.span.clone())));
-            let hold = Hold { force: Force::Word, key: atom.date, needs: smallvec![atom] };
+            let hold = Hold::new(Force::Word, atom.date, smallvec![atom]);
             ground.into_iter().filter(|_| acts).for_each(|it| holds.entry(it.id()).or_default().push(hold.clone()));
         }
         held
@@ -185,7 +210,7 @@ impl Reading<'_> {
 
     /// Whether a mark acts, given the holds on it, strongest first. Also gives the hold that bites: the oldest that
     /// would be enough.
-    fn decide<'h, 'a>(&self, view: View, mark: Mark, holds: &'h [Hold<'a>]) -> (bool, Option<&'h Hold<'a>>) {
+    fn decide<'h, 'a>(&self, view: View, mark: Mark, holds: &'h [Rc<Hold<'a>>]) -> (bool, Option<&'h Hold<'a>>) {
         let (region, chosen) = (self.region, self.region.dropper(view.sight, mark));
         // What an earlier release wrote holds by its claims alone, while both sides are as it left them.
         let is_as_released = |hold: &Hold| {
@@ -201,11 +226,11 @@ impl Reading<'_> {
                 && chosen.is_none_or(|choice| region.prevails(hold.key, hold.force == Force::Word, choice))
                 && !is_as_released(hold)
         };
-        let (holds, unheld) = (holds.iter().filter(prevails), chosen.is_none() && view.acts(mark));
+        let (holds, unheld) = (holds.iter().map(Rc::as_ref).filter(prevails), chosen.is_none() && view.acts(mark));
         let acts = holds.clone().next().map_or(unheld, |hold| self.acted(hold.key, mark));
         let agrees = |hold: &&Hold| self.acted(hold.key, mark) == acts;
         let bites = acts != unheld || !holds.clone().all(|hold| agrees(&hold));
-        let oldest = holds.take_while(agrees).min_by_key(|hold| (hold.key, hold.needs.iter().map(|it| it.id()).max()));
+        let oldest = holds.take_while(agrees).min_by_key(|hold| (hold.key, hold.needs.last().map(|it| it.id())));
         (acts, oldest.filter(|_| bites))
     }
 }

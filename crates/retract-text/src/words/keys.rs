@@ -32,6 +32,9 @@ pub(super) struct Fact {
     next: Option<KeyIx>,
 }
 
+/// The page before a key, or with `true` the one after it.
+pub(super) type Page = (KeyIx, bool);
+
 pub(super) struct Row {
     pub keys: SmallVec<[KeyIx; 4]>,
     /// It holds all their words.
@@ -44,6 +47,8 @@ pub(super) struct Run {
     /// Its keys, and those of them that are out in some version.
     pub keys: Vec<KeyIx>,
     pub ever_out: Vec<KeyIx>,
+    /// One of those has written or cut a line end.
+    pub turns_lines: bool,
     pub span: Option<Span>,
 }
 
@@ -64,7 +69,8 @@ pub(crate) struct Reading<'a> {
     /// For a soft space, the cells that it parted. For a cell that was pasted as another style of one, that one.
     pub(super) softs: FxHashMap<CellIx, [CellIx; 2]>,
     pub(super) styles: FxHashMap<CellIx, CellIx>,
-    /// What [`View::remembered`] has worked out. It only saves time.
+    /// What [`View::word_at`] and [`View::remembered`] have worked out. These only save time.
+    pub(super) words_read: RefCell<FxHashMap<(Page, CellIx), Word>>,
     pub(super) answers: RefCell<FxHashMap<(KeyIx, [CellIx; 2]), bool>>,
 }
 
@@ -117,6 +123,7 @@ impl<'a> Reading<'a> {
             is_linked: vec![false; region.cells.len()],
             softs,
             styles,
+            words_read: RefCell::default(),
             answers: RefCell::default(),
         }
     }
@@ -252,6 +259,8 @@ impl<'a> Reading<'a> {
         row.keys.push(key);
         run.keys.push(key);
         run.ever_out.extend((is_key && self.is_ever_out[key as usize]).then_some(key));
+        let is_end = |word: &Word| retract_prose::is_line_end(self.region.cell(word.cells[0]).ch);
+        run.turns_lines |= self.is_ever_out[key as usize] && fact.words.iter().flatten().any(is_end);
         for span in fact.words.iter().flatten().map(Word::span) {
             self.words_at[span.start as usize].push(key);
             self.is_linked[span.start as usize + 1..span.end as usize].fill(true);

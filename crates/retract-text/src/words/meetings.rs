@@ -1,5 +1,8 @@
 //! Rules 3 and 4 of docs/reverts.md, and pastes: what a key holds of the replacements that it meets.
 
+use std::cell::OnceCell;
+use std::rc::Rc;
+
 use retract_prose::is_line_end;
 use smallvec::smallvec;
 
@@ -22,9 +25,11 @@ struct Scene<'s, 'a> {
     edit: Edit<'a>,
     /// The rest of its edit's keys.
     later: &'a [KeyIx],
-    /// The nearest value or stop on each side of the edit, and all that lies between them.
-    flanks: [Option<Word>; 2],
-    reach: Span,
+    /// The knots of its row, and all that lies between the nearest value or stop on each side of the edit.
+    knots: Span,
+    reach: OnceCell<Span>,
+    /// The atoms that the key made what they are.
+    dated: Needs<'s>,
 }
 
 /// A key, and another site as that key saw it.
@@ -40,13 +45,13 @@ struct Meeting<'m, 's, 'a> {
     /// Whether it is the site's new side that showed.
     new: bool,
     /// The values of the side that showed, and those of the other.
-    near: Vec<&'m Word>,
-    far: Vec<&'m Word>,
+    near: &'m [Word],
+    far: &'m [Word],
 }
 
 impl<'a> Sum<'a> {
     /// Gives every hold on a site that is ever out, with the atom that it holds.
-    pub fn site_holds<'s>(&'s self, add: &mut dyn FnMut(&'s Atom, Hold<'s>)) {
+    pub fn site_holds<'s>(&'s self, add: &mut dyn FnMut(&'s Atom, Rc<Hold<'s>>)) {
         let (view, reading) = (self.view, self.view.reading);
         let mut named = Vec::from_iter(reading.runs.iter().filter(|it| !it.1.ever_out.is_empty()).map(|it| *it.0));
         named.sort_unstable();
@@ -86,12 +91,21 @@ impl<'a> Sum<'a> {
 
 impl<'s, 'a> Scene<'s, 'a> {
     fn new(sum: &'s Sum<'a>, edit: Edit<'a>, later: &'a [KeyIx]) -> Self {
-        let mut scene = Self { sum, key: edit.last(), edit, later, flanks: [None, None], reach: 0..0 };
-        if let Some(span) = &scene.edit.span {
-            let sides = [scene.before_from(span.start, false), scene.before_from(span.end, true)];
-            (scene.flanks, scene.reach) = flanks(sides, sum.view.reading.region.end());
-        }
-        scene
+        let (reading, key) = (sum.view.reading, edit.last());
+        let ends = reading.row(key).span.iter().flat_map(|span| [span.start, span.end - 1]);
+        let knots = hull(ends.flat_map(|cell| reading.knots_over(cell..cell + 1))).unwrap_or_default();
+        Self { sum, key, edit, later, knots, reach: OnceCell::new(), dated: sum.atoms_dated(key).collect() }
+    }
+
+    fn reach(&self) -> &Span {
+        self.reach.get_or_init(|| {
+            let Some(span) = &self.edit.span else { return 0..0 };
+            flanks(
+                [self.before_from(span.start, false), self.before_from(span.end, true)],
+                self.sum.view.reading.region.end(),
+            )
+            .1
+        })
     }
 
     /// The words wholly on one side of a place, nearest first.
@@ -110,15 +124,20 @@ impl<'s, 'a> Scene<'s, 'a> {
 
     fn had(&self, word: &Word) -> bool {
         let view = self.sum.view;
-        let page = || view.reading.page_of_key(self.key, true).words_over(word.span());
-        self.edit.has(false, word) || !self.edit.has(true, word) && view.part(self.key, true, &page()).contains(word)
+        let (page, cell) = (view.reading.page_of_key(self.key, true), word.cells[0]);
+        let is_on_page = || page.shows(cell) && view.part(self.key, true, &[page.word_at(cell)]).contains(word);
+        self.edit.has(false, word) || !self.edit.has(true, word) && is_on_page()
     }
 
-    fn meet(&self, run: u32, add: &mut dyn FnMut(&'s Atom, Hold<'s>)) {
+    fn meet(&self, run: u32, add: &mut dyn FnMut(&'s Atom, Rc<Hold<'s>>)) {
         let (&Self { sum, key, ref edit, .. }, reading) = (self, self.sum.view.reading);
         let (region, seen, supplies) = (reading.region, reading.seen_by(key), &reading.region.key(key).supplies);
-        let around = self.reach.start.saturating_sub(1)..self.reach.end + 1;
-        let is_met = |span: &Span| overlap(span, &around) || supplies.iter().any(|cell| span.contains(cell));
+        let around = || self.reach().start.saturating_sub(1)..self.reach().end + 1;
+        let is_met = |span: &Span| {
+            edit.span.as_ref().is_some_and(|own| overlap(span, own))
+                || overlap(span, &around())
+                || supplies.iter().any(|cell| span.contains(cell))
+        };
         if !reading.runs[&run].span.as_ref().is_some_and(is_met) {
             return;
         }
@@ -134,7 +153,7 @@ impl<'s, 'a> Scene<'s, 'a> {
 }
 
 impl<'s> Meeting<'_, 's, '_> {
-    fn hold(&self, add: &mut dyn FnMut(&'s Atom, Hold<'s>)) {
+    fn hold(&self, add: &mut dyn FnMut(&'s Atom, Rc<Hold<'s>>)) {
         let Self { reading, region, seen, key, new, .. } = *self;
         // What was hidden by others who did not know of the site is not held.
         let was_seen = |word: &Word| !self.is_near(word) || self.scene.had(word) || self.struck(word).is_some();
@@ -152,21 +171,27 @@ impl<'s> Meeting<'_, 's, '_> {
                 .flat_map(|it| it.slips.iter().map(|slip| slip.0.max(it.date)).chain([it.date]))
                 .chain([key]);
             let newest = own.map(|atom| atom.date).filter(|&date| region.saw(date, key)).max();
+            let mut keys = Vec::from_iter(keys);
+            keys.sort_unstable();
+            keys.dedup_by(|later, first| reading.sees_as(*later, *first));
+            let hold = Hold::new(force, newest.unwrap_or(key), needs);
             for atom in self.sum.atoms_near(cells.clone()).filter(|atom| wanted(atom)).filter(is_as_seen) {
-                if keys.clone().all(|key| reading.as_seen(key, atom) == Some(new)) {
-                    add(atom, Hold { force, key: newest.unwrap_or(key), needs: needs.clone() });
+                if keys.iter().all(|&key| reading.as_seen(key, atom) == Some(new)) {
+                    add(atom, hold.clone());
                 }
             }
         };
         let all = &self.site.span;
-        for needs in self.overwritten().into_iter().flatten().chain(self.surrounded()) {
-            hold(Force::Site, needs, all, &|_| true);
+        if self.scene.dated.iter().any(|atom| !atom.old.is_empty()) {
+            for needs in self.overwritten().into_iter().flatten().chain(self.surrounded()) {
+                hold(Force::Site, needs, all, &|_| true);
+            }
         }
         if let Some(needs) = self.typed_back() {
             hold(Force::TypedBack, needs, all, &|atom| !atom.side(!new).is_empty());
         }
         if let Some(end) = self.line_end() {
-            for atom in self.sum.atoms_dated(key).filter(|atom| self.is_written(atom)) {
+            for &atom in self.scene.dated.iter().filter(|atom| self.is_written(atom)) {
                 hold(Force::Site, smallvec![atom], &end.span(), &|atom| atom.side(new).contains(&end));
             }
         }
@@ -175,8 +200,7 @@ impl<'s> Meeting<'_, 's, '_> {
             return;
         }
         let is_supplied = |word: &Word| supplies.binary_search(&word.cells[0]).is_ok();
-        let is_whole =
-            self.near.iter().any(|word| self.cut(word).is_none()) && self.near.iter().all(|word| is_supplied(word));
+        let is_whole = self.near.iter().any(|word| self.cut(word).is_none()) && self.near.iter().all(is_supplied);
         hold(Force::Site, Needs::new(), all, &|atom| is_whole || atom.side(new).iter().any(is_supplied));
     }
 
@@ -212,6 +236,13 @@ impl<'s> Meeting<'_, 's, '_> {
         self.cut(word).or_else(theirs)
     }
 
+    /// Those of the edit, for the values of a replacement.
+    fn cuts(&self) -> impl Iterator<Item = &'s Atom> {
+        let [from, to] =
+            [self.scene.knots.start, self.scene.knots.end].map(|at| self.near.partition_point(|it| it.cells[0] < at));
+        self.near[from..to].iter().filter(|_| !self.far.is_empty()).filter_map(|word| self.cut(word))
+    }
+
     fn all_struck(&self) -> Option<Needs<'s>> {
         self.near.iter().map(|word| self.struck(word)).collect()
     }
@@ -220,7 +251,7 @@ impl<'s> Meeting<'_, 's, '_> {
     /// Gives what that needs, once for each value that is written there.
     fn overwritten(&self) -> Option<Vec<Needs<'s>>> {
         let Self { reading, region, sum, key, .. } = *self;
-        let mut cuts = self.near.iter().filter(|_| !self.far.is_empty()).filter_map(|word| self.cut(word));
+        let mut cuts = self.cuts();
         let (cut, is_short) = (cuts.find(|atom| atom.date == self.key)?, self.near.len() <= SHORT);
         let needs = if is_short { smallvec![cut] } else { self.all_struck()? };
         // In its place is what the cut's edit writes, and each edit that changes a value of such an edit.
@@ -260,6 +291,10 @@ impl<'s> Meeting<'_, 's, '_> {
             false => None,
         };
         own.retain(|atom| self.is_written(atom));
+        // Of the values of one key that always act, the first stands for all.
+        let is_sure =
+            |atom: &Atom| atom.slips.is_empty() && atom.marks.iter().all(|it| !reading.is_ever_out[it.0 as usize]);
+        own.dedup_by(|next, first| next.date == first.date && is_sure(first) && is_sure(next));
         Some(own.into_iter().map(|atom| needs.iter().copied().chain([atom]).chain(stop).collect()).collect())
     }
 
@@ -281,7 +316,7 @@ impl<'s> Meeting<'_, 's, '_> {
 
     /// Whether the hidden side lies where the edit worked, and nothing is left of the other.
     fn bare(&self) -> Option<Needs<'s>> {
-        self.far.iter().any(|word| overlap(&word.span(), &self.scene.reach)).then(|| self.all_struck())?
+        self.all_struck().filter(|_| self.far.iter().any(|word| overlap(&word.span(), self.scene.reach())))
     }
 
     /// The edits that the key saw with a word on one side.
@@ -292,7 +327,7 @@ impl<'s> Meeting<'_, 's, '_> {
     /// Removing the nearest word on each side of a bare site, or the last word left in its sentence, keeps it away.
     fn surrounded(&self) -> Option<Needs<'s>> {
         let (mut needs, &Self { reading, region, scene, .. }) = (self.bare()?, self);
-        let place = hull(self.near.iter().chain(&self.far).map(|word| word.span()))?;
+        let place = hull(self.near.iter().chain(self.far).map(|word| word.span()))?;
         let side = |forward: bool| scene.before_from(if forward { place.end } else { place.start }, forward);
         let removed = |word: &Word| self.cut(word).filter(|atom| atom.new.is_empty());
         // The run's own words do not count, since what those replaced may return as well.
@@ -315,7 +350,7 @@ impl<'s> Meeting<'_, 's, '_> {
                 let (own, word) = (region.cell(cell), || region.word(smallvec![cell]));
                 is_stop(own.ch)
                     && !own.is_marker
-                    && (then.shows(cell) && then.words_over(cell..cell + 1).contains(&word())
+                    && (then.has_word(&word())
                         || own.writer.is_some_and(|by| {
                             !then.knows(by) && self.seen.has(by) && self.edits_with(true, &word(), region.key(by).run)
                         }))
@@ -333,9 +368,13 @@ impl<'s> Meeting<'_, 's, '_> {
 
     /// Typing the hidden side back keeps it away, over a value of the other side or where nothing is left of that.
     fn typed_back(&self) -> Option<Needs<'s>> {
-        let cut = self.near.iter().filter(|_| !self.far.is_empty()).find_map(|word| Some(smallvec![self.cut(word)?]));
+        let is_typed = |word: &Word| self.far.iter().any(|far| word.is_spelt_as(far, self.region));
+        (self.far.len() <= self.edit.side(true).len()
+            && self.scene.dated.iter().any(|atom| !atom.old.is_empty() || atom.new.iter().any(is_typed)))
+        .then_some(())?;
+        let cut = self.cuts().next().map(|atom| smallvec![atom]);
         let (mut needs, written) = (cut.or_else(|| self.bare())?, Vec::from_iter(self.edit.values(true)));
-        let is_far = |row: &&[&Word]| row.iter().zip(&self.far).all(|(new, far)| new.is_spelt_as(far, self.region));
+        let is_far = |row: &&[&Word]| row.iter().zip(self.far).all(|(new, far)| new.is_spelt_as(far, self.region));
         for word in written.windows(self.far.len()).find(is_far)? {
             let wrote = |it: &&Atom| self.is_written(it) && it.new.contains(word) && self.edit.has_key(it.date);
             needs.push(self.sum.atoms_at(word.cells[0]).iter().find(wrote)?);
@@ -346,6 +385,7 @@ impl<'s> Meeting<'_, 's, '_> {
     /// The line end that the site added, if the edit has written into the line that came with it.
     fn line_end(&self) -> Option<Word> {
         let Self { reading, region, scene, .. } = *self;
+        reading.runs[&self.site.run()].turns_lines.then_some(())?;
         let (span, near) = (self.edit.span.as_ref().filter(|_| self.far.is_empty())?, self.site.side(self.new));
         let is_end = |word: &Word| is_line_end(region.cell(word.cells[0]).ch);
         let is_left = near.iter().position(is_end)? == 0;

@@ -13,7 +13,9 @@ pub(super) struct Site<'a> {
     /// Oldest first.
     pub edits: Vec<Rc<Edit<'a>>>,
     pub span: Span,
+    keys: Vec<KeyIx>,
     sides: OnceCell<[Words; 2]>,
+    values: [OnceCell<Words>; 2],
 }
 
 /// All that a run's sites depend on in a sight: the run, whether only what is out counts, the run's last key in it, those
@@ -26,7 +28,7 @@ impl Site<'_> {
     }
 
     pub fn has_key(&self, key: KeyIx) -> bool {
-        self.edits.iter().any(|edit| edit.has_key(key))
+        self.keys.binary_search(&key).is_ok()
     }
 
     pub fn is_held(&self, view: View) -> bool {
@@ -39,8 +41,9 @@ impl Site<'_> {
         &self.sides.get_or_init(|| net([false, true].map(all)))[usize::from(new)]
     }
 
-    pub fn values(&self, new: bool) -> Vec<&Word> {
-        self.side(new).iter().filter(|word| word.is_value).collect()
+    pub fn values(&self, new: bool) -> &[Word] {
+        self.values[usize::from(new)]
+            .get_or_init(|| self.side(new).iter().filter(|word| word.is_value).cloned().collect())
     }
 }
 
@@ -105,7 +108,10 @@ impl<'a> Sum<'a> {
         let mut sites = BTreeMap::<usize, Vec<_>>::new();
         edits.into_iter().enumerate().for_each(|(at, edit)| sites.entry(oldest(&leaders, at)).or_default().push(edit));
         let site = |edits: Vec<Rc<Edit<'a>>>| {
-            Some(Site { span: hull(edits.iter().filter_map(|edit| edit.span.clone()))?, edits, sides: OnceCell::new() })
+            let mut keys = Vec::from_iter(edits.iter().flat_map(|edit| edit.keys).copied());
+            keys.sort_unstable();
+            let (sides, values) = Default::default();
+            Some(Site { span: hull(edits.iter().filter_map(|edit| edit.span.clone()))?, edits, keys, sides, values })
         };
         sites.into_values().filter_map(site).collect()
     }
@@ -122,6 +128,9 @@ impl<'a> Sum<'a> {
     /// change, or that are the other half of a cut and an insertion. That is read on the page of its first key.
     fn ties(&self, edit: &Edit) -> Vec<KeyIx> {
         let (region, key, Some(_)) = (self.view.reading.region, edit.keys[0], &edit.span) else { return Vec::new() };
+        if self.view.reading.runs[&edit.run].keys[0] == key {
+            return Vec::new();
+        }
         let (first, seen, (flanks, reach)) = (region.key(key), self.view.reading.seen_by(key), self.flanks(edit));
         let is_only = |edit: &Edit, new: bool| edit.has_values(new) && !edit.has_values(!new);
         let adds_a_sentence = |edit: &Edit| !edit.has_values(false) && edit.side(true).iter().any(|word| word.is_stop);

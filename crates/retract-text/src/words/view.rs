@@ -72,6 +72,9 @@ impl<'a> View<'a> {
     #[inline]
     pub fn shows(&self, cell: CellIx) -> bool {
         let (reading, region, own) = (self.reading, self.reading.region, self.reading.region.cell(cell));
+        if own.writer.is_some_and(|key| key > self.sight.before) && !own.is_marker {
+            return false;
+        }
         if own.is_marker {
             let is_moved = |key: KeyIx| region.now.standings[key as usize].0 == Standing::InEffect;
             return own.writer.is_some_and(|key| (self.standing(key) == Standing::InEffect) != is_moved(key));
@@ -215,13 +218,17 @@ impl<'a> View<'a> {
             self.shown_from(place, forward).find(|&cell| {
                 passed.push(cell);
                 // Nothing is read across a line end, nor across a space between two letters.
-                let last = spelt(&passed[passed.len().saturating_sub(3)..]);
-                let is_plain = matches!(last[..], [a, ' ', b] if a.is_ascii_alphabetic() && b.is_ascii_alphabetic());
+                let last = passed.last_chunk::<3>().map(|cells| cells.map(|it| region.cell(it).ch));
+                let is_plain = matches!(last, Some([a, ' ', b]) if a.is_ascii_alphabetic() && b.is_ascii_alphabetic());
                 is_plain || region.cell(cell).ch == '\n' || {
                     let Some(far) = passed.get(VALUE_CONTEXT..).and_then(|it| it.last_chunk::<{ 2 * VALUE_CONTEXT }>())
                     else {
                         return false;
                     };
+                    let is_letter = |at: usize| region.cell(far[at]).ch.is_ascii_alphanumeric();
+                    if is_letter(VALUE_CONTEXT - 1) && is_letter(VALUE_CONTEXT) {
+                        return false;
+                    }
                     let [inner, outer] = [&far[..VALUE_CONTEXT], &far[VALUE_CONTEXT..]].map(spelt);
                     !if forward { is_joined(&inner, &outer) } else { is_joined(&outer, &inner) }
                 }
@@ -246,11 +253,27 @@ impl<'a> View<'a> {
         words
     }
 
-    /// Those from a place on, or before it, nearest first. The first may span that place.
+    /// The word of a cell that shows.
+    pub fn word_at(&self, cell: CellIx) -> Word {
+        let work_out = || self.words_over(cell..cell + 1).pop().expect("the cell shows");
+        let Some(page) = self.around else { return work_out() };
+        let known = self.reading.words_read.borrow().get(&(page, cell)).cloned();
+        known.unwrap_or_else(|| {
+            let word = work_out();
+            self.reading.words_read.borrow_mut().insert((page, cell), word.clone());
+            word
+        })
+    }
+
+    pub fn has_word(&self, word: &Word) -> bool {
+        self.shows(word.cells[0]) && self.word_at(word.cells[0]) == *word
+    }
+
+    /// The words from a place on, or before it, nearest first. The first may span that place.
     pub fn words_from(self, mut place: CellIx, forward: bool) -> impl Iterator<Item = Word> {
         std::iter::from_fn(move || {
             let cell = self.shown_from(place, forward).next()?;
-            let word = self.words_over(cell..cell + 1).pop()?;
+            let word = self.word_at(cell);
             place = if forward { word.span().end } else { word.cells[0] };
             Some(word)
         })
@@ -278,28 +301,28 @@ impl<'a> View<'a> {
     }
 
     fn needs_space(&self, left: CellIx, right: CellIx) -> bool {
-        let (reading, region, gap) = (self.reading, self.reading.region, left..right + 1);
+        let (region, gap) = (self.reading.region, left..right + 1);
         if let Some((key, _)) = self.around {
             return self.marks_of(key, gap).next().is_none() && Self { around: None, ..*self }.needs_space(left, right);
         }
-        if region.cell(left).is_marker
-            || region.cell(right).is_marker
-            || self.stood_together(left, right)
-            || self.are_as_left(left, right)
-        {
-            return false;
-        }
+        let is_marker = region.cell(left).is_marker || region.cell(right).is_marker;
+        !is_marker
+            && !self.stood_together(left, right)
+            && self.remembered([left, right], || !self.are_as_left(left, right) && self.are_two_words(left, right))
+    }
+
+    /// Whether one cell ends a word, and the next begins one that would be read as joined to it.
+    fn are_two_words(&self, left: CellIx, right: CellIx) -> bool {
+        let (reading, region) = (self.reading, self.reading.region);
         let [mut text, next] = [false, true].map(|forward| {
             let cells = self.shown_from(right, forward).take(VALUE_CONTEXT);
             SmallVec::<[char; VALUE_CONTEXT]>::from_iter(cells.map(|cell| region.cell(cell).ch))
         });
         text.reverse();
-        is_joined(&text, &next) && self.remembered([left, right], || self.are_two_words(left, right, &text))
-    }
-
-    /// Whether one cell ends a word, and the next begins one that would be read as joined to the `text` before it.
-    fn are_two_words(&self, left: CellIx, right: CellIx, text: &[char]) -> bool {
-        let (reading, region, sum) = (self.reading, self.reading.region, Sum::new(*self));
+        if !is_joined(&text, &next) {
+            return false;
+        }
+        let sum = Sum::new(*self);
         let [Some(ended), Some(begun)] = [left, right].map(|cell| sum.word_of(cell)) else {
             return false;
         };
@@ -312,7 +335,7 @@ impl<'a> View<'a> {
         };
         ended.cells.iter().rfind(is_written) == Some(&left)
             && begun.cells.iter().find(is_written) == Some(&right)
-            && is_joined(text, &Vec::from_iter(begun.cells.iter().filter(is_written).map(|&it| region.cell(it).ch)))
+            && is_joined(&text, &Vec::from_iter(begun.cells.iter().filter(is_written).map(|&it| region.cell(it).ch)))
             && !are_typing()
     }
 

@@ -23,6 +23,8 @@ struct Reverted {
     first: Op,
     /// `None` if a preview only supposes that it is taken back, so that no key saw it so.
     switches: Option<Vec<Op>>,
+    /// The history has no others beyond this version.
+    has_all_switches: bool,
 }
 
 #[derive(Default)]
@@ -49,7 +51,8 @@ impl Surveyor<'_> {
                 && switches.iter().all(only_turns)
                 && view.standings_of(all).all(|it| it.0 != Standing::InEffect);
             let first = Op { chain, seq: all.end.min(2) - 1 };
-            is_plain.then(|| Rc::new(Reverted { first, switches: is_stored.then_some(switches) }))
+            let has_all_switches = view.cuts().is_empty() || history.switches_of(all).len() == switches.len();
+            is_plain.then(|| Rc::new(Reverted { first, has_all_switches, switches: is_stored.then_some(switches) }))
         };
         self.spent.runs.entry(chain).or_insert_with(work_out).clone()
     }
@@ -109,10 +112,12 @@ impl Surveyor<'_> {
         for (index, ops) in self.ops_in(strip).into_iter().enumerate() {
             let (is_writer, end) = (index == 0, ops.end.min(view.cut(ops.chain)));
             stood &= ops.chain != run.first.chain && !(is_writer && end < ops.end);
-            if ops.chain == run.first.chain || end <= ops.start {
+            if ops.chain == run.first.chain {
                 continue;
             }
-            let [first, last] = [ops.start, end - 1].map(|seq| Op { chain: ops.chain, seq });
+            // A key that has just gone may have held it, and may have seen an undo that has gone too.
+            (end == ops.end || run.has_all_switches).then_some(())?;
+            let [first, last] = [ops.start, ops.end - 1].map(|seq| Op { chain: ops.chain, seq });
             let other = (history.chain(ops.chain).run, history.clock(last) > history.clock(run.first));
             if other.1 && !run.switches.as_ref()?.iter().all(|&switch| history.saw(first, switch))
                 || others.contains(&(other.0, !other.1))

@@ -73,7 +73,7 @@ impl Play {
 
     pub fn run(&mut self, story: &Story) -> Result<(), Fault> {
         story.acts.iter().try_for_each(|(who, act)| self.act(*who, act))?;
-        let others = 1..self.writers.len();
+        let (others, mut behind) = (1..self.writers.len(), self.writers[0].document.clone());
         others
             .clone()
             .map(|it| (0, it))
@@ -97,6 +97,9 @@ impl Play {
             loaded.patches_since(version).unwrap();
         }
         self.writers.iter().try_for_each(|writer| expect("replicas", &loaded.text(), &writer.document.text()))?;
+
+        behind.in_bulk(|behind| behind.pull(all));
+        expect("replicas", &behind.text(), &all.text())?;
         all.assert_invariants();
         Ok(())
     }

@@ -56,8 +56,18 @@ impl Document {
         let mut both = Reading::of(&region).texts().into_iter().zip(record(&region).texts()).enumerate();
         let differs = both.find_map(|(key, (engine, model))| Some((key, engine.filter(|it| *it != model)?, model)));
         differs.map_or(Ok(()), |(key, engine, model)| {
+            let cells = region.cells.chunk_by(|a, b| (a.writer, &a.cutters) == (b.writer, &b.cutters));
+            let cells = String::from_iter(cells.map(|cells| {
+                format!(
+                    " {:?}{}{:?}",
+                    String::from_iter(cells.iter().map(|it| it.ch)),
+                    cells[0].writer.unwrap(),
+                    cells[0].cutters
+                )
+            }));
+            let keys = Vec::from_iter(region.keys.iter().map(|key| (key.run, key.how, key.supplies.len())));
             Err(format!(
-                "before key {key} of {}, the engine reads {engine:?} and the model {model:?}",
+                "before key {key} of {}, the engine reads {engine:?} and the model {model:?}\n{cells}\n{keys:?}",
                 region.keys.len()
             ))
         })
