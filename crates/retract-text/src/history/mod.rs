@@ -8,10 +8,10 @@ mod hashes;
 mod index;
 mod lanes;
 mod levels;
+mod memo;
 mod naming;
 mod outlook;
 mod past;
-mod seen;
 pub(crate) mod strokes;
 mod switches;
 mod walk;
@@ -77,7 +77,10 @@ pub(crate) struct History {
     pub chars: usize,
     pub chains: Vec<Chain>,
     pub graph: Graph,
-    seen: seen::Seen,
+    /// For a chain and another: from one operation on, the first has seen the second up to one. Where writers always
+    /// overlap a walk of the graph is long, and each key would ask again about the same few neighbours.
+    seen: memo::Memo<[ChainIx; 2], [u32; 2], 3_500>,
+    pub pages: memo::Memo<crate::Hash, std::sync::Arc<[crate::words::Glyph]>, 400>,
     pub hashes: Hashes,
     pub targets: Vec<Target>,
     target_index: HashTable<u32>,

@@ -8,6 +8,22 @@ use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Slot, Slots};
 use crate::words::{SOFT, Standing};
 
 impl History {
+    /// Whether one operation's writer had seen another.
+    pub fn saw(&self, op: Op, other: Op) -> bool {
+        if op.chain == other.chain {
+            return other.seq <= op.seq;
+        }
+        if self.seen.get(&[op.chain, other.chain]).is_some_and(|[from, upto]| from <= op.seq && other.seq <= upto) {
+            return true;
+        }
+        let segment = self.segment(op);
+        let saw = self.saw_at(segment.lv + (op.seq - segment.seq), self.lv(other));
+        if saw && !segment.leads() {
+            self.seen.put([op.chain, other.chain], [op.seq, other.seq]);
+        }
+        saw
+    }
+
     pub fn saw_at(&self, op: Lv, other: Lv) -> bool {
         other <= op && self.graph.reaches(&[op], other)
     }

@@ -35,6 +35,7 @@ pub(crate) struct Region {
 }
 
 /// One slot.
+#[derive(Hash)]
 pub(crate) struct Cell {
     pub ch: char,
     /// `None` for the given text, which every key saw.
@@ -90,7 +91,7 @@ impl How {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Standing {
     Absent,
     /// A move has taken the place of this cut or copy.

@@ -62,6 +62,9 @@ impl Region {
     }
 }
 
+/// A race parts nothing beside so many ASCII characters with no blank, so that a key in a long word need not be read.
+pub(crate) const LONG_WORD: usize = 64;
+
 /// Whether a reader would take the characters on the two sides of a place for one word: a value, or `fees.Taxes`.
 #[inline]
 pub(crate) fn is_joined(before: &[char], after: &[char]) -> bool {

@@ -6,9 +6,9 @@
 use smallvec::SmallVec;
 
 use super::survey::{Strip, Surveyor};
-use crate::checkout::{MarkKind, OpSet, Standing};
+use crate::checkout::{Cursor, Form, MarkKind, OpSet, Standing};
 use crate::local::{Op, Slots};
-use crate::words::spelling::is_joined;
+use crate::words::spelling::{LONG_WORD, is_joined};
 
 /// Whether two characters are of one word in some text.
 fn may_join(left: char, right: char) -> bool {
@@ -48,6 +48,44 @@ impl Surveyor<'_> {
             }
         }
         false
+    }
+
+    /// Whether a fragment that nobody has cut is in a plain word so long that each place has [`LONG_WORD`] on one side.
+    pub(super) fn only_lengthens_word(&mut self, at: Cursor) -> bool {
+        if self.in_long_words.contains(&at) {
+            return true;
+        }
+        let (view, mut passed, mut total) = (self.view, SmallVec::<[Cursor; 8]>::new(), 0);
+        // A level can bear on all of a word.
+        let most = if view.history.targets.is_empty() { 2 * LONG_WORD } else { usize::MAX };
+        for forward in [false, true] {
+            let (mut next, mut count) = (if forward { view.next(at) } else { Some(at) }, 0);
+            while let Some(strip) = next.filter(|_| count < most).map(|at| Strip::of(view, at, view.fragment(at).slots))
+            {
+                let mut slots = strip.slots.each();
+                let chars = std::iter::from_fn(|| if forward { slots.next() } else { slots.next_back() });
+                let end = chars
+                    .map(|slot| view.history.char(slot))
+                    
+                    .enumerate()
+                    .find(|it| !it.1.is_ascii_graphic());
+                let shows = strip.visible && strip.slots.end <= view.cut_char(strip.slots.chain);
+                if end.is_some_and(|(_, blank)| strip.at == at || !shows || !blank.is_whitespace())
+                    || strip.parted
+                    || strip.marks != 0
+                    || strip.form != Form::Text
+                    || !self.named_in(strip.slots.chain).is_empty()
+                {
+                    return false;
+                }
+                count += if shows { end.map_or(strip.slots.len() as usize, |it| it.0) } else { 0 };
+                passed.extend((end.is_none() && count < LONG_WORD).then_some(strip.at));
+                next = end.is_none().then(|| if forward { view.next(strip.at) } else { view.prev(strip.at) }).flatten();
+            }
+            total += count;
+        }
+        self.in_long_words.extend(passed.into_iter().filter(|_| total >= 2 * LONG_WORD));
+        total >= 2 * LONG_WORD
     }
 
     fn have_raced(&self, strips: &[Strip]) -> bool {

@@ -6,6 +6,7 @@
 mod choices;
 mod contact;
 mod fence;
+mod pages;
 mod plain;
 mod spent;
 mod survey;
@@ -81,7 +82,7 @@ impl Checkout {
         let (mut verdicts, mut read, mut guards) = (Vec::new(), Vec::new(), Vec::new());
         let mut surveyor = Surveyor::new(self.view(history));
         let mut decide = |gathered: Gathered| {
-            gathered.decide(&mut verdicts);
+            gathered.decide(history, &mut verdicts);
             let first = read.len();
             let first = read.len();
             read.extend(gathered.strips.iter().map(|strip| strip.slots));
@@ -131,8 +132,8 @@ impl Checkout {
 
 impl Gathered {
     /// Adds a verdict for all that is not yet as it should be.
-    fn decide(&self, verdicts: &mut Vec<Verdict>) {
-        let page = Reading::of(&self.region).page_now();
+    fn decide(&self, history: &History, verdicts: &mut Vec<Verdict>) {
+        let page = self.page(history);
         let mut shown = page.iter().map(|glyph| (self.slots[glyph.cell as usize], glyph.parted)).peekable();
         let last = self.strips.len() - 1;
         for (index, strip) in self.strips.iter().enumerate().filter(|(_, strip)| strip.form != Form::Marker) {

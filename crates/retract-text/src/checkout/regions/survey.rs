@@ -107,6 +107,8 @@ pub(super) struct Surveyor<'a> {
     /// The fragments that have been read, and those that the seed in hand has found unmet.
     read: FxHashSet<Cursor>,
     unmet: FxHashSet<Cursor>,
+    /// Those that are known to be in words which no race parts.
+    pub in_long_words: FxHashSet<Cursor>,
     /// Whether the window in hand has had something that a level bears on, and something that the seed raced.
     found: [bool; 2],
     /// What is in contact with a seed that no level has named, and whether some of that is named or mended, and raced.
@@ -116,8 +118,9 @@ pub(super) struct Surveyor<'a> {
 
 impl<'a> Surveyor<'a> {
     pub fn new(view: View<'a>) -> Self {
-        let (spent, named, plainly_older, saw_switches, read, unmet, found, contact, touches) = Default::default();
-        Self { view, spent, named, plainly_older, saw_switches, read, unmet, found, contact, touches }
+        let (spent, named, plainly_older, saw_switches, read, unmet, in_long_words, found, contact, touches) =
+            Default::default();
+        Self { view, spent, named, plainly_older, saw_switches, read, unmet, in_long_words, found, contact, touches }
     }
 
     /// Visits the regions of some operations in which the rule for slots may not do.
@@ -164,7 +167,7 @@ impl<'a> Surveyor<'a> {
         [between(history.writer(slots.first()), history.writer(slots.last()))].into_iter().chain(cuts).collect()
     }
 
-    fn named_in(&mut self, chain: ChainIx) -> &[Ops] {
+    pub fn named_in(&mut self, chain: ChainIx) -> &[Ops] {
         let (view, history) = (self.view, self.view.history);
         if history.targets.is_empty() && view.standings[chain as usize].is_plain() {
             return &[];
@@ -190,9 +193,12 @@ impl<'a> Surveyor<'a> {
     /// Whether anything within the fences could make the rule for words differ, now that the seed has come, gone or turned.
     fn is_met(&mut self, at: Cursor, seed: &Seed) -> bool {
         let (view, mut passed) = (self.view, SmallVec::new());
+        if !seed.is_named && self.only_lengthens_word(at) {
+            return false;
+        }
         (self.found, self.touches) = Default::default();
         self.contact.clear();
-        if self.kind(&Strip::of(view, at, view.fragment(at).slots), seed, true) == Kind::Met {
+        if self.kind(&Strip::of(view, at, view.fragment(at).slots), seed, CONTACT) == Kind::Met {
             return true;
         }
         let is_met = [false, true].into_iter().any(|forward| {
@@ -211,7 +217,7 @@ impl<'a> Surveyor<'a> {
         let (view, mut fence) = (self.view, Fence::default());
         while let Some(strip) = walker.peek(view).filter(|_| !fence.is_passed()) {
             passed.extend(seed.has_touched(view, &strip).then_some(strip.at));
-            match self.kind(&strip, seed, true) {
+            match self.kind(&strip, seed, CONTACT) {
                 Kind::Met => return true,
                 Kind::Fence if strip.visible => _ = walker.take_for(view, &mut fence),
                 Kind::Fence => walker.take_all(),
@@ -227,12 +233,20 @@ impl<'a> Surveyor<'a> {
     /// The same for keys that no level has named. They hold only what lies along their row, or in the next word.
     fn meets_along_row(&mut self, mut walker: Walker, seed: &Seed, passed: &mut SmallVec<[Cursor; 8]>) -> bool {
         let (view, own, has_levels) = (self.view, seed.ops.chain, !self.view.history.targets.is_empty());
-        let (mut contact, mut reach, is_plain) = (CONTACT, CONTACT, self.is_plainly_older(own, seed));
+        let (start, written) = (view.fragment(walker.at), seed.written);
+        let beyond = if walker.forward {
+            Slots { start: written.end, ..start.slots }
+        } else {
+            Slots { end: written.start, ..start.slots }
+        };
+        let only_wrote = start.marks() == 0 && !beyond.is_empty();
+        let mut contact = if only_wrote { blanks_left(view, beyond, walker.forward, CONTACT) } else { CONTACT };
+        let (mut reach, is_plain) = (if has_levels { CONTACT } else { contact }, self.is_plainly_older(own, seed));
         while let Some(strip) = walker.peek(view).filter(|_| reach > 0) {
             walker.take_all();
             let mut chains = view.marks().iter(strip.marks).map(|mark| mark.chain).chain([strip.slots.chain]);
             let is_all_own = contact == 0 && is_plain && chains.clone().all(|chain| chain == own);
-            let kind = if is_all_own { Kind::Passed } else { self.kind(&strip, seed, contact > 0) };
+            let kind = if is_all_own { Kind::Passed } else { self.kind(&strip, seed, contact) };
             if kind == Kind::Met {
                 return true;
             }
@@ -250,23 +264,26 @@ impl<'a> Surveyor<'a> {
         false
     }
 
-    /// A race that no level bears on can only part two words, so it matters only `in_contact`.
+    /// A race that no level bears on can only part two words, so it matters only while some blanks of `contact` are left.
     #[inline]
-    fn kind(&mut self, strip: &Strip, seed: &Seed, in_contact: bool) -> Kind {
+    fn kind(&mut self, strip: &Strip, seed: &Seed, contact: u32) -> Kind {
+        let in_contact = contact > 0;
         let (view, history, own) = (self.view, self.view.history, seed.ops.chain);
         // What has just turned still has its old flags.
         let is_stale = || seed.cause == Cause::Turned && (seed.is_named || seed.has_touched(view, strip));
         let is_irregular = || view.is_irregular && !is_stale() && !view.is_regular(strip.at);
         // The seed's own soft space can show only by something else that is met.
         let is_idle = || strip.is_guard() && !strip.visible && strip.marks == 0 && seed.written.covers(strip.slots);
-        if in_contact
+        let is_odd = in_contact
             && (strip.parted
                 || strip.form != Form::Text && !is_idle()
                 || history.is_soft(strip.slots)
-                || is_irregular())
-        {
+                || is_irregular());
+        // Beyond its own word, a key changes such a place only by a race.
+        if is_odd && (contact == CONTACT || history.is_released(own) || seed.has_touched(view, strip)) {
             return Kind::Met;
         }
+        self.touches[0] |= is_odd;
         if in_contact && !seed.is_named {
             self.contact.push(*strip);
             self.touches[0] |= view.marks().iter(strip.marks).any(|mark| mark.kind != MarkKind::Delete);
