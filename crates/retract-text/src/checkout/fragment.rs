@@ -137,7 +137,7 @@ impl Fragment {
 
     /// That space, as if it were a fragment.
     pub fn space(&self) -> Option<Self> {
-        self.has(Self::PARTED).then(|| Self { slots: Slot::space(self.slots.chain).into(), meta: Self::VISIBLE })
+        self.is_parted().then(|| Self { slots: Slot::space(self.slots.chain).into(), meta: Self::VISIBLE })
     }
 
     #[inline]

@@ -64,11 +64,7 @@ impl Surveyor<'_> {
             {
                 let mut slots = strip.slots.each();
                 let chars = std::iter::from_fn(|| if forward { slots.next() } else { slots.next_back() });
-                let end = chars
-                    .map(|slot| view.history.char(slot))
-                    
-                    .enumerate()
-                    .find(|it| !it.1.is_ascii_graphic());
+                let end = chars.map(|slot| view.history.char(slot)).enumerate().find(|it| !it.1.is_ascii_graphic());
                 let shows = strip.visible && strip.slots.end <= view.cut_char(strip.slots.chain);
                 if end.is_some_and(|(_, blank)| strip.at == at || !shows || !blank.is_whitespace())
                     || strip.parted
