@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Chooser, Drops};
-use crate::checkout::{Form, Fragment, MarkKind, OpSet, Point, Standing, Stretch, View};
+use crate::checkout::{Form, MarkKind, OpSet, Point, Standing, Stretch, View};
 use crate::local::{Op, Ops, Slot, Slots};
 use crate::review::meter::affords;
 
