@@ -6,9 +6,7 @@ use retract_api::{
     Choice, Effect, Kept, Page, Report, ReportQuery, RevertList, RevertReply, RevertRequest, State, Tally, UndoRevert,
 };
 use retract_sync::{AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by, undo_request};
-use retract_text::{
-    ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
-};
+use retract_text::{ChangeId, Choices, Document, Hunk, Key, Patience, Preview, RunId, Selection, Size, Unit, Version};
 
 use super::agreeing::Made;
 use super::clause_passages::InClause;
@@ -117,25 +115,31 @@ async fn write(
     }
     // An agent may stream on until the very write, so this is asked again there.
     let to_its_end = |document: &mut Document| match (&selection, previewed) {
-        (Some(selection), Some(previewed)) => Ok(Some(document.with_rest_of_stream(selection, previewed)?)),
+        (Some(selection), Some(previewed)) => document.with_rest_of_stream(selection, previewed).map(Some),
         _ => Ok(selection.clone()),
     };
-    if let Some(selection) = &handle.read(to_its_end).await?
-        && let Some(made) = make_if_slow(handle, selection, &choices, &request.reason, key).await?
-    {
-        return handle.conclude(made, wait_ms(request.wait_ms)).await.map(Some);
-    }
     let write = |node: &mut Node, now| {
-        let selection = node.read(now, handle.doc, to_its_end)??;
         let signature = node.sign(now, &handle.caller.writer(), &request.reason);
-        let make = |document: &mut Document| match &selection {
-            Some(selection) => document.revert_with(selection, &choices, &signature, key),
+        let Some(selection) = node.read(now, handle.doc, to_its_end)?? else {
             // The key alone is stored, or a retry would take back the runs begun since.
-            None => document.set_attributes(&[], &signature, key),
+            return handle.make(node, now, key, |document| document.set_attributes(&[], &signature, key)).map(Ok);
         };
-        (selection.is_some() || key.is_some()).then(|| handle.make(node, now, key, make)).transpose()
+        let plan = |document: &mut Document| Patience::BRIEF.review(|| document.plan(&selection, &choices, &signature));
+        let Some(plan) = node.read(now, handle.doc, plan)? else { return Ok(Err(selection)) };
+        let make = |document: &mut Document| match plan {
+            Ok(plan) => document.enact(plan, &signature, key),
+            // The first copy of its key may be here, and is the answer then.
+            Err(_) => document.revert_with(&selection, &choices, &signature, key),
+        };
+        handle.make(node, now, key, make).map(Ok)
     };
-    let Some(made) = handle.with(write).await? else { return Ok(None) };
+    if selection.is_none() && key.is_none() {
+        return Ok(None);
+    }
+    let made = match handle.with(write).await? {
+        Ok(made) => made,
+        Err(slow) => make_on_copy(handle, slow, choices.clone(), &request.reason, key).await?,
+    };
     handle.conclude(made, wait_ms(request.wait_ms)).await.map(Some)
 }
 
@@ -170,31 +174,30 @@ fn runs_of(selection: &Selection) -> Vec<RunId> {
     }
 }
 
-/// Makes a revert on a copy, if working out its choices would hold up typing.
+/// Makes a take-back on a copy, if working it out would hold up typing.
 pub async fn make_if_slow(
     handle: &Handle,
     selection: &Selection,
-    choices: &Choices,
     reason: &str,
     key: Option<Key>,
 ) -> Result<Option<Made>> {
     let by = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
-    if !handle.is_slow(|document: &mut Document| document.plan(selection, choices, &by).map(drop)).await? {
+    if !handle.is_slow(|document: &mut Document| document.plan(selection, &Choices::default(), &by).map(drop)).await? {
         return Ok(None);
     }
-    let (selection, choices) = (selection.clone(), choices.clone());
-    let draft =
-        move |copy: &mut Document, signature: &Signature| copy.revert_with(&selection, &choices, signature, key);
-    handle.adopt(draft_on_copy(handle, reason, draft).await?, key).await.map(Some)
+    make_on_copy(handle, selection.clone(), Choices::default(), reason, key).await.map(Some)
 }
 
-async fn draft_on_copy(
+async fn make_on_copy(
     handle: &Handle,
+    selection: Selection,
+    choices: Choices,
     reason: &str,
-    draft: impl FnOnce(&mut Document, &Signature) -> Result<Written, retract_text::Error> + Send + 'static,
-) -> Result<Written> {
+    key: Option<Key>,
+) -> Result<Made> {
     let signature = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
-    handle.on_copy(move |copy| Ok(draft(copy, &signature)?)).await
+    let drafted = handle.on_copy(move |copy| Ok(copy.revert_with(&selection, &choices, &signature, key)?)).await?;
+    handle.adopt(drafted, key).await
 }
 
 /// The request's one selection.

@@ -171,7 +171,7 @@ impl Visit<'_> {
             return Ok((done, left));
         }
         let (selection, key) = (Selection::Author(left.take), Some(plan.keys().of(done.len())));
-        if let Some(made) = reverts::make_if_slow(handle, &selection, &Default::default(), &plan.reason, key).await? {
+        if let Some(made) = reverts::make_if_slow(handle, &selection, &plan.reason, key).await? {
             handle.conclude(made, self.wait).await?;
             handle.note_written();
         }

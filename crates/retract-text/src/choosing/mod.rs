@@ -35,7 +35,8 @@ use crate::review::meter::spend;
 #[derive(Default)]
 struct Decision {
     effects: Vec<Effect>,
-    /// Where it writes a space.
+    /// The words among its deletions, and where it writes a space.
+    words: Vec<Slots>,
     space: Option<Origins>,
     links: Vec<(Link, Target)>,
     drops: Drops,
@@ -140,21 +141,20 @@ impl<'v> Chooser<'v> {
         decisions
     }
 
-    /// Deletes some words. A space that they would leave loose stays deleted only while their last edit is in effect.
+    /// Deletes some words. If one other run wrote among them, the deletion goes when that does, so that what its correction
+    /// kept away returns between its spaces.
     fn removing(&self, edits: &[Ops], words: &[Slots], left: &OpSet) -> Vec<Decision> {
         let (history, [words, blanks, spaces]) = (self.view.history, self.removal(edits, words, left));
-        let writers = words.iter().map(|slots| history.writer(slots.last())).filter(|&op| !self.named.holds(op));
-        let last = writers.filter(|&op| self.view.is_in_effect(op)).max_by(|a, b| history.by_age(a, b));
-        let deletion = |(slots, needs): (Vec<Slots>, Option<Op>)| Decision {
-            effects: slots.into_iter().map(Effect::Delete).chain(needs.map(|op| Effect::Op(Link::Needs, op))).collect(),
-            ..Decision::default()
-        };
+        let writers = words.iter().map(|slots| history.writer(slots.first())).filter(|&op| !self.named.holds(op));
+        let is_sole = |op: &Op| self.view.is_in_effect(*op) && writers.clone().all(|it| it.chain == op.chain);
+        let needs = writers.clone().min().filter(is_sole).map(|op| Effect::Op(Link::Needs, op));
+        let effects = words.iter().chain(&blanks).map(|&slots| Effect::Delete(slots)).chain(needs).collect();
+        let deletion = (!words.is_empty()).then(|| Decision { effects, words, ..Decision::default() });
         let space = |after| Decision {
             effects: vec![Aside::Upkeep.effect(), Effect::Number(Link::Soft, SOFT)],
             space: Some(origins_after(self.view, Some(after), false)),
             ..Decision::default()
         };
-        let [words, blanks] = [(words, None), (blanks, last)].map(|it| (!it.0.is_empty()).then(|| deletion(it)));
-        words.into_iter().chain(spaces.into_iter().flat_map(Slots::each).map(space)).chain(blanks).collect()
+        deletion.into_iter().chain(spaces.into_iter().flat_map(Slots::each).map(space)).collect()
     }
 }

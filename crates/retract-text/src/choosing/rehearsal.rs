@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{Chooser, Decision};
 use crate::change::Role;
 use crate::checkout::{Move, OpSet, Rewrites, Standing, View};
-use crate::local::{Effect, Link, Operation, Ops, Slots, Target};
+use crate::local::{Link, Operation, Ops, Slots, Target};
 use crate::review::meter::affords;
 use crate::{Action, AuthorKind, Document, Hunk, Patch, Size};
 
@@ -142,12 +142,8 @@ impl Chooser<'_> {
         }
         // The copy has a level of its own for them, and nothing races it.
         decisions.iter_mut().for_each(|it| it.links.retain(|it| it.0 == Link::Spares));
-        let deleted = decisions.iter().take(1).flat_map(|it| &it.effects).filter_map(|effect| match *effect {
-            Effect::Delete(slots) => Some(slots),
-            _ => None,
-        });
         let own = if is_open { &self.named } else { &nobody };
-        let words = deleted.chain(decisions.iter().flat_map(|it| it.drops.written.clone()));
+        let words = decisions.iter().flat_map(|it| it.words.iter().chain(&it.drops.written)).copied();
         let words = Vec::from_iter(words.flat_map(|slots| own.others(slots)));
         let marked = decisions.iter().flat_map(|it| it.drops.slots()).chain(words.iter().copied());
         let work = if ask.action == Action::Remove { Vec::new() } else { view.work_of(ask.edits) };

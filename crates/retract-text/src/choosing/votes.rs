@@ -1,5 +1,7 @@
 //! How a decision bears on earlier ones about the same passage, and on those that raced it.
 
+use std::collections::BTreeSet;
+
 use super::{Chooser, Decision, overlaps};
 use crate::checkout::{Links, Standing, View};
 use crate::history::History;
@@ -38,13 +40,10 @@ impl View<'_> {
     /// This version's choices of one kind about some of a run's edits, or about any if none are given.
     pub(super) fn choices_about(self, edits: &Target, kind: Link) -> impl Iterator<Item = Op> {
         let history = self.history;
-        let is_it = move |effect: &Effect| {
-            let meets = |it: u32| edits.edits.is_empty() || overlaps(&edits.edits, &history.targets[it as usize].edits);
-            matches!(*effect, Effect::Target(link, it) if link == kind && meets(it))
-        };
-        spend(history.choices(edits.run).len());
-        let choices = history.choices(edits.run).iter().copied();
-        choices.filter(move |&op| op.seq < self.cut(op.chain) && history.effects(op).iter().any(is_it))
+        let about =
+            history.target_ops(edits).into_iter().flat_map(|ops| history.chosen.about(ops)).inspect(|_| spend(1));
+        let own = about.filter(|it| it.link == kind && it.choice.seq < self.cut(it.choice.chain));
+        BTreeSet::from_iter(own.map(|it| it.choice)).into_iter()
     }
 
     /// The `keep`s among those that stand.

@@ -59,11 +59,12 @@ impl History {
                 }
                 self.uses_mut(target).levels.push((op, level));
             }
-            Effect::Target(Link::Spares | Link::Original, target) => {
-                self.choices.entry(self.targets[target as usize].run).or_default().push(op);
-            }
-            Effect::Target(Link::Drops, edits) => {
-                self.dropping.entry(self.targets[edits as usize].run).or_default().push((op, edits));
+            Effect::Target(link @ (Link::Spares | Link::Original | Link::Drops), target) => {
+                let named = &self.targets[target as usize];
+                self.chosen.add(op, link, &named.edits);
+                if link != Link::Drops {
+                    self.choices.entry(named.run).or_default().push(op);
+                }
             }
             Effect::Target(_, target) => self.uses_mut(target).links.push(op),
             Effect::Op(Link::Needs | Link::Unless, needed) => _ = self.needed.insert((needed, op)),
@@ -168,11 +169,6 @@ impl History {
     /// The operations that hold a choice about some of a run's edits, whatever their standing.
     pub fn choices(&self, run: RunIx) -> &[Op] {
         self.choices.get(&run).map_or(&[], Vec::as_slice)
-    }
-
-    /// The choices that turn off marks of a run, whatever their standing, each with those edits.
-    pub fn dropping(&self, run: RunIx) -> impl Iterator<Item = (Op, &[Ops])> {
-        self.dropping.get(&run).into_iter().flatten().map(|&(op, edits)| (op, &self.targets[edits as usize].edits[..]))
     }
 
     /// The operations that settled a place, whatever their standing.

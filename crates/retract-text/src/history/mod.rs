@@ -3,6 +3,7 @@
 mod backlog;
 pub(crate) mod chain;
 mod chars;
+mod chosen;
 pub(crate) mod graph;
 mod hashes;
 mod index;
@@ -99,7 +100,7 @@ pub(crate) struct History {
     forks: BTreeSet<(Op, Slot, ChainIx)>,
     /// The reviewers' choices, by the run whose edits they name.
     choices: FxHashMap<RunIx, Vec<Op>>,
-    dropping: FxHashMap<RunIx, Vec<(Op, u32)>>,
+    pub chosen: chosen::Chosen,
     /// The operations that settled each place.
     settlements: BTreeMap<String, SmallVec<[Op; 1]>>,
     /// The winning write of each attribute: its Lamport time and run, and its place in the log.

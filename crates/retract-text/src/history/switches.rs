@@ -2,6 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::chosen::Naming;
 use super::{History, Past};
 use crate::checkout::{self, Links};
 use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Slot, Slots};
@@ -83,9 +84,7 @@ impl History {
             };
             let chain = self.chain(spans[0].chain);
             self.targets_in(chain.run).filter(|&it| meets(it)).for_each(|target| self.add_deciders(target, found));
-            let is_about = |it: &Effect| matches!(*it, Effect::Target(Link::Spares | Link::Original, it) if meets(it));
-            found.add(self.choices(chain.run).iter().copied().filter(|&op| self.effects(op).iter().any(is_about)));
-            found.add(self.dropping(chain.run).filter(|it| it.1.iter().any(overlaps)).map(|it| it.0));
+            found.add(spans.iter().flat_map(|&ops| self.chosen.about(ops)).map(|it| it.choice));
             for &Ops { chain, start, end } in spans.iter().filter(|_| !chain.edits_text) {
                 (start..end).for_each(|seq| self.add_conditions(Op { chain, seq }, found));
             }
@@ -170,21 +169,14 @@ impl History {
                 let all = |test: &dyn Fn(u32) -> bool| {
                     Ops::normalize(self.targets_in(run).filter(|&it| test(it)).flat_map(edits))
                 };
-                let choices = self.choices(run).iter().filter(|&&op| has(op));
-                let spared =
-                    choices.flat_map(|&op| self.effects(op).iter().map(move |it| (op, it))).filter_map(|it| match it {
-                        (op, &Effect::Target(Link::Spares, kept)) if past.holds_others(self, op) => Some(kept),
-                        _ => None,
-                    });
                 [
                     all(&|it| is_linked(it, Link::Restates)),
                     all(&|it| is_held(it, true)),
                     all(&|it| is_held(it, false)),
-                    Ops::normalize(spared.flat_map(edits)),
                     all(&is_singled_out),
                 ]
             });
-            let [is_restated, is_withdrawn, is_reverted, is_kept, is_singled_out] = spans.each_ref().map(|spans| {
+            let [is_restated, is_withdrawn, is_reverted, is_singled_out] = spans.each_ref().map(|spans| {
                 let after = spans.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq));
                 spans.get(after).is_some_and(|ops| ops.covers(op.into()))
             });
@@ -192,11 +184,12 @@ impl History {
                 Some(checkout::Standing::Reverted) => !is_reverted,
                 standing => standing == Some(checkout::Standing::Withdrawn),
             };
+            let keeps = |it: Naming| it.link == Link::Spares && past.holds_others(self, it.choice);
             let standing = match () {
                 _ if is_restated => Standing::Restated,
                 _ if is_withdrawn => Standing::Withdrawn,
                 _ if is_overruled() => Standing::Restated,
-                _ if is_reverted && !is_kept => Standing::Reverted,
+                _ if is_reverted && !self.chosen.about(op.into()).any(keeps) => Standing::Reverted,
                 _ => Standing::InEffect,
             };
             (standing, is_singled_out)

@@ -103,6 +103,41 @@ fn removing_a_word_leaves_no_stray_space_and_the_original_can_still_return() {
     }
 }
 
+#[test]
+fn removing_words_leaves_their_neighbours_apart() {
+    let stories: [(&str, &str, &[&str], KeptKind, &str); 3] = [
+        (
+            "Tax is extra. See the policy. Pay monthly.",
+            "[See the policy. |]",
+            &["extra. [|See the policy. ]"],
+            KeptKind::NotRestored,
+            "Tax is extra. Pay monthly.",
+        ),
+        (
+            "Pay after the due date.",
+            "[the due date|reciept of a proper invoice]",
+            &["rec[ie|ei]pt"],
+            KeptKind::NotRemoved,
+            "Pay after the due date.",
+        ),
+        (
+            "It needs prior notice.",
+            "[prior notice|a written warning given ahead]",
+            &["[written|formal]"],
+            KeptKind::Stranded,
+            "It needs prior notice.",
+        ),
+    ];
+    for (text, by_agent, by_lawyer, kind, wanted) in stories {
+        let (mut document, agent, _) = story(text, &[by_agent], by_lawyer);
+        document.take_back(agent);
+        let mut other = document.clone();
+        [&mut document, &mut other].into_iter().for_each(|side| _ = side.decide(kind, Action::Remove).unwrap());
+        other.pull(&document);
+        assert_eq!([document.text(), other.text()], [wanted; 2]);
+    }
+}
+
 /// Changes a few words or letters at random, with or without the spaces around them.
 fn stir(document: &mut Document, run: RunId, rng: &mut Rng) {
     let text = document.text();

@@ -177,8 +177,7 @@ impl<'a> Surveyor<'a> {
             let all = Ops { chain, start: held.first_seq, end: held.next_seq };
             let targets = history.targets_in(held.run).map(|target| &history.targets[target as usize]);
             let is_out = |(standing, _): &(Standing, Ops)| matches!(standing, Standing::Reverted | Standing::Withdrawn);
-            let chosen =
-                history.dropping(held.run).flat_map(|it| it.1).copied().chain((!held.edits_text).then_some(all));
+            let chosen = history.chosen.about(all).map(|it| it.edits).chain((!held.edits_text).then_some(all));
             let named =
                 targets.flat_map(|target| history.target_ops(target)).chain(chosen).filter(|ops| ops.chain == chain);
             Ops::normalize(named.chain(view.standings_of(all).filter(is_out).map(|(_, ops)| ops)))
@@ -350,14 +349,14 @@ impl<'a> Surveyor<'a> {
     fn work_out_plainly_older(&mut self, chain: ChainIx, seed: Op, cause: Cause) -> bool {
         let (history, held) = (self.view.history, self.view.history.chain(chain));
         let is_unnamed = self.named_in(chain).is_empty();
-        if held.forked || history.dropping(held.run).next().is_some() {
+        let all = Ops { chain, start: held.first_seq, end: held.next_seq };
+        if held.forked || history.chosen.about(all).next().is_some() {
             return false;
         }
         if chain != seed.chain {
             return is_unnamed && history.saw(seed, Op { chain, seq: held.next_seq - 1 });
         }
         let is_whole = |target: u32| history.targets[target as usize].edits.is_empty();
-        let all = Ops { chain, start: held.first_seq, end: held.next_seq };
         let is_alike = self.view.standings_of(all).filter(|it| it.0 != Standing::Absent).count() <= 1;
         is_unnamed || cause == Cause::Turned && history.targets_in(held.run).all(is_whole) && is_alike
     }
