@@ -69,7 +69,7 @@ would end that, and [was declined](holders.md) because it stops creates while tw
 
 ## What is left to do
 
-No code or test was changed. Each of these marked tests states what is no longer promised, and must become a test of what is.
+All of this has since been done, and [34 and 35 are fixed](witnesses-of-a-removal.md). The review itself changed no code or test. Each of these marked tests states what is no longer promised, and must become a test of what is.
 
 | Row | Test | Must assert, with no mark |
 | --- | --- | --- |

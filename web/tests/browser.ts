@@ -12,11 +12,6 @@ import { Line } from "./line";
 
 const WINDOW = { viewport: { width: 1440, height: 900 }, locale: "en-GB" };
 
-/** For a bug that is still open. Only this last check may fail, so that a broken set-up does not pass for the bug. */
-export function stillFails(check: () => void): void {
-  expect(check, "this bug is gone, so take its mark off").toThrow();
-}
-
 /** Stands between a tab and the peers, to slow its sockets or cut it off. */
 export class Network {
   delayMs = 0;
@@ -259,7 +254,7 @@ export class Tab {
 
   async askToSignOut(): Promise<void> {
     await this.button(/^Account/).click();
-    await this.button("Sign out").click();
+    await this.button("Sign out here").click();
   }
 
   /** Also if the browser may have the last copy of a text. */

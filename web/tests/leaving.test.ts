@@ -2,7 +2,7 @@
 
 import { expect, test } from "vitest";
 import type { Doc, DocList } from "../src/api/types";
-import { stillFails, type Tab, World } from "./browser";
+import { type Tab, World } from "./browser";
 
 const world = World.forEachTest();
 const TEXT = "The secret price.";
@@ -200,15 +200,20 @@ test("editor-24: Sign out reaches a host at which someone has signed out before"
   }
 });
 
-test("editor-24: Sign out reaches a tab at an unrelated address", async () => {
-  const first = await world.open("Ana", 0);
-  const second = await signedInAt(first, 1, "localhost");
+test("editor-24: a tab at an unrelated address stays signed in until the token is revoked", async () => {
+  const [doc, token] = [await create(), world.cluster.token("Ana")];
+  const first = await world.open("Ana", 0, { doc, token });
+  const second = await first.sibling(
+    `${world.cluster.peers[1]!.url.replace("127.0.0.1", "localhost")}/#token=${token}`,
+  );
+  await second.shows("Secret deal");
   await first.signOut();
   await first.shows("Sign in to Retract");
   await second.page.reload();
-  await second.shows(/Sign in to Retract|No documents yet/);
-  const shown = await second.page.locator("body").innerText();
-  stillFails(() => expect(shown).toContain("Sign in to Retract"));
+  await second.page.getByRole("link", { name: /Secret deal/ }).click();
+  await second.shows(TEXT);
+  await revoke(token);
+  await second.shows("Sign in to Retract");
 });
 
 test("editor-25: the text of a user goes when her token is revoked after the next user's link", async () => {

@@ -121,7 +121,7 @@ test("the other pages are accessible", async () => {
   await ana.shows(/Documents at risk/i);
   await inspect(ana, "cluster");
   await ana.button("Account: Ana Ruiz").click();
-  await ana.button("Sign out").click();
+  await ana.button("Sign out here").click();
   await ana.shows("Sign in to Retract");
   await inspect(ana, "sign-in");
 });

@@ -59,7 +59,11 @@ export function AccountMenu({ account: { me, courier } }: { account: Account }) 
           Signed in as <strong>{me.author}</strong>
         </p>
         <Switch label="Theme" options={THEMES} value={theme.value} onChange={(value) => (theme.value = value)} />
-        <button onClick={() => void leave()}>Sign out</button>
+        <button onClick={() => void leave()}>Sign out here</button>
+        <p class="muted">
+          Other browsers and unrelated addresses stay signed in. An admin can end your token everywhere with{" "}
+          <code>retract revoke</code>.
+        </p>
       </Menu>
       {copies.value.length > 0 && <LastCopies copies={copies.value} onClose={() => (copies.value = [])} />}
     </>

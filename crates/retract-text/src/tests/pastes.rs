@@ -477,20 +477,23 @@ fn what_a_revert_of_a_cut_gave_back_stays_when_the_paste_that_overruled_it_retur
     }
 }
 
-/// Faults that are known. Each test states what is right, and loses its mark with the fault.
-mod open {
-    use super::*;
-
-    #[test]
-    #[should_panic = "known-2"]
-    fn a_line_stays_deleted_when_its_cutter_hears_of_that_and_then_pastes() {
+#[test]
+fn a_paste_shows_once_although_its_cutter_has_heard_that_a_colleague_deleted_the_line() {
+    for is_corrected in [false, true] {
         let mut lee = created(&[FEES, DATA, LAW].concat());
         let [lees, kims] = ["lee", "kim"].map(|author| lee.start(author));
         let mut kim = lee.clone();
-        rewrite(&mut lee, lees, &format!("[{FEES}|]"));
+        if is_corrected {
+            rewrite(&mut lee, lees, "[30|45]");
+        }
+        let fees = if is_corrected { FEES.replace("30", "45") } else { FEES.into() };
+        rewrite(&mut lee, lees, &format!("[{fees}|]"));
         rewrite(&mut kim, kims, &format!("[{FEES}|]"));
         kim.pull(&lee);
         kim.splice(kims, kim.text().len(), 0, FEES);
-        assert_eq!(kim.text(), [DATA, LAW].concat(), "known-2");
+        let mut lee = merged(lee, &kim);
+        assert_eq!(lee.text(), [DATA, LAW, &fees].concat());
+        rewrite(&mut lee, lees, &format!("[{fees}|]"));
+        assert_eq!(merged(lee, &kim).text(), [DATA, LAW].concat());
     }
 }
