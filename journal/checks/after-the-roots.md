@@ -68,3 +68,20 @@ Two things follow the manual and may surprise. A sweep that began with one serve
 
 No round on the commits after `6387218b`. No browser by hand, no laptop outside the checkers, no cluster of over 64 real servers, and no `LONG=1`.
 Not read: the rewritten `take_backs.rs`, `races.test.ts`, the tests of markup and Find, and most of the traffic judge's new source.
+
+## A later look at two misses under load
+
+**The drain that took over 60 s** in `operate_drain_fails_verify.py`, at `f8ec5c7d`, which is before the list of holders. A leaving server writes and syncs a file for each copy that it keeps for backups, so a drain goes at the pace
+of the disk's flushes. One run each, on four peers at a load of about 80:
+
+| Documents | Folders on | ff5ea87e | 22590754 |
+| --- | --- | --- | --- |
+| 1,500 | The shared disk | 13.4 s | 22.8 s |
+| 6,000 | The shared disk | | 56.2 s |
+| 6,000 | Memory | 1.7 s | 7.7 s |
+
+So 60 s for 6,000 is what a busy disk gives with nothing stuck. That run's logs are gone, so this is the likely cause and no proof. An unoptimised build timed out in the same way on that disk. The script then hung for ten minutes because its threads were never told to end, which is mended.
+The list of holders has made a drain 1.7 to 4.5 times slower, which is real and is left for work on speed.
+
+**Seed 7101** was read, and not played again. After an empty disk each document needs four changes in turn (`in`, `seated`, `lost`, `gone`), two rounds of confirmations and a word from every server. Each waits on a repeat of 300 ms or on a tick,
+and none on a long timer. So no way to get stuck was found, and the miss fits the same slowdown at a load of over 100.

@@ -45,8 +45,10 @@ def repeat(command):
 
 threads = [threading.Thread(target=repeat, args=(command,)) for command in ("verify", "backup") * 2]
 [thread.start() for thread in threads]
-time.sleep(4) if os.environ.get("CONTROL") else need(cli(P[0], OPS, "drain", "m4").returncode == 0, "no drain")
-is_over = True
+try:
+    time.sleep(4) if os.environ.get("CONTROL") else need(cli(P[0], OPS, "drain", "m4").returncode == 0, "no drain")
+finally:
+    is_over = True
 [thread.join() for thread in threads]
 need(run("verify", "--dir", p["dir"]).returncode == 0, "the folder is not sound at rest")
 print("(command, exit): times", dict(counts), *said.items(), sep="\n")
