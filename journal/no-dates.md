@@ -77,3 +77,21 @@ In 3,600 new seeds of the simulator, none failed. 1,280 sweeps were completed un
 - Every sweep has a record, also one without a key. One that began on a cut-off peer can be resumed elsewhere only once that peer is back. Its undo works at once, but is not `complete` until then.
 - Work that was only on an offline laptop at a revocation is marked, however old it is.
 - A server that was behind at a revocation can mark honest work for a moment, until one that held it answers.
+
+## A copy that came before its server had heard
+
+A copy that came after a revocation trusted what it came with, and left that to the servers that it came from. If those had dropped theirs before they heard, only the run's date could mark the edit. That was listed as needing a slow clock.
+It does not: a run that was opened before the revocation has an early date too. `an_edit_is_marked_although_every_server_…` failed with every clock right.
+
+Now a server that hears of a revocation notes, in each copy that has come since it was made, that it held nothing then. And no server drops a copy that it has not held against every revocation that it knows.
+
+| Option | Why not |
+| --- | --- |
+| Every later copy marks what it came with | Servers that find nothing wrong write nothing, so all honest work would be marked once its copies had moved |
+| A leaving holder writes its record of growth into the document | Up to 16 versions for each copy that moves, for a rare case |
+| Store when each revocation was heard | A new disk hears before it knows the time |
+
+The cost: if all of a document's holders change between a revocation and the news of it, that token's earlier work there is marked too. A drain of 3,000 documents took 9.2 s with a revocation and 9.5 s without, in one run each
+of an unoptimised build at a load of 86. A backup still judges nothing: if it is made before its server has looked at the document, and is then the only copy, the run's date alone marks.
+
+At first a copy waited for the cluster's time before it was judged and dropped. Seed 5100030299 failed: after a blackout with one machine dead, no server learnt that time, and no copy was ever handed on. Such a copy is now judged without it.

@@ -1,6 +1,6 @@
 # known-16: a laptop beside its office's server saves nothing
 
-Open.
+Since [fixed](../sealed-saves.md), by reversing the ruling below.
 
 While that server is cut off from the other two homes, it takes nothing from the laptop. `known_laptop_waits.py` shows it.
 

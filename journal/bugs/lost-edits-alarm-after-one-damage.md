@@ -1,6 +1,6 @@
 # One damaged disk can raise an alarm of lost edits that never ends
 
-Open. It breaks Y6.
+Since [fixed](../alarms-for-saved-edits.md). It broke Y6.
 
 **How it shows.** One machine's files are damaged under load, and the other homes are whole. It mends its copies, and has the same version and text as they do, but says `lost_changes` for a few documents.
 `status` is never Safe again. No saved edit is missing. The black-box checker saw it in seed 3 at fa1e3b8, in seed 7303 at c61bac5, and in seed 1 at fa90aed. 49cbb37 had fixed the case without load.

@@ -1,4 +1,6 @@
-# A twin hides a removal from a returning server (open)
+# A twin hides a removal from a returning server
+
+Since [fixed](../witnesses-of-a-removal.md).
 
 **Found by** simulator seed 2716418387 at `a619d386`.
 

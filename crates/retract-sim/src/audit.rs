@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use retract_store::{MemoryDisk, Request, Stored};
-use retract_sync::DocId;
+use retract_sync::{DocId, Member};
 use retract_text::{Change, Document, RunId, Version};
 
 use crate::copies::Copies;
@@ -39,7 +39,7 @@ pub(crate) struct Saved {
     pub written: Written,
     pub at_us: u64,
     pub origin: usize,
-    /// A laptop has saved it, and the only server that had it has lost its disk.
+    /// A laptop has saved it, and the only server that had it has lost its disk or was given up.
     pub is_stranded: bool,
 }
 
@@ -53,6 +53,10 @@ pub(crate) struct Audit {
     dropped: Vec<(usize, DocId, u64, Rc<Document>)>,
     /// The peers whose files a fault has damaged.
     pub tampered: BTreeSet<usize>,
+    /// The peers that a backup was restored into.
+    pub restored: BTreeSet<usize>,
+    /// The machines with a peer that has been given up, if only for a while.
+    pub given_up: BTreeSet<usize>,
     /// The documents that their disks held just before, and what a process went on to write after damage to a log.
     before_damage: Vec<(DocId, Version)>,
     /// Those processes, each as its peer and its start.
@@ -301,7 +305,39 @@ impl World {
         Holders(others.flat_map(copies).collect())
     }
 
-    pub fn note_destruction(&mut self, machine: usize) {
+    /// An order can be taken although its reply is lost, so this reads the rosters.
+    pub fn note_orders(&mut self) {
+        let is_given_up = |peer: &&Peer| {
+            self.peers
+                .iter()
+                .any(|it| it.peek(|node| node.member(peer.id()).is_some_and(Member::is_given_up)) == Some(true))
+        };
+        for machine in Vec::from_iter(self.peers.iter().filter(is_given_up).map(|peer| peer.machine)) {
+            if self.audit.given_up.insert(machine) {
+                self.note_stranded_by(machine);
+            }
+        }
+    }
+
+    /// Whether a change of the document that only this peer held can have been saved, as far as it can tell. A restart looks
+    /// like an old disk. A laptop reports any loss, since it tells only its owner.
+    pub fn may_have_been_saved(&self, peer: usize, doc: DocId) -> bool {
+        let own = &self.peers[peer];
+        let has_pin = |laptop: &Peer| own.peek(|it| it.summary(doc).is_some_and(|it| it.pins.contains(&laptop.id())));
+        let may_have_forgotten = |(number, other): (usize, &Peer)| {
+            let has_stopped = !other.stops_us.is_empty();
+            let counts = !other.is_laptop()
+                || other.stops_us.len() > 1
+                || other.process.is_some()
+                || has_pin(other) == Some(true);
+            (has_stopped && counts) || self.has_lost_data(number) || self.audit.given_up.contains(&other.machine)
+        };
+        own.is_laptop()
+            || self.audit.restored.contains(&peer)
+            || self.peers.iter().enumerate().filter(|(_, it)| it.machine != own.machine).any(may_have_forgotten)
+    }
+
+    fn note_stranded_by(&mut self, machine: usize) {
         let others = self.holders_of_sound_copies(machine);
         for (&doc, saved) in &mut self.audit.saved {
             for saved in saved.iter_mut().filter(|saved| self.peers[saved.origin].is_laptop()) {
@@ -309,6 +345,10 @@ impl World {
                 saved.is_stranded |= holders.iter().all(|&holder| holder == self.peers[saved.origin].machine);
             }
         }
+    }
+
+    pub fn note_destruction(&mut self, machine: usize) {
+        self.note_stranded_by(machine);
         for peer in (0..self.peers.len()).filter(|&peer| self.peers[peer].machine == machine) {
             let disk = self.peers[peer].disk.durable_copy();
             self.audit.destroyed.push(Destroyed { peer, at_us: self.now, disk, documents: OnceCell::new() });

@@ -45,9 +45,12 @@ pub(crate) struct Peer {
     pub skew_ms: i64,
     pub clock_rate: u64,
     pub starts: u32,
+    /// When its last process began.
+    pub started_us: u64,
     /// When each of its processes ended.
     pub stops_us: Vec<u64>,
-    /// For a laptop: no server's stop or loss before this time is a ground to wait for it.
+    /// For a laptop: no server's stop or loss before this time is a ground to wait for it. For a server: no other
+    /// machine's is a ground to keep it.
     pub calm_us: u64,
     /// Since when it has run with nothing wrong, or `u64::MAX`.
     pub well_since: u64,
@@ -240,6 +243,7 @@ impl World {
             skew_ms: 0,
             clock_rate: 1000,
             starts: 0,
+            started_us: 0,
             stops_us: Vec::new(),
             calm_us: 0,
             well_since: u64::MAX,
@@ -274,7 +278,7 @@ impl World {
         };
         let (torn, damage) = (recovered.torn_bytes, recovered.damage.clone());
         peer.config.seed = self.rng.u64(..);
-        peer.starts += 1;
+        (peer.starts, peer.started_us) = (peer.starts + 1, self.now);
         let clock = Arc::new(PeerClock::new(&self.time, peer.clock_rate, peer.skew_ms, self.rng.u64(..)));
         let (mut node, mailbox) = (Node::new(clock.now(), peer.config.clone(), recovered), clock.mailbox());
         if !peer.is_laptop() {

@@ -147,6 +147,7 @@ impl Scenario {
         while sim.now() < self.faults_until {
             sim.world().note_calm();
             sim.world().note_meetings();
+            sim.world().note_orders();
             sim.sleep_until(self.faults_until.min(sim.now() + 250 * MS)).await;
         }
         sim.wait_for(u64::MAX, 10 * MS, |_| Rc::strong_count(&nemesis) == 1).await;
@@ -154,6 +155,7 @@ impl Scenario {
         // Once she is out of a document, her copy of it stays behind for good.
         let laptop = sim.world().laptop_of(PARTNER);
         sim.world().note_calm();
+        sim.world().note_orders();
         laptop.into_iter().for_each(|laptop| sim.world().stop(laptop, true));
         if sim.world().audit.dead.is_none() {
             let is_at_rest = Cell::new(false);
@@ -312,12 +314,15 @@ async fn accept_losses_until(sim: &Sim, deadline: u64, is_done: impl Fn(&World) 
     }
 }
 
-/// Damage can take a change that was on that disk alone. Such a change was never saved, which the final checks see to.
-/// An alarm for anything else is not accepted, and so fails the run.
+/// Damage can take a change that was on that disk alone. Such a change was never saved, which the final checks see to. Its
+/// alarm is accepted only if the peer cannot know that, and any other fails the run.
 fn find_loss(world: &World) -> Option<(usize, DocId)> {
     let lost_on = |&peer: &usize| {
         let alarms = world.peers[peer].peek(|node| node.status().lost)?;
-        Some((peer, alarms.into_iter().find(|&doc| world.is_real_loss(peer, doc))?))
+        Some((
+            peer,
+            alarms.into_iter().find(|&doc| world.is_real_loss(peer, doc) && world.may_have_been_saved(peer, doc))?,
+        ))
     };
     world.audit.tampered.iter().find_map(lost_on)
 }

@@ -13,6 +13,8 @@ use crate::{Appends, Completion, Disk, DocKey, Error, Problem, Request, Store, S
 
 /// The blob in which a restore leaves a backup's revocations for the peer.
 const REVOKED: &str = "revoked";
+/// The blob that a restore sets, and that the peer empties once other machines have all that it holds.
+pub const RESTORED: &str = "restored";
 /// How much of a backup goes into one append, where it cannot go into a snapshot.
 const APPEND_BYTES: usize = 1 << 20;
 
@@ -124,7 +126,9 @@ pub fn restore_with_summaries<D: Disk>(
 ) -> Result<Copied, Error> {
     store.check_unfailed()?;
     let (mut copied, mut reader, mut refusals) = (Copied::default(), Reader::new(from), Vec::new());
+    let mut mark = Some(Request::PutBlob { name: RESTORED.into(), bytes: vec![1] });
     while let Some(entry) = reader.next()? {
+        mark.take().map(|mark| ask(store, mark)).transpose()?;
         let restored = match entry.kind {
             Kind::Revocations => restore_revocations(store, &entry.body),
             Kind::Elsewhere => {

@@ -30,7 +30,7 @@ mod witness;
 
 pub use appends::Appends;
 pub use backup::{
-    Copied, Summaries, backup, backup_with_revocations, restore, restore_with_summaries, restored_revocations,
+    Copied, RESTORED, Summaries, backup, backup_with_revocations, restore, restore_with_summaries, restored_revocations,
 };
 pub use disk::{Disk, DiskFile, Folder};
 pub use history::{LacksSome, Problem, Verified, operations_with, receive_in_any_order, verify, verify_with_summaries};

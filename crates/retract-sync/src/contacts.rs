@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::addresses::{Whereabouts, address_mark};
 use crate::ids::{hash_bytes, mix};
 use crate::links::Link;
 use crate::wire::{Beat, Message};
@@ -64,6 +65,8 @@ pub(crate) struct Contacts {
     untried_ms: u64,
     /// See `Ring::adjacent`.
     pub adjacent: Vec<PeerId>,
+    /// Where servers were before their entries changed, until a dial there has failed.
+    pub former_addresses: BTreeMap<PeerId, String>,
     /// Peers wanted for a passing reason, and until when.
     errands: BTreeMap<PeerId, u64>,
     absences: BTreeMap<PeerId, Absence>,
@@ -91,6 +94,10 @@ impl Contacts {
         self.dials.values().any(|dial| dial.next_ms == dial.began_ms + DIAL_LOST_MS).then_some(self.answered_ms)
     }
 
+    pub fn forget_who_answered(&mut self, address: &str) {
+        self.dials.get_mut(address).into_iter().for_each(|dial| dial.answered_by = None);
+    }
+
     pub fn is_dialling(&self) -> bool {
         !self.dials.is_empty()
     }
@@ -112,6 +119,7 @@ impl Node {
         if let Some(address) = dialed {
             self.contacts.seeds.remove(address);
             self.end_dial(address).answered_by = Some(peer);
+            self.note_vacated(address, Some(peer));
         }
         if peer == self.me {
             self.contacts.next_seed_ms = 0;
@@ -126,7 +134,9 @@ impl Node {
         if self.holds_back(peer, &credential) {
             return;
         }
-        self.links.open.insert(peer, Link::new(credential, self.now.steady_ms));
+        let mut link = Link::new(credential, self.now.steady_ms);
+        link.whereabouts = dialed.map_or(Whereabouts::Unsaid, |address| Whereabouts::Dialled(address.to_owned()));
+        self.links.open.insert(peer, link);
         self.contacts.absences.remove(&peer);
         self.introduce_to(peer);
         self.tell_of_alarms(peer);
@@ -170,6 +180,7 @@ impl Node {
         for (peer, absence) in &mut self.contacts.absences {
             absence.failed |= self.roster.get(*peer).is_some_and(|member| member.profile.address == address);
         }
+        self.note_vacated(address, None);
         self.advance_all_requests();
     }
 
@@ -320,6 +331,8 @@ impl Node {
             docs: self.digests.total(peer),
             wanted: self.is_wanted(peer),
             disk_failed: self.disk.failure.is_some(),
+            is_undamaged: self.is_undamaged(),
+            address: address_mark(&self.profile().address),
         };
         if let Some(link) = self.links.open.get_mut(&peer).filter(|_| beat.wanted) {
             link.wanted_ms = self.now.steady_ms;
@@ -339,9 +352,12 @@ impl Node {
         if beat.has_stored_receiver && !self.is_known(self.me) {
             self.follow_roster();
         }
+        self.check_whereabouts(from, beat.address);
         self.compare_visitors(from, previous.stored_visitors);
         self.compare_rosters(from, beat.roster);
-        self.compare_digests(from, previous, beat);
+        if !self.may_be_twin(from) {
+            self.compare_digests(from, previous, beat);
+        }
     }
 
     pub(crate) fn dial_absent(&mut self) {
@@ -356,6 +372,7 @@ impl Node {
             }
         }
         self.dial_seeds();
+        self.dial_old_addresses();
         // A dial that nobody has repeated is over, and the next starts without back-off.
         let now_ms = self.now.steady_ms;
         self.contacts.dials.retain(|_, dial| now_ms < dial.next_ms + SLOWEST_JOIN_MS);
@@ -390,7 +407,7 @@ impl Node {
         }
     }
 
-    fn dial(&mut self, address: String) {
+    pub(crate) fn dial(&mut self, address: String) {
         let now_ms = self.now.steady_ms;
         let dial = self.contacts.dials.entry(address.clone()).or_default();
         if dial.answered_by.is_some_and(|other| other == self.me || self.links.open.contains_key(&other)) {

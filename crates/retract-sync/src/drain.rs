@@ -220,7 +220,10 @@ impl Node {
         let state = if self.docs.values().all(is_empty) { MemberState::Left } else { MemberState::Draining };
         let holds_any = self.docs.keys().any(|doc| self.summary(*doc).is_some() || self.loaded(*doc).is_none());
         if own.state != MemberState::Active && own.state != state && (holds_any || state == MemberState::Left) {
-            self.adopt(Member { state, ..own.clone() }.raised(1));
+            // Nobody else knows that a silent server may hold what this disk has forgotten.
+            let is_doubtful = state == MemberState::Left && self.roster.unmet.iter().any(|it| !self.is_healthy(*it));
+            let marks = Marks { lost: if is_doubtful { self.next_loss() } else { own.marks.lost }, ..own.marks };
+            self.adopt(Member { state, marks, ..own.clone() }.raised(1));
         }
     }
 

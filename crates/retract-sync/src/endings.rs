@@ -116,8 +116,8 @@ impl Endings {
         self.count == 0
     }
 
-    /// Takes in a new entry of the roster's, if it is a date.
-    pub fn hear(&mut self, entry: &str, heard_ms: Option<u64>) -> Option<()> {
+    /// Takes in a new entry of the roster's, if it is a date, and gives that if it is the revocation's first.
+    pub fn hear(&mut self, entry: &str, heard_ms: Option<u64>) -> Option<u64> {
         let (at, revocation) = parse_date(entry)?;
         let known = match revocation {
             Revocation::Id(id) => self.by_id.entry(u64::from_str_radix(&id, 16).ok()?).or_default(),
@@ -128,11 +128,12 @@ impl Endings {
                 self.by_author.entry(author).or_default().entry(until_ms).or_default()
             }
         };
+        let is_first = known.is_empty();
         let heard_ms = known.values().next().map_or(heard_ms, |first| first.heard_ms);
         let ending = known.entry((at.peer, at.mark)).or_insert(Ending { at_ms: at.ms, heard_ms });
         ending.at_ms = ending.at_ms.max(at.ms);
         self.count += 1;
-        Some(())
+        is_first.then_some(at.ms)
     }
 
     /// The first revocation of the token that something was signed with.

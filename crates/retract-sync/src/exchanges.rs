@@ -87,6 +87,8 @@ impl Node {
             return;
         }
         self.knowledge.end_refusal(doc, from);
+        // Bulk can overtake the heartbeat that says so.
+        self.links.open.entry(from).and_modify(|link| link.last_beat.is_undamaged &= quality != Quality::Partial);
         let is_last = end.is_some();
         let progress = match end {
             Some(end) => Progress::Ended(end, quality),

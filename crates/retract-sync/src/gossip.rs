@@ -278,6 +278,9 @@ impl Node {
         if self.member(peer).is_none() {
             self.note_newcomer(&member);
         }
+        if self.roster.is_news(&member) {
+            self.note_address(&member);
+        }
         if self.roster.merge(member.clone()) {
             self.gossip.news.insert(peer);
             self.gossip.changed_ms = self.now.steady_ms;

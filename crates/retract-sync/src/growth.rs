@@ -97,9 +97,19 @@ impl Growth {
         self.0.iter().rfind(|entry| entry.process == 0).map(|entry| entry.ms)
     }
 
+    /// For a revocation that is heard of only now. If the copy has come since that was made, those it came from may have dropped
+    /// theirs without hearing, so it vouches for nothing. Says whether that is so.
+    pub fn disown_before(&mut self, at_ms: u64) -> bool {
+        let came_later = self.0.first().is_some_and(|first| first.process != 0 || first.ms > at_ms);
+        if came_later {
+            self.0.insert(0, Entry { process: 0, ms: at_ms, operations: 0, is_pinned: true });
+        }
+        came_later
+    }
+
     /// How many operations the copy came with.
     pub fn at_first(&self) -> u64 {
-        self.0.first().map_or(0, |entry| entry.operations.into())
+        self.0.iter().map(|entry| entry.operations.into()).find(|operations| *operations > 0).unwrap_or(0)
     }
 
     /// How many it surely had at `until_ms`, if it was here by then. That is from now on the answer for `at_ms`.

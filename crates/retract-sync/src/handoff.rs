@@ -44,6 +44,10 @@ pub(crate) struct Handoffs {
     queue: VecDeque<DocId>,
     /// When each was made.
     offers: BTreeMap<DocId, u64>,
+    /// How many dates of revocations each copy has been held against.
+    pub judged: BTreeMap<DocId, usize>,
+    /// The copies that wait only for that.
+    pub to_judge: BTreeSet<DocId>,
     kept: BTreeMap<DocId, Kept>,
     /// How many of those the store has yet to write.
     keeping: usize,
@@ -107,6 +111,7 @@ impl Node {
             self.agenda.handoffs.offers.remove(&doc);
             self.agenda.handoffs.known.remove(&doc);
             self.agenda.handoffs.kept.remove(&doc);
+            self.agenda.handoffs.judged.remove(&doc);
             self.counters.handoffs += 1;
             self.end_tenure(doc);
             self.drop_copy(doc);
@@ -183,7 +188,20 @@ impl Replica {
         // A damaged copy may be the only one of the changes that wait for a lost one. A sound copy's alarm is in its changes.
         let is_needed =
             in_use || self.is_watched() || is_saving || self.is_loading() || cx.knowledge.damage.contains_key(&cx.doc);
+        // A merge may be on the disk already, with changes that were in no offer.
+        let is_needed = is_needed || self.is_receiving();
         let may_go = self.can_be_handed_on(cx.disk) && self.has_enough_homes(cx.roster, cx.me) && !is_needed;
-        may_go && (cx.disk.is_broken || !self.end_all_runs(cx))
+        may_go && (cx.disk.is_broken || !self.end_all_runs(cx)) && self.is_judged(cx)
+    }
+
+    /// Only this copy knows what it held at each revocation. Has it looked at, if it is not.
+    fn is_judged(&self, cx: &mut Context) -> bool {
+        let is_exempt = cx.is_on_laptop() || cx.disk.failure.is_some() || self.summary.is_record();
+        let is_judged = is_exempt || cx.agenda.handoffs.judged.get(&cx.doc).copied().unwrap_or(0) == cx.endings.len();
+        cx.agenda.handoffs.to_judge.extend((!is_judged).then_some(cx.doc));
+        if !is_judged && self.loaded().is_none() && cx.agenda.seating.to_load.insert(cx.doc) {
+            cx.agenda.residency.to_examine.push_back(cx.doc);
+        }
+        is_judged
     }
 }

@@ -26,6 +26,7 @@
 
 mod access;
 mod actions;
+mod addresses;
 mod agenda;
 mod agreement;
 mod anti_entropy;

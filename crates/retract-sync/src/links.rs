@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use retract_text::{Head, Version};
 
+use crate::addresses::Whereabouts;
 use crate::anti_entropy::Comparison;
 use crate::bulk::{Bulk, Subject};
 use crate::knowledge::Calls;
@@ -33,6 +34,7 @@ pub(crate) struct Link {
     pub next_roster_ms: u64,
     /// The far end says that it is on this machine. The roster may have a twin's word for a moment.
     pub is_beside: bool,
+    pub whereabouts: Whereabouts,
     pub last_beat: Beat,
     pub comparison: Comparison,
     pub calls: Calls,
@@ -64,6 +66,7 @@ impl Link {
             round_trip_ms: None,
             next_roster_ms: 0,
             is_beside: false,
+            whereabouts: Whereabouts::default(),
             last_beat: Beat::default(),
             comparison: Comparison::default(),
             calls: Calls::default(),

@@ -120,6 +120,7 @@ impl Node {
         for entry in node.roster.revoked() {
             node.endings.hear(entry, None);
         }
+        node.note_laptops_at_start();
         node.review_clock();
         node.examine_some();
         node
@@ -374,7 +375,10 @@ impl Node {
             let Ok((message, rest)) = wire::take(bytes) else { return self.reject_link(from) };
             let encoded = &bytes[..bytes.len() - rest.len()];
             bytes = rest;
-            let Some(message) = message.filter(|message| self.may_hear(from, message)) else { continue };
+            let Some(message) = message.filter(|message| self.may_hear(from, message) && self.believes(from, message))
+            else {
+                continue;
+            };
             if Subject::asked_by(&message).is_some_and(|subject| self.links.is_underway(from, subject)) {
                 continue;
             }

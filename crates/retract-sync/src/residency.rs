@@ -107,6 +107,10 @@ impl Node {
 
     /// Takes up all that waited for the document.
     pub(crate) fn after_load(&mut self, doc: DocId, inbox: Inbox) {
+        if self.knowledge.damage.keys().eq([&doc]) {
+            // The others must know before they take an answer for all that this peer had.
+            Vec::from_iter(self.links.open.keys().copied()).into_iter().for_each(|peer| self.beat(peer));
+        }
         inbox.into_iter().for_each(|(from, bytes)| self.dispatch_all(from, &bytes));
         self.with(doc, Replica::send_pulls);
         self.with(doc, Replica::write_acceptance);
@@ -143,7 +147,6 @@ impl Node {
         );
         Errand::ALL.into_iter().for_each(|errand| self.end_errands(errand, false));
         self.agenda.residency.snapshots_due = true;
-        self.examine_some();
         evictable.sort_unstable();
         for (Eviction { is_watched, used_ms, cheap }, doc) in evictable {
             let memory_bytes = self.agenda.residency.memory_bytes;
@@ -155,6 +158,8 @@ impl Node {
                 self.drop_copy(doc);
             }
         }
+        // Only now, since it evicts documents too.
+        self.examine_some();
     }
 
     /// Before a clean stop: asks the store to note every summary, so that the next start loads nothing.

@@ -127,8 +127,13 @@ impl Node {
         }
         // So that what each copy holds now is noted apart from what comes next.
         self.refresh_summaries();
-        for entry in &revoked {
-            self.endings.hear(entry, self.clocks.time_at(self.now.steady_ms));
+        let heard_ms = self.clocks.time_at(self.now.steady_ms);
+        let earliest_ms = revoked.iter().filter_map(|entry| self.endings.hear(entry, heard_ms)).min();
+        // A folder that has lost its roster hears of all a second time.
+        if let Some(at_ms) = earliest_ms.filter(|_| self.gossip.joined && !self.own_entry().is_laptop()) {
+            for doc in Vec::from_iter(self.docs.keys().copied()) {
+                self.with(doc, |replica, cx| replica.note_revocation(cx, at_ms));
+            }
         }
         self.gossip.revocations.unstored.extend(revoked.iter().cloned());
         self.gossip.revocations.news.extend(revoked.iter().cloned());

@@ -268,6 +268,10 @@ pub(crate) struct Beat {
     /// The sender has a use for this link.
     pub wanted: bool,
     pub disk_failed: bool,
+    /// No copy of the sender's is known to lack anything that it once had.
+    pub is_undamaged: bool,
+    /// Stands for the sender's address.
+    pub address: [u8; 3],
     pub vouch: Vouch,
     /// The sender has copies for the receiver that are in no digest.
     pub has_extras: bool,
@@ -316,7 +320,7 @@ pub(crate) struct Report {
     pub status: Option<Status>,
     /// For a search by author: the laptops that may hold saved work which no server has.
     pub awaited: Vec<PeerId>,
-    /// For a list: as in a status.
+    /// For a list or a search: as in a status.
     pub unmet: Vec<PeerId>,
     pub offer: Offer,
     pub epoch: Epoch,

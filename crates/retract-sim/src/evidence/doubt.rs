@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use http::Method;
-use retract_api::{
-    ClusterStatus, Code, Doc, DocList, Draining, EditReply, Health, RevertReply, RunOpened, Sweep, SweptDoc,
-};
+use retract_api::{ClusterStatus, Code, Doc, DocList, EditReply, Health, RevertReply, RunOpened, Sweep, SweptDoc};
 use retract_service::access::Kind;
 use retract_sync::{DocId, Tuning};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::inspector::SCRIBE;
-use crate::calls::{Client, Failed, Request, name};
+use super::missing::give_up;
+use crate::calls::{Client, Request, name};
 use crate::copies::durable_bytes;
 use crate::peer::{Peer, machine_name};
 use crate::tasks::Sim;
@@ -87,16 +86,51 @@ impl World {
                 self.peers[laptop].calm_us = self.now - SETTLING;
             }
         }
+        let since = self.now.saturating_sub(SETTLING);
+        for server in running {
+            self.peers[server].calm_us =
+                if self.is_calm_since(server, since) { since } else { self.peers[server].calm_us };
+            if self.audit.tampered.contains(&server) {
+                self.evidence.loss_marks.insert((server, self.now), self.last_loss_of(server));
+            }
+        }
     }
 
-    /// Damage to a file can be found at any later time, and a dead machine becomes a loss when it is given up.
+    fn last_loss_of(&self, server: usize) -> u64 {
+        let known = |peer: &Peer| peer.peek(|node| Some(node.member(self.peers[server].id())?.marks.lost))?;
+        self.peers.iter().filter_map(known).max().unwrap_or(0)
+    }
+
+    /// The faults do not say when damage is found, so this goes by the loss that the server then announces.
+    fn has_found_damage_since(&self, server: usize, moment: u64) -> bool {
+        let then = self.evidence.loss_marks.range((server, 0)..=(server, moment)).next_back();
+        self.last_loss_of(server) > then.map_or(0, |(_, lost)| *lost)
+    }
+
+    /// Whether another machine may have forgotten something since the dead one was last in reach of all.
+    fn may_be_second_loss(&self, dead: usize) -> bool {
+        let since = self.peers_on(dead).into_iter().map(|peer| self.peers[peer].calm_us).min().unwrap_or(0);
+        self.peers.iter().enumerate().filter(|(_, peer)| peer.machine != dead).any(|(number, peer)| {
+            // A laptop's stop counts only once it has started again.
+            let stops = &peer.stops_us[..peer.stops_us.len() - usize::from(peer.is_laptop() && peer.process.is_none())];
+            (!stops.is_empty() && (peer.started_us >= since || stops.iter().any(|at| *at >= since)))
+                || (self.audit.tampered.contains(&number) && self.has_found_damage_since(number, since))
+                || self.audit.given_up.contains(&peer.machine)
+        })
+    }
+
+    /// A dead machine becomes a loss when it is given up.
     fn may_be_awaited(&self, laptop: &Peer) -> bool {
         let visit = laptop.calm_us..laptop.stops_us.last().map_or(0, |off| off + SETTLING);
         let servers = self.peers.iter().filter(|it| !it.is_laptop());
         servers.flat_map(|it| &it.stops_us).any(|at| visit.contains(at))
             || self.was_data_lost_since(laptop.calm_us)
             || self.audit.is_dead_given_up
-            || self.audit.tampered.iter().any(|&it| !self.peers[it].is_laptop())
+            || self
+                .audit
+                .tampered
+                .iter()
+                .any(|&it| !self.peers[it].is_laptop() && self.has_found_damage_since(it, laptop.calm_us))
     }
 
     fn doubts(&mut self, by: usize, flaw: Option<String>) {
@@ -168,8 +202,8 @@ async fn give_up_stopped_laptops(admin: &Client, peer: usize) {
     }
     let Some(status) = admin.require::<ClusterStatus>(peer, &Request::get("/v1/cluster")).await else { return };
     for laptop in status.peers.iter().filter(|it| it.awaited && stopped.contains(&it.peer)) {
-        let give_up = Request::post("/v1/cluster/drain", json!({"machine": laptop.machine, "accept_loss": true}));
-        admin.require::<Value>(peer, &give_up).await;
+        let order = Request::post("/v1/cluster/drain", json!({"machine": laptop.machine, "accept_loss": true}));
+        admin.require::<Value>(peer, &order).await;
         sim.sleep_until(sim.now() + SETTLING).await;
     }
 }
@@ -214,6 +248,7 @@ pub(crate) async fn expect_certainty(sim: &Sim) {
 /// the operator has given the dead one up, no doubt may remain.
 pub(crate) async fn lose_a_machine(sim: &Sim, grace: u64) {
     let (admin, dead) = (Client::new(sim, "operator", Kind::Admin), sim.world().audit.dead);
+    let has_died_earlier = dead.is_some();
     let pick_machine = || {
         let mut world = sim.world();
         let machines = world.server_machines();
@@ -242,20 +277,14 @@ pub(crate) async fn lose_a_machine(sim: &Sim, grace: u64) {
         sim.sleep_until(sim.now() + SETTLING).await;
         // Nothing is lost here, which the operator has to vouch for only if other disks went after that one fell silent,
         // or another machine has restarted since. Whatever the order gives up, each saved change must still come to rest.
-        let may_need_flag = sim.world().audit.dead.is_some() || is_with_a_restart;
-        let give_up = async |accept_loss: bool| {
-            let order = json!({"machine": machine_name(dead), "accept_loss": accept_loss});
-            let order = Request::post("/v1/cluster/drain", order);
-            let result = admin.ask::<Draining>(some_servers(sim)[0], &order, None).await.result;
-            let audit = &mut sim.world().audit;
-            audit.is_dead_given_up |= audit.dead.is_some() && result.as_ref().is_ok_and(|it| it.given_up);
-            result
-        };
+        let may_need_flag = is_with_a_restart || (has_died_earlier && sim.world().may_be_second_loss(dead));
+        let by = some_servers(sim)[0];
         // It may have been drained before it died.
-        let plain = give_up(false).await;
-        if may_need_flag && matches!(plain, Err(Failed::Refused(error)) if error.message.contains("--accept-loss")) {
-            sim.world().count("drains that needed `--accept-loss`", 1);
-            give_up(true).await.ok();
+        if let Some((draining, has_flag)) = give_up(sim, by, &machine_name(dead)).await {
+            let mut world = sim.world();
+            world.audit.is_dead_given_up |= has_died_earlier && draining.given_up;
+            let flaw = (has_flag && !may_need_flag).then(|| format!("wants `--accept-loss` for m{dead} alone"));
+            world.doubts(by, flaw);
         }
         await_copies(sim).await;
         expect_certainty(sim).await;

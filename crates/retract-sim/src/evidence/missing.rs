@@ -10,7 +10,7 @@ use retract_sync::{Hindrance, Member, Node};
 use serde_json::json;
 
 use super::doubt::SETTLING;
-use crate::calls::{Client, Request};
+use crate::calls::{Client, Failed, Request};
 use crate::peer::{Peer, machine_name};
 use crate::tasks::Sim;
 use crate::world::{SECOND, World};
@@ -64,9 +64,25 @@ impl World {
     }
 }
 
-async fn give_up(sim: &Sim, by: usize, name: &str) {
-    let order = Request::post("/v1/cluster/drain", json!({"machine": name, "accept_loss": true}));
-    Client::new(sim, "operator", Kind::Admin).require::<Draining>(by, &order).await;
+/// Tries a plain order first, and says whether that asked for the flag. `None` if it is refused for another reason.
+pub(super) async fn give_up(sim: &Sim, by: usize, name: &str) -> Option<(Draining, bool)> {
+    let admin = Client::new(sim, "operator", Kind::Admin);
+    let order = |flag: bool| Request::post("/v1/cluster/drain", json!({"machine": name, "accept_loss": flag}));
+    match admin.ask(by, &order(false), None).await.result {
+        Err(Failed::Refused(error)) if error.message.contains("--accept-loss") => {
+            sim.world().count("drains that needed `--accept-loss`", 1);
+            Some((admin.require(by, &order(true)).await?, true))
+        }
+        plain => Some((plain.ok()?, false)),
+    }
+}
+
+async fn end_wait_for(sim: &Sim, by: usize, name: &str, count_of_flags: &'static str) {
+    match give_up(sim, by, name).await {
+        None => sim.world().fail(format!("p{by} does not give {name} up")),
+        Some((_, true)) => sim.world().count(count_of_flags, 1),
+        Some(_) => {}
+    }
 }
 
 /// `status` shows it as a server that is down, which is all that anyone can know. Says whether there was one.
@@ -77,7 +93,7 @@ pub(crate) async fn give_up_what_a_twin_left(sim: &Sim) -> bool {
         Some((by, world.peers[by].peek(left)??))
     };
     let Some((by, name)) = find(&sim.world()) else { return false };
-    give_up(sim, by, &name).await;
+    end_wait_for(sim, by, &name, "drains of what a twin left that needed `--accept-loss`").await;
     true
 }
 
@@ -96,7 +112,7 @@ pub(crate) async fn give_up_dead_founder(sim: &Sim) {
     }
     let Some((by, dead)) = find(&sim.world()) else { return };
     sim.world().audit.is_dead_given_up = true;
-    give_up(sim, by, &machine_name(dead)).await;
+    end_wait_for(sim, by, &machine_name(dead), "drains of a dead founder that needed `--accept-loss`").await;
 }
 
 /// A plan was open when a second of its document's holders failed. Its voters cannot leave until the dead one is given up.

@@ -40,6 +40,8 @@ pub(crate) struct Evidence {
     /// The servers that formed the cluster.
     pub founders: Vec<usize>,
     has_said_safe: bool,
+    /// The number of the last loss that a damaged server had announced, by its peer and the time of the look.
+    loss_marks: BTreeMap<(usize, u64), u64>,
     meetings: missing::Meetings,
     /// Is told of each peer that starts or wakes.
     pub doorbell: Option<mpsc::UnboundedSender<usize>>,
@@ -101,6 +103,7 @@ impl World {
                 let author = request.body["author"].as_str().expect("a sweep names an author");
                 self.judge_sweep(by, author, &exchange.reply(), sent_us);
             }
+            (false, ["cluster", "drain"]) => self.note_orders(),
             (false, ["tokens", "revoke"]) => self.judge_revocation(exchange),
             _ => {}
         }

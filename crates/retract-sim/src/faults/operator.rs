@@ -28,6 +28,7 @@ impl World {
     /// Into a stopped peer's folder. That must then hold each saved change which it and the backup can give together.
     pub fn restore(&mut self, number: usize, backup: &Backup) {
         trace!(self, "p{number} gets a backup restored");
+        self.audit.restored.insert(number);
         let peer = &self.peers[number];
         let (mut store, _) = Store::open(peer.disk.clone(), peer.store.clone()).expect("a folder always opens");
         let (mut before, mut lost) = (durable_bytes(&peer.disk), None);

@@ -87,6 +87,8 @@ pub(crate) struct Firm {
     /// The rogue's runs with a saved edit, each with when it was asked for and when that edit was confirmed.
     rogue_runs: RefCell<Vec<(DocId, String, [u64; 2])>>,
     swept: Cell<Option<Swept>>,
+    /// The runs that the sweep was unsure of, and was told to leave.
+    left: RefCell<Vec<String>>,
 }
 
 #[derive(Clone, Copy)]
@@ -100,7 +102,7 @@ impl Firm {
     pub fn start(sim: &Sim, scenario: &Rc<Scenario>) -> Rc<Self> {
         let matters: Vec<_> = (0..scenario.matters).map(|_| Matter::new(sim, scenario)).collect();
         matters.iter().for_each(|matter| sim.spawn(matter.clone().open()));
-        let (temp, (revoked_on, rogue_runs, swept)) = (Client::new(sim, "temp", Kind::Agent), Default::default());
+        let (temp, (revoked_on, rogue_runs, swept, left)) = (Client::new(sim, "temp", Kind::Agent), Default::default());
         let firm = Rc::new(Self {
             sim: sim.clone(),
             scenario: scenario.clone(),
@@ -109,6 +111,7 @@ impl Firm {
             revoked_on,
             rogue_runs,
             swept,
+            left,
         });
         if scenario.matters > 0 {
             sim.spawn(firm.clone().go_rogue());
@@ -151,11 +154,15 @@ impl Firm {
         let mut is_complete = complete;
         if !complete && let Some(resumed) = self.insist(&reviewer, &step("resume"), |it| it.complete || asks(it)).await
         {
-            let take = Request { body: json!({"unsure": "take"}), ..step("resume") };
-            is_complete = resumed.complete || self.insist(&reviewer, &take, |sweep| sweep.complete).await.is_some();
-            if !resumed.complete {
-                self.sim.world().count("sweeps that asked", 1);
+            let choice = if self.sim.chance(0.5) { "take" } else { "leave" };
+            let answer = Request { body: json!({"unsure": choice}), ..step("resume") };
+            is_complete = resumed.complete || self.insist(&reviewer, &answer, |sweep| sweep.complete).await.is_some();
+            if !resumed.complete && choice == "take" {
+                self.sim.world().count("sweeps that were told to take what was unsure", 1);
                 began_us[1] = self.sim.now();
+            } else if !resumed.complete {
+                self.sim.world().count("sweeps that were told to leave what was unsure", 1);
+                self.left.replace(resumed.docs.into_iter().flat_map(|doc| doc.unsure).map(|it| it.id).collect());
             }
         }
         if is_complete {
@@ -216,6 +223,7 @@ impl Firm {
         for (doc, run, [asked_us, saved_us]) in runs {
             let Some(Swept { began_us, is_undone }) = self.swept.get() else { break };
             let must_go = match () {
+                () if self.left.borrow().contains(&run) => false,
                 () if saved_us < began_us[0] => !is_undone,
                 () if asked_us > began_us[1] => false,
                 () => continue,

@@ -387,8 +387,12 @@ fn two_empty_disks_that_meet_only_each_other_are_no_cluster() {
 }
 
 #[test]
-fn an_edit_that_goes_to_a_log_which_was_deleted_is_a_real_loss() {
-    super::play(async |sim, ada| {
+fn an_edit_that_goes_to_a_log_which_was_deleted_is_a_real_loss_and_an_alarm_if_another_server_has_restarted() {
+    [false, true].into_iter().for_each(lose_an_edit_with_its_log);
+}
+
+fn lose_an_edit_with_its_log(is_with_a_restart: bool) {
+    super::play(async move |sim, ada| {
         let (doc, _) = super::terms(ada).await;
         cut_off(sim, &[0], 1);
         pass(sim, 5).await;
@@ -400,11 +404,15 @@ fn an_edit_that_goes_to_a_log_which_was_deleted_is_a_real_loss() {
         let edit = json!({"edits": [{"find": "30", "replace": "90"}], "wait_ms": 0});
         ada.require::<EditReply>(0, &Request::post_in(doc, "/edits", edit)).await;
         pass(sim, 1).await;
-        sim.world().stop(0, true);
-        sim.world().start(0);
+        for peer in 0..=usize::from(is_with_a_restart) {
+            sim.world().stop(peer, true);
+            sim.world().start(peer);
+        }
         cut_off(sim, &[0], -1);
         pass(sim, 10).await;
-        assert_eq!(sim.world().peers[0].peek(|node| node.status().lost).unwrap(), [doc]);
+        let lost = sim.world().peers[0].peek(|node| node.status().lost).unwrap();
+        assert_eq!(lost, Vec::from_iter(is_with_a_restart.then_some(doc)));
+        assert_eq!(sim.world().may_have_been_saved(0, doc), is_with_a_restart);
         assert!(sim.world().is_real_loss(0, doc));
     });
 }
@@ -465,5 +473,34 @@ fn a_server_that_has_not_heard_of_a_drain_does_not_say_that_it_is_called_off() {
         admin.require::<Value>(0, &order(false)).await;
         assert!(admin.ask::<Value>(1, &order(true), None).await.refusal().is_some());
         cut_off(sim, &[1], -1);
+    });
+}
+
+#[test]
+fn every_read_names_the_laptop_whose_one_server_was_given_up() {
+    play(4, 4, async |sim, admin, docs| {
+        let (eve, laptop) = (Client::new(sim, "eve", Kind::Person), add_machine(sim, &small(), Some("eve")));
+        pass(sim, 3).await;
+        let doc = *docs.iter().find(|doc| sim.world().replicas(**doc).contains(&3)).unwrap();
+        let pin = Request { method: Method::PUT, ..Request::get(&format!("/v1/pins/{doc}")) };
+        eve.require::<Value>(laptop, &pin).await;
+        pass(sim, 3).await;
+        cut_off(sim, &[3, laptop], 1);
+        pass(sim, 10).await;
+        let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": "30", "replace": "90"}]}));
+        let reply: EditReply = eve.require(laptop, &edit).await.unwrap();
+        assert!(reply.saved);
+        sim.world().audit_answer(laptop, doc, Written::Version(name(&reply.version)), true);
+        let order = Request::post("/v1/cluster/drain", json!({"machine": "m3"}));
+        assert_eq!(admin.require::<Value>(0, &order).await.unwrap()["given_up"], true);
+        for round in 0..30 {
+            let read: Doc = admin.require(round % 3, &Request::get_in(doc, "")).await.unwrap();
+            assert!(read.text == TERMS && read.replicas.iter().any(|it| it.peer == "p4" && !it.in_touch), "{read:?}");
+            sim.sleep_until(sim.now() + 300 * MS).await;
+        }
+        sim.world().destroy_for_good(3);
+        cut_off(sim, &[3, laptop], -1);
+        pass(sim, 3).await;
+        assert_eq!(super::texts(admin, doc).await, ["Pay in 90 days."; 3]);
     });
 }

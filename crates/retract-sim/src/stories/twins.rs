@@ -55,9 +55,7 @@ fn a_draining_server_has_not_left_because_a_copy_of_its_folder_runs_under_anothe
     });
 }
 
-/// See journal/bugs/twin-hides-a-removal.md.
 #[test]
-#[should_panic(expected = "lets in eve")]
 fn a_returning_server_hears_of_a_removal_although_a_twin_that_lacks_it_takes_the_link() {
     for twin_after_ms in 0..8 {
         play(async move |sim, ada| {

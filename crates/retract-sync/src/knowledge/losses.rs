@@ -8,12 +8,14 @@ mod barred;
 mod newcomers;
 mod partners;
 mod restarts;
+mod verdict;
 mod visits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_store::{LOST_LOG, Request};
+use retract_store::{LOST_LOG, RESTORED, Request};
 
+pub(crate) use self::verdict::Verdict;
 use crate::catalog::{CopyRole, pins_of};
 use crate::ids::all_peers_of;
 use crate::member::Start;
@@ -37,6 +39,7 @@ pub(crate) struct Losses {
     pub shown_before: Option<u64>,
     showing: Option<Showing>,
     barred: barred::Barred,
+    inquest: verdict::Inquest,
     newcomers: newcomers::Newcomers,
     restarts: restarts::Restarts,
     visits: visits::Visits,
@@ -55,6 +58,7 @@ impl Losses {
         let mark = blobs.get(LOST_LOG).and_then(|mark| mark.first());
         let lost_log = mark.map(|&it| if it == LostLog::Announced as u8 { LostLog::Announced } else { LostLog::Found });
         let mut losses = Self { lost_log, ..Self::default() };
+        losses.inquest.is_restored = blobs.get(RESTORED).is_some_and(|mark| !mark.is_empty());
         if lost_log == Some(LostLog::Found) {
             losses.note_lost_disk();
         }
@@ -148,6 +152,7 @@ impl Node {
         self.review_visits();
         self.review_partners();
         self.review_barred_pins();
+        self.review_verdicts();
         self.seek_known_servers();
         if !self.gossip.joined || !self.has_read_its_disk() {
             return;
@@ -197,9 +202,11 @@ impl Node {
     }
 
     /// The number also answers for lower ones that this server has not heard of, and one of those may be the order that
-    /// gives up an unmet server. A later life must still find that void.
+    /// gives up an unmet server. A later life must still find that void. Nor can a damaged copy show what it had.
     fn end_showing_if_done(&mut self) {
-        if !self.own_entry().is_laptop() && (self.knowledge.losses.is_roster_old || !self.roster.unmet.is_empty()) {
+        let is_unsure =
+            self.knowledge.losses.is_roster_old || !self.roster.unmet.is_empty() || !self.knowledge.damage.is_empty();
+        if !self.own_entry().is_laptop() && is_unsure {
             return;
         }
         if let Some(showing) = self.knowledge.losses.showing.take_if(|showing| showing.docs.is_empty()) {

@@ -32,6 +32,7 @@ pub(crate) use self::copy::{Condition, CopyState};
 pub(crate) use self::dues::Order;
 use self::dues::{Due, Ledger};
 use self::ends::Ends;
+pub(crate) use self::losses::Verdict;
 pub(crate) use self::roll_call::{Calls, Lack};
 use crate::catalog::CopyRole;
 use crate::contacts::{DIALLED_MS, Reach};
@@ -201,6 +202,10 @@ impl Node {
                 None => self.knowledge.dues.remove(doc, peer),
                 // The queue of pulls forgets what it has no room for.
                 Some(version) if !self.agenda.lags.contains(doc, peer) => {
+                    // It may be no neighbour, and may have lost its own reason to dial.
+                    if !self.is_down(peer) {
+                        self.want(peer);
+                    }
                     self.context(doc).note_lag(peer, version, false)
                 }
                 Some(_) => {}

@@ -115,7 +115,7 @@ impl Node {
             };
             let lacking = self.lacking(peer, told, owed);
             if lacking.as_ref().is_some_and(Vec::is_empty) {
-                self.forget_partner(peer);
+                self.meet_partner(peer);
             }
             lacking.map(|lacking| self.links.send(peer, &Message::Receipt { stamp: owed.stamp, lacking })).is_none()
         });

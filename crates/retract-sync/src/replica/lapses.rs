@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use retract_text::{AuthorKind, ChangeId, Document, Held, Lapse, RunId, Seen, Signature, Stint};
 
 use super::{Context, Replica};
+use crate::catalog::CopyRole;
 use crate::endings::Ending;
 use crate::growth::Growth;
 use crate::{Access, Time};
@@ -103,12 +104,24 @@ impl Replica {
         if has_nothing_ended || self.summary.is_record() || cx.is_on_laptop() {
             return;
         }
-        // Without the cluster's time, it cannot tell what it held, nor when it took a revocation itself.
-        let known = cx.clocks.time_at(0).map_or(0, |_| cx.endings.len());
+        // Without the cluster's time, it cannot tell what it held, nor when it took a revocation itself. A copy that is
+        // about to go cannot wait for that, and errs towards marking.
+        let can_judge = cx.agenda.handoffs.to_judge.remove(&cx.doc) || cx.clocks.time_at(0).is_some();
+        let known = if can_judge { cx.endings.len() } else { 0 };
         let has_seen_all = std::mem::replace(&mut vigil.revocations, cx.is_writable().then_some(known)) == Some(known);
         if cx.is_writable() {
             let found = self.find_lapses(cx, if has_seen_all { held } else { 0 }, known > 0);
             found.chunks(LAPSES_PER_CHANGE).for_each(|lapses| self.write_lapses(cx, lapses));
+            if can_judge && self.role != CopyRole::Home {
+                cx.agenda.handoffs.judged.insert(cx.doc, known);
+            }
+        }
+    }
+
+    /// This server has just heard of a revocation of that date.
+    pub fn note_revocation(&mut self, cx: &mut Context, at_ms: u64) {
+        if self.summary.growth().is_some() && self.summary.growth_mut().disown_before(at_ms) && cx.is_writable() {
+            self.store_summary(cx);
         }
     }
 
@@ -154,8 +167,8 @@ impl Replica {
     }
 }
 
-/// A copy that came after a revocation leaves what it came with to the servers that it came from. If a stint's own date is
-/// later, it marks that all the same, in case they dropped their copies before they heard.
+/// A copy that came after its server had heard of a revocation leaves what it came with to the servers that it came from, which drop
+/// no copy unjudged. If a stint's own date is later, it marks that all the same, since a backup has judged nothing.
 fn held_at(growth: &mut Growth, Ending { at_ms, heard_ms }: Ending, stint: &Stint) -> Held {
     let is_prompt = heard_ms.is_some_and(|heard_ms| heard_ms <= at_ms.saturating_add(PROMPT_MS));
     match growth.pin(at_ms, heard_ms.filter(|_| is_prompt).map_or(at_ms, |heard_ms| heard_ms.max(at_ms))) {

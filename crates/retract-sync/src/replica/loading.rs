@@ -283,6 +283,7 @@ impl Replica {
 
     /// The last step of a replica that is neither loading nor waited for: it forgets the document, on disk too.
     pub fn erase(&mut self, cx: &mut Context) {
+        debug_assert!(!self.is_receiving(), "{} is dropped during a transfer", cx.doc);
         self.unload(cx);
         self.ongoing = None;
         self.set_part(cx, Part::Nothing);

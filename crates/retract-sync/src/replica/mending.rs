@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | Lacks something, and a possible holder has yet to say that it does too | No | Stay as they are |
 //! | Lacks something that no holder has: a *loss* | Yes, with an alarm | Stay until the log needs the room, and are set aside |
+//! | Lacks only what was never saved | Yes | Are set aside, and replaced by a snapshot |
 //! | Has it all again, by whatever way and however late | Yes | Are replaced by a snapshot |
 //!
 //! A server also writes its loss into the document, so that the alarm reaches new holders and outlasts the damaged disks.
@@ -20,13 +21,15 @@ use super::{Context, Loaded, Replica};
 use crate::catalog::noted_version;
 use crate::catch_up::CatchUp;
 use crate::jobs::Built;
-use crate::knowledge::Condition;
+use crate::knowledge::{Condition, Verdict};
 use crate::summary::standing_losses;
 use crate::wire::Quality;
 use crate::{Access, AccessAction, AccessChange, DocId, Node, PeerId, Writer, attribute};
 
 /// Starts a stored summary that has a [`Damage`] before it.
 const DAMAGE_FORMAT: u8 = 0xd1;
+/// The same, while nothing has shown that what is missing may have been saved.
+const UNDECIDED_FORMAT: u8 = 0xd2;
 /// Who the history of access names for a restriction that was written again.
 const RESTATER: &str = "(recovery)";
 /// Holders that are damaged too may be filling each other's gaps, so they are asked again after this long.
@@ -47,6 +50,8 @@ pub(crate) struct Damage {
     is_nameless: bool,
     /// The disk refused to read the bytes, and they are still in place.
     pub may_be_intact: bool,
+    #[serde(skip)]
+    pub verdict: Verdict,
     #[serde(skip)]
     is_accepted: bool,
     #[serde(skip)]
@@ -101,11 +106,19 @@ impl Damage {
     }
 
     fn take_from(stored: &[u8]) -> Option<(Damage, &[u8])> {
-        postcard::take_from_bytes(stored.strip_prefix(&[DAMAGE_FORMAT])?).ok()
+        let (verdict, rest) = match stored.split_first()? {
+            (&DAMAGE_FORMAT, rest) => (Verdict::MayBeSaved, rest),
+            (&UNDECIDED_FORMAT, rest) => (Verdict::Unasked, rest),
+            _ => return None,
+        };
+        let (damage, rest): (Damage, _) = postcard::take_from_bytes(rest).ok()?;
+        let verdict = if damage.is_loss && verdict == Verdict::Unasked { Verdict::Open(0) } else { verdict };
+        Some((Damage { verdict, ..damage }, rest))
     }
 
     pub fn put_before(&self, summary: &[u8]) -> Vec<u8> {
-        [&postcard::to_extend(self, vec![DAMAGE_FORMAT]).expect("a vector takes any length"), summary].concat()
+        let format = if self.verdict == Verdict::MayBeSaved { DAMAGE_FORMAT } else { UNDECIDED_FORMAT };
+        [&postcard::to_extend(self, vec![format]).expect("a vector takes any length"), summary].concat()
     }
 }
 
@@ -151,7 +164,10 @@ impl Replica {
         }
         let was_whole = self.state.is_whole() || (self.state.condition() == Condition::Damaged && self.is_created());
         let access = self.summary.access.clone();
-        let damage = cx.knowledge.damage.entry(cx.doc).or_insert(Damage { was_whole, access, ..Damage::default() });
+        // A laptop's alarm is its owner's alone, who wants to know of lost offline work too.
+        let verdict = if cx.is_on_laptop() { Verdict::MayBeSaved } else { Verdict::Unasked };
+        let damage =
+            cx.knowledge.damage.entry(cx.doc).or_insert(Damage { was_whole, access, verdict, ..Damage::default() });
         if lost_some {
             damage.access_read = Some(Access::of(&built.document).history().map(|(name, _)| name).collect());
         }
@@ -248,11 +264,22 @@ impl Replica {
         }
     }
 
+    /// Bytes that the disk only refuses to read are not given up without an admin.
+    pub fn take_verdict(&mut self, cx: &mut Context, verdict: Verdict) {
+        let Some(damage) = cx.knowledge.damage.get_mut(&cx.doc) else { return };
+        damage.verdict = if damage.may_be_intact { Verdict::MayBeSaved } else { verdict };
+        damage.is_accepted |= damage.verdict == Verdict::NeverSaved;
+        if !matches!(damage.verdict, Verdict::Open(_)) && self.ensure_loaded(cx) {
+            self.review_damage(cx);
+        }
+    }
+
     /// Tells the other servers of a loss here, and ends the alarms that have been accepted or made good.
     pub(super) fn share_loss(&mut self, cx: &mut Context) {
         let Some(Loaded { document, salvage, .. }) = self.loaded().filter(|_| !cx.is_on_laptop()) else { return };
         cx.knowledge.alarms.end_made_good(cx.doc, document);
-        let Some(damage) = cx.knowledge.damage.get_mut(&cx.doc).filter(|it| it.is_loss && !it.is_accepted) else {
+        let is_alarm = |it: &&mut Damage| it.is_loss && it.verdict == Verdict::MayBeSaved && !it.is_accepted;
+        let Some(damage) = cx.knowledge.damage.get_mut(&cx.doc).filter(is_alarm) else {
             return;
         };
         let is_named = document.is_created() && !document.holds(&damage.expected);
@@ -323,6 +350,12 @@ impl Replica {
         }
         if !std::mem::replace(&mut standstill.has_asked_again, true) {
             loaded.answers.clear();
+            if damage.verdict == Verdict::Unasked {
+                damage.verdict = Verdict::Asked(cx.clock.stamp());
+            }
+            return true;
+        }
+        if matches!(damage.verdict, Verdict::Asked(_)) {
             return true;
         }
         (damage.is_loss, damage.has_given_notice, damage.standstill) = (true, false, None);
@@ -386,6 +419,7 @@ impl Node {
             self.rescue_access_changes(doc);
             self.restate_restriction(doc);
         }
+        self.with(doc, Replica::review_damage);
         self.with(doc, Replica::share_loss);
         self.review_alarms();
         None

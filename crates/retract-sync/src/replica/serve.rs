@@ -69,9 +69,13 @@ impl Context<'_> {
 }
 
 impl Replica {
-    /// What this copy is good for to a peer that asks.
-    fn quality(&self) -> Quality {
-        if self.standing.has_left { Quality::Outdated } else { self.state.quality() }
+    /// What this copy is good for to a peer that asks. A guest's or a failed disk's gets no news, so it stays no witness.
+    fn quality(&self, cx: &Context) -> Quality {
+        match self.state.quality() {
+            _ if self.standing.has_left => Quality::Outdated,
+            Quality::Current if !self.stays_caught_up() || cx.disk.failure.is_some() => Quality::Whole,
+            quality => quality,
+        }
     }
 
     /// Whether the answer needs the document in memory. Most pulls at a start do not: the asker has it all.
@@ -92,7 +96,7 @@ impl Replica {
             return false;
         }
         let Some(document) = self.loaded().map(|loaded| &loaded.document) else {
-            let slice = Slice::empty(stamp, self.summary.version.clone(), self.quality(), homes);
+            let slice = Slice::empty(stamp, self.summary.version.clone(), self.quality(cx), homes);
             cx.tell(from, DocMessage::Slice(slice));
             return true;
         };
@@ -119,7 +123,7 @@ impl Replica {
                 from,
                 DocMessage::Slice(Slice {
                     end: None,
-                    ..Slice::empty(stamp, Version::default(), self.quality(), homes)
+                    ..Slice::empty(stamp, Version::default(), self.quality(cx), homes)
                 }),
             );
             self.ongoing().cursors.insert(from, cursor);
@@ -160,7 +164,7 @@ impl Replica {
         // It goes ahead as well, so that an answer which breaks off is taken as far as it came. An offer counts as taken.
         let has_evidence = (end.is_some() || cursor.taken <= 1) && !next.is_empty() && cx.is_on_laptop();
         let evidence = has_evidence.then(|| Box::new(cx.keeping.evidence(cx.doc)));
-        let (quality, homes) = (self.quality(), cx.ring.homes_digest(cx.doc));
+        let (quality, homes) = (self.quality(cx), cx.ring.homes_digest(cx.doc));
         let slice = Slice { stamp: cursor.stamp, changes, end, quality, homes, evidence };
         match slice.end {
             None => self.ongoing().cursors.insert(to, Cursor { used_ms: cx.now.steady_ms, ..cursor }),

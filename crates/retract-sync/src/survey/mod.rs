@@ -41,11 +41,13 @@ enum Asker {
 #[derive(Default)]
 pub(crate) struct Found {
     /// The answers came after this time.
-    asked: Stamp,
+    pub asked: Stamp,
     ended_ms: u64,
     pub holders: Vec<PeerId>,
     /// The servers that did not answer or had a doubt, with any that only their neighbours have heard of.
     pub silent: BTreeSet<PeerId>,
+    /// One of the others has restarted, and has not had all that this server held since.
+    pub is_asker_unmet: bool,
 }
 
 /// How a server has answered so far.
@@ -263,7 +265,8 @@ impl Node {
         let ticket = match asker {
             Asker::Client(ticket) => ticket,
             Asker::Search(doc) => {
-                let mut found = Found { ended_ms: self.now.steady_ms, ..inquiry.found };
+                let is_asker_unmet = inquiry.unmet.contains(&self.me);
+                let mut found = Found { ended_ms: self.now.steady_ms, is_asker_unmet, ..inquiry.found };
                 found.silent.extend(inquiry.unheard.into_iter().chain(doubts.into_keys()));
                 self.surveys.found.insert(doc, found);
                 self.with(doc, |replica, cx| replica.wake_waiters(cx));

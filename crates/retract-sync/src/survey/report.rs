@@ -189,7 +189,11 @@ impl Node {
                 }
                 _ => Vec::new(),
             },
-            unmet: if matches!(question, Question::List(_)) { self.unmet_partners() } else { Vec::new() },
+            unmet: if matches!(question, Question::List(_) | Question::WhoHolds(_)) {
+                self.unmet_partners()
+            } else {
+                Vec::new()
+            },
             offer: match question {
                 Question::List(wanted) if doubt != Some(Doubt::DiskFailed) => self.offer(wanted, restarted_ms),
                 _ => Offer::default(),

@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, Name};
 
 const TRIO: [Name; 3] = ["ada", "ben", "cyd"];
 
-fn spoil(cluster: &mut Cluster, name: Name, word: &str) {
+pub fn spoil(cluster: &mut Cluster, name: Name, word: &str) {
     let disk = cluster.peer(name).disk.clone();
     for file in disk.list().unwrap() {
         disk.tamper(&file, |bytes| {
@@ -26,7 +26,7 @@ fn has_set_aside(cluster: &mut Cluster, name: Name, word: &str) -> bool {
         .any(|it| String::from_utf8_lossy(&it).contains(word))
 }
 
-fn is_safe(cluster: &mut Cluster) -> bool {
+pub fn is_safe(cluster: &mut Cluster) -> bool {
     cluster.survey("ada", Query::Status).is_safe()
 }
 
@@ -266,7 +266,7 @@ fn offline_edits_come_back_after(unreadable: &str) {
 }
 
 /// Zeroes the log from some way before the word to its end, after a power loss.
-fn wipe_from(cluster: &mut Cluster, name: Name, word: &str) {
+pub fn wipe_from(cluster: &mut Cluster, name: Name, word: &str) {
     cluster.power_off(name);
     cluster.peer(name).disk.tamper("log-0000000001", |bytes| {
         let at = bytes.windows(word.len()).position(|window| window == word.as_bytes()).unwrap();
@@ -397,10 +397,9 @@ fn lose_last_edit(is_saved: bool, meanwhile: impl Fn(&mut Cluster, MemoryDisk)) 
 }
 
 #[test]
-#[should_panic(expected = "open: lost-edits-alarm")]
 fn damage_to_an_edit_that_was_never_saved_is_no_alarm() {
     let (mut cluster, doc) = lose_last_edit(false, |_, _| {});
-    assert!(!cluster.node("ada").has_lost_changes(doc), "open: lost-edits-alarm");
+    assert!(!cluster.node("ada").has_lost_changes(doc));
     cluster.append_saved("ada", doc, " anew");
     for _ in 0..2 {
         cluster.pass(3_000);
@@ -440,11 +439,10 @@ fn a_loss_is_reported_while_others_go_on_editing() {
 }
 
 #[test]
-#[should_panic(expected = "open: lost-edits-alarm")]
 fn damage_to_an_unsaved_edit_and_to_the_roster_is_no_alarm() {
     let (mut cluster, doc) =
         lose_last_edit(false, |cluster, _| cluster.peer("ada").disk.remove("blob-roster").unwrap());
-    assert!(!cluster.node("ada").has_lost_changes(doc), "open: lost-edits-alarm");
+    assert!(!cluster.node("ada").has_lost_changes(doc));
 }
 
 /// Says whether `verify` and `backup` pass on the peer's folder.
@@ -478,7 +476,7 @@ fn lose_an_edit_on_one_disk() -> (Cluster, DocId, Vec<u8>) {
     (cluster, doc, backup)
 }
 
-fn restore(cluster: &mut Cluster, name: Name, backup: &[u8]) {
+pub fn restore(cluster: &mut Cluster, name: Name, backup: &[u8]) {
     cluster.power_off(name);
     let (mut store, _) = Store::open(cluster.peer(name).disk.clone(), Default::default()).unwrap();
     retract_store::restore(backup, &mut store).unwrap();

@@ -1,5 +1,6 @@
 //! Edits that had not seen their writer's removal, or their token's revocation, stay and are marked. No others are.
 
+use retract_store::Disk;
 use retract_sync::*;
 use retract_text::{Action, Document, RunId, Selection, Signature, Splice, Step, TokenId, Unit, Why, Written};
 
@@ -99,7 +100,8 @@ impl Story {
     fn marks_for(&mut self, why: Why) -> Vec<String> {
         self.cluster.heal();
         self.cluster.pass(8_000);
-        let [first, others @ ..] = SERVERS.map(|name| {
+        let holders = self.cluster.holders(self.doc);
+        let [first, others @ ..] = [0, 1, 2].map(|at| holders[at]).map(|name| {
             self.cluster.read(name, self.doc).unwrap();
             let now = self.cluster.now();
             self.cluster.node(name).read(now, self.doc, |document| document.places().check).unwrap()
@@ -563,5 +565,60 @@ fn a_laptop_saves_with_a_cut_off_home_and_is_marked_if_its_owner_was_removed_mea
         assert!(story.cluster.is_saved("laptop", doc, change));
         assert_eq!(story.marks(), Vec::from_iter(is_removed.then_some("lou: \nMine.")));
         assert_eq!(story.cluster.read("ben", doc).unwrap(), "Pay.\nMine.");
+    }
+}
+
+/// Drains the document's holders one after another, each for a new server.
+fn move_every_copy(story: &mut Story, spared: Name) {
+    let first = story.cluster.holders(story.doc);
+    for new in ["new1", "new2", "new3", "new4"] {
+        story.cluster.add(new, |_| {});
+        story.cluster.peer(new).config.join = vec![first[0].into()];
+        story.cluster.cut(new, spared);
+        story.restart(new);
+    }
+    first.iter().for_each(|name| _ = story.cluster.drain("new1", name).unwrap());
+    story.cluster.pass(20_000);
+}
+
+#[test]
+fn an_edit_is_marked_although_every_server_that_held_it_has_dropped_its_copy_before_it_heard() {
+    let mut moved = 0;
+    for skipped in 0..6 {
+        let mut cluster = Cluster::of(&["ada", "ben", "cyd", "dan"]);
+        (0..skipped).for_each(|_| _ = cluster.node("ada").new_doc_id());
+        let mut story = Story { doc: cluster.create("ada", TEXT), cluster };
+        story.cluster.pass(5_000);
+        let first = story.cluster.holders(story.doc);
+        let apart = story.cluster.names().into_iter().find(|name| !first.contains(name)).unwrap();
+        // As on a slow clock, the run's date is from before the revocation.
+        let run = story.open(first[0], &eve());
+        story.cluster.isolate(apart);
+        story.cluster.pass(1_000);
+        story.revoke(apart, Revocation::Id(format!("{:016x}", 1)));
+        story.replace(first[0], &eve(), run, "100", "999");
+        move_every_copy(&mut story, apart);
+        moved += usize::from(story.cluster.holders(story.doc).iter().all(|name| !first.contains(name)));
+        story.cluster.heal();
+        story.cluster.pass(1_000);
+        story.cluster.holders(story.doc).into_iter().for_each(|name| story.restart(name));
+        assert_eq!(story.marks(), ["eve: 999"], "{skipped}");
+    }
+    assert!(moved > 0);
+}
+
+#[test]
+fn earlier_work_stays_unmarked_if_every_copy_moves_after_the_revocation_was_heard() {
+    let mut story = Story::new();
+    story.replace("ada", &eve(), None, "100", "200");
+    story.shut_out("token");
+    move_every_copy(&mut story, "nobody");
+    assert!(story.cluster.holders(story.doc).iter().all(|name| !SERVERS.contains(name)));
+    assert_eq!(story.marks(), [""; 0]);
+    for name in story.cluster.holders(story.doc) {
+        story.cluster.power_off(name);
+        story.cluster.peer(name).disk.remove("blob-roster").unwrap();
+        story.cluster.start(name);
+        assert_eq!(story.marks(), [""; 0], "{name} hears of it a second time");
     }
 }

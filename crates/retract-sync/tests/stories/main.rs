@@ -30,4 +30,5 @@ mod sharing;
 mod sick_disks;
 mod slow_links;
 mod take_backs;
+mod verdicts;
 mod waits;

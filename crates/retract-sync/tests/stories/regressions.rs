@@ -240,3 +240,28 @@ fn an_announcement_that_was_overtaken_settles_no_later_one() {
         cluster.pass(1);
     }
 }
+
+#[test]
+fn a_home_asks_again_for_what_a_stranger_told_of_and_then_forgot() {
+    let names = Vec::from_iter("a b c d e f g h i j k l m n o p q r s t".split(' '));
+    let mut cluster = Cluster::tuned(&names, Tuning { small_cluster: 2, ..Tuning::default() });
+    for stranger in ["r", "s", "t"] {
+        let old = cluster.peer(stranger).disk.durable_copy();
+        cluster.isolate(stranger);
+        let doc = cluster.node(stranger).new_doc_id();
+        cluster.written(stranger, crate::cluster::creation(doc, "Unsaved.", None), 0).unwrap();
+        cluster.pass(4_000);
+        // It tells of the document, and is gone before it hears the pull.
+        cluster.peer(stranger).receives_late_ms = 600;
+        cluster.heal();
+        let behind = |cluster: &mut Cluster| names.iter().map(|name| cluster.node(name).status().behind).sum::<u64>();
+        while behind(&mut cluster) == 0 {
+            cluster.append(stranger, doc, "amy", None, ".");
+            cluster.pass(10);
+        }
+        cluster.peer(stranger).receives_late_ms = 0;
+        cluster.restart_with(stranger, old);
+        cluster.pass(4_000);
+        assert_eq!(behind(&mut cluster), 0, "{stranger}");
+    }
+}

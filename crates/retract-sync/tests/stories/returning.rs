@@ -88,3 +88,34 @@ fn lists_do_not_go_by_the_access_that_an_earlier_release_worked_out() {
         TRIO.into_iter().for_each(|name| cluster.power_off(name));
     }
 }
+
+#[test]
+fn a_guest_that_starts_takes_neither_another_guest_nor_a_failed_disk_for_a_witness() {
+    for (small_cluster, readers) in [(2, 1), (64, 1), (2, 2), (64, 2)] {
+        let names = ["ada", "ben", "cyd", "dan", "eve"];
+        let mut cluster = Cluster::tuned(&names, Tuning { small_cluster, ..Tuning::default() });
+        let doc = cluster.create("ada", "Old.");
+        cluster.pass(5_000);
+        let (homes, guests): (Vec<Name>, Vec<_>) = names.into_iter().partition(|it| cluster.holders(doc).contains(it));
+        cluster.peer(homes[2]).disk.fail_after(Some(0));
+        cluster.append_saved(homes[0], doc, " Seen.");
+        cluster.pass(100);
+        assert!(cluster.node(homes[2]).status().disk_failure.is_some());
+        guests[..readers].iter().for_each(|name| _ = cluster.read(name, doc).unwrap());
+
+        let (now, removal) = (cluster.now(), [(attribute::ACCESS, "clerk")]);
+        let by = cluster.node(homes[0]).sign(now, &crate::cluster::writer("clerk"), "");
+        let removal = cluster.node(homes[0]).write(now, doc, |it| it.set_attributes(&removal, &by, None)).unwrap();
+        assert!(cluster.is_saved(homes[0], doc, removal));
+        [homes[0], homes[1], guests[0]].into_iter().for_each(|name| cluster.power_off(name));
+        cluster.start(guests[0]);
+        cluster.pass(1_000);
+        assert_eq!(cluster.read(guests[0], doc), Err(Error::CatchingUp), "{small_cluster} {readers}");
+        assert_eq!(cluster.own_text(guests[0], doc), "Old. Seen.");
+
+        cluster.start(homes[0]);
+        cluster.pass(2_000);
+        cluster.read(guests[0], doc).unwrap();
+        assert_eq!(cluster.node(guests[0]).summary(doc).unwrap().access, ["clerk"]);
+    }
+}

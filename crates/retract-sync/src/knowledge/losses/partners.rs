@@ -37,8 +37,14 @@ impl Node {
         self.roster.unmet.iter().copied().collect()
     }
 
-    /// Call it once this server has all that the peer holds of its documents.
-    pub(crate) fn forget_partner(&mut self, peer: PeerId) {
+    /// Call it once this server has all that the peer holds of its documents. A damaged one may have held more.
+    pub(crate) fn meet_partner(&mut self, peer: PeerId) {
+        if self.links.open.get(&peer).is_some_and(|it| it.last_beat.is_undamaged && it.comparison.basis().is_some()) {
+            self.forget_partner(peer);
+        }
+    }
+
+    fn forget_partner(&mut self, peer: PeerId) {
         if self.roster.unmet.remove(&peer) {
             self.gossip.store_in_time();
         }
@@ -48,8 +54,10 @@ impl Node {
         for peer in self.unmet_partners() {
             let has_left = self.member(peer).is_none_or(|it| it.state == MemberState::Left);
             // The next ring may void the order.
-            if (has_left && !self.gossip.is_ring_stale()) || (self.links.is_server(peer) && !self.is_behind(peer)) {
+            if has_left && !self.gossip.is_ring_stale() {
                 self.forget_partner(peer);
+            } else if self.links.is_server(peer) && !self.is_behind(peer) {
+                self.meet_partner(peer);
             } else {
                 // It may be no neighbour.
                 self.want(peer);

@@ -83,7 +83,7 @@ impl Node {
     }
 
     /// Each copy here, as it was at this time, is on the disk of a home on another machine.
-    fn is_all_elsewhere(&self, after: Stamp) -> bool {
+    pub(super) fn is_all_elsewhere(&self, after: Stamp) -> bool {
         self.docs.iter().filter(|(_, replica)| replica.is_created()).all(|(doc, replica)| {
             let has_it = |home| self.receipt_since(home, after).is_some_and(|lacking| !lacking.contains_key(doc));
             replica.homes().iter().any(|home| has_it(*home) && self.is_second_machine(*home))
