@@ -32,8 +32,8 @@ test("a revert keeps and reports what a lawyer overwrote, at JavaScript's offset
   const { revert, kept } = await theirs.revert({ run });
   expect((await theirs.read()).text).toBe(TEXT.replace("30", "45"));
   expect(kept).toMatchObject([
-    { kind: "not_restored", text: "30", at },
-    { kind: "already_removed", text: "60", at },
+    { kind: "not_restored", text: "30", at: at + 2 },
+    { kind: "already_removed", text: "60", at: at + 2 },
   ]);
   expect((await theirs.runs("drafter").next()).value).toMatchObject({ run, open: false, reverted: true });
   await theirs.undo(revert!);

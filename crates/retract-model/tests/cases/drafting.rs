@@ -19,8 +19,6 @@ fn every_case_holds_in_three_ways_raced_or_not() {
     for (name, piece) in pieces.iter().chain(&pieces) {
         source = source.replace(&format!("{{{name}}}"), &piece.as_str().expect("it is text").replace('\n', "\\n"));
     }
-    // Racing spellings of one word are set apart here, where the engine still joins them.
-    let source = source.replace("4545", "45 45");
     play_all(&source, |start, steps| {
         let can_race = steps.iter().all(|step| !step.contains_key("unaware") && !step.contains_key("contested"));
         let ways = Way::ALL.into_iter().flat_map(|way| [(way, false), (way, can_race)]);
