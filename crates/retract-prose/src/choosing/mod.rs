@@ -12,9 +12,9 @@ use std::ops::Range;
 
 use page::Page;
 pub use removal::Removal;
-use rows::{join_rows, showed_to};
+use rows::join_rows;
 
-use crate::{VALUE_CONTEXT, holds_sentence, sentences};
+use crate::sentences;
 
 /// Parts of a passage that more older characters than this lie between, as after a move, are read apart.
 const LONGEST_GAP: usize = 40;
@@ -111,7 +111,7 @@ impl<'a> Dispute<'a> {
         met.reduce(|first, last| first.start..last.end)
     }
 
-    /// Others' whole sentences and lines, as they read without the revert or as one row typed them. One that stands alone in
+    /// Others' whole sentences and lines, as they read without the revert or as one row inserted them. One that stands alone in
     /// place of the passage's own sentence, with most words the same, is a correction.
     fn whole_sentences(&self) -> Vec<Range<usize>> {
         let own = Vec::from_iter(self.cores.iter().filter_map(|core| self.sentences_at(core)));
@@ -132,34 +132,25 @@ impl<'a> Dispute<'a> {
                 && (self.writer(cell) == Party::Later || (self.saw)(self.cells[cell].writer, self.cells[last].writer))
         };
         let mut all = self.with.whole_sentences(is_theirs);
-        for (row, page) in self.typed_sentences() {
-            all.extend(page.whole_sentences(|cell, _| self.rows[self.cells[cell].writer] == row));
-        }
+        all.extend(self.insertions().flat_map(|page| page.whole_sentences(|_, _| true)));
         all.retain(|it| self.with.at(it.start) < self.with.at(it.end) && !own.iter().any(|own| restates(it, own)));
         all
     }
 
-    /// Each later row that may have typed a sentence, with its text and a little of what it saw on each side.
-    fn typed_sentences(&self) -> impl Iterator<Item = (usize, Page)> {
+    /// The text of each row that ended later, and only added to one place.
+    fn insertions(&self) -> impl Iterator<Item = Page> {
         let later = (0..self.steps.len()).filter(|&step| self.steps[step].party == Party::Later);
-        let mut typed = BTreeMap::from_iter(later.map(|step| (self.rows[step], (step, Vec::new()))));
+        let mut typed = BTreeMap::from_iter(later.map(|step| (self.rows[step], Vec::new())));
         for (index, cell) in self.cells.iter().enumerate() {
-            let row = self.rows[cell.writer];
-            let own = typed.get_mut(&row).filter(|_| cell.cutters.iter().all(|&it| self.rows[it] != row));
-            own.into_iter().for_each(|(_, cells)| cells.push(index));
+            let (row, mut cutters) = (self.rows[cell.writer], cell.cutters.iter().map(|&it| self.rows[it]));
+            cutters.clone().filter(|&it| it != row).for_each(|other| _ = typed.remove(&other));
+            typed.get_mut(&row).filter(|_| cutters.all(|it| it != row)).into_iter().for_each(|it| it.push(index));
         }
+        let is_together = |cells: &Vec<usize>| {
+            cells.windows(2).all(|it| it[0] + 1 == it[1] || self.base.at(it[0] + 1) == self.base.at(it[1]))
+        };
         let page = |cells: Vec<usize>| Page { chars: cells.iter().map(|&cell| self.cells[cell].ch).collect(), cells };
-        typed.into_iter().filter_map(move |(row, (last, cells))| {
-            let Page { cells, .. } = Some(page(cells)).filter(|it| holds_sentence(&it.chars))?;
-            let (start, end) = (cells[0], cells[cells.len() - 1] + 1);
-            let showed = |cell: &usize| {
-                showed_to(&self.cells[*cell], last, &self.steps, self.saw) && !self.cells[*cell].cutters.contains(&last)
-            };
-            let [mut before, after] = [(start, false), (end, true)]
-                .map(|it| Vec::from_iter(self.beyond(it.0, it.1).filter(showed).take(VALUE_CONTEXT)));
-            before.reverse();
-            (self.base.at(start) == self.base.at(end)).then(|| (row, page([before, cells, after].concat())))
-        })
+        typed.into_values().filter(is_together).map(page)
     }
 
     fn is_in_word(&self, before: usize) -> bool {
