@@ -14,7 +14,7 @@ use page::Page;
 pub use removal::Removal;
 use rows::join_rows;
 
-use crate::sentences;
+use crate::{holds_sentence, sentences};
 
 /// Parts of a passage that more older characters than this lie between, as after a move, are read apart.
 const LONGEST_GAP: usize = 40;
@@ -111,7 +111,7 @@ impl<'a> Dispute<'a> {
         met.reduce(|first, last| first.start..last.end)
     }
 
-    /// Others' whole sentences and lines, as they read without the revert or as one row inserted them. One that stands alone in
+    /// Others' whole sentences and lines, as they read with or without the revert, or as one row inserted them. One that stands alone in
     /// place of the passage's own sentence, with most words the same, is a correction.
     fn whole_sentences(&self) -> Vec<Range<usize>> {
         let own = Vec::from_iter(self.cores.iter().filter_map(|core| self.sentences_at(core)));
@@ -132,6 +132,8 @@ impl<'a> Dispute<'a> {
                 && (self.writer(cell) == Party::Later || (self.saw)(self.cells[cell].writer, self.cells[last].writer))
         };
         let mut all = self.with.whole_sentences(is_theirs);
+        let has_stop = |it: &Range<usize>| holds_sentence(&self.now.chars[self.now.at(it.start)..self.now.at(it.end)]);
+        all.extend(self.now.whole_sentences(is_theirs).into_iter().filter(has_stop));
         all.extend(self.insertions().flat_map(|page| page.whole_sentences(|_, _| true)));
         all.retain(|it| self.with.at(it.start) < self.with.at(it.end) && !own.iter().any(|own| restates(it, own)));
         all
@@ -177,15 +179,20 @@ impl<'a> Dispute<'a> {
     fn edge(&self, core: &Range<usize>, forward: bool) -> usize {
         let sentence = self.sentences_at(core).map_or(0..0, |chars| self.base.span(&chars));
         let mut edge = if forward { core.end } else { core.start };
+        let mut is_whole = false;
         for cell in self.beyond(edge, forward) {
             let place = cell + usize::from(!forward);
-            if self.spared[cell] || !self.is_in_word(place) {
-                edge = place;
+            if self.spared[cell] || !self.is_in_word(place) || !is_whole && !self.base.joins(place) {
+                (edge, is_whole) = (place, true);
             }
             if self.spared[cell] || self.marks_of(Party::Neighbour, cell).count() % 2 == 1 {
                 return edge;
             }
-            if edge == place && self.base.has(cell) && (self.cells[cell].shows || !sentence.contains(&cell)) {
+            if edge == place
+                && !self.is_in_word(place)
+                && self.base.has(cell)
+                && (self.cells[cell].shows || !sentence.contains(&cell))
+            {
                 return if sentence.is_empty() { edge } else { self.past_lost_blanks(edge, forward) };
             }
         }

@@ -35,28 +35,26 @@ impl Dispute<'_> {
                 && !self.base.cells[value.clone()].iter().any(|&cell| self.cells[cell].shows)
         };
         let away = BTreeSet::from_iter(values(&self.base.chars).filter(is_away).map(|it| &self.base.chars[it]));
+        let (named, mut is_value, mut stays) = (goes.clone(), vec![false; chars.len()], vec![false; chars.len()]);
         for value in values(chars) {
             let is_older = value.clone().any(|at| self.base.has(cells[at])) || away.contains(&chars[value.clone()]);
-            let is_going = !is_older && goes[value.clone()].contains(&true);
-            goes[value].fill(is_going);
+            goes[value.clone()].fill(!is_older && named[value.clone()].contains(&true));
+            stays[value.clone()].fill(is_older);
+            is_value[value].fill(true);
+        }
+        // Words that stay keep the spaces and marks around them.
+        for row in rows_of(&named).into_iter().filter(|row| stays[row.clone()].contains(&true)) {
+            row.for_each(|at| goes[at] &= is_value[at]);
         }
         // Blanks alone would only push the words that stay together.
         if !(0..chars.len()).any(|at| goes[at] && !chars[at].is_whitespace()) {
             return Removal::default();
         }
-        // A word that stays keeps the space before it.
-        let mut end = 0;
-        for row in goes.clone().chunk_by(|a, b| a == b) {
-            let is_solid = |at: usize| chars.get(at).is_some_and(|&c| !c.is_whitespace());
-            let start = end;
-            end += row.len();
-            if row[0]
-                && is_solid(start.wrapping_sub(1))
-                && chars.get(end).is_some_and(|&c| is_letter(c))
-                && chars[end - 1] == ' '
-            {
-                goes[end - 1] = false;
-            }
+        for Range { start, end } in rows_of(&goes) {
+            let is_inside =
+                start > 0 && !chars[start - 1].is_whitespace() && chars.get(end).is_some_and(|&c| is_letter(c));
+            let space = [end - 1, start].into_iter().find(|&at| is_inside && chars[at] == ' ');
+            space.into_iter().for_each(|at| goes[at] = false);
         }
         let typed = |at: usize| (at == 0 || cells[at - 1] != cells[at]).then_some(cells[at]);
         // A space that is hidden only because it follows another would show in that one's place.
@@ -79,17 +77,24 @@ impl Dispute<'_> {
     }
 }
 
+/// The stretches in which a flag is set.
+fn rows_of(flags: &[bool]) -> Vec<Range<usize>> {
+    let mut end = 0;
+    let rows = flags.chunk_by(|a, b| a == b).map(|row| {
+        end += row.len();
+        end - row.len()..end
+    });
+    rows.filter(|row| flags[row.start]).collect()
+}
+
 /// The spaces that are left next to another space, a line's end or a tight mark once some characters go.
 fn loose_blanks(chars: &[char], goes: &[bool]) -> BTreeSet<usize> {
     let is_space = |&at: &usize| chars.get(at).is_some_and(|&c| c.is_whitespace() && !is_line_end(c));
-    let (mut blanks, mut end) = (BTreeSet::new(), 0_usize);
-    for row in goes.chunk_by(|a, b| a == b) {
-        let before = end.checked_sub(1);
-        end += row.len();
-        let closes = chars.get(end).is_none_or(|&c| c.is_whitespace() || ")]”’.,;:!?".contains(c));
+    let loose = |Range { start, end }: Range<usize>| {
+        let (before, closes) =
+            (start.checked_sub(1), chars.get(end).is_none_or(|&c| c.is_whitespace() || ")]”’.,;:!?".contains(c)));
         let opens = before.is_none_or(|at| is_line_end(chars[at]) || "([“‘".contains(chars[at]));
-        let loose = before.filter(|at| closes && is_space(at)).or(Some(end).filter(|at| opens && is_space(at)));
-        blanks.extend(loose.filter(|_| row[0]));
-    }
-    blanks
+        before.filter(|at| closes && is_space(at)).or(Some(end).filter(|at| opens && is_space(at)))
+    };
+    rows_of(goes).into_iter().filter_map(loose).collect()
 }

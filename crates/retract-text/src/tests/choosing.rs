@@ -111,7 +111,7 @@ fn removing_words_leaves_their_neighbours_apart() {
             "[See the policy. |]",
             &["extra. [|See the policy. ]"],
             KeptKind::NotRestored,
-            "Tax is extra. Pay monthly.",
+            "Tax is extra. See the policy. Pay monthly.",
         ),
         (
             "Pay after the due date.",
