@@ -77,20 +77,23 @@ impl History {
             scene.take().filter(|it| it.edit.ops[0] == view.edit_of(key).ops[0] && it.words == view.words[..=key]);
         let known = known.unwrap_or_else(|| self.scene(view, key).into());
         let Scene { edit, before, reach, sites, .. } = &*known;
-        for (site, new) in sites.iter().flat_map(|site| [(site, true), (site, false)]) {
+        // One value types back only the newest site of each run that it could.
+        let mut typed_back = Vec::new();
+        for (site, new) in sites.iter().rev().flat_map(|site| [(site, true), (site, false)]) {
             let seen = &self.ops[key].seen;
             if seen.is_out(site.edits[0].last()) == new && !site.is_held(seen) || self.is_half_done(view, site) {
                 continue;
             }
             let [near, far] = [new, !new].map(|side| site.values(side, order));
-            Meeting { history: self, view, key, order, edit, before, reach, site, new, near, far }.hold(&mut add);
+            Meeting { history: self, view, key, order, edit, before, reach, site, new, near, far }
+                .hold(&mut add, &mut typed_back);
         }
         scene.replace(Some(known));
     }
 }
 
 impl<'a> Meeting<'a> {
-    fn hold(&self, add: &mut impl FnMut(AtomId, Hold)) {
+    fn hold(&self, add: &mut impl FnMut(AtomId, Hold), typed_back: &mut Vec<crate::RunId>) {
         let Self { history, view, key, new, .. } = *self;
         let (op, seen) = (&history.ops[key], &history.ops[key].seen);
         // What was hidden by others who did not know of the site is not held.
@@ -122,7 +125,8 @@ impl<'a> Meeting<'a> {
         for needs in self.overwritten().into_iter().flatten().chain(self.surrounded()) {
             hold(Force::Site, needs, &|_| true);
         }
-        if let Some(needs) = self.typed_back() {
+        if let Some(needs) = self.typed_back().filter(|_| !typed_back.contains(&self.site.run())) {
+            typed_back.extend((self.edit.values(true).count() == 1).then_some(self.site.run()));
             hold(Force::TypedBack, needs, &|atom| !atom.side(!new).is_empty());
         }
         if let Some(end) = self.line_end() {

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::region::{CellIx, How, KeyIx, Mark, Span, hull, overlap};
-use super::sites::{Site, SitesOf};
+
 use super::spelling::{Word, Words, has_word, net};
 use super::view::View;
 use crate::local::count_step;
@@ -128,14 +128,13 @@ pub(super) struct Sum<'a> {
     atoms: Vec<OnceCell<Box<[Atom]>>>,
     /// By first and last key.
     edits: RefCell<FxHashMap<[KeyIx; 2], Rc<Edit<'a>>>>,
-    pub sites: RefCell<FxHashMap<SitesOf, Rc<[Site<'a>]>>>,
 }
 
 impl<'a> Sum<'a> {
     pub fn new(view: View<'a>) -> Self {
         let words = (0..view.sight.before).map(|_| OnceCell::new()).collect();
         let atoms = view.reading.region.cells.iter().map(|_| OnceCell::new()).collect();
-        Self { view, words, atoms, edits: RefCell::default(), sites: RefCell::default() }
+        Self { view, words, atoms, edits: RefCell::default() }
     }
 
     pub fn words(&self, key: KeyIx) -> &[Words; 2] {
@@ -190,12 +189,19 @@ impl<'a> Sum<'a> {
         self.edit(&keys[..keys.partition_point(|&it| it <= key)])
     }
 
-    /// The edits of a run that a sight has at some cells, and perhaps more: as far as they had come, and parted as then.
-    pub fn edits_seen(&self, sight: View<'a>, run: u32, cells: Span) -> impl Iterator<Item = Rc<Edit<'a>>> {
+    /// The edits that a sight has of some rows: as far as they had come, and parted as they were then.
+    pub fn edits_of(&self, sight: View<'a>, rows: impl Iterator<Item = usize>) -> impl Iterator<Item = Rc<Edit<'a>>> {
+        let mut rows = Vec::from_iter(rows);
+        rows.sort_unstable();
+        rows.dedup();
+        rows.into_iter().flat_map(move |row| self.stretches(row, sight)).map(|keys| self.edit(keys))
+    }
+
+    /// The rows of a run that may have ended or begun a word.
+    pub fn rows_at(&self, run: u32, word: &Word) -> impl Iterator<Item = usize> + use<'a> {
         let reading = self.view.reading;
-        let is_near = move |row: &&usize| reading.rows[**row].span.as_ref().is_some_and(|span| overlap(span, &cells));
-        let rows = reading.runs[&run].rows.iter().filter(is_near);
-        rows.flat_map(move |&row| self.stretches(row, sight)).map(|keys| self.edit(keys))
+        let keys = reading.knots_over(word.span()).flat_map(|knot| reading.keys_in(knot));
+        keys.filter(move |&key| reading.region.key(key).run == run).map(|key| reading.fact(key).row)
     }
 
     /// The atoms of the knots that overlap some cells, with those that their own run has since revised.
@@ -220,6 +226,8 @@ impl<'a> Sum<'a> {
         let mut keys = reading.keys_in(knot.clone());
         keys.retain(|key| view.has(*key));
         let is_dropped = |atom: &Atom| atom.marks.iter().any(|&mark| region.dropper(view.sight, mark).is_some());
+        let mut enders = Vec::from_iter(keys.iter().flat_map(|&key| words(key)[0].iter().map(move |word| (word, key))));
+        enders.sort_unstable();
         let (mut atoms, mut revised) = (Vec::<Atom>::new(), Vec::<Atom>::new());
         for &key in &keys {
             let (own, seen) = (region.key(key), reading.seen_by(key));
@@ -230,15 +238,16 @@ impl<'a> Sum<'a> {
                 let may_merge = |&at: &usize| {
                     let earlier = &atoms[at];
                     // Another key has built on it, which raced this one or saw it taken back.
-                    let forks = |&other: &KeyIx| {
-                        let saw_act = |atom: &Atom| atom.acts(reading.seen_by(other));
-                        let ends = || words(other)[0].iter().any(|word| earlier.new.contains(word));
-                        !region.saw(key, other) && saw_act(earlier) && !saw_act(&atom) && ends()
+                    let is_forked = |word: &Word| {
+                        let enders =
+                            enders[enders.partition_point(|it| it.0 < word)..].iter().take_while(|it| it.0 == word);
+                        let mut views = enders.filter(|it| !region.saw(key, it.1)).map(|it| reading.seen_by(it.1));
+                        views.any(|then| earlier.acts(then) && !atom.acts(then))
                     };
                     (region.key(earlier.date).run, view.standing(earlier.date)) == (own.run, view.standing(key))
                         && [key, earlier.date].iter().all(|&it| region.key(it).how != How::Restyled)
                         && is_dropped(earlier) == is_dropped(&atom)
-                        && !keys.iter().any(forks)
+                        && !earlier.new.iter().any(is_forked)
                         && !earlier.marks.iter().any(|mark| seen.held.holders.contains(mark))
                         && !atoms[at..].iter().any(|it| {
                             ![key, earlier.date].contains(&it.date)

@@ -44,6 +44,8 @@ pub(super) struct Row {
 #[derive(Default)]
 pub(super) struct Run {
     pub rows: Vec<usize>,
+    /// Those of which a part may only cut.
+    pub cutting: Vec<usize>,
     /// Its keys, and those of them that are out in some version.
     pub keys: Vec<KeyIx>,
     pub ever_out: Vec<KeyIx>,
@@ -108,13 +110,13 @@ impl<'a> Reading<'a> {
             region.marks(index).for_each(|(key, _)| marked[key as usize].push(index));
         }
         marked.iter_mut().for_each(SmallVec::dedup);
-        let (is_ever_out, by_cell) = (region.ever_out(), || region.cells.iter().map(|_| SmallVec::new()).collect());
+        let (first_out, by_cell) = (region.first_out(), || region.cells.iter().map(|_| SmallVec::new()).collect());
         let (rows, runs, softs, styles) = Default::default();
         Self {
             region,
-            skipper: Skipper::new(region, &is_ever_out),
+            skipper: Skipper::new(region, &first_out),
             marked,
-            is_ever_out,
+            is_ever_out: first_out.iter().map(Option::is_some).collect(),
             facts: Vec::with_capacity(region.keys.len()),
             rows,
             runs,
@@ -258,6 +260,14 @@ impl<'a> Reading<'a> {
         row.keys.last().into_iter().for_each(|&last| self.facts[last as usize].next = Some(key));
         row.keys.push(key);
         run.keys.push(key);
+        let is_own =
+            |word: &Word| word.is_value && word.cells.iter().all(|&it| self.region.cell(it).writer == Some(key));
+        let is_listed = run.cutting.binary_search(&index);
+        if let Err(at) = is_listed
+            && (row.keys.len() > 1 || !fact.words[1].iter().any(is_own))
+        {
+            run.cutting.insert(at, index);
+        }
         run.ever_out.extend((is_key && self.is_ever_out[key as usize]).then_some(key));
         let is_end = |word: &Word| retract_prose::is_line_end(self.region.cell(word.cells[0]).ch);
         run.turns_lines |= self.is_ever_out[key as usize] && fact.words.iter().flatten().any(is_end);

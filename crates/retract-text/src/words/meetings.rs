@@ -1,21 +1,27 @@
 //! Rules 3 and 4 of docs/reverts.md, and pastes: what a key holds of the replacements that it meets.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use retract_prose::is_line_end;
+use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
 use super::edits::{Atom, Edit, Sum};
 use super::holds::{Force, Hold, Needs};
 use super::keys::Reading;
 use super::region::{CellIx, How, KeyIx, Region, Span, hull, overlap};
-use super::sites::{Site, flanks};
+use super::sites::{Site, Sites, flanks};
 use super::spelling::{Word, has_word, is_stop};
 use super::view::View;
+use crate::local::count_step;
 
 /// The most values in a replacement that one changed value holds whole.
 const SHORT: usize = 3;
+
+/// Is told of each hold, with an atom that it holds.
+type Add<'f, 's> = &'f mut dyn FnMut(&'s Atom, Rc<Hold<'s>>);
 
 /// What a key had before it: its edit as far as that had come, and the page that it left, with the edit's old words in
 /// place of the new.
@@ -25,9 +31,9 @@ struct Scene<'s, 'a> {
     edit: Edit<'a>,
     /// The rest of its edit's keys.
     later: &'a [KeyIx],
-    /// The knots of its row, and all that lies between the nearest value or stop on each side of the edit.
+    /// The knots of its row, and the nearest value or stop on each side of the edit with all that lies between them.
     knots: Span,
-    reach: OnceCell<Span>,
+    flanks: OnceCell<([Option<Word>; 2], Span)>,
     /// The atoms that the key made what they are.
     dated: Needs<'s>,
 }
@@ -51,10 +57,11 @@ struct Meeting<'m, 's, 'a> {
 
 impl<'a> Sum<'a> {
     /// Gives every hold on a site that is ever out, with the atom that it holds.
-    pub fn site_holds<'s>(&'s self, add: &mut dyn FnMut(&'s Atom, Rc<Hold<'s>>)) {
+    pub fn site_holds<'s>(&'s self, add: Add<'_, 's>) {
         let (view, reading) = (self.view, self.view.reading);
         let mut named = Vec::from_iter(reading.runs.iter().filter(|it| !it.1.ever_out.is_empty()).map(|it| *it.0));
         named.sort_unstable();
+        let mut sites = FxHashMap::<(u32, bool), Sites>::default();
         for keys in (0..reading.rows.len()).flat_map(|row| self.stretches(row, view)) {
             let (run, mut edit) = (reading.region.key(keys[0]).run, None);
             for (at, &key) in keys.iter().enumerate() {
@@ -69,7 +76,7 @@ impl<'a> Sum<'a> {
                     continue;
                 }
                 let scene = Scene::new(self, self.add_up(&keys[..=at], edit.take()), &keys[at + 1..]);
-                runs.for_each(|&run| scene.meet(run, add));
+                runs.for_each(|&other| scene.meet(other, sites.entry((other, other == run)).or_default(), add));
                 edit = Some(scene.edit);
             }
         }
@@ -94,17 +101,20 @@ impl<'s, 'a> Scene<'s, 'a> {
         let (reading, key) = (sum.view.reading, edit.last());
         let ends = reading.row(key).span.iter().flat_map(|span| [span.start, span.end - 1]);
         let knots = hull(ends.flat_map(|cell| reading.knots_over(cell..cell + 1))).unwrap_or_default();
-        Self { sum, key, edit, later, knots, reach: OnceCell::new(), dated: sum.atoms_dated(key).collect() }
+        Self { sum, key, edit, later, knots, flanks: OnceCell::new(), dated: sum.atoms_dated(key).collect() }
     }
 
     fn reach(&self) -> &Span {
-        self.reach.get_or_init(|| {
-            let Some(span) = &self.edit.span else { return 0..0 };
+        &self.flanks().1
+    }
+
+    fn flanks(&self) -> &([Option<Word>; 2], Span) {
+        self.flanks.get_or_init(|| {
+            let Some(span) = &self.edit.span else { return Default::default() };
             flanks(
                 [self.before_from(span.start, false), self.before_from(span.end, true)],
                 self.sum.view.reading.region.end(),
             )
-            .1
         })
     }
 
@@ -129,7 +139,7 @@ impl<'s, 'a> Scene<'s, 'a> {
         self.edit.has(false, word) || !self.edit.has(true, word) && is_on_page()
     }
 
-    fn meet(&self, run: u32, add: &mut dyn FnMut(&'s Atom, Rc<Hold<'s>>)) {
+    fn meet(&self, run: u32, sites: &mut Sites<'a>, add: Add<'_, 's>) {
         let (&Self { sum, key, ref edit, .. }, reading) = (self, self.sum.view.reading);
         let (region, seen, supplies) = (reading.region, reading.seen_by(key), &reading.region.key(key).supplies);
         let around = || self.reach().start.saturating_sub(1)..self.reach().end + 1;
@@ -141,19 +151,43 @@ impl<'s, 'a> Scene<'s, 'a> {
         if !reading.runs[&run].span.as_ref().is_some_and(is_met) {
             return;
         }
-        for site in sum.sites_seen(key, run).iter().filter(|site| is_met(&site.span) && !sum.is_half_done(site)) {
-            for new in
-                [true, false].into_iter().filter(|&new| seen.is_out(site.edits[0].last()) != new || site.is_held(seen))
-            {
-                let [near, far] = [new, !new].map(|side| site.values(side));
-                Meeting { reading, region, sum, seen, key, scene: self, edit, site, new, near, far }.hold(add);
-            }
+        sum.update(sites, key, run);
+        let meetings = |name: &KeyIx| {
+            count_step();
+            let site = sites.all.get(name).filter(|site| is_met(&site.span) && !sum.is_half_done(site));
+            let sides = site.into_iter().flat_map(|site| [(site, true), (site, false)]);
+            sides.filter(|&(site, new)| seen.is_out(site.edits[0].last()) != new || site.is_held(seen)).map(
+                |(site, new)| {
+                    let [near, far] = [new, !new].map(|side| site.values(side));
+                    Meeting { reading, region, sum, seen, key, scene: self, edit, site, new, near, far }
+                },
+            )
+        };
+        // One value for another can hold only the sites of the first, and those that hide the second.
+        let is_small = edit.keys.len() == 1
+            && [false, true].iter().all(|&new| edit.values(new).nth(1).is_none())
+            && supplies.is_empty()
+            && !reading.runs[&run].turns_lines
+            && self.flanks().0.iter().flatten().any(|word| word.is_value);
+        if is_small {
+            let rows = self.dated.iter().flat_map(|atom| &atom.old).flat_map(|word| sum.rows_at(run, word));
+            let names = BTreeSet::from_iter(rows.filter_map(|row| sites.by_row.get(&row)).flatten());
+            names.into_iter().flat_map(meetings).for_each(|meeting| meeting.hold(add));
+            let names =
+                edit.values(true).next().and_then(|word| sites.by_spelling.get(&String::from_iter(word.text(region))));
+            names.into_iter().flatten().rev().flat_map(meetings).any(|meeting| meeting.hold_typed_back(add));
+        } else {
+            sites.all.keys().flat_map(meetings).for_each(|meeting| meeting.hold(add));
+            let mut typed_back =
+                sites.all.keys().rev().flat_map(meetings).filter(|meeting| meeting.hold_typed_back(add));
+            typed_back.find(|_| edit.values(true).nth(1).is_none());
         }
     }
 }
 
 impl<'s> Meeting<'_, 's, '_> {
-    fn hold(&self, add: &mut dyn FnMut(&'s Atom, Rc<Hold<'s>>)) {
+    /// Holds the `wanted` atoms of the site among some cells.
+    fn keep(&self, add: Add<'_, 's>, force: Force, needs: Needs<'s>, cells: &Span, wanted: &dyn Fn(&Atom) -> bool) {
         let Self { reading, region, seen, key, new, .. } = *self;
         // What was hidden by others who did not know of the site is not held.
         let was_seen = |word: &Word| !self.is_near(word) || self.scene.had(word) || self.struck(word).is_some();
@@ -164,31 +198,35 @@ impl<'s> Meeting<'_, 's, '_> {
                 && atom.side(new).iter().all(was_seen)
         };
         // A run holds only what all the keys that the hold rests on saw alike.
-        let mut hold = |force, needs: Needs<'s>, cells: &Span, wanted: &dyn Fn(&Atom) -> bool| {
-            let own = needs.iter().filter(|atom| region.key(atom.date).run == self.edit.run);
-            let keys = own
-                .clone()
-                .flat_map(|it| it.slips.iter().map(|slip| slip.0.max(it.date)).chain([it.date]))
-                .chain([key]);
-            let newest = own.map(|atom| atom.date).filter(|&date| region.saw(date, key)).max();
-            let mut keys = Vec::from_iter(keys);
-            keys.sort_unstable();
-            keys.dedup_by(|later, first| reading.sees_as(*later, *first));
-            let hold = Hold::new(force, newest.unwrap_or(key), needs);
-            for atom in self.sum.atoms_near(cells.clone()).filter(|atom| wanted(atom)).filter(is_as_seen) {
-                if keys.iter().all(|&key| reading.as_seen(key, atom) == Some(new)) {
-                    add(atom, hold.clone());
-                }
+
+        let own = needs.iter().filter(|atom| region.key(atom.date).run == self.edit.run);
+        let keys =
+            own.clone().flat_map(|it| it.slips.iter().map(|slip| slip.0.max(it.date)).chain([it.date])).chain([key]);
+        let newest = own.map(|atom| atom.date).filter(|&date| region.saw(date, key)).max();
+        let mut keys = Vec::from_iter(keys);
+        keys.sort_unstable();
+        keys.dedup_by(|later, first| reading.sees_as(*later, *first));
+        let hold = Hold::new(force, newest.unwrap_or(key), needs);
+        for atom in self.sum.atoms_near(cells.clone()).filter(|atom| wanted(atom)).filter(is_as_seen) {
+            if keys.iter().all(|&key| reading.as_seen(key, atom) == Some(new)) {
+                add(atom, hold.clone());
             }
-        };
-        let all = &self.site.span;
+        }
+    }
+
+    fn hold_typed_back(&self, add: Add<'_, 's>) -> bool {
+        let is_hidden = |atom: &Atom| !atom.side(!self.new).is_empty();
+        self.typed_back().map(|needs| self.keep(add, Force::TypedBack, needs, &self.site.span, &is_hidden)).is_some()
+    }
+
+    fn hold(&self, add: Add<'_, 's>) {
+        let (&Self { region, key, new, .. }, all) = (self, &self.site.span);
+        let mut hold =
+            |force, needs, cells: &Span, wanted: &dyn Fn(&Atom) -> bool| self.keep(add, force, needs, cells, wanted);
         if self.scene.dated.iter().any(|atom| !atom.old.is_empty()) {
             for needs in self.overwritten().into_iter().flatten().chain(self.surrounded()) {
                 hold(Force::Site, needs, all, &|_| true);
             }
-        }
-        if let Some(needs) = self.typed_back() {
-            hold(Force::TypedBack, needs, all, &|atom| !atom.side(!new).is_empty());
         }
         if let Some(end) = self.line_end() {
             for &atom in self.scene.dated.iter().filter(|atom| self.is_written(atom)) {
@@ -257,7 +295,7 @@ impl<'s> Meeting<'_, 's, '_> {
         // In its place is what the cut's edit writes, and each edit that changes a value of such an edit.
         let (mut heirs, mut done) = (vec![sum.edit(sum.keys_with(key))], 0);
         while let Some(heir) = heirs.get(done).cloned() {
-            for edit in heir.span.iter().flat_map(|span| sum.edits_seen(sum.view, heir.run, span.clone())) {
+            for edit in sum.edits_of(sum.view, heir.values(true).flat_map(|word| sum.rows_at(heir.run, word))) {
                 if edit.changes_value_of(&heir)
                     && heirs.iter().all(|it| it.last() != edit.last())
                     && (done == 0 || heir.keys[0] < edit.keys[0])
@@ -321,7 +359,7 @@ impl<'s> Meeting<'_, 's, '_> {
 
     /// The edits that the key saw with a word on one side.
     fn edits_with(&self, new: bool, word: &Word, run: u32) -> bool {
-        self.sum.edits_seen(self.seen, run, word.span()).any(|edit| edit.has(new, word))
+        self.sum.edits_of(self.seen, self.sum.rows_at(run, word)).any(|edit| edit.has(new, word))
     }
 
     /// Removing the nearest word on each side of a bare site, or the last word left in its sentence, keeps it away.

@@ -134,14 +134,15 @@ impl Region {
         Sight { before: 0, legacy: None, ..self.now.clone() }
     }
 
-    /// By key, whether any version has it out of effect, or has a choice or a claim that names one of its marks.
-    pub fn ever_out(&self) -> Vec<bool> {
+    /// By key, the first that saw it out of effect, where the present comes after all keys. It is zero if a choice or a claim
+    /// names one of its marks. Until then, all its marks act.
+    pub fn first_out(&self) -> Vec<Option<KeyIx>> {
         let mut sights = Vec::from_iter(self.keys.iter().map(|key| &key.saw).chain([&self.now]));
         sights.dedup_by(|one, other| one.stands_as(other));
-        let is_out = |key: usize| sights.iter().any(|it| it.standings[key].0 != Standing::InEffect);
-        let mut all = Vec::from_iter((0..self.keys.len()).map(is_out));
+        let first = |key: usize| Some(sights.iter().find(|it| it.standings[key].0 != Standing::InEffect)?.before);
+        let mut all = Vec::from_iter((0..self.keys.len()).map(first));
         let claimed = sights.iter().flat_map(|it| &it.legacy).flat_map(|it| &it.claimed);
-        claimed.chain(self.choices.droppers.keys()).for_each(|mark| all[mark.0 as usize] = true);
+        claimed.chain(self.choices.droppers.keys()).for_each(|mark| all[mark.0 as usize] = Some(0));
         all
     }
 

@@ -1,13 +1,17 @@
 //! Replacements. A site is the edits of one run that are tied, directly or through others.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
 use super::edits::{Edit, Sum};
-use super::region::{CellIx, KeyIx, Span, Unseen, hull, overlap};
+use super::region::{CellIx, KeyIx, Span, hull, overlap};
 use super::spelling::{Word, Words, net};
 use super::view::View;
+use crate::local::count_step;
 
 pub(super) struct Site<'a> {
     /// Oldest first.
@@ -18,9 +22,16 @@ pub(super) struct Site<'a> {
     values: [OnceCell<Words>; 2],
 }
 
-/// All that a run's sites depend on in a sight: the run, whether only what is out counts, the run's last key in it, those
-/// that it lacks, and where its standings are stored.
-pub(super) type SitesOf = (u32, bool, Option<KeyIx>, Unseen, usize);
+/// The sites of one run, as some key saw them. Each is named by the first key of its newest edit.
+#[derive(Default)]
+pub(super) struct Sites<'a> {
+    /// That key.
+    seen_by: Option<KeyIx>,
+    pub all: BTreeMap<KeyIx, Site<'a>>,
+    /// Their names by row, and by how the first value of a side is spelt. Some of those may have gone since.
+    pub by_row: FxHashMap<usize, SmallVec<[KeyIx; 2]>>,
+    pub by_spelling: FxHashMap<String, BTreeSet<KeyIx>>,
+}
 
 impl Site<'_> {
     pub fn run(&self) -> u32 {
@@ -69,21 +80,46 @@ impl<'a> Sum<'a> {
         page.words_from(from, forward).flat_map(parts).filter(is_beyond)
     }
 
-    /// The sites of a run that a key saw and could hold. Of its own run, those are only the ones that were out.
-    pub fn sites_seen(&self, key: KeyIx, run: u32) -> Rc<[Site<'a>]> {
-        let (reading, seen) = (self.view.reading, self.view.reading.seen_by(key));
-        let (is_own, theirs) = (reading.region.key(key).run == run, &reading.runs[&run]);
-        let keys = if is_own { &theirs.ever_out } else { &theirs.keys };
-        let last = keys[..keys.partition_point(|&it| it < key)].last().copied();
-        let unseen = seen.sight.unseen.iter().copied().filter(|it| reading.region.key(it.1).run == run).collect();
-        let name = (run, is_own, last, unseen, seen.sight.standings.as_ptr().addr());
-        let sites = || {
-            let mut rows = Vec::from_iter(theirs.rows.iter().flat_map(|&row| self.stretches(row, seen)));
-            rows.retain(|keys| !is_own || seen.is_out(keys[0]));
-            rows.sort_by_key(|keys| keys[0]);
-            self.sites(rows.into_iter().map(|keys| self.edit(keys)).collect(), key).into()
-        };
-        self.sites.borrow_mut().entry(name).or_insert_with(sites).clone()
+    /// Brings the sites of a run up to those that a key saw and could hold. Of its own run, those are the ones that were out.
+    pub fn update(&self, sites: &mut Sites<'a>, key: KeyIx, run: u32) {
+        let (reading, region, seen) = (self.view.reading, self.view.reading.region, self.view.reading.seen_by(key));
+        let then = sites.seen_by.map(|key| &region.key(key).saw).filter(|then| then.stands_as(seen.sight));
+        if then.is_none() {
+            *sites = Sites::default();
+        }
+        sites.seen_by = Some(key);
+        // Only the rows with keys that the two sights may differ in are read again, and the sites that those touch.
+        let (keys, differ) = (
+            &reading.runs[&run].keys,
+            then.map_or([0, key], |then| [then.floor().min(seen.sight.floor()), then.before.max(key)]),
+        );
+        let [from, to] = differ.map(|end| keys.partition_point(|&it| it < end));
+        let mut todo = Vec::from_iter(keys[from..to].iter().map(|&key| reading.fact(key).row));
+        let (mut done, mut edits, is_own) = (BTreeSet::new(), Vec::new(), region.key(key).run == run);
+        while let Some(row) = todo.pop() {
+            if !done.insert(row) {
+                continue;
+            }
+            let stale = sites.by_row.remove(&row).into_iter().flatten().filter_map(|name| sites.all.remove(&name));
+            todo.extend(stale.flat_map(|site| site.edits).map(|edit| reading.fact(edit.last()).row));
+            for edit in self.stretches(row, seen).filter(|keys| !is_own || seen.is_out(keys[0])).map(|it| self.edit(it))
+            {
+                count_step();
+                todo.extend(edit.ties.get_or_init(|| self.ties(&edit)).iter().map(|&key| reading.fact(key).row));
+                edits.push(edit);
+            }
+        }
+        edits.sort_by_key(|edit| edit.keys[0]);
+        for site in self.sites(edits, key) {
+            let name = site.edits[site.edits.len() - 1].keys[0];
+            site.edits
+                .iter()
+                .for_each(|edit| sites.by_row.entry(reading.fact(edit.last()).row).or_default().push(name));
+            for first in [false, true].into_iter().filter_map(|new| site.values(new).first()) {
+                sites.by_spelling.entry(first.text(region).collect()).or_default().insert(name);
+            }
+            sites.all.insert(name, site);
+        }
     }
 
     /// The sites of some edits, which come oldest first. Edits whose standing differed for a key are not tied.
@@ -111,9 +147,15 @@ impl<'a> Sum<'a> {
             let mut keys = Vec::from_iter(edits.iter().flat_map(|edit| edit.keys).copied());
             keys.sort_unstable();
             let (sides, values) = Default::default();
-            Some(Site { span: hull(edits.iter().filter_map(|edit| edit.span.clone()))?, edits, keys, sides, values })
+            Site {
+                span: hull(edits.iter().filter_map(|edit| edit.span.clone())).unwrap_or_default(),
+                edits,
+                keys,
+                sides,
+                values,
+            }
         };
-        sites.into_values().filter_map(site).collect()
+        sites.into_values().map(site).collect()
     }
 
     /// The flanks of an edit on the page of its first key, and all that lies between them.
@@ -147,7 +189,16 @@ impl<'a> Sum<'a> {
                     && !(adds_a_sentence(other) || adds_a_sentence(edit))
                     && !seen.is_singled_out(other.last())
         };
-        let earlier = self.edits_seen(seen, edit.run, reach.start.saturating_sub(1)..reach.end + 1);
+        let (is_insertion, reading, run) = (is_only(edit, true), self.view.reading, &self.view.reading.runs[&edit.run]);
+        let by_words = edit.values(false).chain(flanks.iter().flatten()).flat_map(|word| self.rows_at(edit.run, word));
+        let before = run.keys[..run.keys.partition_point(|&it| it < key)].iter().rev().copied();
+        let before = before
+            .take_while(|&it| region.key(it).change == first.change || region.key(it).lane != first.lane)
+            .chain(first.follows);
+        let cuts = run.cutting.iter().copied().take_while(|_| is_insertion);
+        let is_near = |row: &usize| reading.rows[*row].span.as_ref().is_some_and(|span| overlap(span, &reach));
+        let earlier =
+            self.edits_of(seen, by_words.chain(before.map(|key| reading.fact(key).row).chain(cuts).filter(is_near)));
         earlier.filter(|other| !seen.is_out(other.last())).filter(is_tied).map(|other| other.last()).collect()
     }
 }

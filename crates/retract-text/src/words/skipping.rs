@@ -1,4 +1,4 @@
-//! Passes over long rows of cells that a version cannot show, since it has not got them yet or has lost them for good.
+//! Passes over long rows of cells that a version cannot show, since it has not got them yet or has cut them.
 
 use std::ops::Range;
 
@@ -7,11 +7,13 @@ use crate::local::count_step;
 
 const BITS: u32 = if cfg!(test) { 2 } else { 3 };
 
-/// Of some cells: the first key that wrote any, and the one from which on all are cut.
+/// Of some cells: the first key that wrote any, and the one from which on all are cut,
+/// `until` one saw some of those cuts taken back.
 #[derive(Clone, Copy)]
 struct Life {
     start: KeyIx,
     end: KeyIx,
+    until: KeyIx,
 }
 
 /// The lives of ever longer blocks of cells.
@@ -21,13 +23,15 @@ pub(super) struct Skipper {
 }
 
 impl Skipper {
-    pub fn new(region: &Region, is_ever_out: &[bool]) -> Self {
+    pub fn new(region: &Region, first_out: &[Option<KeyIx>]) -> Self {
         let of_cell = |cell: &Cell| {
-            let lasting = cell.cutters.iter().filter(|&&key| !is_ever_out[key as usize] && cell.menders.is_empty());
+            let cuts = cell.cutters.iter().map(|&key| (first_out[key as usize].unwrap_or(KeyIx::MAX), key));
+            let (until, end) = cuts.max().filter(|_| cell.menders.is_empty()).unwrap_or_default();
             let start = cell.writer.filter(|_| !cell.is_marker).unwrap_or(0);
-            Life { start, end: lasting.copied().min().unwrap_or(KeyIx::MAX) }
+            Life { start, end, until }
         };
-        let both = |a: Life, b: Life| Life { start: a.start.min(b.start), end: a.end.max(b.end) };
+        let both =
+            |a: Life, b: Life| Life { start: a.start.min(b.start), end: a.end.max(b.end), until: a.until.min(b.until) };
         let blocks = region.cells.chunks(1 << BITS).filter_map(|cells| cells.iter().map(of_cell).reduce(both));
         let above = |level: &Vec<Life>| {
             let blocks = level.chunks(1 << BITS).filter_map(|lives| lives.iter().copied().reduce(both));
@@ -51,7 +55,7 @@ impl Skipper {
             count_step();
             let is_hidden = |(level, lives): &(u32, &Vec<Life>)| {
                 let life = lives[(cell >> (level * BITS)) as usize];
-                life.start > version.end || life.end < version.start
+                life.start > version.end || life.end < version.start && version.end < life.until
             };
             let mask = (1 << ((1..).zip(&self.levels).take_while(is_hidden).count() as u32 * BITS)) - 1;
             cell = if forward { (cell | mask) + 1 } else { (cell & !mask).wrapping_sub(1) };

@@ -24,9 +24,12 @@ impl Word {
         self.cells[0]..self.cells[self.cells.len() - 1] + 1
     }
 
+    pub fn text(&self, region: &Region) -> impl Iterator<Item = char> {
+        self.cells.iter().map(|&cell| region.cell(cell).ch)
+    }
+
     pub fn is_spelt_as(&self, other: &Self, region: &Region) -> bool {
-        let [own, theirs] = [self, other].map(|word| word.cells.iter().map(|&cell| region.cell(cell).ch));
-        own.eq(theirs)
+        self.text(region).eq(other.text(region))
     }
 }
 
