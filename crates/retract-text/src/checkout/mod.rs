@@ -84,6 +84,9 @@ pub(crate) struct Checkout {
     pub puts_off_reads: bool,
     /// Somewhere the text may be otherwise than the rule for slots says.
     pub is_irregular: bool,
+    /// The spaces that show for spare ones too. A spare one that only a hold would show is hidden by the rule for slots as well,
+    /// so no flag tells of it.
+    pub doubled: std::collections::BTreeSet<Slot>,
     /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.
     guessed: bool,
     absences: absence::Absences,

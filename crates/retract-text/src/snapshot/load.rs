@@ -15,7 +15,6 @@ struct Loader<'a> {
     from: Columns<Reader<'a>>,
     format: u8,
     history: History,
-    is_irregular: bool,
 }
 
 fn require(holds: bool) -> Result<(), Error> {
@@ -36,7 +35,7 @@ fn holds_op(history: &History, op: Op) -> bool {
 }
 
 pub(super) fn document(from: Columns<Reader>, format: u8) -> Result<Document, Error> {
-    let mut loader = Loader { from, format, history: History::default(), is_irregular: false };
+    let mut loader = Loader { from, format, history: History::default() };
     loader.tables()?;
     let chains = loader.from.tables.count()?;
     loader.history.chains.reserve_loaded(chains);
@@ -45,11 +44,14 @@ pub(super) fn document(from: Columns<Reader>, format: u8) -> Result<Document, Er
     }
     loader.graph()?;
     loader.hashes()?;
-    let fragments = loader.fragments()?;
+    let (fragments, tables) = (loader.fragments()?, &mut loader.from.tables);
+    let (is_irregular, doubled) = if format > 2 { (tables.byte()? != 0, tables.count()?) } else { (false, 0) };
+    let doubled =
+        (0..doubled).map(|_| Ok(Slot { chain: tables.u32()?, n: tables.u32()? })).collect::<Result<_, Error>>()?;
     require(loader.from.each().iter().all(|(_, column)| column.is_empty()))?;
     let mut history = loader.history;
     let mut present = index(&mut history, fragments)?;
-    present.is_irregular = loader.is_irregular;
+    (present.is_irregular, present.doubled) = (is_irregular, doubled);
     history.chains.iter_mut().for_each(Chain::rest);
     Ok(Document { history, present, ..Document::default() })
 }
@@ -191,7 +193,7 @@ impl Loader<'_> {
             ends.note(place, fragment.slots);
             fragments.push(fragment);
         }
-        self.is_irregular = self.format > 2 && from.tables.byte()? != 0;
+
         Ok(fragments)
     }
 }

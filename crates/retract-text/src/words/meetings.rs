@@ -154,7 +154,9 @@ impl<'s, 'a> Scene<'s, 'a> {
         sum.update(sites, key, run);
         let meetings = |name: &KeyIx| {
             count_step();
-            let site = sites.all.get(name).filter(|site| is_met(&site.span) && !sum.is_half_done(site));
+            let site = sites.all.get(name).filter(|site| {
+                is_met(if supplies.is_empty() { &site.span } else { &site.cells }) && !sum.is_half_done(site)
+            });
             let sides = site.into_iter().flat_map(|site| [(site, true), (site, false)]);
             sides.filter(|&(site, new)| seen.is_out(site.edits[0].last()) != new || site.is_held(seen)).map(
                 |(site, new)| {
@@ -216,11 +218,11 @@ impl<'s> Meeting<'_, 's, '_> {
 
     fn hold_typed_back(&self, add: Add<'_, 's>) -> bool {
         let is_hidden = |atom: &Atom| !atom.side(!self.new).is_empty();
-        self.typed_back().map(|needs| self.keep(add, Force::TypedBack, needs, &self.site.span, &is_hidden)).is_some()
+        self.typed_back().map(|needs| self.keep(add, Force::TypedBack, needs, &self.site.cells, &is_hidden)).is_some()
     }
 
     fn hold(&self, add: Add<'_, 's>) {
-        let (&Self { region, key, new, .. }, all) = (self, &self.site.span);
+        let (&Self { region, key, new, .. }, all) = (self, &self.site.cells);
         let mut hold =
             |force, needs, cells: &Span, wanted: &dyn Fn(&Atom) -> bool| self.keep(add, force, needs, cells, wanted);
         if self.scene.dated.iter().any(|atom| !atom.old.is_empty()) {

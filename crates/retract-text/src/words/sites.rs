@@ -16,7 +16,9 @@ use crate::local::count_step;
 pub(super) struct Site<'a> {
     /// Oldest first.
     pub edits: Vec<Rc<Edit<'a>>>,
+    /// From its first word to its last, and the same with the words that came to nothing or were only restyled.
     pub span: Span,
+    pub cells: Span,
     keys: Vec<KeyIx>,
     sides: OnceCell<[Words; 2]>,
     values: [OnceCell<Words>; 2],
@@ -147,8 +149,10 @@ impl<'a> Sum<'a> {
             let mut keys = Vec::from_iter(edits.iter().flat_map(|edit| edit.keys).copied());
             keys.sort_unstable();
             let (sides, values) = Default::default();
+            let cells = hull(edits.iter().filter_map(|edit| reading.row(edit.last()).span.clone())).unwrap_or_default();
             Site {
                 span: hull(edits.iter().filter_map(|edit| edit.span.clone())).unwrap_or_default(),
+                cells,
                 edits,
                 keys,
                 sides,

@@ -16,6 +16,8 @@ pub(crate) struct Glyph {
     pub cell: CellIx,
     /// A space that nobody typed follows it.
     pub parted: bool,
+    /// It is a space, and a spare one follows it.
+    pub has_spare: bool,
 }
 
 /// One version of a region.
@@ -386,11 +388,12 @@ impl<'a> View<'a> {
 
     /// All that shows, each with whether it is a spare space.
     fn glyphs(&self) -> impl Iterator<Item = (Glyph, bool)> {
-        let (mut shown, mut last) = (self.shown_from(0, true).peekable(), None);
+        let (mut shown, mut is_spare) = (self.shown_from(0, true).peekable(), false);
         std::iter::from_fn(move || {
             let cell = shown.next()?;
             let parted = shown.peek().is_some_and(|&next| self.is_parted(cell, next));
-            Some((Glyph { cell, parted }, last.replace(cell).is_some_and(|last| self.is_spare_space(last, cell))))
+            let has_spare = shown.peek().is_some_and(|&next| self.is_spare_space(cell, next));
+            Some((Glyph { cell, parted, has_spare }, std::mem::replace(&mut is_spare, has_spare)))
         })
     }
 

@@ -41,6 +41,8 @@ struct Verdict {
     shows: bool,
     /// A space follows the last.
     parted: bool,
+    /// The last is a space that stands for several.
+    has_spare: bool,
 }
 
 impl Checkout {
@@ -82,12 +84,10 @@ impl Checkout {
         let (mut verdicts, mut read, mut guards) = (Vec::new(), Vec::new(), Vec::new());
         let mut surveyor = Surveyor::new(self.view(history));
         let mut decide = |gathered: Gathered| {
-            gathered.decide(history, &mut verdicts);
-            let first = read.len();
+            gathered.decide(self.view(history), &mut verdicts);
             let first = read.len();
             read.extend(gathered.strips.iter().map(|strip| strip.slots));
             // It has not been decided.
-            read[first].start += u32::from(gathered.is_cut[0]);
             read[first].start += u32::from(gathered.is_cut[0]);
             guards.extend(gathered.strips.iter().filter(|strip| strip.is_guard()).map(|strip| strip.slots));
         };
@@ -103,7 +103,9 @@ impl Checkout {
         read
     }
 
-    fn enforce(&mut self, history: &History, Verdict { slots, shows, parted }: Verdict, watch: &mut Watch) {
+    fn enforce(&mut self, history: &History, Verdict { slots, shows, parted, has_spare }: Verdict, watch: &mut Watch) {
+        self.doubled.extract_if(slots.first()..=slots.last(), |_| true).for_each(drop);
+        self.doubled.extend(has_spare.then(|| slots.last()));
         let mut rest = slots;
         while !rest.is_empty() {
             let at = self.tree.find(rest.first());
@@ -132,9 +134,10 @@ impl Checkout {
 
 impl Gathered {
     /// Adds a verdict for all that is not yet as it should be.
-    fn decide(&self, history: &History, verdicts: &mut Vec<Verdict>) {
-        let page = self.page(history);
-        let mut shown = page.iter().map(|glyph| (self.slots[glyph.cell as usize], glyph.parted)).peekable();
+    fn decide(&self, view: View, verdicts: &mut Vec<Verdict>) {
+        let page = self.page(view.history);
+        let mut shown =
+            page.iter().map(|glyph| (self.slots[glyph.cell as usize], glyph.parted, glyph.has_spare)).peekable();
         let last = self.strips.len() - 1;
         for (index, strip) in self.strips.iter().enumerate().filter(|(_, strip)| strip.form != Form::Marker) {
             let first = verdicts.len();
@@ -148,14 +151,19 @@ impl Gathered {
                 // Whether a space at the start is spare depends on what lies outside.
                 let is_first = index == 0 && slot == strip.slots.first() && self.is_cut[0];
                 let shows = if is_first { strip.visible } else { glyph.is_some() };
-                if shows == strip.visible && parted == was_parted {
+                let had_spare = view.doubled.contains(&slot);
+                let has_spare =
+                    if is_end && index == last && self.is_cut[1] { had_spare } else { glyph.is_some_and(|it| it.2) };
+                if shows == strip.visible && parted == was_parted && has_spare == had_spare {
                     continue;
                 }
                 match verdicts[first..].last_mut() {
-                    Some(open) if open.shows == shows && !open.parted && open.slots.end == slot.n => {
-                        (open.slots.end, open.parted) = (slot.n + 1, parted);
+                    Some(open)
+                        if open.shows == shows && !open.parted && !open.has_spare && open.slots.end == slot.n =>
+                    {
+                        (open.slots.end, open.parted, open.has_spare) = (slot.n + 1, parted, has_spare);
                     }
-                    _ => verdicts.push(Verdict { slots: slot.into(), shows, parted }),
+                    _ => verdicts.push(Verdict { slots: slot.into(), shows, parted, has_spare }),
                 }
             }
         }
@@ -179,7 +187,14 @@ impl View<'_> {
             }
             rest.start = slots.end;
         }
-        !fragment.is_parted()
+        !fragment.is_parted() && !self.has_spare(fragment.slots)
+    }
+
+    #[inline]
+    fn has_spare(self, slots: Slots) -> bool {
+        !self.doubled.is_empty()
+            && !slots.is_empty()
+            && self.doubled.range(slots.first()..=slots.last()).next().is_some()
     }
 
     /// The same for the words in a range of the text. No edit within it that has seen everything is then read.
@@ -198,13 +213,13 @@ impl View<'_> {
         self.is_irregular
     }
 
-    /// The same for a fragment, and on each side up to so many blanks. Of a long hidden stretch only the start is read.
+    /// The same for a fragment, and on each side up to so many blanks. A long hidden stretch is left to the survey.
     fn is_regular_around(self, at: Cursor, blanks: usize) -> bool {
         const MOST_FRAGMENTS: usize = 48;
         let side = |forward: bool| {
             let (mut at, mut blanks) = (at, blanks as isize);
             for _ in 0..MOST_FRAGMENTS {
-                let Some(next) = (if forward { self.next(at) } else { self.prev(at) }) else { break };
+                let Some(next) = (if forward { self.next(at) } else { self.prev(at) }) else { return true };
                 let fragment = self.tree.get(next);
                 if !self.is_regular(next) {
                     return false;
@@ -218,12 +233,12 @@ impl View<'_> {
                         .take(2)
                         .count() as isize;
                     if blanks <= 0 {
-                        break;
+                        return true;
                     }
                 }
                 at = next;
             }
-            true
+            false
         };
         self.is_regular(at) && side(false) && side(true)
     }
@@ -236,16 +251,15 @@ impl View<'_> {
     /// The spaces that are hidden only because they follow one in a range of the text, each with that one's offset.
     pub(crate) fn spare_spaces(self, range: Range<u32>) -> Vec<(u32, Slot)> {
         let (mut spare, mut surveyor) = (Vec::new(), Surveyor::new(self));
-        let near = self.is_irregular.then(|| self.fragments_in(range.clone())).into_iter().flatten();
-        for (at, fragment) in near.filter(|it| !it.1.visible() && !it.1.slots.is_empty()) {
-            let is_due = fragment.slots.each().any(|slot| self.history.char(slot) == ' ') && !self.is_regular(at);
+        let near = (!self.doubled.is_empty()).then(|| self.fragments_in(range.clone())).into_iter().flatten();
+        for (_, fragment) in near.filter(|it| self.has_spare(it.1.slots)) {
             let mut add = |gathered: Gathered| {
                 let slots =
                     Reading::of(&gathered.region).spare_spaces().into_iter().map(|cell| gathered.slots[cell as usize]);
                 let with_offset = slots.map(|slot| (self.offset_of(self.point_before(slot)).chars - 1, slot));
                 spare.extend(with_offset.filter(|it| range.contains(&it.0)));
             };
-            is_due.then(|| surveyor.region_at(fragment.slots.first(), &mut add));
+            surveyor.region_at(fragment.slots.first(), &mut add);
         }
         spare
     }
