@@ -178,9 +178,9 @@ impl<'a> Sieve<'a> {
         let (mut cells, mut page) = ((0..).zip(&gathered.slots), Vec::<Glyph>::new());
         view.each_visible(text, |slots| match page.last_mut().filter(|_| slots.first().is_space()) {
             Some(last) => last.parted = true,
-            None => page.extend(
-                slots.each().filter_map(|slot| Some(Glyph { cell: cells.find(|it| *it.1 == slot)?.0, parted: false })),
-            ),
+            None => page.extend(slots.each().filter_map(|slot| {
+                Some(Glyph { cell: cells.find(|it| *it.1 == slot)?.0, parted: false, has_spare: false })
+            })),
         });
         let mark = |[first, last]: [u32; 2]| {
             let start = view.offset_of(view.point_before(gathered.slots[first as usize]));

@@ -5,6 +5,7 @@ use fastrand::Rng;
 use super::story::{Act, Story, Way};
 use super::twin::Twin;
 use crate::tests::replica::{created, signed};
+use crate::words::spelling::is_stop;
 use crate::{
     Action, Change, ChangeId, Choice, Choices, Document, Edit, Error, OwnUndo, Patches, Received, RunId, Selection,
     Splice, Step, Unit, Version, Written,
@@ -190,7 +191,12 @@ impl Play {
         let Some(&Splice { at, delete, insert }) = step.splice() else {
             return self.note(who, &format!("r{index} {step:?}"), &written.patches);
         };
+        let ends_sentence = |text: &[char]| text.iter().rfind(|it| **it != ' ').is_none_or(|&it| is_stop(it));
+        let may_climb = self.writers.len() > 1 && [at, at + delete].into_iter().any(|at| ends_sentence(&wanted[..at]));
         let cut = String::from_iter(wanted.splice(at..at + delete, insert.chars()));
+        // Here the two origins differ. Only the engine's text makes way for unseen markers at a sentence's end, which can
+        // decide a tie. And only the engine writes or deletes a space so that a key is exact.
+        self.twin.take_if(|twin| may_climb || twin.text(who) != String::from_iter(&wanted));
         self.note(who, &format!("r{index} {at}[{cut:?}|{insert:?}]"), &written.patches)?;
         let document = &self.writers[who].document;
         if document.is_adjusted(&written.id) {
