@@ -117,6 +117,14 @@ impl<'a> Draft<'a> {
         hunks
     }
 
+    /// Writes operations that go by slots alone, and reads the words there only once they are all in.
+    pub fn together(&mut self, write: impl FnOnce(&mut Self)) {
+        let was_put_off = std::mem::replace(&mut self.checkout.puts_off_reads, true);
+        write(self);
+        self.checkout.puts_off_reads = was_put_off;
+        self.checkout.finish(self.history, Unsettled::new(), &mut Watch::Trail(&mut self.trail));
+    }
+
     /// Returns the operation's name and its slots.
     pub fn write(&mut self, operation: &Operation) -> (Op, Slots) {
         let mut operation = Cow::Borrowed(operation);

@@ -61,3 +61,17 @@ pub(super) fn role_of(view: View, marker: &Marker) -> Role {
     let opens = marker.role.is_some_and(|(link, _)| link == Link::Opens);
     Role::Marker { opens, by_lines: grain_of(view, marker) == Grain::Line }
 }
+
+/// How many of a gap's markers a whole sentence or line passes, to be outside as many ranges as it can. A sentence
+/// stays in the line that follows, and neither goes into the middle of another.
+pub(super) fn outside(view: View, markers: &[Marker], grain: Grain) -> usize {
+    let (mut best, mut depth) = ((0, 0), 0);
+    for (passed, marker) in (1..).zip(markers) {
+        depth += marker.bounds.map_or(0, |bounds| if bounds.opens { 1 } else { -1 });
+        let (own, opens) = (grain_of(view, marker), marker.role.is_some_and(|(link, _)| link == Link::Opens));
+        if own > grain || (own == grain && !opens && depth <= best.1) {
+            best = (passed, depth);
+        }
+    }
+    best.0
+}

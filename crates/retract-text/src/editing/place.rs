@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use retract_prose::Grain;
 use retract_prose::placing::{CONTEXT, Gap, Lean, Role, begins_row, most_typed};
 
+use super::gaps::slot_before;
 use super::hidden::{NOBODY, in_order};
-use super::leans::{has_passed, role_of};
+use super::leans::{has_passed, outside, role_of};
 use super::row::Row;
 use crate::checkout::{Point, Stretch, View};
 use crate::local::{Op, Slot};
@@ -150,5 +152,13 @@ pub(super) fn place(view: View, last: Op, cut: Range<u32>, text: &str, spare: Op
 pub(super) fn arrival(view: View, last: Op, at: u32, text: &str) -> (Option<Slot>, Lean) {
     let reading = Reading::of(view, &Row::none(view, last), at..at, view.slot_left_of(at));
     let (place, lean) = reading.gap().arrival(&Vec::from_iter(text.chars()));
-    (reading.slot_before(place), lean)
+    let markers = view.markers_between(reading.sides[0], reading.sides[1]);
+    let passed = match lean {
+        Lean::Lines => outside(view, &markers, Grain::Line),
+        Lean::Sentences | Lean::NextLine => outside(view, &markers, Grain::Sentence),
+        _ => return (reading.slot_before(place), lean),
+    };
+    let order = |slot: &Option<Slot>| slot.map(|slot| view.order(view.point_before(slot)));
+    let after = std::cmp::max_by_key(reading.slot_before(place), markers[..passed].last().map(|it| it.slot), order);
+    (markers.get(passed).map_or(after, |next| std::cmp::min_by_key(after, slot_before(view, next.slot), order)), lean)
 }

@@ -37,6 +37,10 @@ pub(super) fn has_spaces(view: View, splice: &Splice) -> bool {
 
 /// Writes one step. `note` goes on its first operation.
 pub(super) fn write_step(draft: &mut Draft, splice: &Splice, how: How, note: Option<Effect>) {
+    draft.together(|draft| write_operations(draft, splice, how, note));
+}
+
+fn write_operations(draft: &mut Draft, splice: &Splice, how: How, note: Option<Effect>) {
     let (view, last, cut) = (draft.view(), draft.last(), splice.at as u32..(splice.at + splice.delete) as u32);
     // An earlier part of the same splice may have let a word go. The check of the whole then finds that.
     let cut = cut.start.min(view.size().chars)..cut.end.min(view.size().chars);

@@ -110,7 +110,7 @@ impl Plan {
             return;
         }
         let destination = chosen.unwrap_or_else(|| destination(draft, to, &text));
-        write_markers(draft, destination, &parts, [leans::opens(grain, len), closes], is_edit);
+        draft.together(|draft| write_markers(draft, destination, &parts, [leans::opens(grain, len), closes], is_edit));
     }
 }
 
