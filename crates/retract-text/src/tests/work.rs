@@ -256,3 +256,27 @@ fn sending_the_end_of_a_burst_again_reads_none_of_the_rest() {
         assert!(long <= short + short / 10, "{short} steps for the last twenty of 100 changes, and {long} of 2,000");
     }
 }
+
+#[test]
+fn a_key_an_overwrite_and_an_agents_edit_each_take_a_few_steps_however_many_came_before() {
+    let overwrites = |count: usize| {
+        let mut document = created("Pay 30 days.");
+        for turn in 0..count {
+            let run = document.start("lawyer");
+            document.splice(run, 4, 2, ["45", "60", "91"][turn % 3]);
+        }
+    };
+    let rewording = |count: usize| {
+        let mut document = created(&"The fee is due now. ".repeat(count));
+        let agent = document.start("agent");
+        (0..count).for_each(|edit| _ = document.splice(agent, edit * 20 + 4, 3, "tax"));
+    };
+    let typing = |count: usize| {
+        let mut document = created("");
+        let mut typist = Typist { run: document.start("lawyer"), rng: Rng::with_seed(1), from_end: 0 };
+        (0..count).for_each(|_| typist.press(&mut document, 0));
+    };
+    let jobs: [(&dyn Fn(usize), usize); 3] = [(&overwrites, 2_000), (&rewording, 40_000), (&typing, 40_000)];
+    let each = jobs.map(|(job, count)| steps(|| job(count)) / count as u64);
+    assert!(each.iter().all(|&steps| steps < 1), "{each:?} steps for each");
+}

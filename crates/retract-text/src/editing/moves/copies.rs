@@ -28,7 +28,10 @@ fn place_of(draft: &mut Draft, copy: Half) -> Option<u32> {
     let (text, target) = (copy.text(view), copy.target(view));
     (draft.may_move() && !copy.edits(view).any(|edit| view.is_vetoed(view.history, edit))).then_some(())?;
     let [hunk] = &draft.rewrites_without(&[target])[..] else { return None };
-    (hunk.inserted == text && hunk.removed.is_empty()).then_some(hunk.at.chars)
+    // A space that the copy had to write beside it is derived again without it.
+    let space = Some(&hunk.removed[..]).filter(|it| ["", " "].contains(it))?;
+    let side = [[&text, space], [space, &text]].iter().position(|it| hunk.inserted == it.concat())?;
+    Some(hunk.at.chars + side as u32)
 }
 
 /// Deletes a range by moving it to where a copy is, in place of that, and there has it `reworded` at its new offset.
