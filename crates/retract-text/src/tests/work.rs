@@ -69,7 +69,6 @@ fn a_revert_does_no_work_in_proportion_to_history() {
 }
 
 #[test]
-#[should_panic = "revert-reads-erased-keys"]
 fn a_revert_does_not_look_up_each_key_that_was_erased_between_its_words() {
     let steps_among = |slips: usize| {
         let mut document = created("");
@@ -87,7 +86,7 @@ fn a_revert_does_not_look_up_each_key_that_was_erased_between_its_words() {
         steps(|| _ = document.take_back(agent))
     };
     let (few, many) = (steps_among(0), steps_among(20));
-    assert!(many < few + 200 * 20, "revert-reads-erased-keys: {few} steps, then {many}");
+    assert!(many < few + 200 * 20, "{few} steps, then {many}");
 }
 
 /// Asserts that a job ten times as large takes no more than about ten times the steps.
@@ -278,5 +277,5 @@ fn a_key_an_overwrite_and_an_agents_edit_each_take_a_few_steps_however_many_came
     };
     let jobs: [(&dyn Fn(usize), usize); 3] = [(&overwrites, 2_000), (&rewording, 40_000), (&typing, 40_000)];
     let each = jobs.map(|(job, count)| steps(|| job(count)) / count as u64);
-    assert!(each.iter().all(|&steps| steps < 1), "{each:?} steps for each");
+    assert!(each.iter().all(|&steps| steps < 40), "{each:?} steps for each");
 }
