@@ -34,6 +34,11 @@ pub(super) struct Subject {
     pub taken: bool,
 }
 
+/// The change that a mark is about, if that is no edit. All such marks are at the start of the text.
+fn setting_of(mark: &Mark) -> Option<Op> {
+    matches!(mark.why, Why::Renamed | Why::Shared | Why::Created).then(|| mark.by[0])
+}
+
 impl Document {
     /// What a revert leaves alone as things stand now. An undo's report is that of the revert it undoes.
     pub fn report(&self, revert: RunId) -> Result<Report, Error> {
@@ -113,7 +118,7 @@ impl<'v> View<'v> {
     /// Those that pass, in order.
     pub(super) fn name_marks(self, mut marks: Vec<Mark>, filter: &mut Filter) -> Vec<Named<Mark>> {
         marks.sort_by_key(|mark| (mark.at, mark.why, mark.moved, mark.len));
-        marks.dedup_by_key(|mark| (mark.at, mark.why, mark.moved));
+        marks.dedup_by_key(|mark| (mark.at, mark.why, mark.moved, setting_of(mark)));
         let named = marks.into_iter().take_while(|_| affords(NAME_STEPS)).map(|mark| self.name_mark(mark));
         named.filter(|it| filter.passes(it)).collect()
     }
@@ -126,8 +131,8 @@ impl<'v> View<'v> {
             let text = self.slice(mark.at.chars as usize..(mark.at + mark.len).chars as usize);
             id = format!("{id}-{:08x}", short_digest(text.as_bytes()));
         }
-        if matches!(mark.why, Why::Renamed | Why::Shared | Why::Created) {
-            id = format!("{kind}-{}", self.history.run_of(mark.by[0].chain).id).to_lowercase();
+        if let Some(setting) = setting_of(&mark) {
+            id = format!("{kind}-{}", self.history.run_of(setting.chain).id).to_lowercase();
         }
         mark.by = self.earliest(mark.by);
         Named { settled_by: self.settler(&id), id, mark }
