@@ -165,7 +165,7 @@ impl History {
     pub(crate) fn part<'a>(&self, view: &View, op: OpId, after: bool, all: &'a [Word]) -> Cow<'a, [Word]> {
         let is_on_page = |key: OpId| self.ops[op].seen.has(key) || after && key == op;
         let is_seam = |left: SlotId, right: SlotId| {
-            let mut there = view.seams[left].iter().filter(|seam| is_on_page(seam.key) && !is_on_page(seam.next));
+            let there = view.seams[left].iter().filter(|seam| is_on_page(seam.key) && !is_on_page(seam.next));
             there.map(|seam| &self.ops[seam.last]).any(|last| {
                 let rank =
                     if last.seen.has(self.slots[right].writer) { &last.key.order.rank } else { &view.order.rank };
