@@ -134,7 +134,7 @@ impl<'a> Meeting<'a> {
                 hold(Force::Site, vec![at], &|atom| atom.side(new).contains(end));
             }
         }
-        if op.supplies.is_empty() || view.is_out(key) {
+        if !new || op.supplies.is_empty() || view.is_out(key) {
             return;
         }
         let is_supplied = |word: &Word| op.supplies.contains(&word.slots[0]);

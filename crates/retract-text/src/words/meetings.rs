@@ -236,7 +236,7 @@ impl<'s> Meeting<'_, 's, '_> {
             }
         }
         let supplies = &region.key(key).supplies;
-        if supplies.is_empty() || self.sum.view.is_out(key) {
+        if !new || supplies.is_empty() || self.sum.view.is_out(key) {
             return;
         }
         let is_supplied = |word: &Word| supplies.binary_search(&word.cells[0]).is_ok();
