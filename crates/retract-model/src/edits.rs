@@ -164,8 +164,12 @@ impl History {
         view.words = words;
         view.atoms = self.atoms(view);
         for row in rows {
-            let atoms =
-                view.atoms.iter().filter(|it| it.revised.is_none() && row.contains(&it.date)).cloned().collect();
+            let atoms = view
+                .atoms
+                .iter()
+                .filter(|it| it.revised.is_none() && row.binary_search(&it.date).is_ok())
+                .cloned()
+                .collect();
             view.edits.push(Rc::new(Edit { atoms, ..self.add_up(view, row) }));
         }
     }
@@ -218,11 +222,20 @@ impl History {
                             && it.old == atom.old
                             && it.revised.is_some_and(|by| op.row.contains(&by))
                             && view.standing(it.date) == view.standing(key)
+                            && atom.marks.iter().all(|mark| it.marks.contains(mark))
                     });
                     atom.date = same.map_or(atom.date, |at| revised.remove(at).date);
                     // Erasing one's own space can join two words. But one that only a neighbour made read otherwise is no atom.
                     if atom.marks.is_empty() {
                         std::mem::swap(&mut atom.marks, &mut atom.slips);
+                    }
+                    // A letter that its own run erased and then mended comes and goes with its writing again.
+                    for mark in atom.marks.clone().into_iter().map(|it| (self.slots[it.1].writer, it.1)) {
+                        let is_own = (self.ops[mark.0].run, view.standing(mark.0)) == (op.run, view.standing(key));
+                        let lacks = |it: &Atom| !it.marks.contains(&mark) && !it.slips.contains(&mark);
+                        if is_own && !self.slots[mark.1].menders.is_empty() && atoms.iter().chain([&atom]).all(lacks) {
+                            atom.marks.push(mark);
+                        }
                     }
                     atoms.extend((!atom.marks.is_empty()).then_some(atom));
                     continue;

@@ -96,6 +96,8 @@ impl History {
         {
             self.site_holds(view, key, |at, hold| holds[at].push(hold));
         }
+        // An atom that acts only so that its word can be deleted holds no site.
+        let mut is_idle = vec![false; count];
         for (at, atom) in atoms[..count].iter().enumerate().rev() {
             if holds[at].is_empty() && !acts[at] && chosen.is_empty() {
                 continue;
@@ -104,9 +106,12 @@ impl History {
             // What would not return anyway need not be kept away.
             let has_ground = ground.iter().all(|&it| {
                 let mut all = holds[it].iter().filter(|hold: &&Hold| hold.needs.iter().all(|&it| acts[it]));
-                acts[it] || self.as_seen(atom.date, &atoms[it]) == Some(false) || all.next().is_some()
+                self.as_seen(atom.date, &atoms[it]) == Some(acts[it]) || all.next().is_some()
             });
             own.retain(|hold| hold.needs.iter().all(|&it| acts[it]) && (has_ground || hold.force != Force::TypedBack));
+            own.retain(|hold| hold.force == Force::Word || !hold.needs.iter().any(|&it| is_idle[it]));
+            let deletes = |hold: &Hold| hold.needs.iter().all(|&it| is_idle[it] || atoms[it].new.is_empty());
+            is_idle[at] = view.is_out(atom.date) && own.iter().all(|hold| hold.force == Force::Word && deletes(hold));
             own.sort_by_key(|hold| std::cmp::Reverse((hold.force, self.age(hold.key))));
             // A word that its run has revised shows only for a holder who saw it, and while nothing takes its place.
             let is_covered =

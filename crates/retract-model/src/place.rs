@@ -16,9 +16,15 @@ impl History {
     /// Gives the cells that it leaves, and which of them it has typed.
     pub(crate) fn write_splice(&mut self, op: OpId, splice: &Splice) -> (Vec<Cell>, Range<usize>) {
         let (seen, run) = (self.ops[op].seen.clone(), self.ops[op].run);
-        let (range, mut cells) = (seen.cells_of(splice.at..splice.at + splice.delete), seen.cells.clone());
+        let (mut range, mut cells) = (seen.cells_of(splice.at..splice.at + splice.delete), seen.cells.clone());
         let is_own = |op: OpId| seen.has(op) && self.ops[op].run == run;
         let own: Vec<SlotId> = (0..self.slots.len()).filter(|&slot| is_own(self.slots[slot].writer)).collect();
+        // A row that types on deletes the spare spaces at its caret, or hidden text would part it in two.
+        if let Some(&left) = seen.page[..splice.at].last().filter(|_| range.is_empty() && !splice.insert.is_empty())
+            && cells[left].slot.is_some_and(|slot| own.last() == Some(&slot))
+        {
+            range.start = left + 1;
+        }
         for at in range.start.saturating_sub(NEAR)..cells.len().min(range.end + NEAR) {
             if cells[at].slot.is_none() {
                 // It goes on the far side of any hidden text, so that typing may go anywhere in that.
@@ -35,7 +41,10 @@ impl History {
 
         // The row is the run's newest letters, as far as they stand before the caret or it has erased them.
         let cutters = |slot: SlotId| self.deleters(slot, |it| it.0 == op || seen.standing(it.0) == Standing::InEffect);
-        let own_cutter = |slot: SlotId| cutters(slot).filter(|&it| self.ops[it].run == run).max();
+        let own_cutter = |slot: SlotId| {
+            let spender = Some(self.slots[slot].writer).filter(|&it| self.is_spent((it, slot)) && !seen.is_out(it));
+            cutters(slot).chain(spender).filter(|&it| self.ops[it].run == run).max()
+        };
         let (mut start, mut goes_on) = (range.start, false);
         let older = own.iter().rev().find(|&&slot| {
             let is_next =
@@ -84,6 +93,11 @@ impl History {
                 after = Some(self.write(op, after, letter, Form::Text, std::mem::replace(&mut lean, Lean::Free)));
                 row.extend(after);
             }
+        }
+        // A derived space before letters that are written again would be lost with them.
+        if start > 0 && cells[start - 1].slot.is_none() && seen.cells[start].slot.is_some_and(|it| !row.contains(&it)) {
+            let sides = [start - 2, start].map(|at| seen.cells[at].slot.expect("a derived space is between two slots"));
+            cells[start - 1].slot = Some(self.write(op, Some(sides[0]), ' ', Form::Soft(sides), Lean::Ends));
         }
         let rank = self.order(|it| it == op || seen.has(it), |it| !seen.is_out(it)).rank;
         row.sort_by_key(|&slot| rank[slot]);

@@ -45,8 +45,12 @@ impl History {
         let is_its = |op: OpId| self.names(target, op) && view.standing(op) != Standing::Withdrawn;
         whole.standings =
             (0..self.ops.len()).map(|op| if is_its(op) { Standing::Absent } else { view.standing(op) }).collect();
-        self.read_edits(&mut whole);
-        let mut sites = self.sites(&whole, whole.edits.iter().filter(|edit| is_its(edit.last())), &whole);
+        let mut pairs = view.ops.iter().flat_map(|&op| Some([self.previous(op)?, op]));
+        let is_read_so =
+            pairs.all(|[a, b]| is_its(a) == is_its(b) && (!is_its(a) || view.standing(a) == view.standing(b)));
+        (!is_read_so).then(|| self.read_edits(&mut whole));
+        let whole = if is_read_so { view } else { &whole };
+        let mut sites = self.sites(whole, whole.edits.iter().filter(|edit| is_its(edit.last())), whole);
         sites.sort_by_key(|site| *site.span(&view.order).start());
         sites
     }

@@ -11,6 +11,9 @@ use crate::order::Order;
 use crate::spelling::{Word, is_joined};
 use crate::{Form, History, How, Mark, OpId, SlotId, Target, Version};
 
+/// Beside so many characters without a space, racing letters always meet. So no key can part the far end of a long word.
+const LONG_WORD: usize = 64;
+
 #[derive(Clone, Copy)]
 pub(crate) struct Cell {
     pub(crate) letter: char,
@@ -274,7 +277,11 @@ impl History {
         // Two who type side by side, and know of it, see their letters meet, as they would without the race.
         let are_typing = |a: SlotId, b: SlotId| {
             let (last, have_raced) = self.last_keys(view, [a, b]);
-            have_raced && last.iter().any(|&a| last.iter().any(|&b| a != b && self.saw(a, self.ops[b].row[0])))
+            let (before, after) = slots.split_at(slots.partition_point(|&it| view.order.rank[it] < view.order.rank[b]));
+            let mut sides = [before.last_chunk::<LONG_WORD>(), after.first_chunk()].into_iter().flatten();
+            let is_long = sides.any(|side| side.iter().all(|&it| self.slots[it].letter.is_ascii_graphic()));
+            have_raced
+                && (is_long || last.iter().any(|&a| last.iter().any(|&b| a != b && self.saw(a, self.ops[b].row[0]))))
         };
         for (at, &slot) in slots.iter().enumerate() {
             if at > 0

@@ -106,7 +106,9 @@ impl Gap<'_> {
                 role => role,
             };
         }
-        // A cut begins a new row.
+        // A cut of more than spaces begins a new row.
+        let since =
+            if self.slots[cut].iter().all(|it| it.0 == ' ' || !matches!(it.1, Role::Cut { .. })) { 0 } else { since };
         let older = self.all(|it| matches!(it, Role::Typed { n, .. } if n < since)).next_back();
         let start = older.map_or(0, |at| at + 1);
         let typed = slots[..start].iter().filter(|it| matches!(it.1, Role::Typed { .. })).map(|it| &it.0);
@@ -130,19 +132,37 @@ impl Gap<'_> {
                 None => spans.push((go, time, at..at)),
             }
         }
-        let is_over = |at: usize, time: u32| spans.iter().any(|it| it.1 > time && it.2.contains(&at));
+        let is_in_erased_word = |at: usize| {
+            let is_erased = |side: &mut dyn Iterator<Item = &(char, Role)>| {
+                let mut letters = side.take(MOST_NESTED).take_while(|it| is_letter(it.0));
+                letters.find(|it| !matches!(it.1, Role::Cut { .. })).is_some_and(|it| it.1 == Role::Erased)
+            };
+            is_erased(&mut self.slots[..at].iter().rev()) && is_erased(&mut self.slots[at..].iter())
+        };
+        let is_over = |at: usize, time: u32| {
+            time != NOW && is_in_erased_word(at) || spans.iter().any(|it| it.1 > time && it.2.contains(&at))
+        };
         let cut = |at: usize| match self.slots[at].1 {
             Role::Cut { n, time, is_slip } if !is_over(at, time) => Some((n, time, at, is_slip)),
             _ => None,
         };
         let cuts = || (0..self.slots.len()).filter_map(cut);
-        let (since, ..) = cuts().filter(|it| !it.3).max()?;
+        // A row that has erased all its words replaces those, as one splice over them would.
+        let has_erased_all = self.all(|it| matches!(it, Role::Typed { .. })).next().is_none();
+        let newest = cuts().max()?.0;
+        let has_erased_all =
+            has_erased_all && cuts().filter(|it| it.0 == newest && is_letter(self.slots[it.2].0)).nth(1).is_some();
+        let (since, ..) = cuts().filter(|it| !it.3 || has_erased_all).max()?;
         let all = Vec::from_iter(cuts().filter(|it| it.0 == since));
         let steps = Vec::from_iter(all.chunk_by(|a, b| a.1 == b.1));
         let mut by_age = Vec::from_iter(0..steps.len());
         by_age.sort_by_key(|&at| steps[at][0].1);
         let [mut first, mut last] = [by_age.pop()?; 2];
-        while let Some(next) = by_age.pop_if(|at| *at == last + 1 || *at + 1 == first && steps[*at].len() == 1) {
+        // One splice can lie around an older cut, and backspaces pass over one.
+        let newest = steps[first][0].1;
+        while let Some(next) = by_age.pop_if(|&mut at| {
+            at == last + 1 || steps[at][0].1 == newest || (at > last || at + 1 == first) && steps[at].len() == 1
+        }) {
             (first, last) = (first.min(next), last.max(next));
         }
         // The rest of its last word may have gone before a slip.
@@ -235,6 +255,10 @@ impl Gap<'_> {
                 continue;
             }
             let due = last.is_none_or(|it| it.0 != kind).then(|| self.due(kind, cut, &row[..index], &row[index..]));
+            // A word that a slip had drawn over hidden text goes back to where it was first typed.
+            let is_copy = |pair: &[(char, Role)]| pair.iter().zip(&row[index..]).all(|(it, &c)| *it == (c, Role::Slip));
+            let copy = old.filter(|_| kind == Kind::Body).and_then(|at| self.slots[..at].windows(2).position(is_copy));
+            let due = due.map(|due| (copy.unwrap_or(due.0), due.1));
             let due = due.filter(|due| last.is_none_or(|it| it.1 < due.0 && self.are_apart(it.1, due.0)));
             let place = due.map_or_else(|| last.map_or(0, |it| it.1), |it| it.0);
             if let Some(at) = old.filter(|&at| !self.are_apart(at, place)) {

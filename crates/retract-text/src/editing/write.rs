@@ -10,7 +10,7 @@ use super::place::{Part, Placed, place};
 use crate::Splice;
 use crate::checkout::{OpSet, View};
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, Operation};
+use crate::local::{Aside, Effect, Link, Operation, Slot};
 use crate::words::How;
 
 /// The numbers of the effect `Soft` on an aside that is one step with the operation before it. It writes a space that
@@ -57,7 +57,11 @@ fn write_operations(draft: &mut Draft, splice: &Splice, how: How, note: Option<E
     });
     // A space that is hidden only because it follows another goes with that one.
     let mut spare = view.spare_spaces(cut.start.saturating_sub(1)..cut.end);
-    let cut_spare = Vec::from_iter(spare.extract_if(.., |it| it.0 >= cut.start).map(|it| it.1));
+    // It also goes if a row types on there, which hidden text would else part in two.
+    let is_newest = |slot: Slot| view.are_one_run(slot.chain, last.chain) && slot.n + 1 == view.next_slot(last).n;
+    let types_on =
+        !spare.is_empty() && cut.is_empty() && !splice.insert.is_empty() && is_newest(view.slot_at(cut.start - 1).0);
+    let cut_spare = Vec::from_iter(spare.extract_if(.., |it| types_on || it.0 >= cut.start).map(|it| it.1));
 
     let Placed { mut erased, mut parts, mended } =
         place(view, last, cut.clone(), splice.insert, spare.last().map(|it| it.1));

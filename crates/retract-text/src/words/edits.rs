@@ -264,11 +264,21 @@ impl<'a> Sum<'a> {
                             && it.old == atom.old
                             && it.revised.is_some_and(|by| reading.goes_on(key, by))
                             && view.standing(it.date) == view.standing(key)
+                            && atom.marks.iter().all(|mark| it.marks.contains(mark))
                     });
                     atom.date = same.map_or(atom.date, |at| revised.remove(at).date);
                     // Erasing one's own space can join two words. But one that only a neighbour made read otherwise is no atom.
                     if atom.marks.is_empty() {
                         atom.marks = std::mem::take(&mut atom.slips).into();
+                    }
+                    // A letter that its own run erased and then mended comes and goes with its writing again.
+                    let mended = atom.marks.iter().map(|it| it.1).filter(|&cell| !region.cell(cell).menders.is_empty());
+                    for mark in Vec::from_iter(mended.filter_map(|cell| Some((region.cell(cell).writer?, cell)))) {
+                        let hand = |key: KeyIx| (region.key(key).run, view.standing(key));
+                        let lacks = |it: &Atom| !it.marks.contains(&mark) && !it.slips.contains(&mark);
+                        if hand(mark.0) == hand(key) && atoms.iter().chain([&atom]).all(lacks) {
+                            atom.marks.push(mark);
+                        }
                     }
                     atoms.extend((!atom.marks.is_empty()).then_some(atom));
                     continue;

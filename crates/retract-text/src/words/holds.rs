@@ -161,6 +161,8 @@ impl Reading<'_> {
         }
         atoms.sort_by_key(|it| Reverse(it.0.id()));
         let mut decided = FxHashMap::<AtomId, bool>::default();
+        // An atom that acts only so that its word can be deleted holds no site.
+        let mut idle = FxHashSet::<AtomId>::default();
         for (atom, knot) in atoms {
             let acts = |it: &Atom| decided.get(&it.id()).copied().unwrap_or(it.revised.is_none() && it.acts(view));
             let mut own = holds.remove(&atom.id()).unwrap_or_default();
@@ -179,9 +181,14 @@ impl Reading<'_> {
             // What would not return anyway need not be kept away.
             let has_ground = ground.iter().all(|it| {
                 let mut all = holds.get(&it.id()).into_iter().flatten();
-                acts(it) || self.as_seen(atom.date, it) == Some(false) || all.any(counts)
+                self.as_seen(atom.date, it) == Some(acts(it)) || all.any(counts)
             });
             own.retain(|hold| counts(hold) && (has_ground || hold.force != Force::TypedBack));
+            own.retain(|hold| hold.force == Force::Word || !hold.needs.iter().any(|it| idle.contains(&it.id())));
+            let deletes = |hold: &Hold| hold.needs.iter().all(|it| idle.contains(&it.id()) || it.new.is_empty());
+            if view.is_out(atom.date) && own.iter().all(|hold| hold.force == Force::Word && deletes(hold)) {
+                idle.insert(atom.id());
+            }
             own.sort_by_key(|hold| Reverse((hold.force, hold.key)));
             // A word that its run has revised shows only for a holder who saw it, and while nothing takes its place.
             let is_covered = || knot[atom.index + 1..].iter().any(|it| acts(it) && overlap(&it.span, &atom.span));

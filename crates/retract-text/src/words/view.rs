@@ -10,6 +10,9 @@ use super::keys::Reading;
 use super::region::{CellIx, KeyIx, Mark, Sight, Span, Standing, overlap};
 use super::spelling::{Word, Words, is_joined, net};
 
+/// Beside so many characters without a space, racing letters always meet. So no key can part the far end of a long word.
+const LONG_WORD: usize = 64;
+
 /// A character on the page.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub(crate) struct Glyph {
@@ -333,7 +336,12 @@ impl<'a> View<'a> {
         // Two who type side by side, and know of it, see their letters meet, as they would without the race.
         let are_typing = || {
             let (last, have_raced) = self.last_keys(left, right);
-            have_raced && last.iter().any(|&a| last.iter().any(|&b| a != b && region.saw(a, reading.row(b).keys[0])))
+            let is_long = |forward: bool| {
+                let mut side = self.shown_from(right, forward).take_while(|&it| region.cell(it).ch.is_ascii_graphic());
+                side.nth(LONG_WORD - 1).is_some()
+            };
+            let knew = last.iter().any(|&a| last.iter().any(|&b| a != b && region.saw(a, reading.row(b).keys[0])));
+            have_raced && (knew || is_long(false) || is_long(true))
         };
         ended.cells.iter().rfind(is_written) == Some(&left)
             && begun.cells.iter().find(is_written) == Some(&right)
