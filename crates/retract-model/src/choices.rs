@@ -90,8 +90,8 @@ impl History {
                     self.sites_of(&now, &target).into_iter().filter(|site| site.ops().any(|it| ops.contains(&it)));
                 let stranded = BTreeSet::from_iter(sites.flat_map(|site| self.stranded(&now, &site, true)));
                 let (cells, steps, slots) = self.excerpt(&now, &target, &ops);
-                let removal =
-                    Dispute::new(&cells, steps, &|a, b| self.saw(a, b)).remove(|cell| stranded.contains(&slots[cell]));
+                let removal = Dispute::new(&cells, steps, &|a, b| self.saw(a, b))
+                    .remove(|cell| stranded.contains(&slots[cell]), |cell| now.shows(slots[cell]));
                 let deletion = self.add_op(RunId::MAX - change as RunId, How::Compared, now);
                 removal.words.iter().chain(&removal.blanks).for_each(|&cell| self.delete(deletion, slots[cell]));
                 for sides in removal.spaces.iter().map(|sides| sides.map(|cell| slots[cell])) {

@@ -18,8 +18,8 @@ pub struct Removal {
 
 impl Dispute<'_> {
     /// Deletes what shows of some cells, and what others wrote in place of those that are hidden. Values go whole, and none
-    /// goes that the text had before the passage.
-    pub fn remove(&self, is_named: impl Fn(usize) -> bool) -> Removal {
+    /// goes that the text had before the passage. A *spare* space is hidden only because it follows another.
+    pub fn remove(&self, is_named: impl Fn(usize) -> bool, is_spare: impl Fn(usize) -> bool) -> Removal {
         let (Page { chars, cells }, mut goes) = (&self.now, vec![false; self.now.chars.len()]);
         let is_correction = |at: usize| self.writer(cells[at]) == Party::Later && !self.spared[cells[at]];
         let mut gaps = Vec::from_iter((0..self.cells.len()).filter(|&it| !self.cells[it].shows && is_named(it)));
@@ -57,14 +57,10 @@ impl Dispute<'_> {
             space.into_iter().for_each(|at| goes[at] = false);
         }
         let typed = |at: usize| (at == 0 || cells[at - 1] != cells[at]).then_some(cells[at]);
-        // A space that is hidden only because it follows another would show in that one's place.
-        let is_spare = |&cell: &usize| {
-            self.cells[cell].ch == ' '
-                && matches!(self.writer(cell), Party::Older | Party::Later)
-                && self.marks(cell).eq([self.cells[cell].writer])
-        };
+        // A spare space would show in the place of the one before it.
         let gaps = (1..chars.len()).filter(|&at| chars[at - 1] == ' ' && (goes[at - 1] || goes[at]));
-        let mut blanks = BTreeSet::from_iter(gaps.flat_map(|at| cells[at - 1] + 1..cells[at]).filter(is_spare));
+        let mut blanks =
+            BTreeSet::from_iter(gaps.flat_map(|at| cells[at - 1] + 1..cells[at]).filter(|&it| is_spare(it)));
         let loose = loose_blanks(chars, &goes);
         blanks.extend(loose.iter().copied().filter_map(typed));
         let is_needed =

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use retract_prose::choosing::{Cell, Dispute, Party, Step};
 use retract_prose::is_line_end;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::{Chooser, Drops};
@@ -57,7 +57,7 @@ impl View<'_> {
         self.in_order(&Slots::normalize(written.into_iter().chain(deleted)))
     }
 
-    fn in_order(self, slots: &[Slots]) -> Vec<Stretch> {
+    pub(super) fn in_order(self, slots: &[Slots]) -> Vec<Stretch> {
         let nobody = OpSet::EMPTY;
         let mut all = Vec::from_iter(slots.iter().flat_map(|&slots| self.stretches_in(slots, &nobody)));
         all.sort_by_cached_key(|it| self.order(it.start()));
@@ -209,7 +209,13 @@ impl Chooser<'_> {
         let focus = self.view.in_order(&named.written).iter().all(|it| it.visible).then_some(&named);
         for Excerpt { cells, steps, slots, ops } in self.excerpts(edits, focus, left) {
             let saw = |a: usize, b: usize| self.view.history.saw(ops[a], ops[b]);
-            let removal = Dispute::new(&cells, steps, &saw).remove(|cell| named.wrote(slots[cell]));
+            let spare = std::cell::LazyCell::new(|| {
+                let [start, end] =
+                    [slots[0], slots[slots.len() - 1]].map(|it| self.view.offset_of(self.view.point_before(it)).chars);
+                FxHashSet::from_iter(self.view.spare_spaces(start..end).into_iter().map(|(_, slot)| slot))
+            });
+            let removal = Dispute::new(&cells, steps, &saw)
+                .remove(|cell| named.wrote(slots[cell]), |cell| cells[cell].ch == ' ' && spare.contains(&slots[cell]));
             for (all, cells) in
                 all.iter_mut().zip([removal.words, removal.blanks, removal.spaces.iter().map(|it| it[0]).collect()])
             {

@@ -45,6 +45,10 @@ impl Document {
         if action != Action::Leave && edits.is_empty() {
             return Err(Refusal::OnlyLeave);
         }
+        // To remove what stands in place of hidden words is to decide their whole spot.
+        if action == Action::Remove && !whole_spot && !view.in_order(&words).iter().any(|it| it.visible) {
+            return self.plan_settlement(place, action, true);
+        }
         let ask = Ask { edits: &edits, action, words: &words };
         let decisions = Chooser::new(view, &targets).settling(&ask, &OpSet::of_slots(left));
         Ok(Plan::settling(action, ids, decisions, None))

@@ -109,7 +109,7 @@ async fn each_settlement_gives_what_its_card_showed_and_can_be_undone() {
         ("keep", "receipt of a valid invoice", "as before the revert"),
         ("restore", "the invoice date", "as before the run"),
         ("remove", "the invoice date", "without the words that were left over"),
-        ("leave", "the valid invoice date", "left as it is"),
+        ("leave", "valid the invoice date", "left as it is"),
     ] {
         assert!(action == "leave" || places.contains(&format!("{action:<9} 1. Fees. Pay on {date}.")), "{places}");
         let receipt = run(&["settle", "Terms", &place, action]);
