@@ -14,7 +14,7 @@ use page::Page;
 pub use removal::Removal;
 use rows::join_rows;
 
-use crate::{holds_sentence, sentences};
+use crate::sentences;
 
 /// Parts of a passage that more older characters than this lie between, as after a move, are read apart.
 const LONGEST_GAP: usize = 40;
@@ -131,10 +131,9 @@ impl<'a> Dispute<'a> {
             self.writer(last) == Party::Later
                 && (self.writer(cell) == Party::Later || (self.saw)(self.cells[cell].writer, self.cells[last].writer))
         };
-        let mut all = self.with.whole_sentences(is_theirs);
-        let has_stop = |it: &Range<usize>| holds_sentence(&self.now.chars[self.now.at(it.start)..self.now.at(it.end)]);
-        all.extend(self.now.whole_sentences(is_theirs).into_iter().filter(has_stop));
-        all.extend(self.insertions().flat_map(|page| page.whole_sentences(|_, _| true)));
+        let mut all = self.with.whole_sentences(true, is_theirs);
+        all.extend(self.now.whole_sentences(false, is_theirs));
+        all.extend(self.insertions().flat_map(|page| page.whole_sentences(false, |_, _| true)));
         all.retain(|it| self.with.at(it.start) < self.with.at(it.end) && !own.iter().any(|own| restates(it, own)));
         all
     }

@@ -41,13 +41,14 @@ impl Page {
         joins(before, after)
     }
 
-    /// The cells of the whole sentences and lines that are all someone's, with that one's blanks around them. The test
+    /// The cells of the whole sentences, and perhaps lines, that are all someone's, with that one's blanks around them. The test
     /// is given a cell and the last of its sentence.
-    pub fn whole_sentences(&self, is_theirs: impl Fn(usize, usize) -> bool) -> Vec<Range<usize>> {
+    pub fn whole_sentences(&self, with_lines: bool, is_theirs: impl Fn(usize, usize) -> bool) -> Vec<Range<usize>> {
         let Self { chars, cells } = self;
         let is_their_blank = |&at: &usize| chars[at].is_whitespace() && is_theirs(cells[at], cells[at]);
         let is_whole = |it: &Range<usize>| {
-            let is_line = chars[..it.start].last().is_some_and(|&c| is_line_end(c))
+            let is_line = with_lines
+                && chars[..it.start].last().is_some_and(|&c| is_line_end(c))
                 && chars.get(it.end).is_none_or(|&c| is_line_end(c));
             it.clone().all(|at| is_theirs(cells[at], cells[it.end - 1]))
                 && (is_line || holds_sentence(&chars[it.clone()]))

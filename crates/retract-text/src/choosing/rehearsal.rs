@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use super::{Chooser, Decision};
+use super::{Chooser, Decision, Drops};
 use crate::change::Role;
 use crate::checkout::{Move, OpSet, Rewrites, Standing, View};
-use crate::local::{Link, Operation, Ops, Slots, Target};
+use crate::local::{Effect, Link, Operation, Ops, Slots, Target};
 use crate::review::meter::affords;
 use crate::{Action, AuthorKind, Document, Hunk, Patch, Size};
 
@@ -145,7 +145,12 @@ impl Chooser<'_> {
         let own = if is_open { &self.named } else { &nobody };
         let words = decisions.iter().flat_map(|it| it.words.iter().chain(&it.drops.written)).copied();
         let words = Vec::from_iter(words.flat_map(|slots| own.others(slots)));
-        let marked = decisions.iter().flat_map(|it| it.drops.slots()).chain(words.iter().copied());
+        let ended = Vec::from_iter(decisions.iter().flat_map(|it| &it.effects).filter_map(|effect| match *effect {
+            Effect::Op(Link::Release, choice) => Drops::read(view.history, choice),
+            _ => None,
+        }));
+        let marked =
+            decisions.iter().map(|it| &it.drops).chain(&ended).flat_map(Drops::slots).chain(words.iter().copied());
         let work = if ask.action == Action::Remove { Vec::new() } else { view.work_of(ask.edits) };
         let stretches = marked.flat_map(|slots| view.stretches_in(slots, &nobody)).chain(work);
         let spans = stretches.map(|it| view.offset_of(it.start()).chars..view.offset_of(it.end()).chars);
