@@ -173,7 +173,10 @@ impl History {
         let span = *first.span(&plain).start()..=*last.span(&plain).end();
         let mut slots = BTreeSet::new();
         for (edit, atom) in self.later(view, site) {
-            let replaces = edit.values(false).any(|word| goes.contains(&word));
+            // A row that was begun there may have been written again beside it.
+            let mut written = edit.ops.iter().flat_map(|&op| &self.ops[op].wrote);
+            let replaces = edit.values(false).any(|word| goes.contains(&word))
+                || written.any(|&slot| span.contains(&plain.rank[slot]));
             let words = atom.new.iter().filter(|word| replaces || overlap(&word.span(&plain), &span));
             slots.extend(
                 words.flat_map(|word| &word.slots).filter(|&&slot| self.ops[self.slots[slot].writer].run != site.run()),

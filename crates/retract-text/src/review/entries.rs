@@ -22,8 +22,9 @@ pub(super) struct Entry {
     pub slots: Vec<Slots>,
     pub at: Size,
     pub len: Size,
-    /// For held text, it is empty until [`Lines::holders`] has been asked.
     pub by: Vec<Op>,
+    /// The rule holds some of it, and `by` still lacks the [`Lines::holders`].
+    pub is_held: bool,
     /// The touched strip that it starts with, or lies near.
     pub part: usize,
 }
@@ -40,13 +41,15 @@ impl Reader<'_> {
         let mut entries = Vec::<Entry>::new();
         for (part, strip) in self.touched.iter().enumerate().take_while(|_| !is_spent()) {
             let (Some((kind, by)), &Strip { stretch, at, len, .. }) = (self.departure(strip), strip) else { continue };
+            let is_held = by.is_empty();
             match entries.last_mut() {
                 Some(last) if last.kind == kind && last.at + last.len == at => {
                     last.slots.push(stretch.slots);
                     last.by.extend(by);
+                    last.is_held |= is_held;
                     last.len = last.len + len;
                 }
-                _ => entries.push(Entry { kind, slots: vec![stretch.slots], at, len, by, part }),
+                _ => entries.push(Entry { kind, slots: vec![stretch.slots], at, len, by, is_held, part }),
             }
         }
         entries.retain(|entry| !self.only_parts_words(entry));
@@ -90,7 +93,8 @@ impl Reader<'_> {
                 .then_some((KeptKind::NotRemoved, Vec::new()));
         }
         let hiders = (strip.wrote != strip.deleted).then(|| self.hiders(strip))?;
-        let by = Vec::from_iter(hiders.flat_map(|op| self.reverts_of(op)));
+        let counts = |&op: &Op| self.comes(strip) || self.view.standing(op) == Standing::InEffect;
+        let by = Vec::from_iter(hiders.filter(counts).flat_map(|op| self.reverts_of(op)));
         match self.comes(strip) {
             true => Some((KeptKind::NotRestored, by)),
             false => (!by.is_empty()).then_some((KeptKind::AlreadyRemoved, by)),
@@ -130,6 +134,8 @@ struct Gap {
     overwritten: bool,
     /// An original stays away here, or the next character is kept, so the words have a place.
     holds: bool,
+    /// The row was begun beyond what has gone, without the review in view, and a later key wrote it again here.
+    was_begun_in: bool,
 }
 
 /// The passage whose edits touched a cell, or else the next one, or else the last.
@@ -138,16 +144,18 @@ pub(super) fn passage_of(passages: &[Traced], cell: usize) -> usize {
 }
 
 impl Lines<'_> {
-    /// The nearest edits to some held cells that saw them otherwise than their level says.
+    /// The nearest edits to some held cells that saw them otherwise than their level says, or else the nearest at all.
     pub fn holders(&self, passage: &Traced, cells: &Cells) -> Vec<Op> {
         let (reader, all) = (self.reader, self.all());
-        let within = |cells: Cells| {
+        let within = |cells: Cells, is_any: bool| {
             let rivals = self.within(&cells).flat_map(|(_, strip)| reader.rivals_in(passage, strip));
-            Some(Vec::from_iter(rivals.filter(|&op| !reader.is_aware(op)))).filter(|by| !by.is_empty())
+            Some(Vec::from_iter(rivals.filter(|&op| is_any || !reader.is_aware(op)))).filter(|by| !by.is_empty())
         };
         let own = passage.is_short().then(|| passage.reach.clone());
         let further = [24, CORRECTION_MARGIN].into_iter().map(|chars| self.around(cells, chars, &all));
-        [self.around(cells, 1, &all)].into_iter().chain(own).chain(further).find_map(within).unwrap_or_default()
+        let near = [self.around(cells, 1, &all)].into_iter().chain(own);
+        let unaware = near.clone().chain(further).find_map(|cells| within(cells, false));
+        unaware.or_else(|| near.into_iter().find_map(|cells| within(cells, true))).unwrap_or_default()
     }
 
     /// The rows of text that shows and that someone else put there after the passage before or behind it was begun.
@@ -210,24 +218,36 @@ impl Lines<'_> {
         let raced = |choice: Op| by.iter().any(|&op| !reader.memo.saw(op, choice) && !reader.memo.saw(choice, op));
         let mut passage = nearest;
         if !(distance(&nearest) == 0 && choice(nearest).is_some_and(raced)) {
-            let gaps = [false, true].map(|forward| self.gap(&passages[nearest], row, forward));
+            let gaps = [false, true].map(|forward| self.gap(&passages[nearest], (row, &by), forward));
             passage = passage_of(passages, gaps.iter().find_map(|gap| gap.gone)?);
             let Traced { core, parts, .. } = &passages[passage];
             let corrects = gaps.iter().any(|gap| gap.overwritten) || (core.start < row.start && row.end < core.end);
             let has_changed = || reader.touched[parts.clone()].iter().any(|strip| reader.has_flipped(strip));
             let is_stranded = gaps.iter().all(|gap| gap.gone.is_some())
                 || corrects && !gaps.iter().any(|gap| gap.holds) && has_changed();
-            (is_stranded && !by.iter().all(|&op| reader.is_aware(op))).then_some(())?;
+            (is_stranded && !by.iter().all(|&op| reader.is_aware(op)) || gaps.iter().any(|gap| gap.was_begun_in))
+                .then_some(())?;
         }
         let ((at, len), slots) = (self.extent(row), shown().map(|strip| strip.stretch.slots).collect());
-        Some((passage, Entry { kind: KeptKind::Stranded, slots, at, len, by, part: passages[passage].parts.start }))
+        Some((
+            passage,
+            Entry { kind: KeptKind::Stranded, slots, at, len, by, is_held: false, part: passages[passage].parts.start },
+        ))
     }
 
-    fn gap(&self, passage: &Traced, row: &Cells, forward: bool) -> Gap {
+    fn gap(&self, passage: &Traced, (row, writers): (&Cells, &[Op]), forward: bool) -> Gap {
         let (reader, history, mut gap) = (self.reader, self.reader.view.history, Gap::default());
         for (cells, strip) in self.beside(row, &self.all(), forward).filter(|it| !it.1.is_soft) {
             if !strip.shows() {
                 gap.holds |= reader.comes(&strip) && !strip.chars(history).all(|c| c == ' ');
+                gap.was_begun_in |= gap.gone.is_some()
+                    && !reader.goes(&strip)
+                    && strip.cutters(reader.view).any(|op| {
+                        writers
+                            .iter()
+                            .any(|&it| it.chain == op.chain && history.whole_edits(op.into()).covers(it.into()))
+                    })
+                    && strip.writers(history).any(|op| reader.is_later(passage, op) && !reader.is_aware(op));
                 gap.overwritten |= reader.goes(&strip) && reader.is_lost(&strip);
                 gap.gone =
                     gap.gone.or(reader.goes(&strip).then_some(if forward { cells.start } else { cells.end - 1 }));

@@ -1,5 +1,7 @@
 //! All that there is to say about the edits of one revert or undo. Only the lines that others have met are read.
 
+use rustc_hash::{FxHashMap, FxHashSet};
+
 use super::check::Mark;
 use super::entries::{Entry, passage_of};
 use super::lines::Lines;
@@ -26,12 +28,14 @@ pub(super) struct Filter {
     /// Otherwise only those that are not settled.
     pub with_settled: bool,
     /// Of marks with one name, the first counts.
-    pub seen: rustc_hash::FxHashSet<String>,
+    pub seen: FxHashSet<String>,
+    /// But it has the longest text that any of them has.
+    pub longest: FxHashMap<String, Vec<Slots>>,
 }
 
 impl Filter {
     pub fn new(with_settled: bool) -> Self {
-        Self { with_settled, seen: Default::default() }
+        Self { with_settled, seen: FxHashSet::default(), longest: FxHashMap::default() }
     }
 
     pub fn passes<T>(&mut self, named: &Named<T>) -> bool {
@@ -45,7 +49,7 @@ impl Reader<'_> {
         for entry in self.departures().into_iter().take_while(|_| !is_spent()) {
             if let Some(mark) = self.pasted(&entry) {
                 pastes.push(mark);
-            } else if self.decider(&entry, None).is_none() {
+            } else if entry.is_held || self.decider(&entry, None).is_none() {
                 open.push(entry);
             } else if filter.with_settled && affords(NAME_STEPS) {
                 findings.kept.extend(Some(self.name(entry, None)).filter(|it| filter.passes(it)));
@@ -127,8 +131,8 @@ impl Lines<'_> {
         let cells_of = |entry: &Entry| self.cells_between(entry.ends()[0], entry.ends()[1]);
         for mut entry in entries.into_iter().take_while(|_| !is_spent()) {
             let passage = passage_of(passages, cells_of(&entry).start);
-            if entry.by.is_empty() {
-                entry.by = self.holders(&passages[passage], &cells_of(&entry));
+            if entry.is_held {
+                entry.by.extend(self.holders(&passages[passage], &cells_of(&entry)));
             }
             kept.push((passage, entry));
         }
@@ -143,6 +147,13 @@ impl Lines<'_> {
         let mut kept = Vec::from_iter(named);
         let left = kept.iter().map(|it| &it.1).filter(|it| it.mark.len.chars > 0 && view.settler(&it.id).is_some());
         findings.left.extend(left.flat_map(|it| &it.mark.slots).filter(|slots| !slots.first().is_space()));
+        let count = |slots: &[Slots]| slots.iter().map(|it| it.len()).sum::<u32>();
+        for (_, Named { id, mark, .. }) in kept.iter().filter(|it| it.1.settled_by.is_none()) {
+            let longest = filter.longest.entry(id.clone()).or_default();
+            if count(longest) < count(&mark.slots) {
+                longest.clone_from(&mark.slots);
+            }
+        }
         kept.retain(|it| filter.passes(&it.1));
         drop(choices);
         let check = view.name_marks(self.marks(&later), filter);

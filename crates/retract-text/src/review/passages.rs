@@ -226,10 +226,15 @@ impl Parting<'_> {
         let row: Vec<usize> = (index + 1..self.touched.len()).take_while(adjacent).take(2 * NUMBER_REACH).collect();
         let alike =
             |part: &&usize| self.touched[**part].wrote == right.wrote && !(right.wrote && self.touched[**part].deleted);
-        let rest = self.view.chars_from(self.touched[row[row.len() - 1]].end(), true);
-        let next = clause_start(row.iter().filter(alike).flat_map(|&part| self.chars(part)).chain(rest));
+        let rest = || self.view.chars_from(self.touched[row[row.len() - 1]].end(), true);
+        let next = clause_start(row.iter().filter(alike).flat_map(|&part| self.chars(part)).chain(rest()));
         // A clause that is written in place of one with its number replaces it.
         let deleted = (first..=index).filter(|&part| !self.touched[part].wrote).flat_map(|part| self.chars(part));
-        next.is_some() && (left.wrote == right.wrote || next != clause_start(deleted))
+        let is_renumbered = || {
+            let old = row.iter().take_while(|&&part| !breaks(part)).filter(|&&part| !self.touched[part].wrote);
+            let mut old = old.flat_map(|&part| self.chars(part)).peekable();
+            old.peek().is_some() && clause_start(old.chain(rest())).is_some()
+        };
+        next.is_some() && (left.wrote == right.wrote || next != clause_start(deleted) || is_renumbered())
     }
 }

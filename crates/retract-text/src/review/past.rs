@@ -102,14 +102,13 @@ impl Lines<'_> {
             }
         };
         self.within(cells).all(|(_, strip @ Strip { stretch, is_soft, .. })| {
-            let mut chains = view.marks().iter(stretch.marks).map(|mark| mark.chain).chain([stretch.slots.chain]);
             // An aside deletes the spaces that were hidden because they followed another.
             let was_hidden = stretch.writer != Standing::InEffect && reader.is_old(stretch.slots.chain)
                 || strip.cutters(view).any(|op| reader.is_old(op.chain))
                 || strip
                     .markers(view, |mark| mark.kind == MarkKind::Delete && mark.step == 0)
                     .any(|op| history.is_aside(op));
-            !(was_hidden || is_soft && stretch.form == Form::Text) && chains.all(&mut is_plain)
+            !(was_hidden || is_soft && stretch.form == Form::Text) && strip.chains(view).all(&mut is_plain)
         })
     }
 

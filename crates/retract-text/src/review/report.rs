@@ -76,7 +76,12 @@ impl<'v> Memo<'v> {
         let by = |ops: &[Op]| ops.iter().map(|op| (view.author(*op).to_owned(), changes[op])).collect();
         for Named { id, settled_by, mark } in kept {
             let mut text = String::new();
-            mark.slots.iter().for_each(|&slots| view.history.spell(slots, &mut text));
+            filter
+                .longest
+                .get(&id)
+                .unwrap_or(&mark.slots)
+                .iter()
+                .for_each(|&slots| view.history.spell(slots, &mut text));
             report.kept.push(Kept { id, kind: mark.kind, text, at: mark.at, by: by(&mark.by), settled_by });
         }
         for Named { id, settled_by, mark } in check {

@@ -8,7 +8,7 @@ use super::meter::{affords, spend};
 use crate::Size;
 use crate::checkout::{Cursor, Form, Fragment, Mark, MarkKind, OpSet, Standing, Stretch, View};
 use crate::history::History;
-use crate::local::{Effect, Link, Op, Ops, Slot, Slots, Span, Target};
+use crate::local::{ChainIx, Effect, Link, Op, Ops, Slot, Slots, Span, Target};
 
 /// Finding a strip on the page costs as much as reading this many characters.
 pub(super) const STRIP_STEPS: usize = 16;
@@ -93,6 +93,10 @@ impl Strip {
             }
         }
         self.markers(view, |it| it.kind == MarkKind::Delete).filter(move |op| acts(*op) && !mended.contains(op))
+    }
+
+    pub fn chains(self, view: View) -> impl Iterator<Item = ChainIx> + Clone {
+        view.marks().iter(self.stretch.marks).map(|mark| mark.chain).chain([self.stretch.slots.chain])
     }
 
     /// All that wrote or marked some of it.

@@ -1,9 +1,9 @@
 //! Looks for words that nobody wrote, and for spellings that raced. Nothing lists where edits met, so this passes over
-//! the text, and has the rule for words read the few tokens at which two edits did not see each other.
+//! the text, and has the rule for words read the few tokens at which two edits did not see each other, or a level has left pieces.
 
 use std::ops::Range;
 
-use retract_prose::{VALUE_CONTEXT, joins};
+use retract_prose::{VALUE_CONTEXT, is_letter, joins};
 use rustc_hash::FxHashSet;
 
 use super::check::Mark;
@@ -11,8 +11,8 @@ use super::memo::Memo;
 use super::meter::affords;
 
 use super::scope::{Scope, Strip};
-use crate::checkout::{Form, Fragment, View};
-use crate::local::{Op, Ops, Slot, Slots};
+use crate::checkout::{Form, Fragment, Standing, View};
+use crate::local::{ChainIx, Op, Ops, Slot, Slots};
 use crate::words::{Glyph, Reading};
 use crate::{Anchor, AnchorRange, Document, Error, RunId, Side, Size, Version, Why};
 
@@ -98,7 +98,7 @@ impl<'a> Sieve<'a> {
     /// The same until the `budget` is spent, with the offset at which it stopped.
     pub fn pass(&self, text: Range<u32>, mut budget: u32) -> (Vec<Mark>, u32) {
         let (view, mut marks, len) = (self.memo.view, Vec::new(), self.memo.view.size().chars);
-        if self.racing.is_some_and(FxHashSet::is_empty) {
+        if self.racing.is_some_and(FxHashSet::is_empty) && view.history.targets.is_empty() {
             return (marks, len);
         }
         let parts = |&at: &u32| {
@@ -154,11 +154,9 @@ impl<'a> Sieve<'a> {
     /// The pairs among a token's edits of which the later had not seen the earlier.
     fn racers(&self, token: &[Strip]) -> Vec<Op> {
         let (view, history) = (self.memo.view, self.memo.view.history);
-        let chains = |strip: &Strip| {
-            view.marks().iter(strip.stretch.marks).map(|mark| mark.chain).chain([strip.stretch.slots.chain])
-        };
+
         let may_race = |chain| self.racing.is_none_or(|racing| racing.contains(&history.chain(chain).name));
-        let mut chains = token.iter().flat_map(chains);
+        let mut chains = token.iter().flat_map(|strip| strip.chains(view));
         if chains.clone().all(|chain| chain == token[0].stretch.slots.chain) || !chains.any(may_race) {
             return Vec::new();
         }
@@ -171,9 +169,28 @@ impl<'a> Sieve<'a> {
         pairs.filter(|&[earlier, later]| !self.memo.includes(later, earlier)).flatten().collect()
     }
 
+    /// Whether a level has named an edit of a token, and that has held letters or letters that were not written in a row.
+    fn is_pieced(&self, token: &[Strip]) -> bool {
+        let (view, history) = (self.memo.view, self.memo.view.history);
+        let shown = || token.iter().filter(|it| it.shows()).flat_map(|it| it.stretch.slots.each());
+        let is_seam = |(left, right): (Slot, Slot)| {
+            !history.follows(Slots::from(left), right.into())
+                && is_letter(history.char(right))
+                && !history.char(left).is_whitespace()
+        };
+        let is_held =
+            |slot: Slot| is_letter(history.char(slot)) && view.standing(history.writer(slot)) != Standing::InEffect;
+        let is_named = |chain: ChainIx| history.targets_in(history.chain(chain).run).next().is_some();
+        (shown().zip(shown().skip(1)).any(is_seam) || shown().filter(|slot| is_named(slot.chain)).any(is_held))
+            && token.iter().flat_map(|strip| strip.chains(view)).any(is_named)
+    }
+
     /// `None` if it needed no reading.
     fn judge(&self, token: &[Strip], text: Range<u32>) -> Option<Vec<Mark>> {
-        let (view, by) = (self.memo.view, if text.is_empty() { Vec::new() } else { self.racers(token) });
+        let (view, mut by) = (self.memo.view, (!text.is_empty()).then(|| self.racers(token))?);
+        if by.is_empty() && self.is_pieced(token) {
+            by.extend(token.iter().filter(|it| it.shows()).flat_map(|strip| strip.writers(view.history)));
+        }
         let gathered = (!by.is_empty()).then(|| view.gather_around(text.clone(), &|_| true))??;
         let (mut cells, mut page) = ((0..).zip(&gathered.slots), Vec::<Glyph>::new());
         view.each_visible(text, |slots| match page.last_mut().filter(|_| slots.first().is_space()) {
