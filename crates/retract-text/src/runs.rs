@@ -6,8 +6,9 @@ use crate::history::chain::Chain;
 use crate::history::graph::Lvs;
 use crate::history::strokes::{Body, Stroke};
 use crate::history::{Namer, Path};
-use crate::local::{Effect, Link, Op, Operation, RunIx};
+use crate::local::{Effect, Link, Op, Operation, Ops, RunIx};
 use crate::receive::Resolved;
+use crate::review::without;
 use crate::{Change, ChangeId, Document, Error, Key, Patches, RunId, RunInfo, Signature, Written};
 
 impl Written {
@@ -190,7 +191,7 @@ impl Document {
     pub fn run(&self, run: RunId) -> Option<RunInfo> {
         let (index, history) = (self.find_edit_run(run).ok()?, &self.history);
         let (mut edits, mut asides, mut inserted, mut deleted, mut ends) = (0, 0, 0, 0, Vec::new());
-        let mut last_asides = Vec::new();
+        let (mut last_asides, withdrawn) = (Vec::new(), self.view().withdrawn_in(index));
         for &chain in &history.run(index).chains {
             let (held, mut span, mut aside) = (history.chain(chain), None::<[u32; 2]>, None);
             held.each_stroke(held.numbers::<true>(), |stroke, ops| {
@@ -199,7 +200,8 @@ impl Document {
                     asides += 1;
                 } else if is_edit(held, stroke) {
                     if !held.stored_effects(ops.start).contains(&Effect::Number(Link::Marker, 0)) {
-                        inserted += held.chars_before(ops.end) - held.chars_before(ops.start);
+                        let written = history.written(Ops { chain, start: ops.start, end: ops.end });
+                        inserted += withdrawn.others(written).map(|slots| slots.len()).sum::<u32>();
                     }
                     let is_next_line =
                         held.stored_effects(ops.start).last() == Some(&Effect::Number(Link::NextLine, 0));
@@ -209,13 +211,16 @@ impl Document {
             });
             // In format 1, an edit that takes a burst back deletes again what the burst had deleted.
             let mut restating = None;
-            held.each_effect(held.numbers::<true>(), |seq, effect| match effect {
-                Effect::Level { .. } => restating = Some(seq),
-                Effect::Delete(slots) if restating != Some(seq) && !history.is_aside(Op { chain, seq }) => {
-                    deleted += slots.len()
-                }
-                _ => {}
-            });
+            let all = Ops { chain, start: held.first_seq, end: held.next_seq };
+            for ops in without(&[all], &withdrawn.ops) {
+                held.each_effect(ops.start..ops.end, |seq, effect| match effect {
+                    Effect::Level { .. } => restating = Some(seq),
+                    Effect::Delete(slots) if restating != Some(seq) && !history.is_aside(Op { chain, seq }) => {
+                        deleted += slots.len()
+                    }
+                    _ => {}
+                });
+            }
             ends.extend(span.into_iter().flatten().map(|seq| Op { chain, seq }));
             last_asides.extend(aside);
         }

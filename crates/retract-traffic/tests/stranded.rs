@@ -19,9 +19,7 @@ revert agent2
     );
 }
 
-/// Open.
 #[test]
-#[should_panic(expected = "! Unreported")]
 fn a_stranded_word_beside_a_kept_one_is_reported() {
     play(
         r#"text "Milestone within.\n"

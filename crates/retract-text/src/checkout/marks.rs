@@ -189,7 +189,7 @@ impl Marks {
 
     /// The same, for some of a list's marks that include all which act.
     #[inline(always)]
-    pub(super) fn shows_with(
+    pub fn shows_with(
         marks: impl Iterator<Item = Mark>,
         n: u32,
         mut written: bool,

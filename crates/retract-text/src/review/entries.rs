@@ -177,7 +177,7 @@ impl Lines<'_> {
             }
             if !strip.shows() || is_touched && (strip.wrote || !reader.taken) || !reader.may_be_later(slots.chain) {
                 has_passed_older |= strip.shows() && !is_touched;
-                is_open &= !strip.shows() && !is_touched;
+                is_open &= !strip.shows() && !reader.goes(&strip);
                 continue;
             }
             for (writer, part) in strip.by_writer(history) {
@@ -224,7 +224,9 @@ impl Lines<'_> {
             let corrects = gaps.iter().any(|gap| gap.overwritten) || (core.start < row.start && row.end < core.end);
             let has_changed = || reader.touched[parts.clone()].iter().any(|strip| reader.has_flipped(strip));
             let is_stranded = gaps.iter().all(|gap| gap.gone.is_some())
-                || corrects && !gaps.iter().any(|gap| gap.holds) && has_changed();
+                || corrects && !gaps.iter().any(|gap| gap.holds) && has_changed()
+                || shown().flat_map(|strip| strip.chars(history)).any(char::is_whitespace)
+                    && self.is_adrift(&passages[passage], row);
             (is_stranded && !by.iter().all(|&op| reader.is_aware(op)) || gaps.iter().any(|gap| gap.was_begun_in))
                 .then_some(())?;
         }
@@ -233,6 +235,21 @@ impl Lines<'_> {
             passage,
             Entry { kind: KeptKind::Stranded, slots, at, len, by, is_held: false, part: passages[passage].parts.start },
         ))
+    }
+
+    /// Whether on each side of a row there are only kept words and others' words, up to text that has gone.
+    fn is_adrift(&self, passage: &Traced, row: &Cells) -> bool {
+        let (reader, room) = (self.reader, self.around(row, LONGEST_CORRECTION as u32, &passage.core));
+        let ends = |strip: &Strip| {
+            if strip.shows() {
+                !reader.goes(strip) && !strip.writers(reader.view.history).all(|op| reader.is_later(passage, op))
+            } else {
+                reader.goes(strip) && reader.has_flipped(strip)
+            }
+        };
+        [false, true]
+            .into_iter()
+            .all(|forward| self.beside(row, &room, forward).map(|it| it.1).find(ends).is_some_and(|it| !it.shows()))
     }
 
     fn gap(&self, passage: &Traced, (row, writers): (&Cells, &[Op]), forward: bool) -> Gap {

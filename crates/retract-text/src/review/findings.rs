@@ -55,7 +55,7 @@ impl Reader<'_> {
                 findings.kept.extend(Some(self.name(entry, None)).filter(|it| filter.passes(it)));
             }
         }
-        let (mut cut, mut marks) = (Vec::new(), Vec::new());
+        let (mut cut, mut marks) = (Vec::new(), self.emptied_by_moves());
         let (wanted, mut open) = (self.zones_to_read(&open), open.into_iter().peekable());
         let is_wanted = |zone: &Zone| {
             let next = wanted.get(wanted.partition_point(|it| it.touched.end <= zone.touched.start));
@@ -63,7 +63,9 @@ impl Reader<'_> {
         };
         let read = |lines: &Lines, passages: &mut [Traced]| {
             let own = std::iter::from_fn(|| open.next_if(|entry| entry.part < passages[passages.len() - 1].parts.end));
-            lines.add_findings(own.collect(), passages, filter, &mut findings);
+            let (at, len) = lines.extent(&lines.all());
+            let emptied = marks.extract_if(.., |mark| (at..=at + len).contains(&mark.at));
+            lines.add_findings((own.collect(), emptied.collect()), passages, filter, &mut findings);
             cut.extend(passages.iter().take_while(|_| !is_spent()).flat_map(|passage| lines.cut_sentences(passage)));
         };
         if !wanted.is_empty() && self.each_zone(is_wanted, read).is_err() {
@@ -80,7 +82,7 @@ impl Reader<'_> {
         let breaks = self.breaks(&cut);
         let meets = |a: &Mark, b: &Mark| a.why == b.why && a.at < b.at + b.len && b.at < a.at + a.len;
         pastes.retain(|paste| !breaks.iter().any(|mark| meets(mark, paste)));
-        marks.extend([breaks, pastes, self.move_marks(), self.emptied_by_moves()].into_iter().flatten());
+        marks.extend([breaks, pastes, self.move_marks()].into_iter().flatten());
         for named in view.name_marks(marks, filter) {
             let moves =
                 if named.mark.moved && self.taken { self.moves_behind(&named.mark) } else { Default::default() };
@@ -121,7 +123,13 @@ impl Reader<'_> {
 }
 
 impl Lines<'_> {
-    fn add_findings(&self, entries: Vec<Entry>, passages: &mut [Traced], filter: &mut Filter, findings: &mut Findings) {
+    fn add_findings(
+        &self,
+        (entries, mut marks): (Vec<Entry>, Vec<Mark>),
+        passages: &mut [Traced],
+        filter: &mut Filter,
+        findings: &mut Findings,
+    ) {
         let (reader, view, mut kept) = (self.reader, self.reader.view, Vec::new());
         for index in (0..passages.len()).take_while(|_| !is_spent()) {
             if self.is_met(&passages[index]) {
@@ -156,7 +164,8 @@ impl Lines<'_> {
         }
         kept.retain(|it| filter.passes(&it.1));
         drop(choices);
-        let check = view.name_marks(self.marks(&later), filter);
+        marks.extend(self.marks(&later));
+        let check = view.name_marks(marks, filter);
         let open = kept.iter().filter(|it| it.1.settled_by.is_none()).map(|(passage, named)| (*passage, named));
         findings.spots.extend(self.spots(passages, open, check.iter().filter(|it| it.settled_by.is_none())));
         findings.kept.extend(kept.into_iter().map(|(_, named)| named));

@@ -1,7 +1,6 @@
 //! How some cells read in an earlier version. Where a level bore on them then, the rule for words says so.
 
 use std::cell::LazyCell;
-use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -9,12 +8,14 @@ use smallvec::SmallVec;
 use super::lines::{Cells, Lines, Page};
 use super::meter::affords;
 use super::scope::Strip;
-use crate::checkout::{Form, Gathered, MarkKind, Standing, View};
-use crate::local::{ChainIx, Op, Slot, Target};
+use crate::checkout::{Form, Gathered, Mark, MarkKind, Marks, OpSet, Point, Standing, Stretch, View, would_touch};
+use crate::local::{ChainIx, Op, Slot, Slots, Target};
 use crate::words::{KeyIx, Reading};
 
 /// The rule is given this much of the present text on each side, which is more than an edit reads.
 const RULE_MARGIN: u32 = 72;
+/// But with hidden text, no more than this.
+const MOST_MARGIN: u32 = 1_024;
 /// Replaying a cell costs as much as reading this many.
 const REPLAY_STEPS: usize = 40;
 
@@ -41,10 +42,34 @@ impl When<'_> {
 }
 
 impl View<'_> {
-    /// Some of the text, for the rule to read in versions that have all the reverts of the runs that are old. `None` if the review is given up.
-    pub(super) fn gather_around(self, text: Range<u32>, is_old: &dyn Fn(ChainIx) -> bool) -> Option<Gathered> {
-        let around = text.start.saturating_sub(RULE_MARGIN)..self.size().chars.min(text.end + RULE_MARGIN);
-        let parts = Vec::from_iter(self.fragments_in(around).map(|(at, fragment)| (at, fragment.slots)));
+    /// The slots from one to another with those around them, for the rule to read in versions that have all the
+    /// reverts of the runs that are old. `None` if the review is given up.
+    pub(super) fn gather_around(self, [first, last]: [Slot; 2], is_old: &dyn Fn(ChainIx) -> bool) -> Option<Gathered> {
+        let nobody = OpSet::EMPTY;
+        let beside = |from: Point, forward: bool| {
+            let mut left = [MOST_MARGIN, RULE_MARGIN];
+            self.stretches(from, forward, &nobody).map_while(move |Stretch { at, mut slots, visible, .. }| {
+                let len =
+                    (left[0].min(left[1]) > 0).then(|| slots.len().min(left[0]).min(left[usize::from(visible)]))?;
+                left = [left[0] - len, left[1] - len * u32::from(visible)];
+                if forward {
+                    slots.end = slots.start + len
+                } else {
+                    slots.start = slots.end - len
+                }
+                Some((at, slots))
+            })
+        };
+        let mut parts = Vec::from_iter(beside(self.point_before(first), false));
+        parts.reverse();
+        for Stretch { at, slots, .. } in self.stretches(self.point_before(first), true, &nobody) {
+            let is_last = slots.covers(last.into());
+            parts.push((at, Slots { end: if is_last { last.n + 1 } else { slots.end }, ..slots }));
+            if is_last {
+                break;
+            }
+        }
+        parts.extend(beside(self.point_after(last), true));
         affords(parts.iter().map(|it| REPLAY_STEPS * it.1.len() as usize).sum())
             .then(|| self.gather(parts.into_iter(), is_old))
     }
@@ -59,8 +84,10 @@ impl Lines<'_> {
     pub fn with_pages<T>(&self, cells: &Cells, read: impl FnOnce(&dyn Fn(When) -> Page) -> T) -> T {
         let (view, memo) = (self.reader.view, self.reader.memo);
         let gathered = LazyCell::new(|| {
-            let (at, len) = self.extent(cells);
-            view.gather_around(at.chars..(at + len).chars, &|chain| self.reader.is_old(chain))
+            let slots = self.within(cells).map(|it| it.1.stretch.slots).filter(|it| !it.first().is_space());
+            view.gather_around([slots.clone().next()?.first(), slots.clone().next_back()?.last()], &|chain| {
+                self.reader.is_old(chain)
+            })
         });
         let reading = LazyCell::new(|| gathered.as_ref().map(|it| (it, Reading::of(&it.region))));
         let by_words = |when: When| {
@@ -80,53 +107,60 @@ impl Lines<'_> {
                 When::Before(edits) => edits.iter().all(|&edit| memo.saw(edit, op)),
                 When::After(edits) => edits.iter().any(|&edit| memo.includes(edit, op)),
             };
-            (!self.was_plain(cells, &has))
-                .then(|| by_words(when))
-                .flatten()
-                .unwrap_or_else(|| self.by_slots(cells, &has))
+            let (page, is_sure) = self.by_slots(cells, &has);
+            (!is_sure || self.had_levels(cells, &has)).then(|| by_words(when)).flatten().unwrap_or(page)
         })
     }
 
-    /// Whether a version had nothing among some cells that only the rule for words knows of. Old levels do not count,
-    /// since what they hid is left out of the lines, unless they leave something that they should have hidden.
-    fn was_plain(&self, cells: &Cells, has: &dyn Fn(Op) -> bool) -> bool {
+    /// Whether a version had a level or a choice on some cells that is newer than the edits under review.
+    fn had_levels(&self, cells: &Cells, has: &dyn Fn(Op) -> bool) -> bool {
+        let (reader, history) = (self.reader, self.reader.view.history);
+        let mut chains = Vec::from_iter(self.within(cells).flat_map(|(_, strip)| strip.chains(reader.view)));
+        chains.sort_unstable();
+        chains.dedup();
+        chains.into_iter().filter(|&chain| !reader.is_old(chain)).map(|chain| history.chain(chain)).any(|chain| {
+            let switches = history.switches_among(&history.target_ops(&Target::whole(chain.run)));
+            switches.into_iter().chain((!chain.edits_text).then(|| history.opening(chain.run))).any(has)
+        })
+    }
+
+    /// Without those, each edit since has changed the page by its splice alone. Older text showed if it shows now, or one
+    /// of the edits under review has cut it. It also says whether that was enough to tell.
+    fn by_slots(&self, cells: &Cells, has: &dyn Fn(Op) -> bool) -> (Page, bool) {
         let (reader, view, history) = (self.reader, self.reader.view, self.reader.view.history);
-        let mut known = SmallVec::<[ChainIx; 8]>::new();
-        let mut is_plain = |chain: ChainIx| {
-            let (run, is_known) = (history.chain(chain).run, known.contains(&chain));
-            known.extend((!is_known && !known.spilled()).then_some(chain));
-            match history.chain(chain).edits_text {
-                _ if is_known || reader.is_old(chain) => true,
-                true => !history.switches_among(&history.target_ops(&Target::whole(run))).into_iter().any(has),
-                false => !has(history.opening(run)),
+        let (mut page, mut is_sure, mut space, mut follows_old) =
+            (Page::default(), true, None::<(Cells, Strip)>, false);
+        for (own, strip @ Strip { stretch: Stretch { slots, marks, writer, form, .. }, .. }) in self.within(cells) {
+            let is_old = reader.is_old(slots.chain);
+            if strip.is_soft && (slots.first().is_space() || !has(history.writer(slots.first()))) {
+                space = (form == Form::Text).then_some((own, strip)).or(space);
+                continue;
             }
-        };
-        self.within(cells).all(|(_, strip @ Strip { stretch, is_soft, .. })| {
-            // An aside deletes the spaces that were hidden because they followed another.
-            let was_hidden = stretch.writer != Standing::InEffect && reader.is_old(stretch.slots.chain)
-                || strip.cutters(view).any(|op| reader.is_old(op.chain))
-                || strip
-                    .markers(view, |mark| mark.kind == MarkKind::Delete && mark.step == 0)
-                    .any(|op| history.is_aside(op));
-            !(was_hidden || is_soft && stretch.form == Form::Text) && strip.chains(view).all(&mut is_plain)
-        })
-    }
-
-    fn by_slots(&self, cells: &Cells, has: &dyn Fn(Op) -> bool) -> Page {
-        let (view, history, mut page) = (self.reader.view, self.reader.view.history, Page::default());
-        let has = |op: Op| if self.reader.is_old(op.chain) { view.standing(op) == Standing::InEffect } else { has(op) };
-        for (own, strip) in self.within(cells).filter(|it| it.1.shows() || !it.1.is_soft) {
-            let (slots, marks) = (strip.stretch.slots, strip.stretch.marks);
-            let shows = |slot: Slot| view.marks().shows(marks, slot.n, has(history.writer(slot)), |_, op| has(op));
-            let ends = view.marks().iter(marks).map(|mark| [mark.op(slots.start), mark.op(slots.end - 1)]);
+            let newer = || view.marks().iter(marks).filter(|mark| !reader.is_old(mark.chain));
+            if !strip.shows() && form == Form::Text {
+                // An aside deletes the spaces that were hidden because they followed another.
+                let is_aside = |mark: Mark| mark.kind == MarkKind::Delete && history.is_aside(mark.op(slots.start));
+                let was_hidden =
+                    is_old && writer != Standing::InEffect || strip.cutters(view).any(|op| reader.is_old(op.chain));
+                is_sure &= (strip.is_soft || !newer().any(is_aside)) && (strip.deleted || !was_hidden);
+            }
+            let shows = |slot: Slot| {
+                (strip.shows() || form == Form::Text)
+                    && Marks::shows_with(newer(), slot.n, has(history.writer(slot)), |_, op| has(op))
+            };
+            let ends = newer().map(|mark| [mark.op(slots.start), mark.op(slots.end - 1)]);
             let mut ends = ends.chain([[slots.first(), slots.last()].map(|slot| history.writer(slot))]);
-            if !ends.all(|[first, last]| first == last || has(first) == has(last)) {
-                let shown = own.zip(slots.each()).filter(|&(_, slot)| shows(slot));
-                shown.for_each(|(cell, Slot { n, .. })| page.push(view, cell..cell + 1, strip.part(n, n + 1)));
-            } else if shows(slots.first()) {
-                page.push(view, own, strip);
+            let step = if ends.all(|[first, last]| first == last || has(first) == has(last)) { slots.len() } else { 1 };
+            for (cell, slot) in own.zip(slots.each()).step_by(step as usize).filter(|it| shows(it.1)) {
+                let touches = |_: &_| page.chars.last().is_some_and(|&last| would_touch(last, history.char(slot)));
+                if let Some((own, space)) = space.take().filter(touches) {
+                    is_sure &= is_old && follows_old;
+                    page.push(view, own, space);
+                }
+                page.push(view, cell..cell + step as usize, strip.part(slot.n, slot.n + step));
+                follows_old = is_old;
             }
         }
-        page
+        (page, is_sure)
     }
 }

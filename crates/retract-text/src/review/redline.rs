@@ -5,9 +5,10 @@ use smallvec::SmallVec;
 use super::memo::Memo;
 use super::meter::is_spent;
 use super::reader::Reader;
+use super::scope::{Scope, without};
 use super::trace::Traced;
-use crate::checkout::{Standing, View};
-use crate::local::{Op, Ops, Target};
+use crate::checkout::{OpSet, Standing, View};
+use crate::local::{Op, Ops, RunIx, Target};
 use crate::{Document, Error, Passage, RunId};
 
 /// A passage's edits, and the edits of others that contest it.
@@ -42,6 +43,15 @@ impl Document {
 }
 
 impl View<'_> {
+    /// The edits of a run that a Ctrl-Z has taken back, or whose place a move has taken. They are in no passage.
+    pub(crate) fn withdrawn_in(self, run: RunIx) -> OpSet {
+        if self.history.withdrawals(run).is_empty() {
+            return OpSet::EMPTY;
+        }
+        let scope = Scope::new(self, &[Target::whole(run)], None);
+        OpSet::new(self.history, without(&scope.named.ops, &scope.edits.ops))
+    }
+
     /// The contested passages that a revert of some targets would take back.
     pub(crate) fn contested(self, targets: &[Target]) -> Vec<Passage> {
         let all = Reader::new(&Memo::new(self), targets.to_vec(), Some(Standing::InEffect)).passages(true);

@@ -92,8 +92,7 @@ impl Lines<'_> {
             let ([first, last], mut text) = (entry.ends(), String::new());
             let cells = self.cells_between(first, last);
             let is_near = |last: &Gathering| {
-                passages[passage].is_short()
-                    || self.extent(&(last.cells.end.min(cells.start)..cells.start)).1.chars == 0
+                passages[passage].is_short() || cells.start <= last.cells.end + 1 && last.cells.start <= cells.end + 1
             };
             if !all.last().is_some_and(|last| last.passage == passage && is_near(last)) {
                 let (ids, by) = Default::default();

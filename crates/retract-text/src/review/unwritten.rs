@@ -191,7 +191,8 @@ impl<'a> Sieve<'a> {
         if by.is_empty() && self.is_pieced(token) {
             by.extend(token.iter().filter(|it| it.shows()).flat_map(|strip| strip.writers(view.history)));
         }
-        let gathered = (!by.is_empty()).then(|| view.gather_around(text.clone(), &|_| true))??;
+        let [first, last] = [token[0].stretch.slots.first(), token[token.len() - 1].stretch.slots.last()];
+        let gathered = (!by.is_empty()).then(|| view.gather_around([first, last], &|_| true))??;
         let (mut cells, mut page) = ((0..).zip(&gathered.slots), Vec::<Glyph>::new());
         view.each_visible(text, |slots| match page.last_mut().filter(|_| slots.first().is_space()) {
             Some(last) => last.parted = true,
