@@ -72,3 +72,12 @@ pub(crate) fn is_numeral(word: &[char]) -> bool {
         _ => word.len() <= 7 && (all_of("ivxl") || all_of("IVXL")),
     }
 }
+
+/// How deep the first line of a text lies by its own number: 1 for `4.`, 2 for `4.1`, more for `(a)`, and most with none.
+pub fn depth_of(text: &str) -> usize {
+    let line = Vec::from_iter(text.trim_start().chars().take(NUMBER_REACH));
+    clause_number(&line).map_or(if line.first() == Some(&'#') { 0 } else { usize::MAX }, |number| {
+        let parts = line[number.clone()].split(|c| !c.is_alphanumeric()).filter(|part| !part.is_empty());
+        if line[number].contains(&')') { NUMBER_REACH } else { parts.count() }
+    })
+}

@@ -9,7 +9,7 @@ use super::align::{Point, align, longest_rising, pair};
 use super::style::line_ends;
 use super::tokens::Tokens;
 use crate::Grain;
-use crate::numbers::after_doubtful_number;
+use crate::numbers::{after_doubtful_number, depth_of};
 use crate::tables::is_table_head;
 use crate::words::is_line_end;
 
@@ -36,9 +36,11 @@ pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2]) -> Vec<Move> 
     let mut same = pair(&old.keys(&old_lines), &new.keys(&new_lines));
     same.extend(renumbered((old, &old_lines), (new, &new_lines), &same));
     same.sort_by_key(|&(_, y)| y);
-    let staying = staying(&same, &changed((old, &old_lines), (new, &new_lines), &same));
+    let changed = changed((old, &old_lines), (new, &new_lines), &same);
+    let staying = staying(&same, &changed);
     let start = |line: usize| line_start(old, old_lines.get(line).map_or(end, |line| line.start));
-    let blocks = blocks(&same, &staying, old_lines.len()).into_iter();
+    let depth = |line: usize| depth_of(&old.text[start(line)..]);
+    let blocks = blocks(&same, &staying, old_lines.len(), depth).into_iter();
     let has_words =
         |lines: &Range<usize>| old.values(old_lines[lines.start].start..old_lines[lines.end - 1].end).next().is_some();
     let moves =
@@ -136,8 +138,14 @@ fn staying(same: &[Point], changed: &[Point]) -> Vec<Point> {
     chain
 }
 
-/// The rows of old lines that move, each with the old line that it goes before.
-fn blocks(same: &[Point], staying: &[Point], old_len: usize) -> Vec<(Range<usize>, usize)> {
+/// The rows of old lines that move, each with the old line that it goes before. The lines that a clause loses are
+/// deleted from it where it ends up, so they go with it, and nothing is put between.
+fn blocks(
+    same: &[Point],
+    staying: &[Point],
+    old_len: usize,
+    depth: impl Fn(usize) -> usize,
+) -> Vec<(Range<usize>, usize)> {
     let mut paired = vec![false; old_len];
     same.iter().chain(staying).for_each(|&(x, _)| paired[x] = true);
     let (mut blocks, mut staying) = (Vec::<(Range<usize>, usize)>::new(), staying.iter().peekable());
@@ -161,6 +169,18 @@ fn blocks(same: &[Point], staying: &[Point], old_len: usize) -> Vec<(Range<usize
         }
         next = y + 1;
     }
+    let clause_end =
+        |from: usize, head: usize| (from..old_len).find(|&line| paired[line] || depth(line) <= head).unwrap_or(old_len);
+    for (lines, to) in &mut blocks {
+        let head = lines.clone().map(&depth).min().unwrap_or(usize::MAX);
+        (lines.end, *to) = (clause_end(lines.end, head), clause_end(*to, depth(lines.start)));
+    }
+    (1..blocks.len()).for_each(|next| blocks[next].1 = blocks[next].1.max(blocks[next - 1].1));
+    blocks.dedup_by(|next, last| {
+        let goes_on = (last.0.end, last.1) == (next.0.start, next.1) && !paired[last.0.end - 1];
+        last.0.end = if goes_on { next.0.end } else { last.0.end };
+        goes_on
+    });
     // A place inside lines that are themselves leaving becomes the place before them.
     let mut first: Vec<usize> = (0..=old_len).collect();
     blocks.iter().for_each(|(lines, _)| first[lines.clone()].fill(lines.start));

@@ -192,8 +192,8 @@ fn one_of_some_reordered_clauses_goes_back_whole_or_is_asked_about() {
         }
     }
     println!("{all} clauses: {taken} taken at once, {unanswered} refused without a right choice");
-    // The redline can show a change to a moved clause under the clause that it left, or as one edit with another's words.
-    assert!(unanswered * 10 < all && taken * 3 > all);
+    // A changed line is never moved, so a clause can be in more pieces than this reviewer tries.
+    assert!(unanswered * 30 < all && taken * 3 > all);
 }
 
 #[test]

@@ -115,6 +115,16 @@ impl Reader<'_> {
                 cells.back_mut().into_iter().for_each(|last| last.is_parted |= stretch.visible && forward);
                 continue;
             }
+            // What had gone before the passage was begun has no part in it.
+            let ends = [stretch.slots.first(), stretch.slots.last()];
+            let marks = view.marks().iter(stretch.marks).flat_map(|mark| ends.map(|slot| mark.op(slot.n)));
+            if !stretch.visible
+                && marks
+                    .chain([view.history.writer(ends[1])])
+                    .all(|op| self.step(self.step_of(op)).party == Party::Older)
+            {
+                continue;
+            }
             let (mut slots, mut written) = (stretch.slots.each(), None::<(Slots, Op)>);
             while let Some(slot) = if forward { slots.next() } else { slots.next_back() } {
                 if margin == Some(0) || !affords(CELL_STEPS) {

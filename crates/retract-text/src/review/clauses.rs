@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use retract_prose::{Clause, clause_at, outline};
+use retract_prose::{Clause, clause_at, depth_of, is_line_end, outline};
 use rustc_hash::FxHashSet;
 
 use crate::checkout::Watch;
@@ -52,6 +52,22 @@ impl<'a> Clauses<'a> {
         let other_ends = passages.iter().enumerate().filter_map(|(index, it)| Some((it.moved_from?, index, true)));
         let mut ends: Vec<_> =
             other_ends.chain(passages.iter().enumerate().map(|(index, it)| (it.at, index, false))).collect();
+        // Lines that were added to a clause stay in it, also where the next clause has gone.
+        for (at, index, is_other_end) in &mut ends {
+            let (gone, added) =
+                (&passages[*index], passages[passages.partition_point(|it| it.at <= *at).saturating_sub(1)..].first());
+            let goes_on = |it: &&Passage| {
+                it.at == *at
+                    && it.moved_from.is_none()
+                    && it.original.trim().is_empty()
+                    && it.present.ends_with(is_line_end)
+                    && depth_of(&it.present) > depth_of(&gone.original)
+            };
+            *at = added
+                .filter(goes_on)
+                .filter(|_| *is_other_end || gone.present.is_empty())
+                .map_or(*at, |it| it.at + it.len);
+        }
         // What was deleted just where a move left counts as standing before that, in the clause that stayed.
         ends.sort_by_key(|&(at, index, is_other_end)| (at, is_other_end || !passages[index].present.is_empty()));
         for (at, index, is_other_end) in ends {
@@ -94,7 +110,10 @@ impl<'a> Clauses<'a> {
         let start = self.in_full(clause.span.chars.start);
         let from = self.outline().partition_point(|it| it.span.chars.start < start);
         let same = self.outline().get(from).filter(|it| it.span.chars.start == start);
-        same.map_or(start..self.in_full(clause.span.chars.end), |it| it.span.chars.clone())
+        // A number that is doubled there can make the next clause read as part of this one.
+        let next = self.present.get(self.present.partition_point(|it| it.span.chars.start < clause.span.chars.end));
+        let end = same.map_or(self.in_full(clause.span.chars.end), |it| it.span.chars.end);
+        start..next.map_or(end, |next| end.min(self.in_full(next.span.chars.start) - 1))
     }
 
     /// Whether a passage is in some characters of the full text.

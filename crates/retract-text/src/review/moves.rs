@@ -7,7 +7,7 @@ use super::check::Mark;
 use super::memo::Memo;
 use super::meter::{affords, spend};
 use super::reader::Reader;
-use super::scope::{STRIP_STEPS, whole_edits};
+use super::scope::{STRIP_STEPS, without};
 use crate::checkout::{Fate, Form, MarkKind, Move, OpSet, Standing, View};
 use crate::local::{Effect, Link, Op, Ops, Slot, Slots};
 use crate::{Passage, Size, Why};
@@ -35,11 +35,36 @@ impl View<'_> {
         ((at, end.unwrap_or(at) - at), to)
     }
 
+    /// A move's edit, without the deletion of any words that it was pasted over. That is a passage by itself.
+    pub(super) fn edit_of_move(self, op: Op) -> SmallVec<[Ops; 1]> {
+        let (history, Ops { chain, start, end }) = (self.history, self.history.whole_edits(op.into()));
+        let mut cuts = Vec::new();
+        history.chain(chain).each_effect(start..end, |seq, effect| {
+            let cuts_words =
+                matches!(effect, Effect::Delete(slots) if slots.each().any(|it| !history.char(it).is_whitespace()));
+            cuts.extend(cuts_words.then_some(Op { chain, seq }).filter(|&op| self.standing(op) != Standing::Withdrawn));
+        });
+        without(&[Ops { chain, start, end }], &Ops::normalize(cuts.into_iter().map(Ops::from))).into()
+    }
+
     /// Adds a passage for each of some moves. It takes in those that only give its lines new numbers or blank lines.
     pub(super) fn with_moves(self, mut passages: Vec<(Passage, &[Ops])>, moves: Vec<Move>) -> Vec<Passage> {
         let mut all = Vec::new();
-        for one in moves.iter().rev().filter(|one| self.standing(one.op) != Standing::Withdrawn) {
-            let ((at, len), other_end) = self.ends_of(one);
+        // The spaces that a move puts right are part of it.
+        let moving = Ops::normalize(moves.iter().flat_map(|one| self.edit_of_move(one.op)));
+        passages.retain(|(_, edits)| moving.is_empty() || !without(edits, &moving).is_empty());
+        // One paste is several moves, where others have parted what was cut.
+        let edit = |one: &Move| self.history.whole_edits(one.op.into());
+        for parts in moves
+            .chunk_by(|a, b| edit(a) == edit(b))
+            .rev()
+            .filter(|it| self.standing(it[it.len() - 1].op) != Standing::Withdrawn)
+        {
+            let standing = parts.iter().filter(|one| self.standing(one.op) != Standing::Withdrawn);
+            let (one, ends) =
+                (&parts[parts.len() - 1], standing.map(|one| self.ends_of(one).0).flat_map(|(at, len)| [at, at + len]));
+            let (at, other_end) = (ends.clone().min().unwrap_or_default(), self.ends_of(one).1);
+            let len = ends.max().unwrap_or(at) - at;
             let from = passages.partition_point(|(passage, _)| passage.at < at);
             let until = passages.partition_point(|(passage, _)| passage.at <= at + len);
             // In the change that pastes it, the text had been cut, so what the new number replaced is read from its edits.
@@ -68,8 +93,7 @@ impl View<'_> {
                 }
                 text + &self.slice(done..(at + len).chars as usize)
             };
-            let edits =
-                inner.iter().flat_map(|(_, edits)| *edits).copied().chain([whole_edits(self.history, one.op.into())]);
+            let edits = inner.iter().flat_map(|(_, edits)| *edits).copied().chain(self.edit_of_move(one.op));
             all.push(Passage {
                 id: self.history.passage_id(&Ops::normalize(edits)),
                 at,
@@ -123,7 +147,7 @@ impl View<'_> {
     pub(super) fn stranded_by_moves(self, memo: &Memo) -> Vec<Mark> {
         let (history, mut marks) = (self.history, Vec::new());
         for one in self.applied_moves() {
-            let Ops { chain, start, .. } = whole_edits(history, one.op.into());
+            let Ops { chain, start, .. } = history.whole_edits(one.op.into());
             for effect in history.effects(Op { chain, seq: start }) {
                 let Effect::Target(Link::Restates, half) = *effect else { continue };
                 marks.extend(history.targets[half as usize].edits.iter().flat_map(|&ops| self.typed_in(ops)));
@@ -190,7 +214,7 @@ impl Reader<'_> {
                 }
             }
         }
-        Ops::normalize(spared.into_iter().map(|op| whole_edits(history, op.into())))
+        Ops::normalize(spared.into_iter().flat_map(|op| view.edit_of_move(op)))
     }
 
     /// Where someone moved the edits' text over other words, so that the revert leaves neither.

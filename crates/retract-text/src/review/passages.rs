@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::memo::Memo;
 use super::meter::affords;
 use super::reader::Reader;
-use super::scope::{STRIP_STEPS, Scope, Strip, whole_edits};
+use super::scope::{STRIP_STEPS, Scope, Strip, without};
 use crate::Error;
 use crate::checkout::{Form, MarkKind, OpSet, View};
 use crate::local::{Op, Ops, Slot, Slots};
@@ -56,6 +56,11 @@ impl Reader<'_> {
         let (touched, sources) = whole.cut_at_line_ends(is_long);
         let (mut groups, joined) = Parting { touched: &touched, ..whole }.group();
         groups.iter_mut().for_each(|Group { parts, .. }| *parts = sources[parts.start]..sources[parts.end - 1] + 1);
+        let moves = scope.edits.ops.iter().flat_map(|&ops| view.moves_of(ops));
+        let moves = Ops::normalize(moves.flat_map(|one| view.edit_of_move(one.op)));
+        for Group { edits, .. } in groups.iter_mut().filter(|_| !moves.is_empty()) {
+            Some(without(edits, &moves)).filter(|own| !own.is_empty()).into_iter().for_each(|own| *edits = own.into());
+        }
         let starts = (0..joined.len()).filter(|&index| index == 0 || sources[index - 1] != sources[index]);
         Ok((groups, starts.map(|index| joined[index]).collect()))
     }
@@ -72,7 +77,7 @@ struct Parting<'a> {
 impl Parting<'_> {
     fn group(&self) -> (Vec<Group>, Vec<bool>) {
         let (history, touched) = (self.view.history, &self.touched);
-        let whole = |one| self.scope.edits_behind(self.view, one).into_iter().map(|ops| whole_edits(history, ops));
+        let whole = |one| self.scope.edits_behind(self.view, one).into_iter().map(|ops| history.whole_edits(ops));
         let edits: Vec<SmallVec<[Ops; 2]>> = touched.iter().map(|one| whole(one).collect()).collect();
         // An edit belongs to one passage, so a passage runs to the last stretch that one of its edits touched.
         let ends = |ops: &Ops| [ops.start, ops.end - 1].map(|seq| Op { chain: ops.chain, seq });
@@ -224,6 +229,16 @@ impl Parting<'_> {
         }
         let adjacent = |&part: &usize| self.touched[part].at.chars == self.touched[part - 1].end() || part == index + 1;
         let row: Vec<usize> = (index + 1..self.touched.len()).take_while(adjacent).take(2 * NUMBER_REACH).collect();
+        // A line that was added is no part of a replacement at the start of the next, unless it was typed on into that.
+        let history = self.view.history;
+        let mut line = row.iter().take_while(|&&part| !breaks(part)).map(|&part| self.touched[part]);
+        if let Some(old) = line.find(|it| it.deleted && !it.wrote).filter(|_| left.wrote) {
+            let mut cuts = old.markers(self.view, |_| true).filter(|&op| self.scope.edits.holds(op));
+            let is_earlier = |cut: Op| history.clock(cut) <= history.clock(history.writer(left.stretch.slots.last()));
+            if !(history.follows(left.stretch.slots, right.stretch.slots) && cuts.any(is_earlier)) {
+                return true;
+            }
+        }
         let alike =
             |part: &&usize| self.touched[**part].wrote == right.wrote && !(right.wrote && self.touched[**part].deleted);
         let rest = || self.view.chars_from(self.touched[row[row.len() - 1]].end(), true);

@@ -15,7 +15,7 @@ use crate::words::{KeyIx, Reading};
 /// The rule is given this much of the present text on each side, which is more than an edit reads.
 const RULE_MARGIN: u32 = 72;
 /// But with hidden text, no more than this.
-const MOST_MARGIN: u32 = 1_024;
+const MOST_MARGIN: u32 = 256;
 /// Replaying a cell costs as much as reading this many.
 const REPLAY_STEPS: usize = 40;
 

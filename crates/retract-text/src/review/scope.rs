@@ -274,17 +274,6 @@ impl Scope {
     }
 }
 
-/// Some operations, widened to whole edits. A move is one by itself, also where it was pasted over other words.
-pub(super) fn whole_edits(history: &History, ops: Ops) -> Ops {
-    let all @ Ops { chain, .. } = history.whole_edits(ops);
-    let restates = |&seq: &u32| {
-        history.effects(Op { chain, seq }).iter().any(|it| matches!(it, Effect::Target(Link::Restates, _)))
-    };
-    let start = (all.start + 1..=ops.start).find(restates);
-    let end = (ops.end..all.end).find(restates).filter(|_| start.is_none() && !restates(&all.start));
-    Ops { chain, start: start.unwrap_or(all.start), end: end.unwrap_or(all.end) }
-}
-
 /// Whether some edits deleted a stretch, and did not type it again as it was.
 #[inline]
 fn deletes(view: View, stretch: &Stretch, edits: &OpSet) -> bool {

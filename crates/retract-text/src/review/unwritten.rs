@@ -11,7 +11,7 @@ use super::memo::Memo;
 use super::meter::affords;
 
 use super::scope::{Scope, Strip};
-use crate::checkout::{Form, Fragment, Standing, View};
+use crate::checkout::{Form, Fragment, View};
 use crate::local::{ChainIx, Op, Ops, Slot, Slots};
 use crate::words::{Glyph, Reading};
 use crate::{Anchor, AnchorRange, Document, Error, RunId, Side, Size, Version, Why};
@@ -169,7 +169,7 @@ impl<'a> Sieve<'a> {
         pairs.filter(|&[earlier, later]| !self.memo.includes(later, earlier)).flatten().collect()
     }
 
-    /// Whether a level has named an edit of a token, and that has held letters or letters that were not written in a row.
+    /// Whether a level has named an edit of a token, whose letters were not written in a row, or are only part of one.
     fn is_pieced(&self, token: &[Strip]) -> bool {
         let (view, history) = (self.memo.view, self.memo.view.history);
         let shown = || token.iter().filter(|it| it.shows()).flat_map(|it| it.stretch.slots.each());
@@ -178,10 +178,18 @@ impl<'a> Sieve<'a> {
                 && is_letter(history.char(right))
                 && !history.char(left).is_whitespace()
         };
-        let is_held =
-            |slot: Slot| is_letter(history.char(slot)) && view.standing(history.writer(slot)) != Standing::InEffect;
+        let is_torn = |pair: &[Strip]| {
+            let [left, right] = [pair[0].stretch.slots.last(), pair[1].stretch.slots.first()];
+            pair[0].shows() != pair[1].shows()
+                && history.follows(Slots::from(left), right.into())
+                && [left, right].iter().all(|&slot| is_letter(history.char(slot)))
+                && pair
+                    .iter()
+                    .zip([left, right])
+                    .all(|(it, Slot { n, .. })| it.part(n, n + 1).cutters(view).next().is_none())
+        };
         let is_named = |chain: ChainIx| history.targets_in(history.chain(chain).run).next().is_some();
-        (shown().zip(shown().skip(1)).any(is_seam) || shown().filter(|slot| is_named(slot.chain)).any(is_held))
+        (shown().zip(shown().skip(1)).any(is_seam) || token.windows(2).any(is_torn))
             && token.iter().flat_map(|strip| strip.chains(view)).any(is_named)
     }
 

@@ -15,7 +15,7 @@ fn a_race_is_marked_where_it_forms_a_value_with_a_space_or_a_loose_hyphen() {
     for (one, other, wanted) in [
         ("137[| million]", "13[7|6]", "136 million"),
         ("137[| million]", "[Pay 137|]", "million"),
-        ("in[ |-]advance", "in[ |-]advance", "in--advance"),
+        ("in[ |-]advance", "in[ |-]advance", "-advance"),
         ("Pay[ |-]137", "[Pay |]", "-137"),
         ("Pay[ 137 |-]in", "[Pay 137 |]", "-in"),
         ("advance[|d]", "[in advance|]", "d"),
@@ -49,10 +49,10 @@ fn a_word_that_a_redo_forms_after_a_race_is_marked_and_can_be_left() {
 fn cutting_and_pasting_its_line_does_not_write_a_word() {
     let (mut here, agent, lawyer) = story("One.\nPay the fee.\nTwo.\n", &[], &[]);
     let mut there = here.clone();
-    here.change(agent, "[fee|tax]");
-    there.change(lawyer, "[fee|sum]");
+    here.change(agent, "[f|t]ee");
+    there.change(lawyer, "fe[e|a]");
     here.pull(&there);
-    let (formed, line) = (merged(&here), here.slice(5..21));
+    let (formed, line) = (merged(&here), here.slice(5..18));
     here.splice(lawyer, 5, line.len(), "");
     here.splice(lawyer, 10, 0, &line);
     assert_eq!((formed.len(), here.text(), merged(&here)), (1, format!("One.\nTwo.\n{line}"), formed));
@@ -102,14 +102,14 @@ fn a_formed_word_stays_marked_when_a_forked_run_and_its_rival_edit_nearby() {
     for _ in 0..24 {
         let (mut document, ann, bob) = super::review::story("Buyer pays all agreed late fees monthly.\n", &[], &[]);
         let base = document.version();
-        for (run, at, delete, insert) in [(ann, 22, 0, "annual "), (bob, 21, 5, "")] {
+        for (run, at, delete, insert) in [(ann, 16, 1, "c"), (bob, 20, 1, "s")] {
             document.splices(run, Some(&base), &[crate::Splice { at, delete, insert }]);
         }
         let (seen, at) = (document.version(), document.text().find(" monthly").unwrap());
         document.splices(bob, Some(&base), &[crate::Splice { at: 15, delete: 0, insert: "the " }]);
         document.splices(ann, Some(&seen), &[crate::Splice { at, delete: 0, insert: " due" }]);
-        assert_eq!(document.text(), "Buyer pays all the agreedannual  fees due monthly.\n");
-        assert!(document.places().check.iter().any(|it| it.text == "agreedannual"));
+        assert_eq!(document.text(), "Buyer pays all the acrees late fees due monthly.\n");
+        assert!(document.places().check.iter().any(|it| it.text == "acrees"));
     }
 }
 
@@ -139,16 +139,16 @@ fn a_word_that_a_paste_holds_half_typed_is_marked_when_the_rest_goes() {
     }
 }
 
-/// Ann and Bob run two words together in a race. Then Bob types further on, having seen Ann's edit.
+/// Ann and Bob each change a letter of one word in a race. Then Bob types further on, having seen Ann's edit.
 fn run_together(before: impl Fn(&mut Document, RunId)) -> (Document, Document, RunId) {
     let (mut here, ann, bob) = story("Buyer pays all agreed late fees monthly.\n", &[], &[]);
     before(&mut here, ann);
     let mut there = here.clone();
-    here.change(ann, "agreed [|annual ]late");
-    there.change(bob, "agreed[ late|] fees");
+    here.change(ann, "a[g|c]reed");
+    there.change(bob, "agree[d|s] late");
     there.pull(&here);
     there.change(bob, "fees[| due] monthly");
-    assert_eq!(merged(&there), ["agreedannual"]);
+    assert_eq!(merged(&there), ["acrees"]);
     (here, there, ann)
 }
 
@@ -159,9 +159,9 @@ fn a_formed_word_stays_marked_when_a_racer_has_edited_beside_it_before_and_after
         document.change(ann, "[agreed|settled]");
         document.change(ann, "[settled|agreed]");
     });
-    here.change(ann, "annual [|net ]late");
+    here.change(ann, "acreed [|net ]late");
     there.pull(&here);
-    assert_eq!(merged(&there), ["agreedannual"], "{}", there.text());
+    assert_eq!(merged(&there), ["acrees"], "{}", there.text());
 }
 
 #[test]
@@ -169,9 +169,9 @@ fn a_formed_word_stays_marked_however_many_runs_edit_beside_it() {
     let (_, mut document, _) = run_together(|_, _| {});
     for count in 0..12 {
         let run = document.start("kim");
-        document.change(run, "all [|net ]agreedannual");
-        document.change(run, "all [net |]agreedannual");
-        assert_eq!(merged(&document), ["agreedannual"], "after {count} runs");
+        document.change(run, "all [|net ]acrees");
+        document.change(run, "all [net |]acrees");
+        assert_eq!(merged(&document), ["acrees"], "after {count} runs");
     }
 }
 
@@ -226,5 +226,5 @@ fn two_undos_at_once_part_two_words_that_were_typed_in_a_row_by_one_space() {
     here.bring_back(revert);
     there.bring_back(revert);
     here.pull(&there);
-    assert_eq!([here.text(), there.text()], ["Pay now. Fees Costs"; 2]);
+    assert_eq!([here.text(), there.text()], ["Pay now.Costs Fees"; 2]);
 }

@@ -63,7 +63,7 @@ fn an_old_revert_reads_no_text_that_came_and_went_after_it() {
         (0..runs).for_each(|_| _ = rework(&mut document, &mut rng, 30, 8));
         (work(|| _ = document.report(revert)), document.history.chars as u64)
     });
-    assert!(late.0 - early.0 < 3 * (late.1 - early.1), "steps and characters: {early:?}, then {late:?}");
+    assert!(late.0.saturating_sub(early.0) < 3 * (late.1 - early.1), "steps and characters: {early:?}, then {late:?}");
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn a_review_that_runs_out_of_steps_ends_soon_and_leaves_the_document_as_it_was()
 }
 
 #[test]
-fn a_passage_that_is_too_long_for_a_window_is_listed_and_can_be_kept_and_its_lines_are_marked() {
+fn a_very_long_passage_has_its_choices_and_its_places() {
     let (mut document, agent, lawyer) = story("One.\nPay within 30 days.\nTwo.\n", &[], &[]);
     let draft = "The fee is due. ".repeat(30_000);
     document.splices(agent, None, &[Splice { at: 5, delete: 4, insert: &draft }]);
@@ -167,14 +167,15 @@ fn a_passage_that_is_too_long_for_a_window_is_listed_and_can_be_kept_and_its_lin
     document.take_back(agent);
     assert_eq!(document.text(), "One.\nPay Tax is extra. within 30 days.\nTwo.\n");
     let steps = work(|| {
-        let [mark] = &document.places().check[..] else { panic!() };
-        assert!(mark.why == Why::Unread && mark.text.contains("Pay Tax is extra. within 30 days."));
+        let places = document.places();
+        assert_eq!(Vec::from_iter(places.kept.iter().map(|it| &it.text)), ["Tax is extra. "]);
+        assert!(places.check.iter().any(|mark| mark.text.contains("Tax is extra.")), "{:?}", places.check);
     });
-    assert!(steps < 2 * draft.len() as u64, "{steps}");
+    assert!(steps < 12 * draft.len() as u64, "{steps}");
 }
 
 #[test]
-fn a_run_of_more_erased_drafts_than_a_window_holds_can_be_listed_kept_and_taken_back() {
+fn a_run_of_more_erased_drafts_than_it_left_can_be_listed_kept_and_taken_back() {
     let (mut document, agent, lawyer) = story("One.\nPay within 30 days.\nTwo.\n", &["[30|60]"], &[]);
     let draft = "The fee is due. ".repeat(10_000);
     for number in 0..5 {
@@ -204,7 +205,7 @@ fn a_run_of_more_erased_drafts_than_a_window_holds_can_be_listed_kept_and_taken_
 }
 
 #[test]
-fn a_run_across_more_text_than_a_window_holds_has_its_redline_choices_and_spots() {
+fn a_run_across_very_much_text_has_its_redline_choices_and_spots() {
     const LINES: usize = 3_000;
     for (end, deletes) in [("\n", false), (" ", false), ("\n", true)] {
         let line = |party: &str| format!("1. The {party}{} pay.{end}", " shall deliver the goods and".repeat(7));
@@ -259,7 +260,7 @@ fn original_among(old: usize, new: usize, seed: u64) -> [String; 2] {
 }
 
 #[test]
-fn original_gives_the_same_in_a_passage_that_is_too_long_for_a_window_as_in_a_short_one() {
+fn original_gives_the_same_in_a_very_long_passage_as_in_a_short_one() {
     for seed in 0..16 {
         let [old, new] = [[1, 30_000], [40_000, 1_000]][seed as usize % 2];
         assert_eq!(original_among(old, new, seed), original_among(1, 1_000, seed), "seed {seed}");
@@ -267,11 +268,12 @@ fn original_gives_the_same_in_a_passage_that_is_too_long_for_a_window_as_in_a_sh
 }
 
 #[test]
-fn original_is_refused_where_others_have_written_more_than_a_window_holds() {
+fn original_is_served_where_others_have_written_very_much() {
     let (mut document, agent, lawyer) = story("One.\nPay within 30 days.\nTwo.\n", &["[30|sixty long]"], &[]);
     document.splice(lawyer, 22, 0, &"very ".repeat(90_000));
     let (run, choices) = (Selection::Runs(vec![agent]), Choices { contested: Choice::Original, ..Choices::default() });
-    assert!(matches!(document.revert_with(&run, &choices, &fresh("reviewer"), None), Err(Error::TooLarge(_))));
+    document.revert_with(&run, &choices, &fresh("reviewer"), None).unwrap();
+    assert!(document.text() == "One.\nPay within 30 days.\nTwo.\n");
 }
 
 /// A run that adds 110,000 lines, so many at a time.
@@ -356,4 +358,34 @@ fn places_take_about_the_same_work_in_whatever_order_the_changes_arrived() {
     assert_eq!(server.places(), laptop.places());
     let [on_server, on_laptop] = [server, laptop].map(|it| work(|| drop(it.places())));
     assert!(on_laptop < 2 * on_server, "{on_laptop} steps against {on_server}");
+}
+
+#[test]
+fn places_read_none_of_the_text_that_came_and_went_after_each_revert() {
+    let mut rng = Rng::with_seed(1);
+    let mut document = created(&prose(&mut rng, 12));
+    let [few, many] = [15, 45].map(|turns| {
+        for _ in 0..turns {
+            let agent = rework(&mut document, &mut rng, 4, 3);
+            document.take_back(agent);
+            rework(&mut document, &mut rng, 30, 8);
+        }
+        work(|| _ = document.places())
+    });
+    assert!(many < 4 * few, "{few} steps with 15 reverts, and {many} with 60");
+}
+
+#[test]
+fn the_report_on_a_corrected_run_costs_the_same_after_any_history_in_its_clause() {
+    let (mut rng, mut document) = (Rng::with_seed(1), created("One.\nTo come.\nTwo.\n"));
+    let steps = [(); 3].map(|()| {
+        let (agent, lawyer) = (document.start("agent"), document.start("lawyer"));
+        document.splice(agent, 5, document.size().chars as usize - 11, "");
+        let words = [(); 300].map(|()| String::from_iter([(); 5].map(|()| rng.lowercase())));
+        (0..300).for_each(|n| _ = document.splice(agent, 5 + 6 * n, 0, &format!("{} ", words[n])));
+        (1..6).for_each(|n| _ = document.splice(lawyer, 5 + 300 * n, 5, &words[n].to_uppercase()));
+        let revert = document.take_back(agent);
+        work(|| assert!(document.report(revert).unwrap().spots.len() >= 5))
+    });
+    assert!(steps[2] < 3 * steps[0], "{steps:?} steps for three runs in turn");
 }

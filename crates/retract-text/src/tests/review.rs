@@ -62,7 +62,7 @@ fn an_anchor_follows_its_character_on_every_replica_and_tells_forks_apart() {
     there.bring_back(revert);
     let offsets =
         |of: &Document| anchors.map(|it| of.offset_of(&it.to_string().parse::<Anchor>().unwrap()).unwrap().utf16);
-    assert_eq!([offsets(&here), offsets(&there)], [[1, 6, 6], [0, 6, 6]]);
+    assert_eq!([offsets(&here), offsets(&there)], [[0, 5, 6], [0, 6, 6]]);
     let range = there.anchor_range(2..3);
     let lawyer = there.start("lawyer");
     [(3, "!"), (2, "¡")].into_iter().for_each(|(at, key)| _ = there.splice(lawyer, at, 0, key));
@@ -254,7 +254,7 @@ fn a_contested_passage_says_how_each_choice_reads_and_each_then_does() {
     };
     let readings = passage.readings.clone().unwrap();
     assert_eq!((readings.by, readings.removes), (vec!["lawyer".into()], vec![("lawyer".into(), "valid".into())]));
-    assert_eq!([&readings.exact, &readings.original], ["within 30 days valid", "within 30 days"]);
+    assert_eq!([&readings.exact, &readings.original], ["valid within 30 days", "within 30 days"]);
     for (choice, text) in
         [(Choice::Exact, readings.exact), (Choice::Keep, readings.keep), (Choice::Original, readings.original)]
     {
@@ -266,7 +266,7 @@ fn a_contested_passage_says_how_each_choice_reads_and_each_then_does() {
         let mut again = copy.clone();
         again.bring_back(undo);
         copy.take_back(agent);
-        assert_eq!([again.text(), copy.text()], [format!("Pay {text}."), "Pay within 30 days valid.".into()]);
+        assert_eq!([again.text(), copy.text()], [format!("Pay {text}."), "Pay valid within 30 days.".into()]);
     }
 }
 
@@ -276,7 +276,7 @@ fn original_spares_what_was_typed_after_the_preview() {
     let choices = Choices { contested: Choice::Original, named: Vec::new(), seen: Some(document.version()) };
     document.change(lawyer, "valid[|ated]");
     document.revert_with(&Selection::Runs(vec![agent]), &choices, &fresh("reviewer"), None).unwrap();
-    assert_eq!(document.text(), "Pay within 30 days ated.");
+    assert_eq!(document.text(), "Pay ated within 30 days.");
     assert!(document.places().kept.iter().any(|it| (it.kind, &it.text[..]) == (KeptKind::Stranded, "ated")));
 }
 
@@ -490,4 +490,37 @@ fn words_that_were_cut_and_pasted_without_being_moved_are_marked_and_not_called_
         let is_called_removed = report.kept.iter().any(|it| it.kind == KeptKind::AlreadyRemoved);
         assert_eq!((&copies[..], is_called_removed), (marked, marked.is_empty()), "{}", document.text());
     }
+}
+
+#[test]
+fn what_an_undo_keeps_is_a_place_until_someone_leaves_it() {
+    for is_typed_first in [true, false] {
+        let (mut document, agent, lawyer) =
+            story("Pay in 30 days.", &["[30|60]"], &["[60|45]"][..is_typed_first.into()]);
+        let revert = document.take_back(agent);
+        (!is_typed_first).then(|| document.change(lawyer, "[30|45]"));
+        let (undo, places) = (document.bring_back(revert), document.places());
+        let kept = Vec::from_iter(places.kept.iter().map(|it| (it.kind, &it.text[..], &it.by[0].0[..])));
+        if is_typed_first {
+            assert_eq!(kept, []);
+            continue;
+        }
+        assert_eq!(kept, [(KeptKind::AlreadyRemoved, "30", "lawyer"), (KeptKind::NotRestored, "60", "lawyer")]);
+        assert_eq!((places.spots[0].revert, &places.spots), (Some(undo), &document.report(undo).unwrap().spots));
+        let plan = document.plan_settlement(&places.kept[0].id, Action::Leave, true).unwrap();
+        document.enact(plan, &fresh("settler"), None).unwrap();
+        assert_eq!(document.places(), Default::default());
+    }
+}
+
+#[test]
+fn a_cut_that_was_pasted_or_undone_is_not_counted_as_deleted() {
+    let (mut document, run, _) = story("Fees are due.\nTax is extra.\n", &[], &[]);
+    let edits = ["[Fees are due.\n|]", "extra.\n[|Fees are due.\n]"].map(|edit| document.change(run, edit).id);
+    let mut counts = vec![document.run(run).unwrap().deleted];
+    for edit in edits.into_iter().rev() {
+        document.undo_own(&OwnUndo { run, base: None, first: edit, last: edit, redo: false, key: None }).unwrap();
+        counts.push(document.run(run).unwrap().deleted);
+    }
+    assert_eq!(counts, [0, 14, 0]);
 }
