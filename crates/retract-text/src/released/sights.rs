@@ -24,7 +24,7 @@ struct Entry {
     is_soft: bool,
     /// A released edit has written or marked it, or else the word that it is in or the one before.
     is_touched: bool,
-    /// A newer move may have put it after the entry before it.
+    /// A newer move, or a newer revert or undo of one, may have put it after the entry before it.
     follows_seam: bool,
 }
 
@@ -54,12 +54,19 @@ pub(crate) fn add_legacies(view: View, gathered: &mut Gathered) -> Result<(), u3
 
 fn entries_of(view: View, gathered: &Gathered, keys: &FxHashMap<Op, KeyIx>) -> Vec<Entry> {
     let (history, mut cells) = (view.history, (0..).zip(&gathered.slots).peekable());
-    let (mut entries, mut follows_seam) = (Vec::new(), false);
+    let (mut entries, mut follows_seam, mut follows_marker) = (Vec::<Entry>::new(), false, false);
+    let had = |op: Op| history.is_released(op.chain) && op.seq < view.cut(op.chain);
+    let released = Past::new(history, &had);
     for strip in &gathered.strips {
         let is_released = history.is_released(strip.slots.chain);
         for slot in strip.slots.each().take_while(|slot| slot.n < view.cut_char(slot.chain)) {
             let cell = cells.next_if(|it| *it.1 == slot).map(|it| it.0);
-            follows_seam |= strip.form == Form::Marker && !is_released;
+            if strip.form == Form::Marker {
+                let [was, is] = [released.standing(history.writer(slot)), view.standing(history.writer(slot))];
+                follows_seam |= (was == Standing::InEffect) != (is == Standing::InEffect);
+                follows_marker |= is_released;
+                entries.last_mut().into_iter().for_each(|entry| entry.is_touched |= is_released);
+            }
             if strip.form == Form::Marker || !is_released {
                 continue;
             }
@@ -74,7 +81,8 @@ fn entries_of(view: View, gathered: &Gathered, keys: &FxHashMap<Op, KeyIx>) -> V
                 keys: [history.writer(slot)].into_iter().chain(cutters).map(|op| keys.get(&op).copied()).collect(),
                 claimed: (is_soft || has_claims).then(|| Claimed::new(view, slot, strip.marks).into()),
                 is_soft,
-                is_touched: marks.map(|it| it.1.chain).chain([slot.chain]).any(|chain| !history.is_import(chain)),
+                is_touched: std::mem::take(&mut follows_marker)
+                    || marks.map(|it| it.1.chain).chain([slot.chain]).any(|chain| !history.is_import(chain)),
                 follows_seam: std::mem::take(&mut follows_seam),
             });
         }
