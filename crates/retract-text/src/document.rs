@@ -180,6 +180,7 @@ impl Document {
             + 2 * history.chars
             + history.graph.memory_bytes()
             + 40 * history.keys.len()
+            + 700 * history.pages.count()
             + 800 * history.chains.len()
             + 32 * history.graph.len.min(1024) as usize
     }

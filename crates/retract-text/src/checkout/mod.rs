@@ -84,6 +84,8 @@ pub(crate) struct Checkout {
     pub puts_off_reads: bool,
     /// Somewhere the text may be otherwise than the rule for slots says.
     pub is_irregular: bool,
+    /// No region has been read since the history had so many operations.
+    pub read_at: Lv,
     /// The spaces that show for spare ones too. A spare one that only a hold would show is hidden by the rule for slots as well,
     /// so no flag tells of it.
     pub doubled: std::collections::BTreeSet<Slot>,

@@ -25,6 +25,8 @@ pub(super) enum Rule {
     /// As earlier releases did, which wrote all that both versions have.
     Slots,
     Words,
+    /// The same, on the way to another version. Operations may then only come and go.
+    Steps,
 }
 
 impl Checkout {
@@ -158,8 +160,8 @@ impl Checkout {
         if self.arrangement.as_ref().is_some_and(|arrangement| arrangement.stale) {
             self.rearrange(history, watch);
         }
-        if rule == Rule::Words {
-            self.read_turned(history, &unsettled, &mut affected, watch);
+        if rule != Rule::Slots {
+            self.read_turned(history, (&unsettled, rule == Rule::Words), &mut affected, watch);
         }
         watch.expect(history, &affected);
         let leaves = self.tree.choose(&affected, watch.is_on());

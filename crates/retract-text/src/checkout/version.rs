@@ -37,7 +37,7 @@ impl Checkout {
             self.take_in_all(history);
         }
         if !history.has_released {
-            return self.shift_by(Rule::Words, history, way, watch);
+            return self.shift_by(Rule::Steps, history, way, watch);
         }
         // Released changes have seen no others, so they can come first and go last.
         let moved = FxHashSet::from_iter(way.iter().map(|cut| cut.chain));
@@ -45,9 +45,9 @@ impl Checkout {
         let has_words = [history.has_words_before(self.cuts.iter().copied()), history.has_words_before(cuts.copied())];
         let (released, newer): (Cuts, Cuts) = way.iter().copied().partition(|cut| history.is_released(cut.chain));
         let legs = match has_words {
-            [true, true] => [(Rule::Words, way), (Rule::Slots, &[])],
-            [true, false] => [(Rule::Words, &newer[..]), (Rule::Slots, &released)],
-            [false, _] => [(Rule::Slots, &released[..]), (Rule::Words, &newer)],
+            [true, true] => [(Rule::Steps, way), (Rule::Slots, &[])],
+            [true, false] => [(Rule::Steps, &newer[..]), (Rule::Slots, &released)],
+            [false, _] => [(Rule::Slots, &released[..]), (Rule::Steps, &newer)],
         };
         legs.into_iter()
             .filter(|leg| !leg.1.is_empty())

@@ -31,6 +31,10 @@ impl<K: Hash + Eq, V: Clone, const MOST: usize> Memo<K, V, MOST> {
         self.all().get(key).cloned()
     }
 
+    pub fn count(&self) -> usize {
+        self.all().len()
+    }
+
     pub fn put(&self, key: K, value: V) -> V {
         let mut all = self.all();
         if all.len() >= MOST {

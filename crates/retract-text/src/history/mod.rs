@@ -20,6 +20,7 @@ mod way;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use hashbrown::HashTable;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -81,7 +82,8 @@ pub(crate) struct History {
     /// For a chain and another: from one operation on, the first has seen the second up to one. Where writers always
     /// overlap a walk of the graph is long, and each key would ask again about the same few neighbours.
     seen: memo::Memo<[ChainIx; 2], [u32; 2], 3_500>,
-    pub pages: memo::Memo<crate::Hash, std::sync::Arc<[crate::words::Glyph]>, 400>,
+    /// By a hash of all that the rule reads, so copies of a history can share them.
+    pub pages: Arc<memo::Memo<crate::Hash, Arc<[crate::words::Glyph]>, 1_700>>,
     pub hashes: Hashes,
     pub targets: Vec<Target>,
     target_index: HashTable<u32>,

@@ -51,7 +51,7 @@ pub(super) fn document(from: Columns<Reader>, format: u8) -> Result<Document, Er
     require(loader.from.each().iter().all(|(_, column)| column.is_empty()))?;
     let mut history = loader.history;
     let mut present = index(&mut history, fragments)?;
-    (present.is_irregular, present.doubled) = (is_irregular, doubled);
+    (present.is_irregular, present.read_at, present.doubled) = (is_irregular, history.graph.len, doubled);
     history.chains.iter_mut().for_each(Chain::rest);
     Ok(Document { history, present, ..Document::default() })
 }

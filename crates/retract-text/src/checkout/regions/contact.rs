@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::survey::{Strip, Surveyor};
 use crate::checkout::{Cursor, Form, MarkKind, OpSet, Standing};
-use crate::local::{Op, Slots};
+use crate::local::{Op, Slot, Slots};
 use crate::words::spelling::{LONG_WORD, is_joined};
 
 /// Whether two characters are of one word in some text.
@@ -22,7 +22,8 @@ impl Surveyor<'_> {
         let (view, history) = (self.view, self.view.history);
         // The last character that shows, and the hidden stretches since.
         let mut gap = SmallVec::<[Strip; 8]>::new();
-        for strip in strips {
+        let mut left_index = 0;
+        for (index, strip) in strips.iter().enumerate() {
             let mut rest = strip.slots;
             while !rest.is_empty() {
                 let stretch = view.stretch(strip.at, rest, &OpSet::EMPTY);
@@ -39,15 +40,34 @@ impl Surveyor<'_> {
                 let first = stretch.slots.first();
                 if gap.first().is_some_and(|left| may_join(history.char(left.slots.first()), history.char(first))) {
                     gap.push(only(first.into()));
-                    if self.have_raced(&gap) {
+                    if self.have_raced(&gap)
+                        && !self.goes_on(gap[0].slots.first(), strips[left_index..].iter(), true)
+                        && !self.goes_on(first, strips[..=index].iter().rev(), false)
+                    {
                         return true;
                     }
                 }
+                left_index = index;
                 gap.clear();
                 gap.push(only(stretch.slots.last().into()));
             }
         }
         false
+    }
+
+    /// Whether a letter's word goes on to one side on every page that has it: only letters lie between it and one that its
+    /// writer saw, and that nobody has cut. The strips lead that way from its own.
+    fn goes_on<'s>(&self, letter: Slot, strips: impl Iterator<Item = &'s Strip>, forward: bool) -> bool {
+        let (view, history, writer) = (self.view, self.view.history, self.view.history.writer(letter));
+        let slots = strips.flat_map(|strip| {
+            let mut slots = strip.slots.each();
+            std::iter::from_fn(move || Some((if forward { slots.next() } else { slots.next_back() }?, strip.marks)))
+        });
+        let present = slots.skip_while(|it| it.0 != letter).filter(|(slot, _)| slot.n < view.cut_char(slot.chain));
+        present.take_while(|it| history.char(it.0).is_ascii_alphanumeric()).skip(1).any(|(slot, marks)| {
+            view.marks().iter(marks).all(|mark| mark.op(slot.n).seq >= view.cut(mark.chain))
+                && history.saw(writer, history.writer(slot))
+        })
     }
 
     /// Whether a fragment that nobody has cut is in a plain word so long that each place has [`LONG_WORD`] on one side.
@@ -86,6 +106,14 @@ impl Surveyor<'_> {
 
     fn have_raced(&self, strips: &[Strip]) -> bool {
         let (view, history) = (self.view, self.view.history);
+        // Whoever writes beside the first text has seen it.
+        let is_first = |chain: &u32| history.chain(*chain).next_seq == 1 && history.chain(*chain).edits_text;
+        let chains =
+            strips.iter().flat_map(|it| view.marks().iter(it.marks).map(|mark| mark.chain).chain([it.slots.chain]));
+        let mut chains = chains.filter(|chain| !is_first(chain));
+        if chains.next().is_none_or(|one| chains.all(|other| other == one)) {
+            return false;
+        }
         let present = strips.iter().flat_map(|strip| self.ops_in(strip)).filter(|ops| ops.start < view.cut(ops.chain));
         let last = present.map(|ops| Op { chain: ops.chain, seq: ops.end.min(view.cut(ops.chain)) - 1 });
         let all = SmallVec::<[Op; 8]>::from_iter(last);

@@ -24,7 +24,7 @@ impl Fence {
     const CHARS: u32 = 65;
 
     #[inline]
-    fn pass(&mut self, c: char, forward: bool) {
+    pub fn pass(&mut self, c: char, forward: bool) {
         let stands_alone = !c.is_ascii() && !joins(&['a'], &[c]);
         (self.chars, self.has_letter) = (self.chars + u32::from(stands_alone), self.has_letter || is_letter(c));
         if !c.is_whitespace() {

@@ -8,6 +8,7 @@ mod contact;
 mod fence;
 mod pages;
 mod plain;
+mod shortcuts;
 mod spent;
 mod survey;
 
@@ -59,7 +60,7 @@ impl Checkout {
 
     pub(super) fn read_arrivals(&mut self, history: &History, watch: &mut Watch) {
         let mut arrived = std::mem::take(&mut self.arrived);
-        self.read_regions(history, &arrived, Cause::Arrived, watch);
+        self.read_regions(history, &arrived, (Cause::Arrived, false), watch);
         arrived.clear();
         self.arrived = arrived;
     }
@@ -68,19 +69,25 @@ impl Checkout {
     pub(super) fn read_turned(
         &mut self,
         history: &History,
-        turned: &[Ops],
+        (turned, by_level): (&[Ops], bool),
         affected: &mut SmallVec<[Slots; 16]>,
         watch: &mut Watch,
     ) {
         let turned = Ops::normalize(turned.iter().map(|&ops| self.taken(ops)));
-        let read = OpSet::of_slots(self.read_regions(history, &turned, Cause::Turned, watch));
+        let read = OpSet::of_slots(self.read_regions(history, &turned, (Cause::Turned, by_level), watch));
         if !read.written.is_empty() {
             *affected = affected.iter().flat_map(|&slots| read.others(slots)).collect();
         }
     }
 
     /// Brings up to date the regions that some operations are in. Returns all their slots.
-    fn read_regions(&mut self, history: &History, seeds: &[Ops], cause: Cause, watch: &mut Watch) -> Vec<Slots> {
+    fn read_regions(
+        &mut self,
+        history: &History,
+        seeds: &[Ops],
+        (cause, by_level): (Cause, bool),
+        watch: &mut Watch,
+    ) -> Vec<Slots> {
         let (mut verdicts, mut read, mut guards) = (Vec::new(), Vec::new(), Vec::new());
         let mut surveyor = Surveyor::new(self.view(history));
         let mut decide = |gathered: Gathered| {
@@ -91,13 +98,15 @@ impl Checkout {
             read[first].start += u32::from(gathered.is_cut[0]);
             guards.extend(gathered.strips.iter().filter(|strip| strip.is_guard()).map(|strip| strip.slots));
         };
-        seeds.iter().for_each(|&ops| surveyor.each_region(ops, cause, &mut decide));
+        seeds.iter().for_each(|&ops| surveyor.each_region(ops, (cause, by_level), &mut decide));
         // What was stirred is the seams of moves.
         self.stirred
             .iter()
             .filter(|_| cause == Cause::Turned)
             .for_each(|seam| surveyor.region_at(seam.first(), &mut decide));
-        self.is_irregular |= !read.is_empty();
+        if !read.is_empty() {
+            (self.is_irregular, self.read_at) = (true, history.graph.len);
+        }
         guards.into_iter().for_each(|soft| self.note_readiness(history, soft));
         verdicts.into_iter().for_each(|verdict| self.enforce(history, verdict, watch));
         read

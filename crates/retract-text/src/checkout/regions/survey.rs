@@ -123,8 +123,12 @@ impl<'a> Surveyor<'a> {
         Self { view, spent, named, plainly_older, saw_switches, read, unmet, in_long_words, found, contact, touches }
     }
 
-    /// Visits the regions of some operations in which the rule for slots may not do.
-    pub fn each_region(&mut self, ops: Ops, cause: Cause, visit: &mut dyn FnMut(Gathered)) {
+    /// Visits the regions of some operations in which the rule for slots may not do. They may have been turned `by_level`
+    /// although none names them, as at the end of a preview.
+    pub fn each_region(&mut self, ops: Ops, (cause, by_level): (Cause, bool), visit: &mut dyn FnMut(Gathered)) {
+        if by_level && !self.view.puts_off_reads && self.leads_back(ops) {
+            return;
+        }
         self.plainly_older.clear();
         self.saw_switches.clear();
         self.unmet.clear();
@@ -142,7 +146,8 @@ impl<'a> Surveyor<'a> {
             self.region_at(view.fragment(at).slots.first(), visit);
         }
         let first = Op { chain: ops.chain, seq: ops.start.max(1).min(ops.end - 1) };
-        let seed = Seed { ops, written: view.history.written(ops), first, cause, is_named: self.is_named(ops) };
+        let seed =
+            Seed { ops, written: view.history.written(ops), first, cause, is_named: by_level || self.is_named(ops) };
         for at in fragments_of(view, ops) {
             if !self.read.contains(&at) && !self.unmet.contains(&at) && self.is_met(at, &seed) {
                 visit(self.gather(at, Some(ops.chain)));
@@ -392,7 +397,9 @@ impl<'a> Surveyor<'a> {
                 continue;
             }
             strips.iter_mut().for_each(|strip| self.note_spent(strip, &|_| true));
-            match Gathered::new(view, strips.make_contiguous(), unrest.since, fences.map(|fence| fence.is_some())) {
+            let abridged = self.abridged(strips.make_contiguous());
+            let kept = abridged.as_deref().unwrap_or(strips.make_contiguous());
+            match Gathered::new(view, kept, unrest.since, fences.map(|fence| fence.is_some())) {
                 Ok(gathered) => {
                     let Some(side) = gathered.side_that_lacks_marks(view) else {
                         self.read.extend(inside);
