@@ -16,6 +16,8 @@ use crate::{History, How, OpId, SlotId};
 
 /// The most values in a replacement that one changed value holds whole.
 const SHORT: usize = 3;
+/// Of the values that are written in place of a cut, only the first so many keep up its hold.
+const IN_PLACE: usize = 16;
 
 /// What a key had before it.
 pub(crate) struct Scene {
@@ -206,7 +208,7 @@ impl<'a> Meeting<'a> {
             needs.push(written.iter().find(|it| it.1.new.iter().any(Word::is_stop))?.0);
         }
         let values = written.iter().filter(|it| it.1.new.iter().any(Word::is_value));
-        Some(values.map(|it| [&needs[..], &[it.0]].concat()).collect())
+        Some(values.take(IN_PLACE).map(|it| [&needs[..], &[it.0]].concat()).collect())
     }
 
     /// Whether the hidden side has all the values of a sentence, and more than one, on the page of one of its edits.

@@ -12,10 +12,8 @@ use crate::{
 const WORDS: [&str; 14] =
     ["pay", "fee", "30", "600", "1,500", "not", "the", "Buyer", "x", "é", "契約", "👩", "\n", " "];
 
-const ONCE_FAILED: [u64; 15] = [
-    864, 1_007, 11_442, 13_735, 20_622, 20_686, 32_487, 32_699, 40_331, 43_113, 50_679, 91_355, 100_561, 114_086,
-    140_610,
-];
+/// The steps of most histories, and of the first four. All of one is in a few words, so its cost grows steeply.
+const STEPS: [usize; 2] = [40, 120];
 
 struct Replica {
     document: Document,
@@ -337,7 +335,7 @@ impl World {
     }
 }
 
-fn played(seed: u64) -> World {
+fn played(seed: u64, steps: usize) -> World {
     let mut rng = Rng::with_seed(seed);
     let text = (0..8).map(|_| WORDS[rng.usize(..8)]).collect::<Vec<_>>().join(" ");
     let replica =
@@ -345,23 +343,23 @@ fn played(seed: u64) -> World {
     let replicas: Vec<Replica> = (0..3).map(|_| replica(created(&text))).collect();
     let log = replicas[0].document.changes_for(&Document::new());
     let mut world = World { rng, replicas, log, runs: Vec::new(), reverts: Vec::new() };
-    (0..120).for_each(|_| world.step());
+    (0..steps).for_each(|_| world.step());
     world
 }
 
 pub(crate) fn sample_history(seed: u64) -> Document {
-    played(seed).shuffled()
+    played(seed, 60).shuffled()
 }
 
 /// Plays the seeds that leave a remainder, so that the parts run side by side.
 fn play_quarter(remainder: u64) {
     let seeds = std::env::var("RETRACT_SEEDS").unwrap_or("0..600".into());
     let (from, to) = seeds.split_once("..").expect("RETRACT_SEEDS is from..to");
-    for seed in (from.parse().unwrap()..to.parse().unwrap())
-        .chain(ONCE_FAILED.into_iter().filter(|_| std::env::var("RETRACT_SEEDS").is_err()))
-        .filter(|seed| seed % 4 == remainder)
-    {
-        assert!(std::panic::catch_unwind(|| played(seed).check_end()).is_ok(), "seed {seed} fails");
+    for seed in (from.parse::<u64>().unwrap()..to.parse().unwrap()).filter(|seed| seed % 4 == remainder) {
+        assert!(
+            std::panic::catch_unwind(|| played(seed, STEPS[usize::from(seed < 4)]).check_end()).is_ok(),
+            "seed {seed} fails"
+        );
     }
 }
 

@@ -1,5 +1,6 @@
 //! Rules 3 and 4 of docs/reverts.md, and pastes: what a key holds of the replacements that it meets.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -19,6 +20,8 @@ use crate::local::count_step;
 
 /// The most values in a replacement that one changed value holds whole.
 const SHORT: usize = 3;
+/// Of the values that are written in place of a cut, only the first so many keep up its hold.
+const IN_PLACE: usize = 16;
 
 /// Is told of each hold, with an atom that it holds.
 type Add<'f, 's> = &'f mut dyn FnMut(&'s Atom, Rc<Hold<'s>>);
@@ -323,19 +326,32 @@ impl<'s> Meeting<'_, 's, '_> {
         };
         let rows = heirs.iter().filter_map(|heir| reading.row(heir.last()).span.clone());
         let cells = hull(rows.chain([whole.1.clone(), so_far.1.clone()]))?;
-        let near = sum.atoms_near(cells.start.saturating_sub(1)..region.end().min(cells.end + 1));
-        let mut own = Vec::from_iter(near.filter(|atom| self.is_change(atom)).filter(is_in_place));
-        own.sort_by_key(|atom| atom.id());
+        let (cells, all) =
+            (cells.start.saturating_sub(1)..region.end().min(cells.end + 1), &reading.runs[&self.edit.run].keys);
+        let first = heirs.iter().map(|heir| heir.keys[0]).chain(previous.map(|key| reading.row(key).keys[0])).min()?;
+        // The keys are found by place or by time, whichever has fewer.
+        let mut keys = Cow::from(&all[all.partition_point(|&key| key < first)..]);
+        if cells.len() < keys.len() {
+            keys = reading.keys_in(hull(reading.knots_over(cells.clone()))?).into_vec().into();
+        }
+        let is_near = |key: &&KeyIx| {
+            sum.view.has(**key)
+                && region.key(**key).run == self.edit.run
+                && reading.row(**key).span.as_ref().is_some_and(|span| overlap(span, &cells))
+        };
+        let atoms = |&key: &KeyIx| {
+            let mut atoms = Needs::from_iter(sum.atoms_dated(key));
+            atoms.sort_by_key(|atom| atom.id());
+            atoms
+        };
+        let own =
+            || keys.iter().filter(is_near).flat_map(atoms).filter(|atom| self.is_change(atom)).filter(is_in_place);
         let stop = match is_short && self.hides_a_sentence() {
-            true => Some(*own.iter().find(|atom| atom.new.iter().any(|word| word.is_stop))?),
+            true => Some(own().find(|atom| atom.new.iter().any(|word| word.is_stop))?),
             false => None,
         };
-        own.retain(|atom| self.is_written(atom));
-        // Of the values of one key that always act, the first stands for all.
-        let is_sure =
-            |atom: &Atom| atom.slips.is_empty() && atom.marks.iter().all(|it| !reading.is_ever_out[it.0 as usize]);
-        own.dedup_by(|next, first| next.date == first.date && is_sure(first) && is_sure(next));
-        Some(own.into_iter().map(|atom| needs.iter().copied().chain([atom]).chain(stop).collect()).collect())
+        let values = own().filter(|atom| self.is_written(atom)).take(IN_PLACE);
+        Some(values.map(|atom| needs.iter().copied().chain([atom]).chain(stop).collect()).collect())
     }
 
     /// Whether the hidden side has all the values of a sentence, and more than one, on the page of one of its edits.

@@ -1,5 +1,7 @@
 //! What shows in one version of a region. Nothing is worked out until it is asked for.
 
+use std::cell::OnceCell;
+
 use retract_prose::VALUE_CONTEXT;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
@@ -244,9 +246,9 @@ impl<'a> View<'a> {
 
     /// The words of some cells, as if nothing else were on the page. A derived space always parts two.
     fn words_in(&self, cells: Span) -> Words {
-        let (shown, mut last) = (self.shown_in(cells), None);
+        let (shown, mut last, sum) = (self.shown_in(cells), None, OnceCell::new());
         self.reading.region.words(shown.flat_map(|cell| {
-            let is_parted = last.replace(cell).is_some_and(|last| self.is_parted(last, cell));
+            let is_parted = last.replace(cell).is_some_and(|last| self.is_parted(last, cell, &sum));
             is_parted.then_some(None).into_iter().chain([Some(cell)])
         }))
     }
@@ -293,7 +295,7 @@ impl<'a> View<'a> {
     /// A space is derived between the end of one word and the start of another, if they would read as one. The two cells
     /// are neighbours here.
     #[inline]
-    fn is_parted(&self, left: CellIx, right: CellIx) -> bool {
+    fn is_parted(&self, left: CellIx, right: CellIx, sum: &OnceCell<Sum<'a>>) -> bool {
         let [a, b] = [left, right].map(|cell| self.reading.region.cell(cell));
         a.ch != ' '
             && b.ch != ' '
@@ -302,22 +304,23 @@ impl<'a> View<'a> {
                 && a.writer.is_none_or(|key| !self.reading.is_ever_out[key as usize])
                 && a.cutters.is_empty()
                 && b.cutters.is_empty())
-            && self.needs_space(left, right)
+            && self.needs_space(left, right, sum)
     }
 
-    fn needs_space(&self, left: CellIx, right: CellIx) -> bool {
+    fn needs_space(&self, left: CellIx, right: CellIx, sum: &OnceCell<Sum<'a>>) -> bool {
         let (region, gap) = (self.reading.region, left..right + 1);
         if let Some((key, _)) = self.around {
-            return self.marks_of(key, gap).next().is_none() && Self { around: None, ..*self }.needs_space(left, right);
+            return self.marks_of(key, gap).next().is_none()
+                && Self { around: None, ..*self }.needs_space(left, right, sum);
         }
         let is_marker = region.cell(left).is_marker || region.cell(right).is_marker;
         !is_marker
             && !self.stood_together(left, right)
-            && self.remembered([left, right], || !self.are_as_left(left, right) && self.are_two_words(left, right))
+            && self.remembered([left, right], || !self.are_as_left(left, right) && self.are_two_words(left, right, sum))
     }
 
     /// Whether one cell ends a word, and the next begins one that would be read as joined to it.
-    fn are_two_words(&self, left: CellIx, right: CellIx) -> bool {
+    fn are_two_words(&self, left: CellIx, right: CellIx, sum: &OnceCell<Sum<'a>>) -> bool {
         let (reading, region) = (self.reading, self.reading.region);
         let [mut text, next] = [false, true].map(|forward| {
             let cells = self.shown_from(right, forward).take(VALUE_CONTEXT);
@@ -327,7 +330,7 @@ impl<'a> View<'a> {
         if !is_joined(&text, &next) {
             return false;
         }
-        let sum = Sum::new(*self);
+        let sum = sum.get_or_init(|| Sum::new(*self));
         let [Some(ended), Some(begun)] = [left, right].map(|cell| sum.word_of(cell)) else {
             return false;
         };
@@ -396,10 +399,10 @@ impl<'a> View<'a> {
 
     /// All that shows, each with whether it is a spare space.
     fn glyphs(&self) -> impl Iterator<Item = (Glyph, bool)> {
-        let (mut shown, mut is_spare) = (self.shown_from(0, true).peekable(), false);
+        let (mut shown, mut is_spare, sum) = (self.shown_from(0, true).peekable(), false, OnceCell::new());
         std::iter::from_fn(move || {
             let cell = shown.next()?;
-            let parted = shown.peek().is_some_and(|&next| self.is_parted(cell, next));
+            let parted = shown.peek().is_some_and(|&next| self.is_parted(cell, next, &sum));
             let has_spare = shown.peek().is_some_and(|&next| self.is_spare_space(cell, next));
             Some((Glyph { cell, parted, has_spare }, std::mem::replace(&mut is_spare, has_spare)))
         })
