@@ -304,12 +304,15 @@ impl History {
         parted
     }
 
-    /// Whether all the keys that marked two slots or the text between are in effect, and the newest left them as neighbours.
+    /// Whether the newest key that marked two slots or the text between left them as neighbours, and each mark there is in
+    /// effect or as that key saw it.
     fn are_as_left(&self, view: &View, pair: [SlotId; 2]) -> bool {
         let marks = || self.marks_between(view, pair);
         let newest = marks().map(|mark| mark.0).max_by_key(|&op| self.age(op)).expect("a slot has a writer");
         let page = self.ops[newest].key.pages[1].iter().flat_map(|word| &word.slots).copied();
-        marks().all(|mark| view.standing(mark.0) == Standing::InEffect && view.acts(mark))
+        let then = &self.ops[newest].seen;
+        let is_as_seen = |mark: Mark| then.has(mark.0) && then.acts(mark) == view.acts(mark);
+        marks().all(|mark| view.standing(mark.0) == Standing::InEffect && view.acts(mark) || is_as_seen(mark))
             && page.skip_while(|&slot| slot != pair[0]).take(2).eq(pair)
     }
 

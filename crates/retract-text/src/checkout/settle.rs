@@ -164,7 +164,8 @@ impl Checkout {
             self.read_turned(history, (&unsettled, rule == Rule::Words), &mut affected, watch);
         }
         watch.expect(history, &affected);
-        let leaves = self.tree.choose(&affected, watch.is_on());
+        // The rule for slots must not be applied to what a read has decided.
+        let leaves = self.tree.choose(&affected, watch.is_on(), self.is_irregular);
         let (mut flips, mut stirred) = (self.begin_flips(), Stirred::new(std::mem::take(&mut self.stirred)));
         stirred.is_wanted = rule == Rule::Slots && self.tree.is_mixed();
         for &leaf in &leaves {

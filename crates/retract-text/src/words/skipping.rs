@@ -52,12 +52,15 @@ impl Skipper {
     ) -> Option<CellIx> {
         let mut cell = if forward { place } else { place.wrapping_sub(1) };
         while cell < self.end && !shows(cell) {
-            count_step();
             let is_hidden = |(level, lives): &(u32, &Vec<Life>)| {
                 let life = lives[(cell >> (level * BITS)) as usize];
                 life.start > version.end || life.end < version.start && version.end < life.until
             };
             let mask = (1 << ((1..).zip(&self.levels).take_while(is_hidden).count() as u32 * BITS)) - 1;
+            // Passing blocks is a descent in a tree, and is no more counted than any other.
+            if mask == 0 {
+                count_step();
+            }
             cell = if forward { (cell | mask) + 1 } else { (cell & !mask).wrapping_sub(1) };
         }
         (cell < self.end).then_some(cell)

@@ -352,17 +352,18 @@ impl<'a> View<'a> {
             && !are_typing()
     }
 
-    /// Whether all the keys that marked two cells or the text between are in effect, and the newest left them as neighbours.
+    /// Whether the newest key that marked two cells or the text between left them as neighbours, and each mark there is in
+    /// effect or as that key saw it.
     fn are_as_left(&self, left: CellIx, right: CellIx) -> bool {
-        let (reading, mut newest) = (self.reading, None);
-        for mark in self.marks_between(left, right) {
-            match self.standing(mark.0) {
-                Standing::Absent => {}
-                Standing::InEffect if self.acts(mark) => newest = newest.max(Some(mark.0)),
-                _ => return false,
-            }
-        }
-        newest.is_none_or(|key| reading.is_key(key))
+        let (reading, newest) = (self.reading, self.marks_between(left, right).map(|mark| mark.0).max());
+        let is_as_seen = |mark: Mark| {
+            newest
+                .map(|key| reading.seen_by(key))
+                .is_some_and(|then| then.knows(mark.0) && then.acts(mark) == self.acts(mark))
+        };
+        self.marks_between(left, right)
+            .all(|mark| self.standing(mark.0) == Standing::InEffect && self.acts(mark) || is_as_seen(mark))
+            && newest.is_none_or(|key| reading.is_key(key))
             && reading.with_page(newest, |page| page.are_neighbours(left, right))
     }
 

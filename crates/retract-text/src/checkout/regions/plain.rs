@@ -254,7 +254,9 @@ fn keys_of(
         lane: event.op.chain,
         supplies: Vec::new(),
         change: history.graph.change_of(event.lv).start,
-        follows: step_before(history, event.op).and_then(|prev| index.get(&prev).copied()),
+        follows: step_before(history, event.op)
+            .and_then(|prev| index.get(&prev).copied())
+            .filter(|&prev| prev < before),
         how: kind_of(history, event.op).and_then(How::from_number).unwrap_or(How::Typed),
         saw: Sight { before, standings: out_for(before, &unseen), unseen, legacy: None },
     };

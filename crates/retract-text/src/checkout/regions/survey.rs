@@ -114,13 +114,28 @@ pub(super) struct Surveyor<'a> {
     /// What is in contact with a seed that no level has named, and whether some of that is named or mended, and raced.
     contact: SmallVec<[Strip; 8]>,
     touches: [bool; 2],
+    /// The named operations that it has come upon.
+    met: SmallVec<[Op; 2]>,
 }
 
 impl<'a> Surveyor<'a> {
     pub fn new(view: View<'a>) -> Self {
         let (spent, named, plainly_older, saw_switches, read, unmet, in_long_words, found, contact, touches) =
             Default::default();
-        Self { view, spent, named, plainly_older, saw_switches, read, unmet, in_long_words, found, contact, touches }
+        Self {
+            view,
+            spent,
+            named,
+            plainly_older,
+            saw_switches,
+            read,
+            unmet,
+            in_long_words,
+            found,
+            contact,
+            touches,
+            met: SmallVec::new(),
+        }
     }
 
     /// Visits the regions of some operations in which the rule for slots may not do. They may have been turned `by_level`
@@ -158,6 +173,7 @@ impl<'a> Surveyor<'a> {
     pub fn region_at(&mut self, slot: Slot, visit: &mut dyn FnMut(Gathered)) {
         let at = self.view.point_before(slot).at;
         if !self.read.contains(&at) {
+            self.met.clear();
             // A marker's move is replayed, but not the writer of any other slot, who may have written the whole text.
             visit(self.gather(at, (self.view.fragment(at).form() == Form::Marker).then_some(slot.chain)));
         }
@@ -202,6 +218,7 @@ impl<'a> Surveyor<'a> {
         }
         (self.found, self.touches) = Default::default();
         self.contact.clear();
+        self.met.clear();
         if self.kind(&Strip::of(view, at, view.fragment(at).slots), seed, CONTACT) == Kind::Met {
             return true;
         }
@@ -246,6 +263,19 @@ impl<'a> Surveyor<'a> {
         let only_wrote = start.marks() == 0 && !beyond.is_empty();
         let mut contact = if only_wrote { blanks_left(view, beyond, walker.forward, CONTACT) } else { CONTACT };
         let (mut reach, is_plain) = (if has_levels { CONTACT } else { contact }, self.is_plainly_older(own, seed));
+        // A newer blank may only have split the seed's word, and an atom then spans it.
+        let age = |slots: Slots| (view.history.clock(view.history.writer(slots.first())), slots.chain);
+        let mut oldest = age(start.slots);
+        for forward in [false, true].into_iter().filter(|_| has_levels) {
+            let mut word = Walker::new(view, walker.at, forward);
+            while let Some(strip) = word.peek(view) {
+                word.take_all();
+                oldest = oldest.min(age(strip.slots));
+                if strip.visible && blanks_left(view, strip.slots, forward, 1) == 0 {
+                    break;
+                }
+            }
+        }
         while let Some(strip) = walker.peek(view).filter(|_| reach > 0) {
             walker.take_all();
             let mut chains = view.marks().iter(strip.marks).map(|mark| mark.chain).chain([strip.slots.chain]);
@@ -258,8 +288,11 @@ impl<'a> Surveyor<'a> {
                 (contact, reach) = (CONTACT, CONTACT);
                 passed.push(strip.at);
             } else if strip.visible && kind != Kind::Later {
-                [contact, reach] =
-                    [contact, reach].map(|blanks| blanks_left(view, strip.slots, walker.forward, blanks));
+                let own = age(strip.slots);
+                contact = blanks_left(view, strip.slots, walker.forward, contact);
+                if !has_levels || own <= oldest || own.1 == oldest.1 {
+                    reach = blanks_left(view, strip.slots, walker.forward, reach);
+                }
             }
             if has_levels && chains.any(|chain| chain == own) {
                 reach = CONTACT;
@@ -306,6 +339,7 @@ impl<'a> Surveyor<'a> {
                 if is_stale() && ops.chain != own && self.was_spent_for(strip.at, ops.chain, seed.first) {
                     continue;
                 }
+                note_first(&mut self.met, ops);
                 // A key that knew how all of this stood changes nothing about it.
                 if is_stale() || !self.saw_switches(seed.first, ops) {
                     return Kind::Met;
@@ -373,7 +407,7 @@ impl<'a> Surveyor<'a> {
         let mut walkers = [false, true].map(|forward| Walker::new(view, at, forward));
         let mut unrest = Unrest {
             since: u32::MAX,
-            absent: SmallVec::new(),
+            readers: std::mem::take(&mut self.met),
             runs: chain.iter().map(|&it| view.history.chain(it).run).collect(),
         };
         let (mut fences, mut inside) = ([Some(0); 2], vec![at]);
@@ -468,13 +502,10 @@ impl<'a> Surveyor<'a> {
                 || is_seam
                 || self.is_named(ops)
                 || clock(ops.end - 1) >= unrest.since
-                || unrest.absent.iter().any(|&op| !history.saw(op, Op { chain: ops.chain, seq: ops.end - 1 }))
+                || unrest.readers.iter().any(|&op| !history.saw(op, Op { chain: ops.chain, seq: ops.end - 1 }))
             {
                 if ops.end > self.view.cut(ops.chain) {
-                    match unrest.absent.iter_mut().find(|op| op.chain == ops.chain) {
-                        Some(op) => op.seq = op.seq.min(ops.start),
-                        None => unrest.absent.push(Op { chain: ops.chain, seq: ops.start }),
-                    }
+                    note_first(&mut unrest.readers, ops);
                 }
                 unrest.runs.extend((!is_restless).then_some(run));
                 (unrest.since, is_calm) = (unrest.since.min(clock(ops.start)), false);
@@ -488,9 +519,17 @@ impl<'a> Surveyor<'a> {
 struct Unrest {
     since: u32,
     runs: SmallVec<[RunIx; 8]>,
-    /// The first of each chain's operations there that this version lacks. They may have just gone, and have read across
-    /// any text that they had not seen.
-    absent: SmallVec<[Op; 2]>,
+    /// Operations that matter although they may be no keys of the region: this version lacks them, or they are why it is
+    /// read. They have read across any text that they had not seen.
+    readers: SmallVec<[Op; 2]>,
+}
+
+/// Keeps the first operation of each chain.
+fn note_first(all: &mut SmallVec<[Op; 2]>, ops: Ops) {
+    match all.iter_mut().find(|op| op.chain == ops.chain) {
+        Some(op) => op.seq = op.seq.min(ops.start),
+        None => all.push(Op { chain: ops.chain, seq: ops.start }),
+    }
 }
 
 /// The fragments that some operations wrote or deleted.

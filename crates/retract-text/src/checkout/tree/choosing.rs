@@ -9,9 +9,10 @@ use crate::local::{Slots, count_step};
 
 impl Tree {
     /// Chooses the fragments that hold some slots, and returns their leaves. Each must then be taken and put back.
-    pub(in crate::checkout) fn choose(&mut self, spans: &[Slots], in_order: bool) -> SmallVec<[u32; 16]> {
+    /// Unless it must be `exact`, it may choose all.
+    pub(in crate::checkout) fn choose(&mut self, spans: &[Slots], in_order: bool, exact: bool) -> SmallVec<[u32; 16]> {
         // Looking a span up costs about as much as revising four fragments.
-        if spans.len() > 16 && spans.len() > self.leaves.len() * LEAF / 4 {
+        if !exact && spans.len() > 16 && spans.len() > self.leaves.len() * LEAF / 4 {
             return self.choose_all();
         }
         let mut parts = SmallVec::<[(u32, Slots); 16]>::with_capacity(spans.len() + spans.len() / 2);

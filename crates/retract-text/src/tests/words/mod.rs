@@ -46,18 +46,20 @@ fn play_seeds(usual: &str, compares_origins: bool, story: impl Fn(u64) -> Story 
         }
     };
     std::thread::scope(|scope| (0..number("THREADS")).for_each(|_| _ = scope.spawn(work)));
-    let (mut report, range) = (String::new(), format!("{first}..{}", seeds.into_inner().unwrap().start));
-    println!("Played {range}");
-    for (kind, mut seeds) in failed.into_inner().unwrap() {
-        seeds.sort_unstable();
-        report += &format!("\n== {kind}: {} of {range}", seeds.len());
-        for &(_, seed) in seeds.iter().take(number("SHOW")) {
+    let (mut failed, end) = (failed.into_inner().unwrap(), seeds.into_inner().unwrap().start);
+    failed.values_mut().for_each(|seeds| seeds.sort_unstable());
+    let seeds = BTreeMap::from_iter(
+        failed.into_iter().map(|(kind, all)| (kind, Vec::from_iter(all.into_iter().map(|it| it.1)))),
+    );
+    println!("Played {first}..{end}. Failed, the shortest first: {seeds:?}");
+    for (&kind, seeds) in &seeds {
+        for &seed in seeds.iter().take(number("SHOW")) {
             let small = story(seed).shrink(|it| fault_of(it, compares_origins).is_some_and(|it| it.0.0 == kind));
             let ((_, how), log) = fault_of(&small, compares_origins).unwrap();
-            report += &format!("\nSeed {seed}: {log}\n{how}\n");
+            println!("== {kind}, seed {seed}: {log}\n{how}\n");
         }
     }
-    assert!(report.is_empty(), "{report}");
+    assert!(seeds.is_empty());
 }
 
 #[test]

@@ -50,6 +50,8 @@ pub struct Play {
     writers: Vec<Writer>,
     runs: Vec<(RunId, Vec<ChangeId>)>,
     reviews: Vec<RunId>,
+    /// Each revert's run and span.
+    reverted: Vec<(usize, Option<[usize; 2]>)>,
     versions: Vec<(Version, String)>,
     /// The model as an origin of its own, for as long as it is compared.
     twin: Option<Twin>,
@@ -60,12 +62,14 @@ impl Play {
     pub fn new(story: &Story, compares_origins: bool) -> Self {
         let first =
             Writer { document: created(&story.text), mirror: story.text.chars().collect(), run: None, caret: 0 };
-        let ((runs, reviews, versions), twin) = (Default::default(), compares_origins.then(|| Twin::new(&story.text)));
+        let ((runs, reviews, reverted, versions), twin) =
+            (Default::default(), compares_origins.then(|| Twin::new(&story.text)));
         Self {
             writers: vec![first.clone(); story.replicas],
             first,
             runs,
             reviews,
+            reverted,
             versions,
             twin,
             log: format!("{:?}", story.text),
@@ -139,6 +143,9 @@ impl Play {
                 let span = edits.and_then(|[first, more]| {
                     first.checked_rem(all.len()).map(|it| [it, (it + more).min(all.len() - 1)])
                 });
+                // Only the model writes a level for edits that stand taken back already.
+                self.twin.take_if(|_| self.reverted.iter().any(|it| it.0 == index && it.1 != span));
+                self.reverted.push((index, span));
                 let ends = span.map(|span| span.map(|index| all[index]));
                 let selection =
                     ends.map_or(Selection::Runs(vec![*run]), |[first, last]| Selection::Span { first, last });
