@@ -10,7 +10,7 @@ use super::halves::Half;
 use super::holes::{self, Ends, Hole, offsets, read};
 use super::rivals::Rivals;
 use crate::Splice;
-use crate::checkout::View;
+use crate::checkout::{Standing, Stretch, View};
 use crate::draft::Draft;
 use crate::editing::attempt::{Wanted, differ_in_spaces_at_most};
 use crate::editing::splice;
@@ -70,7 +70,16 @@ impl Haul {
         carried.sort_by_key(|(range, _)| range.start);
         let targets: Vec<_> = rivals.released(view).chain([cut.target(view)]).chain(cut.covers(view)).collect();
         let shown: String = carried.iter().map(|(_, text)| &text[..]).collect();
-        let text = draft.rewrites_without(&targets).iter().fold(shown, |all, hunk| all + &hunk.removed);
+        // A trial reads the words there twice, and is needless if nothing but the cut hides its text.
+        let is_only_cut = |one: Stretch| {
+            one.writer == Standing::InEffect
+                && view.cutters(one.marks, one.slots.start).all(|op| cut.ops.covers(op.into()))
+        };
+        let is_plain = cut.stands(view) && slots.iter().flat_map(|&it| view.typed_among(it)).all(is_only_cut);
+        let text = match is_plain {
+            true => shown + &cut.text(view),
+            false => draft.rewrites_without(&targets).iter().fold(shown, |all, hunk| all + &hunk.removed),
+        };
         Self { rivals, pieces, carried, text }
     }
 }
