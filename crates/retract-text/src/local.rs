@@ -324,10 +324,6 @@ impl Operation<'_> {
         }
         self.effects.push(Effect::Delete(slots));
     }
-
-    pub fn soft_space(origins: Origins) -> Self {
-        Self { text: " ".into(), origins, ..Self::with([Aside::Upkeep.effect(), Effect::Number(Link::Soft, 1)]) }
-    }
 }
 
 /// Edits that are taken back and brought back together.

@@ -85,12 +85,6 @@ impl Marks {
         self.live(list).filter(move |mark| mark.kind == kind).map(move |mark| mark.op(n))
     }
 
-    /// Those that delete or cover slot `n`.
-    #[inline(always)]
-    pub fn live_hiders(&self, list: MarkList, n: u32) -> impl Iterator<Item = (MarkKind, Op)> + Clone {
-        self.live(list).filter(Mark::hides).map(move |mark| (mark.kind, mark.op(n)))
-    }
-
     /// Newest first and each with its whole list: all marks back to list `floor`, and then the live ones.
     fn numbered(&self, list: MarkList, floor: MarkList) -> Vec<(MarkList, Mark)> {
         let (mut marks, mut next) = (Vec::new(), self.whole(list));

@@ -74,11 +74,6 @@ impl Checkout {
         self.standing(op) == Standing::InEffect || (kind == MarkKind::Cover && !self.marks.heirs(op).is_empty())
     }
 
-    /// The targets that stand taken back.
-    pub fn standing_targets(&self) -> impl Iterator<Item = u32> {
-        (0..).zip(&self.levels).filter(|(_, level)| *level % 2 == 1).map(|(target, _)| target)
-    }
-
     pub fn has_moves(&self) -> bool {
         self.arrangement.is_some()
     }

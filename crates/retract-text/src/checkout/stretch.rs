@@ -192,12 +192,6 @@ impl<'v> View<'v> {
     pub(crate) fn marked_by(&self, stretch: &Stretch, kind: MarkKind, set: &OpSet) -> bool {
         self.marks.of_kind(stretch.marks, stretch.slots.start, kind).any(|op| set.holds(op))
     }
-
-    /// Whether a slot would show if, of the marks that act, just those did that `acts` accepts.
-    pub(crate) fn shows_if(&self, slot: Slot, marks: MarkList, acts: impl Fn(MarkKind, Op) -> bool) -> bool {
-        // A writer is in effect on the same terms as a deleter.
-        Marks::shows_with(self.marks.live(marks), slot.n, acts(MarkKind::Delete, self.history.writer(slot)), acts)
-    }
 }
 
 /// Passing this many fragments costs about as much as finding one from scratch.

@@ -29,10 +29,6 @@ impl Trail {
         self.0.len()
     }
 
-    pub(super) fn flips(&self) -> impl Iterator<Item = Flip> {
-        self.0.iter().filter_map(|event| if let Event::Flip(flip) = *event { Some(flip) } else { None })
-    }
-
     pub fn tell(&self, from: usize, history: &History, watch: &mut Watch) {
         for event in &self.0[from..] {
             match *event {

@@ -25,6 +25,16 @@ pub(super) const CONTEXT: usize = 56;
 /// The origins of text that goes directly after a slot.
 #[inline]
 pub(super) fn origins(view: View, left: Option<Slot>, lean: Lean) -> Origins {
+    leaning(view, left, lean, false)
+}
+
+/// The same for the marker at which moved text arrives.
+pub(super) fn destination(view: View, left: Option<Slot>, lean: Lean) -> Origins {
+    leaning(view, left, lean, true)
+}
+
+#[inline]
+fn leaning(view: View, left: Option<Slot>, lean: Lean, is_for_marker: bool) -> Origins {
     let lean = match lean {
         Lean::Ends | Lean::Free => return origins_after(view, left, lean == Lean::Ends),
         Lean::Lines => LINE,
@@ -34,7 +44,7 @@ pub(super) fn origins(view: View, left: Option<Slot>, lean: Lean) -> Origins {
         Lean::Passed => PASSED,
         Lean::Replaces => PASSED + 1,
     };
-    leaning_after(view, left, lean, false)
+    leaning_after(view, left, lean, is_for_marker)
 }
 
 pub(super) fn has_passed(view: View, slot: Slot) -> bool {

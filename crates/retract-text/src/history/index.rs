@@ -188,13 +188,6 @@ impl History {
         self.effects(op).iter().take(3).any(|effect| matches!(effect, Effect::Number(Link::Aside, _)))
     }
 
-    #[inline]
-    pub fn is_claim(&self, op: Op, kind: Aside) -> bool {
-        // The origins of an operation's text are stored first.
-        let is_origin = |effect: &&Effect| matches!(effect, Effect::Right(_) | Effect::Number(Link::Lean, _));
-        self.effects(op).iter().find(|effect| !is_origin(effect)) == Some(&kind.effect())
-    }
-
     /// Some operations, widened to whole edits: each with the asides that follow it.
     pub fn whole_edits(&self, Ops { chain, mut start, mut end }: Ops) -> Ops {
         // What comes before a change in its chain differs between replicas.

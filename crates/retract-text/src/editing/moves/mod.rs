@@ -73,7 +73,7 @@ struct Plan {
 /// A destination goes where its text would, and leans as that does.
 fn destination(draft: &Draft, to: u32, text: &str) -> Origins {
     let (after, lean) = place::arrival(draft.view(), draft.last(), to, text);
-    leans::origins(draft.view(), after, lean)
+    leans::destination(draft.view(), after, lean)
 }
 
 impl Draft<'_> {
@@ -117,7 +117,7 @@ impl Plan {
 /// Moves the start of a line that has just been typed to the place after a slot.
 pub(super) fn move_typed(draft: &mut Draft, slots: &[Slot], after: Option<Slot>) {
     let part = (slot_before(draft.view(), slots[0]), slots.last().copied());
-    let destination = leans::origins(draft.view(), after, Lean::Lines);
+    let destination = leans::destination(draft.view(), after, Lean::Lines);
     write_markers(draft, destination, &[part], [leans::opens(Grain::Line, slots.len() as u32), leans::CLOSES], false);
 }
 

@@ -76,13 +76,6 @@ impl View<'_> {
         is_hop.then(|| old.into_iter().zip(new.each()).collect())
     }
 
-    /// The slot that hops in effect have written for one, or else itself.
-    pub(crate) fn after_hops(self, slot: Slot) -> Slot {
-        let hops = self.cutters(self.fragment(self.point_before(slot).at).marks(), slot.n);
-        let new = hops.filter_map(|op| Some((op, self.rewritten_by(op)?.into_iter().find(|&(old, _)| old == slot)?.1)));
-        new.min_by(|(a, _), (b, _)| self.history.by_age(a, b)).map_or(slot, |(_, new)| self.after_hops(new))
-    }
-
     /// The hops and deletions that raced on what some operations delete.
     fn raced_hops(self, Ops { chain, start, end }: Ops) -> Vec<(Op, Op)> {
         let (history, mut pairs, none) = (self.history, Vec::new(), OpSet::EMPTY);
