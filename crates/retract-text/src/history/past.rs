@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use super::History;
 use crate::checkout::{Links, MarkKind, Standing};
-use crate::local::{Effect, Link, Op};
+use crate::local::{Effect, Link, Op, Ops, RunIx};
 
 /// The version that `has` some operations.
 pub(crate) struct Past<'a> {
@@ -14,17 +15,35 @@ pub(crate) struct Past<'a> {
     has: &'a dyn Fn(Op) -> bool,
     standings: RefCell<FxHashMap<Op, Standing>>,
     levels: RefCell<FxHashMap<u32, u32>>,
+    /// By run, all that any withdrawal names, in order.
+    withdrawable: RefCell<FxHashMap<RunIx, SmallVec<[Ops; 1]>>>,
 }
 
 impl<'a> Past<'a> {
     pub fn new(history: &'a History, has: &'a dyn Fn(Op) -> bool) -> Self {
-        Self { history, has, standings: RefCell::default(), levels: RefCell::default() }
+        Self {
+            history,
+            has,
+            standings: RefCell::default(),
+            levels: RefCell::default(),
+            withdrawable: RefCell::default(),
+        }
     }
 
     fn names(&self, target: u32, op: Op) -> bool {
         let edits = &self.history.targets[target as usize].edits;
         let next = edits.get(edits.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq)));
         edits.is_empty() || next.is_some_and(|ops| ops.covers(op.into()))
+    }
+
+    fn is_withdrawable(&self, op: Op) -> bool {
+        let (history, mut known) = (self.history, self.withdrawable.borrow_mut());
+        let named = known.entry(history.chain(op.chain).run).or_insert_with_key(|&run| {
+            let targets = history.withdrawals(run).iter().map(|&target| &history.targets[target as usize]);
+            Ops::normalize(targets.flat_map(|target| history.target_ops(target)))
+        });
+        let next = named.get(named.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq)));
+        next.is_some_and(|ops| ops.covers(op.into()))
     }
 
     fn is_withdrawn(&self, op: Op) -> bool {
@@ -36,7 +55,7 @@ impl<'a> Past<'a> {
             self.level(target) % 2 == 1 || links.any(|&by| self.holds_others(history, by))
         };
         let own = history.withdrawals(history.chain(op.chain).run).iter().copied();
-        own.filter(|&target| self.names(target, op)).any(withdraws)
+        self.is_withdrawable(op) && own.filter(|&target| self.names(target, op)).any(withdraws)
             || history.releasing(op).any(|by| self.holds_others(history, by))
             || history.vetoes_against(op).any(self.has)
     }

@@ -308,6 +308,16 @@ impl<'a> View<'a> {
     }
 
     fn needs_space(&self, left: CellIx, right: CellIx, sum: &OnceCell<Sum<'a>>) -> bool {
+        // Two letters of a given word that no key has changed are in that word still. This only saves time.
+        let is_given = |cell: CellIx| {
+            let own = self.reading.region.cell(cell);
+            own.writer.is_none()
+                && own.ch.is_ascii_alphanumeric()
+                && !self.reading.words_at[cell as usize].iter().any(|&key| self.has(key))
+        };
+        if left + 1 == right && is_given(left) && is_given(right) {
+            return false;
+        }
         let (region, gap) = (self.reading.region, left..right + 1);
         if let Some((key, _)) = self.around {
             return self.marks_of(key, gap).next().is_none()
