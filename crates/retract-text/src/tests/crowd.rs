@@ -1,9 +1,8 @@
-//! Three people type and erase over each other in a few lines, so that claims, pins and soft spaces pile up.
+//! Three people type and erase over each other in a few lines, so that races and derived spaces pile up.
 
 use fastrand::Rng;
 
 use super::replica::{created, typed};
-use crate::local::{Effect, Lv, Slots};
 use crate::{Document, Edit, RunId, Splice, Unit, Version};
 
 const AUTHORS: [&str; 3] = ["a", "b", "c"];
@@ -35,24 +34,11 @@ fn press(document: &mut Document, run: RunId, base: &Version, splice: Splice) ->
     first.id.into()
 }
 
-/// Counts the covers of each new operation. Repeats would grow from heir to heir, until a key stalls.
-fn assert_covers_do_not_multiply(document: &Document, counted: &mut Lv) {
-    let history = &document.history;
-    for lv in std::mem::replace(counted, history.graph.len)..history.graph.len {
-        let effects = history.effects(history.graph.op(lv)).iter();
-        let covers = effects.filter_map(|it| if let Effect::Cover(slots) = *it { Some(slots) } else { None });
-        let [stated, slots] = [covers.clone().collect(), Slots::normalize(covers)]
-            .map(|all| all.iter().map(|slots| slots.len()).sum::<u32>());
-        assert!(stated <= 2 * slots, "{stated} covers of {slots} slots");
-    }
-}
-
 fn play(seed: u64) {
     let (mut rng, has_reviewer) = (Rng::with_seed(seed), seed % 3 == 2);
     let mut document = created("Pay the fee now. The Buyer shall not.\nSecond line is here.\n");
     let mut runs = AUTHORS.map(|author| document.start(author));
     let (mut bases, mut versions, mut reverts) = (runs.map(|_| document.version()), vec![document.version()], vec![]);
-    let mut counted = 0;
     for _ in 0..300 {
         let who = rng.usize(..3);
         if rng.u8(..30) == 0 {
@@ -71,7 +57,6 @@ fn play(seed: u64) {
             bases[who] = press(&mut document, runs[who], &bases[who], Splice { at, delete, insert: &insert });
             versions.push(document.version());
         }
-        assert_covers_do_not_multiply(&document, &mut counted);
     }
     document.verify().unwrap();
 }

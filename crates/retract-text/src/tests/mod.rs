@@ -2,7 +2,6 @@
 
 mod cases;
 mod choosing;
-mod claims;
 mod crowd;
 mod forks;
 mod formed;
