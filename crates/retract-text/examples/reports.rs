@@ -19,7 +19,7 @@ impl Desk {
 
     fn sign(&mut self, author: &str) -> Signature {
         let ((label, origin, token), nonce, kind) = (Default::default(), self.rng.u64(..), AuthorKind::Person);
-        let time_ms = self.document.operations().into();
+        let time_ms = self.document.operations();
         Signature { author: author.into(), kind, label, origin, time_ms, nonce, automatic: false, token }
     }
 

@@ -181,7 +181,7 @@ pub(crate) enum Link {
     Soft,
     /// The text is one marker, which never shows.
     Marker,
-    /// This operation belongs to the edit before it. The number is an [`Aside`].
+    /// This operation belongs to the edit before it. Any number but 0 marks a claim of an earlier release.
     Aside,
     /// The change did not leave the text that its request spelt out.
     Adjusted,
@@ -246,28 +246,10 @@ impl Link {
     }
 }
 
-/// Why the rules added an operation to an edit. Only origins and reports read this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Aside {
-    /// A soft space, a release, a marker, or letters that are put right.
-    Upkeep,
-    /// A claim that holds a changed value whole.
-    Value,
-    /// A claim that holds a replacement, or keeps its original away.
-    Replacement,
-    /// A claim that stops a soft space from coming or going with the edit.
-    Pin,
-    /// A claim on the words of a sentence that a paste has supplied.
-    Supplied,
-}
-
-impl Aside {
-    pub fn effect(self) -> Effect {
-        Effect::Number(Link::Aside, self as u32)
-    }
-}
-
 impl Effect {
+    /// Marks an operation that the rules add to an edit: a soft space, a release, a marker, or letters that are put right.
+    pub const UPKEEP: Self = Self::Number(Link::Aside, 0);
+
     pub fn close(time_ms: u64) -> Self {
         Self::Close { time_ms: [(time_ms >> 32) as u32, time_ms as u32] }
     }

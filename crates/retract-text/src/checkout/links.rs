@@ -1,7 +1,7 @@
 //! Operations that put others out of effect, and those that are in effect only on a condition.
 
 use super::standings::Hold;
-use super::{Checkout, MarkKind, Standing, Unsettled, Watch};
+use super::{Checkout, MarkKind, Standing, Unsettled};
 use crate::change::Role;
 use crate::history::History;
 use crate::local::{Effect, Link, Op, Ops, Target};

@@ -180,13 +180,6 @@ impl Marks {
         self.lineage.get(&op).map_or(&[], |lineage| &lineage.heirs)
     }
 
-    /// The one replicated rule: a slot shows if its writer is in effect and nothing in effect deletes or covers it,
-    /// leaving aside those that a keep in effect excuses. `acts` says which marks are in effect.
-    #[inline]
-    pub fn shows(&self, list: MarkList, n: u32, written: bool, acts: impl Fn(MarkKind, Op) -> bool) -> bool {
-        Self::shows_with(self.iter(list), n, written, acts)
-    }
-
     /// The same, for some of a list's marks that include all which act.
     #[inline(always)]
     pub fn shows_with(

@@ -38,7 +38,7 @@ pub(crate) use regions::Gathered;
 pub(crate) use restore::Restoring;
 pub(crate) use rewrites::Rewrites;
 pub(crate) use settle::Unsettled;
-pub(crate) use spaces::{takes_space_after, takes_space_before, would_touch};
+pub(crate) use spaces::would_touch;
 pub(crate) use standings::Standing;
 use standings::Standings;
 pub(crate) use stretch::{OpSet, Point, Stretch};

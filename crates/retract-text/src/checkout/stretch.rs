@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::{Cursor, Form, Fragment, MarkKind, MarkList, Marks, Standing, View};
+use super::{Cursor, Form, Fragment, MarkKind, MarkList, Standing, View};
 use crate::Size;
 use crate::history::History;
 use crate::local::{Op, Ops, Slot, Slots, Span};

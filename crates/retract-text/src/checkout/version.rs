@@ -4,7 +4,7 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::settle::Rule;
-use super::{Checkout, Standing, Unsettled, Watch};
+use super::{Checkout, Unsettled, Watch};
 use crate::history::{Cuts, History, Level, add_cut, cut_of};
 use crate::local::{Effect, Lv, Op, Operation, Ops, Slot};
 

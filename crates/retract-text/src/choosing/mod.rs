@@ -28,7 +28,7 @@ use crate::checkout::{Move, OpSet, View};
 use crate::editing::SOFT;
 use crate::editing::gaps::origins_after;
 use crate::history::History;
-use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Origins, Slots, Target};
+use crate::local::{Effect, Link, Op, Operation, Ops, Origins, Slots, Target};
 use crate::review::meter::spend;
 
 /// One operation of a revert or a settlement, whose targets have no index yet.
@@ -151,7 +151,7 @@ impl<'v> Chooser<'v> {
         let effects = words.iter().chain(&blanks).map(|&slots| Effect::Delete(slots)).chain(needs).collect();
         let deletion = (!words.is_empty()).then(|| Decision { effects, words, ..Decision::default() });
         let space = |after| Decision {
-            effects: vec![Aside::Upkeep.effect(), Effect::Number(Link::Soft, SOFT)],
+            effects: vec![Effect::UPKEEP, Effect::Number(Link::Soft, SOFT)],
             space: Some(origins_after(self.view, Some(after), false)),
             ..Decision::default()
         };

@@ -4,7 +4,7 @@
 use super::splice;
 use crate::checkout::Rewrites;
 use crate::draft::{Draft, Progress};
-use crate::local::{Aside, Effect, Link, Operation, Target};
+use crate::local::{Effect, Link, Operation, Target};
 use crate::{Hunk, Size, Splice};
 
 /// So many spaces are put right in one step. Its seams need no more than a few.
@@ -56,7 +56,7 @@ impl Draft<'_> {
         let ops = self.ops_since(start);
         if !ops.is_empty() {
             let target = self.intern(Target { run: self.run(), edits: [ops].into(), own: true });
-            self.write(&Operation::with([Aside::Upkeep.effect(), Effect::Target(Link::Restates, target)]));
+            self.write(&Operation::with([Effect::UPKEEP, Effect::Target(Link::Restates, target)]));
         }
     }
 

@@ -25,7 +25,7 @@ use attempt::{Slip, Wanted};
 use drift::Drift;
 
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, Operation};
+use crate::local::{Effect, Link, Operation};
 use crate::words::How;
 use crate::{Size, Splice, Step, Unit};
 
@@ -67,7 +67,7 @@ pub(crate) fn write(draft: &mut Draft, steps: &[Step], unit: Unit) {
         }
     }
     if draft.is_adjusted {
-        draft.write(&Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Adjusted, 0)]));
+        draft.write(&Operation::with([Effect::UPKEEP, Effect::Number(Link::Adjusted, 0)]));
     }
 }
 

@@ -5,7 +5,7 @@ use retract_prose::is_line_end;
 use super::write::write_step;
 use crate::Splice;
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link};
+use crate::local::{Effect, Link};
 use crate::words::How;
 
 /// A splice of more lines is not written line by line.
@@ -58,5 +58,5 @@ pub(super) fn lines(text: &str, starts_line: bool) -> Vec<&str> {
 
 /// Writes a splice that only puts right what the edit before it has left.
 pub(super) fn write_upkeep(draft: &mut Draft, splice: &Splice) {
-    write_step(draft, splice, How::Compared, Some(Aside::Upkeep.effect()));
+    write_step(draft, splice, How::Compared, Some(Effect::UPKEEP));
 }

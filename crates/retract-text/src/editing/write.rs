@@ -10,7 +10,7 @@ use super::place::{Part, Placed, place};
 use crate::Splice;
 use crate::checkout::{OpSet, View};
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, Operation, Slot};
+use crate::local::{Effect, Link, Operation, Slot};
 use crate::words::How;
 
 /// The numbers of the effect `Soft` on an aside that is one step with the operation before it. It writes a space that
@@ -91,7 +91,7 @@ fn write_operations(draft: &mut Draft, splice: &Splice, how: How, note: Option<E
         }
         None => _ = draft.write(&operation),
     };
-    let aside = |number| Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Soft, number)]);
+    let aside = |number| Operation::with([Effect::UPKEEP, Effect::Number(Link::Soft, number)]);
     write(draft, first, parts.next());
     parts.for_each(|part| write(draft, aside(MORE), Some(part)));
     let mut unseen = aside(MORE);

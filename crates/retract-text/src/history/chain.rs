@@ -350,11 +350,6 @@ impl Chain {
         self.strokes().effects_of(&self.strokes().list[self.stroke_of(seq)])
     }
 
-    pub fn continues(&self, seq: u32) -> bool {
-        let stroke = &self.strokes().list[self.stroke_of(seq)];
-        stroke.continues(seq)
-    }
-
     /// The effects of some operations, each with its operation. Erased neighbours come as one `Delete`, with the first.
     #[inline(always)]
     pub fn each_effect(&self, ops: Range<u32>, mut visit: impl FnMut(u32, Effect)) {

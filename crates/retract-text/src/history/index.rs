@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::History;
 use super::strokes::NO_SLOT;
-use crate::local::{Aside, ChainIx, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots};
+use crate::local::{ChainIx, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots};
 use crate::snug::Snug;
 
 /// What has been written about one target.

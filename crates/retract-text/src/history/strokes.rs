@@ -3,13 +3,12 @@
 use crate::Error;
 use crate::codec::{Reader, Sink, delta, undo_delta};
 use crate::finger::Finger;
-use crate::local::{Aside, ChainIx, Effect, Link, Op, Payload, Slot, Slots};
+use crate::local::{ChainIx, Effect, Link, Op, Payload, Slot, Slots};
 
 /// Stands for a missing origin, since `Option<Slot>` would make every stroke larger.
 pub(crate) const NO_SLOT: Slot = Slot { chain: u32::MAX, n: 0 };
 
-pub(crate) const SOFT_EFFECTS: [Effect; 2] =
-    [Effect::Number(Link::Aside, Aside::Upkeep as u32), Effect::Number(Link::Soft, 1)];
+pub(crate) const SOFT_EFFECTS: [Effect; 2] = [Effect::UPKEEP, Effect::Number(Link::Soft, 1)];
 
 /// Operations from `seq` up to the next stroke. The fields describe the first; the others just carry on from it.
 #[derive(Clone, Copy, Debug)]

@@ -3,7 +3,6 @@
 use std::cell::LazyCell;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::lines::{Cells, Lines, Page};
 use super::meter::affords;

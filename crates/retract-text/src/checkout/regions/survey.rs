@@ -12,7 +12,7 @@ use super::fence::{Fence, Walker};
 use super::plain::Gathered;
 use super::spent::Spent;
 use super::{ByChain, Cause};
-use crate::checkout::{Cursor, Form, Fragment, Mark, MarkKind, MarkList, Standing, View};
+use crate::checkout::{Cursor, Form, Mark, MarkKind, MarkList, Standing, View};
 use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots};
 use crate::words::MORE;
 

@@ -17,7 +17,7 @@ use crate::checkout::{Standing, View};
 use crate::draft::Draft;
 use crate::editing::attempt::Wanted;
 use crate::editing::splice;
-use crate::local::{Aside, Effect, Link, Op, Operation, RunIx};
+use crate::local::{Effect, Link, Op, Operation, RunIx};
 
 /// So many characters of others' recent pastes are compared with what an edit deletes, and any paste that is as long.
 const MOST_COMPARED: u32 = 50_000;
@@ -123,7 +123,7 @@ pub fn veto(view: View, run: RunIx, splice: &Splice, deleted: &str) -> Option<Op
     let mut copies: Vec<Op> = copies.into_iter().filter(is_open).collect();
     copies.sort_by(|a, b| history.by_age(a, b));
     let vetoes = copies.iter().map(|&op| Effect::Op(Link::Vetoes, op));
-    (!copies.is_empty()).then(|| Operation::with([Aside::Upkeep.effect()].into_iter().chain(vetoes)))
+    (!copies.is_empty()).then(|| Operation::with([Effect::UPKEEP].into_iter().chain(vetoes)))
 }
 
 /// Without their clause numbers.

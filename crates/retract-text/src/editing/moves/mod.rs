@@ -27,7 +27,7 @@ use super::gaps::{leaning_after, slot_before};
 use super::{leans, place, splice};
 use crate::Splice;
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, Operation, Origins, Slot};
+use crate::local::{Effect, Link, Operation, Origins, Slot};
 use parts::Part;
 
 /// Each move makes the next dearer on every replica, so one change finds no more than a thousand.
@@ -136,9 +136,9 @@ fn write_markers(
         markers.push((Link::Opens, leaning_after(draft.view(), opening, opening_lean, true)));
         markers.push((Link::Closes, leaning_after(draft.view(), closing, closing_lean, true)));
     }
-    let mut operation = Operation::with([Aside::Upkeep.effect()]);
+    let mut operation = Operation::with([Effect::UPKEEP]);
     for (link, origins) in markers {
-        let aside = (!std::mem::take(&mut is_edit)).then(|| Aside::Upkeep.effect());
+        let aside = (!std::mem::take(&mut is_edit)).then(|| Effect::UPKEEP);
         let effects = aside.into_iter().chain([Effect::Number(Link::Marker, 0)]);
         let slot = draft.write(&Operation { text: "|".into(), origins, ..Operation::with(effects) }).1.first();
         operation.effects.push(Effect::Slot(link, slot));

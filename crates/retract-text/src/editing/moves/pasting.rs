@@ -14,7 +14,7 @@ use crate::checkout::{Standing, Stretch, View};
 use crate::draft::Draft;
 use crate::editing::attempt::{Wanted, differ_in_spaces_at_most};
 use crate::editing::splice;
-use crate::local::{Aside, Effect, Link, Operation, Slot, Slots};
+use crate::local::{Effect, Link, Operation, Slot, Slots};
 
 /// Each stretch of a cut that others have parted from the rest is a move of its own.
 const MOST_PARTINGS: usize = 8;
@@ -109,7 +109,7 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
     cut.withdraw(draft);
     rivals.overrule(draft);
     let vetoes = rivals.spent().chain(cut.edits(draft.view())).map(|edit| Effect::Op(Link::Vetoes, edit));
-    draft.write(&Operation::with([Aside::Upkeep.effect()].into_iter().chain(vetoes)));
+    draft.write(&Operation::with([Effect::UPKEEP].into_iter().chain(vetoes)));
     let view = draft.view();
     let moving: Vec<_> = pieces.iter().flat_map(|(_, hole)| hole.moving(view)).collect();
     let moved: String = moving.iter().map(|range| read(view, range)).collect();

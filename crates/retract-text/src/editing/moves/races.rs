@@ -11,7 +11,7 @@ use crate::checkout::{MarkKind, OpSet, Standing, View};
 use crate::edit::Footing;
 use crate::history::History;
 use crate::history::graph::Lvs;
-use crate::local::{Aside, Effect, Link, Lv, Op, Operation, Ops, RunIx, Slot, Slots, Target};
+use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Slot, Slots, Target};
 use crate::{Document, Signature, Version, Written};
 
 /// How far a replica has got with that. It is only a cache of what the history says.
@@ -121,7 +121,7 @@ impl Document {
             self.history.reconciling.hops_read = end;
         }
         while let Some((hop, deletion)) = self.history.reconciling.raced_hops.pop() {
-            let (view, mut operation) = (self.view(), Operation::with([Aside::Upkeep.effect()]));
+            let (view, mut operation) = (self.view(), Operation::with([Effect::UPKEEP]));
             let gone = OpSet::of_slots(view.deleted_by(deletion));
             for (_, new) in view.rewritten_by(hop).into_iter().flatten().filter(|&(old, _)| gone.wrote(old)) {
                 operation.delete(new.into());
@@ -206,7 +206,7 @@ impl Document {
     /// What gives back the scraps of some edits when their author undoes them.
     pub(crate) fn scraps_back(&mut self, footing: &Footing, edits: &Target) -> Option<Operation<'static>> {
         let held = self.base(footing).untied_scraps(edits);
-        (!held.is_empty()).then(|| Operation::with([Aside::Upkeep.effect()].into_iter().chain(self.withdrawing(held))))
+        (!held.is_empty()).then(|| Operation::with([Effect::UPKEEP].into_iter().chain(self.withdrawing(held))))
     }
 
     /// Writes the next tie for scraps whose paste raced a revert or a Ctrl-Z of their cut.
@@ -288,8 +288,7 @@ impl Document {
         let base: Version =
             history.latest(self.basis_of(&tied, ctrl_z)).iter().map(|&it| history.id(it).head()).collect();
         let run = history.chain(ctrl_z.chain).run;
-        let effects =
-            [Aside::Upkeep.effect(), Effect::Op(Link::Needs, ctrl_z)].into_iter().chain(self.withdrawing(tied));
+        let effects = [Effect::UPKEEP, Effect::Op(Link::Needs, ctrl_z)].into_iter().chain(self.withdrawing(tied));
         let footing = self.footing(run, Some(&base)).ok()?;
         self.write_one(&footing, &Operation::with(effects), None, Ok(()))
             .ok()

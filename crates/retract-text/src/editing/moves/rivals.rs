@@ -6,7 +6,7 @@ use super::holes::Ends;
 use crate::checkout::{MarkKind, OpSet, Standing, View};
 use crate::draft::Draft;
 use crate::editing::hidden::NOBODY;
-use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
+use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 
 #[derive(Default)]
 pub(super) struct Rivals {
@@ -108,7 +108,7 @@ impl Rivals {
 
     pub fn overrule(&self, draft: &mut Draft) {
         for Rival { op, scraps, released } in &self.edits {
-            let (view, aside) = (draft.view(), [Aside::Upkeep.effect()].into_iter());
+            let (view, aside) = (draft.view(), [Effect::UPKEEP].into_iter());
             let cut = cut_behind(view, *op).unwrap_or(*op);
             draft
                 .write(&Operation::with(aside.clone().chain(released.iter().map(|&op| Effect::Op(Link::Release, op)))));
