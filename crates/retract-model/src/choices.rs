@@ -110,13 +110,16 @@ impl History {
         self.disputes(view, target, Standing::InEffect).iter().any(|ops| self.original(view, target, ops).1)
     }
 
-    /// A target's steps of one standing, as they are decided together: its sites, and as one those that lie on one another.
+    /// A target's steps of one standing, as they are decided together: its sites, and as one those between which nothing shows.
     fn disputes(&self, view: &View, target: &Target, standing: Standing) -> Vec<BTreeSet<OpId>> {
         let open = view.ops.iter().copied().filter(|&op| self.names(target, op) && view.standing(op) == standing);
         let (mut all, mut end) = (Vec::<BTreeSet<OpId>>::new(), None);
         for site in self.sites_of(view, &Target::Ops(open.collect())) {
             let span = site.span(&view.order);
-            all.extend((end < Some(*span.start())).then(BTreeSet::new));
+            all.extend(
+                end.is_none_or(|end| (end..*span.start()).any(|at| view.shows(view.order.slots[at])))
+                    .then(BTreeSet::new),
+            );
             all.last_mut().expect("one was begun").extend(site.ops());
             end = end.max(Some(span.end() + 1));
         }

@@ -133,25 +133,35 @@ impl<'a> Dispute<'a> {
         };
         let mut all = self.with.whole_sentences(true, is_theirs);
         all.extend(self.now.whole_sentences(false, is_theirs));
-        all.extend(self.insertions().flat_map(|page| page.whole_sentences(false, |_, _| true)));
+        all.extend(self.insertions().iter().flat_map(|page| page.whole_sentences(false, |_, _| true)));
         all.retain(|it| self.with.at(it.start) < self.with.at(it.end) && !own.iter().any(|own| restates(it, own)));
         all
     }
 
-    /// The text of each row that ended later, and only added to one place.
-    fn insertions(&self) -> impl Iterator<Item = Page> {
+    /// What each row that ended later has added in one place, unless it cut something there.
+    fn insertions(&self) -> Vec<Page> {
         let later = (0..self.steps.len()).filter(|&step| self.steps[step].party == Party::Later);
         let mut typed = BTreeMap::from_iter(later.map(|step| (self.rows[step], Vec::new())));
-        for (index, cell) in self.cells.iter().enumerate() {
-            let (row, mut cutters) = (self.rows[cell.writer], cell.cutters.iter().map(|&it| self.rows[it]));
-            cutters.clone().filter(|&it| it != row).for_each(|other| _ = typed.remove(&other));
-            typed.get_mut(&row).filter(|_| cutters.all(|it| it != row)).into_iter().for_each(|it| it.push(index));
-        }
-        let is_together = |cells: &Vec<usize>| {
-            cells.windows(2).all(|it| it[0] + 1 == it[1] || self.base.at(it[0] + 1) == self.base.at(it[1]))
+        let row_of = |cell: usize| self.rows[self.cells[cell].writer];
+        let has_cut = |row: usize, cell: usize| {
+            self.cells.get(cell).is_some_and(|it| it.cutters.iter().any(|&it| self.rows[it] == row))
         };
-        let page = |cells: Vec<usize>| Page { chars: cells.iter().map(|&cell| self.cells[cell].ch).collect(), cells };
-        typed.into_values().filter(is_together).map(page)
+        for cell in (0..self.cells.len()).filter(|&cell| !has_cut(row_of(cell), cell)) {
+            typed.entry(row_of(cell)).and_modify(|cells| cells.push(cell));
+        }
+        let is_together = |&left: &usize, &right: &usize| {
+            !(left + 1..right)
+                .any(|it| row_of(it) != row_of(right) && (self.saw)(self.cells[right].writer, self.cells[it].writer))
+        };
+        let is_added = |cells: &&[usize]| {
+            let (row, sides) = (row_of(cells[0]), [cells[0].wrapping_sub(1), cells[cells.len() - 1] + 1]);
+            !sides.iter().any(|&side| has_cut(row, side) && row_of(side) != row)
+        };
+        let page = |cells: &[usize]| Page {
+            chars: cells.iter().map(|&cell| self.cells[cell].ch).collect(),
+            cells: cells.into(),
+        };
+        typed.values().flat_map(|cells| cells.chunk_by(is_together)).filter(is_added).map(page).collect()
     }
 
     fn is_in_word(&self, before: usize) -> bool {

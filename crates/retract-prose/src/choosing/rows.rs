@@ -2,9 +2,6 @@
 
 use super::{Cell, Party, Saw, Step};
 
-/// A key writes its letter, and perhaps the derived spaces beside it.
-const LONGEST_KEY: usize = 3;
-
 /// The cells that a step cut or typed: the first, the one past the last, and how many.
 #[derive(Clone, Copy, Default)]
 struct Extent {
@@ -23,6 +20,8 @@ impl Extent {
 struct Work {
     cut: Extent,
     typed: Extent,
+    /// How many of those are no blanks. A key writes one, and perhaps the derived spaces beside it.
+    letters: usize,
 }
 
 impl Work {
@@ -38,13 +37,14 @@ pub(super) fn join_rows(cells: &[Cell], steps: &mut [Step], saw: Saw) -> Vec<usi
     for (index, cell) in cells.iter().enumerate() {
         cell.cutters.iter().for_each(|&step| work[step].cut.add(index));
         work[cell.writer].typed.add(index);
+        work[cell.writer].letters += usize::from(!cell.ch.is_whitespace());
     }
     let is_others = |step: usize| steps[step].is_in_effect && matches!(steps[step].party, Party::Older | Party::Later);
     let goes_on = |step: usize, last: usize| {
         // What a level bears on may have been hidden then.
         let had = |other: usize| other != step && saw(step, other);
         let showed = |it: &Cell| is_others(it.writer) && had(it.writer) && !it.cutters.iter().any(|&it| had(it));
-        let (caret, Work { cut, typed }) = (work[last].last().end, work[step]);
+        let (caret, Work { cut, typed, .. }) = (work[last].last().end, work[step]);
         let mut ends = [cut, typed].into_iter().filter(|it| it.len > 0).flat_map(|it| [it.start, it.end]);
         [step, last].iter().all(|&it| is_others(it) && work[it].last().len > 0)
             && ends.any(|end| !cells[end.min(caret)..end.max(caret)].iter().any(showed))
@@ -60,18 +60,19 @@ pub(super) fn join_rows(cells: &[Cell], steps: &mut [Step], saw: Saw) -> Vec<usi
 fn finish_words(cells: &[Cell], steps: &mut [Step], work: &[Work], rows: &[usize]) {
     let mut ends = vec![0; steps.len()];
     rows.iter().enumerate().for_each(|(step, &row)| ends[row] = step);
-    // By row: its last step was an older key, and whether that typed.
-    let mut half_done: Vec<Option<bool>> = vec![None; steps.len()];
-    for (index, step) in steps.iter_mut().enumerate().filter(|it| work[it.0].last().len > 0) {
-        let (row, types, Extent { start, len, .. }) = (rows[index], work[index].typed.len > 0, work[index].last());
-        let (cell, is_key) = (&cells[start], len <= if types { LONGEST_KEY } else { 1 });
-        let is_slip = is_key && rows[cell.writer] == row && cell.cutters.iter().any(|&it| rows[it] == row);
-        let begins_another = cell.ch.is_whitespace() && !(is_key && ends[row] == index);
-        if half_done[row].is_some_and(|typed| is_slip || typed == types && !begins_another) {
+    let mut is_half_done = vec![false; steps.len()];
+    for (index, step) in steps.iter_mut().enumerate() {
+        let (row, Work { cut, typed, letters }) = (rows[index], work[index]);
+        let is_lasting_blank = |cell: &Cell| cell.ch.is_whitespace() && cell.cutters.iter().all(|&it| rows[it] != row);
+        let begins_another = typed.len > 0
+            && is_lasting_blank(&cells[typed.start])
+            && (letters > 1 || letters == 0 && ends[row] != index);
+        if step.party == Party::Older {
+            is_half_done[row] = letters <= 1 && (typed.len > 0 || cut.len == 1);
+        } else if is_half_done[row] && !begins_another {
             step.party = Party::Older;
-        }
-        if !is_slip {
-            half_done[row] = (is_key && step.party == Party::Older).then_some(types);
+        } else {
+            is_half_done[row] = false;
         }
     }
 }

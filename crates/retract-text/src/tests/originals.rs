@@ -54,7 +54,7 @@ fn a_long_original_is_put_back_once_by_a_small_change() {
     let original = "word ".repeat(20_000) + "end";
     let mut document = created(&original);
     let (agent, lawyer) = (document.start("agent"), document.start("lawyer"));
-    document.splice(agent, 0, original.len(), &"void".repeat(20_000));
+    document.splice(agent, 0, original.len(), &"void ".repeat(16_000));
     document.splice(lawyer, 0, 80_000, "Gone");
     document.take_back(agent);
     assert_eq!(document.size().chars, 4);

@@ -25,15 +25,16 @@ pub(super) struct Hold<'a> {
     key: KeyIx,
     /// It counts while all of these act. The oldest is first.
     needs: Needs<'a>,
-    /// Whether they do, once all are decided, and whether it has been found to bite.
+    /// Whether they do and none is idle, once all are decided, and whether it has been found to bite.
     counts: OnceCell<bool>,
+    is_busy: OnceCell<bool>,
     bites: Cell<bool>,
 }
 
 impl<'a> Hold<'a> {
     pub fn new(force: Force, key: KeyIx, mut needs: Needs<'a>) -> Rc<Self> {
         needs.sort_unstable_by_key(|atom| atom.id());
-        Rc::new(Self { force, key, needs, counts: OnceCell::new(), bites: Cell::new(false) })
+        Rc::new(Self { force, key, needs, counts: OnceCell::new(), is_busy: OnceCell::new(), bites: Cell::new(false) })
     }
 }
 
@@ -170,21 +171,20 @@ impl Reading<'_> {
                 continue;
             }
             let ground = self.ground(knot, atom);
-            let counts = |hold: &Rc<Hold>| {
-                let all_act = || hold.needs.iter().all(|it| acts(it));
-                if hold.needs.first().is_some_and(|it| it.id() > atom.id()) {
-                    *hold.counts.get_or_init(all_act)
-                } else {
-                    all_act()
-                }
+            let all_pass = |hold: &Hold, known: &OnceCell<bool>, test: &dyn Fn(&Atom) -> bool| {
+                let all = || hold.needs.iter().all(|it| test(it));
+                if hold.needs.first().is_some_and(|it| it.id() > atom.id()) { *known.get_or_init(all) } else { all() }
             };
+            let counts = |hold: &Rc<Hold>| all_pass(hold, &hold.counts, &acts);
             // What would not return anyway need not be kept away.
             let has_ground = ground.iter().all(|it| {
                 let mut all = holds.get(&it.id()).into_iter().flatten();
                 self.as_seen(atom.date, it) == Some(acts(it)) || all.any(counts)
             });
             own.retain(|hold| counts(hold) && (has_ground || hold.force != Force::TypedBack));
-            own.retain(|hold| hold.force == Force::Word || !hold.needs.iter().any(|it| idle.contains(&it.id())));
+            own.retain(|hold| {
+                hold.force == Force::Word || all_pass(hold, &hold.is_busy, &|it| !idle.contains(&it.id()))
+            });
             let deletes = |hold: &Hold| hold.needs.iter().all(|it| idle.contains(&it.id()) || it.new.is_empty());
             if view.is_out(atom.date) && own.iter().all(|hold| hold.force == Force::Word && deletes(hold)) {
                 idle.insert(atom.id());
