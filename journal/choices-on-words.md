@@ -35,14 +35,12 @@ Stories of the judge that the model failed, with all ingredients, from seed 0. T
 | `keep` holds only steps in effect; a row that the passage saw half typed is a correction as a whole; `remove` deletes spare spaces | 900 | 52 | 30 | 1 |
 | Instead, the keys that finish a half-typed word are no correction; a sentence stays whole also if the run changed a word in it | 900 | 45 | 19 | 2 |
 | `remove` writes the derived space beside it; a sentence counts as whole if it was when typed | 600 | 5 | 11 | 0 |
-COUNTS
+| Rows go on past slips and reverted text; from seed 1,000 | 900 | 6 | 7 | 1 |
 
 ## Readings and outcomes
 
 A reading used to be foretold by a lens, which stated the rule a second time and could not follow a move. Now the decision is written to a copy of the document, and the patches are the reading.
 Decisions more than 64 characters apart share a copy, so a report takes three copies however many spots it has, and never over 12. Past 12, near decisions share one too, and a reading can then include a part of its neighbour's.
-
-COSTS
 
 The other way is to alter a region's plain data and read it again, with no copy. That would be quicker in a big document, but a move needs a checkout, so it would be a second mechanism. It was not built.
 
