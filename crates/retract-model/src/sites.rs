@@ -46,13 +46,13 @@ impl Site {
     }
 }
 
-/// The nearest value or stop of a page on each side of a span, and all that lies between them.
+/// The nearest value, stop or picture of a page on each side of a span, and all that lies between them.
 pub(crate) fn flanks<'a>(
     page: &'a [Word],
     span: &RangeInclusive<usize>,
     order: &Order,
 ) -> ([Option<&'a Word>; 2], RangeInclusive<usize>) {
-    let is_solid = |word: &Word| word.is_value() || word.is_stop();
+    let is_solid = |word: &Word| word.is_value() || word.is_stop() || word.is_picture();
     let left = page.iter().rfind(|word| word.span(order).end() < span.start() && is_solid(word));
     let right = page.iter().find(|word| word.span(order).start() > span.end() && is_solid(word));
     let start = left.map_or(0, |word| word.span(order).end() + 1);

@@ -60,9 +60,9 @@ impl Site<'_> {
     }
 }
 
-/// The nearest value or stop among the words on each side of a span, and all that lies between them.
+/// The nearest value, stop or picture among the words on each side of a span, and all that lies between them.
 pub(super) fn flanks(sides: [impl Iterator<Item = Word>; 2], end: CellIx) -> ([Option<Word>; 2], Span) {
-    let [left, right] = sides.map(|mut side| side.find(|word| word.is_value || word.is_stop));
+    let [left, right] = sides.map(|mut side| side.find(|word| word.is_value || word.is_stop || word.is_picture));
     let reach = left.as_ref().map_or(0, |word| word.span().end)..right.as_ref().map_or(end, |word| word.cells[0]);
     ([left, right], reach)
 }

@@ -13,6 +13,7 @@ pub(super) struct Word {
     pub cells: SmallVec<[CellIx; 10]>,
     pub is_value: bool,
     pub is_stop: bool,
+    pub is_picture: bool,
 }
 
 /// In order.
@@ -53,7 +54,12 @@ pub(super) fn net<T: Ord>([mut old, mut new]: [Vec<T>; 2]) -> [Vec<T>; 2] {
 impl Region {
     pub(super) fn word(&self, cells: SmallVec<[CellIx; 10]>) -> Word {
         let text = || cells.iter().map(|&cell| self.cell(cell).ch);
-        Word { is_value: text().any(is_letter), is_stop: text().all(is_stop), cells }
+        Word {
+            is_value: text().any(is_letter),
+            is_stop: text().all(is_stop),
+            is_picture: text().all(is_picture),
+            cells,
+        }
     }
 
     /// `None` is a derived space, which always parts two words, and is none itself.
@@ -94,6 +100,18 @@ pub(crate) fn is_joined(before: &[char], after: &[char]) -> bool {
 pub(crate) fn split(text: &[char]) -> impl Iterator<Item = Range<usize>> {
     let ends = (1..=text.len()).filter(|&at| !is_joined(&text[..at], &text[at..]));
     ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
+}
+
+/// An emoji, or a sign of the later planes. It is no value, but stands in a sentence as one does.
+#[inline]
+pub(crate) fn is_picture(c: char) -> bool {
+    c >= '\u{1f000}' && !is_letter(c) && stands_alone(c)
+}
+
+/// Beyond ASCII, whether a character is in no word with a letter before it, as in scripts without spaces.
+#[inline]
+pub(crate) fn stands_alone(c: char) -> bool {
+    !c.is_ascii() && !joins(&['a'], &[c])
 }
 
 pub(crate) fn is_stop(c: char) -> bool {

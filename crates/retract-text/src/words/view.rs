@@ -10,7 +10,7 @@ use super::edits::{Atom, Sum};
 use super::holds::Held;
 use super::keys::Reading;
 use super::region::{CellIx, KeyIx, Mark, Sight, Span, Standing, overlap};
-use super::spelling::{Word, Words, is_joined, net};
+use super::spelling::{Word, Words, is_joined, is_picture, net};
 
 /// Beside so many characters without a space, racing letters always meet. So no key can part the far end of a long word.
 const LONG_WORD: usize = 64;
@@ -227,7 +227,7 @@ impl<'a> View<'a> {
                 // Nothing is read across a line end, nor across a space between two letters.
                 let last = passed.last_chunk::<3>().map(|cells| cells.map(|it| region.cell(it).ch));
                 let is_plain = matches!(last, Some([a, ' ', b]) if a.is_ascii_alphabetic() && b.is_ascii_alphabetic());
-                is_plain || region.cell(cell).ch == '\n' || {
+                is_plain || region.cell(cell).ch == '\n' || is_picture(region.cell(cell).ch) || {
                     let Some(far) = passed.get(VALUE_CONTEXT..).and_then(|it| it.last_chunk::<{ 2 * VALUE_CONTEXT }>())
                     else {
                         return false;

@@ -6,27 +6,23 @@ use smallvec::SmallVec;
 use super::survey::Strip;
 use crate::checkout::{Cursor, View};
 use crate::local::Slots;
+use crate::words::spelling::{is_picture, stands_alone};
 
 /// Counts characters that every key saw and none has cut. A key holds nothing beyond the word on each side of its row, so
-/// one plain word between two blanks is enough. Numbers can join across a blank, so of other words it takes several.
+/// one plain word between two blanks is enough, or one picture. Numbers can join across a blank, so of other words it takes several.
 #[derive(Default)]
 pub(super) struct Fence {
     /// What has come since the last blank, if there was one.
     word: Option<SmallVec<[char; 16]>>,
     words: u32,
-    chars: u32,
-    has_letter: bool,
 }
 
 impl Fence {
     const WORDS: u32 = 4;
-    /// For scripts without spaces.
-    const CHARS: u32 = 65;
 
     #[inline]
     pub fn pass(&mut self, c: char, forward: bool) {
-        let stands_alone = !c.is_ascii() && !joins(&['a'], &[c]);
-        (self.chars, self.has_letter) = (self.chars + u32::from(stands_alone), self.has_letter || is_letter(c));
+        self.words += if is_picture(c) { Self::WORDS } else { u32::from(stands_alone(c) && is_letter(c)) };
         if !c.is_whitespace() {
             return self.word.iter_mut().for_each(|word| word.push(c));
         }
@@ -42,7 +38,7 @@ impl Fence {
 
     #[inline]
     pub fn is_passed(&self) -> bool {
-        self.words >= Self::WORDS || self.chars >= Self::CHARS && self.has_letter
+        self.words >= Self::WORDS
     }
 }
 

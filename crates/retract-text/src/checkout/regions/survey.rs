@@ -15,6 +15,7 @@ use super::{ByChain, Cause};
 use crate::checkout::{Cursor, Form, Mark, MarkKind, MarkList, Standing, View};
 use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots};
 use crate::words::MORE;
+use crate::words::spelling::{is_picture, stands_alone};
 
 /// Some slots of one fragment, present or absent.
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +62,7 @@ enum Kind {
     Met,
 }
 
-/// No word reaches past this many spaces, or past the end of a line.
+/// No word reaches past this many spaces or letters that stand alone, or past a picture or the end of a line.
 const CONTACT: u32 = 2;
 
 fn blanks_left(view: View, slots: Slots, forward: bool, mut blanks: u32) -> u32 {
@@ -69,7 +70,8 @@ fn blanks_left(view: View, slots: Slots, forward: bool, mut blanks: u32) -> u32 
     while let Some(slot) = if forward { all.next() } else { all.next_back() }.filter(|_| blanks > 0) {
         blanks = match view.history.char(slot) {
             '\n' => 0,
-            c => blanks - u32::from(c.is_whitespace()),
+            c if is_picture(c) => 0,
+            c => blanks - u32::from(c.is_whitespace() || stands_alone(c) && retract_prose::is_letter(c)),
         };
     }
     blanks
