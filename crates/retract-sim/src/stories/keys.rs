@@ -155,6 +155,76 @@ fn a_peer_that_goes_on_alone_writes_the_plan_that_it_had_sent_out() {
     });
 }
 
+/// Has a plan chosen by two of a document's three holders. Only the second knows that, writes it, and is then cut off.
+/// `meanwhile` gets the three, and gives a peer for the retry. At the end the edit must show once.
+fn after_a_half_known_choice(
+    machines: usize,
+    is_disk_slow: bool,
+    meanwhile: impl AsyncFnOnce(&Sim, [usize; 3]) -> usize + 'static,
+) {
+    play_on(machines, with_grace(3_000), async move |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        pass(sim, 5).await;
+        let [a, b, c] = Vec::from_iter(sim.world().replicas(doc))[..] else { panic!("it has three holders") };
+        let (request, lost) = (keyed(doc, "/edits", "k", quote("days", "working days")), [(a, c), (b, a), (b, c)]);
+        sim.world().peers[a].disk_latency = if is_disk_slow { 50 * MS..51 * MS } else { 200..MS };
+        sim.world().block(&lost, 1);
+        ada.ask::<Value>(a, &request, Some(80 * MS)).await;
+        cut_off(sim, &[b], 1);
+        sim.world().block(&lost, -1);
+        sim.world().peers[a].disk_latency = 200..MS;
+        ask(ada, meanwhile(sim, [a, b, c]).await, &request, "resent=true").await;
+        cut_off(sim, &[b], -1);
+        pass(sim, 10).await;
+        ada.require::<Value>(c, &request).await;
+        pass(sim, 1).await;
+        let Doc { text, .. } = ada.require(b, &Request::get_in(doc, "")).await.unwrap();
+        assert_eq!(text, "Pay in 30 working days.");
+    });
+}
+
+#[test]
+fn a_retry_takes_up_a_plan_that_may_have_been_chosen() {
+    after_a_half_known_choice(3, false, async |_, [.., c]| c);
+}
+
+#[test]
+fn a_vote_that_has_counted_outlasts_a_power_cut() {
+    for is_disk_slow in [false, true] {
+        after_a_half_known_choice(3, is_disk_slow, async |sim, [a, _, c]| {
+            let disk = sim.world().peers[a].disk.durable_copy();
+            sim.world().stop(a, true);
+            sim.world().peers[a].disk = disk;
+            sim.world().start(a);
+            sim.sleep_until(sim.now() + 500 * MS).await;
+            c
+        });
+    }
+}
+
+#[test]
+fn new_holders_do_not_outvote_the_two_that_have_chosen() {
+    after_a_half_known_choice(5, false, async |sim, [a, _, c]| {
+        sim.world().stop(a, true);
+        pass(sim, 15).await;
+        c
+    });
+}
+
+#[test]
+fn a_holder_with_an_open_plan_stays_although_it_is_drained() {
+    after_a_half_known_choice(6, false, async |sim, [a, _, c]| {
+        cut_off(sim, &[c], 1);
+        let drain = Request::post("/v1/cluster/drain", json!({"machine": format!("m{a}")}));
+        pass(sim, 10).await;
+        Client::new(sim, "operator", Kind::Admin).require::<Value>(a, &drain).await;
+        pass(sim, 20).await;
+        cut_off(sim, &[c], -1);
+        pass(sim, 6).await;
+        c
+    });
+}
+
 #[test]
 fn a_plan_that_nobody_retries_is_finished_once_the_holders_meet() {
     play(async |sim, ada| {
