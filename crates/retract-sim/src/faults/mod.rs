@@ -409,6 +409,9 @@ impl Nemesis {
             world.stop(peer, true);
             world.peers[peer].disk = replacements.remove(0);
         });
+        if fault == OldDisk {
+            self.sim.world().excuse_open_keys();
+        }
         if fault == Death {
             self.sim.world().audit.dead = Some(machine);
             self.sim.world().audit.gone.insert(machine);

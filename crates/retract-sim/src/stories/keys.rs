@@ -258,6 +258,28 @@ fn tries_on_several_holders_at_once_get_one_receipt_also_with_one_holder_dead() 
     }
 }
 
+/// Its disk is slow, so it hears of both before it has written either.
+#[test]
+fn a_holder_between_two_rivals_that_cannot_hear_each_other_sides_with_one() {
+    for query in ["", "resent=true"] {
+        for first in 0..2 {
+            play(async move |sim, ada| {
+                let (doc, _) = terms(ada).await;
+                sim.world().peers[2].disk_latency = 30 * MS..31 * MS;
+                for key in 0..4 {
+                    sim.world().block(&[(0, 1), (1, 0)], 1);
+                    let request = keyed(doc, "/edits", &key.to_string(), quote("days", &format!("w{key} days")));
+                    let answers = join_all([first, 1 - first].map(|peer| ask(ada, peer, &request, query))).await;
+                    let [one, other] = [0, 1].map(|at| &answers[at].result.as_ref().unwrap()["change"]);
+                    assert_eq!(one, other);
+                    sim.world().block(&[(0, 1), (1, 0)], -1);
+                    pass(sim, 2).await;
+                }
+            });
+        }
+    }
+}
+
 #[test]
 fn an_authors_bare_edits_on_one_peer_see_each_other_and_share_a_run() {
     play(async |_, ada| {
