@@ -32,6 +32,9 @@ def scripted(script: list[str]) -> Iterator[tuple[str, list[bytes], list[str]]]:
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
+            if script[0] == "is out of reach":
+                ended.wait()
+                return
             self.send_response(200)
             self.end_headers()
             self.wfile.write(json.dumps({"ready": script[0] != "cut off"}).encode())

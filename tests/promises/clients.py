@@ -166,6 +166,10 @@ class Client:
         """Sends a write to one peer after another until it is saved, or only accepted if `unsaved`. Gives the reply or None."""
         end, key = now() + patience, body.get("key")
         in_doubt, alone, cut_off = key is None or key in self.shared, False, list[str]()
+        if self.laptop and notes.get("tag") == "edit":
+            # It knows no other peer, and none of its edits may be turned away even once.
+            alone, cut_off = True, ["lap"]
+            self.alone.add(key)
         while now() < end and not self.stopped():
             peer = cut_off[0] if alone else peer or self.peer()
             query = "?alone=true" if alone else "?resent=true" if cut_off else ""
@@ -540,6 +544,7 @@ def prober(world: World, author: str) -> None:
     while c.playing():
         c.pause(0.2)
         doc, peer, t0, taken, saved, planned = c.dice.choice(world.docs), c.peer(0.3), now(), None, None, None
+        query, in_doubt = "", False
         while (
             now() < t0 + 9
             and not saved
@@ -550,11 +555,20 @@ def prober(world: World, author: str) -> None:
                 planned = c.plan(doc, view, None, "splice", [CLAUSES], insert_only=True)
             if planned:
                 status, reply = c.call(
-                    peer, f"/docs/{doc}/edits", {**planned[1], "wait_ms": 1000}, tag="edit", doc=doc, op=planned[0]
+                    peer,
+                    f"/docs/{doc}/edits{query}",
+                    {**planned[1], "wait_ms": 1000},
+                    tag="edit",
+                    doc=doc,
+                    op=planned[0],
                 )
                 taken, saved = taken or (ok(status) and now()), reply.get("saved") and now()
                 if status == 409:
-                    planned = None
+                    planned, query, in_doubt = None, "", False
+                elif code(reply) == "cut_off" and not in_doubt:
+                    query = "?alone=true"
+                else:
+                    in_doubt |= code(reply) not in ("catching_up", "rate_limited")
         c.record(e="probe", doc=doc, peer=peer, t0=t0, t1=now(), taken=taken or None, saved=saved or None)
 
 

@@ -12,6 +12,8 @@ const QUICKEST_PULSE_MS = 100;
 /** On a long line every limit grows by this many round trips: a new connection takes up to three before its answer. */
 const ROUND_TRIPS = 4;
 const LONGEST_PAUSE_MS = 500;
+/** A write goes at once only to a peer that has answered within this time. */
+const FRESH_MS = 10_000;
 /** An attempt that has got nowhere for this long is given up, whatever the health call says. */
 const ATTEMPT_MS = 90_000;
 /** A peer waits for 5 s unless told otherwise. This long after its wait, its connection may be dead, or its disk. */
@@ -132,7 +134,7 @@ export class Transport {
   readonly #options: Options;
   readonly #line: Line;
   /** The peer that gave the last answer, and the pulse that this has earned it. */
-  #last = { url: "", pulse: PULSE_MS };
+  #last = { url: "", pulse: PULSE_MS, at: 0 };
 
   constructor(urls: readonly string[], token: string, options: Options, line: Line = { roundTripMs: 0, lateMs: 0 }) {
     this.#urls = urls.map((url) => url.trim().replace(/\/+$/, ""));
@@ -224,9 +226,12 @@ export class Transport {
       const began = performance.now();
       const pulse = tried < peers && url === this.#last.url ? this.#last.pulse : PULSE_MS;
       const limit = tried < peers ? pulse : Math.max(PULSE_MS, Math.ceil((deadline - began) / peers));
+      // Silence would leave the write in doubt, and a peer that is cut off could then not take it.
+      const isFresh = url === this.#last.url && began < this.#last.at + FRESH_MS;
+      const isAtStake = route.startsWith("/v1/docs/") && tried < peers && !(tries.inDoubt || tries.cutOff.length);
       // A browser cannot tell a refused connection from a lost reply, which would put a write in doubt that no peer took.
       const isDown =
-        lacking &&
+        (lacking || (isAtStake && !isFresh)) &&
         body !== undefined &&
         !(await answers(probes.ask(url), Math.max(PULSE_MS, ROUND_TRIPS * this.#line.roundTripMs)));
       const attempt = async () =>
@@ -255,7 +260,7 @@ export class Transport {
         const took = performance.now() - began;
         const earned = Math.ceil(took * PULSE_MARGIN);
         this.#line.roundTripMs = Math.min(this.#line.roundTripMs, took);
-        this.#last = { url, pulse: Math.min(PULSE_MS, Math.max(QUICKEST_PULSE_MS, earned)) };
+        this.#last = { url, pulse: Math.min(PULSE_MS, Math.max(QUICKEST_PULSE_MS, earned)), at: began + took };
         this.#reorder([...this.#urls, ...this.#usable(answer.reply.replicas?.map(({ url }) => url) ?? [])]);
         if (answer.status !== 202 || answer.reply.saved !== false || this.#options.acceptUnsaved) return answer.reply;
         unsaved = new Unsaved(answer.reply);

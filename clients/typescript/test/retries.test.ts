@@ -35,6 +35,7 @@ async function scripted(script: string[]): Promise<{ url: string; bodies: string
   const queries: string[] = [];
   const bodies: string[] = [];
   const url = await listen((request, response) => {
+    if (request.method === "GET" && script[0] === "is out of reach") return;
     if (request.method === "GET") return void response.end(JSON.stringify({ ready: script[0] !== "cut off" }));
     queries.push(request.url!.split("?")[1] ?? "");
     void text(request).then((body) => {
@@ -57,7 +58,7 @@ test.for(table.cases)("$peers: $outcome", async ({ peers: scripts, sent, queries
   const peers = await Promise.all(scripts.map(scripted));
   const urls = peers.map(({ url }) => url);
   // Node loads its HTTP client at the first call, which on a busy machine takes long enough to pass for a silent peer.
-  await fetch(urls[0]!);
+  await fetch(urls[1]!);
   const client = new Client(urls, "token", { patienceMs: sent ? 15_000 : 100 });
   const renamed = client.document("d").rename("Terms");
   expect(

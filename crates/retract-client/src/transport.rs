@@ -24,6 +24,8 @@ const PULSE_MARGIN: u32 = 4;
 const QUICKEST_PULSE: Duration = Duration::from_millis(100);
 /// Any peer leads to all the others, so a few are enough to start from.
 const MOST_SEEDS: usize = 8;
+/// A write goes at once only to a peer that has answered within this time.
+const FRESH: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// From the reply's last byte. Longer than the longest wait that a peer grants.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(api::limits::WAIT_MS + 30_000);
@@ -148,8 +150,8 @@ pub(crate) struct Transport {
     urls: Arc<Urls>,
     /// The client's own order, which documents' handles start from. It hears of peers that they find, or find dead.
     seeds: Arc<Urls>,
-    /// The peer that gave the last answer, and the pulse that this has earned it.
-    last_answer: Arc<Mutex<(String, Duration)>>,
+    /// The peer that gave the last answer, the pulse that this has earned it, and when.
+    last_answer: Arc<Mutex<(String, Duration, Option<Instant>)>>,
 }
 
 impl Transport {
@@ -298,6 +300,13 @@ impl Transport {
             tried += 1;
             // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
             let hurried = tried < peers;
+            // Silence would leave the write in doubt, and a peer that is cut off could then not take it.
+            if writes && hurried && !tries.resent && !self.is_present(&url).await {
+                self.demote(&url);
+                lock(&self.seeds).sort_by_key(|each| *each == url);
+                gave_up = true;
+                continue;
+            }
             let (began, earned) = (Instant::now(), self.pulse(&url));
             let (pulse, limit) = if hurried { (earned, earned) } else { (PULSE, PATIENCE) };
             let read = Progress::default();
@@ -366,11 +375,20 @@ impl Transport {
     /// and stays that patient until an answer is quick.
     fn note_answer(&self, url: String, took: Duration, seems_far: bool) {
         let most = if seems_far && took > PULSE / 2 { PATIENCE / 2 } else { PULSE };
-        *lock(&self.last_answer) = (url, (took * PULSE_MARGIN).clamp(QUICKEST_PULSE, most));
+        *lock(&self.last_answer) = (url, (took * PULSE_MARGIN).clamp(QUICKEST_PULSE, most), Some(Instant::now()));
+    }
+
+    async fn is_present(&self, url: &str) -> bool {
+        let is_fresh = matches!(&*lock(&self.last_answer), (last, _, Some(at)) if last == url && at.elapsed() < FRESH);
+        is_fresh || self.handler.is_some() || self.answers(url, 2 * PULSE).await
+    }
+
+    async fn answers(&self, url: &str, limit: Duration) -> bool {
+        self.http().get(format!("{url}/v1/health")).timeout(limit).send().await.is_ok()
     }
 
     fn pulse(&self, url: &str) -> Duration {
-        let (last, pulse) = &*lock(&self.last_answer);
+        let (last, pulse, _) = &*lock(&self.last_answer);
         if last == url { *pulse } else { PULSE }
     }
 
@@ -380,8 +398,7 @@ impl Transport {
         loop {
             sleep(pulse).await;
             let asked = Instant::now();
-            let answered = self.http().get(format!("{url}/v1/health")).timeout(limit).send().await.is_ok();
-            if !answered && !read.has_passed_since(asked) {
+            if !self.answers(url, limit).await && !read.has_passed_since(asked) {
                 return;
             }
         }

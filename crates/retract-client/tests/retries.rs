@@ -22,7 +22,7 @@ type Requests = Receiver<(String, String)>;
 /// A peer that gives these replies in turn and then stops listening. Returns its URL and what it gets.
 fn peer(
     replies: impl IntoIterator<Item = Option<(u16, &'static str)>> + Send + 'static,
-    is_ready: bool,
+    is_ready: Option<bool>,
 ) -> (String, Requests) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -34,7 +34,7 @@ fn peer(
             let head: Vec<_> =
                 (&mut stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
             let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-            let reply = length.map_or(Some((200, HEALTH[usize::from(is_ready)])), |length| {
+            let reply = length.map_or(Some(is_ready.map_or((0, ""), |it| (200, HEALTH[usize::from(it)]))), |length| {
                 let query = head[0].split(' ').nth(1).unwrap().split('?').nth(1).unwrap_or_default();
                 sender.send((std::io::read_to_string((&mut stream).take(length)).unwrap(), query.into())).unwrap();
                 replies.next().unwrap()
@@ -53,7 +53,7 @@ fn peer(
 
 /// Sends one edit to two scripted peers. Returns the outcome, and what each of them got.
 async fn edit(placed: bool, scripts: [Vec<Option<(u16, &'static str)>>; 2]) -> (Result<(), Error>, [Vec<String>; 2]) {
-    let peers = scripts.map(|script| peer(script, true));
+    let peers = scripts.map(|script| peer(script, Some(true)));
     let client = Client::new(peers.iter().map(|(url, _)| url), "token").unwrap().patience(Duration::from_secs(2));
     let edits = vec![api::Edit::Quote(api::Quote { find: "a".into(), replace: "b".into(), clause: None })];
     let (run, base) = (placed.then(|| "r".into()), placed.then(|| "v".into()));
@@ -88,7 +88,10 @@ fn scripted(script: &Value) -> (String, Requests) {
     };
     let replies: Vec<_> = script.as_array().unwrap().iter().map(reply).collect();
     let last = replies[replies.len() - 1];
-    peer(replies.into_iter().chain(std::iter::repeat(last)), script[0] != "cut off")
+    peer(
+        replies.into_iter().chain(std::iter::repeat(last)),
+        (script[0] != "is out of reach").then(|| script[0] != "cut off"),
+    )
 }
 
 #[tokio::test]
@@ -111,7 +114,7 @@ async fn scripted_replies_end_as_for_every_client() {
         let got: [(Vec<_>, Vec<_>); 2] = peers.map(|(_, requests)| requests.try_iter().unzip());
         assert!(case["queries"].is_null() || case["queries"] == json!([got[0].1, got[1].1]), "{case}: {got:?}");
         let bodies = got.map(|(bodies, _)| bodies);
-        assert!(bodies.concat().iter().all(|body| *body == bodies[0][0]), "{case}");
+        assert!(bodies.concat().windows(2).all(|pair| pair[0] == pair[1]), "{case}");
         assert!(case["sent"].is_null() || case["sent"] == json!(bodies.each_ref().map(Vec::len)), "{case}: {bodies:?}");
     }
 }

@@ -33,12 +33,18 @@ LONGEST_PAUSE = 0.5
 # A client that is far from every peer waits this long at most.
 SLOWEST_PULSE = 7.5
 CONNECT_TIMEOUT = 5
+# A write goes at once only to a peer that has answered within this many seconds.
+FRESH = 10
 READ_TIMEOUT = 90
 # A peer waits for 5 s at most. After this long an answer is overdue: its connection may be dead, or its disk.
 OVERDUE = 7
 # A request's bytes cannot be seen leaving, so each adds this many seconds: a quarter of 1 Mbit/s.
 PER_BYTE = 32e-6
 PROXY_REFUSALS = {413: ("too_large", "the request is too large"), 429: ("rate_limited", "there are too many requests")}
+
+
+class _Absent(TimeoutError):
+    """The peer did not answer a health call, so the request was not sent."""
 
 
 class _Overdue(TimeoutError):
@@ -84,6 +90,7 @@ class Transport:
         _TRANSPORTS.add(self)
         # The peer that gave the last answer, and the pulse that this has earned it.
         self._last = "", PULSE
+        self._answered_at = -math.inf
         self._patience = patience
         self._accept_unsaved = accept_unsaved
 
@@ -153,6 +160,11 @@ class Transport:
                 began, (last_url, earned) = time.monotonic(), self._last
                 pulse = earned if tried < peers and url == last_url else PULSE
                 limit = pulse if tried < peers else max(PULSE, (deadline - began) / peers)
+                # Silence would leave the write in doubt, and a peer that is cut off could then not take it.
+                is_fresh = url == last_url and began < self._answered_at + FRESH
+                is_at_stake = tries.is_told and tried < peers and not (tries.in_doubt or tries.cut_off)
+                if is_at_stake and not (is_fresh or self._answers(url, 2 * PULSE)):
+                    raise _Absent("it does not answer")
                 status, reply = self._attempt(url, method, tries.add_to(route), body, pulse, limit, overdue)
             except RetractError as error:
                 raise unsaved or _marked(error, uncertain) from None
@@ -202,6 +214,7 @@ class Transport:
 
     def _note_answer(self, url: str, took: float, seems_far: bool) -> None:
         """One slow answer may have been a long wait. After a peer's silence it shows distance, until one is quick."""
+        self._answered_at = time.monotonic()
         most = SLOWEST_PULSE if seems_far and took > PULSE / 2 else PULSE
         self._last = url, min(most, max(QUICKEST_PULSE, took * PULSE_MARGIN))
 
@@ -231,13 +244,17 @@ class Transport:
             arrived = len(parts)
             if not arrived and time.monotonic() >= due:
                 raise _Overdue("its answer is overdue")
-            try:
-                self._pool.request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=limit))
-            except HTTPError as error:
-                # A reply may fill a thin line and leave no room for the health call.
-                if not answer.done() and len(parts) == arrived:
-                    raise TimeoutError("it has gone silent") from error
+            # A reply may fill a thin line and leave no room for the health call.
+            if not self._answers(url, limit) and not answer.done() and len(parts) == arrived:
+                raise TimeoutError("it has gone silent")
         return answer.result(), _read(url, answer.result(), b"".join(parts))
+
+    def _answers(self, url: str, limit: float) -> bool:
+        try:
+            self._pool.request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=limit))
+        except HTTPError:
+            return False
+        return True
 
     def _demote(self, url: str) -> None:
         with self._lock:
@@ -280,7 +297,7 @@ def _read(url: str, status: int, body: bytes) -> Json:
 def _was_not_sent(error: Exception) -> bool:
     """Other errors of TLS can come while the reply is read."""
     distrusted = isinstance(error, SSLError) and any(isinstance(cause, ssl.CertificateError) for cause in error.args)
-    return distrusted or isinstance(error, ConnectTimeoutError)
+    return distrusted or isinstance(error, ConnectTimeoutError | _Absent)
 
 
 def _is_failure(error: object) -> bool:
