@@ -44,3 +44,13 @@ impl<K: Hash + Eq, V: Clone, const MOST: usize> Memo<K, V, MOST> {
         value
     }
 }
+
+/// A cache that can be lent out. A clone starts empty all the same.
+#[derive(Debug, Default)]
+pub(crate) struct Lent<T>(pub std::sync::Arc<T>);
+
+impl<T: Default> Clone for Lent<T> {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}

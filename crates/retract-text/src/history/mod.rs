@@ -33,6 +33,7 @@ pub(crate) use hashes::Hashes;
 pub(crate) use index::TargetUses;
 pub(crate) use lanes::Lanes;
 pub(crate) use levels::Level;
+pub(crate) use memo::Memo;
 pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
 pub(crate) use past::Past;
@@ -82,6 +83,8 @@ pub(crate) struct History {
     /// For a chain and another: from one operation on, the first has seen the second up to one. Where writers always
     /// overlap a walk of the graph is long, and each key would ask again about the same few neighbours.
     seen: memo::Memo<[ChainIx; 2], [u32; 2], 3_500>,
+    /// What readings have worked out. Copies of a history may give one number to different operations, so they share none.
+    pub answers: memo::Lent<crate::words::Answers>,
     /// By a hash of all that the rule reads, so copies of a history can share them.
     pub pages: Arc<memo::Memo<crate::Hash, Arc<[crate::words::Glyph]>, 1_700>>,
     pub hashes: Hashes,

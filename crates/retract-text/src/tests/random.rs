@@ -12,8 +12,10 @@ use crate::{
 const WORDS: [&str; 14] =
     ["pay", "fee", "30", "600", "1,500", "not", "the", "Buyer", "x", "é", "契約", "👩", "\n", " "];
 
-/// The steps of most histories, and of the first four. All of one is in a few words, so its cost grows steeply.
-const STEPS: [usize; 2] = [40, 120];
+const ONCE_FAILED: [u64; 15] = [
+    864, 1_007, 11_442, 13_735, 20_622, 20_686, 32_487, 32_699, 40_331, 43_113, 50_679, 91_355, 100_561, 114_086,
+    140_610,
+];
 
 struct Replica {
     document: Document,
@@ -160,9 +162,7 @@ impl World {
         let again = self.replicas[peer].document.clone().edit(edit).unwrap();
         assert!(again.id == id && again.change.is_none(), "a resend writes nothing");
         if self.rng.u8(..3) == 0 {
-            let mut other = Document::new();
-            other.in_bulk(|other| self.shuffle_into(other));
-            match other.edit(edit) {
+            match self.shuffled().edit(edit) {
                 Err(Error::RunClosed(_) | Error::RunReverted(_)) => {}
                 again => assert_eq!(again.unwrap().id, id, "a retry builds the same change"),
             }
@@ -172,21 +172,14 @@ impl World {
     /// A replica that holds just a version.
     fn up_to(&self, version: &Version) -> Document {
         let (mut all, mut part) = (Document::new(), Document::new());
-        all.present.puts_off_reads = true;
         self.log.iter().for_each(|change| _ = all.receive(change).unwrap());
         let seen = self.log.iter().filter(|change| all.includes(version, &change.id().into()).unwrap());
-        part.in_bulk(|part| seen.for_each(|change| _ = part.receive(change).unwrap()));
+        seen.for_each(|change| _ = part.receive(change).unwrap());
         part
     }
 
     fn shuffled(&mut self) -> Document {
-        let mut document = Document::new();
-        self.shuffle_into(&mut document);
-        document
-    }
-
-    fn shuffle_into(&mut self, document: &mut Document) {
-        let mut waiting = Vec::from_iter(&self.log);
+        let (mut document, mut waiting) = (Document::new(), self.log.iter().collect::<Vec<_>>());
         while !waiting.is_empty() {
             let index = self.rng.usize(..waiting.len().min(24));
             match document.receive(waiting[index]) {
@@ -194,6 +187,7 @@ impl World {
                 received => _ = (received.unwrap(), waiting.remove(index)),
             }
         }
+        document
     }
 
     fn span(&mut self, index: usize) -> Option<(ChangeId, ChangeId)> {
@@ -335,7 +329,7 @@ impl World {
     }
 }
 
-fn played(seed: u64, steps: usize) -> World {
+fn played(seed: u64) -> World {
     let mut rng = Rng::with_seed(seed);
     let text = (0..8).map(|_| WORDS[rng.usize(..8)]).collect::<Vec<_>>().join(" ");
     let replica =
@@ -343,23 +337,23 @@ fn played(seed: u64, steps: usize) -> World {
     let replicas: Vec<Replica> = (0..3).map(|_| replica(created(&text))).collect();
     let log = replicas[0].document.changes_for(&Document::new());
     let mut world = World { rng, replicas, log, runs: Vec::new(), reverts: Vec::new() };
-    (0..steps).for_each(|_| world.step());
+    (0..120).for_each(|_| world.step());
     world
 }
 
 pub(crate) fn sample_history(seed: u64) -> Document {
-    played(seed, 60).shuffled()
+    played(seed).shuffled()
 }
 
 /// Plays the seeds that leave a remainder, so that the parts run side by side.
 fn play_quarter(remainder: u64) {
     let seeds = std::env::var("RETRACT_SEEDS").unwrap_or("0..600".into());
     let (from, to) = seeds.split_once("..").expect("RETRACT_SEEDS is from..to");
-    for seed in (from.parse::<u64>().unwrap()..to.parse().unwrap()).filter(|seed| seed % 4 == remainder) {
-        assert!(
-            std::panic::catch_unwind(|| played(seed, STEPS[usize::from(seed < 4)]).check_end()).is_ok(),
-            "seed {seed} fails"
-        );
+    for seed in (from.parse().unwrap()..to.parse().unwrap())
+        .chain(ONCE_FAILED.into_iter().filter(|_| std::env::var("RETRACT_SEEDS").is_err()))
+        .filter(|seed| seed % 4 == remainder)
+    {
+        assert!(std::panic::catch_unwind(|| played(seed).check_end()).is_ok(), "seed {seed} fails");
     }
 }
 

@@ -83,7 +83,14 @@ impl Reading<'_> {
 
     /// Whether an atom lies on another, and then whether it saw that act.
     fn rests_on(&self, atom: &Atom, other: &Atom) -> Option<bool> {
-        let meets = other.revised.is_none() && overlap(&atom.span, &other.span);
+        // A word that someone has split may span it on both sides of a change. That change is then nothing to it.
+        let spans = |word: &Word| {
+            word.cells[0] < atom.span.start
+                && word.cells.iter().find(|&&it| it >= atom.span.start).is_some_and(|&it| it >= atom.span.end)
+        };
+        let meets = other.revised.is_none()
+            && overlap(&atom.span, &other.span)
+            && !(other.old.iter().any(spans) && other.new.iter().any(spans));
         // A word that only stands between the halves of one that it split is none of its ground.
         let stands = |word: &Word| self.page_of_key(atom.date, true).has_word(word);
         let seen =
@@ -135,7 +142,7 @@ impl Reading<'_> {
     pub(super) fn holds(&self, sight: &Sight) -> Held {
         let claimed =
             || Held { marks: sight.legacy.iter().flat_map(|it| &it.claimed).copied().collect(), ..Held::default() };
-        let (unheld, mut held) = (claimed(), claimed());
+        let (unheld, held) = (claimed(), claimed());
         let view = View::new(self, sight, &unheld);
         let is_chosen = self.region.choices.droppers.keys().any(|&mark| self.region.dropper(sight, mark).is_some());
         if sight.legacy.as_ref().is_some_and(|it| it.is_all())
@@ -143,7 +150,12 @@ impl Reading<'_> {
         {
             return held;
         }
-        let sum = Sum::new(view);
+        self.recall_held(sight, || self.settle(view, held))
+    }
+
+    /// In `view`, and so far in `held`, only claims hold.
+    fn settle(&self, view: View, mut held: Held) -> Held {
+        let (sum, unheld) = (Sum::new(view), view.held);
         let (mut holds, mut atoms) = (FxHashMap::<AtomId, Vec<Rc<Hold>>>::default(), Vec::new());
         let mut is_held = vec![false; self.region.cells.len()];
         held.marks.iter().for_each(|mark| is_held[mark.1 as usize] = true);

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::holds::Held;
+use super::recall::Recall;
 use super::region::{CellIx, How, KeyIx, Region, Sight, Span, Standing, hull};
 use super::skipping::Skipper;
 use super::spelling::{Word, Words, net};
@@ -74,6 +75,7 @@ pub(crate) struct Reading<'a> {
     /// What [`View::word_at`] and [`View::remembered`] have worked out. These only save time.
     pub(super) words_read: RefCell<FxHashMap<(Page, CellIx), Word>>,
     pub(super) answers: RefCell<FxHashMap<(KeyIx, [CellIx; 2]), bool>>,
+    pub(super) recall: Recall,
 }
 
 /// What is held in each version that stands as `sight` does and has all the keys before `floor`.
@@ -127,6 +129,7 @@ impl<'a> Reading<'a> {
             styles,
             words_read: RefCell::default(),
             answers: RefCell::default(),
+            recall: Recall::default(),
         }
     }
 

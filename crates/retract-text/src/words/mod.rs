@@ -15,6 +15,7 @@ mod edits;
 mod holds;
 mod keys;
 mod meetings;
+mod recall;
 mod region;
 mod report;
 mod sites;
@@ -22,6 +23,7 @@ mod skipping;
 pub(crate) mod spelling;
 mod view;
 
+pub(crate) use recall::{Answers, Memory};
 pub(crate) use region::{Cell, CellIx, How, Key, KeyIx, Mark, Region, Sight, Standing, Unseen};
 
 pub(crate) use keys::Reading;

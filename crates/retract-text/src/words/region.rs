@@ -31,6 +31,7 @@ pub(crate) struct Region {
     /// Oldest first, in an order that all replicas agree on.
     pub keys: Vec<Key>,
     pub now: Sight,
+    pub memory: super::Memory,
     pub choices: super::choices::Choices,
 }
 

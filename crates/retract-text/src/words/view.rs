@@ -337,9 +337,18 @@ impl<'a> View<'a> {
             SmallVec::<[char; VALUE_CONTEXT]>::from_iter(cells.map(|cell| region.cell(cell).ch))
         });
         text.reverse();
-        if !is_joined(&text, &next) {
-            return false;
-        }
+        let work_out = || self.ends_and_begins(left, right, &text, sum);
+        // The present page can have very many such places, which share one sum.
+        is_joined(&text, &next)
+            && if sum.get().is_some() && self.sight.stands_as(&region.now) {
+                work_out()
+            } else {
+                reading.recall_parted(self.sight, [left, right], work_out)
+            }
+    }
+
+    fn ends_and_begins(&self, left: CellIx, right: CellIx, text: &[char], sum: &OnceCell<Sum<'a>>) -> bool {
+        let (reading, region) = (self.reading, self.reading.region);
         let sum = sum.get_or_init(|| Sum::new(*self));
         let [Some(ended), Some(begun)] = [left, right].map(|cell| sum.word_of(cell)) else {
             return false;
@@ -358,7 +367,7 @@ impl<'a> View<'a> {
         };
         ended.cells.iter().rfind(is_written) == Some(&left)
             && begun.cells.iter().find(is_written) == Some(&right)
-            && is_joined(&text, &Vec::from_iter(begun.cells.iter().filter(is_written).map(|&it| region.cell(it).ch)))
+            && is_joined(text, &Vec::from_iter(begun.cells.iter().filter(is_written).map(|&it| region.cell(it).ch)))
             && !are_typing()
     }
 

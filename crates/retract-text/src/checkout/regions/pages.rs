@@ -33,7 +33,7 @@ impl Gathered {
             return read();
         }
         let mut bytes = Bytes(Vec::with_capacity(48 * region.cells.len()));
-        let (Region { cells, keys, now, choices }, mut last) = (region, &region.now.standings);
+        let (Region { cells, keys, now, choices, memory: _ }, mut last) = (region, &region.now.standings);
         let droppers = BTreeMap::from_iter(&choices.droppers);
         (cells, &now.standings, droppers, &choices.unseen).hash(&mut bytes);
         for Key { run, lane, change, follows, how, supplies, saw } in keys {

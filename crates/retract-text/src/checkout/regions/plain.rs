@@ -105,8 +105,14 @@ impl Gathered {
             legacy: None,
         };
         let ops = events.iter().map(|event| event.op).collect();
+        let name = |chain: u32, number: u32| u64::from(chain) << 32 | u64::from(number);
+        let memory = words::Memory {
+            answers: history.answers.0.clone(),
+            keys: events.iter().map(|it| name(it.op.chain, it.op.seq)).collect(),
+            cells: slots.iter().map(|it| name(it.chain, it.n)).collect(),
+        };
         let mut gathered = Self {
-            region: Region { cells, keys, now, choices: Default::default() },
+            region: Region { cells, keys, now, memory, choices: Default::default() },
             slots,
             ops,
             strips: strips.to_vec(),
