@@ -19,7 +19,7 @@ pub(crate) struct Key {
     pub(crate) order: Order,
     /// The words of the page that it saw and of the one that it left, and those of each that the other lacks.
     pub(crate) pages: [Vec<Word>; 2],
-    words: Rc<[Vec<Word>; 2]>,
+    pub(crate) words: Rc<[Vec<Word>; 2]>,
     /// The pairs of spaces that it put side by side.
     pub(crate) doubled: Vec<[SlotId; 2]>,
     /// The slot before the caret that it started from, and those on the two sides of the one that it left.

@@ -295,6 +295,7 @@ impl History {
                     && is_joined(&text, &Vec::from_iter(slots[at..].iter().take(16).map(|&it| self.slots[it].letter)))
                     && !are_typing(slots[at - 1], slot)
                     && !self.are_as_left(view, [slots[at - 1], slot])
+                    && !self.are_one_word(view, [slots[at - 1], slot])
                 {
                     parted.insert([slots[at - 1], slot]);
                 }
@@ -314,6 +315,17 @@ impl History {
         let is_as_seen = |mark: Mark| then.has(mark.0) && then.acts(mark) == view.acts(mark);
         marks().all(|mark| view.standing(mark.0) == Standing::InEffect && view.acts(mark) || is_as_seen(mark))
             && page.skip_while(|&slot| slot != pair[0]).take(2).eq(pair)
+    }
+
+    /// Whether the newest key that began a word of one slot is in effect, had the next in it, and saw their marks as they are.
+    fn are_one_word(&self, view: &View, pair: [SlotId; 2]) -> bool {
+        let began = |&op: &OpId| Some((op, self.ops[op].key.words[1].iter().find(|it| it.slots.contains(&pair[0]))?));
+        view.ops.iter().filter_map(began).max_by_key(|it| self.age(it.0)).is_some_and(|(op, word)| {
+            let then = &self.ops[op].seen;
+            !view.is_out(op)
+                && word.slots.contains(&pair[1])
+                && self.marks_between(view, pair).all(|mark| then.has(mark.0) && then.acts(mark) == view.acts(mark))
+        })
     }
 
     /// A space after a space is hidden unless the last edit there that acts left them so, or racing ones did with no level between.

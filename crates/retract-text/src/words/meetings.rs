@@ -171,6 +171,7 @@ impl<'s, 'a> Scene<'s, 'a> {
         // One value for another can hold only the sites of the first, and those that hide the second.
         let is_small = edit.keys.len() == 1
             && [false, true].iter().all(|&new| edit.values(new).nth(1).is_none())
+            && !edit.side(false).iter().any(|word| word.is_stop)
             && supplies.is_empty()
             && !reading.runs[&run].turns_lines
             && self.flanks().0.iter().flatten().any(|word| word.is_value);

@@ -369,6 +369,23 @@ impl<'a> View<'a> {
             && begun.cells.iter().find(is_written) == Some(&right)
             && is_joined(text, &Vec::from_iter(begun.cells.iter().filter(is_written).map(|&it| region.cell(it).ch)))
             && !are_typing()
+            && !self.are_one_word(left, right)
+    }
+
+    /// Whether the newest key that began a word of one cell is in effect, had the next in it, and saw their marks as they are.
+    fn are_one_word(&self, left: CellIx, right: CellIx) -> bool {
+        let (reading, knot) = (self.reading, self.reading.knots_over(left..left + 1).next().unwrap_or_default());
+        let began = |key: KeyIx| {
+            let words = &reading.fact(key).words[1];
+            let word = words[..words.partition_point(|it| it.cells[0] <= left)].last()?;
+            (self.has(key) && word.cells.contains(&left)).then_some((key, word))
+        };
+        reading.keys_in(knot).into_iter().rev().find_map(began).is_some_and(|(key, word)| {
+            let then = reading.seen_by(key);
+            !self.is_out(key)
+                && word.cells.contains(&right)
+                && self.marks_between(left, right).all(|mark| then.knows(mark.0) && then.acts(mark) == self.acts(mark))
+        })
     }
 
     /// Whether the newest key that marked two cells or the text between left them as neighbours, and each mark there is in

@@ -165,7 +165,7 @@ fn suppliers(view: View, strip: &Strip, slot: Slot) -> SmallVec<[Op; 1]> {
 }
 
 /// The first operation of the step that one belongs to.
-fn step_of(history: &History, mut op: Op) -> Op {
+pub(super) fn step_of(history: &History, mut op: Op) -> Op {
     while op.seq > history.chain(op.chain).first_seq && kind_of(history, op).is_some_and(|it| it == SOFT || it == MORE)
     {
         op.seq -= 1;

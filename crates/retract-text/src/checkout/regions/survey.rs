@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::fence::{Fence, Walker};
-use super::plain::Gathered;
+use super::plain::{Gathered, step_of};
 use super::spent::Spent;
 use super::{ByChain, Cause};
 use crate::checkout::{Cursor, Form, Mark, MarkKind, MarkList, Standing, View};
@@ -338,6 +338,8 @@ impl<'a> Surveyor<'a> {
                 continue;
             }
             if self.is_named(ops) {
+                // A key that has just gone may have let go of its word, which then looks as if it had never been held.
+                let is_stale = || is_stale() || contact == CONTACT && seed.ops.end > view.cut(own);
                 if is_stale() && ops.chain != own && self.was_spent_for(strip.at, ops.chain, seed.first) {
                     continue;
                 }
@@ -510,7 +512,8 @@ impl<'a> Surveyor<'a> {
                     note_first(&mut unrest.readers, ops);
                 }
                 unrest.runs.extend((!is_restless).then_some(run));
-                (unrest.since, is_calm) = (unrest.since.min(clock(ops.start)), false);
+                let step = step_of(history, Op { chain: ops.chain, seq: ops.start });
+                (unrest.since, is_calm) = (unrest.since.min(clock(step.seq)), false);
             }
         }
         is_calm
