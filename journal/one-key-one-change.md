@@ -41,6 +41,10 @@ A model of that had no second change in 300,000 stories. A majority of the list 
 - The log retired a segment in the commit that had condemned it, before its memos were copied. The store's first test of memos found that.
 - Trying a silent peer leaves a write in doubt, which forbids `alone`. So after `cut_off` clients try only ready peers, and they ask a peer for its health before a write if it has not answered lately.
 - The editor judged its socket's peer by HTTP calls, which had moved on with the write. A tab then stayed on the cut-off peer with the old text.
+- A retry could be refused on the sound side while the first try's plan waited for the heal. A caller who then redid the edit got it twice. Now `cut_off` says `pending`, and clients finish such a write alone.
+  Closing the key with an empty plan would be neater, but spends a key that an agent's next identical call needs.
+- A sweep goes on alone by itself, so its reverts can still have copies. Undoing each lifted a colleague's revert that the retry had seen. Now all but the latest are only cancelled.
+- An agent streamed one more word while the revert of its clause was only a plan, and that word stayed. Its edits on that peer now wait until the plan is written.
 - We meant a resent edit to skip the check for staleness. But a run's base is often old, and a lost answer mostly means a dead peer. Skipping would overwrite colleagues more often than it would
   find a first try. The retry is refused, and the client calls that uncertain.
 

@@ -499,6 +499,10 @@ export interface Failure {
    */
   passages?: Excerpt[];
   /**
+   * For `cut_off`: this peer has stored the write, and makes it at the heal unless another peer has made it by then.
+   */
+  pending?: boolean;
+  /**
    * For the same, the IDs of its passages elsewhere that may be the other half of a moved line.
    */
   related?: string[];

@@ -56,10 +56,13 @@ export class Tries {
   inDoubt = false;
   /** The first peer that answered `cut_off`, and those that were tried since. */
   readonly cutOff: string[] = [];
+  /** That first peer would make the write at the heal, so another's refusal does not end the call. */
+  isPending = false;
   /** That first peer is to write it without the others, so no other may get it again. */
   alone = false;
 
   note(url: string, answer: { status: number; reply: Reply } | Lost): void {
+    this.isPending ||= !this.cutOff.length && !(answer instanceof Lost) && answer.reply.error?.pending === true;
     if (answer instanceof Lost) this.inDoubt ||= answer.sent;
     else if (answer.reply.error?.code === "cut_off") this.cutOff.push(url);
     else this.inDoubt ||= (answer.status < 400 || answer.status >= 500) && answer.reply.error?.code !== "catching_up";
@@ -253,7 +256,9 @@ export class Transport {
         // That speaks of this peer only, which may be cut off.
         lacking = answer.reply.error;
       } else if (answer.reply.error) {
-        if (answer.status < 500 && answer.status !== 429) throw unsaved ?? new Refused(answer.reply.error, uncertain);
+        const isFinal = tries.inDoubt || tries.alone || !tries.isPending;
+        if (isFinal && answer.status < 500 && answer.status !== 429)
+          throw unsaved ?? new Refused(answer.reply.error, uncertain);
         ({ message: cause, retry_after_ms: asked } = answer.reply.error);
         uncertain ||= body !== undefined && answer.status !== 429;
       } else {

@@ -44,6 +44,10 @@ pub struct Error {
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]
     pub retry_after_ms: Option<u32>,
+    /// For `cut_off`: this peer has stored the write, and makes it at the heal unless another peer has made it by then.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub pending: Option<bool>,
 }
 
 /// Why a call failed. After a 4xx nothing was written. After a 5xx a write may have taken effect: retry by key.
@@ -125,6 +129,7 @@ impl Error {
             version: None,
             reverted_by: None,
             retry_after_ms: None,
+            pending: None,
         }
     }
 }

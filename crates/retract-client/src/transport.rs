@@ -290,7 +290,7 @@ impl Transport {
         let mut pause = *PAUSES.start();
         let (mut cut_off, mut tries) = (Vec::<String>::new(), api::Tries::default());
         let mut lacking: Option<Error> = None;
-        let (mut tried, mut gave_up, mut in_doubt) = (0, false, false);
+        let (mut tried, mut gave_up, mut in_doubt, mut is_pending) = (0, false, false, false);
         let marked = |error: Error, in_doubt: bool| if in_doubt { error.in_doubt() } else { error };
         // Only once, so that a call which is merely slow still gets its answer.
         let mut may_be_overdue = self.handler.is_none() && !self.patience.is_zero();
@@ -314,6 +314,8 @@ impl Transport {
                 biased;
                 result = read.unless_quiet(ATTEMPT_TIMEOUT + sending, attempt(url.clone(), read.clone(), tries)) => match result {
                     Some(Err(error)) if error.is_transient() => error,
+                    // The first peer would make the write at the heal, though the caller was told of a refusal.
+                    Some(Err(error)) if is_pending && !in_doubt && !tries.alone => error,
                     // That speaks of this peer only, which may be cut off.
                     Some(Err(error)) if error.code() == Some(api::Code::MissingChanges) && lacking.is_none() => {
                         lacking.insert(error).clone()
@@ -340,6 +342,7 @@ impl Transport {
                 (tries.resent, error.code() == Some(api::Code::CutOff), error.retry_after());
             tries.resent |= writes && error.is_uncertain();
             in_doubt |= writes && error.is_uncertain() && !is_cut_off;
+            is_pending |= cut_off.is_empty() && matches!(&error, Error::Peer(it) if it.pending == Some(true));
             if is_cut_off && self.handler.is_some() {
                 // Only its own caller knows of the other tries.
                 return Err(marked(error, was_sent));

@@ -42,18 +42,40 @@ pub enum Made {
 #[derive(Default)]
 pub struct Lines(Mutex<BTreeMap<(DocId, String), Weak<Lane>>>);
 
+impl Lines {
+    fn join(&self, doc: DocId, name: &str) -> Arc<Lane> {
+        let mut lines = self.0.lock().expect("no holder of the lock panics");
+        lines.retain(|_, lane| lane.strong_count() > 0);
+        let known = lines.entry((doc, name.to_owned())).or_default();
+        let lane = known.upgrade().unwrap_or_else(|| Lane::new(1));
+        *known = Arc::downgrade(&lane);
+        lane
+    }
+
+    /// A line that anyone is in.
+    fn find(&self, doc: DocId, name: &str) -> Option<Arc<Lane>> {
+        let lines = self.0.lock().expect("no holder of the lock panics");
+        let mut own = lines.range((doc, String::new())..).take_while(|((of, _), _)| *of == doc);
+        own.find(|((_, other), _)| other == name)?.1.upgrade()
+    }
+}
+
 impl Handle {
     /// Waits for the earlier writes in one of the document's lines: an author's edits, or with no name the shares.
     pub async fn line_up(&self, name: &str) -> Permit {
-        let lane = {
-            let mut lines = self.api.lines.0.lock().expect("no holder of the lock panics");
-            lines.retain(|_, lane| lane.strong_count() > 0);
-            let known = lines.entry((self.doc, name.to_owned())).or_default();
-            let lane = known.upgrade().unwrap_or_else(|| Lane::new(1));
-            *known = Arc::downgrade(&lane);
-            lane
-        };
-        lane.enter().await
+        self.api.lines.join(self.doc, name).enter().await
+    }
+
+    /// Holds up an author's edits on this peer. Words that it streamed while a revert of them is only a plan would stay.
+    pub async fn pause(&self, author: &str) -> Permit {
+        self.api.pauses.join(self.doc, author).enter().await
+    }
+
+    /// Ends once no [`Self::pause`] holds up the caller.
+    pub async fn sit_out_pauses(&self) {
+        if let Some(lane) = self.api.pauses.find(self.doc, self.caller.author()) {
+            Box::pin(lane.enter()).await;
+        }
     }
 
     /// The change of an earlier try, also of one that has left only its plan here.

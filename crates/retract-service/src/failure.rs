@@ -74,10 +74,11 @@ impl From<retract_sync::Error> for Failure {
         use retract_sync::Error as Sync;
         let code = match error {
             Sync::Text(error) => return error.into(),
-            Sync::CutOff { .. } => {
+            Sync::CutOff { has_plan } => {
                 let advice =
                     "send it to another peer with `?resent=true`, or here with `?alone=true` if no other has taken it";
-                return Self::new(Code::CutOff, format!("{error}; {advice}"));
+                return Self::new(Code::CutOff, format!("{error}; {advice}"))
+                    .with(|it| it.pending = has_plan.then_some(true));
             }
             Sync::NoSuchDocument | Sync::NothingSelected => Code::NotFound,
             Sync::CatchingUp => Code::CatchingUp,

@@ -69,4 +69,5 @@ struct Api {
     pace: Arc<Pace>,
     texts: Arc<Texts>,
     lines: Arc<agreeing::Lines>,
+    pauses: Arc<agreeing::Lines>,
 }

@@ -117,6 +117,17 @@ async fn write(
         // The preview may have been made on a peer that was a moment ahead.
         handle.await_version(previewed, PREVIEW_WAIT_MS).await.ok();
     }
+    let streamer = |document: &mut Document| match (&selection, previewed.and(key)) {
+        (Some(Selection::Passages { run, .. }), Some(_)) if document.check_open(*run).is_ok() => {
+            let agent = document.signature(*run).filter(|begun| begun.kind == retract_text::AuthorKind::Agent);
+            Ok(agent.map(|begun| begun.author.clone()))
+        }
+        _ => Ok(None),
+    };
+    let _pause = match handle.read(streamer).await? {
+        Some(agent) => Some(handle.pause(&agent).await),
+        None => None,
+    };
     // An agent may stream on until the very write, so this is asked again there.
     let to_its_end = |document: &mut Document| match (&selection, previewed) {
         (Some(selection), Some(previewed)) => Ok(Some(document.with_rest_of_stream(selection, previewed)?)),
@@ -447,11 +458,18 @@ pub async fn undo(handle: Handle, name: Name, Body(request): Body<UndoRevert>) -
     check_name("reason", &request.reason)?;
     let (revert, wait) = (name.run()?, wait_ms(request.wait_ms));
     let key = handle.caller.key(request.key.as_deref(), &("undo", revert, &request.reason))?;
-    let change = write_undo(&handle, revert, &request.reason, key, wait).await?;
+    let change = write_undo(&handle, (revert, false), &request.reason, key, wait).await?;
     receipt(&handle, change, (None, None), views::unit(request.unit), wait).await
 }
 
-pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Option<Key>, wait: u64) -> Result<ChangeId> {
+/// If it `only_cancels`, it lifts no equal revert.
+pub async fn write_undo(
+    handle: &Handle,
+    (revert, only_cancels): (RunId, bool),
+    reason: &str,
+    key: Option<Key>,
+    wait: u64,
+) -> Result<ChangeId> {
     handle.caller.require_writer()?;
     handle.await_run(revert, wait).await?;
     if let Some(first) = handle.earlier_try(key, wait).await? {
@@ -462,7 +480,7 @@ pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Optio
         if is_retry { Ok(()) } else { rights::require_undoing(&handle.caller, document, revert) }
     };
     let plan = |document: &mut Document| document.try_undoing(revert, &undone_with(document, revert));
-    if handle.is_slow(plan).await? {
+    if !only_cancels && handle.is_slow(plan).await? {
         handle.read(check).await?;
         let draft = move |copy: &mut Document, signature: &Signature| undo_request(copy, revert, signature, key);
         let made = handle.adopt(draft_on_copy(handle, reason, draft).await?, key).await?;
@@ -471,7 +489,10 @@ pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Optio
     let undo = |node: &mut Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), reason);
         node.read(now, handle.doc, check)??;
-        handle.make(node, now, key, |document| undo_request(document, revert, &signature, key))
+        handle.make(node, now, key, |document| match only_cancels {
+            true => document.cancel(revert, &signature, key),
+            false => undo_request(document, revert, &signature, key),
+        })
     };
     handle.conclude(handle.with(undo).await?, wait).await
 }

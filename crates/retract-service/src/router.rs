@@ -56,7 +56,13 @@ pub struct Service {
 impl Service {
     pub fn new(core: Core) -> Self {
         Self {
-            api: Api { pace: Arc::new(Pace::new(core.clone())), texts: Arc::default(), lines: Arc::default(), core },
+            api: Api {
+                pace: Arc::new(Pace::new(core.clone())),
+                texts: Arc::default(),
+                lines: Arc::default(),
+                pauses: Arc::default(),
+                core,
+            },
         }
     }
 

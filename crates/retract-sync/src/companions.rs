@@ -58,7 +58,7 @@ pub(crate) fn undo_late_revert(document: &mut Document) -> Option<Written> {
         return None;
     }
     let (late, signature) = called_off_part(document)?;
-    document.cancel(late, &signature).ok()
+    document.cancel(late, &signature, None).ok()
 }
 
 /// The keys of a sweep's reverts in one document. There is one, unless a replica made it while it lacked some of the work.

@@ -30,9 +30,9 @@ impl Document {
     }
 
     /// An undo that only cancels its step, and so lifts no equal revert. It is as if the step had never been made.
-    pub fn cancel(&mut self, step: RunId, signature: &Signature) -> Result<Written, Error> {
+    pub fn cancel(&mut self, step: RunId, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
         let target = self.history.intern(Target::whole(self.view().find_revert(step)?));
-        self.write_undo(step, &[(target, self.history.next_level(target, true))], signature, None)
+        self.write_undo(step, &[(target, self.history.next_level(target, true))], signature, key)
     }
 
     /// What an undo of a revert has to lift, as numbers that mean something only here. `None` for a settlement, which is

@@ -315,6 +315,7 @@ class Failure:
     message: str
     edit: int | None
     passages: list[Excerpt]
+    pending: bool
     related: list[str]
     retry_after_ms: int | None
     reverted_by: Signed | None

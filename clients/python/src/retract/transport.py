@@ -60,11 +60,14 @@ class _Tries:
     """A peer may have taken it."""
     cut_off: list[str] = field(default_factory=list)
     """The first peer that answered `cut_off`, and those that were tried since."""
+    is_pending: bool = False
+    """That first peer would make the write at the heal, so another's refusal does not end the call."""
     alone: bool = False
     """That first peer is to write it without the others, so no other may get it again."""
 
-    def note(self, url: str, status: int, code: str | None) -> None:
-        if code == "cut_off":
+    def note(self, url: str, status: int, error: Json) -> None:
+        if (code := error.get("code")) == "cut_off":
+            self.is_pending |= not self.cut_off and bool(error.get("pending"))
             self.cut_off.append(url)
         else:
             self.in_doubt |= not 400 <= status < 500 and code != "catching_up"
@@ -180,7 +183,7 @@ class Transport:
             else:
                 self._note_answer(url, time.monotonic() - began, seems_far=gave_up or earned > PULSE)
                 self._learn(replica["url"] for replica in reply.get("replicas", []))
-                tries.note(url, status, reply.get("error", {}).get("code") if status >= 300 else None)
+                tries.note(url, status, reply["error"] if status >= 300 else {})
                 if status == 202 and reply.get("saved") is False and not self._accept_unsaved:
                     unsaved, cause, uncertain = Unsaved(reply), f"{url}: not saved", True
                 elif status < 300:
@@ -188,7 +191,7 @@ class Transport:
                 elif reply["error"].get("code") == "missing_changes" and not lacking:
                     # That speaks of this peer only, which may be cut off.
                     lacking, cause = Refused(reply["error"]), f"{url}: it lacks changes"
-                elif status < 500 and status != 429:
+                elif status < 500 and status != 429 and (tries.in_doubt or tries.alone or not tries.is_pending):
                     raise unsaved or _marked(Refused(reply["error"]), uncertain)
                 else:
                     cause, asked = f"{url}: {reply['error']['message']}", reply["error"].get("retry_after_ms", 0) / 1000

@@ -281,10 +281,13 @@ async fn undo(handle: &Handle, revert: RunId, key: Option<&str>, wait: u64) -> R
         let own = key.map_or(Vec::new(), |key| document.all_written_with(key));
         // A redo that has seen this very undo is someone's decision. Any other was there first, unknown to that copy.
         let is_overruled = own.iter().any(|&own| has_seen(document, latest, own));
-        Ok((latest, is_undone || is_overruled, key.filter(|_| own.is_empty())))
+        // A part that a cut-off peer made too must not lift what its retry had found taken back, and left.
+        let only_cancels = latest.run == revert && document.copies_of(revert).last() != Some(&latest);
+        Ok((latest, only_cancels, is_undone || is_overruled, key.filter(|_| own.is_empty())))
     };
-    let (latest, is_done, key) = handle.read(look).await?;
-    let change = if is_done { Ok(latest) } else { reverts::write_undo(handle, latest.run, "", key, wait).await };
+    let (latest, only_cancels, is_done, key) = handle.read(look).await?;
+    let change =
+        if is_done { Ok(latest) } else { reverts::write_undo(handle, (latest.run, only_cancels), "", key, wait).await };
     let saved = match &change {
         Ok(change) => handle.saved(*change, wait).await?,
         Err(_) => false,
@@ -322,7 +325,8 @@ fn check_restored(document: &Document, revert: RunId) -> Result<()> {
     let own = info(document, revert)?;
     let in_force = in_force(document, if own.undoes.is_none() { &own.runs } else { &[] });
     // One that the sweep found standing is no new decision.
-    let is_new = |other: &RevertInfo| !has_seen(document, own.change, other.change);
+    let copies = document.copies_of(revert);
+    let is_new = |other: &RevertInfo| !copies.iter().any(|&copy| has_seen(document, copy, other.change));
     let Some(other) = in_force.iter().find(|other| other.whole && is_new(other)) else { return Ok(()) };
     let (author, name) = (&other.signature.author, other.revert);
     Err(Failure::new(Code::Conflict, format!("{author} has taken this back again; to restore it, undo revert {name}")))
