@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::lines::{Cells, Lines, Page};
 use super::meter::affords;
+use super::reader::holds;
 use super::scope::Strip;
 use crate::checkout::{Form, Gathered, Mark, MarkKind, Marks, OpSet, Point, Standing, Stretch, View, would_touch};
 use crate::local::{ChainIx, Op, Slot, Slots, Target};
@@ -129,14 +130,18 @@ impl Lines<'_> {
         let (reader, view, history) = (self.reader, self.reader.view, self.reader.view.history);
         let (mut page, mut is_sure, mut space, mut follows_old) =
             (Page::default(), true, None::<(Cells, Strip)>, false);
+        let is_older = |op: Op| reader.is_old(op.chain) || !reader.scope.owns(op) && !holds(reader.since(), op);
         for (own, strip @ Strip { stretch: Stretch { slots, marks, writer, form, .. }, .. }) in self.within(cells) {
-            let is_old = reader.is_old(slots.chain);
+            let is_old = is_older(history.writer(slots.last()));
             if strip.is_soft && (slots.first().is_space() || !has(history.writer(slots.first()))) {
                 space = (form == Form::Text).then_some((own, strip)).or(space);
                 continue;
             }
             let newer = || view.marks().iter(marks).filter(|mark| !reader.is_old(mark.chain));
             if !strip.shows() && form == Form::Text {
+                if is_old && newer().all(|mark| is_older(mark.op(slots.start)) && is_older(mark.op(slots.end - 1))) {
+                    continue;
+                }
                 // An aside deletes the spaces that were hidden because they followed another.
                 let is_aside = |mark: Mark| mark.kind == MarkKind::Delete && history.is_aside(mark.op(slots.start));
                 let was_hidden =

@@ -44,8 +44,10 @@ impl Document {
 
 impl View<'_> {
     /// The edits of a run that a Ctrl-Z has taken back, or whose place a move has taken. They are in no passage.
+    /// Earlier releases counted them, and their runs keep their counts.
     pub(crate) fn withdrawn_in(self, run: RunIx) -> OpSet {
-        if self.history.withdrawals(run).is_empty() {
+        let is_released = self.history.run(run).chains.iter().all(|&chain| self.history.is_released(chain));
+        if is_released || self.history.withdrawals(run).is_empty() {
             return OpSet::EMPTY;
         }
         let scope = Scope::new(self, &[Target::whole(run)], None);
