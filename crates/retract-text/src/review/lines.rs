@@ -13,6 +13,7 @@ use super::scope::Strip;
 use crate::Size;
 use crate::checkout::{Form, Point, Standing, Stretch, View};
 use crate::local::Slot;
+use crate::words::spelling::is_picture;
 
 /// Making a strip costs as much as reading this many characters.
 const CUTTING_STEPS: usize = 4;
@@ -136,7 +137,9 @@ impl<'r> Lines<'r> {
     /// Some cells with `chars` of the present text on each side, as far as `room` goes.
     pub fn around(&self, cells: &Cells, chars: u32, room: &Cells) -> Cells {
         let (at, len) = self.extent(cells);
-        let wide = self.cells_at(at.chars.saturating_sub(chars)..at.chars + len.chars + chars);
+        let [left, right] = [(at.chars, false), (at.chars + len.chars, true)]
+            .map(|(from, forward)| margin_of(self.reader.view.chars_from(from, forward), chars));
+        let wide = self.cells_at(at.chars.saturating_sub(left)..at.chars + len.chars + right);
         wide.start.max(room.start).min(cells.start)..wide.end.min(room.end).max(cells.end)
     }
 
@@ -159,6 +162,22 @@ impl<'r> Lines<'r> {
             },
         )
     }
+}
+
+/// How much of a margin a character uses up. A picture is a fence, so it counts as several words.
+pub(super) fn width(c: char) -> u32 {
+    if is_picture(c) { 24 } else { 1 }
+}
+
+/// How many characters a margin has, given those beyond its start.
+fn margin_of(beyond: impl Iterator<Item = char>, most: u32) -> u32 {
+    let mut used = 0;
+    let mut lens = (1..).zip(beyond).take(most as usize);
+    lens.find(|&(_, c)| {
+        used += width(c);
+        used >= most
+    })
+    .map_or(most, |it| it.0)
 }
 
 /// A scalar offset in both units.

@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 
 use rustc_hash::FxHashMap;
 
-use super::lines::{Cells, Lines, Page};
+use super::lines::{Cells, Lines, Page, width};
 use super::meter::affords;
 use super::reader::holds;
 use super::scope::Strip;
@@ -49,9 +49,15 @@ impl View<'_> {
         let beside = |from: Point, forward: bool| {
             let mut left = [MOST_MARGIN, RULE_MARGIN];
             self.stretches(from, forward, &nobody).map_while(move |Stretch { at, mut slots, visible, .. }| {
-                let len =
-                    (left[0].min(left[1]) > 0).then(|| slots.len().min(left[0]).min(left[usize::from(visible)]))?;
-                left = [left[0] - len, left[1] - len * u32::from(visible)];
+                let (mut len, mut each) = (0, slots.each());
+                while let Some(slot) =
+                    if forward { each.next() } else { each.next_back() }.filter(|_| !left.contains(&0))
+                {
+                    let width = width(self.history.char(slot));
+                    left = [left[0].saturating_sub(width), left[1].saturating_sub(width * u32::from(visible))];
+                    len += 1;
+                }
+                (len > 0).then_some(())?;
                 if forward {
                     slots.end = slots.start + len
                 } else {

@@ -13,6 +13,7 @@ use super::meter::affords;
 use super::scope::{Scope, Strip};
 use crate::checkout::{Form, Fragment, View};
 use crate::local::{ChainIx, Op, Ops, Slot, Slots};
+use crate::words::spelling::is_picture;
 use crate::words::{Glyph, Reading};
 use crate::{Anchor, AnchorRange, Document, Error, RunId, Side, Size, Version, Why};
 
@@ -139,10 +140,10 @@ impl<'a> Sieve<'a> {
     /// nor one that nobody typed.
     fn separates(&self, fragment: &Fragment, slot: Slot, at: u32) -> bool {
         let (view, rest) = (self.memo.view, Slots { start: slot.n, ..fragment.slots });
-        view.history.char(slot).is_whitespace()
-            && fragment.form() == Form::Text
-            && !view.history.is_soft(slot.into())
-            && {
+        let own = view.history.char(slot);
+        is_picture(own)
+            || own == '。'
+            || own.is_whitespace() && fragment.form() == Form::Text && !view.history.is_soft(slot.into()) && {
                 let own = rest.each().map(|slot| view.history.char(slot));
                 let (mut after, mut next) = ([' '; VALUE_CONTEXT], own.chain(view.chars_from(at + rest.len(), true)));
                 after[0] = next.next().unwrap_or(' ');

@@ -10,10 +10,7 @@ use super::edits::{Atom, Sum};
 use super::holds::Held;
 use super::keys::Reading;
 use super::region::{CellIx, KeyIx, Mark, Sight, Span, Standing, overlap};
-use super::spelling::{Word, Words, is_joined, is_picture, net};
-
-/// Beside so many characters without a space, racing letters always meet. So no key can part the far end of a long word.
-const LONG_WORD: usize = 64;
+use super::spelling::{LONG_WORD, Word, Words, is_joined, is_picture, net};
 
 /// A character on the page.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
