@@ -95,7 +95,7 @@ impl Lines<'_> {
                 self.reader.is_old(chain)
             })
         });
-        let reading = LazyCell::new(|| gathered.as_ref().map(|it| (it, Reading::of(&it.region))));
+        let reading = LazyCell::new(|| gathered.as_ref().map(|it| (it, Reading::of_pages(&it.region))));
         let by_words = |when: When| {
             let ((gathered, reading), mut page) = (reading.as_ref()?, Page::default());
             let slots = self.within(cells).flat_map(|(own, strip)| strip.stretch.slots.each().zip(own));

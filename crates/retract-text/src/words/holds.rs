@@ -146,7 +146,7 @@ impl Reading<'_> {
         let view = View::new(self, sight, &unheld);
         let is_chosen = self.region.choices.droppers.keys().any(|&mark| self.region.dropper(sight, mark).is_some());
         if sight.legacy.as_ref().is_some_and(|it| it.is_all())
-            || held.is_empty() && !is_chosen && !self.is_contested(view)
+            || held.is_empty() && !is_chosen && (self.is_wordless || !self.is_contested(view))
         {
             return held;
         }

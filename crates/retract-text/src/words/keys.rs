@@ -11,7 +11,7 @@ use super::holds::Held;
 use super::recall::Recall;
 use super::region::{CellIx, How, KeyIx, Region, Sight, Span, Standing, hull};
 use super::skipping::Skipper;
-use super::spelling::{Word, Words, net};
+use super::spelling::{Word, Words, is_picture, net};
 use super::view::View;
 use crate::local::count_step;
 
@@ -57,6 +57,8 @@ pub(super) struct Run {
 
 pub(crate) struct Reading<'a> {
     pub(super) region: &'a Region,
+    /// See [`Self::of_pages`].
+    pub(super) is_wordless: bool,
     pub(super) skipper: Skipper,
     /// By key: its cells in order, and whether any of its marks fails to act in some version that has it.
     pub(super) marked: Vec<SmallVec<[CellIx; 4]>>,
@@ -87,7 +89,18 @@ struct Calm<'a> {
 
 impl<'a> Reading<'a> {
     pub fn of(region: &'a Region) -> Self {
-        let (mut reading, mut calm) = (Self::empty(region), None::<Calm>);
+        Self::replay(Self::empty(region))
+    }
+
+    /// A reading that is only asked for pages. With no word and no paste in a region, no hold changes a page.
+    pub fn of_pages(region: &'a Region) -> Self {
+        let is_wordless = region.cells.iter().all(|cell| cell.is_marker || is_picture(cell.ch))
+            && region.keys.iter().all(|key| key.supplies.is_empty());
+        Self::replay(Self { is_wordless, ..Self::empty(region) })
+    }
+
+    fn replay(mut reading: Self) -> Self {
+        let (region, mut calm) = (reading.region, None::<Calm>);
         for (key, sight) in (0..).zip(region.keys.iter().map(|key| &key.saw)) {
             count_step();
             if !reading.is_key(key) && reading.marked[key as usize].is_empty() {
@@ -116,6 +129,7 @@ impl<'a> Reading<'a> {
         let (rows, runs, softs, styles) = Default::default();
         Self {
             region,
+            is_wordless: false,
             skipper: Skipper::new(region, &first_out),
             marked,
             is_ever_out: first_out.iter().map(Option::is_some).collect(),
