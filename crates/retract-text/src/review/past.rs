@@ -138,7 +138,7 @@ impl Lines<'_> {
             (Page::default(), true, None::<(Cells, Strip)>, false);
         let is_older = |op: Op| reader.is_old(op.chain) || !reader.scope.owns(op) && !holds(reader.since(), op);
         for (own, strip @ Strip { stretch: Stretch { slots, marks, writer, form, .. }, .. }) in self.within(cells) {
-            let is_old = is_older(history.writer(slots.last()));
+            let is_old = !slots.first().is_space() && is_older(history.writer(slots.last()));
             if strip.is_soft && (slots.first().is_space() || !has(history.writer(slots.first()))) {
                 space = (form == Form::Text).then_some((own, strip)).or(space);
                 continue;

@@ -138,7 +138,7 @@ fn write_markers(
     }
     let mut operation = Operation::with([Effect::UPKEEP]);
     for (link, origins) in markers {
-        let aside = (!std::mem::take(&mut is_edit)).then(|| Effect::UPKEEP);
+        let aside = (!std::mem::take(&mut is_edit)).then_some(Effect::UPKEEP);
         let effects = aside.into_iter().chain([Effect::Number(Link::Marker, 0)]);
         let slot = draft.write(&Operation { text: "|".into(), origins, ..Operation::with(effects) }).1.first();
         operation.effects.push(Effect::Slot(link, slot));
