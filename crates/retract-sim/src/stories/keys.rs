@@ -410,10 +410,10 @@ fn a_create_that_is_retried_with_another_kind_of_token_finds_its_document() {
 fn both_edits_stand_and_are_marked_if_a_caller_breaks_its_word() {
     play(async |sim, ada| {
         let (doc, _) = terms(ada).await;
-        sim.world().carriers.may_double = true;
         cut_off(sim, &[0], 1);
         let request = keyed(doc, "/edits", "k", quote("days.", "days. Tax is extra."));
         let first = ask(ada, 0, &request, "alone=true").await.result.unwrap();
+        sim.world().excuse_open_keys();
         assert_eq!(ask(ada, 1, &request, "").await.result.unwrap()["saved"], true);
         cut_off(sim, &[0], -1);
         pass(sim, 6).await;
