@@ -4,8 +4,9 @@ use std::cell::LazyCell;
 
 use rustc_hash::FxHashMap;
 
-use super::lines::{Cells, Lines, Page};
+use super::lines::{Cells, Lines, Page, width};
 use super::meter::affords;
+use super::reader::holds;
 use super::scope::Strip;
 use crate::checkout::{Form, Gathered, Mark, MarkKind, Marks, OpSet, Point, Standing, Stretch, View, would_touch};
 use crate::local::{ChainIx, Op, Slot, Slots, Target};
@@ -48,9 +49,15 @@ impl View<'_> {
         let beside = |from: Point, forward: bool| {
             let mut left = [MOST_MARGIN, RULE_MARGIN];
             self.stretches(from, forward, &nobody).map_while(move |Stretch { at, mut slots, visible, .. }| {
-                let len =
-                    (left[0].min(left[1]) > 0).then(|| slots.len().min(left[0]).min(left[usize::from(visible)]))?;
-                left = [left[0] - len, left[1] - len * u32::from(visible)];
+                let (mut len, mut each) = (0, slots.each());
+                while let Some(slot) =
+                    if forward { each.next() } else { each.next_back() }.filter(|_| !left.contains(&0))
+                {
+                    let width = width(self.history.char(slot));
+                    left = [left[0].saturating_sub(width), left[1].saturating_sub(width * u32::from(visible))];
+                    len += 1;
+                }
+                (len > 0).then_some(())?;
                 if forward {
                     slots.end = slots.start + len
                 } else {
@@ -88,7 +95,7 @@ impl Lines<'_> {
                 self.reader.is_old(chain)
             })
         });
-        let reading = LazyCell::new(|| gathered.as_ref().map(|it| (it, Reading::of(&it.region))));
+        let reading = LazyCell::new(|| gathered.as_ref().map(|it| (it, Reading::of_pages(&it.region))));
         let by_words = |when: When| {
             let ((gathered, reading), mut page) = (reading.as_ref()?, Page::default());
             let slots = self.within(cells).flat_map(|(own, strip)| strip.stretch.slots.each().zip(own));
@@ -129,14 +136,18 @@ impl Lines<'_> {
         let (reader, view, history) = (self.reader, self.reader.view, self.reader.view.history);
         let (mut page, mut is_sure, mut space, mut follows_old) =
             (Page::default(), true, None::<(Cells, Strip)>, false);
+        let is_older = |op: Op| reader.is_old(op.chain) || !reader.scope.owns(op) && !holds(reader.since(), op);
         for (own, strip @ Strip { stretch: Stretch { slots, marks, writer, form, .. }, .. }) in self.within(cells) {
-            let is_old = reader.is_old(slots.chain);
+            let is_old = !slots.first().is_space() && is_older(history.writer(slots.last()));
             if strip.is_soft && (slots.first().is_space() || !has(history.writer(slots.first()))) {
                 space = (form == Form::Text).then_some((own, strip)).or(space);
                 continue;
             }
             let newer = || view.marks().iter(marks).filter(|mark| !reader.is_old(mark.chain));
             if !strip.shows() && form == Form::Text {
+                if is_old && newer().all(|mark| is_older(mark.op(slots.start)) && is_older(mark.op(slots.end - 1))) {
+                    continue;
+                }
                 // An aside deletes the spaces that were hidden because they followed another.
                 let is_aside = |mark: Mark| mark.kind == MarkKind::Delete && history.is_aside(mark.op(slots.start));
                 let was_hidden =
