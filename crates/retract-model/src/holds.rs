@@ -56,12 +56,6 @@ impl History {
     fn rests_on(&self, atom: &Atom, other: &Atom) -> Option<bool> {
         let (op, is_known) = (&self.ops[atom.date], other.revised.is_none() && self.saw(atom.date, other.date));
         let meets = is_known && overlap(&atom.span(&op.key.order), &other.span(&op.key.order));
-        // A word that someone has split may span it on both sides of a change. That change is then nothing to it.
-        let spans = |word: &crate::spelling::Word| {
-            let (order, own) = (&op.key.order, atom.span(&op.key.order));
-            overlap(&word.span(order), &own) && !word.slots.iter().any(|&slot| own.contains(&order.rank[slot]))
-        };
-        let meets = meets && !(other.old.iter().any(spans) && other.new.iter().any(spans));
         // A word that only stands between the halves of one that it split is none of its ground.
         let stands = || other.old.is_empty() && other.new.iter().all(|word| op.key.pages[1].contains(word));
         (meets && op.how != How::Restyled && !stands()).then(|| self.as_seen(atom.date, other))?

@@ -86,9 +86,7 @@ pub(crate) struct Checkout {
     pub is_irregular: bool,
     /// No region has been read since the history had so many operations.
     pub read_at: Lv,
-    /// The spaces that show for spare ones too. A spare one that only a hold would show is hidden by the rule for slots as well,
-    /// so no flag tells of it.
-    pub doubled: std::collections::BTreeSet<Slot>,
+    pub watched: regions::Watched,
     /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.
     guessed: bool,
     absences: absence::Absences,

@@ -206,7 +206,7 @@ impl<'a> Sieve<'a> {
         view.each_visible(text, |slots| match page.last_mut().filter(|_| slots.first().is_space()) {
             Some(last) => last.parted = true,
             None => page.extend(slots.each().filter_map(|slot| {
-                Some(Glyph { cell: cells.find(|it| *it.1 == slot)?.0, parted: false, has_spare: false })
+                Some(Glyph { cell: cells.find(|it| *it.1 == slot)?.0, parted: false, is_watched: false })
             })),
         });
         let mark = |[first, last]: [u32; 2]| {

@@ -45,13 +45,13 @@ pub(super) fn document(from: Columns<Reader>, format: u8) -> Result<Document, Er
     loader.graph()?;
     loader.hashes()?;
     let (fragments, tables) = (loader.fragments()?, &mut loader.from.tables);
-    let (is_irregular, doubled) = if format > 2 { (tables.byte()? != 0, tables.count()?) } else { (false, 0) };
-    let doubled =
-        (0..doubled).map(|_| Ok(Slot { chain: tables.u32()?, n: tables.u32()? })).collect::<Result<_, Error>>()?;
+    let (is_irregular, watched) = if format > 2 { (tables.byte()? != 0, tables.count()?) } else { (false, 0) };
+    let watched =
+        (0..watched).map(|_| Ok(Slot { chain: tables.u32()?, n: tables.u32()? })).collect::<Result<_, Error>>()?;
     require(loader.from.each().iter().all(|(_, column)| column.is_empty()))?;
     let mut history = loader.history;
     let mut present = index(&mut history, fragments)?;
-    (present.is_irregular, present.read_at, present.doubled) = (is_irregular, history.graph.len, doubled);
+    (present.is_irregular, present.read_at, present.watched.0) = (is_irregular, history.graph.len, watched);
     history.chains.iter_mut().for_each(Chain::rest);
     Ok(Document { history, present, ..Document::default() })
 }

@@ -120,10 +120,11 @@ impl Columns<Vec<u8>> {
         }
         self.tables.varint(count);
         self.tables.byte(document.present.is_irregular.into());
-        self.tables.varint(document.present.doubled.len() as u64);
+        self.tables.varint(document.present.watched.0.len() as u64);
         document
             .present
-            .doubled
+            .watched
+            .0
             .iter()
             .flat_map(|slot| [slot.chain, slot.n])
             .for_each(|it| self.tables.varint(it.into()));

@@ -83,14 +83,7 @@ impl Reading<'_> {
 
     /// Whether an atom lies on another, and then whether it saw that act.
     fn rests_on(&self, atom: &Atom, other: &Atom) -> Option<bool> {
-        // A word that someone has split may span it on both sides of a change. That change is then nothing to it.
-        let spans = |word: &Word| {
-            word.cells[0] < atom.span.start
-                && word.cells.iter().find(|&&it| it >= atom.span.start).is_some_and(|&it| it >= atom.span.end)
-        };
-        let meets = other.revised.is_none()
-            && overlap(&atom.span, &other.span)
-            && !(other.old.iter().any(spans) && other.new.iter().any(spans));
+        let meets = other.revised.is_none() && overlap(&atom.span, &other.span);
         // A word that only stands between the halves of one that it split is none of its ground.
         let stands = |word: &Word| self.page_of_key(atom.date, true).has_word(word);
         let seen =

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use retract_prose::VALUE_CONTEXT;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::holds::Held;
@@ -78,6 +78,8 @@ pub(crate) struct Reading<'a> {
     pub(super) words_read: RefCell<FxHashMap<(Page, CellIx), Word>>,
     pub(super) answers: RefCell<FxHashMap<(KeyIx, [CellIx; 2]), bool>>,
     pub(super) recall: Recall,
+    /// The cells beside which a space might have been derived.
+    pub(super) doubtful: RefCell<FxHashSet<CellIx>>,
 }
 
 /// What is held in each version that stands as `sight` does and has all the keys before `floor`.
@@ -144,6 +146,7 @@ impl<'a> Reading<'a> {
             words_read: RefCell::default(),
             answers: RefCell::default(),
             recall: Recall::default(),
+            doubtful: RefCell::default(),
         }
     }
 

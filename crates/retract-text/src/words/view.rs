@@ -18,8 +18,8 @@ pub(crate) struct Glyph {
     pub cell: CellIx,
     /// A space that nobody typed follows it.
     pub parted: bool,
-    /// It is a space, and a spare one follows it.
-    pub has_spare: bool,
+    /// A key in its word may change more than its splice.
+    pub is_watched: bool,
 }
 
 /// One version of a region.
@@ -334,14 +334,17 @@ impl<'a> View<'a> {
             SmallVec::<[char; VALUE_CONTEXT]>::from_iter(cells.map(|cell| region.cell(cell).ch))
         });
         text.reverse();
+        if !is_joined(&text, &next) {
+            return false;
+        }
+        reading.doubtful.borrow_mut().extend([left, right]);
         let work_out = || self.ends_and_begins(left, right, &text, sum);
         // The present page can have very many such places, which share one sum.
-        is_joined(&text, &next)
-            && if sum.get().is_some() && self.sight.stands_as(&region.now) {
-                work_out()
-            } else {
-                reading.recall_parted(self.sight, [left, right], work_out)
-            }
+        if sum.get().is_some() && self.sight.stands_as(&region.now) {
+            work_out()
+        } else {
+            reading.recall_parted(self.sight, [left, right], work_out)
+        }
     }
 
     fn ends_and_begins(&self, left: CellIx, right: CellIx, text: &[char], sum: &OnceCell<Sum<'a>>) -> bool {
@@ -438,7 +441,7 @@ impl<'a> View<'a> {
             let cell = shown.next()?;
             let parted = shown.peek().is_some_and(|&next| self.is_parted(cell, next, &sum));
             let has_spare = shown.peek().is_some_and(|&next| self.is_spare_space(cell, next));
-            Some((Glyph { cell, parted, has_spare }, std::mem::replace(&mut is_spare, has_spare)))
+            Some((Glyph { cell, parted, is_watched: has_spare }, std::mem::replace(&mut is_spare, has_spare)))
         })
     }
 
@@ -480,7 +483,37 @@ impl Reading<'_> {
     }
 
     pub(crate) fn page_now(&self) -> Vec<Glyph> {
-        self.with_now(|view| view.page())
+        self.with_now(|view| {
+            let (mut page, is_watched) = (view.page(), self.watched(view));
+            page.iter_mut().for_each(|glyph| glyph.is_watched |= is_watched[glyph.cell as usize]);
+            page
+        })
+    }
+
+    /// By cell, whether its knot has had anything to decide, now or on the page of a key: a held mark, a holder, two letters
+    /// that might be parted, or a race with a level on it.
+    fn watched(&self, now: View) -> Vec<bool> {
+        let (region, mut cells) = (self.region, vec![false; self.region.cells.len()]);
+        let mut all = Vec::from_iter(
+            (0..self.facts.len() as KeyIx)
+                .map(|key| self.seen_by(key).held)
+                .chain([now.held])
+                .filter(|held| !held.is_empty()),
+        );
+        all.dedup_by(|one, other| std::ptr::eq(*one, *other));
+        let marks = all.into_iter().flat_map(|held| held.marks.iter().chain(&held.holders));
+        marks.map(|mark| &mark.1).chain(self.doubtful.borrow().iter()).for_each(|&cell| cells[cell as usize] = true);
+        let has_races = region.keys.iter().any(|key| !key.saw.unseen.is_empty()) && self.is_ever_out.contains(&true);
+        for knot in self.knots_over(0..region.end()) {
+            let (own, keys) = (&mut cells[knot.start as usize..knot.end as usize], || self.keys_in(knot.clone()));
+            let is_raced = |keys: &[KeyIx]| {
+                keys.iter().any(|&key| self.is_ever_out[key as usize])
+                    && keys.windows(2).any(|it| !region.saw(it[1], it[0]))
+            };
+            let is_watched = own.contains(&true) || has_races && is_raced(&keys());
+            own.fill(is_watched);
+        }
+        cells
     }
 }
 

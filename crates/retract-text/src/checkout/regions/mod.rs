@@ -11,6 +11,7 @@ mod plain;
 mod shortcuts;
 mod spent;
 mod survey;
+mod watched;
 
 use std::ops::Range;
 
@@ -19,6 +20,7 @@ use smallvec::SmallVec;
 
 pub(crate) use plain::Gathered;
 use survey::Surveyor;
+pub(crate) use watched::Watched;
 
 use super::rearrange::Flip;
 use super::{Checkout, Cursor, Form, Fragment, Marks, OpSet, Standing, Stretch, View, Watch};
@@ -42,8 +44,8 @@ struct Verdict {
     shows: bool,
     /// A space follows the last.
     parted: bool,
-    /// The last is a space that stands for several.
-    has_spare: bool,
+    /// The last is [`Watched`].
+    is_watched: bool,
 }
 
 impl Checkout {
@@ -112,9 +114,8 @@ impl Checkout {
         read
     }
 
-    fn enforce(&mut self, history: &History, Verdict { slots, shows, parted, has_spare }: Verdict, watch: &mut Watch) {
-        self.doubled.extract_if(slots.first()..=slots.last(), |_| true).for_each(drop);
-        self.doubled.extend(has_spare.then(|| slots.last()));
+    fn enforce(&mut self, history: &History, Verdict { slots, shows, parted, is_watched }: Verdict, watch: &mut Watch) {
+        self.watched.set(slots, is_watched);
         let mut rest = slots;
         while !rest.is_empty() {
             let at = self.tree.find(rest.first());
@@ -146,7 +147,7 @@ impl Gathered {
     fn decide(&self, view: View, verdicts: &mut Vec<Verdict>) {
         let page = self.page(view.history);
         let mut shown =
-            page.iter().map(|glyph| (self.slots[glyph.cell as usize], glyph.parted, glyph.has_spare)).peekable();
+            page.iter().map(|glyph| (self.slots[glyph.cell as usize], glyph.parted, glyph.is_watched)).peekable();
         let last = self.strips.len() - 1;
         for (index, strip) in self.strips.iter().enumerate().filter(|(_, strip)| strip.form != Form::Marker) {
             let first = verdicts.len();
@@ -160,19 +161,22 @@ impl Gathered {
                 // Whether a space at the start is spare depends on what lies outside.
                 let is_first = index == 0 && slot == strip.slots.first() && self.is_cut[0];
                 let shows = if is_first { strip.visible } else { glyph.is_some() };
-                let had_spare = view.doubled.contains(&slot);
-                let has_spare =
-                    if is_end && index == last && self.is_cut[1] { had_spare } else { glyph.is_some_and(|it| it.2) };
-                if shows == strip.visible && parted == was_parted && has_spare == had_spare {
+                let was_watched = view.watched.0.contains(&slot);
+                let is_watched = if is_first || is_end && index == last && self.is_cut[1] {
+                    was_watched
+                } else {
+                    glyph.is_some_and(|it| it.2)
+                };
+                if shows == strip.visible && parted == was_parted && is_watched == was_watched {
                     continue;
                 }
                 match verdicts[first..].last_mut() {
                     Some(open)
-                        if open.shows == shows && !open.parted && !open.has_spare && open.slots.end == slot.n =>
+                        if open.shows == shows && !open.parted && !open.is_watched && open.slots.end == slot.n =>
                     {
-                        (open.slots.end, open.parted, open.has_spare) = (slot.n + 1, parted, has_spare);
+                        (open.slots.end, open.parted, open.is_watched) = (slot.n + 1, parted, is_watched);
                     }
-                    _ => verdicts.push(Verdict { slots: slot.into(), shows, parted, has_spare }),
+                    _ => verdicts.push(Verdict { slots: slot.into(), shows, parted, is_watched }),
                 }
             }
         }
@@ -196,14 +200,7 @@ impl View<'_> {
             }
             rest.start = slots.end;
         }
-        !fragment.is_parted() && !self.has_spare(fragment.slots)
-    }
-
-    #[inline]
-    fn has_spare(self, slots: Slots) -> bool {
-        !self.doubled.is_empty()
-            && !slots.is_empty()
-            && self.doubled.range(slots.first()..=slots.last()).next().is_some()
+        !fragment.is_parted()
     }
 
     /// The same for the words in a range of the text. No edit within it that has seen everything is then read.
@@ -230,7 +227,7 @@ impl View<'_> {
             for _ in 0..MOST_FRAGMENTS {
                 let Some(next) = (if forward { self.next(at) } else { self.prev(at) }) else { return true };
                 let fragment = self.tree.get(next);
-                if !self.is_regular(next) {
+                if !self.is_regular(next) || self.watched.is_in_word(self.history, fragment.slots, forward) {
                     return false;
                 }
                 if fragment.visible() {
@@ -249,7 +246,7 @@ impl View<'_> {
             }
             false
         };
-        self.is_regular(at) && side(false) && side(true)
+        self.is_regular(at) && self.watched.among(self.tree.get(at).slots).next().is_none() && side(false) && side(true)
     }
 
     /// The same for the words that an operation has touched. A key there can let go of what the word held.
@@ -260,8 +257,9 @@ impl View<'_> {
     /// The spaces that are hidden only because they follow one in a range of the text, each with that one's offset.
     pub(crate) fn spare_spaces(self, range: Range<u32>) -> Vec<(u32, Slot)> {
         let (mut spare, mut surveyor) = (Vec::new(), Surveyor::new(self));
-        let near = (!self.doubled.is_empty()).then(|| self.fragments_in(range.clone())).into_iter().flatten();
-        for (_, fragment) in near.filter(|it| self.has_spare(it.1.slots)) {
+        let near = (!self.watched.0.is_empty()).then(|| self.fragments_in(range.clone())).into_iter().flatten();
+        for (_, fragment) in near.filter(|it| self.watched.among(it.1.slots).any(|slot| self.history.char(slot) == ' '))
+        {
             let mut add = |gathered: Gathered| {
                 let slots =
                     Reading::of(&gathered.region).spare_spaces().into_iter().map(|cell| gathered.slots[cell as usize]);

@@ -263,6 +263,17 @@ impl<'a> Surveyor<'a> {
             Slots { end: written.start, ..start.slots }
         };
         let only_wrote = start.marks() == 0 && !beyond.is_empty();
+        let touched = match start.marks() {
+            0 => {
+                Slots { start: written.start.max(start.slots.start), end: written.end.min(start.slots.end), ..written }
+            }
+            _ => start.slots,
+        };
+        if view.watched.among(touched).next().is_some()
+            || only_wrote && view.watched.is_in_word(view.history, beyond, walker.forward)
+        {
+            return true;
+        }
         let mut contact = if only_wrote { blanks_left(view, beyond, walker.forward, CONTACT) } else { CONTACT };
         let (mut reach, is_plain) = (if has_levels { CONTACT } else { contact }, self.is_plainly_older(own, seed));
         // A newer blank may only have split the seed's word, and an atom then spans it.
@@ -283,9 +294,11 @@ impl<'a> Surveyor<'a> {
             let mut chains = view.marks().iter(strip.marks).map(|mark| mark.chain).chain([strip.slots.chain]);
             let is_all_own = contact == 0 && is_plain && chains.clone().all(|chain| chain == own);
             let kind = if is_all_own { Kind::Passed } else { self.kind(&strip, seed, contact) };
-            if kind == Kind::Met {
+            let is_watched = contact > 0 && view.watched.is_in_word(view.history, strip.slots, walker.forward);
+            if kind == Kind::Met || is_watched && contact == CONTACT {
                 return true;
             }
+            self.touches[0] |= is_watched;
             if contact > 0 && seed.has_touched(view, &strip) {
                 (contact, reach) = (CONTACT, CONTACT);
                 passed.push(strip.at);
@@ -483,7 +496,8 @@ impl<'a> Surveyor<'a> {
             }
             inside.extend((!is_calm).then_some(walker.at));
             len += 1;
-            if !is_calm || least > 0 {
+            // A knot spans what is watched, so that is no fence.
+            if !is_calm || least > 0 || view.watched.among(strip.slots).next().is_some() {
                 (fence, len, least) = (Fence::default(), 0, least.saturating_sub(1));
             }
             if walker.forward { strips.push_back(strip) } else { strips.push_front(strip) }
