@@ -279,3 +279,42 @@ fn a_key_an_overwrite_and_an_agents_edit_each_take_a_few_steps_however_many_came
     let each = jobs.map(|(job, count)| steps(|| job(count)) / count as u64);
     assert!(each.iter().all(|&steps| steps < 40), "{each:?} steps for each");
 }
+
+#[test]
+fn a_revert_under_a_long_overwrite_stays_linear() {
+    grows_linearly(|count| {
+        let mut document = created(&"word ".repeat(count));
+        let (agent, lawyer) = (document.start("agent"), document.start("lawyer"));
+        document.splice(agent, 0, 5 * count, &"void ".repeat(count));
+        document.splice(lawyer, 0, 5 * count, "Gone");
+        document.take_back(agent);
+        assert_eq!(document.text(), "Gone");
+    });
+}
+
+#[test]
+fn a_revert_under_a_long_row_of_keys_stays_linear() {
+    grows_linearly(|count| {
+        let mut document = created("Pay within 30 days.");
+        let (agent, lawyer) = (document.start("agent"), document.start("lawyer"));
+        document.splice(agent, 11, 2, "60");
+        document.splice(lawyer, 11, 2, "");
+        (0..count).for_each(|key| _ = document.splice(lawyer, 11 + key, 0, &" many"[key % 5..][..1]));
+        let text = document.text();
+        document.take_back(agent);
+        assert_eq!(document.text(), text);
+    });
+}
+
+#[test]
+fn a_large_revert_leaves_the_holds_of_others_as_they_are() {
+    let mut document = created(&format!("Pay within 30 days or the deal is off. {}", "One fee is due. ".repeat(100)));
+    let [first, lawyer, second] = ["agent", "lawyer", "agent"].map(|author| document.start(author));
+    document.splice(first, 11, 2, "60");
+    document.splice(lawyer, 11, 1, "9");
+    document.take_back(first);
+    let text = document.text();
+    (0..100).for_each(|at| _ = document.splice(second, 43 + 16 * at, 3, "tax"));
+    document.take_back(second);
+    assert!(text.starts_with("Pay within 90 days") && document.text() == text, "{}", document.slice(0..20));
+}

@@ -143,6 +143,9 @@ impl Reading<'_> {
         {
             return held;
         }
+        if self.lacks_words() {
+            return held;
+        }
         self.recall_held(sight, || self.settle(view, held))
     }
 
@@ -170,22 +173,24 @@ impl Reading<'_> {
         // An atom that acts only so that its word can be deleted holds no site.
         let mut idle = FxHashSet::<AtomId>::default();
         for (atom, knot) in atoms {
-            let acts = |it: &Atom| decided.get(&it.id()).copied().unwrap_or(it.revised.is_none() && it.acts(view));
+            let acts =
+                |it: &Atom| decided.get(&it.id()).copied().unwrap_or_else(|| it.revised.is_none() && it.acts(view));
             let mut own = holds.remove(&atom.id()).unwrap_or_default();
             if own.is_empty() && !acts(atom) {
                 continue;
             }
             let ground = self.ground(knot, atom);
             let all_pass = |hold: &Hold, known: &OnceCell<bool>, test: &dyn Fn(&Atom) -> bool| {
-                let all = || hold.needs.iter().all(|it| test(it));
+                let all = || hold.needs.iter().inspect(|_| count_step()).all(|it| test(it));
                 if hold.needs.first().is_some_and(|it| it.id() > atom.id()) { *known.get_or_init(all) } else { all() }
             };
             let counts = |hold: &Rc<Hold>| all_pass(hold, &hold.counts, &acts);
             // What would not return anyway need not be kept away.
-            let has_ground = ground.iter().all(|it| {
-                let mut all = holds.get(&it.id()).into_iter().flatten();
-                self.as_seen(atom.date, it) == Some(acts(it)) || all.any(counts)
-            });
+            let has_ground = own.iter().all(|hold| hold.force != Force::TypedBack)
+                || ground.iter().all(|it| {
+                    let mut all = holds.get(&it.id()).into_iter().flatten();
+                    self.as_seen(atom.date, it) == Some(acts(it)) || all.any(counts)
+                });
             own.retain(|hold| counts(hold) && (has_ground || hold.force != Force::TypedBack));
             own.retain(|hold| {
                 hold.force == Force::Word || all_pass(hold, &hold.is_busy, &|it| !idle.contains(&it.id()))

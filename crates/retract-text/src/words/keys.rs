@@ -1,6 +1,6 @@
 //! Replays a region's keys: what each did to the words of its page, and which earlier keys it goes on from.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use retract_prose::VALUE_CONTEXT;
@@ -78,6 +78,8 @@ pub(crate) struct Reading<'a> {
     pub(super) words_read: RefCell<FxHashMap<(Page, CellIx), Word>>,
     pub(super) answers: RefCell<FxHashMap<(KeyIx, [CellIx; 2]), bool>>,
     pub(super) recall: Recall,
+    /// If the keys' words are left out: whether they have been needed.
+    misses_words: Option<Cell<bool>>,
     /// The cells beside which a space might have been derived.
     pub(super) doubtful: RefCell<FxHashSet<CellIx>>,
 }
@@ -101,10 +103,26 @@ impl<'a> Reading<'a> {
         Self::replay(Self { is_wordless, ..Self::empty(region) })
     }
 
+    /// Where no key saw a mark otherwise than it stands, and no two letters might be parted, no key's words are needed. They
+    /// are most of the cost, so this first tries without them.
+    pub fn ask<T>(region: &'a Region, question: impl Fn(&Self) -> T) -> T {
+        let quick = Self::replay(Self { misses_words: Some(Cell::new(false)), ..Self::empty(region) });
+        let is_enough = || quick.misses_words.as_ref().is_some_and(|it| !it.get());
+        is_enough().then(|| question(&quick)).filter(|_| is_enough()).unwrap_or_else(|| question(&Self::of(region)))
+    }
+
+    /// Whether the keys' words were left out, in which case this reading is given up.
+    pub(super) fn lacks_words(&self) -> bool {
+        self.misses_words.as_ref().inspect(|it| it.set(true)).is_some()
+    }
+
     fn replay(mut reading: Self) -> Self {
         let (region, mut calm) = (reading.region, None::<Calm>);
         for (key, sight) in (0..).zip(region.keys.iter().map(|key| &key.saw)) {
             count_step();
+            if reading.misses_words.as_ref().is_some_and(Cell::get) {
+                break;
+            }
             if !reading.is_key(key) && reading.marked[key as usize].is_empty() {
                 reading.add(key, Fact::default(), None);
                 continue;
@@ -146,6 +164,7 @@ impl<'a> Reading<'a> {
             words_read: RefCell::default(),
             answers: RefCell::default(),
             recall: Recall::default(),
+            misses_words: None,
             doubtful: RefCell::default(),
         }
     }
@@ -222,7 +241,9 @@ impl<'a> Reading<'a> {
         let changed = changed.next().map(|first| first..changed.next_back().unwrap_or(first) + 1);
         let (mut fact, mut earlier) = (Fact { held: held.clone(), ..Fact::default() }, None);
         if let Some(changed) = changed {
-            fact.words = before.words_changed(after, changed.clone());
+            if self.misses_words.is_none() {
+                fact.words = before.words_changed(after, changed.clone());
+            }
             let letters = [before, after].map(|page| page.shown_in(changed.clone()).map(|cell| region.cell(cell).ch));
             let kept = letters[0].clone().zip(letters[1].clone()).take_while(|(was, is)| was == is).count();
             let [erased, written] = letters.map(|letters| letters.count() - kept);

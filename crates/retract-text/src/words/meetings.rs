@@ -204,7 +204,6 @@ impl<'s> Meeting<'_, 's, '_> {
                 && atom.side(new).iter().all(was_seen)
         };
         // A run holds only what all the keys that the hold rests on saw alike.
-
         let own = needs.iter().filter(|atom| region.key(atom.date).run == self.edit.run);
         let keys =
             own.clone().flat_map(|it| it.slips.iter().map(|slip| slip.0.max(it.date)).chain([it.date])).chain([key]);

@@ -294,14 +294,18 @@ impl<'a> View<'a> {
     #[inline]
     fn is_parted(&self, left: CellIx, right: CellIx, sum: &OnceCell<Sum<'a>>) -> bool {
         let [a, b] = [left, right].map(|cell| self.reading.region.cell(cell));
-        a.ch != ' '
-            && b.ch != ' '
-            && !(left + 1 == right
-                && a.writer == b.writer
-                && a.writer.is_none_or(|key| !self.reading.is_ever_out[key as usize])
-                && a.cutters.is_empty()
-                && b.cutters.is_empty())
-            && self.needs_space(left, right, sum)
+        let (reading, [older, newer]) = (self.reading, [a.writer.min(b.writer), a.writer.max(b.writer)]);
+        let is_plain = |cell: &super::Cell| {
+            cell.cutters.is_empty() && cell.writer.is_none_or(|key| !reading.is_ever_out[key as usize])
+        };
+        let were_typed_so = || {
+            left + 1 == right
+                && is_plain(a)
+                && is_plain(b)
+                && (older == newer || reading.styles.is_empty())
+                && older.zip(newer).is_none_or(|(older, newer)| reading.region.saw(newer, older))
+        };
+        a.ch != ' ' && b.ch != ' ' && !were_typed_so() && self.needs_space(left, right, sum)
     }
 
     fn needs_space(&self, left: CellIx, right: CellIx, sum: &OnceCell<Sum<'a>>) -> bool {
@@ -334,7 +338,7 @@ impl<'a> View<'a> {
             SmallVec::<[char; VALUE_CONTEXT]>::from_iter(cells.map(|cell| region.cell(cell).ch))
         });
         text.reverse();
-        if !is_joined(&text, &next) {
+        if !is_joined(&text, &next) || reading.lacks_words() {
             return false;
         }
         reading.doubtful.borrow_mut().extend([left, right]);

@@ -261,8 +261,9 @@ impl View<'_> {
         for (_, fragment) in near.filter(|it| self.watched.among(it.1.slots).any(|slot| self.history.char(slot) == ' '))
         {
             let mut add = |gathered: Gathered| {
-                let slots =
-                    Reading::of(&gathered.region).spare_spaces().into_iter().map(|cell| gathered.slots[cell as usize]);
+                let slots = Reading::ask(&gathered.region, Reading::spare_spaces)
+                    .into_iter()
+                    .map(|cell| gathered.slots[cell as usize]);
                 let with_offset = slots.map(|slot| (self.offset_of(self.point_before(slot)).chars - 1, slot));
                 spare.extend(with_offset.filter(|it| range.contains(&it.0)));
             };

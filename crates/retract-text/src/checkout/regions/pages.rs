@@ -28,7 +28,7 @@ impl Hasher for Bytes {
 
 impl Gathered {
     pub(super) fn page(&self, history: &History) -> Arc<[Glyph]> {
-        let (region, read) = (&self.region, || Reading::of(&self.region).page_now().into());
+        let (region, read) = (&self.region, || Reading::ask(&self.region, Reading::page_now).into());
         if region.keys.is_empty() || region.cells.len() > MOST_CELLS || region.now.legacy.is_some() {
             return read();
         }
