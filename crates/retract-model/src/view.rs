@@ -208,6 +208,13 @@ impl History {
         slots.iter().flat_map(|&slot| self.marks(slot)).filter(|mark| view.has(mark.0))
     }
 
+    /// The same, without the runs of which all is out there and nothing is held.
+    fn live_marks(&self, view: &View, ends: [SlotId; 2]) -> impl Iterator<Item = Mark> {
+        let is_live = |&mark: &Mark| !view.is_out(mark.0) || view.acts(mark) || self.ops[mark.0].how == How::Moved;
+        let runs = BTreeSet::from_iter(self.marks_between(view, ends).filter(is_live).map(|it| self.ops[it.0].run));
+        self.marks_between(view, ends).filter(move |mark| runs.contains(&self.ops[mark.0].run))
+    }
+
     /// The last keys that act on two slots or between them, and whether those raced, with no level or move there since.
     fn last_keys(&self, view: &View, ends: [SlotId; 2]) -> (BTreeSet<OpId>, bool) {
         let marks = Vec::from_iter(self.marks_between(view, ends));
@@ -308,7 +315,7 @@ impl History {
     /// Whether the newest key that marked two slots or the text between left them as neighbours, and each mark there is in
     /// effect or as that key saw it.
     fn are_as_left(&self, view: &View, pair: [SlotId; 2]) -> bool {
-        let marks = || self.marks_between(view, pair);
+        let marks = || self.live_marks(view, pair);
         let newest = marks().map(|mark| mark.0).max_by_key(|&op| self.age(op)).expect("a slot has a writer");
         let page = self.ops[newest].key.pages[1].iter().flat_map(|word| &word.slots).copied();
         let then = &self.ops[newest].seen;
@@ -324,7 +331,7 @@ impl History {
             let then = &self.ops[op].seen;
             !view.is_out(op)
                 && word.slots.contains(&pair[1])
-                && self.marks_between(view, pair).all(|mark| then.has(mark.0) && then.acts(mark) == view.acts(mark))
+                && self.live_marks(view, pair).all(|mark| then.has(mark.0) && then.acts(mark) == view.acts(mark))
         })
     }
 

@@ -161,6 +161,16 @@ impl<'a> View<'a> {
         cells.flat_map(|cell| region.marks(cell)).filter(|mark| self.knows(mark.0))
     }
 
+    /// The same, without the runs of which all is out there and nothing is held.
+    fn live_marks(&self, left: CellIx, right: CellIx) -> impl Iterator<Item = Mark> {
+        let (run, mut runs) = (|mark: Mark| self.reading.region.key(mark.0).run, SmallVec::<[u32; 8]>::new());
+        let is_live =
+            |&mark: &Mark| !self.is_out(mark.0) || self.acts(mark) || self.reading.region.cell(mark.1).is_marker;
+        runs.extend(self.marks_between(left, right).filter(is_live).map(run));
+        runs.sort_unstable();
+        self.marks_between(left, right).filter(move |&mark| runs.binary_search(&run(mark)).is_ok())
+    }
+
     /// The last keys that act on two cells or between them, and whether those raced, with no level or move there since.
     fn last_keys(&self, left: CellIx, right: CellIx) -> (Vec<KeyIx>, bool) {
         let (reading, region, mut marks) =
@@ -388,20 +398,20 @@ impl<'a> View<'a> {
             let then = reading.seen_by(key);
             !self.is_out(key)
                 && word.cells.contains(&right)
-                && self.marks_between(left, right).all(|mark| then.knows(mark.0) && then.acts(mark) == self.acts(mark))
+                && self.live_marks(left, right).all(|mark| then.knows(mark.0) && then.acts(mark) == self.acts(mark))
         })
     }
 
     /// Whether the newest key that marked two cells or the text between left them as neighbours, and each mark there is in
     /// effect or as that key saw it.
     fn are_as_left(&self, left: CellIx, right: CellIx) -> bool {
-        let (reading, newest) = (self.reading, self.marks_between(left, right).map(|mark| mark.0).max());
+        let (reading, newest) = (self.reading, self.live_marks(left, right).map(|mark| mark.0).max());
         let is_as_seen = |mark: Mark| {
             newest
                 .map(|key| reading.seen_by(key))
                 .is_some_and(|then| then.knows(mark.0) && then.acts(mark) == self.acts(mark))
         };
-        self.marks_between(left, right)
+        self.live_marks(left, right)
             .all(|mark| self.standing(mark.0) == Standing::InEffect && self.acts(mark) || is_as_seen(mark))
             && newest.is_none_or(|key| reading.is_key(key))
             && reading.with_page(newest, |page| page.are_neighbours(left, right))
