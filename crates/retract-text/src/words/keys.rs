@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use retract_prose::VALUE_CONTEXT;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::holds::Held;
@@ -81,7 +81,7 @@ pub(crate) struct Reading<'a> {
     /// If the keys' words are left out: whether they have been needed.
     misses_words: Option<Cell<bool>>,
     /// The cells beside which a space might have been derived.
-    pub(super) doubtful: RefCell<FxHashSet<CellIx>>,
+    pub(super) doubtful: RefCell<Vec<CellIx>>,
 }
 
 /// What is held in each version that stands as `sight` does and has all the keys before `floor`.
@@ -242,7 +242,7 @@ impl<'a> Reading<'a> {
         let (mut fact, mut earlier) = (Fact { held: held.clone(), ..Fact::default() }, None);
         if let Some(changed) = changed {
             if self.misses_words.is_none() {
-                fact.words = before.words_changed(after, changed.clone());
+                fact.words = self.recall_words(key, || before.words_changed(after, changed.clone()));
             }
             let letters = [before, after].map(|page| page.shown_in(changed.clone()).map(|cell| region.cell(cell).ch));
             let kept = letters[0].clone().zip(letters[1].clone()).take_while(|(was, is)| was == is).count();
