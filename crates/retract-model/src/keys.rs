@@ -63,7 +63,8 @@ impl History {
         for sentence in pages[0].split_inclusive(Word::is_stop).filter(|_| self.ops[op].how == How::Pasted) {
             let altered = words[0].iter().filter(|it| it.is_value() && sentence.contains(it));
             let altered = Vec::from_iter(altered.flat_map(runs));
-            let theirs = sentence.iter().filter(|word| runs(word).iter().any(|run| altered.contains(run)));
+            let run = |word: &Word| word.slots.iter().map(|&slot| self.age(self.slots[slot].writer)).max();
+            let theirs = sentence.iter().filter(|word| run(word).is_some_and(|(_, run, _)| altered.contains(&run)));
             named.extend(theirs.flat_map(|word| &word.slots));
         }
         named

@@ -131,6 +131,9 @@ impl<'a> Meeting<'a> {
             typed_back.extend((self.edit.values(true).count() == 1).then_some(self.site.run()));
             hold(Force::TypedBack, needs, &|atom| !atom.side(!new).is_empty());
         }
+        if let Some((cut, word)) = self.repeated() {
+            hold(Force::TypedBack, vec![cut], &|atom| atom.side(!new).contains(word));
+        }
         if let Some(end) = self.line_end() {
             for (at, _) in self.written().filter(|it| it.1.date == key) {
                 hold(Force::Site, vec![at], &|atom| atom.side(new).contains(end));
@@ -139,7 +142,11 @@ impl<'a> Meeting<'a> {
         if !new || op.supplies.is_empty() || view.is_out(key) {
             return;
         }
-        let is_supplied = |word: &Word| op.supplies.contains(&word.slots[0]);
+        let is_supplied = |word: &Word| {
+            let mut own =
+                word.slots.iter().filter(|&&slot| history.ops[history.slots[slot].writer].run == self.site.run());
+            own.any(|slot| op.supplies.contains(slot))
+        };
         let is_whole =
             self.near.iter().any(|word| self.cut(word).is_none()) && self.near.iter().all(|word| is_supplied(word));
         hold(Force::Site, Vec::new(), &|atom| is_whole || atom.side(new).iter().any(is_supplied));
@@ -204,10 +211,10 @@ impl<'a> Meeting<'a> {
             }
         };
         let written = Vec::from_iter(self.atoms().filter(is_in_place));
+        let mut values = written.iter().filter(|it| it.1.new.iter().any(Word::is_value));
         if is_short && self.hides_a_sentence() {
-            needs.push(written.iter().find(|it| it.1.new.iter().any(Word::is_stop))?.0);
+            needs.extend([values.next()?.0, written.iter().find(|it| it.1.new.iter().any(Word::is_stop))?.0]);
         }
-        let values = written.iter().filter(|it| it.1.new.iter().any(Word::is_value));
         Some(values.take(IN_PLACE).map(|it| [&needs[..], &[it.0]].concat()).collect())
     }
 
@@ -216,9 +223,9 @@ impl<'a> Meeting<'a> {
         self.site.edits.iter().any(|edit| {
             let key = &self.history.ops[if self.new { edit.ops[0] } else { edit.last() }].key;
             let is_hidden = |word: &Word| self.far.contains(&word) || edit.side(!self.new).any(|it| it == word);
-            key.pages[usize::from(!self.new)].split(Word::is_stop).any(|sentence| {
+            key.pages[usize::from(!self.new)].split_inclusive(Word::is_stop).any(|sentence| {
                 let values = || sentence.iter().filter(|word| word.is_value());
-                values().all(is_hidden) && values().count() > 1
+                values().all(is_hidden) && values().count() > 1 && sentence[sentence.len() - 1].is_stop()
             })
         })
     }
@@ -281,6 +288,14 @@ impl<'a> Meeting<'a> {
             needs.push(self.written().find(|it| it.1.new.contains(word) && self.edit.ops.contains(&it.1.date))?.0);
         }
         needs.iter().any(|&at| self.view.atoms[at].date == self.key).then_some(needs)
+    }
+
+    /// A site's first value may only repeat its original's. Changing that value then keeps the one that it repeats away.
+    fn repeated(&self) -> Option<(AtomId, &'a Word)> {
+        let (&near, &far) = self.near.first().zip(self.far.first())?;
+        let is_repeated = near.text == far.text && near.span(self.order).start() < far.span(self.order).start();
+        let (cut, atoms) = (is_repeated.then(|| self.cut(near))??, &self.view.atoms);
+        (atoms[cut].date == self.key && !atoms[cut].new.is_empty()).then_some((cut, far))
     }
 
     /// The line end that the site added, if the edit has written into the line that came with it.

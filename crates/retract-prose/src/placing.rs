@@ -289,7 +289,9 @@ impl Gap<'_> {
             Kind::Head => {
                 (cut.first().filter(|&&at| !self.slots[at].0.is_whitespace()).map_or(0, |&at| at), Lean::Replaces)
             }
-            Kind::Lines => beside_cut().unwrap_or_else(|| (self.between(true).min(in_sentence()), Lean::Lines)),
+            Kind::Lines => beside_cut()
+                .filter(|it| it.1 == Lean::Replaces || cut.iter().any(|&at| self.ends(at, false)))
+                .unwrap_or_else(|| (self.between(true).min(in_sentence()), Lean::Lines)),
             Kind::Body => beside_cut().unwrap_or_else(|| {
                 let place = in_sentence();
                 match self.lean(place, rest) {

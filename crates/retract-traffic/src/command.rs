@@ -42,6 +42,9 @@ pub struct Count {
     /// Prints this many failures of each kind, shrunk, the shortest first.
     #[arg(long, default_value_t = 0)]
     cases: usize,
+    /// Prints the cases whole, which is much quicker.
+    #[arg(long)]
+    unshrunk: bool,
     /// Prints cases of these kinds only.
     #[arg(long, value_delimiter = ',')]
     kind: Vec<FaultKind>,
@@ -93,7 +96,8 @@ fn count(engine: NewEngine, options: &Count) -> Result<bool> {
     }
     let shown = tally.faults.iter().filter(|(kind, _)| options.kind.is_empty() || options.kind.contains(kind));
     let shrink = |&seed: &u64| {
-        Some(format!("# seed {seed}\n{}", try_seed(engine, vocabulary, ingredients, seed).1?.shrunk(engine)))
+        let failure = try_seed(engine, vocabulary, ingredients, seed).1?;
+        Some(format!("# seed {seed}\n{}", if options.unshrunk { failure } else { failure.shrunk(engine) }))
     };
     let shortest = |(_, seeds): (_, &Vec<u64>)| {
         let mut cases: Vec<_> = seeds.par_iter().take(options.cases * SHRUNK_PER_CASE).filter_map(shrink).collect();

@@ -58,8 +58,10 @@ pub(super) fn supplied(view: View, cut: Range<u32>) -> Vec<Slots> {
         let altered = altered.filter(|&word| text[word.clone()].iter().any(|&c| is_letter(c)));
         let mut runs = BTreeSet::from_iter(altered.flat_map(|word| &slots[word.clone()]).map(run_of));
         runs.retain(|&run| view.history.run(run).opening.role == Role::Edits);
+        // A word is the run's that last wrote in it.
+        let age = |slot: &&Slot| (!slot.is_space()).then(|| view.history.clock(view.history.writer(**slot)));
         let theirs = sentence.iter().map(|word| &slots[word.clone()]);
-        let theirs = theirs.filter(|word| word.iter().any(|slot| runs.contains(&run_of(slot))));
+        let theirs = theirs.filter(|word| word.iter().max_by_key(age).is_some_and(|slot| runs.contains(&run_of(slot))));
         named.extend(theirs.flatten().filter(|slot| !slot.is_space()).map(|&slot| Slots::from(slot)));
     }
     named.dedup_by(|next, last| last.join(*next));

@@ -233,6 +233,9 @@ impl<'s> Meeting<'_, 's, '_> {
                 hold(Force::Site, needs, all, &|_| true);
             }
         }
+        if let Some((cut, word)) = self.repeated() {
+            hold(Force::TypedBack, smallvec![cut], &word.span(), &|atom| atom.side(!new).contains(word));
+        }
         if let Some(end) = self.line_end() {
             for &atom in self.scene.dated.iter().filter(|atom| self.is_written(atom)) {
                 hold(Force::Site, smallvec![atom], &end.span(), &|atom| atom.side(new).contains(&end));
@@ -242,9 +245,20 @@ impl<'s> Meeting<'_, 's, '_> {
         if !new || supplies.is_empty() || self.sum.view.is_out(key) {
             return;
         }
-        let is_supplied = |word: &Word| supplies.binary_search(&word.cells[0]).is_ok();
+        let is_supplied = |word: &Word| {
+            let is_own =
+                |cell: &&CellIx| region.cell(**cell).writer.is_some_and(|by| region.key(by).run == self.site.run());
+            word.cells.iter().filter(is_own).any(|cell| supplies.binary_search(cell).is_ok())
+        };
         let is_whole = self.near.iter().any(|word| self.cut(word).is_none()) && self.near.iter().all(is_supplied);
         hold(Force::Site, Needs::new(), all, &|atom| is_whole || atom.side(new).iter().any(is_supplied));
+    }
+
+    /// A site's first value may only repeat its original's. Changing that value then keeps the one that it repeats away.
+    fn repeated(&self) -> Option<(&'s Atom, &Word)> {
+        let (near, far) = self.near.first().zip(self.far.first())?;
+        let cut = (near.is_spelt_as(far, self.region) && near.cells[0] < far.cells[0]).then(|| self.cut(near))??;
+        (cut.date == self.key && !cut.new.is_empty()).then_some((cut, far))
     }
 
     fn is_near(&self, word: &Word) -> bool {
@@ -346,12 +360,13 @@ impl<'s> Meeting<'_, 's, '_> {
         };
         let own =
             || keys.iter().filter(is_near).flat_map(atoms).filter(|atom| self.is_change(atom)).filter(is_in_place);
-        let stop = match is_short && self.hides_a_sentence() {
-            true => Some(own().find(|atom| atom.new.iter().any(|word| word.is_stop))?),
+        let mut values = own().filter(|atom| self.is_written(atom));
+        let sentence = match is_short && self.hides_a_sentence() {
+            true => Some([values.next()?, own().find(|atom| atom.new.iter().any(|word| word.is_stop))?]),
             false => None,
         };
-        let values = own().filter(|atom| self.is_written(atom)).take(IN_PLACE);
-        Some(values.map(|atom| needs.iter().copied().chain([atom]).chain(stop).collect()).collect())
+        let needs = needs.iter().copied().chain(sentence.into_iter().flatten());
+        Some(values.take(IN_PLACE).map(|atom| needs.clone().chain([atom]).collect()).collect())
     }
 
     /// Whether the hidden side has all the values of a sentence, and more than one, on the page of one of its edits.
@@ -363,9 +378,9 @@ impl<'s> Meeting<'_, 's, '_> {
                 .map(|it| page.words_from(it.0, it.1).filter(|word| !overlap(&word.span(), &self.site.span)));
             let (_, reach) = flanks(sides, self.region.end());
             let words = page.words_over(reach.start.saturating_sub(1)..self.region.end().min(reach.end + 1));
-            words.split(|word| word.is_stop).any(|sentence| {
+            words.split_inclusive(|word| word.is_stop).any(|sentence| {
                 let values = || sentence.iter().filter(|word| word.is_value);
-                values().all(is_hidden) && values().count() > 1
+                values().all(is_hidden) && values().count() > 1 && sentence[sentence.len() - 1].is_stop
             })
         })
     }
