@@ -96,7 +96,8 @@ impl History {
         {
             self.site_holds(view, key, |at, hold| holds[at].push(hold));
         }
-        // An atom that acts only so that its word can be deleted holds no site.
+        // An atom that acts only so that its word can be deleted holds no site. Nor does one whose own run went on to
+        // change its word, or a key on that word would wake its holds by keeping the two from merging.
         let mut is_idle = vec![false; count];
         for (at, atom) in atoms[..count].iter().enumerate().rev() {
             if holds[at].is_empty() && !acts[at] && chosen.is_empty() {
@@ -111,7 +112,11 @@ impl History {
             own.retain(|hold| hold.needs.iter().all(|&it| acts[it]) && (has_ground || hold.force != Force::TypedBack));
             own.retain(|hold| hold.force == Force::Word || !hold.needs.iter().any(|&it| is_idle[it]));
             let deletes = |hold: &Hold| hold.needs.iter().all(|&it| is_idle[it] || atoms[it].new.is_empty());
-            is_idle[at] = view.is_out(atom.date) && own.iter().all(|hold| hold.force == Force::Word && deletes(hold));
+            let hand = |it: &Atom| (self.ops[it.date].run, view.standing(it.date));
+            let revises = |it: &Atom| hand(it) == hand(atom) && it.old.iter().any(|word| atom.new.contains(word));
+            is_idle[at] = view.is_out(atom.date)
+                && (own.iter().all(|hold| hold.force == Force::Word && deletes(hold))
+                    || atoms[at + 1..].iter().any(|it| revises(it)));
             own.sort_by_key(|hold| std::cmp::Reverse((hold.force, self.age(hold.key))));
             // A word that its run has revised shows only for a holder who saw it, and while nothing takes its place.
             let is_covered =

@@ -170,7 +170,8 @@ impl Reading<'_> {
         }
         atoms.sort_by_key(|it| Reverse(it.0.id()));
         let mut decided = FxHashMap::<AtomId, bool>::default();
-        // An atom that acts only so that its word can be deleted holds no site.
+        // An atom that acts only so that its word can be deleted holds no site. Nor does one whose own run went on to
+        // change its word, or a key on that word would wake its holds by keeping the two from merging.
         let mut idle = FxHashSet::<AtomId>::default();
         for (atom, knot) in atoms {
             let acts =
@@ -196,7 +197,12 @@ impl Reading<'_> {
                 hold.force == Force::Word || all_pass(hold, &hold.is_busy, &|it| !idle.contains(&it.id()))
             });
             let deletes = |hold: &Hold| hold.needs.iter().all(|it| idle.contains(&it.id()) || it.new.is_empty());
-            if view.is_out(atom.date) && own.iter().all(|hold| hold.force == Force::Word && deletes(hold)) {
+            let hand = |it: &Atom| (self.region.key(it.date).run, view.standing(it.date));
+            let revises = |it: &Atom| hand(it) == hand(atom) && it.old.iter().any(|word| atom.new.contains(word));
+            if view.is_out(atom.date)
+                && (own.iter().all(|hold| hold.force == Force::Word && deletes(hold))
+                    || knot[atom.index + 1..].iter().any(revises))
+            {
                 idle.insert(atom.id());
             }
             own.sort_by_key(|hold| Reverse((hold.force, hold.key)));

@@ -188,8 +188,13 @@ impl Player {
             let heard = (self.ledger.targets[each.target].flips & self.views[peer].flips).count_ones() as usize;
             each.reviews[..heard].last().copied()
         };
-        let reports = self.reviewed.iter().filter_map(latest).map(|review| self.peers.engine.kept(peer, review));
-        let kept = reports.collect::<Result<Vec<_>, _>>()?.concat();
+        // Reports are dear, so they are read only until all is found.
+        let mut kept = Vec::new();
+        for review in self.reviewed.iter().rev().filter_map(latest) {
+            if !due.iter().all(|claim| claim.is_in(&kept)) {
+                kept.extend(self.peers.engine.kept(peer, review)?);
+            }
+        }
         let check = |claim: &Claim, kept: &[Kept], kind| {
             require(claim.is_in(kept), kind, || format!("{} is not in {kept:?}", claim.spelling))
         };
