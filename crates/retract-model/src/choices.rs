@@ -11,6 +11,9 @@ use crate::levels::Review;
 use crate::view::{Standing, View};
 use crate::{ChangeId, Form, History, How, Mark, OpId, RunId, SlotId, Target, Version};
 
+/// Sites in one line with up to this many characters between them are one passage.
+const BRIDGE: usize = 12;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Choice {
     Exact,
@@ -110,16 +113,16 @@ impl History {
         self.disputes(view, target, Standing::InEffect).iter().any(|ops| self.original(view, target, ops).1)
     }
 
-    /// A target's steps of one standing, as they are decided together: its sites, and as one those between which nothing shows.
+    /// A target's steps of one standing, as they are decided together: its sites, and as one those that lie close together.
     fn disputes(&self, view: &View, target: &Target, standing: Standing) -> Vec<BTreeSet<OpId>> {
         let open = view.ops.iter().copied().filter(|&op| self.names(target, op) && view.standing(op) == standing);
         let (mut all, mut end) = (Vec::<BTreeSet<OpId>>::new(), None);
         for site in self.sites_of(view, &Target::Ops(open.collect())) {
             let span = site.span(&view.order);
-            all.extend(
-                end.is_none_or(|end| (end..*span.start()).any(|at| view.shows(view.order.slots[at])))
-                    .then(BTreeSet::new),
-            );
+            let between = |end: usize| (end..*span.start()).map(|at| view.order.slots[at]).filter(|&it| view.shows(it));
+            let is_near =
+                |end| between(end).enumerate().all(|(count, slot)| count < BRIDGE && self.slots[slot].letter != '\n');
+            all.extend((!end.is_some_and(is_near)).then(BTreeSet::new));
             all.last_mut().expect("one was begun").extend(site.ops());
             end = end.max(Some(span.end() + 1));
         }

@@ -77,6 +77,7 @@ impl<'a> Dispute<'a> {
     /// The cells must go on for a few words past the nearest older text that shows, or past the passage's line. Steps come
     /// after those that they saw.
     pub fn new(cells: &'a [Cell], mut steps: Vec<Step>, saw: Saw<'a>) -> Self {
+        pass_over_slips(cells, &mut steps, saw);
         let rows = join_rows(cells, &mut steps, saw);
         let is_own = |step: usize| steps[step].party == Party::Passage && steps[step].is_in_effect;
         let cutters =
@@ -261,5 +262,21 @@ impl<'a> Dispute<'a> {
             party => party == Party::Passage,
         };
         (0..self.cells.len()).flat_map(|cell| self.marks(cell).map(move |step| (step, cell))).filter(is_off).collect()
+    }
+}
+
+/// A passage begins with its first step that came to anything.
+fn pass_over_slips(cells: &[Cell], steps: &mut [Step], saw: Saw) {
+    let lasting = cells.iter().filter_map(|cell| {
+        let mut own = cell
+            .cutters
+            .iter()
+            .chain([&cell.writer])
+            .filter(|&&it| steps[it].party == Party::Passage && steps[it].is_in_effect);
+        own.next().xor(own.next())
+    });
+    let Some(&first) = lasting.min() else { return };
+    for (_, step) in steps[..first].iter_mut().enumerate().filter(|it| it.1.party == Party::Later && saw(first, it.0)) {
+        step.party = Party::Older;
     }
 }

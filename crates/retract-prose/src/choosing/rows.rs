@@ -20,13 +20,19 @@ impl Extent {
 struct Work {
     cut: Extent,
     typed: Extent,
-    /// How many of those are no blanks. A key writes one, and perhaps the derived spaces beside it.
-    letters: usize,
+    /// Those of them that are no blanks. A key writes one, and perhaps the derived spaces beside it.
+    letters: Extent,
 }
 
 impl Work {
     fn last(self) -> Extent {
-        if self.typed.len > 0 { self.typed } else { self.cut }
+        if self.letters.len == 1 {
+            self.letters
+        } else if self.typed.len > 0 {
+            self.typed
+        } else {
+            self.cut
+        }
     }
 }
 
@@ -37,15 +43,17 @@ pub(super) fn join_rows(cells: &[Cell], steps: &mut [Step], saw: Saw) -> Vec<usi
     for (index, cell) in cells.iter().enumerate() {
         cell.cutters.iter().for_each(|&step| work[step].cut.add(index));
         work[cell.writer].typed.add(index);
-        work[cell.writer].letters += usize::from(!cell.ch.is_whitespace());
+        if !cell.ch.is_whitespace() {
+            work[cell.writer].letters.add(index);
+        }
     }
     let is_others = |step: usize| steps[step].is_in_effect && matches!(steps[step].party, Party::Older | Party::Later);
     let goes_on = |step: usize, last: usize| {
         // What a level bears on may have been hidden then.
         let had = |other: usize| other != step && saw(step, other);
         let showed = |it: &Cell| is_others(it.writer) && had(it.writer) && !it.cutters.iter().any(|&it| had(it));
-        let (caret, Work { cut, typed, .. }) = (work[last].last().end, work[step]);
-        let mut ends = [cut, typed].into_iter().filter(|it| it.len > 0).flat_map(|it| [it.start, it.end]);
+        let (caret, Work { cut, typed, letters }) = (work[last].last().end, work[step]);
+        let mut ends = [cut, typed, letters].into_iter().filter(|it| it.len > 0).flat_map(|it| [it.start, it.end]);
         [step, last].iter().all(|&it| is_others(it) && work[it].last().len > 0)
             && ends.any(|end| !cells[end.min(caret)..end.max(caret)].iter().any(showed))
     };
@@ -62,7 +70,7 @@ fn finish_words(cells: &[Cell], steps: &mut [Step], work: &[Work], rows: &[usize
     rows.iter().enumerate().for_each(|(step, &row)| ends[row] = step);
     let mut is_half_done = vec![false; steps.len()];
     for (index, step) in steps.iter_mut().enumerate() {
-        let (row, Work { cut, typed, letters }) = (rows[index], work[index]);
+        let (row, Work { cut, typed, letters: Extent { len: letters, .. } }) = (rows[index], work[index]);
         let is_lasting_blank = |cell: &Cell| cell.ch.is_whitespace() && cell.cutters.iter().all(|&it| rows[it] != row);
         let begins_another = typed.len > 0
             && is_lasting_blank(&cells[typed.start])
