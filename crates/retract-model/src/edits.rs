@@ -187,7 +187,9 @@ impl History {
     fn atoms(&self, view: &View) -> Vec<Rc<Atom>> {
         let (mut atoms, mut revised, mut keys) = (Vec::<Atom>::new(), Vec::<Atom>::new(), view.ops.clone());
         keys.sort_by_key(|&key| self.age(key));
-        let is_dropped = |atom: &Atom| atom.marks.iter().any(|mark| view.dropped.contains_key(mark));
+        let dropper = |atom: &Atom| {
+            atom.marks.iter().filter_map(|mark| view.dropped.get(mark)).max_by_key(|&&it| (self.changes[it].time, it))
+        };
         for key in keys {
             let (op, order) = (&self.ops[key], &self.ops[key].key.order);
             let slots = view.words[key].iter().flatten().flat_map(|word| &word.slots);
@@ -204,7 +206,9 @@ impl History {
                     };
                     (self.ops[earlier.date].run, view.standing(earlier.date)) == (op.run, view.standing(key))
                         && [key, earlier.date].iter().all(|&it| self.ops[it].how != How::Restyled)
-                        && is_dropped(earlier) == is_dropped(&atom)
+                        && dropper(earlier).xor(dropper(&atom)).is_none_or(|&choice| {
+                            op.row.contains(&earlier.date) && self.changes[choice].base.has(op.change)
+                        })
                         && !view.ops.iter().any(forks)
                         && !earlier.marks.iter().any(|mark| op.seen.held.holders.contains(mark))
                         && !atoms[at..].iter().any(|it| {

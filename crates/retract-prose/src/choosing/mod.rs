@@ -63,8 +63,9 @@ pub struct Dispute<'a> {
     steps: Vec<Step>,
     saw: Saw<'a>,
     rows: Vec<usize>,
-    /// The text before the passage, as it would be without the revert, and as it is.
+    /// The text before the passage, as that left it, as it would be without the revert, and as it is.
     base: Page,
+    written: Page,
     with: Page,
     now: Page,
     /// From the first cell that the passage changed to the last.
@@ -82,12 +83,16 @@ impl<'a> Dispute<'a> {
         let is_own = |step: usize| steps[step].party == Party::Passage && steps[step].is_in_effect;
         let cutters =
             |cell: &Cell| Vec::from_iter(cell.cutters.iter().map(|&it| steps[it]).filter(|it| it.is_in_effect));
-        let base = Page::of(cells, false, |cell| {
+        let was_there = |cell: &Cell| {
             let was_cut_since = || cutters(cell).iter().map(|it| it.party != Party::Older).min() == Some(true);
             steps[cell.writer].party == Party::Older && (cell.shows || was_cut_since())
-        });
+        };
+        let base = Page::of(cells, false, was_there);
         let is_changed = |cell: &Cell| is_own(cell.writer) != cell.cutters.iter().any(|&it| is_own(it));
         let with = Page::of(cells, true, |cell| if is_changed(cell) { cutters(cell).is_empty() } else { cell.shows });
+        let written = Page::of(cells, false, |cell| {
+            was_there(cell) != is_changed(cell) && (was_there(cell) || is_own(cell.writer))
+        });
         let mut cores = Vec::<Range<usize>>::new();
         for index in (0..cells.len()).filter(|&index| is_changed(&cells[index])) {
             match cores.last_mut().filter(|it| it.end == index || base.at(index) - base.at(it.end) <= LONGEST_GAP) {
@@ -96,7 +101,7 @@ impl<'a> Dispute<'a> {
             }
         }
         let (now, spared) = (Page::of(cells, true, |cell| cell.shows), cells.iter().map(|it| it.is_left).collect());
-        let mut dispute = Self { cells, steps, saw, rows, base, with, now, cores, spared };
+        let mut dispute = Self { cells, steps, saw, rows, base, written, with, now, cores, spared };
         dispute.whole_sentences().into_iter().for_each(|cells| dispute.spared[cells].fill(true));
         dispute
     }
@@ -107,7 +112,8 @@ impl<'a> Dispute<'a> {
 
     /// The characters of the sentences that a part of the passage changed, as they stood before.
     fn sentences_at(&self, core: &Range<usize>) -> Option<Range<usize>> {
-        let own = self.base.at(core.start)..self.base.at(core.end);
+        let [left, right] = [core.start, core.end].map(|place| usize::from(self.written.joins(place)));
+        let own = self.base.at(core.start).saturating_sub(left)..self.base.at(core.end) + right;
         let met = sentences(&self.base.chars).take_while(|it| it.start < own.end).filter(|it| own.start < it.end);
         met.reduce(|first, last| first.start..last.end)
     }
@@ -135,6 +141,13 @@ impl<'a> Dispute<'a> {
         let mut all = self.with.whole_sentences(true, is_theirs);
         all.extend(self.now.whole_sentences(false, is_theirs));
         all.extend(self.insertions().iter().flat_map(|page| page.whole_sentences(false, |_, _| true)));
+        // Letters that were typed into one of the passage's words are no part of a sentence.
+        for it in all.iter_mut().filter(|it| self.written.joins(it.start) && !self.base.joins(it.start)) {
+            it.start = it
+                .clone()
+                .find(|&cell| self.cells[cell].shows && self.cells[cell].ch.is_whitespace())
+                .unwrap_or(it.end);
+        }
         all.retain(|it| self.with.at(it.start) < self.with.at(it.end) && !own.iter().any(|own| restates(it, own)));
         all
     }
@@ -166,7 +179,7 @@ impl<'a> Dispute<'a> {
     }
 
     fn is_in_word(&self, before: usize) -> bool {
-        [&self.base, &self.with, &self.now].iter().any(|page| page.joins(before))
+        [&self.base, &self.written, &self.with, &self.now].iter().any(|page| page.joins(before))
     }
 
     fn marks(&self, cell: usize) -> impl Iterator<Item = usize> + Clone {

@@ -123,7 +123,12 @@ impl Tangle {
                 insert: &insert[n..=n],
             }));
         }
-        splices.iter().for_each(|&splice| _ = self.document.splices(run, None, &[splice]));
+        for splice in splices {
+            let mut wanted = self.document.text();
+            wanted.replace_range(splice.at..splice.at + splice.delete, splice.insert);
+            self.document.splices(run, None, &[splice]);
+            assert_eq!(self.document.text(), wanted, "{splice:?} after\n{}", self.log.join("\n"));
+        }
         self.note();
     }
 
@@ -198,9 +203,11 @@ impl Tangle {
 
 /// Plays a test on each run of each story, and shows the shortest stories that fail.
 fn each_tangle(stories: u64, test: impl Fn(&mut Tangle, RunId) -> Result<(), String>) {
-    let stories = std::env::var("TANGLES").map_or(stories, |count| count.parse().unwrap());
+    let [first, stories] = [("FIRST", 0), ("TANGLES", stories)]
+        .map(|(name, usual)| std::env::var(name).map_or(usual, |it| it.parse().unwrap()));
     let mut failures = Vec::new();
-    for seed in 0..stories {
+    for seed in first..first + stories {
+        println!("seed {seed}");
         let mut tangle = Tangle::new(seed);
         for (turn, run) in tangle.runs.clone().into_iter().enumerate() {
             if let Err(failure) = test(&mut tangle, run) {
@@ -225,19 +232,21 @@ fn settled(document: &Document, place: &str, action: Action) -> Document {
 
 #[test]
 fn original_and_restore_form_no_word_in_tangled_stories() {
-    each_tangle(1_500, |tangle, run| {
-        let (mut exact, mut original) = (tangle.document.clone(), tangle.document.clone());
-        exact.take_back(run);
-        tangle.stood.extend(values(&exact.text()));
-        original.choose(run, Choice::Original);
-        tangle.require_whole(&original.text(), Choice::Original)?;
-        for spot in exact.places().spots {
-            for &action in spot.actions.iter().filter(|&&action| action != Action::Keep) {
-                tangle.require_whole(&settled(&exact, &spot.ids[0], action).text(), (action, exact.text()))?;
-            }
+    each_tangle(1_500, require_whole_words);
+}
+
+fn require_whole_words(tangle: &mut Tangle, run: RunId) -> Result<(), String> {
+    let (mut exact, mut original) = (tangle.document.clone(), tangle.document.clone());
+    exact.take_back(run);
+    tangle.stood.extend(values(&exact.text()));
+    original.choose(run, Choice::Original);
+    tangle.require_whole(&original.text(), Choice::Original)?;
+    for spot in exact.places().spots {
+        for &action in spot.actions.iter().filter(|&&action| action != Action::Keep) {
+            tangle.require_whole(&settled(&exact, &spot.ids[0], action).text(), (action, exact.text()))?;
         }
-        Ok(())
-    });
+    }
+    Ok(())
 }
 
 /// Fails if settling a spot gives another text than it shows, to the space, after a revert of a run.
@@ -602,6 +611,14 @@ fn an_outcome_holds_the_later_lines_that_keep_would_change() {
     for seed in [1001, 7019, 7966] {
         one_tangle(seed, require_exact_outcomes);
         one_tangle(seed, require_true_outcomes_later);
+    }
+}
+
+#[test]
+fn no_word_is_formed_where_a_correction_runs_into_a_word_or_out_of_its_sentence() {
+    [624, 1018].into_iter().for_each(|seed| one_tangle(seed, require_whole_words));
+    for seed in [552, 624, 822] {
+        one_tangle(seed, |tangle, run| tangle.moved_and_taken_back(run).require_true_outcomes(true));
     }
 }
 

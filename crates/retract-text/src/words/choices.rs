@@ -25,7 +25,10 @@ impl Region {
 
     /// A choice gives way only to the hold of a key that has seen it, and to that of a word which it has seen and left.
     pub fn prevails(&self, holder: KeyIx, holds_a_word: bool, choice: KeyIx) -> bool {
-        self.saw(holder, choice)
-            || holds_a_word && self.saw(choice, holder) && self.choices.unseen.binary_search(&[choice, holder]).is_err()
+        self.saw(holder, choice) || holds_a_word && self.had_in_view(choice, holder)
+    }
+
+    pub fn had_in_view(&self, choice: KeyIx, key: KeyIx) -> bool {
+        self.saw(choice, key) && self.choices.unseen.binary_search(&[choice, key]).is_err()
     }
 }

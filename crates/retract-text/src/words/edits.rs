@@ -225,7 +225,7 @@ impl<'a> Sum<'a> {
         let words = |key: KeyIx| self.words(key).each_ref().map(|all| &all[within(all)[0]..within(all)[1]]);
         let mut keys = reading.keys_in(knot.clone());
         keys.retain(|key| view.has(*key));
-        let is_dropped = |atom: &Atom| atom.marks.iter().any(|&mark| region.dropper(view.sight, mark).is_some());
+        let dropper = |atom: &Atom| atom.marks.iter().filter_map(|&mark| region.dropper(view.sight, mark)).max();
         let mut enders = Vec::from_iter(keys.iter().flat_map(|&key| words(key)[0].iter().map(move |word| (word, key))));
         enders.sort_unstable();
         let (mut atoms, mut revised) = (Vec::<Atom>::new(), Vec::<Atom>::new());
@@ -246,7 +246,9 @@ impl<'a> Sum<'a> {
                     };
                     (region.key(earlier.date).run, view.standing(earlier.date)) == (own.run, view.standing(key))
                         && [key, earlier.date].iter().all(|&it| region.key(it).how != How::Restyled)
-                        && is_dropped(earlier) == is_dropped(&atom)
+                        && dropper(earlier).xor(dropper(&atom)).is_none_or(|choice| {
+                            reading.fact(key).row == reading.fact(earlier.date).row && region.had_in_view(choice, key)
+                        })
                         && !earlier.new.iter().any(is_forked)
                         && !earlier.marks.iter().any(|mark| seen.held.holders.contains(mark))
                         && !atoms[at..].iter().any(|it| {
