@@ -524,3 +524,36 @@ fn a_cut_that_was_pasted_or_undone_is_not_counted_as_deleted() {
     }
     assert_eq!(counts, [0, 14, 0]);
 }
+
+#[test]
+fn an_overwritten_word_stays_away_while_writers_go_on_at_bases_from_before_the_run() {
+    for seed in 0..40 {
+        let text = "Ann: here.\nBob: here.\nThe records come back within 30 days of it, and all at no cost.\nEnd.\n";
+        let (mut rng, (mut document, agent, ann)) = (fastrand::Rng::with_seed(seed), story(text, &[], &[]));
+        let (bob, created) = (document.start("bob"), document.version());
+        let mut bases = [(); 2].map(|()| created.clone());
+        bases[0] = document.change(agent, "[30|ninety]").id.into();
+        let (mut other, at, mut own) = (document.clone(), text.find("30").unwrap(), bases[0].clone());
+        let mut keys = (0..6).rev().map(|n| (at + n, 1, "")).chain([(at, 0, "4"), (at + 1, 0, "5")]);
+        for turn in 0..16 {
+            let first = keys.next().unwrap_or((10, 0, "a"));
+            for (base, (run, (at, delete, insert))) in bases.iter_mut().zip([(ann, first), (bob, (21, 0, "b"))]) {
+                *base = document.splices(run, Some(base), &[Splice { at, delete, insert }]).id.into();
+            }
+            match turn {
+                ..10 => {
+                    own = other
+                        .splices(agent, Some(&own), &[Splice { at: text.len() - 2, delete: 0, insert: " x" }])
+                        .id
+                        .into()
+                }
+                11 => _ = other.take_back(agent),
+                _ => {}
+            }
+            (rng.bool() || turn > 12).then(|| (other.pull(&document), document.pull(&other)));
+            for replica in [&document, &other].into_iter().filter(|_| turn > 12) {
+                assert!(replica.text().contains("within 45 days"), "seed {seed}, turn {turn}: {}", replica.text());
+            }
+        }
+    }
+}
