@@ -34,6 +34,8 @@ pub(crate) struct Segment {
     /// How many heads the graph had once this was added, and the first change that names its last as a parent.
     width: u16,
     first_child: Lv,
+    /// It has seen every earlier change from here on that has parents.
+    seen_from: Lv,
 }
 
 impl Segment {
@@ -183,6 +185,8 @@ impl Graph {
             }
         }
         let (is_bare, leads) = (parents.is_empty() && count == 1, self.heads.len() == self.bare);
+        let is_edit = |&&head: &&Lv| !self.segments[self.segment_of(head)].is(Segment::BARE);
+        let seen_from = if leads { 0 } else { self.heads.iter().rfind(is_edit).map_or(0, |head| head + 1) };
         let (flags, parents) =
             if let [only] = *parents { (Segment::ONE_PARENT, only) } else { (0, self.store(parents)) };
         let flags = flags | (u8::from(is_bare) * Segment::BARE) | (u8::from(leads) * Segment::LEADS);
@@ -190,7 +194,18 @@ impl Graph {
         self.len += count;
         self.heads.push(self.len - 1);
         let (Op { chain, seq }, width) = (first, self.heads.len().try_into().unwrap_or(u16::MAX));
-        self.segments.push_snug(Segment { lv, chain, seq, clock, parents, flags, batch, width, first_child: Lv::MAX });
+        self.segments.push_snug(Segment {
+            lv,
+            chain,
+            seq,
+            clock,
+            parents,
+            flags,
+            batch,
+            width,
+            first_child: Lv::MAX,
+            seen_from,
+        });
         self.segments.len() as u32 - 1
     }
 
@@ -409,9 +424,15 @@ impl Graph {
         let (mut walk, may_reach) = (Walk::new(heads.iter().max().map_or(0, |top| top + 1)), |lv: &&Lv| **lv >= change);
         walk.add(heads.iter().filter(may_reach), true);
         let target = &self.segments[self.segment_of(change)];
+        // Nothing had built on it yet, as with a laptop's own edit while it catches up.
+        if change + 1 == self.segment_end(self.segment_of(change))
+            && heads.iter().all(|&head| head < target.first_child)
+        {
+            return heads.contains(&change);
+        }
         let time = target.clock + (change - target.lv);
         // Only a change without parents, whose time is zero, may have been bare.
-        let saw_all = |segment: &Segment| segment.width == 1 || (time > 0 && segment.is(Segment::LEADS));
+        let saw_all = |segment: &Segment| segment.width == 1 || (time > 0 && segment.seen_from <= change);
         let child_of = |segment: &Segment| Some(segment.first_child).filter(|&child| child != Lv::MAX);
         let segment = |lv| &self.segments[self.segment_of(lv)];
         let line = std::iter::successors(child_of(target), |&lv| child_of(segment(lv)));

@@ -26,7 +26,9 @@ impl History {
     }
 
     pub fn saw_at(&self, op: Lv, other: Lv) -> bool {
-        other <= op && self.graph.reaches(&[op], other)
+        // Every change with parents has seen the import, which is the first.
+        let is_import = || other == 0 && self.is_import(0) && self.clock(self.graph.op(op)) > 0;
+        other <= op && (is_import() || self.graph.reaches(&[op], other))
     }
 
     #[inline]

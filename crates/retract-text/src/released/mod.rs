@@ -88,7 +88,7 @@ impl History {
         self.has_released && !self.has_words
     }
 
-    fn is_import(&self, chain: ChainIx) -> bool {
+    pub(crate) fn is_import(&self, chain: ChainIx) -> bool {
         self.run_of(chain).opening.role == Role::Import
     }
 

@@ -41,7 +41,8 @@ impl Lines<'_> {
     /// `later` has the [rows](Self::later_rows) of others' text.
     pub fn marks(&self, later: &[Cells]) -> Vec<Mark> {
         let (reader, now, mut marks) = (self.reader, self.page_now(&self.all()), Vec::new());
-        let (sentences, sieve, mut sifted) = (Vec::from_iter(now.sentences()), Sieve::new(reader.memo, None), 0);
+        let (sentences, sieve, mut sifted) =
+            (Vec::from_iter(now.sentences()), Sieve::new(reader.memo, reader.memo.racing()), 0);
         let has_flipped = |cells: &Cells| self.within(cells).any(|(_, strip)| reader.has_flipped(&strip));
         for (index, sentence) in sentences.iter().enumerate().take_while(|_| !is_spent()) {
             // All the cells up to the nearest character of the sentence on each side.

@@ -2,10 +2,11 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::cues::CueIndex;
 use super::meter::{affords, spent};
+use crate::RunId;
 use crate::change::Role;
 use crate::checkout::View;
 use crate::history::Lanes;
@@ -23,6 +24,7 @@ pub(super) struct Memo<'v> {
     walked: Cell<u64>,
     lanes: OnceCell<Option<Lanes>>,
     cues: OnceCell<CueIndex>,
+    racing: OnceCell<FxHashSet<RunId>>,
 }
 
 /// For two chains, a pair of operations of which the first saw the second, and a pair of which it did not. Each
@@ -35,8 +37,15 @@ struct Known {
 
 impl<'v> Memo<'v> {
     pub fn new(view: View<'v>) -> Self {
-        let (known, walked, lanes, cues) = Default::default();
-        Self { view, known, walked, lanes, cues }
+        let (known, walked, lanes, cues, racing) = Default::default();
+        Self { view, known, walked, lanes, cues, racing }
+    }
+
+    /// The [racing runs](View::racing_runs), unless the history is too long to pass over for one report.
+    pub fn racing(&self) -> Option<&FxHashSet<RunId>> {
+        const MOST_SEGMENTS: usize = 50_000;
+        (self.view.history.graph.segments.len() <= MOST_SEGMENTS)
+            .then(|| self.racing.get_or_init(|| self.view.racing_runs()))
     }
 
     pub fn cue_index(&self) -> &CueIndex {

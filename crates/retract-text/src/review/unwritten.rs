@@ -174,10 +174,15 @@ impl<'a> Sieve<'a> {
     fn is_pieced(&self, token: &[Strip]) -> bool {
         let (view, history) = (self.memo.view, self.memo.view.history);
         let shown = || token.iter().filter(|it| it.shows()).flat_map(|it| it.stretch.slots.each());
+        let is_parted = |slot: Slot| {
+            let fragment = view.fragment(view.point_before(slot).at);
+            fragment.is_parted() && fragment.slots.last() == slot
+        };
         let is_seam = |(left, right): (Slot, Slot)| {
             !history.follows(Slots::from(left), right.into())
                 && is_letter(history.char(right))
                 && !history.char(left).is_whitespace()
+                && !is_parted(left)
         };
         let is_torn = |pair: &[Strip]| {
             let [left, right] = [pair[0].stretch.slots.last(), pair[1].stretch.slots.first()];

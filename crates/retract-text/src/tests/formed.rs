@@ -114,7 +114,7 @@ fn a_formed_word_stays_marked_when_a_forked_run_and_its_rival_edit_nearby() {
 }
 
 #[test]
-fn a_word_that_a_paste_holds_half_typed_is_marked_when_the_rest_goes() {
+fn a_paste_holds_no_half_of_a_word_that_was_being_typed() {
     for (by_ctrl_z, has_seen_the_paste) in [(true, true), (true, false), (false, true), (false, false)] {
         let (mut here, typist, paster) = story("Pay now.\nSign here.\n", &["Pay[| the] now"], &[]);
         let type_on = |here: &mut Document, at: usize, keys: &str| -> Vec<_> {
@@ -134,8 +134,8 @@ fn a_word_that_a_paste_holds_half_typed_is_marked_when_the_rest_goes() {
             false => _ = here.take_back(typist),
         }
         here.pull(&there);
-        assert_eq!(here.text(), "Pay all now kojudi.\nSign here.\n");
-        assert_eq!(merged(&here), ["kojudi"], "{by_ctrl_z}, {has_seen_the_paste}");
+        assert_eq!(here.text(), "Pay all now.\nSign here.\n");
+        assert_eq!(merged(&here), [""; 0], "{by_ctrl_z}, {has_seen_the_paste}");
     }
 }
 

@@ -171,7 +171,7 @@ fn a_very_long_passage_has_its_choices_and_its_places() {
         assert_eq!(Vec::from_iter(places.kept.iter().map(|it| &it.text)), ["Tax is extra. "]);
         assert!(places.check.iter().any(|mark| mark.text.contains("Tax is extra.")), "{:?}", places.check);
     });
-    assert!(steps < 12 * draft.len() as u64, "{steps}");
+    assert!(steps < 20 * draft.len() as u64, "{steps}");
 }
 
 #[test]

@@ -541,13 +541,13 @@ fn an_overwritten_word_stays_away_while_writers_go_on_at_bases_from_before_the_r
                 *base = document.splices(run, Some(base), &[Splice { at, delete, insert }]).id.into();
             }
             match turn {
-                ..10 => {
+                _ if turn < seed % 12 => {
                     own = other
                         .splices(agent, Some(&own), &[Splice { at: text.len() - 2, delete: 0, insert: " x" }])
                         .id
                         .into()
                 }
-                11 => _ = other.take_back(agent),
+                _ if turn == seed % 12 => _ = other.take_back(agent),
                 _ => {}
             }
             (rng.bool() || turn > 12).then(|| (other.pull(&document), document.pull(&other)));
