@@ -14,6 +14,8 @@ use crate::review::meter::affords;
 
 /// So many older characters are read past the first at which corrections must end.
 const MARGIN: usize = 80;
+/// Of an erased draft, this many characters at each end are read.
+const DRAFT_ENDS: u32 = 256;
 const CELL_STEPS: usize = 4;
 
 /// A slot, with the edits that wrote and cut it.
@@ -119,13 +121,25 @@ impl Reader<'_> {
             let ends = [stretch.slots.first(), stretch.slots.last()];
             let marks = view.marks().iter(stretch.marks).flat_map(|mark| ends.map(|slot| mark.op(slot.n)));
             if !stretch.visible
-                && marks
-                    .chain([view.history.writer(ends[1])])
-                    .all(|op| self.step(self.step_of(op)).party == Party::Older)
+                && marks.chain([view.history.writer(ends[1])]).all(|op| {
+                    // The last of a chain mostly answers for all of it.
+                    let last = Op { seq: view.history.chain(op.chain).next_seq - 1, ..op };
+                    [last, op].into_iter().any(|op| self.step(self.step_of(op)).party == Party::Older)
+                })
             {
                 continue;
             }
-            let (mut slots, mut written) = (stretch.slots.each(), None::<(Slots, Op)>);
+            // Nor has the middle of a long draft that it erased itself.
+            let mut ops = view
+                .marks()
+                .iter(stretch.marks)
+                .flat_map(|mark| ends.map(|slot| mark.op(slot.n)))
+                .chain(ends.map(|slot| view.history.writer(slot)));
+            let is_draft = !stretch.visible
+                && stretch.marks != 0
+                && ops.all(|op| self.own.holds(op) && view.standing(op) != Standing::Withdrawn);
+            let is_read = |slot: &Slot| !is_draft || (slot.n - ends[0].n).min(ends[1].n - slot.n) < DRAFT_ENDS;
+            let (mut slots, mut written) = (stretch.slots.each().filter(is_read), None::<(Slots, Op)>);
             while let Some(slot) = if forward { slots.next() } else { slots.next_back() } {
                 if margin == Some(0) || !affords(CELL_STEPS) {
                     return;
