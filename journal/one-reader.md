@@ -30,7 +30,11 @@ Times are from a machine with a load of 40 to 100 on 32 cores, with assertions o
 | Leaving out hidden text that is older than the run, and not counting old levels | 1.7 ms after 20 reverts |
 | But still replaying for an old held word or a soft space | The second run in one clause took 3 s to report. Old text showed then if it shows now or the run has cut it, so this needs no replay either. |
 | Asking the rule about every held word | A report in a worn document took 6.6 million steps. Asking only where a typed row is torn, with a margin of 256 slots and not 1,024: 4.6 million. |
-| Letting choices pass over text that was dead before the run | Under twice the 310,000 steps of a new document |
+| Letting choices pass over text that was dead before the run | 663,000, against 311,000 in a new document |
+| Not asking the rule about two words that a derived space parts | 375,000 against 165,000 |
+| Passing only racing runs to the search for `merged` | 3% |
+| Noting in each segment of the graph from where on it has seen everything | Alone, little: `places` on a laptop with one edit of its own took 4.1 million steps, against 490,000 on a server. I had guessed that the long walks end in a yes. |
+| With that, answering no at once for a change on which nothing had built | Under twice the server's. It was not tried alone. |
 | Sifting later edits once for each revert | 1 ms a revert at 25 reverts, and growing with their number. What was written with the revert in view matters only if it still shows, so one index of the page serves all. |
 
 ## Wrong answers that this ended
@@ -55,6 +59,17 @@ Of 4,149 clauses, so many had no right choice among the selected passages and an
 | Ending it where the next clause begins | 92 |
 
 Those left that I read have a line that was moved and reworded, which is a deletion and an insertion by rule.
+
+## What is left
+
+| What | State |
+| --- | --- |
+| `places` with 400 reverts in 4,000 characters, in 50 ms | Not measured: making that document did not end in 24 s of processor time. With 60 reverts it takes 46 to 83 ms at a load of 160. Its steps grow no faster than the reverts, but each revert still passes over all later segments of the graph twice. |
+| A revert of 2,000 edits with 20 corrections and its report, in 10 ms over HTTP | Missed. In the engine, after 100,000 keys and at that load, the revert takes 2 to 4 ms and its report 24 to 48. A third of the report sifts the 80,000 later keys, and a quarter rehearses outcomes. The example did not build its 3 million keys in 40 s with assertions on, and `compare`'s `report` has no corrections yet. |
+| `a_report_reads_no_text_that_was_dead_before_its_run` | **Fails:** 356,000 steps against a bound of 331,000. Outcomes are rehearsed on three copies of the whole document, which cost 112,000. Rehearse on the passage's region, with the choice as one more key. |
+| A choice in a passage of 500,000 characters | It is right, but takes seconds, since the rule replays all of it. Two tests in `tests/reporting.rs` take minutes on a busy machine. |
+| The judge's `unreported`, `unlisted` and `merged-unmarked` | Not yet shown to be 0. The product had 3, 4 and 3 in 300 stories before the mends above. The model does not mark a word that is formed when an undo comes in the middle of typing it (seed 2993). |
+| A typed line, and the same run's replacement of the next line's first word | Still one passage if that word is backspaced and typed key by key |
 
 ## Why there is no crate `retract-review` yet
 
