@@ -59,3 +59,24 @@ into a text that no longer is. Typing the word back would make it the typist's, 
 
 Moves needed three repairs under the new rule. A derived space is no slot. A paste's trial must suppose its cut *restated*, not withdrawn, or else a colleague's hold keeps the text away and the paste
 becomes a copy. And putting spaces right after an adjusted paste wrote a key that held what it touched.
+
+## What moves cost under the new rule
+
+A move reads the regions at its seams, and a region replays whole runs. So a run of many moves near each other pays for all the earlier ones each time.
+
+| Step | Gain |
+| --- | --- |
+| A step's operations, or a move's markers, are read once and not after each (`Draft::together`) | Not measured alone |
+| No trial of a paste whose cut nobody has met | Two reads of four |
+| Two letters of an unchanged given word need no look at atoms. A restated cut's mark had sent every pair of moved letters there. | Those functions were a fifth of the profile, and left it |
+| The words of restated cuts are not read if they come last | None on 120 random block moves, since one paste that stays a paste ends that |
+| Nor if no key that matters saw them stand | The rule fell from over half of that profile to under a tenth. The standings of each sight are now most of it. |
+| A run's withdrawals are asked for by one search | They were half of the time of the 200th Ctrl-Z in one word, which took 63 ms |
+
+## What is left
+
+- **Reads are dear where edits pile up.** `tests::crowd` and `pastes::the_markers_of_blocks…` take minutes. `Gathered::new` works out every event's standing for every set of switches, which is quadratic, and each marker is an event.
+  One key for a whole move, and standings as differences, would end most of that.
+- The engine and the model find moves and place markers each for itself. They also differ in two stated ways (`tests/words/play.rs`): the climbing above, and only the engine puts spaces right.
+- Servers still write in the background for two races: a deletion of a word that hops, and a revert of a cut that a paste has overruled (`editing/moves/races.rs`). The rule could derive both.
+- An edit beside a million deleted characters takes about 40 µs, in `gaps::root_of` and in reading the gap.

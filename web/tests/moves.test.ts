@@ -181,7 +181,7 @@ test("words that the answer to a paste takes out of a dragged line are not dropp
   await ben.place("within 30 days");
   await ben.type(" net");
   ben.network.hold(false);
-  await expect.poll(() => ana.text()).toBe(` net${NOTICE}${LAW}${END}`);
+  await expect.poll(() => ana.text()).toBe(` net ${NOTICE}${LAW}${END}`);
   ana.network.hold(true);
   await pasteAtEnd(ana);
   await dragFirstLine(ana, async () => {

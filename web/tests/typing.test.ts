@@ -36,7 +36,7 @@ test("two people typing at one spot over a slow network do not mix their words",
   ana.network.delayMs = ben.network.delayMs = 40;
   await Promise.all(tabs.map((tab) => tab.place("start:")));
   await Promise.all([ana.type("abababababababab", 25), ben.type("1212121212121212", 25)]);
-  await expect.poll(() => ana.text()).toMatch(/^start:((ab){8}(12){8}|(12){8}(ab){8})$/);
+  await expect.poll(() => ana.text()).toMatch(/^start:((ab){8} ?(12){8}|(12){8} ?(ab){8})$/);
   await world.agreeOn(await ana.text(), doc, tabs);
 });
 

@@ -130,7 +130,7 @@ impl History {
         let (seen, Some(last)) = (&self.ops[op].seen, self.previous(op)) else { return };
         let [left, right] = self.ops[last].key.caret;
         // What is to the left of a cut may have changed, but not by a whole row since.
-        let is_since = |slot: SlotId| self.saw(self.ops[self.slots[slot].writer].row[0], last);
+        let is_since = |slot: SlotId| self.ops.get(self.slots[slot].writer).is_some_and(|by| self.saw(by.row[0], last));
         let is_at_caret = [range.end, range.clone().last().unwrap_or(range.end)].into_iter().any(|at| {
             let sides = sides(cells, at);
             left.is_some() && sides[0] == left

@@ -137,8 +137,8 @@ pub struct History {
     slots: Vec<Slot>,
     /// The children of the tree's root.
     roots: Vec<SlotId>,
-    /// For the markers of a [`record`]: whether their step is in effect now.
-    stops: std::collections::BTreeMap<OpId, bool>,
+    /// For the markers of a [`record`]: whether their step is in effect now, and the cut that it pastes.
+    stops: std::collections::BTreeMap<OpId, (bool, Option<OpId>)>,
     /// The latest views. They only save time.
     views: RefCell<Vec<Rc<View>>>,
 }

@@ -1,7 +1,7 @@
 //! A way in by slots, for testing an engine's rule apart from its origin's policy, its order and its levels.
 //!
 //! An engine has the slots only in their present order, and reads the past in that. So a marker shows, as a stop, to the
-//! steps that saw its move otherwise than it stands now.
+//! steps that saw its move otherwise than it stands now, unless they saw its text cut.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -21,6 +21,8 @@ pub struct Record {
 }
 
 pub struct StoredSlot {
+    /// For a marker, the cut that its move pastes.
+    pub pastes: Option<OpId>,
     pub letter: char,
     pub is_soft: bool,
     pub writer: OpId,
@@ -50,12 +52,14 @@ impl Record {
     /// The text that each step saw, and then the present one.
     pub fn texts(&self) -> Vec<String> {
         let mut history = History { roots: (0..self.slots.len()).collect(), ..History::default() };
-        for &StoredSlot { letter, writer, ref deleters, ref menders, .. } in &self.slots {
+        for &StoredSlot { letter, writer, pastes, ref deleters, ref menders, .. } in &self.slots {
             let is_marker = self.steps[writer].how == How::Moved;
             let form = if is_marker { Form::Marker { opens: false, by_lines: false } } else { Form::Text };
             let (deleters, menders, (styles, children)) = (deleters.clone(), menders.clone(), Default::default());
             history.slots.push(Slot { letter, form, writer, deleters, menders, styles, lean: Lean::Free, children });
-            history.stops.extend(is_marker.then(|| (writer, self.now.standings[writer].0 == Standing::InEffect)));
+            history
+                .stops
+                .extend(is_marker.then(|| (writer, (self.now.standings[writer].0 == Standing::InEffect, pastes))));
         }
         let change = |step: &StoredStep| Change { time: 0, base: self.version(&step.saw), review: None };
         history.changes = self.steps.iter().map(change).collect();

@@ -182,7 +182,10 @@ impl History {
                 && !view.outlived.contains(&id)
                 && [id].into_iter().chain(slot.styles).all(|it| acts((self.slots[it].writer, it)))
                 && self.deleters(id, &acts).next().is_none()
-                || self.stops.get(&slot.writer) == Some(&(view.standing(slot.writer) != Standing::InEffect));
+                || self.stops.get(&slot.writer).is_some_and(|&(is_moved, cut)| {
+                    let acts = |op: OpId| view.standing(op) == Standing::InEffect;
+                    acts(slot.writer) != is_moved && !cut.is_some_and(acts)
+                });
         }
         shown
     }

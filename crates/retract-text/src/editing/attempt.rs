@@ -7,8 +7,9 @@ use crate::draft::{Draft, Progress};
 use crate::local::{Effect, Link, Operation, Target};
 use crate::{Hunk, Size, Splice};
 
-/// So many spaces are put right in one step. Its seams need no more than a few.
-const MOST_SPACES: usize = 16;
+/// Spaces are put right in so many rounds, and in each those that are so far apart.
+const MOST_ROUNDS: usize = 16;
+const APART: usize = 8;
 
 /// A change that a plan is to make to the text, at an offset in what the one before it has left.
 pub(super) struct Wanted<'a> {
@@ -22,6 +23,25 @@ pub(super) struct Slip {
     pub at: usize,
     pub shown: String,
     pub wanted: String,
+}
+
+impl Slip {
+    /// The spaces to delete and to write, if that is all that differs. Their offsets are into the text that shows.
+    fn spaces(&self) -> Vec<Splice<'static>> {
+        let (mut shown, mut wanted) = (self.shown.chars().peekable(), self.wanted.chars().peekable());
+        let (mut at, mut spaces) = (self.at, Vec::new());
+        while shown.peek().or(wanted.peek()).is_some() {
+            if shown.peek() == wanted.peek() {
+                (_, _, at) = (shown.next(), wanted.next(), at + 1);
+            } else if shown.next_if_eq(&' ').is_some() {
+                spaces.push(Splice { at, delete: 1, insert: "" });
+                at += 1;
+            } else {
+                spaces.extend(wanted.next().map(|_| Splice { at, delete: 0, insert: " " }));
+            }
+        }
+        spaces
+    }
 }
 
 pub(super) fn differ_in_spaces_at_most(a: &str, b: &str) -> bool {
@@ -62,14 +82,15 @@ impl Draft<'_> {
 
     /// Puts stray and missing spaces right, and gives what is still not as wanted.
     pub(super) fn put_right(&mut self, start: Progress, wanted: &[Wanted]) -> Option<Slip> {
-        for _ in 0..MOST_SPACES {
+        for _ in 0..MOST_ROUNDS {
             let slip = self.slip(start, wanted)?;
             if !differ_in_spaces_at_most(&slip.shown, &slip.wanted) {
                 break;
             }
-            let same = slip.shown.chars().zip(slip.wanted.chars()).take_while(|(a, b)| a == b).count();
-            let (delete, insert) = if slip.shown.chars().nth(same) == Some(' ') { (1, "") } else { (0, " ") };
-            splice::write_upkeep(self, &Splice { at: slip.at + same, delete, insert });
+            // From right to left, those that are not close together need no reading between them.
+            let mut spaces = slip.spaces();
+            spaces.dedup_by(|next, last| next.at < last.at + APART);
+            self.together(|draft| spaces.iter().rev().for_each(|space| splice::write_upkeep(draft, space)));
         }
         self.slip(start, wanted)
     }

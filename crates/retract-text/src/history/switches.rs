@@ -154,6 +154,7 @@ impl History {
             let named = &self.targets[target as usize];
             !named.own && !named.edits.is_empty() && self.uses(target).levels.iter().any(|it| has(it.0))
         };
+        let may_overrule = !self.needed.is_empty() || !self.released.is_empty();
         let (past, mut by_run) = (Past::new(self, has), FxHashMap::default());
         ops.map(move |op| {
             let run = self.chain(op.chain).run;
@@ -190,7 +191,7 @@ impl History {
             let standing = match () {
                 _ if is_restated => Standing::Restated,
                 _ if is_withdrawn => Standing::Withdrawn,
-                _ if is_overruled() => Standing::Restated,
+                _ if may_overrule && is_overruled() => Standing::Restated,
                 _ if is_reverted && !self.chosen.about(op.into()).any(keeps) => Standing::Reverted,
                 _ => Standing::InEffect,
             };

@@ -118,12 +118,13 @@ impl<'a> Reading<'a> {
 
     fn replay(mut reading: Self) -> Self {
         let (region, mut calm) = (reading.region, None::<Calm>);
+        let matters = reading.keys_that_matter();
         for (key, sight) in (0..).zip(region.keys.iter().map(|key| &key.saw)) {
             count_step();
             if reading.misses_words.as_ref().is_some_and(Cell::get) {
                 break;
             }
-            if !reading.is_key(key) && reading.marked[key as usize].is_empty() {
+            if !matters[key as usize] || !reading.is_key(key) && reading.marked[key as usize].is_empty() {
                 reading.add(key, Fact::default(), None);
                 continue;
             }
@@ -167,6 +168,20 @@ impl<'a> Reading<'a> {
             misses_words: None,
             doubtful: RefCell::default(),
         }
+    }
+
+    /// By key, whether its words can matter. Those of a cut or a copy do not, if a move has taken its place now and for
+    /// every key that does.
+    pub(super) fn keys_that_matter(&self) -> Vec<bool> {
+        let (region, stands) = (self.region, |it: &(Standing, bool)| it.0 != Standing::Restated);
+        let (mut matters, mut last) = (Vec::from_iter(region.now.standings.iter().map(stands)), &region.now.standings);
+        let Some(first) = matters.iter().position(|it| !it) else { return matters };
+        for (key, saw) in region.keys.iter().map(|key| &key.saw.standings).enumerate().skip(first).rev() {
+            if matters[key] && self.is_key(key as KeyIx) && !Rc::ptr_eq(std::mem::replace(&mut last, saw), saw) {
+                (first..key).for_each(|older| matters[older] |= stands(&saw[older]));
+            }
+        }
+        matters
     }
 
     /// Whether a step has done anything to the text here.
@@ -273,7 +288,7 @@ impl<'a> Reading<'a> {
             region
                 .cell(cell)
                 .writer
-                .is_some_and(|by| region.saw(if by < key { self.row(by).keys[0] } else { by }, last))
+                .is_some_and(|by| by <= key && region.saw(if by < key { self.row(by).keys[0] } else { by }, last))
         };
         let erased = page.sides(changed.end)[0].filter(|cell| changed.contains(cell));
         let is_at_caret = [changed.end].into_iter().chain(erased).any(|at| {

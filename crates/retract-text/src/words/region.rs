@@ -48,6 +48,8 @@ pub(crate) struct Cell {
     pub is_soft: bool,
     /// It is where moved text starts, ends or arrives.
     pub is_marker: bool,
+    /// For a marker, the cut that its move pastes.
+    pub pastes: Option<KeyIx>,
 }
 
 impl Cell {

@@ -72,7 +72,8 @@ impl<'a> View<'a> {
     }
 
     /// A cell shows if its writer's mark acts, and no cutter's does. Another style of one also goes with that one's writer.
-    /// A marker shows, as a stop, in the versions in which its move stood otherwise than it does now.
+    /// A marker shows, as a stop, in the versions in which its move stood otherwise than it does now, unless
+    /// its text was cut there and so stood nowhere.
     #[inline]
     pub fn shows(&self, cell: CellIx) -> bool {
         let (reading, region, own) = (self.reading, self.reading.region, self.reading.region.cell(cell));
@@ -81,7 +82,8 @@ impl<'a> View<'a> {
         }
         if own.is_marker {
             let is_moved = |key: KeyIx| region.now.standings[key as usize].0 == Standing::InEffect;
-            return own.writer.is_some_and(|key| (self.standing(key) == Standing::InEffect) != is_moved(key));
+            return own.writer.is_some_and(|key| (self.standing(key) == Standing::InEffect) != is_moved(key))
+                && own.pastes.is_none_or(|cut| self.standing(cut) != Standing::InEffect);
         }
         let acts = |mark: Mark| match self.around {
             Some((key, false)) if key == mark.0 => {
@@ -544,7 +546,9 @@ impl Reading<'_> {
 
     /// What each key saw that did anything, and then the present text.
     pub(crate) fn texts(&self) -> Vec<Option<String>> {
-        let seen = (0..self.facts.len() as KeyIx).map(|key| self.is_key(key).then(|| self.spell(self.seen_by(key))));
+        let matters = self.keys_that_matter();
+        let seen = (0..self.facts.len() as KeyIx)
+            .map(|key| (self.is_key(key) && matters[key as usize]).then(|| self.spell(self.seen_by(key))));
         seen.chain([Some(self.text())]).collect()
     }
 }

@@ -1,5 +1,6 @@
 //! Turns a region's strips into the plain data that the rule reads.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
@@ -39,6 +40,7 @@ impl Gathered {
         let history = view.history;
         let is_present = |op: &Op| op.seq < view.cut(op.chain);
         let (mut marked, mut ops) = (Vec::new(), Vec::new());
+        let mut pasted = Pasted::default();
         for strip in strips {
             for slot in strip.slots.each() {
                 let Some(writer) = Some(history.writer(slot)).filter(is_present) else { break };
@@ -51,6 +53,11 @@ impl Gathered {
                 ops.extend(cutters.iter().chain(menders.iter().map(|it| &it[0])));
                 let suppliers = suppliers(view, strip, slot);
                 ops.extend(&suppliers);
+                let cut = writer.filter(|_| strip.form == Form::Marker).and_then(|it| pasted.cut(history, it));
+                if let Some(time) = cut.map(|it| history.clock(it)).filter(|&time| time < since) {
+                    return Err(time);
+                }
+                ops.extend(cut);
                 marked.push((slot, strip.form == Form::Marker, writer, cutters, menders, suppliers));
             }
         }
@@ -71,11 +78,20 @@ impl Gathered {
 
             let Some(cutters) = cutters else { continue };
             let menders = menders.iter().filter_map(|it| Some([*index.get(&it[0])?, *index.get(&it[1])?])).collect();
+            let pastes = writer.filter(|_| is_marker).and_then(|it| index.get(&pasted.cut(history, it)?).copied());
             let (ch, is_guard, writer) =
                 (history.char(slot), writer.is_none(), writer.and_then(|it| index.get(&it).copied()));
             let is_soft = is_guard || ch == ' ' && writer.is_some() && history.is_soft(slot.into());
             supplied.extend(suppliers.iter().filter_map(|op| Some((*index.get(op)?, cells.len() as CellIx))));
-            cells.push(Cell { ch: if is_marker { SEAM } else { ch }, writer, cutters, menders, is_soft, is_marker });
+            cells.push(Cell {
+                ch: if is_marker { SEAM } else { ch },
+                writer,
+                cutters,
+                menders,
+                is_soft,
+                is_marker,
+                pastes,
+            });
             slots.push(slot);
         }
         let unseen =
@@ -155,6 +171,28 @@ fn cutters_and_menders(view: View, strip: &Strip, slot: Slot) -> (SmallVec<[Op; 
     }
     cutters.sort_by(|a: &Op, b| view.history.by_age(a, b));
     (cutters, menders)
+}
+
+/// By the first operation of each edit with markers that was asked about: where it ends, and the cut that it pastes.
+#[derive(Default)]
+struct Pasted(BTreeMap<Op, (u32, Option<Op>)>);
+
+impl Pasted {
+    fn cut(&mut self, history: &History, marker: Op) -> Option<Op> {
+        let known = self.0.range(..=marker).next_back().filter(|it| it.0.chain == marker.chain && marker.seq < it.1.0);
+        if let Some((_, &(_, cut))) = known {
+            return cut;
+        }
+        let edit = history.whole_edits(marker.into());
+        let first = Op { seq: edit.start, ..marker };
+        self.0.entry(first).or_insert((edit.end, cut_pasted_by(history, first))).1
+    }
+}
+
+fn cut_pasted_by(history: &History, first: Op) -> Option<Op> {
+    let [Effect::Target(Link::Restates, target)] = *history.effects(first) else { return None };
+    let cut = history.targets[target as usize].edits.first().map(|ops| Op { chain: ops.chain, seq: ops.start })?;
+    history.written(cut.into()).is_empty().then_some(cut)
 }
 
 /// The long pastes of this version that supplied a slot.

@@ -21,6 +21,7 @@ fn record(region: &Region) -> Record {
         }
     };
     let slots = region.cells.iter().map(|cell| StoredSlot {
+        pastes: cell.pastes.map(|cut| cut as _),
         letter: cell.ch,
         is_soft: cell.is_soft,
         writer: cell.writer.expect("nothing is given") as _,
