@@ -77,6 +77,13 @@ A move reads the regions at its seams, and a region replays whole runs. So a run
 
 - **Reads are dear where edits pile up.** `tests::crowd` and `pastes::the_markers_of_blocks…` take minutes. `Gathered::new` works out every event's standing for every set of switches, which is quadratic, and each marker is an event.
   One key for a whole move, and standings as differences, would end most of that.
+- For the same reason `writes::moves_that_would_hold_up…` of the peer's API tests timed out when last run. One request of 54 cuts and pastes held the event loop for 73 s (`engine_cuts_and_pastes_hang_peers`),
+  before the last step above. Such a request is now drafted on a copy, and neither was run again.
+- Of 17 long scripts of `tests/bugs` that bear on the engine, five more failed, on a debug build at a load of 150 on 32 cores: `check_mended_copy_scans_history` (`places` took 37 s of processor time), `known_report_stalls_peer`,
+  and by losing a request `engine_choices_stall_replicas`, `review_choices_on_the_loop` and `service_undo_of_many_runs_is_quadratic`. The other long scripts were not run.
+- Three stories of `retract-traffic/tests/stories.txt` pass on the model and not on the engine, and are not traced. `[Impose partner.|Voluntary authority.]` leaves a `.` in one way of typing. `[|Power.\n]Public` is one passage with the next edit.
+  In `321 loss`, a paste beside a derived space and the deletion of its original are not found to be a move.
+- `words::both_make…` differs at seeds 608 and 771, which it does not play by default. The first has a `keep` after a Ctrl-Z of half a row.
 - The engine and the model find moves and place markers each for itself. They also differ in two stated ways (`tests/words/play.rs`): the climbing above, and only the engine puts spaces right.
 - Servers still write in the background for two races: a deletion of a word that hops, and a revert of a cut that a paste has overruled (`editing/moves/races.rs`). The rule could derive both.
 - An edit beside a million deleted characters takes about 40 µs, in `gaps::root_of` and in reading the gap.

@@ -99,10 +99,15 @@ pub async fn draft(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box
     // A sentence that is pasted or deleted can complete a move.
     let may_move = |step: &&Step| step.splice().is_none_or(|it| it.insert.len().max(it.delete) > KEYSTROKE_BYTES);
     let (steps, moves) = (edit.steps.len(), edit.steps.iter().filter(may_move).count());
+    let halves = |is_cut: bool| {
+        let splices = edit.steps.iter().filter(may_move).filter_map(Step::splice);
+        splices.filter(|it| it.insert.is_empty() == is_cut).count()
+    };
     let is_heavy = |document: &mut Document| {
         let many_steps = (document.operations() as usize / COPIED_PER_STEP).clamp(FEW_STEPS, MANY_STEPS);
         let spelt_out = edit.steps.iter().filter(|step| step.splice().is_none()).count();
-        Ok(steps > many_steps || spelt_out > FEW_MOVES || moves * document.markers() > FEW_MARKERS)
+        let within = spelt_out + halves(true).min(halves(false));
+        Ok(steps > many_steps || within > FEW_MOVES || moves * document.markers() > FEW_MARKERS)
     };
     let is_keystroke = steps == 1 && moves == 0;
     if !is_keystroke && (replaced > LONG_REPLACEMENT || handle.read(is_heavy).await?) {
