@@ -14,6 +14,8 @@ use crate::words::{KeyIx, Reading};
 
 /// The rule is given this much of the present text on each side, which is more than an edit reads.
 const RULE_MARGIN: u32 = 72;
+/// Where nothing was ever taken back, it only reads words.
+const RACE_MARGIN: u32 = 2 * retract_prose::VALUE_CONTEXT as u32;
 /// But with hidden text, no more than this.
 const MOST_MARGIN: u32 = 256;
 /// Replaying a cell costs as much as reading this many.
@@ -45,9 +47,9 @@ impl View<'_> {
     /// The slots from one to another with those around them, for the rule to read in versions that have all the
     /// reverts of the runs that are old. `None` if the review is given up.
     pub(super) fn gather_around(self, [first, last]: [Slot; 2], is_old: &dyn Fn(ChainIx) -> bool) -> Option<Gathered> {
-        let nobody = OpSet::EMPTY;
+        let (nobody, margin) = (OpSet::EMPTY, if self.has_no_levels() { RACE_MARGIN } else { RULE_MARGIN });
         let beside = |from: Point, forward: bool| {
-            let mut left = [MOST_MARGIN, RULE_MARGIN];
+            let mut left = [MOST_MARGIN, margin];
             self.stretches(from, forward, &nobody).map_while(move |Stretch { at, mut slots, visible, .. }| {
                 let (mut len, mut each) = (0, slots.each());
                 while let Some(slot) =

@@ -15,13 +15,25 @@ pub(super) struct Fence {
     /// What has come since the last blank, if there was one.
     word: Option<SmallVec<[char; 16]>>,
     words: u32,
+    /// Where nothing can be held, only words are read. Then a blank after a letter is enough.
+    is_narrow: bool,
+    last: char,
 }
 
 impl Fence {
     const WORDS: u32 = 4;
 
+    pub fn new(is_narrow: bool) -> Self {
+        Self { is_narrow, ..Self::default() }
+    }
+
     #[inline]
     pub fn pass(&mut self, c: char, forward: bool) {
+        let last = std::mem::replace(&mut self.last, c);
+        let [left, right] = if forward { [last, c] } else { [c, last] };
+        if self.is_narrow && left.is_alphabetic() && !left.is_numeric() && right.is_whitespace() {
+            self.words = Self::WORDS;
+        }
         self.words += if is_picture(c) { Self::WORDS } else { u32::from(stands_alone(c) && is_letter(c)) };
         if !c.is_whitespace() {
             return self.word.iter_mut().for_each(|word| word.push(c));

@@ -214,6 +214,11 @@ impl View<'_> {
         !self.is_irregular || (range.start..range.end.min(self.size().chars)).all(is_regular)
     }
 
+    /// Whether nothing was ever taken back, nor is supposed to be.
+    pub(crate) fn has_no_levels(self) -> bool {
+        self.history.targets.is_empty() && self.standings.iter().all(|it| it.is_plain())
+    }
+
     /// Whether any region has been read.
     pub(crate) fn may_be_irregular(self) -> bool {
         self.is_irregular

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::survey::{Strip, fragments_of};
 use crate::checkout::{Cursor, Form, MarkKind, Point, Standing, View};
 use crate::history::History;
-use crate::local::{Effect, Link, Lv, Op, Ops, Slot};
+use crate::local::{ChainIx, Effect, Link, Lv, Op, Ops, Slot};
 use crate::words::{self, Cell, CellIx, How, Key, KeyIx, MORE, Region, SOFT, Sight, Unseen};
 
 /// A marker reads as a stop, to the keys that saw its move otherwise than it stands now.
@@ -247,28 +247,29 @@ fn events_of(view: View, ops: Vec<Op>) -> Vec<Event> {
 
 /// An event saw all that the newest one which it saw did. So where nothing races, each costs one question at most.
 fn unseen_by_each(history: &History, events: &[Event]) -> Vec<Unseen> {
-    let mut next_in_chain = vec![KeyIx::MAX; events.len()];
-    let (mut all, mut last_in_chain) = (Vec::<Unseen>::with_capacity(events.len()), FxHashMap::default());
-    for (index, event) in events.iter().enumerate() {
-        if let Some(last) = last_in_chain.insert(event.op.chain, index) {
-            next_in_chain[last] = index as KeyIx;
-        }
-        let saw = |other: &Event| other.op.chain == event.op.chain || history.saw_at(event.lv, other.lv);
-        let (mut unseen, mut newest) = (Unseen::new(), index);
-        while newest > 0 && !saw(&events[newest - 1]) {
-            newest -= 1;
-            unseen.retain(|it| it.0 != events[newest].op.chain);
-            unseen.push((events[newest].op.chain, newest as KeyIx));
-        }
-        for &(chain, mut first) in newest.checked_sub(1).map_or(&[][..], |newest| &all[newest]) {
-            while (first as usize) < newest && saw(&events[first as usize]) {
-                first = next_in_chain[first as usize];
+    let mut all = Vec::<Unseen>::with_capacity(events.len());
+    // The events so far, and how many of those of a second chain the first is known to have seen.
+    let mut by_chain = FxHashMap::<ChainIx, SmallVec<[KeyIx; 4]>>::default();
+    let mut seen = FxHashMap::<[ChainIx; 2], usize>::default();
+    for (index, event) in (0..).zip(events) {
+        let (own, mut unseen) = (event.op.chain, Unseen::new());
+        let saw = |&other: &KeyIx| history.saw_at(event.lv, events[other as usize].lv);
+        // Lists the first event of a chain that this one had not seen, and returns it.
+        let mut first_unseen = |chain: ChainIx| {
+            if let Some(known) = unseen.iter().find(|it| it.0 == chain) {
+                return Some(known.1);
             }
-            if (first as usize) < newest {
-                unseen.retain(|it| it.0 != chain);
-                unseen.push((chain, first));
-            }
-        }
+            let (all, count) = (by_chain.get(&chain).filter(|_| chain != own)?, seen.entry([own, chain]).or_insert(0));
+            *count += match &all[*count..] {
+                rest if rest.last().is_none_or(saw) => rest.len(),
+                [first, middle @ .., _] if saw(first) => 1 + middle.partition_point(saw),
+                _ => 0,
+            };
+            all.get(*count).copied().inspect(|&first| unseen.push((chain, first)))
+        };
+        let newest = (0..index).rfind(|&it| first_unseen(events[it as usize].op.chain).is_none_or(|first| it < first));
+        newest.iter().flat_map(|&newest| &all[newest as usize]).for_each(|it| _ = first_unseen(it.0));
+        by_chain.entry(own).or_default().push(index);
         unseen.sort_unstable();
         all.push(unseen);
     }

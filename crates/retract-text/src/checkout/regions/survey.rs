@@ -167,7 +167,7 @@ impl<'a> Surveyor<'a> {
             Seed { ops, written: view.history.written(ops), first, cause, is_named: by_level || self.is_named(ops) };
         for at in fragments_of(view, ops) {
             if !self.read.contains(&at) && !self.unmet.contains(&at) && self.is_met(at, &seed) {
-                visit(self.gather(at, Some(ops.chain)));
+                visit(self.gather(at, Some(ops.chain), !seed.is_named && view.history.targets.is_empty()));
             }
         }
     }
@@ -177,7 +177,7 @@ impl<'a> Surveyor<'a> {
         if !self.read.contains(&at) {
             self.met.clear();
             // A marker's move is replayed, but not the writer of any other slot, who may have written the whole text.
-            visit(self.gather(at, (self.view.fragment(at).form() == Form::Marker).then_some(slot.chain)));
+            visit(self.gather(at, (self.view.fragment(at).form() == Form::Marker).then_some(slot.chain), false));
         }
     }
 
@@ -418,12 +418,13 @@ impl<'a> Surveyor<'a> {
     }
 
     /// The region around a fragment in which a chain may have something that must be replayed.
-    fn gather(&mut self, at: Cursor, chain: Option<ChainIx>) -> Gathered {
+    fn gather(&mut self, at: Cursor, chain: Option<ChainIx>, is_only_race: bool) -> Gathered {
         let (view, own) = (self.view, self.view.fragment(at));
         let mut strips = VecDeque::from([Strip::of(view, at, own.slots)]);
         let mut walkers = [false, true].map(|forward| Walker::new(view, at, forward));
         let mut unrest = Unrest {
             since: u32::MAX,
+            is_only_race,
             readers: std::mem::take(&mut self.met),
             runs: chain.iter().map(|&it| view.history.chain(it).run).collect(),
         };
@@ -482,7 +483,7 @@ impl<'a> Surveyor<'a> {
         unrest: &mut Unrest,
         inside: &mut Vec<Cursor>,
     ) -> Option<usize> {
-        let (view, mut fence, mut len) = (self.view, Fence::default(), 0);
+        let (view, mut fence, mut len) = (self.view, Fence::new(unrest.is_only_race), 0);
         while !fence.is_passed() {
             let mut strip = walker.peek(view)?;
             let is_calm = self.is_calm(&strip, unrest);
@@ -498,7 +499,7 @@ impl<'a> Surveyor<'a> {
             len += 1;
             // A knot spans what is watched, so that is no fence.
             if !is_calm || least > 0 || view.watched.among(strip.slots).next().is_some() {
-                (fence, len, least) = (Fence::default(), 0, least.saturating_sub(1));
+                (fence, len, least) = (Fence::new(unrest.is_only_race), 0, least.saturating_sub(1));
             }
             if walker.forward { strips.push_back(strip) } else { strips.push_front(strip) }
         }
@@ -537,6 +538,8 @@ impl<'a> Surveyor<'a> {
 /// The part of a region's past that has to be replayed: all from one Lamport time on, and with it whole runs.
 struct Unrest {
     since: u32,
+    /// The document has no level, so nothing is held.
+    is_only_race: bool,
     runs: SmallVec<[RunIx; 8]>,
     /// Operations that matter although they may be no keys of the region: this version lacks them, or they are why it is
     /// read. They have read across any text that they had not seen.
