@@ -17,6 +17,7 @@ Each of these is checked by the test that compares a checkout with one reading o
 | Loading, merging and verifying read once, at their end | `Document::in_bulk` | One read for a whole log |
 | A key's page is worked out once, and clones share it | `regions/pages.rs` | Stepping through the third run in one clause fell from 3.2 s to 0.23 s |
 | Ctrl-Z of the newest keys reads nothing, and two long texts typed at one spot are abridged | `regions/shortcuts.rs` | Two texts of 2,000 keys fell from over 8 s to 0.7 s |
+| In a document with no level, a blank after a letter is a fence | `regions/fence.rs` | Meant for dense races. Its own gain was not measured. |
 
 Two changes of the rule bound what a key can reach. Racing letters always meet in a word of over 64 characters: 3,000 lagging keys in one word had never ended, and took 0.7 s.
 And a pictograph is a flank: a document of the fault tests, which has no spaces, replayed in 3.5 ms where it had taken 2 s.
@@ -38,5 +39,12 @@ The job's hot clause, played without peers, shows why. Each run has 2,000 tokens
 
 - A preview rehearses each outcome on a copy, up to twelve times (`choosing/rehearsal.rs`), and each rehearsal reads its regions anew. One reading could answer them all.
 - A report replays a passage whole (`review/past.rs`), with no fences and nothing given. That is cubic where many keys raced: 782 keys took 3.8 s. Only text of pictures is spared it. It should be read region by region.
-- The words of a key are still worked out again in each read.
 - A read spends no work budget, so a heavy one runs on the event loop.
+
+The cure for dense text is in [equal-replicas.md](equal-replicas.md).
+
+### Tests that are red
+
+- `lag::writers_that_build_only_on_their_own_edits`. With and without a spare checkout, an edit of two splices makes the same change, but lists its two patches in another order. Probably only one of the two
+  reads a region, whose flips come first. Its bound on steps has not been reached, and may fail too.
+- `under_faults::every_promise_holds_through_kills`. It ends now, but one peer took 6 s to heal where 5 are allowed, with about a fifth of a core. It has not been run on a quiet machine.

@@ -53,3 +53,8 @@ A scratch program linked the text crates of all three releases beside the new on
 
 - A region with released edits works out a legacy for each version in which something is taken back. It is not remembered between reads, and released runs are never left out as spent. So reverted runs that pile up in one clause are dearer to read if a release wrote them.
 - A soft space that shows at the very edge of a newly moved sentence goes. The origin then writes a real one.
+
+## What is left
+
+- **A newer undo that brings a released choice back gives a wrong text.** Its claims count as freed, and the rule for words knows no such choice. The fixture `Only lifts` of ff5ea87e reads `$1,00 within  days`.
+- A newer undo in the fixture of ab9a881 gives `never liable`, where the end-to-end test expects that release's `neverliable`.

@@ -124,12 +124,4 @@ The four parts share no file, but for a line each in `words/mod.rs`.
   a key in the region whose marks say act or not. `history/switches.rs` must then learn `While` and outvoting.
 - `plan(view, selection, choices)` is then the targets, those pins and one read.
 
-**4. Old changes and cost** (`checkout/regions/`, `history/switches.rs`, `snapshot/`).
-- Old text is not handled: one run under rules 4 has every later level read by words, and old claims are ignored there. The plan: a claim counts as a pin on its marks, until a step
-  under rules 4 turns one of the edits that it is about. That is decided per claim, so no fence matters. Old soft spaces stay with `checkout/spaces.rs` on the same terms, and old asides become part of their step.
-- A document with rules 4 needs a new format number, so that an old peer answers `NeedsUpgrade`.
-- A region replays whole runs, and grows until its fence is older than every Ctrl-Z in it. Leave out what lies beyond a fence and had seen it, and work out rows only near a levelled key.
-- `Reading::holds` runs once for each view, over all holders. Keep its result while only keys that saw it arrive.
-- A racing key reads all hidden text that touches its word: seven replicas took about 25 s to exchange 80,000 keys in the big document.
-- Once a document has any level, a racing key scans to its fences, through all hidden text. A note of the last Lv that every later change has seen would end that, and bound `History::saw`.
-- A read spends no work budget, so a heavy one runs on the event loop.
+**4. Old changes and cost.** See [released-changes.md](released-changes.md) and [cost-of-reads.md](cost-of-reads.md).
