@@ -14,7 +14,7 @@ that wrote it, or lost the holds on it. Values were joined, a space was left beh
 | `original`, `restore` | Marks that are off: the passage's, and its corrections' | Taking back the corrections' whole operations needs nothing new in the rule. But one splice can cut three sentences of which one must return, so the way of typing would matter. |
 | `remove` | The reviewer's own deletion | Turning off the marks that wrote the words, which the model had. That ends their holds, so the original returns, and `remove` of a kept value would be `restore`. |
 
-So the rule gains three sentences. A mark that a standing choice names does not act. That beats every hold but those of keys that saw the choice, and of words that it saw and left. An atom with such a mark is not merged with one that has none.
+So the rule gains three sentences. A mark that a standing choice names does not act. That beats every hold but those of keys that saw the choice, and of words that it saw and left. An atom with such a mark is not merged with one that has none, unless they are of one row and the choice saw both.
 Nothing is pinned *on*, so what returns is again just text with its writer's marks, and three of the five faults cannot occur. Spaces are derived, and there is no window, which ends the other two.
 
 Which of two racing choices counts is unchanged. Each sight of a region works that out with the same code as a checkout.
@@ -36,6 +36,11 @@ Stories of the judge that the model failed, with all ingredients, from seed 0. T
 | Instead, the keys that finish a half-typed word are no correction; a sentence stays whole also if the run changed a word in it | 900 | 45 | 19 | 2 |
 | `remove` writes the derived space beside it; a sentence counts as whole if it was when typed | 600 | 5 | 11 | 0 |
 | Rows go on past slips and reverted text; from seed 1,000 | 900 | 6 | 7 | 1 |
+| A half-typed word is left however it was typed. **Unseen,** from seed 77,000,000 | 1,500 | 3 | 4 | 2 |
+
+Six of those last nine have a choice or a settlement in them. `choice-wrong` is then 0.27% of stories, against 0.46% before (44 of 9,600). **The target was none, and it is missed.**
+I read them afterwards, and made four more changes whose effect is not counted: a passage is dated by its first lasting step, a key's caret is after its letter and not after a space that it had to write,
+the model chooses sites together across 12 characters as the product does, and atoms of one row merge across a choice.
 
 ## Readings and outcomes
 
@@ -49,6 +54,7 @@ The other way is to alter a region's plain data and read it again, with no copy.
 - **A row that straddles the passage's first edit is later as a whole.** A row goes on for as long as the caret stays, so that deleted words typed minutes before the run. Leaving the one word errs on the safe side.
 - **A plain deletion is enough for `remove`.** A key that makes two letters neighbours has joined them, so deleting a word between two derived spaces formed `Periodnetwork`: about 40 of 900 stories.
 - **Rows can be found from what is in effect now.** Backspacing over text that was hidden then, and is not now, split the row, and half a word came back. Only text that no level bears on may part a row.
+- **Atoms that differ in a choice must never merge.** A row of deletions that runs out of the sentence is taken back in part. Its half-done word at that point then counted as written, and held its letters: `$87,850Kword`, in 2 of 1,000 tangled stories.
 - **A run has few choices.** Each region passed all of them, which is quadratic for a revert of 20,000 contested passages. They are indexed by their edits now.
 
 ## What it costs users

@@ -331,3 +331,26 @@ fn a_settlement_that_is_put_back_yields_to_a_later_one_of_the_other_kind() {
         assert_eq!(document.text(), as_first);
     }
 }
+
+#[test]
+fn choosing_costs_in_proportion_to_the_passages() {
+    let cost = |lines: usize, choice, wanted: &str| {
+        let line = format!("The fees are due{}.\n", " now and then".repeat(10));
+        let mut document = created(&line.repeat(lines));
+        let [agent, lee] = ["agent", "lee"].map(|author| document.start(author));
+        for (run, insert) in [(agent, "sums"), (lee, "dues")] {
+            let splice = |number| crate::Splice { at: 4 + line.len() * number, delete: 4, insert };
+            document.splices(run, None, &Vec::from_iter((0..lines).map(splice)));
+        }
+        let count = super::steps(|| {
+            let revert = document.choose(agent, choice);
+            document.report(revert).unwrap();
+        });
+        assert_eq!(document.text(), line.replace("fees", wanted).repeat(lines));
+        count
+    };
+    for (choice, wanted) in [(Choice::Original, "fees"), (Choice::Keep, "dues"), (Choice::Exact, "dues")] {
+        let [few, many] = [100, 800].map(|lines| cost(lines, choice, wanted));
+        assert!(many < 12 * few, "{choice:?} takes {few} steps, then {many}");
+    }
+}
