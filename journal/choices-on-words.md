@@ -55,9 +55,21 @@ The other way is to alter a region's plain data and read it again, with no copy.
 - **A plain deletion is enough for `remove`.** A key that makes two letters neighbours has joined them, so deleting a word between two derived spaces formed `Periodnetwork`: about 40 of 900 stories.
 - **Rows can be found from what is in effect now.** Backspacing over text that was hidden then, and is not now, split the row, and half a word came back. Only text that no level bears on may part a row.
 - **Atoms that differ in a choice must never merge.** A row of deletions that runs out of the sentence is taken back in part. Its half-done word at that point then counted as written, and held its letters: `$87,850Kword`, in 2 of 1,000 tangled stories.
-- **A run has few choices.** Each region passed all of them, which is quadratic for a revert of 20,000 contested passages. They are indexed by their edits now.
+- **A run has few choices.** Each region passed all of them, which is quadratic for a revert of 20,000 contested passages. They are indexed by their edits now. A report also listed them once for each line: 173,000 steps for 100 passages, and 5.9 million for 800. It now keeps that list.
 
 ## What it costs users
 
 - A word that someone's whole sentence has parted is no longer written again in the reviewer's name. Its halves stay as that author left them.
 - The places of an undo can only be left, as before. The model could settle them, and no longer does, so the judge tries fewer settlements on it.
+
+## What is left
+
+| Fault | Shown by | A way on |
+| --- | --- | --- |
+| `keep` can show words that were hidden only through a hold of another passage of the run, or of a long paste | The model's judge, seeds 1,295, 115 and 77,000,120 | Keep with a passage the run's edits whose holds bear on it |
+| `restore` can leave a letter where two people typed in one word, or where it takes back a part of a long replacement | Seeds 1,452 and 77,000,598 | Check the walk's ends against the rule's atoms at the origin, and widen it to whole atoms |
+| Settling with `keep` uncovers a word that a race formed | Seed 232 | It may be lawful, if it is marked. The judge reads the kept edit as out. |
+| After two reverts and no choice, one backspace hides twelve more characters | `outcomes_are_true_after_later_edits_in_tangled_stories`, with `FIRST=387 TANGLES=1` | It is the rule's. The key ends a hold. |
+| The tests of tangled stories take minutes each | `tests/restoring.rs` | Over half of their time was reads of regions, and a quarter rehearsals |
+
+The cost of a rehearsal's copies in a document of millions of operations has not been measured. `examples/reports.rs` times it. A sweep still plans each take-back twice, once to see whether that is slow.

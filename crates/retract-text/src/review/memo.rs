@@ -1,6 +1,7 @@
 //! What the readers of one review share, since each asks it again and again. Above all, what each writer had seen.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::Rc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -10,7 +11,7 @@ use crate::RunId;
 use crate::change::Role;
 use crate::checkout::View;
 use crate::history::Lanes;
-use crate::local::{ChainIx, Op};
+use crate::local::{ChainIx, Op, RunIx, Target};
 
 /// Asking the graph costs this much, besides its walk.
 const SAW_STEPS: usize = 8;
@@ -25,6 +26,7 @@ pub(super) struct Memo<'v> {
     lanes: OnceCell<Option<Lanes>>,
     cues: OnceCell<CueIndex>,
     racing: OnceCell<FxHashSet<RunId>>,
+    switches: RefCell<FxHashMap<RunIx, Rc<[Op]>>>,
 }
 
 /// For two chains, a pair of operations of which the first saw the second, and a pair of which it did not. Each
@@ -37,8 +39,20 @@ struct Known {
 
 impl<'v> Memo<'v> {
     pub fn new(view: View<'v>) -> Self {
-        let (known, walked, lanes, cues, racing) = Default::default();
-        Self { view, known, walked, lanes, cues, racing }
+        let (known, walked, lanes, cues, racing, switches) = Default::default();
+        Self { view, known, walked, lanes, cues, racing, switches }
+    }
+
+    /// Of a run's switches, the first in each chain. A version that has any has one of these.
+    pub fn first_switches(&self, run: RunIx) -> Rc<[Op]> {
+        let history = self.view.history;
+        let find = || {
+            let mut all = history.switches_among(&history.target_ops(&Target::whole(run)));
+            all.sort_unstable();
+            all.dedup_by_key(|op| op.chain);
+            all.into()
+        };
+        self.switches.borrow_mut().entry(run).or_insert_with(find).clone()
     }
 
     /// The [racing runs](View::racing_runs), unless the history is too long to pass over for one report.

@@ -9,7 +9,7 @@ use super::meter::affords;
 use super::reader::holds;
 use super::scope::Strip;
 use crate::checkout::{Form, Gathered, Mark, MarkKind, Marks, OpSet, Point, Standing, Stretch, View, would_touch};
-use crate::local::{ChainIx, Op, Slot, Slots, Target};
+use crate::local::{ChainIx, Op, Slot, Slots};
 use crate::words::{KeyIx, Reading};
 
 /// The rule is given this much of the present text on each side, which is more than an edit reads.
@@ -127,8 +127,8 @@ impl Lines<'_> {
         chains.sort_unstable();
         chains.dedup();
         chains.into_iter().filter(|&chain| !reader.is_old(chain)).map(|chain| history.chain(chain)).any(|chain| {
-            let switches = history.switches_among(&history.target_ops(&Target::whole(chain.run)));
-            switches.into_iter().chain((!chain.edits_text).then(|| history.opening(chain.run))).any(has)
+            let switches = reader.memo.first_switches(chain.run);
+            switches.iter().copied().chain((!chain.edits_text).then(|| history.opening(chain.run))).any(has)
         })
     }
 
