@@ -7,7 +7,15 @@ where it thinks that the two may differ. So it can be wrong in three ways: its r
 The last two depend on the order of arrival, so replicas then differ. At the start, texts differed from the model's in 28 of 240 stories, and replicas in 3 of 700.
 
 **The aim was none in a million, by construction. That is not reached.** The rule has an argument, below, but the survey's shortcuts are checked only by seeds.
-COUNTS
+
+| Code | Unseen stories | A read missed, or a region unlike the whole | The rule unlike the model's |
+| --- | --- | --- | --- |
+| The first port | 14,034 | 3 | 2 |
+| Each fault mended in the survey | 17,091 | 3 | 0 |
+| Watched slots | 12,203 | 1 | 0 |
+| With `live_marks` | 55,126 | 0 | 1 |
+
+About one story in 15,000 stops at another check: the origin's two ways of placing a key differ (`editing/keys.rs`; seeds 800728, 1010316, 1102449). Replicas agree either way.
 
 ## The test
 
@@ -17,10 +25,10 @@ COUNTS
 | --- | --- |
 | Three comparisons, not one: regions against one reading of the whole, that reading against the model on the *same slots* (`retract_model::record`), and both as origins | A difference of placement used to hide all others. Each fault now names its layer. |
 | The model replays once, at the end, and gives the page of every key | One replay checks every version that anyone typed in |
-| A story is data in which any number is good anywhere | Shrinking is leaving acts out. Faults came down to 4 to 21 changes, and nearly all were understood from that alone. |
+| A story is data in which any number is good anywhere | Shrinking is leaving acts out. Faults came down to 3 to 21 changes, and nearly all were understood from that alone. |
 | Typed text is sometimes ` to be so `, in one splice or in tokens | It looks like a fence. With dense typing alone 2,500 stories passed, and all the faults below were still there. |
 
-A story takes about 25 ms of processor time, most of it for the whole readings. I had guessed that the model would be the cost: it is under 5%.
+A story took about 50 ms a thread on a busy machine, most of it for the whole readings. I had guessed that the model would be the cost: its functions were 2% of a profile, and the engine's 33%.
 
 The old oracle is gone. It decoded the bytes, and so also checked Fugue's order, moves and standings by itself. Now order and levels are checked against the model as an origin,
 but only in stories without moves, and up to the first of three stated differences of policy. **Nothing independent checks the order that moves give.**
@@ -71,7 +79,7 @@ long words, a Ctrl-Z that leads back, abridged text) leave out nothing that the 
 | A knot reached beyond the word at a key, through text that had split a word (five stories) | Watched slots |
 | A key that let go of its word left all regular, so stepping back over it was not read | The last row of the table above |
 | A key that saw everything got a derived space, since a reverted letter lay in the gap; or a spent run decided a space | The rule: `are_as_left`, `are_one_word`, `live_marks` |
-| The port: a restyled site was not met; a shortcut missed a cut stop | Mended |
+| The port: a restyled site was not met; a shortcut missed a cut stop; an atom was taken to act because a revised one held its marks | Mended |
 
 **Wrong guesses.** I asked that spaces be read from single keys and not from atoms, which forms words (`kalendardays`). For the knots I first widened the survey, and then
 changed the rule so that a spanning word held nothing. Each ended one story, and the next run had three more. Letting the read say where it must be repeated ended them, and the change of rule was taken out again.
@@ -92,13 +100,11 @@ The machine had a load of 60 to 175 on 32 cores, so these are shares of profiles
 
 ## What is left
 
-**A read costs as much as its region's whole past, and in text that all edit at once a region is the whole text.** So `tests::random` (about 10 s a seed, for 615 seeds), `tests::crowd`,
-the tests that use `sample_history`, and those of many moves are far too slow. No memo cures that: in `crowd`, gathering is now 39% and the rule 43%.
+**A read costs as much as its region's whole past, and in text that all edit at once a region is the whole text.** So `tests::random` (615 seeds, of which the first four took over 30 s of processor time), `tests::crowd`,
+the tests that use `sample_history`, and those of many moves are far too slow. In `random`, 65% is what past keys saw held, worked out again because each move changes the markers. No memo cures the rest: in `crowd`, gathering is now 39% and the rule 43%.
 
 The cure is to keep a reading, with the absent keys too, and to ask it only about the knots of a step. A version is then one more `Sight` of it. That needs:
 
 1. Cells and keys whose numbers outlast insertions: ranks with gaps, and keys in order of arrival with their age beside them. Today both are indices, and a span is a range.
 2. `Held` by cluster of knots and sites, so that a key settles only its own.
 3. For moves, leaving out a restated cut that no other key saw in effect, as a spent run is. Today it makes all the moved text unrest, and joins source and destination.
-
-A key that joins two words across a cut which then becomes a move gets a derived space there (`pastes::a_paste_shows_although`). A marker should be no stop to a key that saw that cut.

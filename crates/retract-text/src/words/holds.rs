@@ -54,7 +54,7 @@ pub(super) struct Held {
     pub marks: FxHashSet<Mark>,
     /// The marks of the atoms whose holds bite: without them, the text would be another.
     pub holders: FxHashSet<Mark>,
-    /// The date and span of each atom that acts although its run has revised it.
+    /// The date and span of each atom that acts although its key is out. Its marks do not tell, since a revised one shares them.
     pub revived: FxHashSet<(KeyIx, Span)>,
 }
 
@@ -224,7 +224,7 @@ impl Reading<'_> {
             }
             let acts = atom.marks.iter().all(|mark| view.is_out(mark.0) == held.marks.contains(mark));
             decided.insert(atom.id(), acts);
-            held.revived.extend((acts && atom.revised.is_some()).then(|| (atom.date, atom.span.clone())));
+            held.revived.extend((acts && view.is_out(atom.date)).then(|| (atom.date, atom.span.clone())));
             let hold = Hold::new(Force::Word, atom.date, smallvec![atom]);
             ground.into_iter().filter(|_| acts).for_each(|it| holds.entry(it.id()).or_default().push(hold.clone()));
         }

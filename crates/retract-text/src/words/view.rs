@@ -471,7 +471,9 @@ impl Sum<'_> {
     fn word_of(&self, cell: CellIx) -> Option<Word> {
         let (view, has) = (self.view, |word: &&Word| word.cells.contains(&cell));
         let acts = |atom: &&Atom| {
-            atom.acts(view) && (atom.revised.is_none() || view.held.revived.contains(&(atom.date, atom.span.clone())))
+            atom.acts(view)
+                && (atom.revised.is_none() && !view.is_out(atom.date)
+                    || view.held.revived.contains(&(atom.date, atom.span.clone())))
         };
         let mut atoms = self.atoms_at(cell).iter().rev().filter(acts);
         let given = || view.reading.with_page(None, |page| page.words_over(cell..cell + 1).iter().find(has).cloned());

@@ -81,7 +81,7 @@ fn both_make_the_same_text_of_the_same_requests() {
 fn the_stories_that_once_failed_pass() {
     for seed in [
         40_201, 40_471, 41_703, 100_102, 101_205, 105_241, 304_237, 304_274, 400_472, 402_218, 403_419, 507_209,
-        515_374, 515_894, 601_159,
+        515_374, 515_894, 601_159, 1_016_942,
     ] {
         assert_eq!(fault_of(&Story::new(seed), false), None, "seed {seed}");
     }
