@@ -64,3 +64,20 @@ It costs time: a story takes the model about 0.3 s, where it took 0.2, and 0.84 
 
 `tests/invariants.rs` plays random keys of three runs in 22 characters, with random reverts of runs and spans. It asks only that a key is its splice, and that every word on the page once stood there, slot for slot.
 It found two slips of mine that the judge had not, and the two limits of seams that the README lists. With spans that may part a row inside a word, 29 of 6,000 histories fail; without those, 5 of 8,000, of which three were placement's.
+
+## Later changes
+
+Each came from a story or an older test, and was made in the model and the engine at once. None was counted by itself beyond that story.
+
+| Change | Why |
+| --- | --- |
+| An atom that acts only because its word was deleted holds no site | `30`, `60`, `90`, deleted, both reverted: `30` stayed away |
+| Nor does one whose word its own run went on to change | A key on a revised word forked it, and so woke holds that it had not had. Neither that key nor its undo was exact. I had seen this gap on paper and thought it too rare. The product's judge met it in the second story with settling. |
+| A mended letter of one's own takes its writing along, and an old date needs the same marks | Once the origin mended a run's own letters, a held `49.4%` read `494%`, and a typed word was lost |
+| A paste holds only the writers of what it supplies, and only words that they wrote in last | It kept others' later changes to those words, and lost a word on an undo |
+| Changing a first word that only repeats the original's keeps that word away | `mutual Mutual Compliance`. The rules allow that text, and I first changed the case. The release gets it right, so the case stands. |
+| A whole sentence stays away only for two values and a stop | Rule 4, and a test of the old policy |
+| Racing letters meet beside 64 characters without a space | Else each racing key in a very long word must be read |
+
+In placing, a splice around its run's older cut was read as its last part only. That missed mends: 7 of 6,500 stories. Returning a word to where a slip had drawn it from,
+and deleting a spare space that would part a row, ended 5 stories of about 5,000 in which a review in the middle of a word had misplaced it.

@@ -2,9 +2,57 @@
 
 [words-as-the-unit.md](words-as-the-unit.md) says why the model is on slots, and `crates/retract-model/README.md` has the rule. This page has its counts, what was tried, and what is left.
 
-**The target was no fault in 30,000 unseen stories, and it is missed.** So is the limit of 2,000 lines: the model has about 2,670, or 2,200 without comments and blank lines, of which about 440 are the origin's policy.
+**The target was no fault in 30,000 unseen stories, and it is missed.** So is the limit of 2,000 lines: the crate has about 2,850. The replicated rule is 1,750 of them, and the rest is policy, choices, reports and ways in.
 
-## Counts
+## The rule as it is
+
+[atoms-key-by-key.md](atoms-key-by-key.md) says how it differs from the first. These seeds were played once on the model, and none of their stories was read. A busy machine allowed no more, so the rare kinds are not settled.
+Choices had one more round of repairs afterwards.
+
+| Ingredients | First seed | Stories | Fail | By kind |
+| --- | --- | --- | --- | --- |
+| All | 71,000,000 | 1,200 | 13 (1.1%) | typing-matters 6, word-formed 3, choice-wrong 2, word-stays 1, rivals-joined 1 |
+| None | 72,000,000 | 1,400 | 5 (0.4%) | typing-matters 4, word-stays 1 |
+| All, with real contracts' words | 73,000,000 | 400 | 10 (2.5%) | choice-wrong 3, word-formed 2, original-missing 2, typing-matters 2, garbled 1 |
+
+The gate is that no kind is above the old policy's. That was counted from the same first seeds, by the judge before it excused doubled spaces only at their race, and before two repairs of its typists.
+A story counts under its first fault, so with every ingredient the old policy's common faults hide some of its rare ones.
+
+| Kind | Old policy, all, of 12,000 | Old policy, none, of 30,000 |
+| --- | --- | --- |
+| garbled | 558 | 0 |
+| word-formed; merged-unmarked | 818; 83 | 15; 0 |
+| typed-word-lost | 46 | 1 |
+| original-missing | 444 | 138 |
+| word-stays; not-held | 1,104; 1 | 47; 8 |
+| misplaced | 14 | 42 |
+| not-exact; race-matters | 12; 28 | 1; 39 |
+| typing-matters | 66 | 498 |
+| unreported; unlisted | 12; 873 | 8; 5 |
+| choice-wrong; rivals-joined | 159; 438 | 0; 0 |
+| intrudes; spacing | 714; 908 | 9; 1,799 |
+| **All** | 6,278 (52%) | 2,610 (8.7%) |
+
+In the table above no kind of the model's has a higher rate. But on tuning seeds four were about level: misplaced and typing-matters with all ingredients, and word-stays and intrudes with none.
+**The gate has not been counted on the product.** A story takes it 1.7 s or more, two thirds of that in reports. Of its first 340 stories 18 failed, 10 of them as not exact. Of those ten I traced one to the rule, and two to a wrong promise of how `keep` would read.
+
+### What is left
+
+| What | Cause, and a way on |
+| --- | --- |
+| **Red:** `outcomes_are_true_after_later_edits_in_tangled_stories` in `retract-text`, seed 387 | A backspace beside two reverted runs also takes away `, `. Not traced. Suspect a hold that lapses when the key merges atoms, though `decide` did not name it as biting. |
+| **Red:** the seed tests of `retract-traffic/tests/drafting.rs` | Their lists of open seeds are still the old policy's. When last played, the product failed 5, 65, 118 and 129 without ingredients, and 5, 26, 61 and 71 in turn. Some of those have had repairs since. |
+| **Red:** three stories of `stories.txt` there, which the model passes | `[Impose partner.\|…]` in one splice leaves a stop. A line that is typed by keys and then moved by its hop is tied to the next edit. A copy and a deletion at one place is no move. |
+| An original lies inside a value that someone joined to the next word (0.1% of stories) | The joining key could write that neighbour again on the other side |
+| A stream goes on inside a word that someone added to, and a third edit lands between the halves (0.1%) | The same, for the added letters |
+| A mend of the row's own last letters is missed, which shows if only its earlier edit is taken back | Placing takes them for slips |
+| A review in the middle of a word changes the side of hidden text that the word ends up on | A hop works its target out anew. Hidden slots would need the time of their hiding. |
+| Text that is typed on after a word encloses that word's reverted suffix, which an undo then cannot show | A row should pass hidden letters that were written after its own |
+| Two racing soft spaces both go, and two words join (1 story seen) | One hides as the twin of the other, which is itself outlived |
+
+The rest of this page is about the first rule on slots.
+
+## Counts of the first rule
 
 Tuning used seeds below 10,000. The seeds here were played once, after the last change of the rule, and none of their stories was read. The judge is the one with live work, the settled rules and the seven corrections below.
 
@@ -73,7 +121,7 @@ I wrote these, the judge's author agreed, and the lead confirmed them before the
 of a replacement that its run is reworking; a stream after a stop is a new replacement; two spaces that a race gives may show after an undo; and two ways in which its carets went where a real one cannot.
 One more is not confirmed, and is in the counts: a word that settling with `keep` brings back from a race is judged as if the kept edit were out.
 
-## What is left
+## What that rule left
 
 | Kind | Cause | A way on |
 | --- | --- | --- |
