@@ -15,7 +15,7 @@ Two demands pull against each other. Stored texts never change, also where a rel
 | Compare the two rules word by word, and keep the release's word until a new step turns something in it | Not built. A site of several words then goes over in part: `30 days 3 months`. A key that joins two words also changes which are kept. |
 | Keep each mark on which the rules differ, until the rule for words changes its mind about it | Not built. It needs a second pass of holds for each version. And a new key can change that mind through a chain of holds, so keys would not be exact. |
 | The origin of a new edit writes down what it saw | Not built. It is code in every key's path, and does nothing for reverts. |
-| **Claims are pins, and a released edit's derived holds are idle while it and the held mark are both as the release left them** | Built. `released/mod.rs` has it in four sentences. An edit turns nothing, so it is exact by construction. |
+| **Claims are pins, and a released edit's derived holds are idle while it and the held mark are both as the release left them** | Built. `released/mod.rs` has it in five sentences. An edit turns nothing, so it is exact by construction. |
 
 Three things make it small.
 
@@ -47,6 +47,7 @@ A scratch program linked the text crates of all three releases beside the new on
 | --- | --- |
 | A mark is settled whenever its key stands as it did | An old revert, a new undo and a new revert gave `paidknown` again. A newer revert now counts as a turn. An undo of an undo still gives the release's text. |
 | A word is the release's only if one of its letters was written or cut | A move joins imported letters without touching them: 8 of 300 histories gained a space after a preview or a revert nearby. Markers now count. |
+| Claims that a newer undo turns can all go to the rule for words | That rule derives no choice. An undo that brought back a revert with `original` gave `$1,00 within  days`. Such claims are now pins. |
 | The top bit of a fragment is spare | It halved the marks that a history holds, to 33 million for writing and 58 million for loading, where the releases took 67 million. A derived space is now a fourth form of a fragment, and a marker a wide soft space. One forgotten test of that bit then showed every ready soft space, which the corpus caught. |
 
 ## What it costs
@@ -56,5 +57,10 @@ A scratch program linked the text crates of all three releases beside the new on
 
 ## What is left
 
-- **A newer undo that brings a released choice back gives a wrong text.** Its claims count as freed, and the rule for words knows no such choice. The fixture `Only lifts` of ff5ea87e reads `$1,00 within  days`.
-- A newer undo in the fixture of ab9a881 gives `never liable`, where the end-to-end test expects that release's `neverliable`.
+The end-to-end tests `released::old_folders…::of_ab9a881` and `released::an_old_backup…::of_ab9a881` are red. They expect each new undo to give that release's text, and two do not.
+
+- `A whole revert` gives `never liable`, where the release gave `neverliable`. The expectation should change.
+- **`Settled with remove` gives `is paid kind of loss`, and should give `is unlimited for every kind of loss`.** The release had shown `paidknown `, and the settlement deleted `known `. Most likely that reads as a change of
+  the word, which holds `paid`. A released key's words should then be read with derived spaces, although its page had none.
+
+The generated histories check that an undo of a new revert gives the text back. They do not compare a new undo of an old revert with the release's own, which would have found this and rule 5.

@@ -6,6 +6,9 @@ use crate::checkout::{Links, MarkKind, MarkList, Standing, View};
 use crate::history::History;
 use crate::local::{Op, Slot};
 
+/// The first release restored a passage by an edit, in a run with this label.
+const PUT_BACK: &str = "Put the original back";
+
 type OpList = SmallVec<[Op; 2]>;
 
 /// A slot with claims, or a soft space.
@@ -64,6 +67,16 @@ impl Claimed {
 
     pub fn has_keeps(&self) -> bool {
         !self.keeps.is_empty()
+    }
+
+    /// Whether a reviewer's choice claims it in one version, and did not in another. The first release's always count.
+    pub fn is_chosen_anew(&self, history: &History, [then, now]: [&dyn Links; 2]) -> bool {
+        let keeps = self.keeps.iter().map(|it| (MarkKind::Keep, it.0));
+        let mut claims = keeps.chain(self.covers.iter().map(|&op| (MarkKind::Cover, op)));
+        claims.any(|(kind, op)| {
+            let (chain, label) = (history.chain(op.chain), &history.run_of(op.chain).opening.signature.label);
+            (chain.format == 1 && label == PUT_BACK || !chain.edits_text && !then.acts(kind, op)) && now.acts(kind, op)
+        })
     }
 
     fn is_excused(&self, version: &dyn Links, op: Op) -> bool {

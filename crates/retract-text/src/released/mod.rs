@@ -9,6 +9,8 @@
 //! 2. A released edit holds no settled mark, as long as its own marks are settled and act as they did.
 //! 3. A soft space shows if it would without any newer change, and all the marks of its gap are settled.
 //! 4. No space comes or goes between two characters that would be neighbours without any newer change.
+//! 5. Where a newer undo has brought a released choice back, the slots that it claims are as all their claims now say,
+//!    and no released edit holds them. So are those that the first release put back.
 //!
 //! So nothing changes by the upgrade or by an edit, a new revert or undo hands just what it turns to the rule for words,
 //! and undoing that gives back what the release showed. See journal/released-changes.md.
@@ -23,7 +25,7 @@ pub(crate) use sights::add_legacies;
 use crate::change::{FORMAT, Role};
 use crate::history::History;
 use crate::local::{ChainIx, Effect, Op};
-use crate::words::{CellIx, Mark};
+use crate::words::{CellIx, KeyIx, Mark};
 
 /// What the released changes of one version showed in a region.
 #[derive(Default, PartialEq)]
@@ -42,6 +44,9 @@ pub(crate) struct Legacy {
 struct Since {
     /// By key: it is released, and stands as it did.
     settled: Vec<bool>,
+    released: Vec<bool>,
+    /// The cells that rule 5 is about, in order.
+    chosen: Vec<CellIx>,
     /// The marks that claims hold otherwise than they did.
     freed: FxHashSet<Mark>,
     /// For each cell that showed, a number that is one more than the last just if rule 4 is about those two.
@@ -56,6 +61,10 @@ impl Legacy {
 
     pub fn is_settled(&self, mark: Mark) -> bool {
         self.since.as_ref().is_none_or(|since| since.settled[mark.0 as usize] && !since.freed.contains(&mark))
+    }
+
+    pub fn is_chosen_over(&self, cell: CellIx, holder: KeyIx) -> bool {
+        self.since.as_ref().is_some_and(|it| it.released[holder as usize] && it.chosen.binary_search(&cell).is_ok())
     }
 
     /// Whether a mark is settled, and acts unless a hold says otherwise.

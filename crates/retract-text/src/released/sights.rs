@@ -210,7 +210,7 @@ impl<'a> Reader<'a> {
 
     /// What some released changes showed, and of that what still holds in a version that has `newer` ones too.
     fn legacy(&self, released: &Version, newer: Option<&Version>) -> Result<Legacy, u32> {
-        let (mut legacy, mut freed) = (Legacy::default(), FxHashSet::default());
+        let (mut legacy, mut freed, mut chosen) = (Legacy::default(), FxHashSet::default(), Vec::new());
         let turned = newer.map(|newer| self.turned(released, newer));
         let is_turned =
             |key: &Option<KeyIx>| turned.as_ref().zip(*key).is_some_and(|(turned, key)| turned[key as usize]);
@@ -225,6 +225,18 @@ impl<'a> Reader<'a> {
                 (state.shows, state.is_settled) = (then.shows, state.is_settled && now.is_none());
                 if entry.is_soft {
                     then.held.retain(|op| *op != claimed.writer && then.shows);
+                }
+                let is_anew = |it: &Version| claimed.is_chosen_anew(self.view.history, [released.links, it.links]);
+                if !entry.is_soft && newer.is_some_and(is_anew) {
+                    let now = now.unwrap_or(then);
+                    for op in now.held {
+                        let key = *self.keys.get(&op).ok_or_else(|| self.view.history.clock(op))?;
+                        legacy.claimed.extend(entry.cell.map(|cell| (key, cell)));
+                    }
+                    legacy.covered.extend(entry.cell.filter(|_| now.is_covered));
+                    chosen.extend(entry.cell);
+                    states.push(state);
+                    continue;
                 }
                 for op in then.held {
                     let key = *self.keys.get(&op).ok_or_else(|| self.view.history.clock(op))?;
@@ -249,7 +261,9 @@ impl<'a> Reader<'a> {
             let is_settled = |key: KeyIx| released.of(Some(key)) != Standing::Absent && !is_turned(&Some(key));
             Since {
                 settled: (0..self.ops.len() as KeyIx).map(is_settled).collect(),
+                released: self.ops.iter().map(|op| self.view.history.is_released(op.chain)).collect(),
                 freed,
+                chosen,
                 places: self.places(&states),
             }
         });

@@ -239,9 +239,10 @@ impl Reading<'_> {
         let is_as_released = |hold: &Hold| {
             view.sight.legacy.as_ref().is_some_and(|legacy| {
                 let did_act = |&mark: &Mark| legacy.did_act(mark, view.standing(mark.0) == Standing::InEffect);
-                legacy.is_settled(mark)
-                    && !hold.needs.is_empty()
-                    && hold.needs.iter().flat_map(|it| &it.marks).all(did_act)
+                legacy.is_chosen_over(mark.1, hold.key)
+                    || legacy.is_settled(mark)
+                        && !hold.needs.is_empty()
+                        && hold.needs.iter().flat_map(|it| &it.marks).all(did_act)
             })
         };
         let prevails = |hold: &&Hold| {
