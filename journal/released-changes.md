@@ -60,7 +60,7 @@ A scratch program linked the text crates of all three releases beside the new on
 The end-to-end tests `released::old_folders…::of_ab9a881` and `released::an_old_backup…::of_ab9a881` are red. They expect each new undo to give that release's text, and two do not.
 
 - `A whole revert` gives `never liable`, where the release gave `neverliable`. The expectation should change.
-- **`Settled with remove` gives `is paid kind of loss`, and should give `is unlimited for every kind of loss`.** The release had shown `paidknown `, and the settlement deleted `known `. Most likely that reads as a change of
-  the word, which holds `paid`. A released key's words should then be read with derived spaces, although its page had none.
+- **`Settled with remove` gives `is paid kind of loss`, and should give `is unlimited for every kind of loss`.** The release had shown `paidknown `, and the settlement deleted `known `. Perhaps that reads as a change of
+  the word, which holds `paid`. But merely letting `needs_space` pass over `stood_together` for released keys changed nothing. It is not traced.
 
 The generated histories check that an undo of a new revert gives the text back. They do not compare a new undo of an old revert with the release's own, which would have found this and rule 5.
