@@ -60,10 +60,17 @@ Of 4,149 clauses, so many had no right choice among the selected passages and an
 
 Those left that I read have a line that was moved and reworded, which is a deletion and an insertion by rule.
 
+## A place belongs to the revert that stands
+
+The judge found settlements that did not read as their spots had promised, in 2 of 5 stories. I guessed that decisions which are rehearsed on one copy disturb each other, but a copy for each changed nothing.
+A part of a run had been reverted and brought back, and then the whole run was reverted. The older, undone revert claimed the place, so the settlement was tied to a level that was even, and did nothing.
+`places` and settling now leave such edits to the revert that holds them.
+
 ## What is left
 
 | What | State |
 | --- | --- |
+| 22,000 lines in `retract-text` without tests, from 33,000 | Missed: 29,200, of which review has 4,700 |
 | `places` with 400 reverts in 4,000 characters, in 50 ms | Not measured: making that document did not end in 24 s of processor time. With 60 reverts it takes 46 to 83 ms at a load of 160. Its steps grow no faster than the reverts, but each revert still passes over all later segments of the graph twice. |
 | A revert of 2,000 edits with 20 corrections and its report, in 10 ms over HTTP | Missed. In the engine, after 100,000 keys and at that load, the revert takes 2 to 4 ms and its report 24 to 48. A third of the report sifts the 80,000 later keys, and a quarter rehearses outcomes. The example did not build its 3 million keys in 40 s with assertions on, and `compare`'s `report` has no corrections yet. |
 | `a_report_reads_no_text_that_was_dead_before_its_run` | **Fails:** 356,000 steps against a bound of 331,000. Outcomes are rehearsed on three copies of the whole document, which cost 112,000. Rehearse on the passage's region, with the choice as one more key. |

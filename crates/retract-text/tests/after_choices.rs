@@ -205,3 +205,33 @@ fn original_is_served_however_much_others_have_written_in_the_passage() {
     desk.revert(&[agent], Choice::Original);
     assert_eq!(desk.document.text(), TEXT);
 }
+
+#[test]
+fn an_undone_revert_of_a_part_does_not_change_what_settling_does() {
+    let mut changed = 0;
+    for (nonce, action) in (0..4).flat_map(|it| [Action::Keep, Action::Remove, Action::Restore].map(|own| (it, own))) {
+        let [plain, after_undo] = [false, true].map(|has_undo| {
+            let mut desk = Desk::new("Fees are due in thirty days.\nNotices are written.\n", nonce * 100);
+            let edit = desk.edit("agent", "due in ", "thirty", "sixty");
+            desk.edit_in(edit.run, "Notices are ", "written", "oral");
+            desk.edit("lawyer", "due in ", "sixty", "ninety");
+            let [first, second, third, fourth] = ["partner"; 4].map(|author| desk.by(author));
+            let document = &mut desk.document;
+            if has_undo {
+                let part = document.revert(&Selection::Span { first: edit, last: edit }, &first, None).unwrap();
+                document.undo(part.id.run, &second, None).unwrap();
+            }
+            document.revert(&Selection::Runs(vec![edit.run]), &third, None).unwrap();
+            let (before, spot) = (document.text(), document.places().spots.remove(0));
+            let plan = document.plan_settlement(&spot.ids[0], action, true).unwrap();
+            document.enact(plan, &fourth, None).unwrap();
+            for outcome in spot.outcomes.iter().filter(|it| it.action == action) {
+                assert!(document.text().contains(&outcome.text), "{action:?}: {}", document.text());
+            }
+            changed += usize::from(document.text() != before);
+            document.text()
+        });
+        assert_eq!(plain, after_undo, "{action:?}");
+    }
+    assert!(changed >= 8);
+}

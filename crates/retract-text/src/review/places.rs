@@ -73,8 +73,7 @@ impl Document {
 
 impl<'v> Memo<'v> {
     fn places(&'v self, merged: Vec<Mark>) -> Report {
-        let subjects = self.view.first_reverts().flat_map(|revert| self.view.subjects(revert));
-        self.report(subjects, self.loose_marks(merged), false)
+        self.report(self.view.all_subjects(), self.loose_marks(merged), false)
     }
 
     /// The marks that belong to no revert.
@@ -99,8 +98,7 @@ impl View<'_> {
     pub(crate) fn open_place(self, place: &str, whole_spot: bool) -> Result<OpenPlace, Refusal> {
         self.settler(place).map_or(Ok(()), |author| Err(Refusal::Settled(author)))?;
         let (memo, mut filter, mut refusal) = (Memo::new(self), Filter::new(true), Refusal::NoSuchPlace);
-        let subjects = self.first_reverts().flat_map(|revert| self.subjects(revert));
-        for Subject { targets, taken, .. } in subjects.take_while(|_| !is_spent()) {
+        for Subject { targets, taken, .. } in self.all_subjects().take_while(|_| !is_spent()) {
             let Findings { kept, spots, left, .. } =
                 Reader::after_review(&memo, targets.clone(), taken).findings(&mut filter);
             let entry = kept.iter().find(|it| it.id == place);
@@ -140,6 +138,15 @@ impl View<'_> {
             });
         }
         weight
+    }
+
+    /// Edits that were brought back and taken again by another revert are left to that one, since a settlement lasts only
+    /// while the targets of its place stand taken back.
+    fn all_subjects(self) -> impl Iterator<Item = Subject> {
+        self.first_reverts().flat_map(move |revert| self.subjects(revert)).filter_map(move |mut subject| {
+            subject.targets.retain(|target| !subject.taken || !self.is_raised(target));
+            (!subject.targets.is_empty()).then_some(subject)
+        })
     }
 
     /// The reverts, standing or not, oldest first. Of those with the same targets, only the first.
