@@ -12,10 +12,11 @@ The last two depend on the order of arrival, so replicas then differ. At the sta
 | --- | --- | --- | --- |
 | The first port | 14,034 | 3 | 2 |
 | Each fault mended in the survey | 17,091 | 3 | 0 |
-| Watched slots | 12,203 | 1 | 0 |
+| Watched slots | 26,134 | 1 | 0 |
 | With `live_marks` | 55,126 | 0 | 1 |
+| The last run, with the model's last changes (seeds 2,000,000 on) | 103,616 | 3 | 1 |
 
-About one story in 15,000 stops at another check: the origin's two ways of placing a key differ (`editing/keys.rs`; seeds 800728, 1010316, 1102449). Replicas agree either way.
+Five of the stories in the last three rows stopped at another check: the origin's two ways of placing a key differ (`editing/keys.rs`; seeds 800728, 1010316, 1102449, 2067324). Replicas agree either way.
 
 ## The test
 
@@ -99,6 +100,17 @@ The machine had a load of 60 to 175 on 32 cores, so these are shares of profiles
 | A read first tries without the keys' words | The rule fell from 78% of 120 moves of blocks to 50% |
 
 ## What is left
+
+**Replicas can still differ.** These seeds of `tests::words` fail, and are not traced. `SEEDS=N..N+1` prints each story, shrunk.
+
+| Seed | Check | Story |
+| --- | --- | --- |
+| 2030691 | `regions` | A key far inside text that split a word saw a racing run reverted, and arrives where that revert is undone |
+| 2093428 | `regions` | A run with a Ctrl-Z is reverted, under a reverted run that had split its word. Its word stays. |
+| 2036811 | `past` | A step back over the Ctrl-Z of the one key that held a partly reverted run |
+| 2022748 | `rule` | `it['s\|now.]`, `[now.\| th]`, `e`, and Ctrl-Z of the first two: the engine reads `itthe`, and the model `it the` |
+
+The first three lie where the survey's shortcuts apply, so run them first with those off. `tests/exact.rs`, sync's `take_backs_in_text` and the simulator's seeds were not run with this code.
 
 **A read costs as much as its region's whole past, and in text that all edit at once a region is the whole text.** So `tests::random` (615 seeds, of which the first four took over 30 s of processor time), `tests::crowd`,
 the tests that use `sample_history`, and those of many moves are far too slow. In `random`, 65% is what past keys saw held, worked out again because each move changes the markers. No memo cures the rest: in `crowd`, gathering is now 39% and the rule 43%.

@@ -104,14 +104,7 @@ I expected placement to be the small part. It is the largest file, the dearest t
 
 The four parts share no file, but for a line each in `words/mod.rs`.
 
-**1. Equal the model** (`words/{rows,edits,sites,holds,meetings,view}.rs`, `tests/words.rs`, `retract-model`). Freeze the model first.
-- Port what it has gained since dbeaac02: rows that go on through a hold, `read_apart`, soft spaces that know their neighbours, `sight`. The `parting` code then goes.
-- Give the model a way in by slots, so that the rule is tested apart from placement, and make that the seeded test, in every order of arrival.
-- Three of its rules read without bound, and need a local form: passing over keys elsewhere that came to nothing, a paste's whole sentence (let the origin name what it supplies), and hidden stops.
-- Each edit must be read in the order of slots that it saw. Today all are read in the present one, so a move's seam between old words gets no space.
-- **Replicas can still differ.** `SEEDS=2081..2082` fails `tests/words.rs`: a key has an earlier edit read anew, that parts two letters far from the key, and no read is due. Seed 6097 and one more from 6000 to 6099 fail that test too, and are not traced.
-  That is 3 of 700 unseen stories. Either the rule must rule that out, or such a key must be read.
-- A key that changes more than its splice must be answered as `adjusted`.
+**1. Equal the model.** See [equal-replicas.md](equal-replicas.md).
 
 **2. The origin** (`words/{place,write}.rs`, then `rules/{moves,cuts,pasting,parts,leans,...}.rs`, which move under `words/`).
 - Port the model's placement: the place chosen at the first letter, and its leans, with those of `rules/leans.rs` beside markers.
