@@ -33,6 +33,7 @@ pub fn begin(
 
 pub async fn open(handle: Handle, Body(request): Body<OpenRun>) -> Result<Reply<RunOpened>> {
     handle.caller.require_writer()?;
+    check_name("label", &request.label)?;
     let key = handle.caller.key(request.key.as_deref(), &("open", &request.label))?;
     let label = (!request.automatic).then_some(request.label.as_str());
     let opening = handle.with(|node, now| begin(node, now, handle.doc, &handle.caller.writer(), label, key)).await?;
