@@ -69,5 +69,6 @@ In 900 simulator seeds, 759 writes had to go alone. In 7, a plan was open when a
 ## Checks
 
 The simulator holds every logged change against all earlier ones with its key. Of 2,400 seeds, 2,398 passed. One wiped the founder before any document existed. In the other a disk was put back
-between an `alone` write and its retry, which nothing can prevent, and which the judge now excuses. 112 random stories of keys among moving holders passed. Nine planted bugs are each caught by a story.
+between an `alone` write and its retry, which nothing can prevent, and which the judge now excuses. 256 random stories of keys among moving holders passed. Nine planted bugs are each caught by a story.
 The first stories missed two of them, since a holder with a quick disk has written one plan before it hears of the second.
+The promise checker passes seeds 82002 and 82417. Its laptop says `alone` from an edit's first try, since the judge counts one `cut_off` as a refusal.
