@@ -60,3 +60,20 @@ fewer than two machines that can admit others. There a newcomer cannot tell a de
 | A removed owner's saved edit "stays awaited until the document is shared with its owner again, or it is given up with `--accept-loss`" | **Not justified.** After one lost disk, a saved edit must be given up, or a removed person let back in. That is against promise 1, and is the known issue of seed 3042028306. |
 
 Delete those two sentences from Limits. Both are in `known-issues.md` already, and both end once a home's confirmation seals a laptop's edit.
+
+## What the narrowing found
+
+All of the above has since been done. Two grounds differ from the plan. An alarm is also accepted after a machine was given up, after a restore into that peer, with a laptop that has restarted or pins the document and is off, and on a laptop itself:
+in each the peer cannot know better. And `since` for a dead machine is its last 5 s in reach of all, which covers a cut or a pause before its death. Half of the sweeps that ask are now told to `leave`.
+
+**No seed failed on a narrowed excuse.** In one batch of 2,500, the operator accepted 5 losses, 217 drains needed the flag, and 27 sweeps were told to leave. None of those drains was of a twin's entry or a dead founder.
+The batches did find four other faults:
+
+| Seed | Failure | Cause | Fix |
+| --- | --- | --- | --- |
+| 5100011733 | A copy was dropped before two others had all of it | A merge had reached its disk, and not yet its memory. This is inferred from five merges stored and four taken up. | No drop during a transfer, and an assertion. It has no story. |
+| 5100020299, 5100022340 | A panic, which ends the peer | Making room for a load evicted a document that was already listed for eviction | Loads begin after the evictions. It has no story. |
+| 5100021684 | A home was behind for good | A server that was no neighbour told of a document, and was put back. Nobody dialled again. | The home dials whoever it lacks something of |
+| 5100030299 | No copy was handed on | [A new wait](no-dates.md#a-copy-that-came-before-its-server-had-heard) for the cluster's time | Removed before it landed |
+
+The first three are in code that this work had not touched, and that had passed 10,000 seeds.
