@@ -286,13 +286,21 @@ impl World {
         let is_safe = |(&doc, saved): (&DocId, &Vec<Saved>)| {
             saved.iter().all(|saved| !others.machines(doc, |copy| saved.written.is_in(copy)).is_empty())
         };
-        let allowed =
-            self.audit.saved.iter().all(is_safe) && self.roster_is_safe(machine) && self.revocations_outlive(machine);
+        let allowed = self.audit.saved.iter().all(is_safe)
+            && self.roster_is_safe(machine)
+            && self.revocations_outlive(machine)
+            && self.cluster_outlives(machine);
         if allowed {
             self.note_destruction(machine);
             self.note_loss_beside_twins(machine);
         }
         allowed
+    }
+
+    /// Until another machine has stored its ID, a cluster ends with its founder's disk, and has to be founded again.
+    fn cluster_outlives(&self, machine: usize) -> bool {
+        let mut others = self.peers.iter().filter(|peer| peer.machine != machine && peer.is_lasting_server());
+        others.any(|peer| peer.node_from(&peer.disk).cluster().is_some())
     }
 
     /// What is really on the disks of the other machines' servers.
