@@ -369,3 +369,19 @@ fn a_settlement_that_lost_a_race_says_so() {
         assert_eq!((&restored["outvoted"][0]["stands"], &kept["outvoted"]), (&json!("keep"), &Value::Null));
     });
 }
+
+#[test]
+fn a_refused_edit_opens_no_run_with_or_without_a_key() {
+    play(async |_, ada| {
+        let (doc, base) = terms(ada).await;
+        let runs = async || ada.require::<Value>(0, &Request::get_in(doc, "/runs")).await.unwrap()["runs"].take();
+        let before = runs().await;
+        for (key, unit, at) in [None, Some("k")].into_iter().flat_map(|key| [(key, "scalar", 1_000), (key, "utf16", 1)])
+        {
+            let edits = json!([{"at": 0, "insert": "\u{1f600}"}, {"at": at, "insert": "x"}]);
+            let edit = Request::post_in(doc, "/edits", json!({"base": base, "unit": unit, "edits": edits, "key": key}));
+            assert!(ada.ask::<Value>(0, &edit, None).await.refusal().is_some());
+            assert_eq!(runs().await, before, "{key:?} {unit}");
+        }
+    });
+}
