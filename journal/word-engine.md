@@ -2,7 +2,8 @@
 
 The engine under rules 4 is in `crates/retract-text`, beside the old policy, and is off: only `Document::on_words()` writes under it. The judge plays it with
 `retract-traffic words count`, `compare` times it as the engine `words`, and the example `differ` of `retract-traffic` plays it beside `retract-model`.
-**It has not passed the gate.** The last section says what is left.
+**It has not passed the gate.** The branch `words` goes on from here, with the old policy deleted, and its journal says what is left.
+It was not merged, since its reads are too dear: 120 racing edits and reverts in eight words took 8 s, and peers stalled in the fault tests. We refused to shorten those tests.
 
 ## The problem
 

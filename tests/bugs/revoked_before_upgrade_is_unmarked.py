@@ -34,7 +34,10 @@ time.sleep(3)
 stop(*P)
 start([L], P)
 need(
-    until(lambda: edit(L, BOT, D, "Start.", "Start. ROGUE", "?stale=true", key="k", wait_ms=9)[0] == 202, 20), "no edit"
+    until(
+        lambda: edit(L, BOT, D, "Start.", "Start. ROGUE", "?stale=true&alone=true", key="k", wait_ms=9)[0] == 202, 20
+    ),
+    "no edit",
 )
 start(P, P)
 ready(*P, L)

@@ -92,7 +92,7 @@ impl<'a> Extent<'a> {
             let marks = has_headings.then(|| heading_marks(line, begins)).flatten();
             let at = marks.or_else(|| numbers(line, begins).find(|(_, marker)| is_awaited(marker)).map(|it| it.0))?;
             let start = line.text.as_ptr().addr() - self.text.as_ptr().addr() + at;
-            let is_early = begins && is_early(line, at);
+            let is_early = begins && marks.is_none() && is_early(line, at);
             let is_clause = self.clauses.binary_search_by_key(&start, |it| it.span.bytes.start).is_ok();
             (!is_clause).then_some(if is_early { line.bytes.start } else { start }..line.bytes.end)
         };

@@ -328,3 +328,9 @@ fn paragraphs_go_only_if_they_were_read_or_their_numbers_prove_that_they_belong(
     }
     assert!(!is_refused(1, "Two years.\n\nIt renews monthly or yearly.", Some(0..0)));
 }
+
+#[test]
+fn a_heading_that_was_joined_to_a_short_line_is_not_dropped_with_it() {
+    let text = "## Fees\n\nThe Buyer pays in 30 days.## Liability\n\nLiability is capped.\n\n## Law\n\nOhio law.\n";
+    assert!(rewritten(text, "Fees", "The Buyer pays in 60 days.").is_err());
+}

@@ -27,7 +27,7 @@ impl Document {
 
     /// The same replica, which from now on writes under the rules for words.
     ///
-    /// They leave fewer wrong words and make a key several times cheaper. They are off because they do not yet read
+    /// They leave fewer wrong words, and make overwrites and reverts cheaper. They are off because they do not yet read
     /// text of earlier rules, and are to be the only rules once they do. See journal/word-engine.md.
     #[doc(hidden)]
     pub fn on_words(self) -> Self {

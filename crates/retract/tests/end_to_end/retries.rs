@@ -37,6 +37,14 @@ async fn a_revert_or_an_undo_that_is_retried_elsewhere_has_one_name() {
     let undo = across_a_cut(&cluster, doc.id(), async |doc| doc.undo(&revert, request.clone()).await.unwrap()).await;
     assert_eq!(listed(&doc).await, [undo, revert]);
     assert_eq!(doc.read().await.unwrap().text, "Pay within 60 days.");
+
+    // Two requests are two reverts, although they do the same.
+    for (peer, key) in ["one", "other"].into_iter().enumerate() {
+        let request = api::RevertRequest { run: Some(run.clone()), key: Some(key.into()), ..Default::default() };
+        cluster.only(peer, "admin").doc(doc.id()).revert(request).await.unwrap();
+    }
+    cluster.agreed(doc.id(), 0..3, SOON).await;
+    assert_eq!(listed(&doc).await.len(), 4);
 }
 
 #[tokio::test(flavor = "multi_thread")]
