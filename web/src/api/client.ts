@@ -17,10 +17,14 @@ const HEALTH_MS = 1000;
 /** What is known of the way to the peers. The live socket's pings measure it too. */
 export const line: Line = { roundTripMs: 0, lateMs: 4000 };
 
+export async function healthOf(url: string): Promise<Health> {
+  const reply = await fetch(`${url}/v1/health`, { signal: AbortSignal.timeout(HEALTH_MS + 4 * line.roundTripMs) });
+  return (await reply.json()) as Health;
+}
+
 /** Resolves if the peer says that it can save. */
 export async function ready(url: string): Promise<string> {
-  const reply = await fetch(`${url}/v1/health`, { signal: AbortSignal.timeout(HEALTH_MS + 4 * line.roundTripMs) });
-  if (!((await reply.json()) as Health).ready) throw new Error("not ready");
+  if (!(await healthOf(url)).ready) throw new Error("not ready");
   return url;
 }
 

@@ -1,6 +1,6 @@
 // A WebSocket to one replica at a time, which notices silence and moves on to the next.
 
-import { type Client, line, ready } from "../api/client";
+import { type Client, healthOf, line, ready } from "../api/client";
 import type { ClientMessage, PeerMessage } from "../api/live";
 import type { Replica } from "../api/types";
 import { Patience } from "./patience";
@@ -156,7 +156,11 @@ export class Link implements Wire {
     }
     // A write has left this peer, perhaps because it is cut off. Calls can then no longer tell that the screen is behind.
     if (this.called !== this.client.peers[0] && messages.some(({ pong }) => pong))
-      void ready(this.peers[0]!).catch(() => this.leaveIf(() => true));
+      void healthOf(this.peers[0]!).then(
+        (health) => (health.ready ? undefined : this.leaveIf(() => true)),
+        // The peer has just answered a ping, so its silence means only that the line is full.
+        () => undefined,
+      );
     if (messages.length) this.events.received(messages);
   }
 
