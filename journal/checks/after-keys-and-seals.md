@@ -29,3 +29,16 @@ We argued that both cannot be told apart from right behaviour. The checker refus
 | `a_laptop_is_not_in_touch_with_a_home_that_does_not_know_of_its_pin` | It would pass if every home were always out of touch | Hold the pin up at one home only |
 
 The changes to L2, to the judges of stranded reads and false alarms, and to the scripts that strand a write were confirmed. A lost assertion, that two keys make two reverts, is back.
+
+## Speed
+
+Both commits ran in turn, three times, on an idle 32-core machine. Ten one-core peers took 10,000 edits a second for 15 s, with 14 to 31 keyed reverts. No request failed. Times are in ms.
+
+| | 22590754 | 5a27d45f |
+| --- | --- | --- |
+| Revert, median | 20.5, 21.8, 19.1 | **45.1, 41.5, 27.9** |
+| Keystroke, median | 13.4, 12.9, 12.1 | **14.2, 13.6, 15.0** |
+| Keystroke, p99 | 83, 33, 25 | 150, 60, 83 |
+| The revert in the big document, in the engine alone | 42, 41, 44 | 42, 39, 44 |
+
+**A revert takes about twice as long.** The likely cause is agreeing on its key, but that was not profiled. Three peers at 8,000 a second were too noisy to tell apart. The host held up the last run.
