@@ -97,8 +97,6 @@ fn coalesce(splices: &[Splice], mut edit: impl FnMut(Splice)) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Name {
     Retract,
-    /// Retract under the rules for words.
-    Words,
     #[cfg(feature = "rivals")]
     Yrs,
     #[cfg(feature = "rivals")]
@@ -115,7 +113,6 @@ macro_rules! with_engine {
         use $crate::engines::*;
         match $name {
             Name::Retract => $function::<retract::Retract>($($argument),*),
-            Name::Words => $function::<retract::Retract<true>>($($argument),*),
             #[cfg(feature = "rivals")]
             Name::Yrs => $function::<yrs::Yrs>($($argument),*),
             #[cfg(feature = "rivals")]

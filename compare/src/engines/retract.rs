@@ -7,8 +7,7 @@ use retract_traffic::signature;
 
 use super::{Engine, Splice, Update};
 
-/// `WORDS` puts it under the rules for words.
-pub struct Retract<const WORDS: bool = false> {
+pub struct Retract {
     document: Document,
     author: u64,
     /// Counts this author's runs and reverts, and serves as their time.
@@ -18,9 +17,8 @@ pub struct Retract<const WORDS: bool = false> {
     outbox: Option<Vec<Update>>,
 }
 
-impl<const WORDS: bool> Retract<WORDS> {
+impl Retract {
     fn with(document: Document, author: u64) -> Self {
-        let document = if WORDS { document.on_words() } else { document };
         Self { document, author, clock: 0, run: None, last_revert: None, outbox: None }
     }
 
@@ -57,7 +55,7 @@ impl<const WORDS: bool> Retract<WORDS> {
     }
 }
 
-impl<const WORDS: bool> Engine for Retract<WORDS> {
+impl Engine for Retract {
     type Run = Option<RunId>;
 
     fn create() -> Self {
