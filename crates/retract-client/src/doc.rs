@@ -40,6 +40,11 @@ impl Doc {
         Self { transport: self.transport.alone(), ..self.clone() }
     }
 
+    /// A handle that tries these peers first, in this order, such as the replicas in the caller's office.
+    pub fn starting_at(&self, urls: &[String]) -> Self {
+        Self { transport: self.transport.starting_at(urls), ..self.clone() }
+    }
+
     pub(crate) fn learn(&self, replicas: &[api::Replica]) {
         self.transport.learn(replicas.iter().map(|replica| &replica.url));
     }

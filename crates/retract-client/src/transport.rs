@@ -183,6 +183,14 @@ impl Transport {
         Self { urls: Arc::new(self.urls().clone().into()), ..self.clone() }
     }
 
+    /// A fork that begins with these peers, and has had no answer yet.
+    pub fn starting_at(&self, first: &[String]) -> Self {
+        let fork = Self { last_answer: Arc::default(), ..self.fork() };
+        fork.learn(first.iter());
+        fork.urls().sort_by_key(|url| first.iter().position(|it| it == url).unwrap_or(usize::MAX));
+        fork
+    }
+
     /// A transport that keeps to the peer in use, and has it write alone.
     pub fn alone(&self) -> Self {
         let urls = Arc::new(Urls::new(self.urls()[..1].to_vec()));

@@ -1,5 +1,6 @@
 //! The live WebSocket: [`Doc::live`](crate::Doc::live) gives one connection, and a [`Session`] outlives its peer.
 
+mod following;
 mod noting;
 mod patience;
 mod session;

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use retract_api::live::{ClientMessage, Hello, LiveEdit, LiveStep, PeerMessage};
+use retract_api::live::{ClientMessage, Hello, LiveEdit, LiveStep, Open, PeerMessage};
 use tokio::time::sleep;
 
+use super::following::Mirror;
 use super::{Patience, Receiver, Sender, patience};
 use crate::transport::PER_BYTE;
 use crate::{Doc, Error, Result};
@@ -22,9 +23,10 @@ const SAVE_WITHIN: Duration = Duration::from_secs(2);
 /// After an error, unless it [is adjusted](Self::is_adjusted), the session is of no further use, and its unsaved edits may or may not have taken effect.
 pub struct Session {
     doc: Doc,
-    sender: Sender,
-    receiver: Receiver,
-    run: String,
+    pub(super) sender: Sender,
+    pub(super) receiver: Receiver,
+    pub(super) mirror: Mirror,
+    pub(super) run: String,
     /// The version that the oldest unsaved edit builds on.
     base: String,
     unsaved: VecDeque<Unsaved>,
@@ -32,15 +34,20 @@ pub struct Session {
     saved: u64,
     /// The number of an edit whose paste arrived with others' changes, so that later offsets would be wrong.
     adjusted: Option<u64>,
-    patience: Patience,
+    pub(super) patience: Patience,
     /// Since when the peer has owed something and said nothing.
     quiet_since: Instant,
     /// Since when it has owed a `saved`, or was last asked about that.
     owed_since: Instant,
 }
 
+#[derive(Default)]
 struct Unsaved {
+    /// Given if it opens a run, and is no edit.
+    open: Option<Open>,
     splices: Vec<LiveStep>,
+    /// Given unless it builds on the edit before it.
+    base: Option<String>,
     /// Of the text that it inserts.
     bytes: usize,
     /// The version that it led to, once a peer has answered.
@@ -50,15 +57,23 @@ struct Unsaved {
 impl Session {
     /// `run` is an open run of this client's author, and `base` a version that is saved.
     pub async fn start(doc: &Doc, run: &str, base: &str) -> Result<Self> {
-        let (_, sender, receiver) = doc.live(hello(None)).await?;
+        let session = Self::follow(doc, Hello { write_only: true, ..Hello::default() }).await?;
+        Ok(Self { run: run.into(), base: base.into(), ..session })
+    }
+
+    /// For a client that keeps a mirror of the text. It must read all that [`Self::next`] gives, which begins with the
+    /// welcome. To write, it [opens](Self::open) a run. The client fills in `hello.token`.
+    pub async fn follow(doc: &Doc, hello: Hello) -> Result<Self> {
+        let (welcome, sender, receiver) = doc.live(hello.clone()).await?;
         let mut patience = Patience::new(Instant::now());
         patience.connected(receiver.round_trip());
         Ok(Self {
             doc: doc.clone(),
             sender,
             receiver,
-            run: run.into(),
-            base: base.into(),
+            run: String::new(),
+            base: welcome.version.clone(),
+            mirror: Mirror::new(hello, welcome),
             unsaved: [].into(),
             saved: 0,
             adjusted: None,
@@ -81,6 +96,16 @@ impl Session {
 
     /// Sends the splices and moves as one change.
     pub async fn edit(&mut self, steps: Vec<impl Into<LiveStep>>) -> Result<()> {
+        self.request(None, steps.into_iter().map(Into::into).collect(), None).await.map(drop)
+    }
+
+    /// Gives the request's number.
+    pub(super) async fn request(
+        &mut self,
+        open: Option<Open>,
+        splices: Vec<LiveStep>,
+        base: Option<String>,
+    ) -> Result<u64> {
         while let Some(heard) = self.receiver.next().now_or_never() {
             self.take(heard).await?;
         }
@@ -93,12 +118,18 @@ impl Session {
         if self.is_adjusted() {
             return Err(Error::adjusted());
         }
-        let splices: Vec<LiveStep> = steps.into_iter().map(Into::into).collect();
         let inserted = |step: &LiveStep| if let LiveStep::Splice(splice) = step { splice.insert.len() } else { 0 };
-        self.unsaved.push_back(Unsaved { bytes: splices.iter().map(inserted).sum(), splices, version: None });
+        self.unsaved.push_back(Unsaved {
+            bytes: splices.iter().map(inserted).sum(),
+            open,
+            splices,
+            base,
+            version: None,
+        });
+        let n = self.saved + self.unsaved.len() as u64;
         match self.sender.send([&self.message(self.unsaved.len() - 1)]).await {
-            Ok(()) => Ok(()),
-            Err(error) => self.recover(error).await,
+            Ok(()) => Ok(n),
+            Err(error) => self.recover(error).await.map(|()| n),
         }
     }
 
@@ -111,28 +142,37 @@ impl Session {
     }
 
     fn message(&self, index: usize) -> ClientMessage {
+        let (n, Unsaved { open, base, .. }) = (self.saved + index as u64 + 1, &self.unsaved[index]);
+        if let Some(open) = open {
+            return ClientMessage::Open(Open { n, ..open.clone() });
+        }
         ClientMessage::Edit(LiveEdit {
-            n: self.saved + index as u64 + 1,
+            n,
             run: (index == 0).then(|| self.run.clone()),
-            base: (index == 0).then(|| self.base.clone()),
+            base: base.clone().or_else(|| (index == 0).then(|| self.base.clone())),
             splices: self.unsaved[index].splices.clone(),
             ..LiveEdit::default()
         })
     }
 
+    /// When the peer is to be asked for a sign of life, if it owes anything.
+    pub(super) fn doubts_at(&self) -> Option<Instant> {
+        self.unsaved.front().map(|_| self.quiet_since + self.half_limit())
+    }
+
     /// Handles one message from the peer, or the lack of one.
-    async fn listen(&mut self) -> Result<()> {
+    pub(super) async fn listen(&mut self) -> Result<()> {
         let heard = self.hear().await;
         self.take(heard).await
     }
 
-    async fn take(&mut self, heard: Result<PeerMessage>) -> Result<()> {
+    pub(super) async fn take(&mut self, heard: Result<PeerMessage>) -> Result<()> {
         self.quiet_since = Instant::now();
-        match heard {
+        match &heard {
             Ok(PeerMessage::Change(change)) => {
                 let index = change.n.and_then(|n| n.checked_sub(self.saved + 1));
                 if let Some(edit) = index.and_then(|index| self.unsaved.get_mut(index as usize)) {
-                    edit.version = change.id;
+                    edit.version.clone_from(&change.id);
                 }
                 if let Some(index) = index.filter(|_| change.adjusted) {
                     self.adjusted = change.n;
@@ -141,6 +181,10 @@ impl Session {
                         return Err(Error::adjusted());
                     }
                 }
+            }
+            Ok(PeerMessage::Opened(opened)) => {
+                self.run.clone_from(&opened.run);
+                self.unsaved.front_mut().into_iter().for_each(|open| open.version = Some(self.base.clone()));
             }
             Ok(PeerMessage::Saved(saved)) => {
                 while self.saved < saved.n
@@ -153,10 +197,11 @@ impl Session {
             }
             // These are the edits that were dropped above.
             Ok(PeerMessage::Error(failure)) if self.adjusted.is_some_and(|last| failure.n > Some(last)) => {}
-            Ok(PeerMessage::Error(failure)) => self.recover(failure.error.into()).await?,
+            Ok(PeerMessage::Error(failure)) => self.recover(failure.error.clone().into()).await?,
             Ok(_) => {}
-            Err(error) => self.recover(error).await?,
+            Err(error) => self.recover(error.clone()).await?,
         }
+        heard.into_iter().for_each(|message| self.mirror.hear(message, self.quiet_since));
         self.leave_if_stuck().await
     }
 
@@ -197,13 +242,15 @@ impl Session {
     }
 
     /// Connects again, to another replica if there is one, and sends the unsaved edits as they were.
-    async fn recover(&mut self, mut error: Error) -> Result<()> {
+    pub(super) async fn recover(&mut self, mut error: Error) -> Result<()> {
         while error.is_transient() {
             if error.retry_after().is_none() {
                 self.doc.avoid(self.receiver.url());
             }
             sleep(error.retry_after().unwrap_or_else(|| self.patience.lost(Instant::now()))).await;
-            (_, self.sender, self.receiver) = self.doc.live(hello(Some(&self.base))).await?;
+            let welcome;
+            (welcome, self.sender, self.receiver) = self.doc.live(self.mirror.hello(&self.base)).await?;
+            self.mirror.moved(welcome, error);
             self.patience.connected(self.receiver.round_trip());
             self.quiet_since = Instant::now();
             let messages: Vec<_> = (0..self.unsaved.len()).map(|index| self.message(index)).collect();
@@ -214,8 +261,4 @@ impl Session {
         }
         Err(error)
     }
-}
-
-fn hello(since: Option<&str>) -> Hello {
-    Hello { since: since.map(Into::into), write_only: true, ..Default::default() }
 }
