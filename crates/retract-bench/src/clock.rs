@@ -10,7 +10,11 @@ static ORIGIN: LazyLock<(Instant, u64)> =
 
 /// Microseconds since 1970.
 pub fn now_us() -> u64 {
-    ORIGIN.1 + ORIGIN.0.elapsed().as_micros() as u64
+    micros_at(Instant::now())
+}
+
+pub(crate) fn micros_at(instant: Instant) -> u64 {
+    ORIGIN.1 + instant.saturating_duration_since(ORIGIN.0).as_micros() as u64
 }
 
 pub(crate) fn instant(at_us: u64) -> tokio::time::Instant {

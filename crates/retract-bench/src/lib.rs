@@ -2,11 +2,14 @@
 //!
 //! [`load`] measures waits under a firm's traffic. [`record`] writes down every request and answer of a workload that
 //! hunts for races, for `retract-check` to judge. [`drill`] replaces every disk and machine of a cluster of its own.
+//! `floor` serves the same traffic with only the unavoidable work, for comparison.
 //! `docs/scale.md` and `docs/fault-testing.md` are the manuals.
 
 mod clock;
 mod cluster;
 pub mod drill;
+#[cfg(target_os = "linux")]
+pub mod floor;
 pub mod load;
 pub mod record;
 

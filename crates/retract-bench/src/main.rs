@@ -17,6 +17,9 @@ enum Command {
     Load(load::Options),
     /// Adds up the results of several generators.
     Merge { results: Vec<PathBuf> },
+    /// Starts servers that do only the unavoidable work of that load, and times them.
+    #[cfg(target_os = "linux")]
+    Floor(retract_bench::floor::Options),
     /// Has one agent edit many documents, and times taking all of it back at once.
     Sweep(load::SweepOptions),
     /// Polls the documents until all replicas of each hold one version, and says when that was.
@@ -45,6 +48,8 @@ async fn main() -> Result<ExitCode> {
             }
             show(&total)
         }
+        #[cfg(target_os = "linux")]
+        Command::Floor(options) => retract_bench::floor::run(options).map(|()| true)?,
         Command::Sweep(options) => load::sweep(options).await.map(|()| true)?,
         Command::Agree(options) => load::agree(options).await.map(|()| true)?,
         Command::Record(options) => record::run(options).await.map(|()| true)?,

@@ -105,6 +105,14 @@ pub(super) fn busy_count(count: usize) -> usize {
     count.div_ceil(100)
 }
 
+pub(crate) fn usual_replicas(rng: &mut Rng) -> u8 {
+    match rng.u8(..100) {
+        0..80 => 3,
+        80..95 => 5,
+        _ => 7,
+    }
+}
+
 pub async fn create(options: CreateOptions) -> Result<()> {
     let CreateOptions { count, shard, shards, .. } = options;
     ensure!(shard < shards, "--shard counts from 0 and must be below --shards");
@@ -135,11 +143,7 @@ async fn create_one(options: &CreateOptions, http: &Http, prose: &Prose, rank: u
     let normal = (-2.0 * (1.0 - rng.f64()).ln()).sqrt() * (std::f64::consts::TAU * rng.f64()).cos();
     let chars = (options.mean_chars * (normal - 0.5).exp()).min(LONGEST_CHARS);
     let parts = if rank < busy_count(options.count) { BUSY_PARTS } else { (chars / PART_CHARS).round() as usize };
-    let replicas = options.replicas.unwrap_or(match rng.u8(..100) {
-        0..80 => 3,
-        80..95 => 5,
-        _ => 7,
-    });
+    let replicas = options.replicas.unwrap_or(usual_replicas(&mut rng));
     let (text, key) = (contract(parts.max(1), prose, &mut rng), format!("{batch}-{rank}"));
     let request = json!({"title": format!("Contract {rank}"), "text": text, "replicas": replicas, "key": key});
     let mut why = String::new();

@@ -20,7 +20,7 @@ const MOST_AUTHORS: usize = 100;
 const SKEW: f64 = 0.82;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Pace {
+pub(crate) struct Pace {
     pub kind: AuthorKind,
     /// Edits a second.
     pub rate: f64,
@@ -54,7 +54,7 @@ pub(super) struct Firm {
 }
 
 /// The authors of each busy document by rank, and those who roam. Every generator works out the same.
-fn seating(rate: f64, authors: usize, agent_share: f64, documents: usize) -> (Vec<Vec<Pace>>, Vec<Pace>) {
+pub(crate) fn seating(rate: f64, authors: usize, agent_share: f64, documents: usize) -> (Vec<Vec<Pace>>, Vec<Pace>) {
     let agents_among = |count: usize| (count as f64 * AGENTS).ceil();
     let agents = agents_among(authors);
     let mut staff = (0..authors).map(|index| match agents_among(index + 1) > agents_among(index) {

@@ -28,12 +28,14 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use retract_api::{AuthorKind, ClusterStatus, Doc};
-use tokio_rustls::TlsConnector;
+use retract_client::Client;
 
 pub use agree::{AgreeOptions, agree};
 pub use corpus::{CreateOptions, create};
 pub use results::Results;
 pub use sweep::{SweepOptions, sweep};
+#[cfg(target_os = "linux")]
+pub(crate) use {corpus::usual_replicas, firm::seating};
 
 use crate::clock::{SECOND_US, micros, now_us, sleep_ms};
 use crate::cluster::{Http, Target};
@@ -83,8 +85,8 @@ pub struct Options {
     pub start_at: Option<f64>,
     // Tests a storm of reconnections: at 200 ms a full peer saw 6,719 against 194 (single runs). Off because real
     // clients back off. Set it to see how a peer copes with ones that do not. See journal/reconnect-storms.md.
-    /// Makes clients rash: they move to another replica when an answer takes this long, and never back off. By default
-    /// they move only from a silent peer, by the rule of the editor and of `retract-client`.
+    /// Makes authors rash: they move to another replica when an answer takes this long, and never back off. By default
+    /// they move only from a silent peer, as `retract-client` decides.
     #[arg(long)]
     pub patience_ms: Option<u64>,
     // Tests edits on old bases. It gains no speed, and did no harm at 50,000 edits a second. Off so that agents wait
@@ -97,6 +99,11 @@ pub struct Options {
     /// Asks the cluster for its offices, and reports apart the saves at a replica whose office has another.
     #[arg(long)]
     pub offices: bool,
+    // Spares a peer the step over what crossed each key. Off because the editor asks for that. Turn it on to run the
+    // realistic load on a release that has no exact answers. See journal/honest-load.md.
+    /// With real contracts, people do not ask for exact answers.
+    #[arg(long)]
+    pub inexact: bool,
     /// Where to write the histograms, for `merge`.
     #[arg(long)]
     pub out: Option<PathBuf>,
@@ -105,9 +112,11 @@ pub struct Options {
 /// What all tasks of one generator share.
 struct Bench {
     options: Options,
-    /// The reviewer's client.
+    /// For reading one replica and no other.
     http: Http,
-    tls: TlsConnector,
+    reviewer: Client,
+    /// Apart from that, since a live socket would use up its kept connections.
+    live: Client,
     prose: Arc<Prose>,
     /// By peer's URL. Empty without `--offices`.
     offices: HashMap<String, String>,
@@ -120,10 +129,6 @@ impl Bench {
     fn results(&self) -> MutexGuard<'_, Results> {
         self.results.lock().expect("no task panics")
     }
-
-    fn rash_after_us(&self) -> Option<u64> {
-        self.options.patience_ms.map(|milliseconds| milliseconds * 1000)
-    }
 }
 
 pub async fn run(options: Options) -> Result<Results> {
@@ -133,9 +138,10 @@ pub async fn run(options: Options) -> Result<Results> {
     );
     ensure!(0.0 < options.agent_share && options.agent_share < 1.0, "--agent-share must be between 0 and 1");
     let corpus = Corpus::read(&options.docs)?;
-    let http =
-        options.target.http(&format!("reviewer-{}", corpus.shard), AuthorKind::Person, Duration::from_secs(10))?;
-    let (tls, prose) = (Arc::new(options.target.tls()?).into(), Arc::new(corpus.prose.clone()));
+    let token = options.target.token_for(&format!("reviewer-{}", corpus.shard), AuthorKind::Person)?;
+    let (reviewer, live) = (Client::new(&options.target.url, &token)?, Client::new(&options.target.url, "")?);
+    let (http, prose) =
+        (Http::new(options.target.tls()?, token, Duration::from_secs(10))?, Arc::new(corpus.prose.clone()));
     let mut offices = HashMap::new();
     if options.offices {
         let status: ClusterStatus = http.get(options.target.any_url(), "cluster").await?;
@@ -148,7 +154,7 @@ pub async fn run(options: Options) -> Result<Results> {
     let from_us = typing_from_us + micros(options.ramp);
     let until_us = from_us + micros(options.seconds);
     let results = Mutex::new(Results::measuring(from_us, until_us));
-    let bench = Arc::new(Bench { options, http, tls, prose, offices, typing_from_us, until_us, results });
+    let bench = Arc::new(Bench { options, http, reviewer, live, prose, offices, typing_from_us, until_us, results });
 
     let documents = firm.work(&bench).await;
     stream::iter(documents).for_each_concurrent(16, |document| check_text(&bench, document)).await;

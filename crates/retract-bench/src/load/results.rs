@@ -80,6 +80,8 @@ impl Wait {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Count {
     ConnectionsLost,
+    /// What the client gave its caller in place of a result, after its own retries. The caller then tried again.
+    ClientErrors,
     VisitFailed,
     /// The documents whose text cannot be foretold, because an edit or a revert in them failed.
     TextUnknown,
@@ -283,7 +285,20 @@ impl fmt::Display for Results {
             writeln!(f, "the last edit that took over 5 s was done at {:.2}", self.caught_up_us as f64 / 1e6)?;
         }
         writeln!(f, "{:?}", self.counts)?;
-        self.notes.iter().try_for_each(|(count, notes)| notes.iter().try_for_each(|it| writeln!(f, "{count:?}: {it}")))
+        self.notes
+            .iter()
+            .try_for_each(|(count, notes)| notes.iter().try_for_each(|it| writeln!(f, "{count:?}: {it}")))?;
+        let sum = |counts: &[Count]| counts.iter().filter_map(|count| self.counts.get(count)).sum::<u64>();
+        let failed: u64 = self.waits.range(..=Wait::EditAfterLoss).map(|(_, waits)| waits.failures()).sum();
+        writeln!(
+            f,
+            "Verdict: {} requests failed, {} clients moved; {} texts right, {} wrong, {} unchecked",
+            failed + sum(&[Count::ClientErrors]),
+            sum(&[Count::ConnectionsLost]),
+            sum(&[Count::TextRight, Count::ReviewRight]),
+            sum(&[Count::TextWrong, Count::TextBehind]),
+            sum(&[Count::TextUnknown, Count::TextUnread]),
+        )
     }
 }
 

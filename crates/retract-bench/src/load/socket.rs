@@ -1,66 +1,17 @@
-//! One live connection. It mirrors only one clause, which is all that an author needs for their offsets.
+//! One client of a document. It mirrors only one clause, which is all that an author needs for their offsets.
+//!
+//! `retract-client` does its connecting, doubting, moving and resending.
 
-use std::borrow::Cow;
 use std::ops::Range;
-use std::time::Duration;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::{SinkExt, StreamExt};
-use retract_api::live::{ClientMessage, Hello, PeerMessage, Welcome};
-use serde::Deserialize;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio::time::{timeout, timeout_at};
-use tokio_rustls::TlsConnector;
-use tokio_tungstenite::WebSocketStream;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
+use retract_api::live::{Hello, PeerMessage, Welcome};
+use retract_client::live::Session;
 
-use crate::clock::{SECOND_US, instant, now_us};
-
-/// A peer speaks at least every 5 s.
-const SILENCE_US: u64 = 8 * SECOND_US;
-/// For reaching the peer. Loading the document may take longer.
-const CONNECT: Duration = Duration::from_secs(1);
-const WELCOME: Duration = Duration::from_secs(10);
-
-/// [`retract_api::live::Change`] without its allocations: a generator reads hundreds of thousands a second.
-#[derive(Deserialize)]
-pub(super) struct Change<'a> {
-    pub n: Option<u64>,
-    pub id: Option<&'a str>,
-    pub version: Option<&'a str>,
-    pub run: &'a str,
-    #[serde(borrow)]
-    pub patches: Vec<Patch<'a>>,
-}
-
-#[derive(Deserialize)]
-pub(super) struct Patch<'a> {
-    at: usize,
-    #[serde(default)]
-    delete: usize,
-    #[serde(default, borrow)]
-    insert: Cow<'a, str>,
-}
-
-pub(super) enum Notice<'a> {
-    Change(Change<'a>),
-    Other(PeerMessage),
-}
-
-impl<'a> Notice<'a> {
-    pub fn parse(line: &'a str) -> Result<Self> {
-        Ok(match line.strip_prefix(r#"{"change":"#).and_then(|rest| rest.strip_suffix('}')) {
-            Some(change) => Self::Change(serde_json::from_str(change)?),
-            None => Self::Other(serde_json::from_str(line)?),
-        })
-    }
-}
-
-trait Line: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Line for T {}
+use super::corpus::{clauses, offsets};
+use super::results::Count;
+use super::visit::Visit;
+use crate::clock::{SECOND_US, instant, micros_at, sleep_ms};
 
 /// Where a clause is in the peer's text.
 #[derive(Clone, Default)]
@@ -87,91 +38,94 @@ impl Clause {
 }
 
 pub(super) struct Socket {
-    stream: WebSocketStream<Box<dyn Line>>,
-    /// What came in the welcome's frame after it.
-    early: Option<Utf8Bytes>,
-    pub heard_us: u64,
-    /// The peer's version, and the clause at that.
+    visit: Arc<Visit>,
+    pub session: Session,
+    pub replica: usize,
+    /// Its number among those who are waited for. A welcome does not say which edits it holds, so a move ends that.
+    witness: Option<usize>,
+    /// The peer's version. Empty within a row of changes, whose rest has come in the same frame.
     pub version: String,
+    /// Which clause it mirrors, and that at this version.
+    number: Option<usize>,
     pub clause: Clause,
 }
 
 impl Socket {
+    /// Also gives the text.
     pub async fn open(
-        tls: &TlsConnector,
-        url: &str,
-        doc: &str,
+        visit: &Arc<Visit>,
+        seat: usize,
         token: &str,
-        since: Option<String>,
-    ) -> Result<(Self, Welcome)> {
-        let url = reqwest::Url::parse(url)?;
-        let host = url.host_str().context("a peer's address has no host")?;
-        let address = format!("{host}:{}", url.port_or_known_default().context("a peer's address has no port")?);
-        let connect = async {
-            let stream = TcpStream::connect(&address).await?;
-            stream.set_nodelay(true)?;
-            let stream: Box<dyn Line> = match url.scheme() {
-                "https" => Box::new(tls.connect(host.trim_matches(['[', ']']).to_owned().try_into()?, stream).await?),
-                _ => Box::new(stream),
-            };
-            // The library clears its whole buffer for each read, and 128 KiB of that outweighs parsing a keystroke.
-            let config = Some(WebSocketConfig::default().read_buffer_size(4096));
-            let request = format!("ws://{address}/v1/docs/{doc}/live");
-            anyhow::Ok(tokio_tungstenite::client_async_with_config(request, stream, config).await?.0)
+        exact: bool,
+    ) -> retract_client::Result<(Self, String)> {
+        let (replica, witness) = (seat % visit.replicas.len(), visit.witness_at(seat));
+        let doc = visit.doc(&visit.bench.live.with_token(token), replica);
+        let mut session = Session::follow(&doc, Hello { sparse: true, exact, ..Hello::default() }).await?;
+        let Some((PeerMessage::Welcome(welcome), _)) = session.next(instant(0).into()).await? else {
+            unreachable!("a session begins with its welcome")
         };
-        let stream = timeout(CONNECT, connect).await.context("no connection")??;
-        let mut this =
-            Self { stream, early: None, heard_us: now_us(), version: String::new(), clause: Clause::default() };
-        this.send(&ClientMessage::Hello(Hello { token: token.into(), since, sparse: true, ..Hello::default() }))
-            .await?;
-        let welcome = timeout(WELCOME, this.welcome()).await.context("no welcome")??;
-        this.version.clone_from(&welcome.version);
-        Ok((this, welcome))
+        let (Welcome { version, text, .. }, clause) = (*welcome, Clause::default());
+        let mut socket = Self { visit: visit.clone(), session, replica, witness, version, number: None, clause };
+        if socket.session.url() != visit.replicas[replica] {
+            socket.note_move(&"it gave no welcome");
+        }
+        Ok((socket, text.unwrap_or_default()))
     }
 
-    async fn welcome(&mut self) -> Result<Welcome> {
+    /// Follows this clause of the present text from now on. Only a shared one's words are kept.
+    pub fn mirror(&mut self, text: &str, number: usize, is_shared: bool) {
+        let bytes = clauses(text).get(number).cloned().unwrap_or_default();
+        let words = is_shared.then(|| text[bytes.clone()].chars().collect());
+        (self.number, self.clause) = (Some(number), Clause { range: offsets(text, bytes), text: words });
+    }
+
+    /// The next message and when it came, or nothing by `until_us`.
+    pub async fn next(&mut self, until_us: u64) -> Option<(PeerMessage, u64)> {
+        let until = instant(until_us.min(self.visit.deadline_us + SECOND_US)).into();
+        let (message, at_us) = loop {
+            match self.session.next(until).await {
+                Ok(heard) => break heard.map(|(message, at)| (message, micros_at(at)))?,
+                Err(error) => self.get_over(error).await,
+            }
+        };
+        if let Some(witness) = self.witness {
+            self.visit.witness(witness, &message, at_us);
+        }
+        let (version, patches) = match &message {
+            PeerMessage::Change(change) => (&change.version, &change.patches),
+            PeerMessage::Welcome(welcome) => {
+                self.note_move(&self.session.why_moved().map_or(String::new(), ToString::to_string));
+                if let (Some(text), Some(number)) = (&welcome.text, self.number) {
+                    self.mirror(text, number, self.clause.text.is_some());
+                }
+                (&welcome.version, &welcome.patches)
+            }
+            _ => return Some((message, at_us)),
+        };
+        self.version.clone_from(version);
+        patches.iter().for_each(|it| self.clause.follow(it.at as usize, it.delete as usize, &it.insert));
+        Some((message, at_us))
+    }
+
+    fn note_move(&mut self, why: &dyn std::fmt::Display) {
+        self.visit.lose(self.replica, self.witness.take(), why);
+        self.replica = self.visit.replicas.iter().position(|url| url == self.session.url()).unwrap_or(self.replica);
+    }
+
+    /// Counts an error that the client has handed to its caller, and tries the next replica as a person would.
+    pub async fn get_over(&mut self, mut error: retract_client::Error) {
         loop {
-            let frame = self.frame().await?;
-            let (line, rest) = frame.split_once('\n').unwrap_or((&frame, ""));
-            self.early = Some(rest.into()).filter(|_| !rest.is_empty());
-            match serde_json::from_str(line)? {
-                PeerMessage::Welcome(welcome) => return Ok(*welcome),
-                PeerMessage::Pong { .. } => {}
-                _ => bail!("in place of a welcome: {line:.200}"),
+            self.visit.note(Count::ClientErrors, self.replica, &error);
+            sleep_ms(20).await;
+            match Box::pin(self.session.move_on()).await {
+                Ok(()) => return,
+                Err(again) => error = again,
             }
         }
     }
 
-    pub async fn send(&mut self, message: &ClientMessage) -> Result<()> {
-        Ok(self.stream.send(Message::text(serde_json::to_string(message)?)).await?)
-    }
-
-    /// The next frame and when it came, or nothing by `deadline_us`.
-    pub async fn receive(&mut self, deadline_us: u64) -> Result<Option<(Utf8Bytes, u64)>> {
-        let silent_us = self.heard_us + SILENCE_US;
-        let Ok(frame) = timeout_at(instant(deadline_us.min(silent_us)), self.frame()).await else {
-            ensure!(deadline_us < silent_us, "the peer is silent");
-            return Ok(None);
-        };
-        self.heard_us = now_us();
-        Ok(Some((frame?, self.heard_us)))
-    }
-
-    async fn frame(&mut self) -> Result<Utf8Bytes> {
-        if let Some(early) = self.early.take() {
-            return Ok(early);
-        }
-        loop {
-            if let Message::Text(text) = self.stream.next().await.context("the peer closed the connection")?? {
-                return Ok(text);
-            }
-        }
-    }
-
-    pub fn mirror(&mut self, change: &Change) {
-        if let Some(version) = change.version {
-            version.clone_into(&mut self.version);
-        }
-        change.patches.iter().for_each(|patch| self.clause.follow(patch.at, patch.delete, &patch.insert));
+    /// Reads a connection that has nothing more to send, until the task is stopped or the visit's time is up.
+    pub async fn watch(mut self) {
+        while self.next(u64::MAX).await.is_some() {}
     }
 }

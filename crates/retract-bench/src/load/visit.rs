@@ -1,20 +1,22 @@
 //! One stretch of work in one document: its authors, and a watcher on each replica that has no author.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use anyhow::Result;
+use futures_util::future::join_all;
 use retract_api::AuthorKind;
-use retract_api::live::{PeerMessage, Welcome};
+use retract_api::live::PeerMessage;
+use retract_client::{Client, Doc};
 use tokio::task::JoinSet;
 
 use super::Bench;
-use super::author::Author;
+use super::author::{Author, Part};
 use super::corpus::{CLAUSES_PER_PART, Document, clauses};
 use super::results::{Count, Wait};
 use super::role::{Desk, Role};
 use super::script::{Pen, Script};
-use super::socket::{Notice, Socket};
+use super::socket::Socket;
 use super::waits::{MOST_REPLICAS, MOST_WITNESSES, Waits};
 use crate::clock::{SECOND_US, now_us, sleep_ms, sleep_until};
 
@@ -55,70 +57,62 @@ impl Visit {
         own.is_some() && self.replicas.iter().filter(|url| office(url) == own).count() > 1
     }
 
-    fn witness_at(&self, seat: usize) -> Option<usize> {
+    pub fn witness_at(&self, seat: usize) -> Option<usize> {
         (seat < self.witnesses).then_some(seat)
     }
 
-    async fn connect(&self, replica: usize, token: &str) -> Result<(Socket, String)> {
-        let (socket, Welcome { text, .. }) =
-            Socket::open(&self.bench.tls, &self.replicas[replica], &self.id, token, None).await?;
-        let text = text.unwrap_or_default();
-        self.before.get_or_init(|| text.clone());
-        Ok((socket, text))
+    /// The document, for a client that begins with this replica.
+    pub fn doc(&self, client: &Client, replica: usize) -> Doc {
+        client.doc(&self.id).starting_at(&[&self.replicas[replica..], &self.replicas[..replica]].concat())
     }
 
-    pub fn lose(&self, replica: usize, witness: Option<usize>, why: &anyhow::Error) {
-        let why = format!("{} on {} at {}: {why:#}", self.id, self.replicas[replica], now_us() / SECOND_US);
-        self.waits().lose(witness, why);
+    pub fn note(&self, count: Count, replica: usize, why: &dyn Display) {
+        let mut results = self.bench.results();
+        results.count(count);
+        results.note(count, format!("{} on {} at {}: {why}", self.id, self.replicas[replica], now_us() / SECOND_US));
     }
 
-    pub fn witness(&self, witness: usize, notice: &Notice, at_us: u64) {
-        match notice {
-            Notice::Change(change) if !change.patches.is_empty() => self.waits().edit_shown(change.run, witness, at_us),
-            Notice::Other(PeerMessage::Revert(revert)) => {
+    pub fn lose(&self, replica: usize, witness: Option<usize>, why: &dyn Display) {
+        self.note(Count::ConnectionsLost, replica, why);
+        self.waits().lose(witness);
+    }
+
+    pub fn witness(&self, witness: usize, message: &PeerMessage, at_us: u64) {
+        match message {
+            PeerMessage::Change(change) if !change.patches.is_empty() => {
+                self.waits().edit_shown(&change.run, witness, at_us)
+            }
+            PeerMessage::Revert(revert) => {
                 revert.runs.iter().for_each(|run| self.waits().revert_heard(run, Some(witness), at_us));
             }
             _ => {}
         }
     }
 
-    /// Reads a connection that has nothing more to send, until the task is stopped.
-    async fn watch(self: Arc<Self>, replica: usize, mut socket: Socket, witness: Option<usize>) {
-        let read = async {
-            while let Some((frame, at_us)) = socket.receive(u64::MAX).await? {
-                let Some(witness) = witness else { continue };
-                for line in frame.lines() {
-                    self.witness(witness, &Notice::parse(line)?, at_us);
+    /// Gives the text too, and when it came.
+    async fn connect(self: Arc<Self>, seat: usize, token: Arc<str>, kind: AuthorKind) -> Option<(Socket, String, u64)> {
+        let exact = self.bench.prose.is_real() && kind == AuthorKind::Person && !self.bench.options.inexact;
+        while now_us() < self.deadline_us {
+            match Socket::open(&self, seat, &token, exact).await {
+                Ok((socket, text)) => {
+                    self.before.get_or_init(|| text.clone());
+                    return Some((socket, text, now_us()));
                 }
+                Err(error) => self.note(Count::ClientErrors, seat % self.replicas.len(), &error),
             }
-            anyhow::Ok(())
-        };
-        if let Err(why) = read.await {
-            self.lose(replica, witness, &why);
+            sleep_ms(100).await;
         }
+        None
     }
 
     /// Connects to each replica in turn, as often as it takes to seat everyone.
-    async fn open(self: &Arc<Self>, tokens: &[Arc<str>], opens_us: u64) -> Vec<Option<(Socket, String)>> {
-        let mut connections = JoinSet::new();
-        for seat in 0..tokens.len().max(self.replicas.len()) {
-            let (this, token) = (self.clone(), tokens[seat % tokens.len()].clone());
-            connections.spawn(async move {
-                let replica = seat % this.replicas.len();
-                let connection = this.connect(replica, &token).await;
-                let connection = connection.inspect_err(|why| this.lose(replica, this.witness_at(seat), why)).ok();
-                (seat, now_us(), connection)
-            });
-        }
-        let mut connections = connections.join_all().await;
-        connections.sort_by_key(|(seat, ..)| *seat);
-        let mut opened_us = connections.iter().find(|(.., it)| it.is_some()).map(|(_, at_us, _)| *at_us);
-        while opened_us.is_none() && now_us() < self.deadline_us {
-            sleep_ms(100).await;
-            opened_us = self.connect(fastrand::usize(..self.replicas.len()), &tokens[0]).await.ok().map(|_| now_us());
-        }
-        self.bench.results().record(Wait::Open, opens_us, opened_us);
-        connections.into_iter().map(|(.., connection)| connection).collect()
+    async fn open(self: &Arc<Self>, tokens: &[(Arc<str>, AuthorKind)], opens_us: u64) -> Option<Vec<(Socket, String)>> {
+        let seats = tokens.iter().cycle().take(tokens.len().max(self.replicas.len())).enumerate();
+        let tasks = seats.map(|(seat, (token, kind))| tokio::spawn(self.clone().connect(seat, token.clone(), *kind)));
+        let connections = join_all(Vec::from_iter(tasks)).await.into_iter().map(|it| it.expect("no task panics"));
+        let connections: Option<Vec<_>> = connections.collect();
+        self.bench.results().record(Wait::Open, opens_us, connections.iter().flatten().map(|(.., at_us)| *at_us).min());
+        Some(connections?.into_iter().map(|(socket, text, _)| (socket, text)).collect())
     }
 }
 
@@ -127,8 +121,8 @@ pub(super) async fn visit(bench: Arc<Bench>, mut document: Document, seats: Vec<
     sleep_until(opens_us).await;
     fastrand::shuffle(&mut document.replicas);
     document.replicas.truncate(MOST_REPLICAS);
-    let lawyers = seats.iter().filter_map(|seat| seat.lawyer.clone());
-    let tokens: Vec<_> = seats.iter().map(|seat| seat.token.clone()).chain(lawyers).collect();
+    let lawyers = seats.iter().filter_map(|seat| Some((seat.lawyer.clone()?, AuthorKind::Person)));
+    let tokens: Vec<_> = seats.iter().map(|seat| (seat.token.clone(), seat.script.kind)).chain(lawyers).collect();
     let witnesses = document.replicas.len().max(if bench.prose.is_real() { tokens.len() } else { 0 });
     assert!(witnesses <= MOST_WITNESSES, "a document has at most 100 authors, and a lawyer for each agent among them");
     let visit = Arc::new(Visit {
@@ -142,7 +136,7 @@ pub(super) async fn visit(bench: Arc<Bench>, mut document: Document, seats: Vec<
         bench,
     });
     let connections = visit.open(&tokens, opens_us).await;
-    let Some(before) = visit.before.get() else {
+    let Some((connections, before)) = connections.zip(visit.before.get()) else {
         let mut results = visit.bench.results();
         results.count(Count::VisitFailed);
         seats.into_iter().for_each(|seat| results.fail_all(seat.script));
@@ -150,21 +144,16 @@ pub(super) async fn visit(bench: Arc<Bench>, mut document: Document, seats: Vec<
     };
     let (mut authors, mut watchers) = (JoinSet::new(), JoinSet::new());
     let mut seated = cast(&visit, before, seats).into_iter();
-    for (seat, connection) in connections.into_iter().enumerate() {
-        let (replica, witness) = (seat % visit.replicas.len(), visit.witness_at(seat));
-        match (seated.next(), connection) {
-            (Some(mut author), connection) => {
-                author.seat(replica, witness, connection);
-                authors.spawn(author.work());
-            }
-            (None, Some((socket, _))) => drop(watchers.spawn(visit.clone().watch(replica, socket, witness))),
-            (None, None) => {}
+    for (socket, text) in connections {
+        match seated.next() {
+            Some(part) => drop(authors.spawn(Author::new(visit.clone(), part, socket, &text).work())),
+            None => drop(watchers.spawn(socket.watch())),
         }
     }
     let mut written = Vec::new();
     while let Some(done) = authors.join_next().await {
         let done = done.expect("no task panics");
-        watchers.extend(done.socket.map(|socket| visit.clone().watch(done.replica, socket, done.witness)));
+        watchers.spawn(done.socket.watch());
         written.push(done.role.map(|role| (done.clause, role)));
     }
     let reviews = std::mem::take(&mut *visit.reviews.lock().expect("no task panics"));
@@ -184,7 +173,7 @@ pub(super) async fn visit(bench: Arc<Bench>, mut document: Document, seats: Vec<
 }
 
 /// The authors in the order of their seats: the agents' lawyers come last.
-fn cast(visit: &Arc<Visit>, text: &str, seats: Vec<Seat>) -> Vec<Author> {
+fn cast(visit: &Visit, text: &str, seats: Vec<Seat>) -> Vec<Part> {
     let (bodies, mut authors, mut lawyers) = (clauses(text), Vec::new(), Vec::new());
     for (clause, Seat { token, lawyer, script }) in choose_clauses(bodies.len(), &seats).into_iter().zip(seats) {
         let body = &text[bodies[clause].clone()];
@@ -192,11 +181,11 @@ fn cast(visit: &Arc<Visit>, text: &str, seats: Vec<Seat>) -> Vec<Author> {
             None => Role::Alone(Pen::new(body, visit.bench.prose.clone()), Vec::new()),
             Some((token, script)) => {
                 let desk = Desk::new(clause, body);
-                lawyers.push(Author::new(visit.clone(), token, script, clause, Role::Lawyer(desk.clone(), Vec::new())));
+                lawyers.push(Part { token, script, clause, role: Role::Lawyer(desk.clone(), Vec::new()) });
                 Role::Agent(desk, Vec::new())
             }
         };
-        authors.push(Author::new(visit.clone(), token, script, clause, role));
+        authors.push(Part { token, script, clause, role });
     }
     authors.into_iter().chain(lawyers).collect()
 }

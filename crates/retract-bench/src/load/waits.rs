@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use super::Bench;
-use super::results::{Count, Wait};
+use super::results::Wait;
 use crate::clock::{SECOND_US, now_us};
 
 pub(super) const MOST_REPLICAS: usize = 7;
@@ -130,12 +130,8 @@ impl Waits {
         }
     }
 
-    pub fn lose(&mut self, witness: Option<usize>, why: String) {
+    pub fn lose(&mut self, witness: Option<usize>) {
         self.lost_us = Some(now_us());
-        let mut results = self.bench.results();
-        results.count(Count::ConnectionsLost);
-        results.note(Count::ConnectionsLost, why);
-        drop(results);
         if let Some(witness) = witness {
             self.witnesses &= !(1 << witness);
             for run in self.runs.values_mut() {
