@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 seconds=${1:-300}
 shift || true
-(($#)) || set -- backup change log snapshot wire
+(($#)) || set -- backup change log snapshot wire word
 
 cargo run --quiet --example seed
 cargo fuzz build --sanitizer none

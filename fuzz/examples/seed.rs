@@ -36,4 +36,9 @@ fn main() {
     store.settle();
     retract_store::backup(&disk, &mut file).unwrap();
     write("backup", [file]);
+
+    write(
+        "word",
+        (0..20).map(retract_fuzz::word::sample).chain([b"# A\n\n**b** [c](https://d)\n\ne | f\n-|-\n".to_vec()]),
+    );
 }

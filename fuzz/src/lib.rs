@@ -3,6 +3,7 @@
 pub mod cluster;
 pub mod history;
 pub mod snapshot;
+pub mod word;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 

@@ -1,0 +1,119 @@
+//! What references and notes' numbers show now.
+
+use rustc_hash::FxHashMap;
+
+use super::numbers::spell;
+use super::{Layout, Showing};
+use crate::map::{FrameKind, ObjectKind, Reference, Shows};
+use crate::{Map, State};
+
+/// A reference to more words than this keeps its stored result.
+const LONGEST_TARGET: usize = 2_000;
+
+pub enum Value {
+    Is(String),
+    /// Its target is gone.
+    Broken,
+    /// Only Word can work it out.
+    Unknown,
+}
+
+impl Layout<'_> {
+    pub(super) fn value(&self, showing: &Showing, reference: &Reference) -> Value {
+        let Some(bookmark) = reference.bookmark else { return Value::Broken };
+        let Some([start, end]) = self.locate(&self.map.bookmarks[bookmark as usize]) else { return Value::Broken };
+        let side = if start.token < showing.token { "above" } else { "below" };
+        let (line, words) = (self.line_of(start.token), start.token..end.token);
+        let from = match reference.shows {
+            Shows::Words if reference.has_side => return Value::Is(side.to_owned()),
+            Shows::Words if words.is_empty() => return Value::Broken,
+            Shows::Words if words.len() > LONGEST_TARGET || end.token > line.tokens.end => return Value::Unknown,
+            Shows::Words if words.contains(&showing.token) => return Value::Unknown,
+            Shows::Words => {
+                let (words, stored) = (self.words(words).trim_end_matches('\n').to_owned(), &showing.object.shown);
+                return Value::Is(if words.to_lowercase() == stored.to_lowercase() { stored.clone() } else { words });
+            }
+            Shows::OwnNumber => usize::MAX,
+            Shows::FullNumber => 0,
+            Shows::RelativeNumber => {
+                let both = line.number.zip(self.line_of(showing.token).number);
+                both.map_or(0, |(target, own)| target.shared_levels(&own, self.map))
+            }
+        };
+        let Some(mut cited) = line.number.map(|number| number.cited(self.map, from)) else { return Value::Broken };
+        if reference.is_bare {
+            cited = cited.rsplit(char::is_whitespace).next().unwrap_or_default().to_owned();
+        }
+        Value::Is(if reference.has_side { format!("{cited} {side}") } else { cited })
+    }
+
+    pub(super) fn work_out_objects(&mut self) {
+        let (mut counts, mut numbers) = ([0, 0], FxHashMap::default());
+        for index in 0..self.objects.len() {
+            let showing @ Showing { object, token, .. } = &self.objects[index];
+            self.objects[index].changed = match (object.kind, &object.reference) {
+                (_, Some(reference)) => match self.value(showing, reference) {
+                    Value::Is(now) if now != object.shown && !reference.stale_for.contains(&now) => Some(now),
+                    _ => None,
+                },
+                // In brackets, since after an amount a bare number would read as another amount.
+                (ObjectKind::Footnote | ObjectKind::Endnote, _) if !object.shown.is_empty() => {
+                    let which = usize::from(object.kind == ObjectKind::Endnote);
+                    counts[which] += 1;
+                    let number = format!("[{}]", spell(counts[which], ["decimal", "lowerRoman"][which]));
+                    numbers.insert(object.atoms.start, number.clone());
+                    Some(number)
+                }
+                (ObjectKind::NoteNumber, _) => self.line_of(*token).path.iter().find_map(|&frame| {
+                    let FrameKind::Note(references) = &self.map.frame(frame).kind else { return None };
+                    references.iter().find_map(|atom| numbers.get(atom).cloned())
+                }),
+                (ObjectKind::Image, _) if object.shown.is_empty() => Some("[image]".to_owned()),
+                _ if object.shown.contains('\n') => Some(object.shown.trim_end().replace('\n', "\u{2028}")),
+                _ => None,
+            };
+        }
+    }
+
+    /// A digest of what a table of contents lists.
+    pub(super) fn headings(&self) -> u64 {
+        let headings = self.lines.iter().filter(|line| self.mark(line).look.heading.is_some());
+        let spelt = |line: &super::Line| {
+            line.number.map(|number| number.printed(self.map)).unwrap_or_default() + &self.words(line.tokens.clone())
+        };
+        let hash = blake3::hash(String::from_iter(headings.map(spelt)).as_bytes());
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    pub(crate) fn has_stale_contents(&self) -> bool {
+        self.objects.iter().any(|it| it.object.kind == ObjectKind::Contents) && self.map.headings != [self.headings()]
+    }
+}
+
+/// Completes a new map with what later versions are compared to. `original` is given if the file has tracked changes.
+pub fn note_first_values(map: &mut Map, accepted: &State, original: Option<&State>) {
+    let (mut headings, mut values, mut numbers) = (Vec::new(), FxHashMap::<_, Vec<String>>::default(), Vec::new());
+    for state in original.into_iter().chain([accepted]) {
+        let layout = Layout::new(map, state);
+        headings.push(layout.headings());
+        for showing in &layout.objects {
+            if let Some(Value::Is(value)) = showing.object.reference.as_ref().map(|it| layout.value(showing, it)) {
+                values.entry(showing.object.atoms.start).or_default().push(value);
+            }
+        }
+        let numbered = layout.lines.iter().filter_map(|line| Some((line.paragraph, line.number?)));
+        let cited =
+            numbered.filter(|(_, number)| !number.is_bullet(map)).map(|(at, number)| (at, number.cited(map, 0)));
+        numbers.extend(cited);
+    }
+    headings.dedup();
+    map.headings = headings;
+    for (paragraph, cited) in numbers.into_iter().rev() {
+        map.paragraphs[paragraph].cited_as = cited;
+    }
+    for object in &mut map.objects {
+        if let Some((reference, values)) = object.reference.as_mut().zip(values.remove(&object.atoms.start)) {
+            reference.stale_for = if values.contains(&object.shown) { Vec::new() } else { values };
+        }
+    }
+}

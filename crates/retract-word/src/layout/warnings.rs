@@ -1,0 +1,113 @@
+//! What a reader of the file would not expect.
+
+use rustc_hash::FxHashMap;
+
+use super::references::Value;
+use super::{Kind, Layout};
+use crate::map::ObjectKind;
+use crate::warning::quoted;
+use crate::{Warning, WarningKind};
+
+/// Of one kind. More would not be read.
+const MOST: usize = 100;
+
+const CITING_WORDS: [&str; 8] = ["section", "clause", "paragraph", "article", "subsection", "subclause", "item", "§"];
+
+impl Layout<'_> {
+    /// In the order of the text.
+    pub fn warnings(&self) -> Vec<Warning> {
+        let kinds: [&mut dyn Iterator<Item = _>; 4] = [
+            &mut self.of_fields(),
+            &mut self.of_hidden_text(),
+            &mut self.of_citations(),
+            &mut self.of_unread_content(),
+        ];
+        let all = kinds.into_iter().flat_map(|found| found.take(MOST));
+        let mut all = Vec::from_iter(all.map(|(kind, at, message)| Warning { kind, message, at: Some(at) }));
+        all.sort_by_key(|warning| warning.at);
+        all
+    }
+
+    fn of_fields(&self) -> impl Iterator<Item = (WarningKind, u32, String)> {
+        let has_stale_contents = self.has_stale_contents();
+        self.objects.iter().filter_map(move |showing| {
+            let (object, at) = (showing.object, self.tokens[showing.token].at);
+            if object.kind == ObjectKind::Contents && has_stale_contents {
+                let message = "The headings have changed. Word will offer to update the table of contents.";
+                return Some((WarningKind::StaleContents, at, message.to_owned()));
+            }
+            let (reference, stored) = (object.reference.as_ref()?, quoted(&object.shown));
+            match self.value(showing, reference) {
+                Value::Broken => {
+                    Some((WarningKind::BrokenReference, at, format!("The reference {stored} has lost its target.")))
+                }
+                Value::Is(now) if reference.stale_for.contains(&now) && bare(&now) != bare(&object.shown) => {
+                    let message =
+                        format!("The reference {stored} was out of date in the file. It leads to {}.", quoted(&now));
+                    Some((WarningKind::StaleReference, at, message))
+                }
+                _ => None,
+            }
+        })
+    }
+
+    fn of_hidden_text(&self) -> impl Iterator<Item = (WarningKind, u32, String)> {
+        let hidden = self.lines.iter().flat_map(|line| self.formats(line, line.tokens.clone())).filter(|it| it.hidden);
+        hidden.filter_map(|format| {
+            let words = self.words(self.token_at(format.at)..self.token_at(format.at + format.len));
+            let message = format!("The file has hidden text: {}.", quoted(&words));
+            (!words.trim().is_empty()).then_some((WarningKind::HiddenText, format.at, message))
+        })
+    }
+
+    fn of_unread_content(&self) -> impl Iterator<Item = (WarningKind, u32, String)> {
+        self.map.bookmarks.iter().filter(|it| it.stays).filter_map(|bookmark| {
+            let message = "The file has content here that cannot be read or edited. It goes out as it came.";
+            Some((WarningKind::UnreadContent, self.tokens[self.locate(bookmark)?[0].token].at, message.to_owned()))
+        })
+    }
+
+    /// By each number that a clause came in with and has lost: its number now, unless it is gone.
+    fn renumbered(&self) -> FxHashMap<&str, Option<String>> {
+        let mut changed = FxHashMap::default();
+        for paragraph in self.map.paragraphs.iter().filter(|it| !it.cited_as.is_empty()) {
+            let now = self.start_of(paragraph.atoms.clone()).and_then(|token| self.line_of(token).number);
+            let now = now.map(|number| number.cited(self.map, 0));
+            if now.as_ref() != Some(&paragraph.cited_as) {
+                changed.entry(paragraph.cited_as.rsplit(char::is_whitespace).next().unwrap_or_default()).or_insert(now);
+            }
+        }
+        changed
+    }
+
+    /// Typed references that came with the file. Those written since may well mean the new numbers.
+    fn of_citations(&self) -> impl Iterator<Item = (WarningKind, u32, String)> {
+        let (renumbered, mut citing) = (self.renumbered(), None::<String>);
+        let tokens = if renumbered.is_empty() { &[] } else { &self.tokens[..] };
+        let (words, mut spelt) = (tokens.split(|token| token.ch.is_whitespace()), String::new());
+        words.filter(|word| !word.is_empty()).filter_map(move |word| {
+            spelt.clear();
+            spelt.extend(word.iter().map(|token| token.ch));
+            let stem = spelt.trim_start_matches(['(', '[']).trim_end_matches(['s', 'S']);
+            if CITING_WORDS.iter().any(|known| known.eq_ignore_ascii_case(stem)) {
+                citing = Some(stem.to_owned());
+                return None;
+            }
+            let name = citing.take()?;
+            let mut number = spelt.trim_end_matches(|c: char| !c.is_alphanumeric() && c != ')');
+            if number.matches(')').count() > number.matches('(').count() {
+                number = number[..number.rfind(')')?].trim_end_matches('.');
+            }
+            let goes_on = matches!(&*spelt, "and" | "or" | "to" | "through") || number.starts_with(char::is_numeric);
+            citing = Some(name.clone()).filter(|_| goes_on && !spelt.ends_with('.'));
+            let now = renumbered.get(number).or_else(|| renumbered.get(number.split('(').next()?))?;
+            let fate = now.as_ref().map_or("is gone".to_owned(), |now| format!("is now {now}"));
+            let message = format!("“{name} {number}” is typed, and the clause that had this number {fate}.");
+            (word[0].kind == Kind::Own).then_some((WarningKind::TypedReference, word[0].at, message))
+        })
+    }
+}
+
+fn bare(words: &str) -> String {
+    words.chars().filter(|c| c.is_alphanumeric() || *c == '.').collect::<String>().trim_matches('.').to_owned()
+}

@@ -1,0 +1,92 @@
+//! Turns changes to the words that went out into changes to the Markdown that they came from.
+
+use std::ops::Range;
+
+use super::blocks::{Block, Poured, Shape};
+use crate::{Change, LINE_BREAK};
+
+impl Poured<'_> {
+    fn block_index(&self, glyph: usize) -> usize {
+        self.blocks.partition_point(|block| block.glyphs.end <= glyph)
+    }
+
+    /// The stretches of bytes that a change deletes, and the byte at which it inserts what.
+    fn in_bytes(&self, change: &Change) -> (Vec<Range<usize>>, usize, String) {
+        let gone = change.at as usize..(change.at + change.delete) as usize;
+        let [first, last] = [gone.start, gone.end].map(|glyph| self.block_index(glyph));
+        let Some(block) = self.blocks.get(first) else {
+            let lead = if self.text.is_empty() {
+                0
+            } else {
+                2 - self.text.chars().rev().take(2).take_while(|&c| c == '\n').count()
+            };
+            return (
+                Vec::new(),
+                self.text.len(),
+                "\n".repeat(lead) + &change.insert.trim_end().replace('\n', "\n\n") + "\n",
+            );
+        };
+        let is_at_start = gone.start == block.glyphs.start;
+        let is_lines = is_at_start && (change.insert.is_empty() || change.insert.ends_with('\n') && gone.is_empty());
+        let at = match self.glyphs[..gone.start].last() {
+            _ if is_lines && !matches!(block.shape, Shape::Cell { row, column, .. } if row + column > 0) => {
+                block.prefix.start
+            }
+            Some(before) if gone.is_empty() && !is_at_start && self.glyphs[gone.start].ch != '\n' => before.bytes.end,
+            _ => self.glyphs[gone.start].bytes.start,
+        };
+        let mut deleted = Vec::from_iter(self.glyphs[gone.clone()].iter().map(|glyph| glyph.bytes.clone()));
+        // What is left keeps the prefix of the last line if the lines before that go whole, and otherwise that of the first.
+        let unprefixed = if is_lines { first..last } else { first + 1..(last + 1).min(self.blocks.len()) };
+        let starts_anew = |block: &&Block| block.glyphs.start == gone.end && change.insert.ends_with('\n');
+        deleted.extend(self.blocks[unprefixed].iter().filter(|it| !starts_anew(it)).map(|it| it.prefix.clone()));
+        let near = &self.marks[self.marks.partition_point(|marks| marks.glyphs.end <= gone.start)..];
+        for marks in near.iter().take_while(|it| it.glyphs.end <= gone.end).filter(|it| it.glyphs.start >= gone.start) {
+            if marks.glyphs.start > gone.start || change.insert.is_empty() || change.insert.contains('\n') {
+                deleted.extend(marks.bytes.clone());
+            }
+        }
+        deleted.retain(|bytes| !bytes.is_empty());
+        deleted.sort_by_key(|bytes| bytes.start);
+        deleted.dedup_by(|next, last| {
+            let touches = next.start <= last.end;
+            last.end = if touches { last.end.max(next.end) } else { last.end };
+            touches
+        });
+        (deleted, at, self.spelt(&change.insert, block, at))
+    }
+
+    fn spelt(&self, words: &str, block: &Block, at: usize) -> String {
+        let mut words = words.replace(LINE_BREAK, "<br>");
+        for sign in ['*', '`'].into_iter().filter(|&sign| words.matches(sign).count() > 1).collect::<Vec<_>>() {
+            words = words.replace(sign, &format!("\\{sign}"));
+        }
+        let gap = &self.text[self.glyphs[block.glyphs.end - 1].bytes.clone()];
+        let end = if gap.contains('\r') { "\r\n" } else { "\n" };
+        match block.shape {
+            Shape::Cell { row, column, .. } if row + column > 0 || at > block.prefix.start => {
+                words.replace('|', "\\|").replace('\n', "<br>")
+            }
+            _ if self.text.contains(&end.repeat(2)) => words.replace('\n', &end.repeat(2)),
+            _ => words.replace('\n', end),
+        }
+    }
+
+    /// `chars_before` counts the characters before a byte.
+    pub fn changes(&self, changes: &[Change], chars_before: impl Fn(usize) -> u32) -> Vec<Change> {
+        let mut all = Vec::<Change>::new();
+        for change in changes {
+            let (mut deleted, at, mut insert) = self.in_bytes(change);
+            if !insert.is_empty() && deleted.is_empty() {
+                deleted.push(at..at);
+            }
+            for bytes in deleted {
+                let floor = all.last().map_or(0, |last| last.at + last.delete);
+                let [at, end] = [bytes.start, bytes.end].map(|byte| chars_before(byte).max(floor));
+                let insert = std::mem::take(&mut insert);
+                all.push(Change { at, delete: end - at, insert, sources: Vec::new(), by: change.by });
+            }
+        }
+        all
+    }
+}

@@ -1,0 +1,117 @@
+//! Text and Markdown documents. They are poured into a built-in package, and then go out and come back as any file does.
+
+mod back;
+mod blocks;
+mod inline;
+mod package;
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use blocks::{Poured, Shape};
+
+use crate::map::FrameKind;
+use crate::{Error, Export, Exported, Map, Opened, Reply, Source, State, Thread};
+
+/// One version of the text, as it goes out.
+struct Version<'a> {
+    source: &'a State,
+    /// The byte at which each of its characters starts.
+    starts: Vec<u32>,
+    poured: &'a Poured<'a>,
+}
+
+impl<'a> Version<'a> {
+    fn new((source, poured): (&'a State, &'a Poured<'a>)) -> Self {
+        Self { source, starts: source.text().char_indices().map(|(at, _)| at as u32).collect(), poured }
+    }
+
+    fn chars_before(&self, byte: usize) -> u32 {
+        self.starts.partition_point(|&start| (start as usize) < byte) as u32
+    }
+
+    /// Its words as the atoms from `first` on, each with the slot and the author that it has in the source.
+    fn state(&self, first: u32) -> State {
+        let (mut state, mut words) = (State::default(), String::new());
+        let follows = |a: &blocks::Glyph, b: &blocks::Glyph| {
+            a.bytes.end == b.bytes.start && [a, b].iter().all(|it| it.ch != '\n' && it.bytes.len() == it.ch.len_utf8())
+        };
+        for mut row in self.poured.glyphs.chunk_by(follows) {
+            while let Some(glyph) = row.first() {
+                // A mark is known by its line's end or its cell's bar, and an escaped sign by itself.
+                let own = self.poured.text[glyph.bytes.clone()].find(|c| c == glyph.ch || glyph.ch == '\n' && c == '|');
+                let at = self.chars_before(glyph.bytes.start + own.unwrap_or(0));
+                let found = self.source.at(at).filter(|_| own.is_some() || glyph.ch != '\n');
+                let stretches = &self.source.stretches;
+                let end = stretches.get(stretches.partition_point(|it| it.end <= at)).map_or(at + 1, |it| it.end);
+                let taken;
+                (taken, row) = row.split_at(row.len().min((end - at) as usize));
+                words.clear();
+                words.extend(taken.iter().map(|glyph| glyph.ch));
+                let (slot, by) = found.map_or((None, None), |(slot, _, by)| (slot, by));
+                state.push(&words, slot, Source::Own(first + state.chars()), by);
+            }
+        }
+        state
+    }
+
+    /// Those of its tables and rows in order: the slot that each begins with, and its width.
+    fn keys(&self) -> impl Iterator<Item = u64> {
+        self.poured.blocks.iter().flat_map(|block| match block.shape {
+            Shape::Cell { row, column: 0, columns } => {
+                let slot = self.source.at(self.chars_before(block.prefix.start)).and_then(|(slot, ..)| slot);
+                std::iter::repeat_n(rustc_hash::FxBuildHasher.hash_one((slot, columns)), if row == 0 { 2 } else { 1 })
+            }
+            _ => std::iter::repeat_n(0, 0),
+        })
+    }
+
+    fn glyphs_of(&self, chars: &Range<u32>) -> Range<u32> {
+        let byte = |at: u32| self.starts.get(at as usize).map_or(usize::MAX, |&start| start as usize);
+        let before = |at: u32| self.poured.glyphs.partition_point(|glyph| glyph.bytes.start < byte(at)) as u32;
+        before(chars.start)..before(chars.end)
+    }
+
+    fn chars_of(&self, glyphs: Range<u32>) -> Range<u32> {
+        let bytes = |at: u32| self.poured.glyphs.get(at as usize).map_or(usize::MAX..usize::MAX, |it| it.bytes.clone());
+        self.chars_before(bytes(glyphs.start).start)..self.chars_before(bytes(glyphs.end.max(glyphs.start + 1) - 1).end)
+    }
+}
+
+/// Pours texts into one file, and lets `then` have that, its map, and each text as it stands there.
+fn pour<T>(sources: &[&State], then: impl FnOnce(&[u8], &Map, &[(Version, State)]) -> T) -> Result<T, Error> {
+    let poured = Vec::from_iter(sources.iter().map(|source| Poured::new(source.text())));
+    let (file, mut first) = (package::build(&poured), 0);
+    let with_state = |version| {
+        let state = Version::state(&version, first);
+        first += state.chars();
+        (version, state)
+    };
+    let versions = Vec::from_iter(sources.iter().copied().zip(&poured).map(Version::new).map(with_state));
+    let mut map = crate::open(&file)?.map;
+    let keyed = map.frames.iter_mut().filter(|frame| matches!(frame.kind, FrameKind::Table | FrameKind::Row { .. }));
+    keyed.zip(versions.iter().flat_map(|(version, _)| version.keys())).for_each(|(frame, key)| frame.key = key);
+    Ok(then(&file, &map, &versions))
+}
+
+/// [`crate::export`] for a document that did not come from a file. The sources of its states do not matter.
+pub fn export_text(export: &Export) -> Result<Exported, Error> {
+    pour(&Vec::from_iter([export.now].into_iter().chain(export.base)), |file, map, versions| {
+        let (version, now) = &versions[0];
+        let moved = |thread: &Thread| Thread { range: version.glyphs_of(&thread.range), ..thread.clone() };
+        let (threads, base) = (Vec::from_iter(export.threads.iter().map(moved)), versions.get(1).map(|(_, base)| base));
+        crate::export(file, map, &Export { now, base, threads: &threads, ..*export })
+    })?
+}
+
+/// [`crate::compare`] for such a document.
+pub fn compare_text(base: &State, returned: &Opened) -> Result<Reply, Error> {
+    pour(&[base], |_, map, versions| {
+        let (version, state) = &versions[0];
+        let mut reply = crate::compare(map, state, returned);
+        reply.changes = version.poured.changes(&reply.changes, |byte| version.chars_before(byte));
+        reply.not_applied.iter_mut().for_each(|it| it.at = version.chars_of(it.at..it.at).start);
+        reply.threads.iter_mut().for_each(|thread| thread.range = version.chars_of(thread.range.clone()));
+        reply
+    })
+}

@@ -1,0 +1,139 @@
+//! Gathers the pieces of a field into one object. Each is an object by itself until the field ends, and stays one if it
+//! never does.
+
+use std::ops::Range;
+
+use super::blocks::{Context, Reader};
+use crate::map::{Atom, Embedded, FrameKind, Leaf, ObjectKind, Reference, Shows};
+
+/// Word's own limit is 20.
+const DEEPEST: usize = 24;
+
+pub struct OpenField {
+    start: Atom,
+    first_span: usize,
+    first_object: usize,
+    code: String,
+    result: Option<Atom>,
+    form_value: Option<String>,
+}
+
+impl Reader {
+    fn piece(&mut self, leaf: Leaf, context: Context) {
+        self.object(ObjectKind::Other, String::new(), leaf, context);
+    }
+
+    pub fn begin_field(&mut self, leaf: Leaf, form_value: Option<String>, context: Context) {
+        let (start, first_span, first_object) = (self.next_atom(), self.map.spans.len(), self.map.objects.len());
+        self.fields.push(OpenField { start, first_span, first_object, code: String::new(), result: None, form_value });
+        self.piece(leaf, context);
+    }
+
+    pub fn field_code(&mut self, code: &str, context: Context) {
+        let is_deleted =
+            |field: &OpenField| self.tracks[field.first_span].deleted.is_none() && context.track.deleted.is_some();
+        if let Some(field) = self.fields.last_mut().filter(|field| !is_deleted(field)) {
+            field.code.push_str(code);
+        }
+        self.piece(Leaf::Code(code.to_owned()), context);
+    }
+
+    pub fn separate_field(&mut self, context: Context) {
+        self.piece(Leaf::Separate, context);
+        let next = self.next_atom();
+        self.fields.last_mut().map(|field| field.result.get_or_insert(next));
+    }
+
+    pub fn end_field(&mut self, context: Context) {
+        let last = self.next_atom();
+        self.piece(Leaf::End, context);
+        let Some(field) = self.fields.pop().filter(|_| self.fields.len() < DEEPEST) else { return };
+        let (atoms, result) = (field.start..last + 1, field.result.unwrap_or(last)..last);
+        let name = field.code.split_whitespace().next().unwrap_or_default().to_ascii_uppercase();
+        if name == "HYPERLINK" && self.make_link(&field, &result) {
+            return;
+        }
+        // Words that outlast a field which is tracked as a whole must not come and go with it.
+        let (own, mut inner) = (self.tracks[field.first_span], self.tracks[field.first_span..].iter());
+        if inner
+            .any(|it| own.deleted.is_some() && it.deleted.is_none() || own.inserted.is_some() && it.inserted.is_none())
+        {
+            return;
+        }
+        self.accept_inside(&field);
+        let inner = self.map.objects.split_off(field.first_object);
+        self.map.objects.push(Embedded {
+            kind: if name == "TOC" { ObjectKind::Contents } else { ObjectKind::Field },
+            chars: self.chars[atoms.start as usize..].iter().collect(),
+            shown: field.form_value.unwrap_or_else(|| self.shown(result.clone(), &inner)),
+            reference: (name == "REF" && field.result.is_some()).then(|| reference(&field.code, result)).flatten(),
+            pictures: 0,
+            atoms,
+        });
+    }
+
+    fn accept_inside(&mut self, field: &OpenField) {
+        let (own, mut end) = (self.tracks[field.first_span], self.chars.len());
+        for (span, track) in self.map.spans.iter().zip(&mut self.tracks).skip(field.first_span).rev() {
+            self.accepted += usize::from(track.inserted.is_some() && own.inserted.is_none());
+            if track.deleted.is_some() && own.deleted.is_none() {
+                self.chars[span.start as usize..end].fill('\0');
+                self.accepted += 1;
+            }
+            (*track, end) = (own, span.start as usize);
+        }
+    }
+
+    fn shown(&self, Range { start: mut atom, end }: Range<Atom>, inner: &[Embedded]) -> String {
+        let (mut shown, mut inner) =
+            (String::new(), inner.iter().skip_while(move |it| it.atoms.start < atom).peekable());
+        while atom < end {
+            let c = self.chars[atom as usize];
+            match inner.next_if(|object| object.atoms.start == atom) {
+                Some(object) => {
+                    shown.push_str(if c == '\0' { "" } else { &object.shown });
+                    atom = object.atoms.end;
+                }
+                None => {
+                    shown.extend((c != '\0').then_some(c));
+                    atom += 1;
+                }
+            }
+        }
+        shown
+    }
+
+    /// Makes a frame of a link's field, so that its words can be edited, unless it is more than words in one paragraph.
+    fn make_link(&mut self, field: &OpenField, result: &Range<Atom>) -> bool {
+        let spans = &self.map.spans[field.first_span..];
+        let parent = spans[0].frame;
+        let has_inner_field = self.map.objects[field.first_object..].iter().any(|it| it.kind == ObjectKind::Field);
+        let is_plain = spans.iter().all(|span| span.frame == parent && span.leaf != Leaf::Mark);
+        if result.is_empty() || has_inner_field || !is_plain || !self.fields.is_empty() {
+            return false;
+        }
+        let frame = self.add_frame(FrameKind::LinkField(field.code.clone()), Some(parent), Default::default());
+        self.map.frames[frame as usize].atoms = result.clone();
+        self.map.spans[field.first_span..].iter_mut().for_each(|span| span.frame = frame);
+        let inner = self.map.objects.split_off(field.first_object);
+        self.map.objects.extend(inner.into_iter().filter(|object| result.contains(&object.atoms.start)));
+        self.chars[field.start as usize..result.start as usize].fill('\0');
+        self.chars[result.end as usize..].fill('\0');
+        true
+    }
+}
+
+fn reference(code: &str, result: Range<Atom>) -> Option<Box<Reference>> {
+    let code = code.to_lowercase();
+    let has = |switch: &str| code.split('\\').skip(1).any(|rest| rest.trim() == switch);
+    let numbers = [("w", Shows::FullNumber), ("r", Shows::RelativeNumber), ("n", Shows::OwnNumber)];
+    Some(Box::new(Reference {
+        target: code.split([' ', '\\']).filter(|word| !word.is_empty()).nth(1)?.trim_matches('"').to_owned(),
+        bookmark: None,
+        shows: numbers.iter().find(|(switch, _)| has(switch)).map_or(Shows::Words, |&(_, shows)| shows),
+        is_bare: has("t"),
+        has_side: has("p"),
+        result,
+        stale_for: Vec::new(),
+    }))
+}

@@ -1,0 +1,128 @@
+//! Reads what a paragraph holds into atoms.
+
+use roxmltree::Node;
+
+use super::blocks::{Context, Reader, is_props, wrapper};
+use super::{cuts, objects};
+use crate::map::{Embedded, Leaf, ObjectKind, Site, Span};
+use crate::xml::{self, Bytes, R, child};
+use crate::{LINE_BREAK, OBJECT};
+
+impl Reader {
+    pub fn inline(&mut self, parent: Node, context: Context) {
+        for node in xml::elements(parent) {
+            match xml::name(node) {
+                "r" => {
+                    let props = child(node, "rPr");
+                    let track = self.revisions.marked(props, context.track);
+                    self.is_tracked |= track != context.track;
+                    self.note_namespaces(node);
+                    let context = self.with_props(node, props, Context { track, ..context });
+                    xml::elements(node).for_each(|leaf| self.leaf(leaf, context));
+                }
+                "ins" | "del" | "moveFrom" | "moveTo" => {
+                    let track = self.revisions.under(node, context.track);
+                    self.is_tracked = true;
+                    self.inline(node, Context { track, ..context });
+                }
+                "hyperlink" | "sdt" | "smartTag" | "customXml" | "dir" | "bdo" => {
+                    let start = self.next_atom();
+                    self.wrapped(wrapper(node), node, context, Self::inline);
+                    if xml::name(node) == "sdt" {
+                        self.keep_if_empty(node, start, Site::Inside);
+                    }
+                }
+                // Only the long form of a field can be tracked, so that is how it is written.
+                "fldSimple" => {
+                    let props = child(node, "r").and_then(|run| child(run, "rPr"));
+                    let own = self.with_props(node, props, context);
+                    self.begin_field(Leaf::Begin, None, own);
+                    self.field_code(node.attribute("instr").unwrap_or_default(), own);
+                    self.separate_field(own);
+                    self.inline(node, context);
+                    self.end_field(own);
+                }
+                "fldData" => {}
+                "" if node.has_children() => self.embedded(node, Leaf::Bare(Bytes::of(node)), context),
+                _ if is_props(node) => {}
+                _ => self.other(node, Site::Inside),
+            }
+        }
+    }
+
+    fn leaf(&mut self, node: Node, context: Context) {
+        let whole = Leaf::InRun(Bytes::of(node));
+        match xml::name(node) {
+            "rPr" | "lastRenderedPageBreak" | "annotationRef" => {}
+            "t" | "delText" => self.text(&objects::text_of(node), context),
+            "tab" => self.text("\t", context),
+            "noBreakHyphen" => self.push('\u{2011}', whole, context),
+            "softHyphen" => self.push('\u{ad}', whole, context),
+            "ptab" => self.push('\t', whole, context),
+            "br" if matches!(node.attribute("type"), Some("page" | "column")) => {
+                self.object(ObjectKind::PageBreak, String::new(), whole, context)
+            }
+            "br" | "cr" => self.push(LINE_BREAK, whole, context),
+            "instrText" | "delInstrText" => self.field_code(node.text().unwrap_or_default(), context),
+            "fldChar" => match node.attribute("fldCharType") {
+                Some("begin") => self.begin_field(whole, child(node, "ffData").and_then(objects::form_value), context),
+                Some("separate") => self.separate_field(context),
+                _ => self.end_field(context),
+            },
+            "commentReference" => self.note_comment(node, self.next_atom()),
+            name @ ("footnoteReference" | "endnoteReference") => {
+                let (is_endnote, atom) = (name == "endnoteReference", self.next_atom());
+                let id = node.attribute("id").unwrap_or_default().to_owned();
+                self.notes.entry((is_endnote, id)).or_default().push(atom);
+                // It shows a number, which is counted later, unless a mark of its own follows.
+                let is_counted = !matches!(node.attribute("customMarkFollows"), Some("1" | "true" | "on"));
+                let kind = if is_endnote { ObjectKind::Endnote } else { ObjectKind::Footnote };
+                self.object(kind, if is_counted { "1" } else { "" }.to_owned(), whole, context);
+            }
+            _ => self.embedded(node, whole, context),
+        }
+    }
+
+    fn text(&mut self, text: &str, context: Context) {
+        for (index, words) in text.split(OBJECT).enumerate() {
+            if index > 0 {
+                self.object(ObjectKind::Other, String::new(), Leaf::Text, context);
+            }
+            let mut chars = words.chars().map(|c| if c == '\n' { ' ' } else { c });
+            let goes_on = self.map.spans.last().is_some_and(|last| {
+                (&last.leaf, last.props) == (&Leaf::Text, context.props) && self.chars.last() != Some(&OBJECT)
+            });
+            if !goes_on && let Some(first) = chars.next() {
+                self.push(first, Leaf::Text, context);
+            }
+            self.chars.extend(chars);
+        }
+    }
+
+    /// Adds an atom that starts a span.
+    pub fn push(&mut self, c: char, leaf: Leaf, Context { frame, track, props, switches }: Context) {
+        self.map.spans.push(Span { start: self.next_atom(), frame, props, switches, leaf });
+        self.tracks.push(track);
+        self.chars.push(c);
+    }
+
+    /// Adds an object of one atom.
+    pub fn object(&mut self, kind: ObjectKind, shown: String, leaf: Leaf, context: Context) {
+        let atoms = self.next_atom()..self.next_atom() + 1;
+        self.map.objects.push(Embedded { atoms, kind, chars: OBJECT.into(), shown, reference: None, pictures: 0 });
+        self.push(OBJECT, leaf, context);
+    }
+
+    fn embedded(&mut self, node: Node, leaf: Leaf, context: Context) {
+        self.accepted += cuts::accept_inside(node, self.story_mut());
+        let mut pictures = Vec::new();
+        for inner in node.descendants() {
+            self.note_comment(inner, self.next_atom() + u32::from(xml::name(inner) != "commentRangeStart"));
+            let links = inner.attributes().filter(|link| link.namespace() == Some(R));
+            pictures.extend(links.filter_map(|link| self.pictures.get(link.value()).copied()));
+        }
+        let (kind, shown) = objects::describe(node);
+        self.object(kind, shown, leaf, context);
+        self.map.objects.last_mut().expect("it was just added").pictures = pictures.first().copied().unwrap_or(0);
+    }
+}

@@ -1,0 +1,298 @@
+//! Reads a file into its text, its map, its tracked changes and its comments.
+
+mod blocks;
+mod comments;
+mod cuts;
+mod fields;
+mod inline;
+mod objects;
+mod styles;
+mod tracking;
+
+use std::ops::Range;
+
+use roxmltree::{Document, Node};
+use rustc_hash::FxHashSet;
+
+use blocks::Reader;
+pub use comments::{Comment, Thread};
+pub(crate) use cuts::PRIVATE_PROPERTIES;
+pub(crate) use objects::legible;
+use styles::Styles;
+pub use tracking::{Author, Track};
+
+use crate::map::{Atom, Part, Stride};
+use crate::package::{CONTENT_TYPES, Package, Relationship};
+use crate::{Error, Map, OBJECT, Source, State, Warning, WarningKind, layout, xml};
+
+/// The custom property that tells which export a file came from.
+pub(crate) const STAMP: &str = "RetractExport";
+
+/// Characters that are consecutive atoms, and that the same authors inserted and deleted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    pub text: String,
+    pub atoms: Range<u32>,
+    pub track: Track,
+}
+
+/// All that a file says. Offsets are into its text with every change accepted.
+#[derive(Clone, Debug)]
+pub struct Opened {
+    pub map: Map,
+    /// The whole text, with what is tracked as inserted and what as deleted.
+    pub pieces: Vec<Piece>,
+    /// Those of the tracked changes, once for each of their dates.
+    pub authors: Vec<Author>,
+    pub threads: Vec<Thread>,
+    pub warnings: Vec<Warning>,
+    pub stamp: Option<String>,
+}
+
+impl Opened {
+    /// The text with every tracked change rejected. A character's slot is its atom.
+    pub fn original(&self) -> State {
+        self.state(|track| track.inserted.is_none())
+    }
+
+    /// The same with every one accepted.
+    pub fn accepted(&self) -> State {
+        self.state(|track| track.deleted.is_none())
+    }
+
+    fn state(&self, shows: fn(Track) -> bool) -> State {
+        let mut state = State::default();
+        for Piece { text, atoms, track } in self.pieces.iter().filter(|piece| shows(piece.track)) {
+            state.push(text, Some(atoms.start), Source::Own(atoms.start), track.inserted.or(track.deleted));
+        }
+        state
+    }
+}
+
+/// A package, and which of its parts have been found to be sound XML.
+struct Parts<'a> {
+    package: Package<'a>,
+    parsed: FxHashSet<usize>,
+}
+
+impl Parts<'_> {
+    /// Lets `read` have the root of a part, unless that is missing.
+    fn with<T>(
+        &mut self,
+        name: &str,
+        read: impl FnOnce(&mut Self, Option<Node>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.parsed.extend(self.package.find(name));
+        let text = self.package.text(name)?;
+        let document = text.as_deref().map(|text| xml::parse(name, text)).transpose()?;
+        read(self, document.as_ref().map(Document::root_element))
+    }
+
+    /// The name of the main part, if this is a document that can be read.
+    fn main(&mut self, top: &[Relationship]) -> Result<String, Error> {
+        let main = top.iter().find(|link| link.kind == "officeDocument" && !link.is_external).ok_or(Error::NotWord)?;
+        let types = self.with(CONTENT_TYPES, |_, root| {
+            let types = xml::elements(root.ok_or(Error::NotWord)?).filter_map(|node| node.attribute("ContentType"));
+            Ok(Vec::from_iter(types.map(str::to_ascii_lowercase)))
+        })?;
+        let has = |is_it: fn(&str) -> bool| types.iter().any(|kind| is_it(kind));
+        let has_project = self.package.names.iter().any(|name| name.to_ascii_lowercase().ends_with("vbaproject.bin"));
+        if has(|kind| kind.ends_with("main+xml") && !kind.contains("word")) {
+            Err(Error::NotWord)
+        } else if has_project || has(|kind| kind.ends_with("main+xml") && kind.contains("macroenabled")) {
+            Err(Error::Macros)
+        } else if main.full_kind.contains("purl.oclc.org") {
+            Err(Error::Strict)
+        } else {
+            Ok(main.target.clone())
+        }
+    }
+
+    fn story(&self, reader: &mut Reader, name: &str, part: Part, content: Node, is_printed: bool) -> Result<(), Error> {
+        let checksum = |link: Relationship| {
+            let index = self.package.find(&link.target).filter(|_| link.kind == "image")?;
+            Some((link.id, self.package.zip.by_index_data(index).ok()?.crc32()))
+        };
+        reader.pictures = self.package.relationships(name)?.into_iter().filter_map(checksum).collect();
+        reader.story(name, part, content, is_printed);
+        if reader.chars.len() > MOST_ATOMS { Err(Error::TooLarge("10 million characters")) } else { Ok(()) }
+    }
+
+    fn stories(&mut self, reader: &mut Reader, main: &str, links: &[Relationship]) -> Result<(), Error> {
+        let has_even = self.with(target(links, "settings"), |_, root| {
+            Ok(root.and_then(|root| xml::child(root, "evenAndOddHeaders")).is_some_and(xml::is_on))
+        })?;
+        let printed = self.with(main, |parts, root| {
+            let root = root.ok_or_else(|| Error::in_part(main, "the main part is missing"))?;
+            let is_strict = root.tag_name().namespace().is_some_and(|uri| uri.contains("purl.oclc.org"));
+            let body = xml::child(root, "body").ok_or(if is_strict { Error::Strict } else { Error::NotWord })?;
+            parts.story(reader, main, Part::Body, body, true)?;
+            Ok(printed_margins(body, has_even))
+        })?;
+        let kinds = [
+            ("footnotes", Part::Footnote),
+            ("endnotes", Part::Endnote),
+            ("header", Part::Header),
+            ("footer", Part::Footer),
+        ];
+        for (kind, part) in kinds {
+            let mut found = Vec::from_iter(links.iter().filter(|link| link.kind == kind && !link.is_external));
+            found.sort_by_key(|link| (link.target.len(), &link.target, !printed.contains(&link.id)));
+            for Relationship { id, target, .. } in found {
+                if self.package.find(target).is_some_and(|index| !self.parsed.contains(&index)) {
+                    self.with(target, |parts, root| {
+                        root.map_or(Ok(()), |root| parts.story(reader, target, part, root, printed.contains(id)))
+                    })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// An export copies or cleans these, so they must be sound too. Custom XML never goes out.
+    fn check_the_rest(&mut self) -> Result<(), Error> {
+        for index in 0..self.package.names.len() {
+            let name = self.package.names[index].to_ascii_lowercase();
+            let is_xml = (name.ends_with(".xml") || name.ends_with(".rels")) && !name.starts_with("customxml/");
+            if is_xml && !self.parsed.contains(&index) {
+                self.with(&name, |_, _| Ok(()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// As many as a document may have characters.
+const MOST_ATOMS: usize = 10_000_000;
+
+fn target<'a>(links: &'a [Relationship], kind: &str) -> &'a str {
+    links.iter().find(|link| link.kind == kind && !link.is_external).map_or("", |link| &link.target)
+}
+
+/// The relationships of the headers and footers that some page has.
+fn printed_margins(body: Node, has_even: bool) -> FxHashSet<String> {
+    let is_reference = |node: &Node| matches!(node.tag_name().name(), "headerReference" | "footerReference");
+    let is_printed = |node: &Node| match node.attribute("type") {
+        Some("first") => node.next_siblings().take(64).any(|it| xml::name(it) == "titlePg" && xml::is_on(it)),
+        Some("even") => has_even,
+        _ => true,
+    };
+    let references = body.descendants().filter(is_reference).filter(is_printed);
+    references.filter_map(|node| Some(node.attribute((xml::R, "id"))?.to_owned())).collect()
+}
+
+/// Reads a .docx. Time and memory are in proportion to its unpacked size, which is limited.
+pub fn open(file: &[u8]) -> Result<Opened, Error> {
+    let mut parts = Parts { package: Package::open(file)?, parsed: FxHashSet::default() };
+    parts.package.check()?;
+    let top = parts.package.relationships("")?;
+    let main = parts.main(&top)?;
+    let links = parts.package.relationships(&main)?;
+    if !target(&links, "vbaProject").is_empty() {
+        return Err(Error::Macros);
+    }
+    let mut reader = Reader::default();
+    reader.styles = parts.with(target(&links, "styles"), |parts, styles| {
+        parts.with(target(&links, "numbering"), |_, numbering| Ok(Styles::read(styles, numbering)))
+    })?;
+    parts.stories(&mut reader, &main, &links)?;
+    let stamp = parts.with(target(&top, "custom-properties"), |_, root| {
+        let stamp = root.into_iter().flat_map(xml::elements).find(|node| node.attribute("name") == Some(STAMP));
+        Ok(stamp.and_then(|stamp| Some(stamp.first_element_child()?.text()?.trim().to_owned())))
+    })?;
+    let pieces = reader.pieces();
+    let accepted = Accepted::of(&pieces);
+    let threads = parts.with(target(&links, "comments"), |parts, all| {
+        let range_of = |id: &str| {
+            let [start, end, reference] = *reader.comments.get(id)?;
+            Some(accepted.words_at(start.or(end).or(reference)?..end.or(reference).or(start)?))
+        };
+        parts.with(target(&links, "commentsExtended"), |_, extended| {
+            Ok(all.map(|all| comments::threads(all, extended, range_of)).unwrap_or_default())
+        })
+    })?;
+    parts.check_the_rest()?;
+
+    let Reader { mut map, styles, revisions, accepted: changes, .. } = reader;
+    (map.styles, map.levels, map.lists) = (styles.names, styles.levels, styles.lists);
+    let mut opened = Opened { map, pieces, authors: revisions.authors, threads, warnings: Vec::new(), stamp };
+    let (accepted, original) = (opened.accepted(), (!opened.authors.is_empty()).then(|| opened.original()));
+    layout::note_first_values(&mut opened.map, &accepted, original.as_ref());
+    opened.warnings = crate::Layout::new(&opened.map, &accepted).warnings();
+    if changes > 0 {
+        let message = format!("Tracked changes of format, or inside fields and text boxes, were accepted: {changes}.");
+        opened.warnings.push(Warning { kind: WarningKind::AcceptedChanges, message, at: None });
+    }
+    Ok(opened)
+}
+
+impl Reader {
+    /// The characters of the text. Also completes the map with what follows from all atoms.
+    fn pieces(&mut self) -> Vec<Piece> {
+        let (map, mut pieces) = (&mut self.map, Vec::<Piece>::new());
+        for (index, &track) in self.tracks.iter().enumerate() {
+            let mut atoms = map.span_atoms(index);
+            let mut chars = &self.chars[atoms.start as usize..atoms.end as usize];
+            match map.object(atoms.start) {
+                _ if chars[0] == '\0' => {
+                    map.silent.extend(atoms);
+                    continue;
+                }
+                Some(object) if object.atoms.start < atoms.start => continue,
+                Some(_) => (chars, atoms.end) = (&[OBJECT], atoms.start + 1),
+                None => {}
+            }
+            match pieces.last_mut().filter(|last| (last.atoms.end, last.track) == (atoms.start, track)) {
+                Some(last) => {
+                    last.text.extend(chars);
+                    last.atoms.end = atoms.end;
+                }
+                None => pieces.push(Piece { text: chars.iter().collect(), atoms, track }),
+            }
+        }
+        let mut at = 0;
+        for Piece { atoms, .. } in pieces.iter().filter(|piece| piece.track.inserted.is_none()) {
+            map.original.push(Stride { at, atom: atoms.start });
+            at += atoms.len() as u32;
+        }
+        for reference in map.objects.iter_mut().filter_map(|object| object.reference.as_mut()) {
+            let bookmark = self.bookmark_names.get(&reference.target).copied();
+            reference.bookmark = bookmark.filter(|&index| (index as usize) < map.bookmarks.len());
+        }
+        pieces
+    }
+}
+
+/// The text with every change accepted, and the atom of each character.
+struct Accepted {
+    chars: Vec<char>,
+    atoms: Vec<Atom>,
+}
+
+impl Accepted {
+    fn of(pieces: &[Piece]) -> Self {
+        let shown = || pieces.iter().filter(|piece| piece.track.deleted.is_none());
+        let atoms = shown().flat_map(|piece| piece.atoms.clone()).collect();
+        Self { chars: shown().flat_map(|piece| piece.text.chars()).collect(), atoms }
+    }
+
+    /// Where some atoms show. If none does, that is the nearest word, since a thread on nothing would not go out again.
+    fn words_at(&self, atoms: Range<Atom>) -> Range<u32> {
+        const REACH: usize = 60;
+        let [mut start, mut end] = [atoms.start, atoms.end].map(|atom| self.atoms.partition_point(|&it| it < atom));
+        if start >= end {
+            let word = |chars: &mut dyn Iterator<Item = &char>| {
+                let mut line = chars.take(REACH).take_while(|&&c| c != '\n').peekable();
+                std::iter::from_fn(|| line.next_if(|c| c.is_whitespace())).count()
+                    + line.take_while(|c| !c.is_whitespace()).count()
+            };
+            end = start;
+            start -= word(&mut self.chars[..end].iter().rev());
+            if start == end {
+                end = (end + word(&mut self.chars[end..].iter()).max(1)).min(self.chars.len());
+                start = start.min(end.saturating_sub(1));
+            }
+        }
+        start as u32..end as u32
+    }
+}

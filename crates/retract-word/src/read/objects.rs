@@ -1,0 +1,94 @@
+//! What an element that is not words is, and what it shows.
+
+use std::borrow::Cow;
+
+use roxmltree::Node;
+
+use super::cuts::is_deleted;
+use crate::map::ObjectKind;
+use crate::xml::{self, child};
+
+/// The characters of a `w:t`. Word drops the spaces at its ends unless it is told to keep them.
+pub fn text_of<'a>(node: Node<'a, '_>) -> Cow<'a, str> {
+    let is_space = |c: char| matches!(c, ' ' | '\t' | '\n' | '\r');
+    let mut pieces = node.children().filter(Node::is_text).filter_map(|piece| piece.text());
+    let first = Cow::from(pieces.next().unwrap_or_default());
+    let text = pieces.fold(first, |text, piece| text + piece);
+    let keeps = || node.ancestors().find_map(|it| it.attribute((roxmltree::NS_XML_URI, "space"))) == Some("preserve");
+    let trimmed = text.trim_matches(is_space);
+    if trimmed.len() == text.len() || keeps() { text } else { trimmed.to_owned().into() }
+}
+
+/// The words inside an element with its changes accepted, one paragraph a line.
+pub fn words(node: Node) -> String {
+    fn gather(node: Node, out: &mut String) {
+        match node.tag_name().name() {
+            "t" => out.push_str(&text_of(node)),
+            "tab" if !node.has_attribute("pos") => out.push('\t'),
+            "br" | "cr" => out.push('\n'),
+            "noBreakHyphen" => out.push('\u{2011}'),
+            "textpath" => out.push_str(node.attribute("string").unwrap_or_default()),
+            // Each branch holds the same, for another reader.
+            "AlternateContent" => node.first_element_child().into_iter().for_each(|branch| gather(branch, out)),
+            _ if is_deleted(node) => {}
+            name => {
+                xml::elements(node).for_each(|inner| gather(inner, out));
+                out.extend((name == "p").then_some('\n'));
+            }
+        }
+    }
+    let mut out = String::new();
+    gather(node, &mut out);
+    out.truncate(out.trim_end_matches('\n').len());
+    out
+}
+
+pub fn describe(node: Node) -> (ObjectKind, String) {
+    let has = |names: &[&str]| node.descendants().any(|inner| names.contains(&inner.tag_name().name()));
+    match node.tag_name().name() {
+        "footnoteRef" | "endnoteRef" => (ObjectKind::NoteNumber, String::new()),
+        "sym" => {
+            let code = node.attribute("char").and_then(|code| u32::from_str_radix(code, 16).ok());
+            (ObjectKind::Symbol, code.and_then(char::from_u32).map(legible).into_iter().collect())
+        }
+        _ if has(&["txbxContent", "textpath"]) => (ObjectKind::TextBox, words(node)),
+        _ if has(&["oMath"]) => (ObjectKind::Equation, words(node)),
+        _ if has(&["drawing", "pict", "object"]) => (ObjectKind::Image, words(node)),
+        _ => (ObjectKind::Other, words(node)),
+    }
+}
+
+/// A character of the fonts Symbol and Wingdings as Unicode has it. Most in a contract are bullets or boxes.
+pub fn legible(c: char) -> char {
+    match c {
+        '\u{f0a8}' | '\u{f06f}' | '\u{f071}' | '\u{f072}' => '☐',
+        '\u{f0fd}' | '\u{f078}' => '☒',
+        '\u{f0fe}' => '☑',
+        '\u{f0fc}' => '✓',
+        '\u{f0a7}' => '▪',
+        '\u{f0d8}' => '➢',
+        '\u{f0b0}' => '°',
+        '\u{f0b1}' => '±',
+        '\u{f0a3}' => '≤',
+        '\u{f0b3}' => '≥',
+        '\u{f0b4}' => '×',
+        '\u{f0b8}' => '÷',
+        '\u{f02d}' => '−',
+        '\u{f0d2}' | '\u{f0e2}' => '®',
+        '\u{f0d3}' | '\u{f0e3}' => '©',
+        '\u{f0d4}' | '\u{f0e4}' => '™',
+        '\u{f000}'..='\u{f0ff}' => '•',
+        _ => c,
+    }
+}
+
+/// What a form's check box or list shows. Such a field has no stored result.
+pub fn form_value(data: Node) -> Option<String> {
+    if let Some(check) = child(data, "checkBox") {
+        let is_checked = child(check, "checked").or(child(check, "default")).is_some_and(xml::is_on);
+        return Some(if is_checked { "☒" } else { "☐" }.to_owned());
+    }
+    let list = child(data, "ddList")?;
+    let chosen = xml::children(list, "listEntry").nth(xml::number(list, "result").unwrap_or(0))?;
+    chosen.attribute("val").map(str::to_owned)
+}

@@ -1,0 +1,264 @@
+//! Puts what the comparison has found for each character together as edits, and lists the rest.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::side::Side;
+use super::{Change, Comparer, Insertion, Reply, Unapplied, differ};
+use crate::layout::Line;
+use crate::map::{Atom, HIDDEN, ObjectKind};
+use crate::{OBJECT, Source, Thread};
+
+/// How many lines away a new paragraph looks for one of its own kind to copy.
+const REACH: usize = 200;
+
+struct Edit {
+    gone: Range<usize>,
+    come: Vec<Insertion>,
+    by: Option<u32>,
+}
+
+/// What makes two paragraphs of different files alike: their style's name, and their level and the pattern of its number.
+fn kind<'a>(side: &Side<'a>, line: &Line) -> (String, Option<(u8, &'a str)>) {
+    let (map, look) = (side.layout.map, side.layout.mark(line).look);
+    let style = look.style.map(|style| map.styles[style as usize].to_lowercase()).unwrap_or_default();
+    let level = look.list.and_then(|(list, level)| Some((level, &map.level(list, level.into())?.format[..])));
+    // LibreOffice has names of its own for the plain style.
+    let is_plain = matches!(&style[..], "normal" | "lo-normal" | "standard");
+    (if is_plain { String::new() } else { style }, level.filter(|(_, format)| *format != "none"))
+}
+
+/// What a character is inserted as. Of a new object only the words of a field or a symbol can be.
+fn spell(side: &Side, at: usize) -> String {
+    match side.object(at) {
+        Some(it) if matches!(it.object.kind, ObjectKind::Field | ObjectKind::Symbol) => it.shown().to_owned(),
+        _ => String::from_iter(Some(side.chars[at]).filter(|&c| c != OBJECT)),
+    }
+}
+
+impl Comparer<'_> {
+    /// `names` leads from each of the file's authors to the first with that name.
+    pub(super) fn reply(mut self, names: &[u32], threads: &[Thread]) -> Reply {
+        let mut edits = self.edits(names);
+        edits.retain(|edit| edit.by.is_some() || !self.is_from_saving(edit));
+        let marks = (0..self.places.len()).filter(|&at| self.file.chars[at] == '\n');
+        let marks = FxHashMap::from_iter(marks.filter_map(|at| Some((self.places[at]?.ok()?, at))));
+        for index in 0..edits.len() {
+            let next = edits.get(index + 1).map_or(usize::MAX, |next| next.gone.start);
+            if let Some(&mark) = marks.get(&edits[index].gone.end).filter(|_| next > edits[index].gone.end) {
+                self.make_whole_lines(&mut edits[index], mark);
+            }
+        }
+        let mut changes = Vec::from_iter(edits.iter().map(|edit| self.change(edit)));
+        changes.retain(|change| change.delete > 0 || !change.insert.is_empty());
+        self.list_differences();
+
+        let (end, mut last) = (self.base.layout.state.chars(), 0..0);
+        let mut replaced = edits.iter().map(|edit| (edit.gone.end, edit.gone.start)).collect::<Vec<_>>();
+        replaced.dedup_by_key(|(end, _)| *end);
+        // For each character of the file, those of the base that it stands for or beside.
+        let spots = Vec::from_iter(self.places.iter().map(|place| {
+            last = match *place {
+                Some(Ok(at)) => at..at + 1,
+                Some(Err(at)) => replaced.binary_search_by_key(&at, |it| it.0).map_or(at, |it| replaced[it].1)..at,
+                None => last.end..last.end,
+            };
+            (last.start as u32).min(end)..(last.end as u32).min(end)
+        }));
+        self.not_applied.sort_by_key(|entry| entry.at);
+        self.not_applied.iter_mut().for_each(|entry| entry.at = spots[entry.at as usize].start);
+        self.not_applied.dedup_by(|next, last| {
+            let is_one_table = (last.kind, next.kind, last.at) == (Unapplied::Table, Unapplied::Table, next.at);
+            last.text.extend(["\n", &next.text].into_iter().filter(|_| is_one_table));
+            is_one_table
+        });
+        self.not_applied.sort_by_key(|entry| entry.at);
+        let shown = Vec::from_iter(spots.iter().enumerate().filter(|(at, _)| self.file.track(*at).deleted.is_none()));
+        let place = |thread: &Thread| {
+            let spot = |at: u32| shown.get(at as usize).map_or(end..end, |(_, spot)| (*spot).clone());
+            let start = spot(thread.range.start).start;
+            Thread { range: start..spot(thread.range.end.saturating_sub(1)).end.max(start), ..thread.clone() }
+        };
+        Reply { changes, threads: threads.iter().map(place).collect(), not_applied: self.not_applied }
+    }
+
+    fn edits(&self, names: &[u32]) -> Vec<Edit> {
+        let deleted = self.deleted.iter().map(|(&at, &by)| (at, true, by, None));
+        let inserted =
+            self.inserted.iter().flat_map(|(&at, all)| all.iter().map(move |&one| (at, false, one.by, Some(one))));
+        let (mut all, mut edits) = (Vec::from_iter(inserted.chain(deleted)), Vec::<Edit>::new());
+        all.sort_by_key(|&(at, deletes, ..)| (at, deletes));
+        for (at, deletes, by, insertion) in all {
+            let by = by.map(|by| names[by as usize]);
+            if edits.last().is_none_or(|last| (last.gone.end, last.by) != (at, by)) {
+                edits.push(Edit { gone: at..at, come: Vec::new(), by });
+            }
+            let edit = edits.last_mut().expect("one has been added");
+            edit.gone.end += usize::from(deletes);
+            edit.come.extend(insertion);
+        }
+        edits
+    }
+
+    /// Whether a difference is only another editor's way to write the same.
+    fn is_from_saving(&mut self, Edit { gone, come, .. }: &Edit) -> bool {
+        let (base, file) = (self.base, self.file);
+        // Blank lines come and go around tables, sections and page breaks.
+        let is_blank = |side: &Side, at: usize| {
+            let line = side.line_at(at);
+            let mut tokens = side.layout.tokens[line.tokens.clone()].iter().take(20 * REACH);
+            side.chars[at].is_whitespace()
+                && line.number.is_none()
+                && tokens.all(|it| {
+                    it.ch.is_whitespace() || side.floats(it.at as usize) || side.track(it.at as usize).deleted.is_some()
+                })
+        };
+        if gone.clone().all(|at| is_blank(base, at)) && come.iter().all(|one| is_blank(file, one.from)) {
+            return true;
+        }
+        // One that does not know a field or a symbol saves its words.
+        let old = String::from_iter(gone.clone().map(|at| spell(base, at)));
+        if !come.is_empty() {
+            return !old.is_empty() && old == String::from_iter(come.iter().map(|one| spell(file, one.from)));
+        }
+        // LibreOffice saves a framed paragraph, such as one with the page's number, as a text box.
+        let has_field = gone.clone().any(|at| base.object(at).is_some_and(|it| it.object.kind == ObjectKind::Field));
+        let letters = |words: &str| {
+            String::from_iter(words.chars().filter(|c| !(c.is_whitespace() || has_field && c.is_numeric())))
+        };
+        let is_box = |it: &super::NotApplied| {
+            it.kind == Unapplied::Object(ObjectKind::TextBox) && letters(&it.text) == letters(&old)
+        };
+        let found =
+            self.not_applied.iter().take(REACH).position(is_box).filter(|_| has_field || !letters(&old).is_empty());
+        found.map(|index| self.not_applied.remove(index)).is_some()
+    }
+
+    /// Word tracks a new last paragraph with the mark before it. That mark should stay with its own paragraph.
+    /// `from` is the file's mark that follows the edit, and that the base has too.
+    fn make_whole_lines(&mut self, edit: &mut Edit, from: usize) {
+        let (base, file, end) = (self.base, self.file, edit.gone.end);
+        if end >= base.layout.state.chars() as usize {
+            return;
+        }
+        match edit.come[..] {
+            [] if base.chars[edit.gone.start] == '\n' => {
+                self.places[from] = Some(Ok(edit.gone.start));
+                edit.gone = edit.gone.start + 1..end + 1;
+            }
+            [first, .., last] if edit.gone.is_empty() && file.chars[first.from] == '\n' => {
+                self.places.swap(first.from, from);
+                edit.come.remove(0);
+                edit.come.push(Insertion { from, ..last });
+                edit.gone = end + 1..end + 1;
+            }
+            _ => {}
+        }
+    }
+
+    fn change(&mut self, Edit { gone, come, by }: &Edit) -> Change {
+        let (base, file, end) = (self.base, self.file, self.base.layout.state.chars());
+        let at = (gone.start as u32).min(end);
+        let mut change =
+            Change { at, delete: (gone.end as u32).min(end) - at, insert: String::new(), sources: Vec::new(), by: *by };
+        let mut add = |words: &str, source: Source| {
+            change.insert.push_str(words);
+            match change.sources.last_mut().filter(|last| last.1 == source) {
+                Some(last) => last.0 += words.chars().count() as u32,
+                None => change.sources.extend((!words.is_empty()).then(|| (words.chars().count() as u32, source))),
+            }
+        };
+        if gone.start > end as usize {
+            add("\n", Source::Like(base.layout.tokens[base.layout.tokens.len() - 1].atom));
+        }
+        for (index, line) in come.split_inclusive(|it| file.chars[it.from] == '\n').enumerate() {
+            let last = line[line.len() - 1];
+            let is_whole = file.chars[last.from] == '\n'
+                && (index > 0 || base.chars[..gone.start].last().is_none_or(|&c| c == '\n'));
+            let model = self.model(gone.start, last);
+            for alike in
+                line.chunk_by(|a, b| file.formats[a.from] == file.formats[b.from] && file.chars[b.from] != '\n')
+            {
+                let from = alike[0].from;
+                let source = match model {
+                    Err(atom) => Source::Like(atom),
+                    Ok(model) if file.chars[from] == '\n' => Source::Like(base.layout.mark(model).atoms.end - 1),
+                    Ok(model) if is_whole && (index > 0 || gone.is_empty()) => self.look(from, model, None),
+                    Ok(_) => self.look(from, base.line_at(gone.start.min(base.chars.len() - 1)), Some(gone)),
+                };
+                alike.iter().for_each(|one| add(&spell(file, one.from), source));
+            }
+        }
+        come.iter().for_each(|one| self.refuse_object(one.from));
+        for hidden in come.split(|one| file.formats[one.from] & HIDDEN == 0).filter(|hidden| !hidden.is_empty()) {
+            self.refuse(Unapplied::HiddenText, hidden[0].from..hidden[hidden.len() - 1].from + 1);
+        }
+        change
+    }
+
+    /// The base's line near `at` that is most like that of an insertion. If its flow has none, an atom of that.
+    fn model(&self, at: usize, Insertion { from, flow, .. }: Insertion) -> Result<&Line, Atom> {
+        let (layout, wanted) = (&self.base.layout, kind(self.file, self.file.line_at(from)));
+        let own = layout.line_index(layout.token_at(at as u32));
+        let near =
+            (0..REACH).flat_map(|by| [own + by, own.wrapping_sub(by + 1)]).filter_map(|line| layout.lines.get(line));
+        let mut near = near.filter(|line| layout.flow_of(line) == flow).peekable();
+        let nearest = near.peek().copied();
+        let alike = near.find(|line| line.tokens.len() > 1 && kind(self.base, line) == wanted);
+        alike.or(nearest).ok_or(layout.map.frame(flow).atoms.end.saturating_sub(1))
+    }
+
+    /// A character of a line that has the format of one of the file's: at best that which it replaces or follows.
+    fn look(&self, from: usize, line: &Line, gone: Option<&Range<usize>>) -> Source {
+        let tokens = &self.base.layout.tokens[line.tokens.clone()];
+        let own = gone.map_or(0, |gone| {
+            tokens.partition_point(|it| (it.at as usize) < gone.start).saturating_sub(gone.is_empty().into())
+        });
+        let near = (0..10 * REACH).flat_map(|by| [own.wrapping_sub(by), own + by + 1]).take(2 * tokens.len());
+        let has_format = |&index: &usize| {
+            tokens.get(index).is_some_and(|it| self.base.formats[it.at as usize] == self.file.formats[from] & !HIDDEN)
+        };
+        let found = near.clone().find(has_format).unwrap_or(own).min(tokens.len() - 1);
+        let replaces = found == own && gone.is_some_and(|gone| !gone.is_empty());
+        if replaces { Source::Replacing(tokens[found].atom) } else { Source::Like(tokens[found].atom) }
+    }
+
+    /// Lists what both texts have, but in another format or with other words inside.
+    fn list_differences(&mut self) {
+        let (base, file) = (self.base, self.file);
+        let mut changed = Vec::<(Unapplied, Range<usize>)>::new();
+        // LibreOffice gives the paragraph after a deleted mark the properties of the one before.
+        let (mut is_joined, mut follows_deleted_mark) = (false, false);
+        for theirs in 0..file.chars.len() {
+            is_joined = follows_deleted_mark || is_joined && file.chars[theirs - 1] != '\n';
+            follows_deleted_mark = file.chars[theirs] == '\n' && file.track(theirs).deleted.is_some();
+            let Some(Ok(ours)) = self.places[theirs] else { continue };
+            let (c, old, new) = (file.chars[theirs], base.formats[ours], file.formats[theirs]);
+            if let Some((old, new)) = base.object(ours).zip(file.object(theirs)) {
+                if differ([(base.layout.map, old), (file.layout.map, new)]) {
+                    self.refuse_object(theirs);
+                }
+            } else if c == '\n' {
+                let line = file.line_at(theirs);
+                let has_words = file.layout.tokens[line.tokens.clone()].iter().any(|it| it.ch.is_alphabetic());
+                if has_words && !is_joined && kind(base, base.line_at(ours)) != kind(file, line) {
+                    let start = file.layout.tokens[line.tokens.start].at as usize;
+                    while changed.pop_if(|(kind, chars)| *kind == Unapplied::Format && chars.start >= start).is_some() {
+                    }
+                    self.refuse(Unapplied::Format, start..theirs);
+                }
+            } else if (old ^ new) & if is_joined { HIDDEN } else { u8::MAX } != 0 && !c.is_whitespace() {
+                let kind = if (old ^ new) & HIDDEN != 0 { Unapplied::HiddenText } else { Unapplied::Format };
+                let is_next = |chars: &Range<usize>| {
+                    file.chars[chars.end..theirs].iter().all(|&c| c != '\n' && c.is_whitespace())
+                };
+                match changed.last_mut().filter(|(last, chars)| *last == kind && is_next(chars)) {
+                    Some((_, chars)) => chars.end = theirs + 1,
+                    None => changed.push((kind, theirs..theirs + 1)),
+                }
+            }
+        }
+        changed.into_iter().for_each(|(kind, chars)| self.refuse(kind, chars));
+    }
+}

@@ -1,0 +1,335 @@
+//! Compares a returned file with the version that it was made from.
+
+mod changes;
+mod pairing;
+mod side;
+mod words;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use pairing::{Bag, Candidate, pair};
+use side::Side;
+use words::Fate;
+
+use crate::layout::{Flow, Row, Showing};
+use crate::map::{FrameIx, Leaf, ObjectKind, Part};
+use crate::{Map, Opened, Source, State, Thread};
+
+/// One of their edits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub at: u32,
+    pub delete: u32,
+    pub insert: String,
+    /// What the characters of `insert` look like: so many at a time.
+    pub sources: Vec<(u32, Source)>,
+    /// The first of the file's authors with that name. `None` if it was not tracked.
+    pub by: Option<u32>,
+}
+
+/// What they changed that no edit of the text can say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unapplied {
+    Row,
+    Table,
+    Cell,
+    Note,
+    Header,
+    Footer,
+    Object(ObjectKind),
+    HiddenText,
+    Format,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NotApplied {
+    pub kind: Unapplied,
+    pub text: String,
+    pub at: u32,
+}
+
+/// All offsets are into the base, and each list is in their order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reply {
+    pub changes: Vec<Change>,
+    pub not_applied: Vec<NotApplied>,
+    /// All that the file has, ours too.
+    pub threads: Vec<Thread>,
+}
+
+/// A character of the file that the base lacks.
+#[derive(Clone, Copy)]
+struct Insertion {
+    from: usize,
+    by: Option<u32>,
+    flow: FrameIx,
+}
+
+struct Comparer<'a> {
+    base: &'a Side<'a>,
+    file: &'a Side<'a>,
+    /// By offset of the base: who deleted it, and what they put before it.
+    deleted: BTreeMap<usize, Option<u32>>,
+    inserted: BTreeMap<usize, Vec<Insertion>>,
+    /// By offset of the file: the same character in the base, or else where it would stand there.
+    places: Vec<Option<Result<usize, usize>>>,
+    not_applied: Vec<NotApplied>,
+}
+
+/// What the other side did to `base`. Saving a file, in whatever editor, is no change.
+pub fn compare(map: &Map, base: &State, returned: &Opened) -> Reply {
+    let (mut whole, mut tracks, mut firsts) = (State::default(), Vec::new(), FxHashMap::default());
+    for piece in &returned.pieces {
+        whole.push(&piece.text, None, Source::Own(piece.atoms.start), None);
+        tracks.extend(piece.atoms.clone().map(|_| piece.track));
+    }
+    let (ours, file) = (&Side::new(map, base, Vec::new()), &Side::new(&returned.map, &whole, tracks));
+    let (deleted, inserted, not_applied) = Default::default();
+    let mut comparer =
+        Comparer { base: ours, file, deleted, inserted, places: vec![None; file.chars.len()], not_applied };
+    comparer.flows(&ours.layout.flows[0], &file.layout.flows[0]);
+    comparer.notes();
+    comparer.margins(Part::Header, Unapplied::Header);
+    comparer.margins(Part::Footer, Unapplied::Footer);
+    let names =
+        Vec::from_iter(returned.authors.iter().zip(0..).map(|(it, index)| *firsts.entry(&it.name).or_insert(index)));
+    comparer.reply(&names, &returned.threads)
+}
+
+impl Comparer<'_> {
+    fn flows(&mut self, base: &Flow, file: &Flow) {
+        let ((old_rows, old_bags), (new_rows, new_bags)) = (self.base.rows(base), self.file.rows(file));
+        let (mut old, mut new) = (self.base.chars_of(&base.lines), self.file.chars_of(&file.lines));
+        let (mut old_words, mut new_words, mut start) = (Vec::new(), Vec::new(), old.start);
+        let pairs = pair(&old_bags, &new_bags);
+        let table_of = |row: &Row| self.file.layout.lines[row.lines.end - 1].cell.map(|cell| cell.table);
+        let known = pairs.iter().filter_map(|&[old, new]| old.and(new)).map(|new| table_of(new_rows[new]));
+        let known = rustc_hash::FxHashSet::from_iter(known);
+        let kinds = Vec::from_iter(
+            new_rows.iter().map(|row| if known.contains(&table_of(row)) { Unapplied::Row } else { Unapplied::Table }),
+        );
+        for [old_row, new_row] in pairs {
+            let skip = |rest: &mut Range<usize>, words: &mut Vec<usize>, row: Range<usize>| {
+                words.extend(std::mem::replace(&mut rest.start, row.end)..row.start);
+                row
+            };
+            let old_chars = old_row.map(|row| skip(&mut old, &mut old_words, self.base.chars_of(&old_rows[row].lines)));
+            let new_chars = new_row.map(|row| skip(&mut new, &mut new_words, self.file.chars_of(&new_rows[row].lines)));
+            match (old_row, new_row) {
+                (Some(old_row), Some(new_row)) => {
+                    let at = std::mem::replace(&mut start, old.start);
+                    self.stretches(base.frame, at, std::mem::take(&mut old_words), std::mem::take(&mut new_words));
+                    self.rows(old_rows[old_row], new_rows[new_row]);
+                }
+                (None, Some(row)) => self.refuse(kinds[row], new_chars.unwrap_or_default()),
+                _ => self.deleted.extend(old_chars.unwrap_or_default().map(|at| (at, None))),
+            }
+        }
+        old_words.extend(old);
+        new_words.extend(new);
+        self.stretches(base.frame, start, old_words, new_words);
+    }
+
+    fn rows(&mut self, base: &Row, file: &Row) {
+        let bags = |side: &Side, row: &Row| Vec::from_iter(row.cells.iter().map(|it| side.candidate(&it.lines, &[])));
+        let pairs = match base.cells.len() == file.cells.len() {
+            true => (0..base.cells.len()).map(|index| [Some(index); 2]).collect(),
+            false => pair(&bags(self.base, base), &bags(self.file, file)),
+        };
+        for [old, new] in pairs {
+            match (old.map(|index| &base.cells[index]), new.map(|index| &file.cells[index])) {
+                (Some(old), Some(new)) => self.flows(old, new),
+                (Some(old), None) => self.empty(old),
+                (None, new) => {
+                    new.into_iter().for_each(|new| self.refuse(Unapplied::Cell, self.file.chars_of(&new.lines)))
+                }
+            }
+        }
+    }
+
+    /// Deletes all but the last mark of a cell or a part that the file lacks.
+    fn empty(&mut self, flow: &Flow) {
+        self.deleted.extend(self.base.chars_of(&flow.lines).rev().skip(1).map(|at| (at, None)));
+    }
+
+    /// Lists some characters of the file, unless they are deleted there. The offset is the file's until the end.
+    fn refuse(&mut self, kind: Unapplied, chars: Range<usize>) {
+        if chars.clone().any(|at| self.file.track(at).deleted.is_none()) {
+            self.not_applied.push(NotApplied { kind, at: chars.start as u32, text: self.file.shown(chars) });
+        }
+    }
+
+    /// Compares the paragraphs between two rows that both files have. They begin at the base's offset `at`.
+    fn stretches(&mut self, flow: FrameIx, mut at: usize, mut old: Vec<usize>, mut new: Vec<usize>) {
+        let (base, file) = (self.base, self.file);
+        let floating = |side: &Side, all: &[usize]| Vec::from_iter(all.iter().copied().filter(|&at| side.floats(at)));
+        let new_objects = floating(file, &new);
+        self.objects(&floating(base, &old), &new_objects);
+        // Those that still stand beside the same words help to place what is new.
+        let paired = new_objects.iter().filter_map(|&theirs| Some((self.places[theirs]?.ok()?, theirs)));
+        let is_fixed = |&(ours, theirs): &(usize, usize)| {
+            [-1, 1].iter().any(|&way| base.beside(ours, way) == file.beside(theirs, way))
+        };
+        let (old_fixed, new_fixed): (Vec<_>, Vec<_>) = paired.filter(is_fixed).unzip();
+        old.retain(|at| !base.floats(*at) || old_fixed.binary_search(at).is_ok());
+        new.retain(|at| !file.floats(*at) || new_fixed.binary_search(at).is_ok());
+        // A file needs an empty paragraph in some places where the text has no line.
+        let mut shown = new.iter().filter(|&&at| file.track(at).deleted.is_none());
+        if old.is_empty() && shown.nth(1).is_none() {
+            return;
+        }
+        // LibreOffice puts a tab after a note's number.
+        let is_tab = |side: &Side, words: &[usize]| words.first().is_some_and(|&at| side.chars[at] == '\t');
+        let is_note = new_objects
+            .first()
+            .and_then(|&at| file.object(at))
+            .is_some_and(|it| it.object.kind == ObjectKind::NoteNumber);
+        if is_note && is_tab(file, &new) && !is_tab(base, &old) {
+            new.remove(0);
+        }
+        let ours = Vec::from_iter(old.iter().map(|&at| base.chars[at]));
+        for fate in words::compare(&ours, &Vec::from_iter(new.iter().map(|&at| (file.chars[at], file.track(at))))) {
+            if let Fate::Kept(ours, _) | Fate::Deleted(ours, _) = fate {
+                at = old[ours] + 1;
+            }
+            match fate {
+                Fate::Kept(ours, theirs) => self.places[new[theirs]] = Some(Ok(old[ours])),
+                Fate::Deleted(ours, by) => _ = self.deleted.insert(old[ours], by),
+                Fate::Inserted(theirs, by) => {
+                    self.places[new[theirs]] = Some(Err(at));
+                    self.inserted.entry(at).or_default().push(Insertion { from: new[theirs], by, flow });
+                }
+            }
+        }
+    }
+
+    fn objects(&mut self, old: &[usize], new: &[usize]) {
+        let listed = |side: &Side, offsets: &[usize]| -> (Vec<usize>, Vec<Candidate>) {
+            let objects = offsets.iter().filter_map(|&at| Some((at, side.object(at)?.object)));
+            let counts =
+                |kind, shown: &str| !matches!(kind, ObjectKind::NoteNumber | ObjectKind::Other) || !shown.is_empty();
+            let bag = |it: &crate::map::Embedded| {
+                it.shown
+                    .split_whitespace()
+                    .chain([&*format!("{:?}", it.kind), &*it.pictures.to_string()])
+                    .collect::<Bag>()
+            };
+            objects
+                .filter(|(_, it)| counts(it.kind, &it.shown))
+                .map(|(at, object)| (at, Candidate::new(bag(object), bag(object), side.track(at))))
+                .unzip()
+        };
+        let ((old, old_bags), (new, new_bags)) = (listed(self.base, old), listed(self.file, new));
+        let is_break = |side: &Side, at| side.object(at).is_some_and(|it| it.object.kind == ObjectKind::PageBreak);
+        for [ours, theirs] in pair(&old_bags, &new_bags) {
+            match (ours.map(|index| old[index]), theirs.map(|index| new[index])) {
+                (Some(ours), Some(theirs)) => match self.file.track(theirs).deleted {
+                    None => self.places[theirs] = Some(Ok(ours)),
+                    by => _ = self.deleted.insert(ours, by),
+                },
+                // A page break can also be written as a property of the next paragraph, or as a section.
+                (Some(ours), None) if !is_break(self.base, ours) => _ = self.deleted.insert(ours, None),
+                (None, Some(theirs)) if !is_break(self.file, theirs) || self.file.track(theirs).inserted.is_some() => {
+                    self.refuse_object(theirs)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn refuse_object(&mut self, at: usize) {
+        // A note is listed with its words.
+        let kind = self.file.object(at).map(|it| it.object.kind).filter(|it| !it.is_note());
+        kind.into_iter().for_each(|kind| self.refuse(Unapplied::Object(kind), at..at + 1));
+    }
+
+    /// Two notes are the same if their references are.
+    fn notes(&mut self) {
+        let mut ours = BTreeMap::from_iter(self.base.notes());
+        for (reference, theirs) in self.file.notes() {
+            match self.places[reference].and_then(|place| ours.remove(&place.ok()?)) {
+                Some(ours) => self.flows(ours, theirs),
+                None if self.file.track(reference).deleted.is_some() => {}
+                None => {
+                    let text = self.file.shown(self.file.chars_of(&theirs.lines));
+                    self.not_applied.push(NotApplied { kind: Unapplied::Note, text, at: reference as u32 });
+                }
+            }
+        }
+        for (reference, note) in ours {
+            let by = self.deleted.get(&reference).copied().flatten();
+            self.deleted.extend(self.base.chars_of(&note.lines).map(|at| (at, by)));
+        }
+    }
+
+    /// Editors rename, repeat and drop these parts as they save, so only words that are new or gone count.
+    fn margins(&mut self, part: Part, kind: Unapplied) {
+        let (ours, theirs) = (self.base.margins(part), self.file.margins(part));
+        let is_among = |all: &[side::Margin], one: &side::Margin| all.iter().any(|other| other.words == one.words);
+        let (mut taken, mut order) = (vec![false; ours.len()], Vec::from_iter(&theirs));
+        order.sort_by_cached_key(|it| {
+            (!it.is_printed, !is_among(&ours, it), !ours.iter().any(|own| own.name == it.name && own.words == it.words))
+        });
+        let mut seen = Vec::new();
+        for margin in order {
+            let is_tracked = self.file.chars_of(&margin.flow.lines).any(|at| self.file.track(at).deleted.is_some());
+            let is_new = if margin.words.is_empty() { is_tracked } else { !is_among(&ours, margin) };
+            let fits = |&index: &usize| {
+                !taken[index]
+                    && if is_new {
+                        margin.is_printed == ours[index].is_printed
+                    } else {
+                        ours[index].words == margin.words
+                    }
+            };
+            let rank = |&index: &usize| {
+                (
+                    ours[index].bag.likeness(&margin.bag),
+                    ours[index].is_printed == margin.is_printed,
+                    ours[index].name == margin.name,
+                )
+            };
+            let is_repeated = seen.contains(&&margin.words);
+            match (0..ours.len()).filter(fits).max_by_key(rank).filter(|best| !is_repeated || rank(best).0 >= 500) {
+                Some(index) => {
+                    taken[index] = true;
+                    self.flows(ours[index].flow, margin.flow);
+                }
+                None if is_new && !is_repeated && !margin.words.is_empty() => {
+                    self.refuse(kind, self.file.chars_of(&margin.flow.lines))
+                }
+                None => {}
+            }
+            seen.push(&margin.words);
+        }
+        // One whose section we have deleted ourselves is on no page any more.
+        let mut breaks = self.base.layout.map.paragraphs.iter().filter(|paragraph| !paragraph.section.is_empty());
+        let has_all_sections = breaks.all(|paragraph| self.base.layout.own_token(paragraph.atoms.end - 1).is_some());
+        for (margin, _) in ours.iter().zip(taken).filter(|(it, taken)| !taken && it.is_printed && !it.words.is_empty())
+        {
+            if has_all_sections && !is_among(&theirs, margin) {
+                self.empty(margin.flow);
+            }
+        }
+    }
+}
+
+/// Whether two objects at one place differ in more than what an editor works out for itself.
+fn differ([ours, theirs]: [(&Map, &Showing); 2]) -> bool {
+    let essence = |(map, Showing { object, .. }): (&Map, &Showing)| {
+        let spans = &map.spans[map.span_index(object.atoms.start)..=map.span_index(object.atoms.end - 1)];
+        let is_form =
+            spans.iter().any(|span| matches!(&span.leaf, Leaf::Code(code) if code.trim().starts_with("FORM")));
+        let is_typed = is_form
+            || matches!(
+                object.kind,
+                ObjectKind::TextBox | ObjectKind::Equation | ObjectKind::Symbol | ObjectKind::Other
+            );
+        let words = String::from_iter(object.shown.chars().filter(|c| is_typed && !c.is_whitespace()));
+        (words, object.pictures, object.reference.as_ref().map(|reference| reference.target.clone()))
+    };
+    essence(ours) != essence(theirs)
+}

@@ -1,0 +1,180 @@
+//! Compares a stretch of the base with the returned file's, and finds out who made each difference.
+//!
+//! A tracked change may be theirs, or one of ours that they left tracked, which the base already has. Names cannot tell
+//! these apart, since Word strips them on request. So around each difference, those changes count as theirs whose
+//! rejection brings the file closest to the base. What differs even then was not tracked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use super::pairing::Bag;
+use crate::{OBJECT, Track};
+
+/// Differences and tracked changes that are no more characters apart than this are judged together.
+const NEAR: usize = 24;
+/// How many characters are read for one place, to try its changes one by one.
+const PATIENCE: usize = 200_000;
+
+/// What became of one character. The indices are into the two stretches, and the author is `None` if it was not tracked.
+#[derive(Clone, Copy, Debug)]
+pub enum Fate {
+    Kept(usize, usize),
+    Deleted(usize, Option<u32>),
+    Inserted(usize, Option<u32>),
+}
+
+/// The stretches of the two texts that differ.
+fn hunks(old: &[char], new: &[char]) -> Vec<[Range<usize>; 2]> {
+    let mut growth = 0isize;
+    let hunk = |splice: retract_prose::Splice| {
+        let (start, len) = (splice.at.wrapping_add_signed(-growth), splice.insert.chars().count());
+        growth += len as isize - splice.delete as isize;
+        [start..start + splice.delete, splice.at..splice.at + len]
+    };
+    if old == new {
+        Vec::new()
+    } else {
+        retract_prose::diff(&String::from_iter(old), &String::from_iter(new)).into_iter().map(hunk).collect()
+    }
+}
+
+/// The same, but the `precious` stretches of `new` count as kept wherever they would be both deleted and inserted, as in a
+/// sentence that is replaced whole.
+fn hunks_around(old: &[char], new: &[char], precious: &[Range<usize>]) -> Vec<[Range<usize>; 2]> {
+    let (rough, mut from, mut patience) = (hunks(old, new), 0, 10 * PATIENCE);
+    let differs = |side: usize, chars: &Range<usize>| {
+        let later = &rough[rough.partition_point(|hunk| hunk[side].end <= chars.start)..];
+        later.first().is_some_and(|hunk| hunk[side].start < chars.end)
+    };
+    if !precious.iter().any(|own| differs(1, own)) {
+        return rough;
+    }
+    let find = |own: &Range<usize>| {
+        let is_lost = differs(1, own);
+        let last = rough[..rough.partition_point(|[_, new]| new.end <= own.start)].last();
+        let same = last.map_or(own.start, |[old, new]| old.end + own.start - new.end);
+        let mut starts = (if is_lost { from..old.len() } else { from.max(same)..same + 1 })
+            .take(patience)
+            .inspect(|_| patience -= 1);
+        let at = starts
+            .find(|&at| old[at..].starts_with(&new[own.clone()]) && differs(0, &(at..at + own.len())) == is_lost)?;
+        from = at + own.len();
+        Some(([at, own.start], own.len()))
+    };
+    let kept = Vec::from_iter(precious.iter().filter_map(find));
+    let (mut fine, mut done) = (Vec::new(), [0, 0]);
+    for ([a, b], len) in kept.into_iter().chain([([old.len(), new.len()], 0)]) {
+        let between = hunks(&old[done[0]..a], &new[done[1]..b]).into_iter();
+        fine.extend(between.map(|hunk| [0, 1].map(|side| done[side] + hunk[side].start..done[side] + hunk[side].end)));
+        done = [a + len, b + len];
+    }
+    fine
+}
+
+/// In the order of both texts. What the file has only as deleted, and the base lacks, is not listed.
+pub fn compare(base: &[char], file: &[(char, Track)]) -> Vec<Fate> {
+    let shown = Vec::from_iter((0..file.len()).filter(|&index| file[index].1.deleted.is_none()));
+    let differing = hunks(base, &Vec::from_iter(shown.iter().map(|&index| file[index].0)));
+    // The places to be judged, by offsets among what shows.
+    let (mut places, mut at) = (Vec::from_iter(differing.iter().map(|[_, new]| new.clone())), 0);
+    for change in file.chunk_by(|a, b| a.1 == b.1) {
+        let len = if change[0].1.deleted.is_none() { change.len() } else { 0 };
+        places.extend((change[0].1 != Track::default()).then_some(at..at + len));
+        at += len;
+    }
+    places.sort_by_key(|place| place.start);
+    places.dedup_by(|next, last| {
+        let is_near = next.start <= last.end + NEAR;
+        last.end = if is_near { last.end.max(next.end) } else { last.end };
+        is_near
+    });
+    let (mut fates, mut differing, [mut old, mut new]) =
+        (Vec::with_capacity(base.len()), differing.iter().peekable(), [0, 0]);
+    for place in places {
+        let own = Vec::from_iter(std::iter::from_fn(|| differing.next_if(|[_, hunk]| hunk.end <= place.end)));
+        let Some([last_old, last_new]) = own.last() else { continue };
+        fates.extend((old..).zip(&shown[new..place.start]).map(|(old, &new)| Fate::Kept(old, new)));
+        let of_base = old + place.start - new..last_old.end + place.end - last_new.end;
+        let first = place.start.checked_sub(1).map_or(0, |before| shown[before] + 1);
+        let of_file = first..shown.get(place.end).copied().unwrap_or(file.len());
+        explain(&base[of_base.clone()], &file[of_file], [of_base.start, first], &mut fates);
+        [old, new] = [of_base.end, place.end];
+    }
+    fates.extend((old..).zip(&shown[new..]).map(|(old, &new)| Fate::Kept(old, new)));
+    fates
+}
+
+/// Numbers the changes of a place from 1 on, and gives each character's insertion and deletion, or 0.
+fn changes(file: &[(char, Track)]) -> (Vec<[usize; 2]>, usize) {
+    let (mut count, mut last) = (0, [(None, 0); 2]);
+    let number = |(_, track): &(char, Track)| {
+        for (last, by) in last.iter_mut().zip([track.inserted, track.deleted]).filter(|(last, by)| last.0 != *by) {
+            count += usize::from(by.is_some());
+            *last = (by, by.map_or(0, |_| count));
+        }
+        last.map(|(_, number)| number)
+    };
+    (file.iter().map(number).collect(), count)
+}
+
+fn explain(base: &[char], file: &[(char, Track)], [base_start, file_start]: [usize; 2], fates: &mut Vec<Fate>) {
+    let (changes, count) = changes(file);
+    let was_there = |theirs: &[bool], [inserted, deleted]: [usize; 2]| {
+        (inserted == 0 || !theirs[inserted]) && (deleted == 0 || theirs[deleted])
+    };
+    let before = |theirs: &[bool]| {
+        Vec::from_iter(file.iter().zip(&changes).filter(|(_, own)| was_there(theirs, **own)).map(|((c, _), _)| *c))
+    };
+    let pairs = |chars: &[char]| Bag::from_iter(['\0'].iter().chain(chars).zip(chars.iter().chain(&['\0'])));
+    let wanted = pairs(base);
+    let distance =
+        |theirs: &[bool]| Some(before(theirs)).filter(|it| it != base).map_or(0, |it| 1 + pairs(&it).distance(&wanted));
+    // What is tried together: all changes, each author's, each two that follow each other, and each alone.
+    let mut by_author = BTreeMap::<_, BTreeSet<usize>>::new();
+    for ((_, track), own) in file.iter().zip(&changes) {
+        [track.inserted, track.deleted]
+            .iter()
+            .zip(own)
+            .for_each(|(by, &own)| _ = by_author.entry(*by).or_default().insert(own));
+    }
+    let rows = (1..count).map(|first| first..=first + 1).chain((1..=count).map(|only| only..=only));
+    let groups = Vec::from_iter(
+        [(1..=count).collect()].into_iter().chain(by_author.into_values()).chain(rows.map(BTreeSet::from_iter)),
+    );
+    let mut theirs = vec![false; count + 1];
+    let mut least = distance(&theirs);
+    for group in groups.iter().cycle().take((3 * groups.len()).min(4 + PATIENCE / file.len().max(1))) {
+        if least == 0 {
+            break;
+        }
+        let tried = Vec::from_iter((0..=count).map(|change| theirs[change] ^ group.contains(&change)));
+        if let Some(closer) = Some(distance(&tried)).filter(|&distance| distance < least) {
+            (least, theirs) = (closer, tried);
+        }
+    }
+    // No edit could insert an object again, and what they tracked as deleted should not count as a silent change.
+    let (there, mut at) = (Vec::from_iter((0..file.len()).filter(|&it| was_there(&theirs, changes[it]))), 0);
+    let stretches = there.chunk_by(|&a, &b| changes[a][1] != 0 && changes[a][1] == changes[b][1]);
+    let precious = stretches.filter_map(|own| {
+        at += own.len();
+        (changes[own[0]][1] != 0 || file[own[0]].0 == OBJECT).then_some(at - own.len()..at)
+    });
+    let silent = hunks_around(base, &before(&theirs), &Vec::from_iter(precious));
+    let (mut silent, [mut old, mut seen, mut silent_end]) = (silent.iter().peekable(), [0; 3]);
+    for (index, own) in changes.iter().map(Some).chain([None]).enumerate() {
+        while let Some([gone, come]) = silent.next_if(|[_, come]| come.start == seen) {
+            fates.extend(gone.clone().map(|old| Fate::Deleted(base_start + old, None)));
+            (old, silent_end) = (gone.end, come.end);
+        }
+        let Some((&own, &(_, Track { inserted, deleted }))) = own.zip(file.get(index)) else { break };
+        let is_old = was_there(&theirs, own);
+        if is_old && seen >= silent_end {
+            let at = base_start + old;
+            fates.push(if deleted.is_some() { Fate::Deleted(at, deleted) } else { Fate::Kept(at, file_start + index) });
+            old += 1;
+        } else if deleted.is_none() {
+            fates.push(Fate::Inserted(file_start + index, inserted.filter(|_| !is_old)));
+        }
+        seen += usize::from(is_old);
+    }
+}

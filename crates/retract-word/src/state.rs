@@ -1,0 +1,71 @@
+//! A document's text at one version, with what each character is to its file.
+
+/// Stands in the text for anything that is not words.
+pub const OBJECT: char = '\u{fffc}';
+pub const LINE_BREAK: char = '\u{2028}';
+
+/// What some characters are to the file. Each names an atom of its [`crate::Map`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// They are the file's own, from this one on.
+    Own(u32),
+    /// They are new, and all look like this one. A `\n` copies its paragraph.
+    Like(u32),
+    /// The same, and they took its place, so they stand in its link, control and bookmarks.
+    Replacing(u32),
+}
+
+impl Source {
+    pub fn atom(self) -> u32 {
+        let (Self::Own(atom) | Self::Like(atom) | Self::Replacing(atom)) = self;
+        atom
+    }
+
+    /// That of the character so many further on in a stretch.
+    pub fn after(self, chars: u32) -> Self {
+        if let Self::Own(atom) = self { Self::Own(atom.saturating_add(chars)) } else { self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Stretch {
+    pub end: u32,
+    pub slot: Option<u32>,
+    pub source: Source,
+    pub by: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct State {
+    text: String,
+    pub(crate) stretches: Vec<Stretch>,
+}
+
+impl State {
+    /// Adds characters at the end.
+    ///
+    /// They have consecutive numbers from `slot` on, all below 2³¹, by which a redline knows them in its other state.
+    /// `by` is the author of a redline because of whom they are missing there, or stand elsewhere.
+    pub fn push(&mut self, text: &str, slot: Option<u32>, source: Source, by: Option<u32>) {
+        if !text.is_empty() {
+            self.text.push_str(text);
+            self.stretches.push(Stretch { end: self.chars() + text.chars().count() as u32, slot, source, by });
+        }
+    }
+
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    pub fn chars(&self) -> u32 {
+        self.stretches.last().map_or(0, |last| last.end)
+    }
+
+    /// The slot, source and author of the character at an offset.
+    pub fn at(&self, at: u32) -> Option<(Option<u32>, Source, Option<u32>)> {
+        let index = self.stretches.partition_point(|stretch| stretch.end <= at);
+        let Stretch { slot, source, by, .. } = *self.stretches.get(index)?;
+        let inside = at - index.checked_sub(1).map_or(0, |before| self.stretches[before].end);
+        Some((slot.map(|slot| slot + inside), source.after(inside), by))
+    }
+}

@@ -1,0 +1,290 @@
+//! Writes one paragraph: as the file had it if nothing in it has changed, and otherwise run by run.
+
+use std::ops::Range;
+
+use super::anchors::Anchor;
+use super::blocks::{Item, Wrapper, Writer, copy_id};
+use super::redline::{NEW, OLD, Unit};
+use crate::LINE_BREAK;
+use crate::layout::{Kind, Line, Token};
+use crate::map::{FrameIx, Leaf, ObjectKind, Site, Span, Spans};
+use crate::xml::{self, Bytes};
+
+/// The side that has something alone, and the author of that change.
+type Change = Option<(usize, u32)>;
+
+/// The elements that are open within a paragraph, from the outside in.
+#[derive(Default)]
+struct Open {
+    wrappers: Vec<Wrapper>,
+    change: Change,
+    /// With the story and the bytes of its properties.
+    run: Option<(u32, Bytes)>,
+    text: bool,
+}
+
+impl Open {
+    fn is_deleted(&self) -> bool {
+        self.change.is_some_and(|(side, _)| side == OLD)
+    }
+}
+
+fn index(unit: Option<Unit>) -> Option<usize> {
+    if let Unit::Token(index) = unit? { Some(index as usize) } else { None }
+}
+
+fn can_end_section(line: &Line) -> bool {
+    line.path[0] == 0 && line.cell.is_none()
+}
+
+/// Whether a mark or a note's reference keeps its ID. A deleted one does not if it also stands elsewhere.
+fn is_original(writer: &Writer, side: usize, token: &Token) -> bool {
+    token.kind == Kind::Own && (side == NEW || writer.job.versions.0[NEW].own_token(token.atom).is_none())
+}
+
+impl<'a> Writer<'a, '_> {
+    /// `tracked` is the side that has the mark alone. `wrappers` are the controls that are open around paragraphs.
+    pub fn paragraph(&mut self, items: &[Item], mark: Item, tracked: Option<usize>, wrappers: &mut Vec<Wrapper>) {
+        let (map, versions, all_anchors) = (self.job.map, self.job.versions, self.job.anchors);
+        let lines = [OLD, NEW].map(|side| Some(versions.0[side].line_of(index(mark.sides[side])?)));
+        let path = lines[NEW].or(lines[OLD]).map_or(&[][..], |line| &line.path);
+        let outside = path.iter().rposition(|&frame| !map.frame(frame).kind.is_wrapper()).map_or(0, |flow| flow + 1);
+        self.wrap(wrappers, &path[outside..], None);
+
+        let tokens = |side: usize| {
+            let mut all = items.iter().chain([&mark]).filter_map(|item| index(item.sides[side]));
+            all.next().map_or(0..0, |first| first..all.next_back().unwrap_or(first) + 1)
+        };
+        let anchors = [OLD, NEW].into_iter().flat_map(|side| all_anchors.among(side, tokens(side)));
+        let is_same = items.iter().all(|item| item.only().is_none()) && tracked.is_none() && !self.is_restyled(lines);
+        let copied = lines[NEW].filter(|line| {
+            let own = &map.paragraphs[line.paragraph];
+            (is_same && line.is_intact && line.tokens.len() == items.len() + 1)
+                && (!own.xml.is_empty() && self.sheet.is_own(map.frame(own.frame).story))
+                && (own.section.is_empty() || can_end_section(line))
+                && !anchors.clone().any(|anchor| !matches!(anchor, Anchor::Pin { .. }))
+                && !versions.0[NEW].objects_in(&line.tokens).iter().any(|it| self.is_stale(it.object.kind))
+        });
+        let source = copied.map(|line| (map.frame(line.path[0]).story, map.paragraphs[line.paragraph].xml));
+        // Around a paragraph that is copied stand also the bookmarks that have come to it.
+        let outer = |wanted: Site| {
+            anchors.clone().filter_map(move |anchor| {
+                let &Anchor::Pin { story, xml, site, is_end } = anchor else { return None };
+                let has_come =
+                    source.is_some_and(|(own, all)| own != story || !(all.start..all.end()).contains(&xml.start));
+                let beside = if is_end { Site::After } else { Site::Before };
+                (wanted == if site == Site::Inside && has_come { beside } else { site }).then_some((story, xml))
+            })
+        };
+        outer(Site::Before).for_each(|(story, xml)| self.sheet.copy(story, xml));
+        if let Some((line, (story, xml))) = copied.zip(source) {
+            let notes = versions.0[NEW].objects_in(&line.tokens).iter().filter(|it| it.object.kind.is_note());
+            self.job.references.extend(notes.map(|it| (it.object.atoms.start, false)));
+            self.sheet.copy_without(
+                story,
+                xml,
+                &mut all_anchors.left.get(&line.paragraph).cloned().unwrap_or_default(),
+            );
+        } else {
+            self.start_paragraph(lines, mark, tracked);
+            self.content(items, mark, anchors.clone().next().is_some());
+            self.sheet.put("</w:p>");
+        }
+        outer(Site::After).for_each(|(story, xml)| self.sheet.copy(story, xml));
+    }
+
+    fn is_stale(&self, kind: ObjectKind) -> bool {
+        kind == ObjectKind::Contents && self.job.has_stale_contents
+    }
+
+    /// The properties of a paragraph that are not its mark's or its section's.
+    fn own_props(&self, line: &Line) -> (u32, Bytes, [Bytes; 2]) {
+        let own = &self.job.map.paragraphs[line.paragraph];
+        (self.job.map.frame(own.frame).story, own.props, [own.run_props, own.section])
+    }
+
+    fn is_restyled(&self, lines: [Option<&Line>; 2]) -> bool {
+        let [Some(old), Some(new)] = lines else { return false };
+        let spelt = |line| {
+            let (story, props, others) = self.own_props(line);
+            let end = others.iter().filter(|it| !it.is_empty()).map(|it| it.start).min().unwrap_or(props.end());
+            (self.sheet.source(story, Bytes::between(props.start, end)), self.job.map.paragraphs[line.paragraph].look)
+        };
+        old.paragraph != new.paragraph && spelt(old) != spelt(new)
+    }
+
+    fn start_paragraph(&mut self, lines: [Option<&Line>; 2], mark: Item, tracked: Option<usize>) {
+        let (map, versions) = (self.job.map, self.job.versions);
+        let token = mark.latest().and_then(|(side, unit)| Some((side, versions.token(side, unit)?)));
+        let own = lines[NEW].or(lines[OLD]).map(|line| &map.paragraphs[line.paragraph]);
+        let story = own.map_or(0, |own| map.frame(own.frame).story);
+        self.sheet.put("<w:p");
+        if let Some(own) = own.filter(|_| token.is_some_and(|(side, token)| is_original(self, side, token))) {
+            self.sheet.copy(story, own.attributes);
+        }
+        self.sheet.put("><w:pPr>");
+        // Some files have more after the mark's properties. That stays there.
+        let (props, holes) = own.map(|own| (own.props, [own.run_props, own.section])).unwrap_or_default();
+        let middle = if holes[0].is_empty() { props.end() } else { holes[0].start };
+        self.sheet.copy_without(story, Bytes::between(props.start, middle), &mut { holes });
+        let run_props = own.map(|own| map.span(own.atoms.end - 1).props).unwrap_or_default();
+        if tracked.is_some() || !run_props.is_empty() {
+            self.sheet.put("<w:rPr>");
+            tracked.into_iter().for_each(|side| self.change(side, mark.by, "/>"));
+            self.sheet.copy(story, run_props);
+            self.sheet.put("</w:rPr>");
+        }
+        self.sheet.copy_without(story, Bytes::between(middle, props.end()), &mut { holes });
+        let is_in_body = lines[NEW].or(lines[OLD]).is_some_and(can_end_section);
+        if let Some(own) = own.filter(|_| is_in_body && token.is_some_and(|(_, token)| token.kind == Kind::Own)) {
+            self.sheet.copy(story, own.section);
+        }
+        if let Some(old) = lines[OLD].filter(|_| self.is_restyled(lines)) {
+            let (story, props, mut others) = self.own_props(old);
+            self.signed("<w:pPrChange", mark.by, ">");
+            self.sheet.put("<w:pPr>");
+            self.sheet.copy_without(story, props, &mut others);
+            self.sheet.put("</w:pPr></w:pPrChange>");
+        }
+        self.sheet.put("</w:pPr>");
+    }
+
+    fn content(&mut self, items: &[Item], mark: Item, has_anchors: bool) {
+        let (map, versions) = (self.job.map, self.job.versions);
+        let (mut open, mut spans, mut last) = (Open::default(), Spans::of(map), None);
+        let (mut wanted, mut run) = (Vec::new(), (0, Bytes::default()));
+        for (position, item) in items.iter().enumerate() {
+            let Some((side, token)) = item.latest().and_then(|(it, unit)| Some((it, versions.token(it, unit)?))) else {
+                continue;
+            };
+            if has_anchors {
+                self.anchors(*item, &mut open);
+            }
+            let (span, change) = (spans.at(token.atom), item.only().map(|_| (side, item.by)));
+            if last.replace((span.start, token.kind)) != Some((span.start, token.kind)) {
+                wanted = map.inline_frames(token.atom).filter(|_| token.kind != Kind::Beside).collect();
+                wanted.reverse();
+                run = (map.frame(span.frame).story, token.props(map, span).0);
+            }
+            if !open.wrappers.iter().map(|(frame, _)| frame).eq(&wanted) {
+                self.end_change(&mut open);
+                let change =
+                    change.filter(|_| wanted.last().is_some_and(|&it| self.is_all_changed(it, &items[position..])));
+                self.wrap(&mut open.wrappers, &wanted, change);
+            }
+            if open.change != change {
+                self.end_change(&mut open);
+                change.into_iter().for_each(|(side, by)| self.change(side, by, ">"));
+                open.change = change;
+            }
+            self.leaf(token, span, run, &mut open);
+        }
+        self.end_change(&mut open);
+        self.wrap(&mut open.wrappers, &[], None);
+        self.anchors(mark, &mut open);
+    }
+
+    /// Whether all of the items that stand in a wrapper, from the first on, are on that one's side alone.
+    fn is_all_changed(&self, frame: FrameIx, items: &[Item]) -> bool {
+        let atom = |item: &Item| item.latest().and_then(|(side, unit)| Some(self.job.versions.token(side, unit)?.atom));
+        let is_inside = |item: &&Item| atom(item).is_some_and(|atom| self.job.map.frame(frame).atoms.contains(&atom));
+        items.iter().take_while(is_inside).all(|item| item.only() == items[0].only())
+    }
+
+    fn leaf(&mut self, token: &Token, span: &Span, run: (u32, Bytes), open: &mut Open) {
+        let leaf = if token.kind == Kind::Own { &span.leaf } else { &Leaf::Text };
+        if let &Leaf::Bare(xml) = leaf {
+            self.end_run(open);
+            return self.sheet.copy(run.0, xml);
+        }
+        let is_words = matches!(leaf, Leaf::Text | Leaf::Mark);
+        // Readers expect each piece of a field in a run of its own.
+        let object = (!is_words).then(|| self.job.map.object(token.atom)).flatten();
+        let field = object.filter(|it| it.atoms.len() > 1);
+        if open.run != Some(run) || field.is_some() {
+            self.end_run(open);
+            self.sheet.put("<w:r>");
+            if !run.1.is_empty() {
+                self.sheet.put("<w:rPr>");
+                self.sheet.copy(run.0, run.1);
+                self.sheet.put("</w:rPr>");
+            }
+            open.run = Some(run);
+        }
+        if is_words && !matches!(token.ch, '\t' | LINE_BREAK) {
+            if !std::mem::replace(&mut open.text, true) {
+                self.sheet.put(if open.is_deleted() { "<w:delText" } else { "<w:t" });
+                self.sheet.out.push_str(" xml:space=\"preserve\">");
+            }
+            return xml::push_escaped(&mut self.sheet.out, token.ch);
+        }
+        self.end_text(open);
+        let note = object.map(|it| it.kind).filter(|kind| kind.is_note());
+        let is_copy = note.is_some() && open.is_deleted() && !is_original(self, OLD, token);
+        self.job.references.extend(note.map(|_| (token.atom, is_copy)));
+        match leaf {
+            _ if is_copy => {
+                let kind = if note == Some(ObjectKind::Endnote) { "endnote" } else { "footnote" };
+                self.sheet.put(&format!("<w:{kind}Reference w:id=\"{}\"/>", copy_id(self.job.map, token.atom)));
+            }
+            _ if field.is_some_and(|field| field.atoms.start == token.atom && self.is_stale(field.kind)) => {
+                self.sheet.put("<w:fldChar w:fldCharType=\"begin\" w:dirty=\"true\"/>")
+            }
+            Leaf::Text | Leaf::Mark => self.sheet.put(if token.ch == '\t' { "<w:tab/>" } else { "<w:br/>" }),
+            Leaf::InRun(xml) | Leaf::Bare(xml) => self.sheet.copy(run.0, *xml),
+            Leaf::Begin => self.sheet.put("<w:fldChar w:fldCharType=\"begin\"/>"),
+            Leaf::Code(code) => self.code(code, open.is_deleted()),
+            Leaf::Separate => self.sheet.put("<w:fldChar w:fldCharType=\"separate\"/>"),
+            Leaf::End => self.sheet.put("<w:fldChar w:fldCharType=\"end\"/>"),
+        }
+        if field.is_some() {
+            self.end_run(open);
+        }
+    }
+
+    fn anchors(&mut self, item: Item, open: &mut Open) {
+        let all = self.job.anchors;
+        let own = |side: usize| all.before[side].get(&index(item.sides[side])?);
+        for anchor in [OLD, NEW].into_iter().filter_map(own).flatten() {
+            let each = |ids: &Range<usize>, tags: &str| {
+                String::from_iter(ids.clone().map(|id| tags.replace('#', &id.to_string())))
+            };
+            match anchor {
+                &Anchor::Pin { story, xml, site: Site::Inside, .. } => {
+                    self.end_change(open);
+                    self.sheet.copy(story, xml);
+                }
+                Anchor::Pin { .. } => {}
+                Anchor::CommentStart(ids) => {
+                    self.end_change(open);
+                    self.sheet.put(&each(ids, "<w:commentRangeStart w:id=\"#\"/>"));
+                }
+                Anchor::CommentEnd(ids) => {
+                    self.end_change(open);
+                    self.sheet
+                        .put(&each(ids, "<w:commentRangeEnd w:id=\"#\"/><w:r><w:commentReference w:id=\"#\"/></w:r>"));
+                }
+            }
+        }
+    }
+
+    fn end_text(&mut self, open: &mut Open) {
+        if std::mem::take(&mut open.text) {
+            self.sheet.put(if open.is_deleted() { "</w:delText>" } else { "</w:t>" });
+        }
+    }
+
+    fn end_run(&mut self, open: &mut Open) {
+        self.end_text(open);
+        if open.run.take().is_some() {
+            self.sheet.put("</w:r>");
+        }
+    }
+
+    fn end_change(&mut self, open: &mut Open) {
+        self.end_run(open);
+        if let Some((side, _)) = open.change.take() {
+            self.sheet.put(["</w:del>", "</w:ins>"][side]);
+        }
+    }
+}

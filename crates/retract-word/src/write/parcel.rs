@@ -1,0 +1,204 @@
+//! Packs the file that goes out. A part goes only if a relationship that goes leads to it, and is copied still compressed
+//! unless it has changed.
+
+use std::collections::BTreeMap;
+use std::io::{Cursor, Write};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use zip::ZipWriter;
+use zip::write::SimpleFileOptions;
+
+use crate::Error;
+use crate::package::{CONTENT_TYPES, Package, Relationship, relationships_of};
+use crate::read::PRIVATE_PROPERTIES;
+use crate::xml::{self, Bytes, DECLARATION, escaped};
+
+/// The kinds of relationship that never go out: what names people or machines, repeats the text as it was, or signs it.
+const PRIVATE_PARTS: [&str; 18] = [
+    "attachedTemplate",
+    "comments",
+    "commentsExtended",
+    "commentsExtensible",
+    "commentsIds",
+    "people",
+    "documenttasks",
+    "intelligence",
+    "custom-properties",
+    "classificationlabels",
+    "customXml",
+    "thumbnail",
+    "origin",
+    "mailMergeSource",
+    "mailMergeHeaderSource",
+    "recipientData",
+    "webextensiontaskpanes",
+    "keyMapCustomizations",
+];
+const PRIVATE_SETTINGS: [&str; 3] = ["docVars", "attachedTemplate", "mailMerge"];
+
+/// These hold no words or names, so they may go out although nothing leads to them.
+const HARMLESS_PARTS: [&str; 4] = ["/numbering.xml", "/styles.xml", "/fontTable.xml", "/webSettings.xml"];
+
+const NO_RELATIONSHIPS: &str =
+    "<Relationships xmlns=\"http://schemas.openxmlformats.org/package/2006/relationships\"/>";
+
+pub struct Parcel<'a> {
+    pub package: Package<'a>,
+    /// The new XML of parts, by their index.
+    changed: FxHashMap<usize, String>,
+    /// The XML and the content type of parts that the file lacked, by their name.
+    added: BTreeMap<String, (String, &'static str)>,
+    /// By part: the IDs of the relationships that it has lost, and those that it gains.
+    pub unused: FxHashMap<Option<usize>, FxHashSet<String>>,
+    pub gained: FxHashMap<Option<usize>, Vec<Relationship>>,
+}
+
+pub fn pack<'a>(parts: impl IntoIterator<Item = (&'a str, &'a str)>) -> Vec<u8> {
+    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+    parts.into_iter().for_each(|(name, text)| put(&mut zip, name, text).expect("the names differ"));
+    zip.finish().expect("memory takes any bytes").into_inner()
+}
+
+fn put(zip: &mut ZipWriter<Cursor<Vec<u8>>>, name: &str, text: &str) -> zip::result::ZipResult<()> {
+    // The first level makes XML twice as large, and the higher ones take twice as long to save a tenth.
+    zip.start_file(name, SimpleFileOptions::DEFAULT.compression_level(Some(2)))?;
+    Ok(zip.write_all(text.as_bytes())?)
+}
+
+/// A part without some of its root's children, and with others at the end. `None` if that changes nothing.
+fn amended(
+    name: &str,
+    text: &str,
+    goes: impl Fn(roxmltree::Node) -> bool,
+    added: impl IntoIterator<Item = String>,
+) -> Result<Option<String>, Error> {
+    let document = xml::parse(name, text)?;
+    let (root, mut out, mut at) = (document.root_element(), String::new(), 0);
+    let (attributes, inside) = xml::tag_and_inside(root);
+    for gone in xml::elements(root).filter(|&node| goes(node)) {
+        out.push_str(&text[at..gone.range().start]);
+        at = gone.range().end;
+    }
+    let tag = &text[root.range().start + 1..attributes.start as usize];
+    let prefix = &tag[..tag.find(':').map_or(0, |colon| colon + 1)];
+    let added = String::from_iter(added.into_iter().map(|element| format!("<{prefix}{element}/>")));
+    if at == 0 && added.is_empty() {
+        return Ok(None);
+    }
+    let (end, rest) = (attributes.end() as usize, &text[inside.end() as usize..]);
+    Ok(Some(match inside.end() == Bytes::of(root).end() {
+        true => format!("{}>{added}</{tag}>{rest}", &text[..end]),
+        false => out + &text[at..inside.end() as usize] + &added + rest,
+    }))
+}
+
+impl<'a> Parcel<'a> {
+    pub fn new(package: Package<'a>) -> Self {
+        let (changed, added, unused, gained) = Default::default();
+        Self { package, changed, added, unused, gained }
+    }
+
+    /// Gives a part new XML. `content_type` is empty if the file's own will do.
+    pub fn set(&mut self, name: &str, text: String, content_type: &'static str) {
+        match self.package.find(name).filter(|_| content_type.is_empty()) {
+            Some(index) => _ = self.changed.insert(index, text),
+            None => _ = self.added.insert(name.to_owned(), (text, content_type)),
+        }
+    }
+
+    /// Adds a part, and the relationship of this type that leads to it from `owner`.
+    pub fn add(&mut self, owner: &str, [kind, content_type]: [&'static str; 2], name: String, text: String) {
+        self.set(&name, text, content_type);
+        let word = kind.rsplit('/').next().unwrap_or_default().to_owned();
+        let (id, full_kind) = (format!("retract-{word}"), kind.to_owned());
+        let link = Relationship { id, kind: word, full_kind, target: name, is_external: false };
+        self.gained.entry(self.package.find(owner)).or_default().push(link);
+    }
+
+    fn amend(&mut self, name: &str, goes: impl Fn(roxmltree::Node) -> bool, added: Vec<String>) -> Result<(), Error> {
+        let text = self.package.text(name)?.unwrap_or_else(|| [DECLARATION, NO_RELATIONSHIPS].concat());
+        amended(name, &text, goes, added)?.into_iter().for_each(|text| self.set(name, text, ""));
+        Ok(())
+    }
+
+    /// Puts a part's relationships right, and returns those that go out.
+    fn relink(&mut self, part: &str) -> Result<Vec<Relationship>, Error> {
+        let (index, mut links) = (self.package.find(part), self.package.relationships(part)?);
+        let (mut lost, gained) =
+            (self.unused.remove(&index).unwrap_or_default(), self.gained.remove(&index).unwrap_or_default());
+        lost.extend(links.iter().filter(|link| PRIVATE_PARTS.contains(&&link.kind[..])).map(|link| link.id.clone()));
+        lost.extend(gained.iter().map(|link| link.id.clone()));
+        let folder = &part[..part.rfind('/').map_or(0, |slash| slash + 1)];
+        let spell = |Relationship { id, full_kind, target, is_external, .. }: &Relationship| {
+            let near = target.strip_prefix(folder).map_or_else(|| format!("/{target}"), str::to_owned);
+            let (target, mode) = if *is_external { (target, " TargetMode=\"External\"") } else { (&near, "") };
+            let [id, kind, target] = [id, full_kind, target].map(|text| escaped(text));
+            format!("Relationship Id=\"{id}\" Type=\"{kind}\" Target=\"{target}\"{mode}")
+        };
+        if !lost.is_empty() {
+            let goes = |node: roxmltree::Node| node.attribute("Id").is_some_and(|id| lost.contains(id));
+            self.amend(&relationships_of(part), goes, gained.iter().map(spell).collect())?;
+        }
+        links.retain(|link| !lost.contains(&link.id));
+        links.extend(gained);
+        Ok(links)
+    }
+
+    /// Which of the file's parts go out. Cleans those on the way.
+    fn reach(&mut self) -> Result<Vec<bool>, Error> {
+        let is_harmless = |name: &String| HARMLESS_PARTS.iter().any(|end| name.ends_with(end));
+        let mut goes = Vec::from_iter(self.package.names.iter().map(is_harmless));
+        let (mut due, mut seen) = (vec![String::new()], FxHashSet::default());
+        let replaced = FxHashSet::from_iter(self.added.keys().filter_map(|name| self.package.find(name)));
+        while let Some(part) = due.pop() {
+            for name in [&part, &relationships_of(&part), CONTENT_TYPES] {
+                self.package.find(name).into_iter().for_each(|index| goes[index] = true);
+            }
+            for Relationship { kind, target, .. } in self.relink(&part)?.into_iter().filter(|link| !link.is_external) {
+                if !self.package.find(&target).is_some_and(|index| !replaced.contains(&index) && seen.insert(index)) {
+                    continue;
+                }
+                let private: &[&str] = match &kind[..] {
+                    "core-properties" | "extended-properties" => &PRIVATE_PROPERTIES,
+                    "settings" => &PRIVATE_SETTINGS,
+                    _ => &[],
+                };
+                if !private.is_empty() {
+                    self.amend(&target, |node| private.contains(&node.tag_name().name()), Vec::new())?;
+                }
+                due.push(target);
+            }
+        }
+        Ok(goes)
+    }
+
+    pub fn finish(mut self) -> Result<Vec<u8>, Error> {
+        let goes = self.reach()?;
+        let is_gone = |node: roxmltree::Node| {
+            node.attribute("PartName").is_some_and(|name| {
+                self.package.find(name).map_or(self.added.contains_key(name.trim_start_matches('/')), |it| !goes[it])
+            })
+        };
+        let declare = |(name, (_, kind)): (&String, &(String, &str))| {
+            let kind = if kind.is_empty() { "application/vnd.openxmlformats-package.relationships+xml" } else { kind };
+            format!("Override PartName=\"/{}\" ContentType=\"{kind}\"", escaped(name))
+        };
+        let types = self.package.text(CONTENT_TYPES)?.ok_or(Error::NotWord)?;
+        if let Some(types) = amended(CONTENT_TYPES, &types, is_gone, self.added.iter().map(declare))? {
+            self.set(CONTENT_TYPES, types, "");
+        }
+        self.pack(&goes).map_err(|error| Error::in_part("its zip", error))
+    }
+
+    fn pack(mut self, goes: &[bool]) -> zip::result::ZipResult<Vec<u8>> {
+        let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+        for (index, name) in self.package.names.iter().enumerate().filter(|(index, _)| goes[*index]) {
+            match self.changed.get(&index) {
+                Some(text) => put(&mut zip, name, text)?,
+                None => zip.raw_copy_file_rename(self.package.zip.by_index_raw(index)?, name)?,
+            }
+        }
+        self.added.iter().try_for_each(|(name, (text, _))| put(&mut zip, name, text))?;
+        Ok(zip.finish()?.into_inner())
+    }
+}

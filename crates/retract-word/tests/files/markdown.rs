@@ -1,0 +1,122 @@
+//! Text and Markdown, out and back.
+
+use retract_word::{Export, Source, State, View, compare_text, export_text, open};
+
+use crate::build::File;
+use crate::drafting::Draft;
+use crate::seeded::{applied, assert_sound, each_seed};
+use crate::writing::marked_up;
+
+/// Each piece has slots of its own, which follow from its place in the list.
+fn state(pieces: &[&str]) -> State {
+    let mut state = State::default();
+    pieces.iter().zip(0..).for_each(|(text, index)| state.push(text, Some(1000 * index), Source::Like(0), None));
+    state
+}
+
+fn clean(state: &State) -> Vec<u8> {
+    export_text(&Export::clean(state)).unwrap().file
+}
+
+#[test]
+fn marks_become_format_and_all_else_stays_as_typed() {
+    let cases = [
+        ("# Terms\n\n\n**1. Fees.** Pay *now*.\r\n  - one", "# Terms\n\n**1. Fees.** Pay *now*.\n\n- one\n"),
+        ("7. Due on ____ __, 20__ at $____ or [__] or [__].", "7. Due on ____ __, 20__ at $____ or [__] or [__].\n"),
+        ("a <span class=\"x\">b</span> <Name> &amp; ~5 or 6~ _c_", "a b <Name> & ~5 or 6~ *c*\n"),
+        ("a <!-- one -->b <!-- two\n\nlines --> c\n<!-- alone -->\n", "a b  c\n"),
+        (
+            "A | B\n--|--\n| 1 \\| 2 |\n\nend\u{1}\u{fffc}",
+            "| **A** | **B** |\n| --- | --- |\n| 1 \\| 2 |  |\n\nend\u{fffd}\u{fffd}\n",
+        ),
+        ("```\n# *x*\n```\n", "# \\*x\\*\n"),
+        ("", ""),
+    ];
+    for (text, expected) in cases {
+        assert_eq!(Draft::read(&clean(&state(&[text]))).view(View::Markdown), expected);
+    }
+    let file = File::unpack(&clean(&state(&["[a](https://example.com/a___b?c=1&d) [b](file:///etc)"])));
+    let links = file.text("word/_rels/document.xml.rels");
+    assert!(links.contains("https://example.com/a___b?c=1&amp;d") && !links.contains("file:"), "{links}");
+}
+
+#[test]
+fn a_redline_follows_the_slots_through_the_marks() {
+    let base = state(&["Pay **in ", "30", "", " days**.\n\n| A |\n|--|\n", "| 1 |\n", "", "| 2 |\n\nEnd"]);
+    let now = state(&["Pay **in ", "", "60", " days**.\n\n| A |\n|--|\n", "", "| 3 |\n", "| 2 |\n\nEnd"]);
+    let file = export_text(&Export { base: Some(&base), ..Export::clean(&now) }).unwrap().file;
+    assert_eq!(marked_up(&file), "Pay in [30]{60} days.\nA\n[1\n]{3\n}2\nEnd\n");
+}
+
+#[test]
+fn their_edits_come_back_as_markdown() {
+    let text =
+        "## Fees\n\nPay **in 30 days** or *never*.\n\n- one\n- two\n\n| A | B |\n|--|--|\n| x | y |\n| z | |\n\nEnd\n";
+    let base = state(&[text]);
+    let sent = Draft::read(&clean(&base));
+    let cases = [
+        (sent.clone().replace("30", "60"), text.replace("30", "60")),
+        (sent.clone().replace(" or never", ""), text.replace(" or *never*", "")),
+        (
+            sent.clone().replace("Fees\n", "").replace("one\n", ""),
+            text.replace("## Fees\n\n", "").replace("- one\n", ""),
+        ),
+        (sent.clone().before("Fees", "First\n").after("End", "\nLast"), format!("First\n\n{text}\nLast\n")),
+        (sent.clone().replace("x\ny\n", "").after("z\n", "a|b"), text.replace("| x | y |\n| z | |", "| z | a\\|b|")),
+    ];
+    for (theirs, expected) in cases {
+        let reply = compare_text(&base, &open(&theirs.redline(&sent, "Bob")).unwrap()).unwrap();
+        assert_eq!(applied(text, &reply.changes), expected);
+    }
+}
+
+#[test]
+fn any_two_texts_give_a_sound_redline_that_comes_back_unchanged() {
+    let pieces = [
+        "one ",
+        "two",
+        " ",
+        "é𝒳",
+        "**",
+        "*",
+        "_",
+        "___",
+        "`",
+        "~",
+        "~~",
+        "\\",
+        "[",
+        "](https://a.example)",
+        "![",
+        "<b>",
+        "<br>",
+        "<!--",
+        "-->",
+        "&amp;",
+        "\n",
+        "\n\n",
+        "\r\n",
+        "\r",
+        "\t",
+        "\0",
+        "\n# ",
+        "\n- ",
+        "\n> ",
+        "|",
+        "\n| a | b |\n|--|--|\n",
+        "\n```\n",
+        "\n---\n",
+    ];
+    each_seed(|rng| {
+        let all = Vec::from_iter((0..40).map(|_| pieces[rng.usize(..pieces.len())]));
+        let [base, now] =
+            [(); 2].map(|()| state(&Vec::from_iter(all.iter().map(|&piece| if rng.u8(..8) > 0 { piece } else { "" }))));
+        let file = export_text(&Export { base: Some(&base), ..Export::clean(&now) }).unwrap().file;
+        assert_sound(&file);
+        let back = open(&file).unwrap();
+        assert_eq!(back.accepted().text().trim_end(), Draft::read(&clean(&now)).text().trim_end());
+        assert_eq!(back.original().text().trim_end(), Draft::read(&clean(&base)).text().trim_end());
+        assert_eq!(compare_text(&now, &back).unwrap().changes, []);
+        applied(base.text(), &compare_text(&base, &back).unwrap().changes);
+    });
+}
