@@ -83,4 +83,18 @@ tries each phrase. The two were not timed apart. Median and p95, in ms:
 
 The last row misses 16 ms, and is why a line of over 50,000 characters is left as its source. Reading only the phrases beside an edit would lift that.
 
-Lines are read alone, so a pair that spans lines shows its marks, as before. Nothing mends a pair that an agent or a race has parted.
+Lines are read alone, so a pair that spans lines shows its marks, as before. Nothing mends a pair that an agent has parted.
+
+## Later: two who restyle at once
+
+Two Ctrl-I on one word gave `__word__`, which is bold, and Ctrl-B against a colleague's Enter showed stars.
+
+| Option | Result |
+| --- | --- |
+| Emphasis as ranges beside the text | Ends the kind, but a text document would no longer be its Markdown. Not built. |
+| A server mends | It would write in the background, and cannot tell a star that was typed on purpose. Not built. |
+| Each tab deletes what it knew as a mark and now sees, and half of a bold pair that was its italics | The seeded race failed at seed 24: one Ctrl-I can write six marks, and their doubles pair in many ways. |
+| **The same, but first one of each two equal insertions goes** | Chosen. 2,000 seeded races show no mark, and give the style if both asked for the same. |
+
+Mending only deletes, so both tabs can do it and agree. It happens only within 10 s of the user's own restyling being saved, or a tab that was left open would take the opening mark of an agent who is still streaming the closing one.
+Edits that meet later than that, as after a partition between offices, merge as the characters that they are.

@@ -67,7 +67,7 @@ A passage's ID names the edits that the preview had. By the click the agent had 
 | Add the edits beyond `previewed` that go on from the selection, in the same step as the write, on the agent's own peer | Chosen. |
 
 On any other peer, the tokens that are written while the revert travels would stay. So the request is passed on, which costs a round
-trip for this one kind of revert. If the agent's peer is out of reach they do stay, and the agent is still stopped when the revert arrives.
+trip for this one kind of revert. If the agent's peer was out of reach they stayed, under a clean receipt. That is a revert applied in part, so it now waits or is refused, as one of the whole run does. Passages in which the agent was not writing need no word from it.
 
 Going on means directly after the last edit, or anywhere on its line if the selection is all the run's work there. The second covers an agent
 that rewrites word by word. An agent that goes on to the next paragraph of the same clause by a fresh edit is not stopped: a revert does not

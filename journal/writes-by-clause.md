@@ -59,6 +59,11 @@ clauses, of 74,592, that left those outlines. So a comment of several lines is d
 Of the 1,168 clauses of the intact contracts, the deletion of 30 is refused to a caller who has read them, as before. It is 74 for one who does not say so, and a move
 is refused for 48, against 30. The outline of 935 KB takes 15.7 to 16.8 ms, against 11.8 to 16.9 (three runs each in turn, on a busy machine).
 
+## Later: no `read` means that nothing was read
+
+We had kept the numbers' proof for callers that send no `read`, to spare released programs. A reader who had not written it would not call the 5 losses above a limit: a guess must never cause one.
+So such a caller now drops only a clause's first paragraph, and the special case is gone. A released program that deletes a long clause gets a 409 that names the field to send. The real contracts now assert 0.
+
 ## The editor
 
 `web/src/editor/outline/` repeated these rules by hand in 750 lines. It is gone, and the editor asks its peer. It asks only after a change within 100 characters of a

@@ -232,3 +232,21 @@ test("a colleague's caret among hidden marks is drawn where they see it", async 
     await expect.poll(async () => Math.abs((await caret()) - x)).toBeLessThan(3);
   }
 });
+
+test.for([
+  ["Control+i", "Control+i", "The **_Hirer pays_** now."],
+  ["Control+b", "Enter", "The Hirer pays now."],
+])("%s and %s at once on the same words leave no stray mark", async ([first, second, wanted]) => {
+  const doc = await world.cluster.author("Ines").create("Terms", "The **Hirer pays** now.");
+  const [[ana], [ben]] = (await Promise.all(
+    ["Ana", "Ben"].map((it) => world.openAfar(it, { roundTripMs: 1000 }, { doc })),
+  )) as [[Tab, unknown], [Tab, unknown]];
+  const select = (tab: Tab, ends: number[]) =>
+    tab.content.evaluate(
+      ({ cmTile: { view } }: Content, [anchor, head]) => view.dispatch({ selection: { anchor: anchor!, head } }),
+      ends,
+    );
+  await Promise.all([select(ana, [6, 16]), select(ben, second === "Enter" ? [12] : [6, 16])]);
+  await Promise.all([ana.press(first!), ben.press(second!)]);
+  for (const tab of [ana, ben]) await expect.poll(async () => (await tab.text()).replace("\n", "")).toBe(wanted);
+});

@@ -52,14 +52,13 @@ impl RewriteError {
 /// The steps that give `clause`, one of `clauses`, the text `new`. An empty text deletes it with its sub-clauses.
 ///
 /// The clause keeps its heading unless `new` begins with one. `read` is the bytes of the text that the writer has been
-/// shown, if it says so. No paragraph outside those is dropped, but for the first of a clause that it has not read at all.
-/// Without `read`, the same holds for paragraphs that the clauses' numbers do not prove to be the clause's.
+/// shown. No paragraph outside those is dropped, but for the first of a clause that it has not read at all.
 pub fn rewrite_clause(
     text: &str,
     clauses: &[Clause],
     clause: &Clause,
     new: &str,
-    read: Option<Range<usize>>,
+    read: Range<usize>,
 ) -> Result<Vec<Difference>, RewriteError> {
     let excerpts = |places| openings(text, places);
     let Some(whole) = with_heading(text, clauses, clause, new) else {

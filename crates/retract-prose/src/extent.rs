@@ -1,7 +1,7 @@
 //! How far a clause reaches for certain, and what a rewrite would delete beyond what its writer has read.
 //!
 //! The outline has to guess where a clause ends. If the next heading is damaged, the guess takes in another clause. So a
-//! write may drop a paragraph only if its writer has read the clause, or if the numbers around it prove that it belongs.
+//! write may drop a paragraph only if its writer has read it. One who read on past the clause needs the numbers to prove that it belongs.
 
 use std::ops::Range;
 
@@ -175,20 +175,19 @@ impl<'a> Extent<'a> {
     }
 
     /// The paragraphs that some steps delete although their writer may never have seen them. One that the steps keep most
-    /// of has been seen. `read` is what the writer says that it has read, if it says so.
-    pub fn unread(&self, steps: &[Difference], read: Option<Bytes>) -> Vec<Bytes> {
+    /// of has been seen. `read` is what the writer has read.
+    pub fn unread(&self, steps: &[Difference], read: Bytes) -> Vec<Bytes> {
         let (span, paragraphs) = (&self.clause.span.bytes, self.paragraphs());
-        let trusted = match read {
-            None => span.start..self.certain_end(),
-            Some(read) if read.end <= span.start || span.end <= read.start => {
-                let opens =
-                    |it: &&Range<usize>| it.start == 0 || self.opens_body(it) && !self.is_listed(&self.lines[it.start]);
-                let opening = paragraphs.iter().take_while(opens).last().map_or(span.end, |it| self.bytes(it).end);
-                span.start..opening.min(self.certain_end())
-            }
-            Some(read) if read.end <= span.end => read,
+        let trusted = if read.end <= span.start || span.end <= read.start {
+            let opens =
+                |it: &&Range<usize>| it.start == 0 || self.opens_body(it) && !self.is_listed(&self.lines[it.start]);
+            let opening = paragraphs.iter().take_while(opens).last().map_or(span.end, |it| self.bytes(it).end);
+            span.start..opening.min(self.certain_end())
+        } else if read.end <= span.end {
+            read
+        } else {
             // Whoever has read past the end has not seen where the outline puts that.
-            Some(read) => read.start..self.certain_end(),
+            read.start..self.certain_end()
         };
         let outside = |Range { start, end }| [start..trusted.start.min(end), trusted.end.max(start)..end];
         let mut parts: Vec<Bytes> = paragraphs.iter().map(|it| self.bytes(it)).flat_map(outside).collect();

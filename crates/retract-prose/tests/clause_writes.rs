@@ -5,7 +5,7 @@ use retract_prose::{ClauseError, RewriteError, apply, find_clause_to_write, outl
 fn rewritten(text: &str, name: &str, new: &str) -> Result<String, RewriteError> {
     let clauses = outline(text);
     let clause = find_clause_to_write(&clauses, name).unwrap_or_else(|error| panic!("{name}: {error}"));
-    Ok(apply(text, &rewrite_clause(text, &clauses, clause, new, Some(clause.span.bytes.clone()))?))
+    Ok(apply(text, &rewrite_clause(text, &clauses, clause, new, clause.span.bytes.clone())?))
 }
 
 #[test]
@@ -188,10 +188,10 @@ fn no_rewrite_reaches_outside_its_clause() {
             _ = find_clause_to_write(&clauses, &new);
             let own = &text[clause.span.bytes.clone()];
             assert!(
-                !matches!(rewrite_clause(&text, &clauses, clause, own, None), Ok(splices) if !splices.is_empty()),
+                !matches!(rewrite_clause(&text, &clauses, clause, own, 0..0), Ok(splices) if !splices.is_empty()),
                 "seed {seed}"
             );
-            let Ok(splices) = rewrite_clause(&text, &clauses, clause, &new, Some(clause.span.bytes.clone())) else {
+            let Ok(splices) = rewrite_clause(&text, &clauses, clause, &new, clause.span.bytes.clone()) else {
                 continue;
             };
             let (after, span) = (apply(&text, &splices), &clause.span.bytes);
@@ -207,7 +207,7 @@ fn no_rewrite_reaches_outside_its_clause() {
 fn an_underlined_caption_does_not_make_its_whole_line_a_heading() {
     let text = "     1.  Loans.  Subject to these terms the\n         -----\nBank lends.\n\n     2.  Law.  English.\n";
     let clauses = retract_prose::outline(text);
-    let steps = retract_prose::rewrite_clause(text, &clauses, &clauses[0], "Nobody lends.", None).unwrap();
+    let steps = retract_prose::rewrite_clause(text, &clauses, &clauses[0], "Nobody lends.", 0..0).unwrap();
     assert_eq!(retract_prose::apply(text, &steps), "     1.  Loans.  Nobody lends.\n\n     2.  Law.  English.\n");
 }
 
@@ -314,7 +314,7 @@ fn what_the_rest_of_the_text_needs_outlives_a_clause() {
 }
 
 #[test]
-fn paragraphs_go_only_if_they_were_read_or_their_numbers_prove_that_they_belong() {
+fn paragraphs_go_only_if_they_were_read_as_the_clauses() {
     let text = "1. Fees. Pay now.\n\nAdd all tax.\n\n2. Term. One year.\n\nIt renews yearly.\n\n4. Law. Ours.\n";
     let clauses = outline(text);
     let is_refused = |index: usize, new, read| {
@@ -322,11 +322,11 @@ fn paragraphs_go_only_if_they_were_read_or_their_numbers_prove_that_they_belong(
     };
     for (index, clause) in clauses[..2].iter().enumerate() {
         let (span, is_beside_gap) = (clause.span.bytes.clone(), index == 1);
-        assert!(!is_refused(index, "", Some(span.clone())));
-        assert!(is_refused(index, "", Some(span.start..span.end - 9)) && is_refused(index, "", Some(0..0)));
-        assert_eq!([None, Some(0..text.len())].map(|read| is_refused(index, "", read)), [is_beside_gap; 2]);
+        assert!(!is_refused(index, "", span.clone()));
+        assert!(is_refused(index, "", span.start..span.end - 9) && is_refused(index, "", 0..0));
+        assert_eq!(is_refused(index, "", 0..text.len()), is_beside_gap);
     }
-    assert!(!is_refused(1, "Two years.\n\nIt renews monthly or yearly.", Some(0..0)));
+    assert!(!is_refused(1, "Two years.\n\nIt renews monthly or yearly.", 0..0));
 }
 
 #[test]

@@ -128,12 +128,11 @@ fn try_damage(intact: &str, rng: &mut Rng, tally: &mut Tally, what: &str) {
         let meant = own.filter(|it| *it != victim).map(|it| span.start..shift(it.span.bytes.end).max(span.start));
         let page = span.start..text.floor_char_boundary(span.start + span.len() / 2);
         let writes = [
-            ("", Some(span.clone())),
-            ("Nothing applies.", Some(span.clone())),
-            (&text[page.clone()], Some(page.clone())),
-            ("", Some(0..0)),
-            ("", None),
-            ("Nothing applies.", None),
+            ("", span.clone()),
+            ("Nothing applies.", span.clone()),
+            (&text[page.clone()], page.clone()),
+            ("", 0..0),
+            ("Nothing applies.", 0..0),
         ];
         for (new, read) in writes {
             tally.writes += 1;
@@ -144,7 +143,7 @@ fn try_damage(intact: &str, rng: &mut Rng, tally: &mut Tally, what: &str) {
             let after = apply(&text, &steps);
             assert!(stays_inside(&text, &after, span), "{what}: {} reaches outside", clause.name);
             match (read, &meant) {
-                (Some(read), _) if read == page => {
+                (read, _) if read == page => {
                     let unread = &text[page.end..span.end];
                     // The heading stays if the new text stops short of it.
                     assert!(
@@ -153,7 +152,7 @@ fn try_damage(intact: &str, rng: &mut Rng, tally: &mut Tally, what: &str) {
                         clause.name
                     );
                 }
-                (Some(read), _) if read == *span => {}
+                (read, _) if read == *span => {}
                 (_, Some(meant)) if !stays_inside(&text, &after, meant) => {
                     // Without its heading's line, a Markdown section is part of the one above it for every reader.
                     let is_merged = gone.len() > 1 && intact[gone.clone()].starts_with('#');
@@ -191,6 +190,7 @@ fn a_damaged_heading_causes_no_loss_and_hides_no_other_clause() {
         });
     }
     println!("real: {tally:?}");
+    assert!(tally.overreaches.is_empty());
 }
 
 /// Refusing is no way to be safe: an intact clause that was read can be deleted, and the rest stays listed after any move.
@@ -203,7 +203,7 @@ fn intact_clauses_can_be_written_and_stay_listed_wherever_they_move() {
         let top =
             Vec::from_iter(clauses.iter().filter(|it| it.depth == clauses[usize::from(text.starts_with("# "))].depth));
         for clause in clauses.iter().filter(|it| it.span.bytes.end < text.trim_end().len()) {
-            let deleted = rewrite_clause(&text, &clauses, clause, "", Some(clause.span.bytes.clone()));
+            let deleted = rewrite_clause(&text, &clauses, clause, "", clause.span.bytes.clone());
             assert!(deleted.is_ok(), "seed {seed}, clause {}: {deleted:?}", clause.name);
         }
         let [moved, place] = [(); 2].map(|()| top[rng.usize(..top.len())]);

@@ -218,7 +218,7 @@ fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
         };
         text.char_indices().find(is_there).map_or(text.len(), |(at, _)| at)
     };
-    let read = rewrite.read.map(|Extent { at, len }| byte(at)..byte(at.saturating_add(len)));
+    let read = rewrite.read.map_or(0..0, |Extent { at, len }| byte(at)..byte(at.saturating_add(len)));
     let splices = retract_prose::rewrite_clause(text, &outline, clause, &rewrite.text, read).map_err(|error| {
         let is_unsaid = matches!(error, RewriteError::DropsUnread(_)) && rewrite.read.is_none();
         let advice = if is_unsaid { ", with the clause's `at` and `len` as `read`" } else { "" };

@@ -113,9 +113,13 @@ async fn write(
         // The first copy may have arrived meanwhile.
         Err(failure) => return handle.first_copy(key).await?.map(Some).ok_or(failure),
     };
-    if let (Some(Selection::Passages { .. }), Some(previewed)) = (&selection, previewed) {
+    if let (Some(selection @ Selection::Passages { run, .. }), Some(previewed)) = (&selection, previewed) {
         // The preview may have been made on a peer that was a moment ahead.
         handle.await_version(previewed, PREVIEW_WAIT_MS).await.ok();
+        // Only the agent's peer knows where a stream ends.
+        if handle.read(|document| Ok(document.with_rest_of_stream(selection, previewed)?)).await?.is_some() {
+            select(handle, RevertScope::Run(*run), Choices::default(), wait_ms(request.wait_ms)).await?;
+        }
     }
     let streamer = |document: &mut Document| match (&selection, previewed.and(key)) {
         (Some(Selection::Passages { run, .. }), Some(_)) if document.check_open(*run).is_ok() => {
@@ -130,7 +134,7 @@ async fn write(
     };
     // An agent may stream on until the very write, so this is asked again there.
     let to_its_end = |document: &mut Document| match (&selection, previewed) {
-        (Some(selection), Some(previewed)) => Ok(Some(document.with_rest_of_stream(selection, previewed)?)),
+        (Some(named), Some(previewed)) => Ok(document.with_rest_of_stream(named, previewed)?.or(selection.clone())),
         _ => Ok(selection.clone()),
     };
     if let Some(selection) = &handle.read(to_its_end).await?

@@ -21,25 +21,28 @@ pub(crate) struct Stop {
 }
 
 impl Document {
-    /// Adds to some passages what their agent has streamed on there since the reviewer read them.
-    pub fn with_rest_of_stream(&self, selection: &Selection, previewed: &Version) -> Result<Selection, Error> {
-        let Selection::Passages { run: name, ids } = selection else { return Ok(selection.clone()) };
+    /// Adds to some passages what their agent has streamed on there since the reviewer read them. `None` if it was not
+    /// writing in them.
+    pub fn with_rest_of_stream(&self, selection: &Selection, previewed: &Version) -> Result<Option<Selection>, Error> {
+        let Selection::Passages { run: name, ids } = selection else { return Ok(None) };
         let (view, history, run) = (self.view(), &self.history, self.find_edit_run(*name)?);
-        if !view.is_agents(run) || !self.holds(previewed) {
-            return Ok(selection.clone());
+        if !view.is_agents(run) {
+            return Ok(None);
         }
-        let (named, cuts) = (history.passage_edits(ids)?, self.cuts_at(previewed)?);
+        // A preview that was ahead of this replica saw all that is here.
+        let cuts = if self.holds(previewed) { self.cuts_at(previewed)? } else { Default::default() };
+        let named = history.passage_edits(ids)?;
         let is_named = |op: Op| named.iter().any(|ops| ops.covers(op.into()));
         let is_unseen = |op: Op| cuts.iter().any(|cut| cut.chain == op.chain && cut.seq <= op.seq);
         let unseen: Vec<Op> = view.edits_back(view.tip(run)).take_while(|&op| is_unseen(op) && !is_named(op)).collect();
         let seen = view.edits_back(view.tip(run)).nth(unseen.len()).filter(|&op| is_named(op));
-        let Some(mut last) = seen.filter(|_| !unseen.is_empty()) else { return Ok(selection.clone()) };
-        let is_whole_line = view.takes_line(last, is_named);
+        let Some(mut last) = seen else { return Ok(None) };
+        let is_whole_line = !unseen.is_empty() && view.takes_line(last, is_named);
         let goes_on = |&op: &Op| view.goes_on(std::mem::replace(&mut last, op), op, is_whole_line);
         let rest = unseen.into_iter().rev().take_while(goes_on).map(|op| history.whole_edits(op.into()));
         let rest = Ops::normalize(rest);
         let more = (!rest.is_empty()).then(|| history.passage_id(&rest));
-        Ok(Selection::Passages { run: *name, ids: ids.iter().cloned().chain(more).collect() })
+        Ok(Some(Selection::Passages { run: *name, ids: ids.iter().cloned().chain(more).collect() }))
     }
 
     /// Where an agent's run stands, if a revert of a part of the run has taken back its stream.

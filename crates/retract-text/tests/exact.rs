@@ -222,7 +222,7 @@ fn a_clause_is_taken_back_to_the_end_of_its_stream_and_the_agent_is_stopped_only
         }
         let (ids, previewed) = preview.unwrap();
         let selection = desk.document.with_rest_of_stream(&Selection::Passages { run: bot, ids }, &previewed).unwrap();
-        desk.revert(&selection, &Choices::default());
+        desk.revert(&selection.unwrap(), &Choices::default());
         assert_eq!(desk.document.text(), CLAUSES, "seed {seed}");
         let next = desk.try_write(bot, Some(&base), &[Step::Typed(edits[written])]);
         assert_eq!(next, Err(Error::RunReverted(bot)), "seed {seed}");
@@ -241,7 +241,7 @@ fn one_change_of_several_on_a_line_is_taken_back_alone_and_stops_nothing() {
     let (ids, previewed) = (desk.passages(bot).split_off(1), desk.document.version());
     let base = desk.replace(bot, "date", "day").into();
     let selection = desk.document.with_rest_of_stream(&Selection::Passages { run: bot, ids }, &previewed).unwrap();
-    desk.revert(&selection, &Choices::default());
+    desk.revert(&selection.unwrap(), &Choices::default());
     let at = desk.document.text_at(&base).unwrap().find("bill").unwrap();
     desk.write(bot, Some(&base), Step::Typed(splice(at, 4, "note")));
     assert!(desk.document.text().starts_with("1. Sums are due in one month from the day of each note."));

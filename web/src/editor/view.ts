@@ -26,6 +26,7 @@ import { display } from "./markup/display";
 import { formatKeys } from "./markup/format";
 import { besideCaret, pairing } from "./markup/pairing";
 import { places } from "./markup/places";
+import { mendRaces } from "./markup/racing";
 import { richPaste } from "./paste";
 import { dispatchSteadily } from "./steady";
 
@@ -161,6 +162,10 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       page("Document text"),
       placeholder("Start typing, or paste a contract. Markdown is styled as you go."),
       EditorView.updateListener.of((update) => sendTyping(doc, update)),
+      mendRaces(
+        (tr) => tr.annotation(fromPeer) === true,
+        () => doc.session.outbox.unsaved?.time ?? Infinity,
+      ),
       extensions,
     ],
   });

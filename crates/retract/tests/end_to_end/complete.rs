@@ -5,7 +5,7 @@ use std::time::Duration;
 use retract_client::api;
 
 use crate::claims::*;
-use crate::cluster::{Cluster, SOON, retract, succeed};
+use crate::cluster::{Cluster, SOON, eventually, retract, splice, succeed};
 use crate::slow_links::prose;
 
 const BRIEFLY: Duration = Duration::from_millis(500);
@@ -148,4 +148,29 @@ async fn with_a_machine_dead_every_document_opens_saves_and_reverts_and_each_rep
     }
     cluster.spawn(4);
     every_claim_turns_positive(&cluster, [0, 4], &docs, OLD).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_passage_in_which_an_agent_streams_out_of_reach_goes_back_whole_or_not_at_all() {
+    let cluster = Cluster::start(3).await;
+    let id = cluster.import("Terms", "1. Fees. Pay.\n2. Law. Ohio.\n").await.id().to_owned();
+    let mut run = cluster.only(0, "agent").doc(&id).start_run("Redraft").await.unwrap();
+    let typed = |at, delete, insert| vec![api::Edit::Splice(splice(at, delete, insert))];
+    run.edit(typed(22, 4, "Utah")).await.unwrap();
+    run.edit(typed(12, 0, " within")).await.unwrap();
+    let doc = cluster.only(1, "Rae").doc(&id).after(&run.base);
+    let api::Redline { version, passages, .. } = doc.redline(&run.id).await.unwrap();
+    let revert = |index: usize| {
+        let (run, passages) = (Some(run.id.clone()), Some(vec![passages[index].id.clone()]));
+        api::RevertRequest { run, passages, previewed: Some(version.clone()), ..Default::default() }
+    };
+    cluster.split(&[0]);
+    let (own, base, wait_ms) = (Some(run.id.clone()), Some(run.base.clone()), Some(0));
+    let more = api::EditRequest { edits: typed(19, 0, " a week"), run: own, base, wait_ms, ..Default::default() };
+    cluster.only(0, "agent").doc(&id).edit(more).await.unwrap();
+    assert_eq!(doc.revert(revert(0)).await.unwrap_err().code(), Some(api::Code::MissingChanges));
+    doc.revert(revert(1)).await.unwrap();
+    cluster.cut(false);
+    eventually(SOON, async || doc.revert(revert(0)).await).await;
+    assert_eq!(cluster.agreed(&id, 0..3, SOON).await.text, "1. Fees. Pay.\n2. Law. Ohio.\n");
 }

@@ -1,5 +1,5 @@
 import { deleteCharBackward, deleteCharForward } from "@codemirror/commands";
-import { EditorSelection, EditorState, type StateCommand, type Transaction } from "@codemirror/state";
+import { type ChangeSet, EditorSelection, EditorState, type StateCommand, type Transaction } from "@codemirror/state";
 import { expect, test } from "vitest";
 import { contract, edited, misreading, rendered, type Seen } from "../../../tests/rendered";
 import { generator, pick, type Random, SEED } from "../../../tests/seeded";
@@ -8,6 +8,7 @@ import { lineEnds } from "../lineEnds";
 import { toggleBold, toggleItalic } from "./format";
 import { pairing } from "./pairing";
 import { places, sourceOf, stepFrom } from "./places";
+import { mapped, mending, restyledBy } from "./racing";
 import { readLine } from "./read";
 
 /** An editor without a screen. */
@@ -240,4 +241,51 @@ test("two who type on at the end of the same bold words leave one pair of marks"
   const [one, other] = [changeOf(" or less"), changeOf(" and more")];
   const merged = one.compose(other.map(one)).apply(new Desk("**5. Data** stays.").state.doc);
   expect(merged.toString()).toBe("**5. Data or less and more** stays.");
+});
+
+/** Both press a key before either has the other's change, and then each mends what arrives until nothing does. */
+function raced(text: string, presses: [from: number, to: number, key: string][]): string {
+  const desks = presses.map(() => new Desk(text));
+  let sent = desks.map((desk, index) => {
+    const [from, to, key] = presses[index]!;
+    desk.select(from, to);
+    desk.press(key);
+    return desk.last.changes;
+  });
+  const own = sent.map((changes) => restyledBy(changes, new Desk(text).state.doc));
+  while (sent.some(({ empty }) => !empty)) {
+    sent = desks.map((desk, index): ChangeSet => {
+      const { doc } = desk.state;
+      const changes = sent[1 - index]!.map(sent[index]!, index === 1);
+      const mended = mending(own[index]!, doc, changes);
+      own[index] = own[index]!.map((it) => mapped(it, changes.compose(mended)));
+      desk.dispatch(desk.state.update({ changes: changes.compose(mended), filter: false }));
+      return mended;
+    });
+  }
+  expect(desks[0]!.text).toBe(desks[1]!.text);
+  return desks[0]!.text;
+}
+
+test("two who restyle the same words at once leave no mark to be seen, and get the style if they ask for the same", () => {
+  const letters = (seen: Seen[]) => seen.map(({ text }) => text.trim()).join("");
+  for (let seed = SEED; seed < SEED + ROUNDS; seed++) {
+    const random = generator(seed);
+    const phrase = () => {
+      const mark = pick(random, ["", "", "**", "_", "*"]);
+      return mark + pick(random, ["Buyer", "shall pay", "all the fees"]) + mark;
+    };
+    const text = [phrase(), phrase(), phrase()].join(" ");
+    const words = [...text.matchAll(/[a-z]+/gi)];
+    const press = (keys: string[]): [number, number, string] => {
+      const [first, last] = [random(words.length), random(words.length)].sort().map((index) => words[index]!);
+      const key = pick(random, keys);
+      return [first!.index, key === "Enter" ? first!.index : last!.index + last![0].length, key];
+    };
+    const [one, other] = [press(["B", "I"]), press(["B", "I", "Enter"])];
+    const story = `seed ${seed}: ${JSON.stringify([text, one, other])}`;
+    expect(letters(rendered(raced(text, [one, other]))), story).toBe(letters(rendered(text)));
+    const alone = rendered(raced(text, [one, [0, 0, "Copy"]]));
+    expect(misreading(alone, rendered(raced(text, [one, one]))), story + raced(text, [one, one])).toBeUndefined();
+  }
 });
