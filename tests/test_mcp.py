@@ -348,7 +348,7 @@ async def test_every_tool_that_can_delete_text_says_so(cluster: Cluster) -> None
     async with agent_on(cluster, "http") as agent:
         hints = {tool.name: tool.annotations for tool in (await agent.client.list_tools()).tools}
     harmless = {name for name, hint in hints.items() if hint and not hint.read_only_hint and not hint.destructive_hint}
-    assert harmless == {"start_run", "finish_run"}
+    assert harmless == {"start_run", "finish_run", "comment"}
 
 
 async def test_a_page_of_another_origin_is_refused(cluster: Cluster) -> None:
@@ -533,3 +533,15 @@ async def test_an_agent_goes_on_writing_where_no_other_peer_is_in_reach(cluster:
                 arguments["alone"] = True
             assert (await agent.call(tool, run=run, **arguments))["saved"] is False
             assert (await agent.call("read"))["text"] == text
+
+
+async def test_a_repeated_comment_is_said_once(cluster: Cluster) -> None:
+    async with agent_on(cluster, "http", "1. Term. One year.\n") as agent:
+        threads = {(await agent.call("comment", find="One year", text="Too short?"))["comment"] for _ in range(2)}
+        await agent.call("comment", reply_to=threads.pop(), text="See the playbook.")
+        assert not threads and (await agent.refused("comment", text="On what?"))["error"] == "bad_request"
+        (thread,) = (await agent.call("list_comments"))["threads"]["items"]
+        assert (thread["quote"], [it["text"] for it in thread["said"]]) == (
+            "One year",
+            ["Too short?", "See the playbook."],
+        )

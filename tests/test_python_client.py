@@ -346,3 +346,20 @@ def test_a_repeated_key_gets_its_receipt_and_leaves_the_runs_base(cluster: Clust
         assert run.edit([Splice(0, 0, "Terms\n")], key="a").repeated and run.replace("post", "email", key="b").repeated
         assert run.version == last.version
     assert doc.read().text == "Our Terms\n" + TEXT.replace("post", "email")
+
+
+def test_a_lawyer_comments_accepts_and_restores(cluster: Cluster) -> None:
+    doc = lawyer(cluster).create("Terms", TEXT)
+    doc.name_version("First")
+    with doc.run("Modernise") as run:
+        run.replace("post", "email")
+    thread = doc.comment("email", "Is that enough?").comment
+    doc.delete_comment(doc.reply(thread, "No.").comment)
+    doc.share_comment(thread)
+    doc.resolve(thread)
+    assert [(it.quote, it.shared, it.resolved, it.replies) for it in doc.comments()] == [("email", True, True, [])]
+    assert doc.accept(run.id, doc.redline(run.id).version).review == "accepted"
+    assert [[by.run for by in hunk.by or []] for hunk in doc.changes(next(doc.versions()).version).hunks] == [[run.id]]
+    with doc.run("Go back") as run:
+        run.restore(doc.read(), "name:First")
+    assert doc.read().text == TEXT

@@ -2,6 +2,7 @@
 
 import json
 import textwrap
+from keyword import iskeyword
 from pathlib import Path
 from typing import Any
 
@@ -46,7 +47,7 @@ class Module:
             self.kinds[name] = kind(name, schema["enum"])
         elif name not in self.classes:
             body = [docstring(schema["description"]), ""] if "description" in schema else []
-            body += [f"    {field}: {annotation}" for field, annotation in self.fields(schema).items()]
+            body += [f"    {field}{'_' * iskeyword(field)}: {it}" for field, it in self.fields(schema).items()]
             self.classes[name] = "\n".join(["@dataclass(frozen=True)", f"class {name}:", *body])
         return name
 

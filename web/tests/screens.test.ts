@@ -1,24 +1,11 @@
 // Visits every screen by keyboard or mouse, in light and dark, and has axe-core check each.
-// With SHOTS=FOLDER it also saves a picture of each.
 
-import { join } from "node:path";
-import axe from "axe-core";
 import { expect, test } from "vitest";
 import { type Tab, World } from "./browser";
 import { CONTRACT, REWRITE } from "./contract";
+import { inspect } from "./inspect";
 
 const world = World.forEachTest();
-
-async function inspect({ page }: Tab, screen: string): Promise<void> {
-  await page.evaluate(axe.source);
-  for (const colorScheme of ["dark", "light"] as const) {
-    await page.emulateMedia({ colorScheme });
-    if (process.env.SHOTS) await page.screenshot({ path: join(process.env.SHOTS, `${screen}-${colorScheme}.png`) });
-    const { violations } = await page.evaluate(() => (window as unknown as { axe: typeof axe }).axe.run());
-    const found = violations.flatMap(({ id, nodes }) => nodes.map((node) => `${id}: ${node.html.slice(0, 150)}`));
-    expect.soft(found, `${screen}, ${colorScheme}`).toEqual([]);
-  }
-}
 
 async function tabTo(tab: Tab, words: RegExp): Promise<void> {
   for (let presses = 0; presses < 60; presses++) {

@@ -45,7 +45,14 @@ export class Client {
    */
   async sweep(
     author: string,
-    options: { since?: Date; until?: Date; reason?: string; dry_run?: boolean; previewed?: string } = {},
+    options: {
+      since?: Date;
+      until?: Date;
+      spare_accepted?: boolean;
+      reason?: string;
+      dry_run?: boolean;
+      previewed?: string;
+    } = {},
   ): Promise<Sweep> {
     await this.#transport.leaveCutOffPeer();
     return this.#transport.write(["sweeps"], { author, ...options });

@@ -9,7 +9,7 @@ export type Selection =
   | { run: string; passages: string[] }
   | { run: string; clause: string }
   | { first: string; last: string }
-  | { author: string; since?: Date; until?: Date };
+  | { author: string; since?: Date; until?: Date; spare_accepted?: boolean };
 
 export interface RevertOptions {
   reason?: string;
@@ -89,7 +89,7 @@ export class Document {
     return reply;
   };
 
-  /** The present text, or that at an earlier version or change. */
+  /** The present text, or that at a version, a change, `name:NAME`, `time:TIME` or `original`. */
   read(at?: string): Promise<replies.Doc> {
     return this.#get([], { at });
   }
@@ -107,8 +107,46 @@ export class Document {
     return this.#get(["search"], { q: phrase, limit });
   }
 
-  changes(since: string): Promise<replies.Changes> {
-    return this.#get(["changes"], { since });
+  /** What differs between two versions, named as for `read`, and who made each difference. */
+  changes(since: string, until?: string): Promise<replies.Changes> {
+    return this.#get(["changes"], { since, until });
+  }
+
+  /** The latest named first. */
+  versions(): AsyncGenerator<replies.NamedVersion> {
+    return this.#pages("versions", {});
+  }
+
+  /** Names the present version, or another, for good. */
+  nameVersion(name: string, at?: string): Promise<replies.VersionNamed> {
+    return this.#write(["versions"], { name, at });
+  }
+
+  /** In the text's order. */
+  comments(): AsyncGenerator<replies.Thread> {
+    return this.#pages("comments", { unit });
+  }
+
+  /** Begins a thread on some words, which must match once. */
+  comment(find: string, text: string, options: { clause?: string; shared?: boolean } = {}): Promise<replies.Commented> {
+    return this.#write(["comments"], { find, text, ...options });
+  }
+
+  reply(comment: string, text: string, options: { shared?: boolean } = {}): Promise<replies.Commented> {
+    return this.#write(["comments", comment, "replies"], { text, ...options });
+  }
+
+  resolve(comment: string, resolved = true): Promise<replies.Receipt> {
+    return this.#write(["comments", comment, "resolve"], { resolved });
+  }
+
+  /** Marks a comment as one that the other side may see. */
+  shareComment(comment: string, shared = true): Promise<replies.Receipt> {
+    return this.#write(["comments", comment, "share"], { shared });
+  }
+
+  deleteComment(comment: string): Promise<replies.Receipt> {
+    return this.#write(["comments", comment, "delete"], {});
   }
 
   rename(title: string): Promise<replies.Receipt> {
@@ -168,7 +206,21 @@ export class Document {
 
   /** A run as readable changes, in document order. */
   async passages(run: string): Promise<replies.Passage[]> {
-    return (await this.#get<replies.Redline>(["runs", run, "passages"])).passages;
+    return (await this.redline(run)).passages;
+  }
+
+  /** The same with the run, and the `version` that `accept` takes. */
+  redline(run: string): Promise<replies.Redline> {
+    return this.#get(["runs", run, "passages"]);
+  }
+
+  /** Accepts the edits that a run, or some of its passages, had at the version that you read. */
+  accept(
+    run: string,
+    previewed: string,
+    options: { passages?: string[]; accepted?: boolean } = {},
+  ): Promise<replies.RunAccepted> {
+    return this.#write(["runs", run, "accept"], { previewed, ...options });
   }
 
   revert(selection: Selection, options: RevertOptions = {}): Promise<replies.RevertReply> {

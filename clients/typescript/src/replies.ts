@@ -7,6 +7,8 @@ export type Reply =
   | Changes
   | ClauseText
   | ClusterStatus
+  | CommentList
+  | Commented
   | Doc
   | DocCreated
   | DocList
@@ -28,6 +30,7 @@ export type Reply =
   | RevertReply
   | Revoked
   | RunInfo
+  | RunAccepted
   | RunClosed
   | RunList
   | RunOpened
@@ -36,7 +39,9 @@ export type Reply =
   | Spec
   | Sweep
   | SweptDoc
-  | TokenChecked;
+  | TokenChecked
+  | VersionList
+  | VersionNamed;
 export type AccessAction = "restrict" | "amend" | "open";
 /**
  * What kind of author a token stands for.
@@ -87,6 +92,10 @@ export type Place = Kept & {
   revert: string;
 };
 export type KeptKind = "not_restored" | "already_removed" | "not_removed" | "stranded";
+/**
+ * Where a run or a passage stands with its reviewers. Take one that you do not know for `open`.
+ */
+export type Review = "accepted" | "taken_back" | "open";
 export type Settlement = "leave" | "remove" | "restore" | "keep";
 /**
  * What is at stake at a spot, from the most to the least.
@@ -183,10 +192,11 @@ export interface Writer {
   run: string;
 }
 /**
- * How the present text differs from an earlier one.
+ * How the text at `version` differs from that at `since`.
  */
 export interface Changes {
   hunks: Hunk[];
+  since: string;
   /**
    * How many there are without `skip` and `limit`.
    */
@@ -203,6 +213,10 @@ export interface Hunk {
    * A few words of the older text on each side.
    */
   before: string;
+  /**
+   * In a comparison of versions: the runs, reverts and undos that made this difference, oldest first.
+   */
+  by?: Writer[];
   inserted: string;
   removed: string;
 }
@@ -348,6 +362,59 @@ export interface Twin {
    */
   peer: string;
   url: string;
+}
+/**
+ * Threads in the text's order.
+ */
+export interface CommentList {
+  comments: Thread[];
+  next: string | null;
+  /**
+   * The version that the offsets refer to.
+   */
+  version: string;
+}
+export interface Thread {
+  at: number;
+  author: string;
+  comment: string;
+  created_ms: number;
+  /**
+   * Nothing shows between its anchors. It returns with its words.
+   */
+  detached: boolean;
+  kind: AuthorKind;
+  len: number;
+  /**
+   * What shows there now, up to 10,000 characters.
+   */
+  quote: string;
+  /**
+   * Oldest first.
+   */
+  replies: Comment[];
+  /**
+   * By someone whose peer had all its replies.
+   */
+  resolved: boolean;
+  shared: boolean;
+  text: string;
+}
+export interface Comment {
+  author: string;
+  comment: string;
+  created_ms: number;
+  kind: AuthorKind;
+  shared: boolean;
+  text: string;
+}
+export interface Commented {
+  /**
+   * Names the new thread or reply.
+   */
+  comment: string;
+  saved: boolean;
+  version: string;
 }
 export interface Doc {
   /**
@@ -665,6 +732,10 @@ export interface Kept {
  * One change that a run made, in whole words. It can be taken back alone.
  */
 export interface Passage {
+  /**
+   * Who last accepted it, while it is `accepted`.
+   */
+  accepted_by?: string | null;
   after: string;
   /**
    * The stretch of the present text that the passage occupies.
@@ -705,6 +776,7 @@ export interface Passage {
   present: string;
   readings?: Readings;
   reverted: boolean;
+  review: Review;
   /**
    * The name of the outermost.
    */
@@ -848,6 +920,7 @@ export interface RunInfo {
    * The latest reverts that hold some or all of it now, oldest first.
    */
   reverted_by: Signed[];
+  review: Review;
   run: string;
   started_ms: number;
 }
@@ -923,6 +996,10 @@ export interface RevertList {
   reverts: Revert[];
 }
 export interface RevertReply {
+  /**
+   * For a dry run: the passages that would go although a person has accepted them.
+   */
+  accepted: Passage[];
   /**
    * False if it changes no text, as when the edits were already taken back.
    */
@@ -1015,6 +1092,11 @@ export interface Revoked {
    * Where an author was named: tokens that are dated after this still work.
    */
   until_ms: number | null;
+}
+export interface RunAccepted {
+  review: Review;
+  saved: boolean;
+  version: string;
 }
 export interface RunClosed {
   /**
@@ -1149,4 +1231,40 @@ export interface TokenChecked {
    * As far as this peer has heard.
    */
   revoked: boolean;
+}
+/**
+ * The latest named first.
+ */
+export interface VersionList {
+  next: string | null;
+  versions: NamedVersion[];
+}
+export interface NamedVersion {
+  /**
+   * Who named it, and when.
+   */
+  author: string;
+  created_ms: number;
+  /**
+   * Who sent it.
+   */
+  from: string | null;
+  name: string;
+  /**
+   * Whom it was sent to.
+   */
+  to: string | null;
+  version: string;
+}
+export interface VersionNamed {
+  /**
+   * The version that has the name.
+   */
+  at: string;
+  name: string;
+  saved: boolean;
+  /**
+   * One that holds the naming, for a later call's `after`.
+   */
+  version: string;
 }

@@ -14,6 +14,7 @@ export type Edit =
   | { at: number; delete?: number; insert?: string }
   | { find: string; replace: string; clause?: string }
   | { text: string; clause?: string; read?: Extent }
+  | { restore: string }
   | { move: { at: number; len: number; to: number } }
   | ({ move: Named } & Placement);
 
@@ -66,6 +67,11 @@ export class Run {
     const clause = "clause" in seen ? seen.clause : undefined;
     const read = clause && { at: clause.at, len: clause.len };
     return this.edit([{ text, clause: clause?.name, read }], { base: seen.version, key: options.key });
+  }
+
+  /** Replaces a text that was read by that of an earlier version, such as `name:Signed`. */
+  restore(seen: Doc, version: string, options: { key?: string } = {}): Promise<EditReply> {
+    return this.edit([{ restore: version }], { base: seen.version, key: options.key });
   }
 
   /** Moves a clause or a quote, which keeps its authors. A string is a clause's number or title. None is renumbered. */

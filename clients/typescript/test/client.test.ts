@@ -309,3 +309,25 @@ test("edits and reverts go on where no other peer is in reach", { timeout: 60_00
   [1, 2].forEach((peer) => cluster.fail(peer, "SIGCONT"));
   expect((await lawyer(1).document(doc.id).read(revert.version)).text).toBe(TEXT);
 });
+
+test("a lawyer comments, accepts and restores", async () => {
+  const { doc: own, lawyer } = await start();
+  const { run, version } = await own.withRun("Modernise", (run) => run.replace("post", "email"));
+  const doc = lawyer(1).document(own.id);
+  expect((await doc.accept(run, version)).review).toBe("accepted");
+  await doc.nameVersion("First", "original");
+  const { comment } = await doc.comment("email", "Is that enough?");
+  await doc.deleteComment((await doc.reply(comment, "No.")).comment);
+  await doc.shareComment(comment);
+  await doc.resolve(comment);
+  expect((await doc.comments().next()).value).toMatchObject({
+    at: TEXT.indexOf("post"),
+    shared: true,
+    resolved: true,
+    replies: [],
+  });
+  expect((await doc.versions().next()).value).toMatchObject({ name: "First" });
+  expect((await doc.changes("name:First", version)).hunks).toMatchObject([{ by: [{ run }] }]);
+  await doc.withRun("Go back", async (run) => run.restore(await doc.read(), "name:First"));
+  expect((await doc.read()).text).toBe(TEXT);
+});

@@ -116,6 +116,9 @@ pub struct Hunk {
     /// A few words of the older text on each side.
     pub before: String,
     pub after: String,
+    /// In a comparison of versions: the runs, reverts and undos that made this difference, oldest first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub by: Vec<crate::Writer>,
 }
 
 /// A stretch of a document, with a few words on each side.

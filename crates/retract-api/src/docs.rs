@@ -57,7 +57,7 @@ pub struct DocCreated {
 #[serde(default)]
 #[into_params(parameter_in = Query)]
 pub struct ReadDoc {
-    /// Gives the text as it was at this version or change.
+    /// Gives the text as it was at a version, a change, `name:NAME`, `time:TIME` or `original`.
     #[serde(skip_serializing_if = "is_default")]
     pub at: Option<String>,
     // Spares sending the text. The gain was not measured. Off because most callers want it. Turn it on to poll a
@@ -138,17 +138,20 @@ pub struct Rename {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ReadChanges {
-    /// A version or a change.
+    /// A version, a change, `name:NAME`, `time:TIME` or `original`.
     pub since: String,
+    /// The same. The default is the present.
+    pub until: Option<String>,
     /// Leaves out so many hunks at the start.
     pub skip: Option<u32>,
     /// Gives at most so many. The default is all.
     pub limit: Option<u32>,
 }
 
-/// How the present text differs from an earlier one.
+/// How the text at `version` differs from that at `since`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Changes {
+    pub since: String,
     pub version: String,
     pub hunks: Vec<Hunk>,
     /// How many there are without `skip` and `limit`.

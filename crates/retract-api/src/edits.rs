@@ -78,17 +78,25 @@ pub struct Rewrite {
     #[serde(default, skip_serializing_if = "is_default")]
     pub clause: Option<String>,
     /// With `clause`: the stretch that the writer has read, such as the `at` and `len` that came with the clause's text. No
-    /// paragraph outside it is dropped. Without it, only paragraphs are that the numbering proves to be the clause's.
+    /// paragraph outside it is dropped. Without it, only the clause's first paragraph is.
     #[serde(default, skip_serializing_if = "is_default")]
     pub read: Option<Extent>,
+}
+
+/// Makes the text exactly that of a past version. What others wrote after `base` stays.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    /// A version, `name:NAME` or `original`.
+    pub restore: String,
 }
 
 /// One edit. It sees the text as the edits before it in the request left it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(
     untagged,
-    expecting = "an edit is {at, delete, insert}, {find, replace, clause?}, {text, clause?, read?}, {move: {at, len, to}} \
-                 or {move: {clause?, find?}, before or after: {clause?, find?}}"
+    expecting = "an edit is {at, delete, insert}, {find, replace, clause?}, {text, clause?, read?}, {restore}, \
+                 {move: {at, len, to}} or {move: {clause?, find?}, before or after: {clause?, find?}}"
 )]
 pub enum Edit {
     Splice(Splice),
@@ -96,6 +104,7 @@ pub enum Edit {
     Rewrite(Rewrite),
     Move(MoveEdit),
     Relocate(Relocate),
+    Restore(Restore),
 }
 
 /// Edits that become one change, all or nothing. With `run` and `base`, it is safe to send again to any peer.

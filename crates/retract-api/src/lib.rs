@@ -32,6 +32,15 @@
 //! | `GET /v1/docs/{doc}/runs/{run}` | [`Read`] | [`Run`] |
 //! | `GET /v1/docs/{doc}/runs/{run}/passages` | [`Read`] | [`Redline`] |
 //! | `POST /v1/docs/{doc}/runs/{run}/close` | [`Write`] | [`RunClosed`] |
+//! | `POST /v1/docs/{doc}/runs/{run}/accept` | [`Accept`] | [`RunAccepted`] |
+//! | `GET /v1/docs/{doc}/comments` | [`PlainPage`] | [`CommentList`] |
+//! | `POST /v1/docs/{doc}/comments` | [`AddComment`] | [`Commented`] |
+//! | `POST /v1/docs/{doc}/comments/{comment}/replies` | [`AddReply`] | [`Commented`] |
+//! | `POST /v1/docs/{doc}/comments/{comment}/resolve` | [`ResolveThread`] | [`Receipt`] |
+//! | `POST /v1/docs/{doc}/comments/{comment}/share` | [`ShareComment`] | [`Receipt`] |
+//! | `POST /v1/docs/{doc}/comments/{comment}/delete` | [`Write`] | [`Receipt`] |
+//! | `GET /v1/docs/{doc}/versions` | [`PlainPage`] | [`VersionList`] |
+//! | `POST /v1/docs/{doc}/versions` | [`NameVersion`] | [`VersionNamed`] |
 //! | `POST /v1/docs/{doc}/reverts` | [`RevertRequest`] | [`RevertReply`] |
 //! | `GET /v1/docs/{doc}/reverts` | [`Page`] | [`RevertList`] |
 //! | `GET /v1/docs/{doc}/reverts/{revert}` | [`Read`] | [`Report`] |
@@ -55,6 +64,7 @@
 
 mod access;
 mod cluster;
+mod comments;
 mod common;
 mod docs;
 mod edits;
@@ -64,9 +74,11 @@ pub mod live;
 mod reverts;
 mod runs;
 mod sweeps;
+mod versions;
 
 pub use access::*;
 pub use cluster::*;
+pub use comments::*;
 pub use common::*;
 pub use docs::*;
 pub use edits::*;
@@ -74,3 +86,4 @@ pub use error::*;
 pub use reverts::*;
 pub use runs::*;
 pub use sweeps::*;
+pub use versions::*;

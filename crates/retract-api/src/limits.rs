@@ -12,6 +12,8 @@ pub const HEAD_BYTES: usize = 128 << 10;
 pub const EDITS_PER_REQUEST: usize = 100_000;
 /// The characters in a title, a label, a reason, a key, an author's name or a search.
 pub const NAME_CHARS: usize = 1_000;
+/// The characters in a comment, and in the `quote` that is given with one.
+pub const COMMENT_CHARS: usize = 10_000;
 /// The authors that a document can be restricted to.
 pub const READERS: usize = 5_000;
 /// The entries on one page of a list.

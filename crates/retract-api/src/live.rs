@@ -308,7 +308,7 @@ pub struct Failure {
     pub error: Error,
 }
 
-/// The document was renamed or shared, or a place was settled.
+/// Something beside the text has changed: the title, access, a comment, an acceptance or a version's name.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Attributes {
     pub title: String,

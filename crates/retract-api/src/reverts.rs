@@ -42,6 +42,11 @@ pub struct RevertRequest {
     pub since: Option<Time>,
     #[serde(skip_serializing_if = "is_default")]
     pub until: Option<Time>,
+    // Off because taking back an author means all that they wrote. Turn it on to clear what nobody has reviewed. See
+    // journal/comments-and-acceptances.md.
+    /// With `author`: leaves the edits that a person has accepted.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub spare_accepted: bool,
     /// What becomes of the passages that someone else has since edited in or against.
     #[serde(skip_serializing_if = "is_default")]
     pub contested: Choice,
@@ -125,6 +130,10 @@ pub struct RevertReply {
     /// For a dry run, the contested passages in the present text, each with its `readings`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub contested: Vec<Passage>,
+    /// For a dry run: the passages that would go although a person has accepted them.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub accepted: Vec<Passage>,
     /// For a dry run of `{run, clause}`, the passages that it takes back.
     #[serde(default, skip_serializing_if = "is_default")]
     pub selected: Vec<Passage>,

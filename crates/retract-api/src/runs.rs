@@ -61,6 +61,10 @@ pub struct Run {
     pub reverted: bool,
     /// The latest reverts that hold some or all of it now, oldest first.
     pub reverted_by: Vec<Signed>,
+    /// `open` while any of its passages is, else `taken_back` if all are, else `accepted`.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub review: Review,
     /// It is typing that the peer grouped.
     pub automatic: bool,
     pub started_ms: u64,
@@ -110,6 +114,12 @@ pub struct Passage {
     #[schema(required = true)]
     pub section: Option<String>,
     pub reverted: bool,
+    #[serde(default)]
+    #[schema(required = true)]
+    pub review: Review,
+    /// Who last accepted it, while it is `accepted`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accepted_by: Option<String>,
     /// The parts of the present text in it that the run wrote.
     #[serde(default)]
     #[schema(required = true)]
@@ -149,4 +159,37 @@ pub struct Readings {
 pub struct Removal {
     pub author: String,
     pub text: String,
+}
+
+/// Where a run or a passage stands with its reviewers. Take one that you do not know for `open`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Review {
+    Accepted,
+    TakenBack,
+    #[default]
+    #[serde(other)]
+    Open,
+}
+
+/// Says that a person has read some edits and wants them. It changes no text.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Accept {
+    /// The `version` at which the run was read. Its later edits stay open.
+    pub previewed: String,
+    /// Only these passages.
+    pub passages: Option<Vec<String>>,
+    /// False lifts the acceptance. The default is true.
+    pub accepted: Option<bool>,
+    pub key: Option<String>,
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RunAccepted {
+    /// That of the whole run now.
+    pub review: Review,
+    pub version: String,
+    pub saved: bool,
 }

@@ -13,6 +13,11 @@ pub struct SweepRequest {
     pub author: String,
     pub since: Option<Time>,
     pub until: Option<Time>,
+    // Off because taking back an author means all that they wrote. Turn it on to clear what nobody has reviewed. See
+    // journal/comments-and-acceptances.md.
+    /// Leaves the edits that a person has accepted.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub spare_accepted: bool,
     /// Says what would happen, and changes nothing.
     #[serde(default)]
     pub dry_run: bool,

@@ -170,6 +170,60 @@ impl Doc {
         self.get(&["runs", run, "passages"], &()).await
     }
 
+    pub async fn accept(&self, run: &str, mut request: api::Accept) -> Result<api::RunAccepted> {
+        ensure_key(&mut request.key);
+        self.post(&["runs", run, "accept"], &request).await
+    }
+
+    pub async fn comments(&self, page: &api::PlainPage) -> Result<api::CommentList> {
+        self.get(&["comments"], page).await
+    }
+
+    /// Every page of them.
+    pub async fn threads(&self) -> Result<api::CommentList> {
+        let mut all = self.comments(&api::PlainPage::default()).await?;
+        while let Some(cursor) = all.next.take() {
+            let page = self.comments(&api::PlainPage { limit: Some(api::limits::PAGE), cursor: Some(cursor) }).await?;
+            all.comments.extend(page.comments);
+            all.next = page.next;
+        }
+        Ok(all)
+    }
+
+    pub async fn comment(&self, mut request: api::AddComment) -> Result<api::Commented> {
+        ensure_key(&mut request.key);
+        self.post(&["comments"], &request).await
+    }
+
+    pub async fn reply(&self, comment: &str, mut request: api::AddReply) -> Result<api::Commented> {
+        ensure_key(&mut request.key);
+        self.post(&["comments", comment, "replies"], &request).await
+    }
+
+    pub async fn resolve(&self, comment: &str, mut request: api::ResolveThread) -> Result<api::Receipt> {
+        ensure_key(&mut request.key);
+        self.post(&["comments", comment, "resolve"], &request).await
+    }
+
+    pub async fn share_comment(&self, comment: &str, mut request: api::ShareComment) -> Result<api::Receipt> {
+        ensure_key(&mut request.key);
+        self.post(&["comments", comment, "share"], &request).await
+    }
+
+    pub async fn delete_comment(&self, comment: &str, mut request: api::Write) -> Result<api::Receipt> {
+        ensure_key(&mut request.key);
+        self.post(&["comments", comment, "delete"], &request).await
+    }
+
+    pub async fn versions(&self, page: &api::PlainPage) -> Result<api::VersionList> {
+        self.get(&["versions"], page).await
+    }
+
+    pub async fn name_version(&self, mut request: api::NameVersion) -> Result<api::VersionNamed> {
+        ensure_key(&mut request.key);
+        self.post(&["versions"], &request).await
+    }
+
     pub async fn revert(&self, mut request: api::RevertRequest) -> Result<api::RevertReply> {
         ensure_key(&mut request.key);
         self.post(&["reverts"], &request).await
@@ -224,7 +278,9 @@ impl Run {
         if is_unread && !only_quotes {
             return Err(Error::adjusted());
         }
-        let is_whole = |edit: &api::Edit| matches!(edit, api::Edit::Rewrite(api::Rewrite { clause: None, .. }));
+        let is_whole = |edit: &api::Edit| {
+            matches!(edit, api::Edit::Rewrite(api::Rewrite { clause: None, .. }) | api::Edit::Restore(_))
+        };
         let mut on_own_copy = edits.iter().take_while(|edit| !is_whole(edit));
         let was_restyled = self.restyled.as_ref() == Some(&self.base);
         if was_restyled && on_own_copy.any(|edit| matches!(edit, api::Edit::Splice(_) | api::Edit::Move(_))) {

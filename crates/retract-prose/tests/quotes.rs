@@ -137,7 +137,13 @@ fn no_mix_of_marks_loses_or_doubles_a_word() {
             assert_eq!(counts(&apply(&text, &steps)), [1, 1, 0, 1], "seed {seed}");
         }
         for clause in &clauses {
-            let steps = retract_prose::rewrite_clause(&text, &clauses, clause, &format!("{other}W{other}"), clause.span.bytes.clone());
+            let steps = retract_prose::rewrite_clause(
+                &text,
+                &clauses,
+                clause,
+                &format!("{other}W{other}"),
+                clause.span.bytes.clone(),
+            );
             assert!(steps.is_err() || counts(&apply(&text, &steps.unwrap()))[2] == 1, "seed {seed}");
         }
     }

@@ -11,7 +11,7 @@ use retract_text::{AuthorKind, Version};
 
 use self::cursor::Cursor;
 use super::cluster::{peer_names, survey};
-use super::extract::{Body, Caller, Params, Reply, check_name, page_size, parse_version, wait_ms};
+use super::extract::{Body, Caller, Params, Reply, check_name, page_size, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::{Handle, saved, written};
 use super::message::{IntoResponse, Response};
@@ -110,11 +110,10 @@ pub fn check_wide_rows<'a>(texts: impl Iterator<Item = &'a str> + Clone) -> Resu
 }
 
 pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Response> {
-    let at = query.at.map(|at| parse_version("at", &at)).transpose()?;
-    let mut past_text = None;
-    if let Some(at) = &at {
-        handle.await_version(at, wait_ms(None)).await?;
-        past_text = Some(if query.brief { String::new() } else { handle.text_at(at).await? });
+    let (mut at, mut past_text) = (None, None);
+    if let Some(asked) = &query.at {
+        let version = at.insert(crate::versions::resolve(&handle, "at", asked).await?);
+        past_text = Some(if query.brief { String::new() } else { handle.text_at(version).await? });
     }
     let replicas = handle.with(|node, now| Ok(views::replicas(node, now, handle.doc))).await?;
     let authors = handle.with(|node, _| Ok(views::readers(node, handle.doc))).await?;
@@ -221,13 +220,7 @@ pub(super) async fn find_all(api: &Api, caller: &Caller, filter: Filter) -> Resu
 pub async fn rename(handle: Handle, Body(request): Body<Rename>) -> Result<Reply<Receipt>> {
     check_name("title", &request.title)?;
     let key = handle.caller.key(request.key.as_deref(), &("rename", &request.title))?;
-    handle.caller.require_writer()?;
-    let title = [(attribute::TITLE, request.title.as_str())];
-    let made = handle.with(|node, now| {
-        let signature = node.sign(now, &handle.caller.writer(), "");
-        handle.make(node, now, key, |document| document.set_attributes(&title, &signature, key))
-    });
-    let change = handle.conclude(made.await?, wait_ms(request.wait_ms)).await?;
-    let saved = handle.saved(change, wait_ms(request.wait_ms)).await?;
+    let title = async { Ok((attribute::TITLE.to_owned(), request.title)) };
+    let (change, saved) = handle.set_attribute((key, request.wait_ms), title).await?;
     Reply::written(saved, Receipt { version: Version::from(change).to_string(), saved })
 }

@@ -11,7 +11,7 @@ use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::lane::Permit;
 use super::wording::{self, Wording};
-use super::{taken_back, views, write};
+use super::{taken_back, versions, views, write};
 
 /// What a write did, before it is known to be saved.
 pub struct Outcome {
@@ -32,13 +32,14 @@ impl Outcome {
     }
 }
 
-pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Reply<EditReply>> {
+pub async fn edit(handle: Handle, Body(mut request): Body<EditRequest>) -> Result<Reply<EditReply>> {
     handle.caller.require_writer()?;
     let moves = request.edits.iter().filter(|edit| matches!(edit, Edit::Move(_) | Edit::Relocate(_)));
     check_count(request.edits.len(), moves.count())?;
     wording::check_quotes(&request.edits)?;
     let run = request.run.as_deref().map(parse_run).transpose()?;
     let base = request.base.as_deref().map(|base| parse_version("base", base)).transpose()?;
+    versions::spell_out(&handle, &mut request.edits, base.as_ref(), wait_ms(request.wait_ms)).await?;
     let content = ("edit", &request.edits, &base, run, request.unit);
     // Quotes mean the same at any base, so a retry may bring a newer one.
     let only_quotes = only_quotes(&request.edits);
@@ -46,7 +47,9 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     let key = handle.caller.key(request.key.as_deref(), &("edit", &request.edits, keyed_base, run, request.unit))?;
     let (unit, wait) = (views::unit(request.unit), wait_ms(request.wait_ms));
     if base.is_none() && !only_quotes {
-        return Err(Failure::bad("offsets and whole texts need `base`, the version that they were made from"));
+        return Err(Failure::bad(
+            "offsets, whole texts and restores need `base`, the version that they were made from",
+        ));
     }
     if handle.unit == Unit::Utf16
         && unit != handle.unit
@@ -68,7 +71,7 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     let splices = request.edits.iter().map(|edit| match edit {
         Edit::Splice(each) => Some(splice(each)),
         Edit::Move(each) => Some(moved(each)),
-        Edit::Quote(_) | Edit::Rewrite(_) | Edit::Relocate(_) => None,
+        Edit::Quote(_) | Edit::Rewrite(_) | Edit::Relocate(_) | Edit::Restore(_) => None,
     });
     let outcome = match splices.collect::<Option<Vec<_>>>() {
         Some(splices) => {

@@ -7,8 +7,10 @@
 
 pub mod access;
 mod agreeing;
+mod attributes;
 mod clause_passages;
 mod cluster;
+mod comments;
 mod core;
 mod docs;
 mod edits;
@@ -44,6 +46,7 @@ mod taken_back;
 mod test_clock;
 mod texts;
 mod tokens;
+mod versions;
 mod views;
 mod wording;
 mod write;

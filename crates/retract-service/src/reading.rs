@@ -7,11 +7,12 @@ use retract_prose::{Clause, ClauseError};
 use retract_text::{Document, Hunk, Unit};
 use rustc_hash::FxHashMap;
 
-use super::extract::{Name, Params, Reply, check_name, page_size, parse_version, wait_ms};
+use super::extract::{Name, Params, Reply, check_name, page_size};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::message::{IntoResponse, Response};
-use super::views::{self, Side, Slice, Text};
+use super::versions;
+use super::views::{self, Side, Text};
 
 /// The present text with its outline.
 pub struct Outlined {
@@ -134,27 +135,35 @@ pub async fn search(handle: Handle, Params(query): Params<Search>) -> Result<Rep
 }
 
 pub async fn changes(handle: Handle, Params(query): Params<ReadChanges>) -> Result<Response> {
-    let since = parse_version("since", &query.since)?;
-    handle.await_version(&since, wait_ms(None)).await?;
+    let since = versions::resolve(&handle, "since", &query.since).await?;
+    let until = match &query.until {
+        Some(until) => Some(versions::resolve(&handle, "until", until).await?),
+        None => None,
+    };
+    let is_far = until.is_some() || handle.is_far(&since).await?;
     let (unit, skip, limit) = (handle.unit, query.skip.unwrap_or(0) as usize, query.limit);
-    let reply = move |document: &Document, mut hunks: Vec<Hunk>, present: Slice| {
-        let total = hunks.len() as u32;
-        hunks.truncate(limit.map_or(usize::MAX, |limit| skip + limit as usize));
-        let hunks = views::hunks_from(skip, hunks, unit, Side::Newer, present);
-        Ok(Reply::ok(Changes { version: document.version().to_string(), hunks, total }).into_response())
-    };
-    if handle.is_far(&since).await? {
-        let compare = move |copy: &mut Document| {
-            let (present, hunks) = (Text::new(copy.text()), copy.hunks_since(&since)?);
-            reply(copy, hunks, &|range| present.slice(range))
+    let compare = move |document: &mut Document| {
+        let until = until.unwrap_or_else(|| document.version());
+        let mut all = document.differences(&since, &until)?;
+        let (total, newer) = (all.len() as u32, is_far.then(|| document.text_at(&until)).transpose()?.map(Text::new));
+        all.truncate(limit.map_or(usize::MAX, |limit| skip + limit as usize));
+        let (hunks, by): (Vec<Hunk>, Vec<_>) = all.into_iter().map(|it| (it.hunk, it.by)).unzip();
+        let slice = |range: std::ops::Range<usize>| match &newer {
+            Some(text) => text.slice(range),
+            None => document.slice(range),
         };
-        return handle.on_copy(compare).await;
-    }
-    let compare = |document: &mut Document| {
-        let hunks = document.hunks_since(&since)?;
-        reply(document, hunks, &|range| document.slice(range))
+        let mut hunks = views::hunks_from(skip, hunks, unit, Side::Newer, &slice);
+        for (hunk, by) in hunks.iter_mut().zip(by.into_iter().skip(skip)) {
+            hunk.by = by.into_iter().map(|run| writer(document, run)).collect();
+        }
+        Ok(Reply::ok(Changes { since: since.to_string(), version: until.to_string(), hunks, total }).into_response())
     };
-    handle.read(compare).await
+    if is_far { handle.on_copy(compare).await } else { handle.read(compare).await }
+}
+
+fn writer(document: &Document, run: retract_text::RunId) -> Writer {
+    let signature = document.signature(run).expect("a run that changed the text has begun");
+    Writer { run: run.to_string(), author: signature.author.clone(), kind: views::author_kind(signature.kind) }
 }
 
 pub async fn authorship(handle: Handle) -> Result<Response> {
@@ -163,9 +172,7 @@ pub async fn authorship(handle: Handle) -> Result<Response> {
         let (mut writers, mut indexes) = (Vec::new(), FxHashMap::default());
         let stretch = |(size, run): (retract_text::Size, _)| {
             let writer = *indexes.entry(run).or_insert_with(|| {
-                let signature = document.signature(run).expect("a run that wrote text has begun");
-                let (author, kind) = (signature.author.clone(), views::author_kind(signature.kind));
-                writers.push(Writer { run: run.to_string(), author, kind });
+                writers.push(writer(document, run));
                 writers.len() as u32 - 1
             });
             Stretch { len: size.get(unit), writer }

@@ -123,7 +123,11 @@ async fn forward(api: &Api, peers: &[PeerId], request: Request<Bytes>, repeat: R
 /// A copy of a request that a silent replica takes up much later must not revert again what has been undone since, nor
 /// lift a newer restriction. With a key, that replica knows it for a repeat.
 fn with_key(api: &Api, call: &str, body: &[u8]) -> Option<Bytes> {
-    let body = Some(body).filter(|_| matches!(call, "reverts" | "share" | "rename"))?;
+    let body = Some(body).filter(|_| {
+        matches!(call, "reverts" | "share" | "rename" | "versions")
+            || call.starts_with("comments")
+            || call.ends_with("/accept")
+    })?;
     let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body).ok()?;
     let key = Some(fields.entry("key").or_insert(serde_json::Value::Null)).filter(|key| key.is_null())?;
     *key = new_key(api).into();

@@ -126,6 +126,8 @@ impl Resolver {
                 Edit::Relocate(edit) => super::relocate::place(text, edit, unit),
                 Edit::Quote(quote) => replace_quote(text, quote, unit),
                 Edit::Rewrite(rewrite) => replace_whole(text, rewrite, unit),
+                // By now it holds the text, whose spaces and quotation marks return too.
+                Edit::Restore(old) => Ok((retract_prose::compare(text, &old.restore, Styles::Take), vec![])),
             };
             let (differences, named) =
                 placed.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
@@ -133,6 +135,7 @@ impl Resolver {
             let named_part = named.first().map(|(_, stretch)| stretch);
             self.resolved.is_restyled = match (edit, named_part) {
                 (Edit::Rewrite(rewrite), None) => !spelling::is_whole(&after, &rewrite.text),
+                (Edit::Restore(_), _) => false,
                 _ if self.resolved.is_restyled => true,
                 (Edit::Rewrite(rewrite), Some(clause)) => !spelling::ends_clause(text, &after, clause, &rewrite.text),
                 (Edit::Quote(quote), Some(found)) => !spelling::replaces(text, &after, found, &quote.replace),
@@ -163,7 +166,7 @@ pub fn named_by(edit: &Edit) -> Vec<(Option<&str>, Option<&str>)> {
             let all = [&edit.moved].into_iter().chain(&edit.before).chain(&edit.after);
             all.map(|named| (named.clause.as_deref(), named.find.as_deref())).collect()
         }
-        Edit::Splice(_) | Edit::Move(_) => Vec::new(),
+        Edit::Splice(_) | Edit::Move(_) | Edit::Restore(_) => Vec::new(),
     }
 }
 
@@ -178,6 +181,7 @@ pub fn new_bytes(edit: &Edit) -> usize {
         Edit::Splice(splice) => splice.insert.len(),
         Edit::Quote(quote) => quote.replace.len(),
         Edit::Rewrite(rewrite) => rewrite.text.len(),
+        Edit::Restore(old) => old.restore.len(),
         Edit::Move(_) | Edit::Relocate(_) => 0,
     }
 }
@@ -191,11 +195,14 @@ pub fn quoted(passage: &Span, clause: Option<&String>) -> Vec<(Naming, Range<usi
     namings.map(|naming| (naming, passage.chars.clone())).collect()
 }
 
-fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Placed> {
+pub fn find_quote(text: &str, quote: &str, clause: Option<&str>, unit: Unit) -> Result<Span> {
     let span = |name| Ok(find_clause_to_write(text, &retract_prose::outline(text), name, unit)?.span.clone());
-    let within: Result<Option<Span>> = quote.clause.as_deref().map(span).transpose();
-    let passage = retract_prose::find_quote(text, &quote.find, within?.as_ref())
-        .map_err(|error| quote_failure(text, error, unit))?;
+    let within: Result<Option<Span>> = clause.map(span).transpose();
+    retract_prose::find_quote(text, quote, within?.as_ref()).map_err(|error| quote_failure(text, error, unit))
+}
+
+fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Placed> {
+    let passage = find_quote(text, &quote.find, quote.clause.as_deref(), unit)?;
     let steps = retract_prose::replace_match(text, &passage, &quote.find, &quote.replace);
     Ok((steps.map_err(|error| quote_failure(text, error, unit))?, quoted(&passage, quote.clause.as_ref())))
 }

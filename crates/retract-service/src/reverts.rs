@@ -182,7 +182,7 @@ async fn permitted(handle: &Handle, selection: &Selection, choices: Choices) -> 
 
 fn runs_of(selection: &Selection) -> Vec<RunId> {
     match selection {
-        Selection::Runs(runs) | Selection::Author(runs) => runs.clone(),
+        Selection::Runs(runs) | Selection::Author(runs) | Selection::Unaccepted(runs) => runs.clone(),
         Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![*run],
     }
 }
@@ -219,7 +219,7 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<RevertScope>
         request;
     let narrowings = [through.is_some(), *include_unseen, passages.is_some(), clause.is_some()];
     let narrowings = narrowings.into_iter().filter(|&given| given).count();
-    let timed = since.is_some() || until.is_some();
+    let timed = since.is_some() || until.is_some() || request.spare_accepted;
     match (run, first, last, author) {
         (Some(run), None, None, None) if narrowings <= 1 && !timed => {
             let run = parse_run(run)?;
@@ -256,11 +256,16 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<RevertScope>
                 rights::require_taking_back(&handle.caller, author)?;
             }
             handle.read(|document| crate::sharing::check_writer(document, author)).await?;
-            Ok(RevertScope::Author(AuthorWork { author: author.clone(), since_ms, until_ms }))
+            Ok(RevertScope::Author(AuthorWork {
+                author: author.clone(),
+                since_ms,
+                until_ms,
+                spares_accepted: request.spare_accepted,
+            }))
         }
         _ => Err(Failure::bad(
             "give one selection: {run}, {run, through}, {run, include_unseen}, {run, passages}, {run, clause}, \
-             {first, last} or {author, since?, until?}",
+             {first, last} or {author, since?, until?, spare_accepted?}",
         )),
     }
 }
@@ -289,7 +294,7 @@ async fn preview(
     let named = |document: &mut Document| {
         Ok(match &selection {
             Selection::Runs(runs) => (runs.clone(), Vec::new()),
-            Selection::Author(work) => {
+            Selection::Author(work) | Selection::Unaccepted(work) => {
                 let turned = work.iter().filter(|&&it| !document.is_taken_back(it));
                 turned.partition(|&&it| !document.is_step(it))
             }
@@ -305,9 +310,10 @@ async fn preview(
     let preview = move |document: &mut Document| {
         let preview = document.preview_by(&reviewer, &selection, &choices)?;
         // Only what a reviewer has to decide needs the names of clauses, and so the whole text.
-        let text =
-            if preview.spots.is_empty() && preview.contested.is_empty() { String::new() } else { document.text() };
-        let (reply, complete) = dry_run_reply(document, preview, unit);
+        let accepted = document.accepted_among(&selection)?;
+        let is_plain = preview.spots.is_empty() && preview.contested.is_empty() && accepted.is_empty();
+        let text = if is_plain { String::new() } else { document.text() };
+        let (reply, complete) = dry_run_reply(document, preview, accepted, unit);
         Ok((
             RevertReply { runs: names.clone(), lifts: lifts.iter().map(RunId::to_string).collect(), ..reply },
             complete,
@@ -329,9 +335,10 @@ async fn preview_clause(
     let preview = move |copy: &mut Document| {
         let present = Outlined::new(String::new(), copy.text());
         let found = InClause::find(&present, copy.passages(run)?, &clause, unit)?;
-        let preview = copy.preview_by(&reviewer, &Selection::Passages { run, ids: found.ids() }, &choices)?;
+        let selection = Selection::Passages { run, ids: found.ids() };
+        let preview = copy.preview_by(&reviewer, &selection, &choices)?;
         let ((reply, complete), [selected, related]) =
-            (dry_run_reply(copy, preview, unit), found.listed(&present, unit));
+            (dry_run_reply(copy, preview, copy.accepted_among(&selection)?, unit), found.listed(&present, unit));
         Ok(complete(RevertReply { runs: vec![run.to_string()], selected, related, ..reply }, &present))
     };
     handle.study(preview).await
@@ -341,6 +348,7 @@ async fn preview_clause(
 fn dry_run_reply(
     document: &Document,
     Preview { hunks, kept, check, spots, contested }: Preview,
+    accepted: Vec<Vec<retract_text::Passage>>,
     unit: Unit,
 ) -> (RevertReply, impl FnOnce(RevertReply, &Outlined) -> RevertReply + use<>) {
     let reply = RevertReply {
@@ -354,6 +362,7 @@ fn dry_run_reply(
     let complete = move |reply, Outlined { text, outline, .. }: &Outlined| RevertReply {
         spots: views::spots(spots, outline, unit),
         contested: text.passages(contested, outline, unit),
+        accepted: accepted.into_iter().flat_map(|of_run| text.passages(of_run, outline, unit)).collect(),
         ..reply
     };
     (reply, complete)
@@ -374,6 +383,7 @@ fn no_revert(document: &Document) -> RevertReply {
         spots: Vec::new(),
         outvoted: Vec::new(),
         contested: Vec::new(),
+        accepted: Vec::new(),
         selected: Vec::new(),
         related: Vec::new(),
         runs: Vec::new(),

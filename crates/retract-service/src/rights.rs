@@ -75,12 +75,16 @@ fn require_lifting(caller: &Caller, document: &Document, undone: &RevertInfo) ->
     Err(Failure::new(Code::Forbidden, message))
 }
 
-/// For the choice `original`, and for settling a place by deleting others' words.
-pub fn require_deleting_corrections(caller: &Caller) -> Result<()> {
+pub fn require_person(caller: &Caller, deed: &str) -> Result<()> {
     if caller.0.kind != Kind::Agent {
         return Ok(());
     }
-    Err(Failure::new(Code::Forbidden, "an agent may not delete others' corrections to a run; ask a person"))
+    Err(Failure::new(Code::Forbidden, format!("an agent may not {deed}; ask a person")))
+}
+
+/// For the choice `original`, and for settling a place by deleting others' words.
+pub fn require_deleting_corrections(caller: &Caller) -> Result<()> {
+    require_person(caller, "delete others' corrections to a run")
 }
 
 /// For settling a place with `keep`, which brings back part of what a revert took.

@@ -6,7 +6,10 @@ use serde_json::Value;
 
 use super::extract::Reply;
 use super::spec::Table;
-use super::{Api, cluster, docs, edits, live, operating, places, reading, reverts, runs, sharing, sweeps, tokens};
+use super::{
+    Api, cluster, comments, docs, edits, live, operating, places, reading, reverts, runs, sharing, sweeps, tokens,
+    versions,
+};
 
 /// The OpenAPI spec. `docs/openapi.json` is a copy.
 pub fn openapi() -> Value {
@@ -15,7 +18,7 @@ pub fn openapi() -> Value {
 
 pub(super) fn table() -> Table {
     let mut table = Table::default();
-    for add in [documents, parts, editing, taking_back, sweeping, operating] {
+    for add in [documents, parts, editing, reviewing, taking_back, sweeping, operating] {
         add(&mut table);
     }
     table
@@ -40,7 +43,7 @@ fn documents(table: &mut Table) {
 #[rustfmt::skip]
 fn parts(table: &mut Table) {
     table.call("GET /v1/docs/{doc}/changes", "readChanges", reading::changes)
-        .about("What changed since a version").query::<ReadChanges>().reply::<Changes>();
+        .about("What changed between two versions, and who changed it").query::<ReadChanges>().reply::<Changes>();
     table.call("GET /v1/docs/{doc}/outline", "readOutline", reading::outline)
         .about("The headings and numbered clauses").reply::<Outline>();
     table.call("GET /v1/docs/{doc}/clauses/{clause}", "readClause", reading::clause)
@@ -70,6 +73,28 @@ fn editing(table: &mut Table) {
     table.call("GET /v1/docs/{doc}/live", "live", live::connect)
         .about("A WebSocket, whose first message carries the token").without_token()
         .socket::<ClientMessage, PeerMessage>();
+}
+
+#[rustfmt::skip]
+fn reviewing(table: &mut Table) {
+    table.call("POST /v1/docs/{doc}/runs/{run}/accept", "acceptRun", runs::accept)
+        .about("Accept a run or some of its passages, or lift that").query::<Tries>().body::<Accept>().saves::<RunAccepted>(200);
+    table.call("GET /v1/docs/{doc}/comments", "listComments", comments::list)
+        .about("List threads, in the text's order").query::<PlainPage>().reply::<CommentList>();
+    table.call("POST /v1/docs/{doc}/comments", "addComment", comments::add)
+        .about("Begin a thread on some words").query::<Tries>().body::<AddComment>().saves::<Commented>(201);
+    table.call("POST /v1/docs/{doc}/comments/{comment}/replies", "addReply", comments::reply)
+        .about("Reply in a thread").query::<Tries>().body::<AddReply>().saves::<Commented>(201);
+    table.call("POST /v1/docs/{doc}/comments/{comment}/resolve", "resolveThread", comments::resolve)
+        .about("Resolve a thread, or open it again").query::<Tries>().body::<ResolveThread>().saves::<Receipt>(200);
+    table.call("POST /v1/docs/{doc}/comments/{comment}/share", "shareComment", comments::share)
+        .about("Mark a comment as one for the other side, or as internal").query::<Tries>().body::<ShareComment>().saves::<Receipt>(200);
+    table.call("POST /v1/docs/{doc}/comments/{comment}/delete", "deleteComment", comments::delete)
+        .about("Hide a comment, and a thread's replies").query::<Tries>().body::<Write>().saves::<Receipt>(200);
+    table.call("GET /v1/docs/{doc}/versions", "listVersions", versions::list)
+        .about("List named versions, newest first").query::<PlainPage>().reply::<VersionList>();
+    table.call("POST /v1/docs/{doc}/versions", "nameVersion", versions::name)
+        .about("Give a version a name").query::<Tries>().body::<NameVersion>().saves::<VersionNamed>(201);
 }
 
 #[rustfmt::skip]

@@ -1,14 +1,14 @@
 //! Opening, closing and reading runs.
 
-use retract_api::{OpenRun, Page, Redline, Run, RunClosed, RunList, RunOpened, Write};
+use retract_api::{Accept, OpenRun, Page, Redline, Run, RunAccepted, RunClosed, RunList, RunOpened, Write};
 use retract_sync::{DocId, Node, Time, Writer};
-use retract_text::{ChangeId, Document, Key, RunId};
+use retract_text::{ChangeId, Document, Key, RunId, Version};
 
-use super::extract::{Body, Name, Params, Reply, check_name, page_size, wait_ms};
+use super::extract::{Body, Name, Params, Reply, check_name, page_size, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::reading::Outlined;
-use super::views;
+use super::{rights, views};
 
 /// The change that opened the run. Without a label, it is a run of typing, which the node closes after a pause.
 pub fn begin(
@@ -49,6 +49,22 @@ pub async fn close(handle: Handle, name: Name, Body(request): Body<Write>) -> Re
     let saved = handle.saved(handle.write((Some(run), None), wait, close).await?, wait).await?;
     let Run { run, first, last, reverted_by, .. } = handle.read(|document| views::run(document, run)).await?;
     Reply::written(saved, RunClosed { run, first, last, saved, reverted_by })
+}
+
+pub async fn accept(handle: Handle, name: Name, Body(request): Body<Accept>) -> Result<Reply<RunAccepted>> {
+    rights::require_person(&handle.caller, "accept edits")?;
+    let Accept { previewed, passages, accepted, key, wait_ms: wait } = request;
+    let (run, previewed, accepted) = (name.run()?, parse_version("previewed", &previewed)?, accepted.unwrap_or(true));
+    let key = handle.caller.key(key.as_deref(), &("accept", run, &previewed, &passages, accepted))?;
+    let prepare = async {
+        handle.await_named((Some(run), Some(&previewed)), wait_ms(wait)).await?;
+        let read = Vec::from_iter(passages.as_ref().map(|_| run));
+        handle.review(&read, move |document| Ok(document.edits_to_accept(run, &previewed, passages.as_deref())?)).await
+    };
+    let write = |document: &mut Document, edits: String, by: &_| document.accept((run, &edits), accepted, by, key);
+    let (change, saved) = handle.record((key, wait), prepare, write).await?;
+    let review = handle.read(|document| Ok(views::review(document, run))).await?;
+    Reply::written(saved, RunAccepted { review, version: Version::from(change).to_string(), saved })
 }
 
 /// One page of names, newest first, and the cursor of the next. The cursor is a time and a name, which every replica

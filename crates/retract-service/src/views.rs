@@ -90,11 +90,20 @@ fn describe_run(document: &Document, run: RunId, known: &mut Standing) -> Result
         open: info.closed_ms.is_none(),
         reverted: info.reverted,
         reverted_by: standing(document, run, &info.reverts, known),
+        review: review(document, run),
         automatic: info.signature.automatic,
         // The run that creates a document has no time of its own, so that a retry builds the same change.
         started_ms: if info.signature.time_ms == 0 { info.closed_ms.unwrap_or(0) } else { info.signature.time_ms },
         closed_ms: info.closed_ms,
     })
+}
+
+pub fn review(document: &Document, run: RunId) -> api::Review {
+    match document.review_of(run) {
+        retract_text::Review::Open => api::Review::Open,
+        retract_text::Review::Accepted => api::Review::Accepted,
+        retract_text::Review::TakenBack => api::Review::TakenBack,
+    }
 }
 
 /// The reverts that hold some or all of a run now.
@@ -339,8 +348,20 @@ impl Text {
 
     /// `clauses` are the innermost and the outermost.
     pub fn passage(&self, passage: Passage, clauses: Option<[String; 2]>, unit: Unit) -> api::Passage {
-        let Passage { id, at, len, original, written, present, reverted, own, contested, readings, moved_from } =
-            passage;
+        let Passage {
+            id,
+            at,
+            len,
+            original,
+            written,
+            present,
+            reverted,
+            own,
+            contested,
+            readings,
+            moved_from,
+            accepted_by,
+        } = passage;
         let (before, after) = context(at.chars as usize..(at + len).chars as usize, &|range| self.slice(range));
         let (clause, section) = clauses.map(|[inner, outer]| (inner, outer)).unzip();
         let own = own.into_iter().map(|(at, len)| api::Extent { at: at.get(unit), len: len.get(unit) }).collect();
@@ -364,6 +385,12 @@ impl Text {
             clause,
             section,
             reverted,
+            review: match accepted_by {
+                _ if reverted => api::Review::TakenBack,
+                Some(_) => api::Review::Accepted,
+                None => api::Review::Open,
+            },
+            accepted_by,
             own,
             contested,
             readings,
@@ -406,7 +433,7 @@ pub fn hunks_from(skip: usize, mut hunks: Vec<Hunk>, unit: Unit, side: Side, sli
         };
         growth += new_len as isize - old_len as isize;
         let (before, after) = context(start..start + len, slice);
-        api::Hunk { at: at.get(unit), removed, inserted, before, after }
+        api::Hunk { at: at.get(unit), removed, inserted, before, after, by: Vec::new() }
     };
     hunks.into_iter().map(view).collect()
 }

@@ -104,6 +104,7 @@ macro_rules! receipts {
 }
 
 receipts! {
+    Commented: |it| Some(Written::Version(name(&it.version))),
     DocCreated: |it| Some(Written::Version(name(&it.version))),
     EditReply: |it| Some(Written::Version(name(&it.version))),
     Receipt: |it| Some(Written::Version(name(&it.version))),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use retract_text::{Document, RevertInfo, RunId, Selection, Signature};
+use retract_text::{Document, RevertInfo, Review, RunId, Selection, Signature};
 
 /// What one author began from `since_ms` up to and including `until_ms`, but not the import.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -10,6 +10,7 @@ pub struct AuthorWork {
     pub author: String,
     pub since_ms: u64,
     pub until_ms: u64,
+    pub spares_accepted: bool,
 }
 
 impl AuthorWork {
@@ -20,12 +21,18 @@ impl AuthorWork {
         let steps = document.reverts().filter_map(|step| Some((step, document.signature(step)?)));
         let is_theirs =
             |(_, begun): &(RunId, &Signature)| begun.author == self.author && times.contains(&begun.time_ms);
-        document.runs().chain(steps).filter(is_theirs).map(|(name, _)| name).collect()
+        let is_spared = |name: RunId| self.spares_accepted && document.review_of(name) == Review::Accepted;
+        document.runs().chain(steps).filter(is_theirs).map(|(name, _)| name).filter(|&it| !is_spared(it)).collect()
+    }
+
+    /// For a revert of some of [`Self::all`].
+    pub fn selection(&self, names: Vec<RunId>) -> Selection {
+        if self.spares_accepted { Selection::Unaccepted(names) } else { Selection::Author(names) }
     }
 
     /// What a revert would name, or `None` if the author did nothing in that time.
     pub fn select(&self, document: &Document) -> Option<Selection> {
-        Some(self.all(document)).filter(|all| !all.is_empty()).map(Selection::Author)
+        Some(self.all(document)).filter(|all| !all.is_empty()).map(|all| self.selection(all))
     }
 }
 

@@ -131,7 +131,8 @@ impl Story {
         let selection = match deed {
             Revert | Undo(_) => Selection::Runs(vec![self.names[RUN]]),
             TakeBack(author) => {
-                let work = AuthorWork { author: author.to_string(), since_ms: 0, until_ms: u64::MAX };
+                let work =
+                    AuthorWork { author: author.to_string(), since_ms: 0, until_ms: u64::MAX, spares_accepted: false };
                 work.select(document).unwrap()
             }
         };

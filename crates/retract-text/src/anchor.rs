@@ -4,13 +4,14 @@
 //! name also holds a short digest of the operation itself.
 
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
 use crate::checkout::View;
 use crate::codec::{Bytes, Sink};
 use crate::history::History;
 use crate::local::{ChainIx, Effect, Op, RunIx, Slot};
-use crate::{Document, Error, RunId, Size};
+use crate::{Document, Error, RunId, Size, Unit, Version};
 
 /// An operation's digest reads this many of its characters.
 const DIGESTED_CHARS: u32 = 32;
@@ -54,13 +55,31 @@ impl Document {
         Some(view.offset_of(if anchor.side == Side::Before { view.point_before(slot) } else { view.point_after(slot) }))
     }
 
-    pub fn anchor_range(&self, range: std::ops::Range<usize>) -> AnchorRange {
+    pub fn anchor_range(&self, range: Range<usize>) -> AnchorRange {
         let start = self.anchor_at(range.start, Side::Before);
         AnchorRange { start, end: if range.is_empty() { start } else { self.anchor_at(range.end, Side::After) } }
     }
 
+    /// The same for a stretch of the text at a version, which must not be empty.
+    pub fn anchor_range_at(
+        &mut self,
+        version: &Version,
+        range: Range<usize>,
+        unit: Unit,
+    ) -> Result<AnchorRange, Error> {
+        self.at(version, |view| {
+            if range.end > view.size().get(unit) as usize {
+                return Err(Error::BadSelection("that stretch goes past the end of the text"));
+            }
+            let anchor = |offset: usize, side| Some(view.anchor_at(view.scalar_offset(offset as u32, unit)?, side));
+            let ends = anchor(range.start, Side::Before).zip(anchor(range.end, Side::After));
+            ends.map(|(start, end)| AnchorRange { start, end })
+                .ok_or(Error::BadSelection("that stretch splits a character"))
+        })?
+    }
+
     /// It is empty if a move has put its end before its start.
-    pub fn range_of(&self, range: &AnchorRange) -> Option<std::ops::Range<Size>> {
+    pub fn range_of(&self, range: &AnchorRange) -> Option<Range<Size>> {
         let start = self.offset_of(&range.start)?;
         Some(start..self.offset_of(&range.end)?.max(start))
     }

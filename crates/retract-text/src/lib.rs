@@ -29,7 +29,9 @@
 //! # Ok::<(), retract_text::Error>(())
 //! ```
 
+mod accepting;
 mod anchor;
+mod attributes;
 mod change;
 mod checkout;
 mod codec;
@@ -65,10 +67,13 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod undo;
+mod versions;
 mod views;
 mod words;
 
+pub use accepting::Review;
 pub use anchor::{Anchor, AnchorRange, Side};
+pub use attributes::AttributeWrite;
 pub use change::{Change, Label};
 pub use document::Document;
 pub use error::Error;
@@ -79,4 +84,5 @@ pub use requests::*;
 pub use review::{Clauses, Patience, Plan, Refusal, WordSearch};
 pub use stints::{Held, LAPSE, Lapse, Seen, Stint};
 pub use tally::Tally;
+pub use versions::Credited;
 pub use views::*;

@@ -181,6 +181,8 @@ pub enum Selection {
     /// An author's runs and steps: a *take-back*. What other reverts hold of them stays held when this one is undone, and
     /// what an agent chose to keep of them goes.
     Author(Vec<RunId>),
+    /// The same, but for the edits that are accepted. Of a run that has any, edits that arrive later stay too.
+    Unaccepted(Vec<RunId>),
     /// Two changes of one run, and its edits between them.
     Span { first: ChangeId, last: ChangeId },
     /// The edits behind passages of a run, named by [`crate::Passage::id`].

@@ -86,7 +86,7 @@ impl Document {
         let lifted = self.lifted_by(selection, &targets);
         let mut repairs = self.repairs_for(&targets, &self.odd_ones(&lifted));
         let decisions = self.decisions(&targets, (choices, by), &mut repairs)?;
-        let is_of_author = matches!(selection, Selection::Author(_));
+        let is_of_author = matches!(selection, Selection::Author(_) | Selection::Unaccepted(_));
         let raises = is_of_author || targets.iter().any(|target| self.view().is_raised(target));
         if !raises && !decisions.iter().all(Decision::only_keeps) {
             return Ok(Planned::Settlement(decisions));
@@ -155,7 +155,7 @@ impl Document {
         let cancels = !self.cancelled_and_found(selection)[0].is_empty();
         let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
         let repairs = self.repairs_for(&targets, &lifted);
-        let contested = self.view().contested(&targets, &repairs);
+        let contested = self.with_acceptors(self.view().contested(&targets, &repairs));
         let is_plain =
             self.decisions(&targets, (choices, Some(reviewer)), &mut Vec::new())?.is_empty() && repairs.is_empty();
         let (report, hunks) = if is_plain && !has_choices && !cancels {

@@ -27,6 +27,10 @@ impl Document {
                 let runs = Vec::from_iter(work.iter().copied().filter(|&it| !self.is_step(it)));
                 Ok(self.find_edit_runs(&runs)?.into_iter().filter_map(|run| self.left_of(run)).collect())
             }
+            Selection::Unaccepted(work) => {
+                let all = self.select(&Selection::Author(work.clone()))?;
+                Ok(all.into_iter().filter_map(|target| self.unaccepted(target)).collect())
+            }
             Selection::Span { first, last } => {
                 Ok(vec![self.known_as(self.with_restatement(self.edits_between(first, last)?))])
             }
@@ -53,7 +57,7 @@ impl Document {
     /// What a take-back writes besides the levels of [`Self::select`]: those of the steps that it cancels, and those of
     /// the runs and steps that it finds taken back. It holds these too, in case whoever took them back is taken back.
     pub(crate) fn cancelled_and_found(&mut self, selection: &Selection) -> [Vec<Level>; 2] {
-        let Selection::Author(work) = selection else { return Default::default() };
+        let (Selection::Author(work) | Selection::Unaccepted(work)) = selection else { return Default::default() };
         let (mut cancelled, mut found) = (Vec::new(), Vec::new());
         for &name in std::collections::BTreeSet::from_iter(work) {
             let Ok(run) = self.history.find_run(name) else { continue };

@@ -240,6 +240,8 @@ pub struct Passage {
     pub readings: Option<Readings>,
     /// If it is a move, the offset of its other end. The stretch is then the moved text, and may hold other passages.
     pub moved_from: Option<Size>,
+    /// Who last accepted it, if all its edits are accepted and it is not taken back.
+    pub accepted_by: Option<String>,
 }
 
 /// What would stand in the place of a passage's `present` under each choice.

@@ -208,6 +208,20 @@ pub async fn find_run(doc: &Doc, name: &str) -> Result<String> {
     only("run", name, runs.map(|run| (run.run, format!("{}: {}", run.author, run.label))).collect())
 }
 
+/// A thread or a reply.
+pub async fn find_comment(doc: &Doc, name: &str) -> Result<String> {
+    // The peer waits for one that is still on its way, if it is given the whole ID.
+    if name.len() == 2 * size_of::<u64>() {
+        return Ok(name.to_owned());
+    }
+    let matching = || async {
+        let all = doc.threads().await?.comments.into_iter().flat_map(|it| [it.first()].into_iter().chain(it.replies));
+        let named = all.filter(|it| !name.is_empty() && it.comment.starts_with(name));
+        Ok(named.map(|it| (it.comment, it.author)).collect())
+    };
+    only("comment", name, listed_anywhere(doc, matching).await?)
+}
+
 pub async fn find_revert(doc: &Doc, name: &str) -> Result<api::Revert> {
     let page = starting_with(name)?;
     let mut reverts = listed_anywhere(doc, || async { Ok(doc.reverts(&page).await?.reverts) }).await?;

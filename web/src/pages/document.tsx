@@ -2,8 +2,10 @@
 
 import { openSearchPanel } from "@codemirror/search";
 import { useSignal, useSignalEffect } from "@preact/signals";
+import { render } from "preact";
 import { useEffect, useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { Account } from "../account";
+import { Margin } from "../comments/margin";
 import { pastView, reveal } from "../editor/view";
 import { listPaste } from "../editor/paste";
 import { ReviewPanel } from "../review/panel";
@@ -47,7 +49,7 @@ function Past({ space }: { space: Workspace }) {
   );
 }
 
-function Page({ space }: { space: Workspace }) {
+function Page({ account, space }: { account: Account; space: Workspace }) {
   const { view, review, authors, doc, past } = space;
   const holder = useRef<HTMLDivElement>(null);
   useLayoutEffect(() => {
@@ -61,6 +63,12 @@ function Page({ space }: { space: Workspace }) {
     };
     addEventListener("keydown", find);
     return () => removeEventListener("keydown", find);
+  }, [view]);
+  // The margin scrolls with the text, so it is inside the editor.
+  useLayoutEffect(() => {
+    const margin = view.scrollDOM.appendChild(Object.assign(document.createElement("div"), { className: "margin" }));
+    render(<Margin comments={space.comments} me={account.me} />, margin);
+    return () => render(null, margin);
   }, [view]);
   // As on the outline, a click beside the page leaves it the caret.
   const keepCaret = (event: MouseEvent) => event.target === view.scrollDOM && event.preventDefault();
@@ -104,7 +112,7 @@ function Screen({ account, doc }: { account: Account; doc: LiveDocument }) {
       <Toolbar account={account} space={space} outline={outline} review={panel} />
       <div class="workspace">
         {outline.value && <Outline space={space} onGo={() => (outline.value = innerWidth >= BESIDE_PX)} />}
-        <Page space={space} />
+        <Page account={account} space={space} />
         {panel.value && <ReviewPanel space={space} />}
       </div>
     </>

@@ -4,6 +4,7 @@ import { openSearchPanel } from "@codemirror/search";
 import { type Signal, useSignal } from "@preact/signals";
 import type { Account } from "../account";
 import { reveal } from "../editor/view";
+import { count } from "../ui/format";
 import { Avatar, Dialog, Icon, IconButton, Menu } from "../ui/parts";
 import { download, exportText, RenameDialog } from "./files";
 import { AccountMenu } from "./frame";
@@ -18,6 +19,7 @@ const SHORTCUTS = {
   [`${MOD} Shift Z`]: "Redo",
   [`${MOD} B, ${MOD} I`]: "Bold, italic",
   [`${MOD} F`]: "Find and replace",
+  [`${MOD} Alt M`]: "Comment on the selection, or reply in the thread at the caret",
   [`${MOD} Alt R`]: "Review the run that wrote the text at the caret",
   "Tab, Shift Tab": "Move between the outline, the page and the review",
   "↑ ↓": "Move within the outline",
@@ -72,7 +74,9 @@ export function Toolbar(props: {
   review: Signal<boolean>;
 }) {
   const { account, space, outline, review } = props;
-  const { doc, view, authors } = space;
+  const { doc, view, authors, comments } = space;
+  const resolved = comments.threads.value.filter((thread) => thread.resolved).length;
+  const open = comments.threads.value.length - resolved;
   const dialog = useSignal<"rename" | "share" | "keys" | undefined>(undefined);
   const common = { client: doc.client, id: doc.id, title: doc.title.value, onClose: () => (dialog.value = undefined) };
   const [title, editable] = [doc.title.value || "Untitled", !doc.readOnly.value];
@@ -111,6 +115,7 @@ export function Toolbar(props: {
       </label>
       <div class="row wide-only">
         <IconButton icon="search" label="Find" onClick={find} />
+        {editable && <IconButton icon="comment" label="Add a comment" onClick={() => comments.begin()} />}
         {editable && <button onClick={share}>Share</button>}
       </div>
       <Menu label="More" face={<Icon name="more" />}>
@@ -123,6 +128,17 @@ export function Toolbar(props: {
         {editable && (
           <button class="narrow-only" onClick={share}>
             Share
+          </button>
+        )}
+        {editable && (
+          <button class="narrow-only" onClick={() => comments.begin()}>
+            Add a comment
+          </button>
+        )}
+        {open > 0 && <button onClick={() => comments.goToNext()}>Next of {count(open, "open thread")}</button>}
+        {resolved > 0 && (
+          <button onClick={() => comments.toggleResolved()}>
+            {comments.showsResolved.value ? "Hide" : "Show"} {count(resolved, "resolved thread")}
           </button>
         )}
         {editable && <button onClick={() => (dialog.value = "rename")}>Rename</button>}

@@ -4,6 +4,7 @@ import type { Text } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { type Signal, signal } from "@preact/signals";
 import type { Doc, Writer } from "../api/types";
+import { Comments } from "../comments/comments";
 import { Authors } from "../editor/authors";
 import { Company } from "../editor/company";
 import { type Section, sectionIndex } from "../editor/outline";
@@ -22,6 +23,7 @@ export class Workspace {
   readonly view: EditorView;
   readonly runs: Runs;
   readonly review: Review;
+  readonly comments: Comments;
   readonly company: Company;
   readonly authors: Authors;
   readonly sections: Signal<Section[]>;
@@ -36,6 +38,7 @@ export class Workspace {
   ) {
     this.runs = new Runs(doc, me);
     this.review = new Review(doc, () => Boolean(this.runs.reverts.entries.value?.length));
+    this.comments = new Comments(doc);
     this.company = new Company(doc, (run) => this.runs.kindOf(run));
     this.authors = new Authors(doc, {
       offer: (writer) => this.offer(writer),
@@ -43,7 +46,7 @@ export class Workspace {
     });
     this.outliner = new Outliner(doc);
     this.sections = this.outliner.sections;
-    const parts = [this.review, this.company, this.authors, this.outliner];
+    const parts = [this.review, this.comments, this.company, this.authors, this.outliner];
     const scrolling = EditorView.domEventObservers({ scroll: () => this.noteReading() });
 
     this.view = liveView(doc, [parts.map((part) => part.extension), scrolling]);
@@ -55,7 +58,7 @@ export class Workspace {
   }
 
   stop(): void {
-    for (const part of [this.runs, this.review, this.company, this.authors, this.outliner]) part.stop();
+    for (const part of [this.runs, this.review, this.comments, this.company, this.authors, this.outliner]) part.stop();
     this.doc.onChange.clear();
     this.doc.onMessage.clear();
     this.view.destroy();

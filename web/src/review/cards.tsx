@@ -22,7 +22,11 @@ export function clausesOf(names: string[]): string {
 export function RunSummary({ run, runs }: { run: Run; runs: Runs }) {
   const clauses = runs.clauses.value.get(run.run)?.names ?? [];
   const working = runs.working.value.has(run.run);
-  const state = run.reverted ? "Taken back" : run.reverted_by.length ? "Partly taken back" : "";
+  const state = {
+    taken_back: "Taken back",
+    accepted: run.reverted_by.length ? "Partly accepted" : "Accepted",
+    open: run.reverted ? "Taken back" : run.reverted_by.length ? "Partly taken back" : "",
+  }[run.review];
   return (
     <>
       <Avatar {...run} />
@@ -30,7 +34,7 @@ export function RunSummary({ run, runs }: { run: Run; runs: Runs }) {
         <span class="who">
           <strong>{run.author}</strong> {run.kind === "agent" && <span class="badge">Agent</span>}{" "}
           {state ? (
-            <span class="badge bad">{state}</span>
+            <span class={run.review === "accepted" ? "badge good" : "badge bad"}>{state}</span>
           ) : (
             run.open &&
             !run.automatic && <span class={working ? "badge good" : "badge"}>{working ? "Working" : "Still open"}</span>

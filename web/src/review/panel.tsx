@@ -12,8 +12,9 @@ import { ReceiptCard } from "./receipt";
 import type { Feed } from "./runs";
 import { PlaceList, SettlementCard } from "./settling";
 import { StudyPanel } from "./study";
+import { Versions } from "./versions";
 
-const TABS = { runs: "Runs", history: "History" };
+const TABS = { runs: "Runs", history: "History", versions: "Versions" };
 
 function RunCards({ space, feed, name }: { space: Workspace; feed: Feed<Run>; name: string }) {
   if (!feed.entries.value?.length) return null;
@@ -51,6 +52,7 @@ function RunsTab({ space }: { space: Workspace }) {
 export function ReviewPanel({ space }: { space: Workspace }) {
   const { review } = space;
   const tab = useSignal<keyof typeof TABS>("runs");
+  const Listed = { runs: RunsTab, history: History, versions: Versions }[tab.value];
   const { actions } = review;
   const selected = review.selected.value;
   const { taking, settling } = actions.receipts;
@@ -77,7 +79,7 @@ export function ReviewPanel({ space }: { space: Workspace }) {
             <Switch label="List" options={TABS} value={tab.value} onChange={(value) => (tab.value = value)} />
           </div>
           <div class="panel-body">
-            {tab.value === "history" ? <History space={space} /> : <RunsTab space={space} />}
+            <Listed space={space} />
           </div>
         </>
       )}

@@ -5,10 +5,22 @@ import { Decoration, EditorView } from "@codemirror/view";
 import { batch, signal } from "@preact/signals";
 import { messageOf, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
-import type { Choice, Kept, Passage, Redline, Revert, RevertList, RevertReply, Run, Selection } from "../api/types";
+import type {
+  Choice,
+  Kept,
+  Passage,
+  Redline,
+  Revert,
+  RevertList,
+  RevertReply,
+  Run,
+  RunAccepted,
+  Selection,
+} from "../api/types";
 import { Marks } from "../editor/marks";
 import { reveal } from "../editor/view";
 import type { LiveDocument } from "../sync/document";
+import { notifyUnsaved } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
 import { Actions, factsOf } from "./actions";
 import { Choices, type Contested } from "./choices";
@@ -218,6 +230,21 @@ export class Review {
 
   goTo(at: number): void {
     reveal(this.view, at, "center");
+  }
+
+  /** Accepts some passages, or all that the run had when it was last read, or lifts that. */
+  accept(accepted: boolean, passages?: string[]): void {
+    const [{ run, passagesVersion: previewed }, { client, route }] = [this.study.value!, this.doc];
+    this.actions.act(`accept ${passages?.join() ?? run.run}`, async () => {
+      const reply = await client.write<RunAccepted>(route + path`/runs/${run.run}/accept`, {
+        previewed,
+        passages,
+        accepted,
+      });
+      if (!reply.saved) notifyUnsaved();
+      if (!passages && reply.review === "accepted" && this.selected.value === run.run) this.select(undefined);
+      else this.studying.poke(true);
+    });
   }
 
   /** `clause` is the title of the one that some passages are in. */

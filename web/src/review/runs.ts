@@ -32,7 +32,7 @@ export class Feed<Entry> {
 
   constructor(
     private readonly doc: LiveDocument,
-    private readonly name: "runs" | "reverts",
+    private readonly name: "runs" | "reverts" | "versions",
     private readonly only: { kind?: AuthorKind; keep?: (entry: Entry) => boolean } = {},
   ) {}
 
@@ -122,8 +122,8 @@ export class Runs {
     return this.kinds.get(run) ?? this.find(run)?.kind;
   }
 
-  private hear({ welcome, change, run, revert }: PeerMessage): void {
-    if (welcome ?? revert) this.reload();
+  private hear({ welcome, change, run, revert, attributes }: PeerMessage): void {
+    if (welcome ?? revert ?? attributes) this.reload();
     if (change?.patches.length) this.active.set(change.run, Date.now());
     const kind = change && this.kindOf(change.run);
     if (change && kind !== "agent") this.people.refresher.poke();

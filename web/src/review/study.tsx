@@ -6,7 +6,7 @@ import type { Passage, Run } from "../api/types";
 import { clauseAt, nameOf, type Section, sectionIndex } from "../editor/outline";
 import type { Workspace } from "../pages/workspace";
 import { href } from "../route";
-import { count, when } from "../ui/format";
+import { count, list, when } from "../ui/format";
 import { Act, Icon, Switch } from "../ui/parts";
 import { Change, RunSummary, SpotCard } from "./cards";
 import { type Choices, whoseWords } from "./choices";
@@ -103,6 +103,25 @@ function Changes({
             <button class="plain grow" title="Show on the page" onClick={() => review.goTo(passage.at)}>
               <Change passage={passage} />
             </button>
+            {!passage.reverted &&
+              (editable ? (
+                <Act
+                  class="quiet square"
+                  about={[passage.id, passage.review]}
+                  aria-label="Accept this change"
+                  aria-pressed={passage.review === "accepted"}
+                  title={
+                    passage.accepted_by
+                      ? `Accepted by ${passage.accepted_by}. Press to lift that.`
+                      : "Accept this change"
+                  }
+                  onClick={() => review.accept(passage.review !== "accepted", [passage.id])}
+                >
+                  <Icon name="check" />
+                </Act>
+              ) : (
+                passage.accepted_by && <span class="badge good">Accepted</span>
+              ))}
             {passage.reverted
               ? !run.reverted && <span class="badge">Taken back</span>
               : editable && (
@@ -161,6 +180,8 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
   const lapsed = review.choices.lapsed.value.size;
   const { changes: taken, kept, check, removes } = effectOf(study, review.choices);
   const changes = count(taken, "change");
+  const open = study.passages.filter((passage) => passage.review === "open");
+  const acceptors = study.passages.flatMap((passage) => passage.accepted_by ?? []);
   const submit = (event: Event) => {
     event.preventDefault();
     review.takeBack({ run: run.run });
@@ -173,6 +194,12 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
       {removes.length > 0 && (
         <p class="deletes" tabIndex={0}>
           This also deletes {whoseWords(removes)}.
+        </p>
+      )}
+      {acceptors.length > 0 && (
+        <p>
+          Taking the run back also takes {count(acceptors.length, "change")} that {list([...new Set(acceptors)])}{" "}
+          accepted.
         </p>
       )}
       {lapsed > 0 && <p class="deletes">{count(lapsed, "choice")} of yours lapsed, because the text there changed.</p>}
@@ -190,13 +217,20 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
         value={review.reason}
         onInput={(event) => (review.reason.value = event.currentTarget.value)}
       />
-      <Act
-        class="primary"
-        about={[run.run, run.reverted_by.map(({ revert }) => revert), study.contested.length, lapsed]}
-        busy={review.actions.busy.value}
-      >
-        {review.actions.busy.value ? "Taking back…" : `Take back ${changes}${kept ? `, keep ${kept}` : ""}`}
-      </Act>
+      <div class="row">
+        <Act
+          class="primary"
+          about={[run.run, run.reverted_by.map(({ revert }) => revert), study.contested.length, lapsed]}
+          busy={review.actions.busy.value}
+        >
+          {review.actions.busy.value ? "Taking back…" : `Take back ${changes}${kept ? `, keep ${kept}` : ""}`}
+        </Act>
+        {open.length > 0 && !isImport(run) && (
+          <Act class="accept" type="button" about={open.map(({ id }) => id)} onClick={() => review.accept(true)}>
+            <Icon name="check" /> Accept {open.length}
+          </Act>
+        )}
+      </div>
     </form>
   );
 }

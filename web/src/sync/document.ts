@@ -19,6 +19,7 @@ import { Shelf } from "./shelf";
 /** "Saving" stays up this long after the last save, so that the label does not flicker with each key. */
 const STEADY_MS = 400;
 const VERSION_PATIENCE_MS = 2000;
+const SENDING_PATIENCE_MS = 10_000;
 /** A cut outlives its saving, and so its shelf, until it is pasted. */
 const CUT = "retract.cut.v1:";
 
@@ -206,6 +207,16 @@ export class LiveDocument {
       await new Promise((resolve) => setTimeout(resolve, 10));
     }
     return false;
+  }
+
+  /** Gives `use` the version that the screen shows, at a moment when a peer has all the typing. */
+  async onceSent<T>(use: (version: string) => T): Promise<T> {
+    for (const deadline = Date.now() + SENDING_PATIENCE_MS; Date.now() < deadline;) {
+      const { version } = this.session;
+      if (version && this.session.since(digestOf(version))?.empty) return use(version);
+      await new Promise((resolve) => setTimeout(resolve, 10));
+    }
+    throw new Error("Nothing was sent, because your typing has not reached a peer yet.");
   }
 
   /** Gives up on the peer that has this tab's typing, and sends that again as new edits. */

@@ -26,6 +26,10 @@ export function warn(text: string): void {
 }
 
 /** They can name documents, so they go with the account. */
+export function notifyUnsaved(): void {
+  notify("That is on one machine only so far. It spreads when another can be reached.");
+}
+
 export function clearNotices(): void {
   [notice.value, warnings.value] = ["", []];
 }

@@ -18,6 +18,7 @@ const ICONS = {
   undo: "M9 5L4 10l5 5M4 10h11a5 5 0 0 1 0 10h-4",
   agent: "M12 3l2.2 6.8L21 12l-6.8 2.2L12 21l-2.2-6.8L3 12l6.8-2.2z",
   check: "M5 12.5l4.5 4.5L19 7.5",
+  comment: "M4 5h16v11H11l-4 4v-4H4z",
   warning: "M12 4L2.5 20h19zM12 10v4.5M12 17.2v.3",
   file: "M6 3h8l4 4v14H6zM14 3v4h4M9 12h6M9 16h6",
   outline: "M4 6h16M8 12h12M8 18h12",

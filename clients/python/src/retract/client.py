@@ -74,6 +74,7 @@ class Client:
         *,
         since: datetime | None = None,
         until: datetime | None = None,
+        spare_accepted: bool = False,
         reason: str = "",
         dry_run: bool = False,
         previewed: str | None = None,
@@ -84,7 +85,14 @@ class Client:
         """
         self._transport.leave_cut_off_peer()
         reply = self._transport.write(
-            ["sweeps"], author=author, since=since, until=until, reason=reason, dry_run=dry_run, previewed=previewed
+            ["sweeps"],
+            author=author,
+            since=since,
+            until=until,
+            spare_accepted=spare_accepted,
+            reason=reason,
+            dry_run=dry_run,
+            previewed=previewed,
         )
         return decode(Sweep, reply)
 

@@ -18,5 +18,6 @@ def _decode(kind: Any, json: Any) -> Any:
     if isinstance(kind, UnionType):
         return None if json is None else _decode(get_args(kind)[0], json)
     if isinstance(kind, type) and is_dataclass(kind):
-        return kind(**{field.name: _decode(field.type, json.get(field.name)) for field in fields(kind)})
+        # A field such as `from` is called `from_` here.
+        return kind(**{it.name: _decode(it.type, json.get(it.name.removesuffix("_"))) for it in fields(kind)})
     return bool(json) if kind is bool else json

@@ -81,7 +81,7 @@ class Document:
         return reply
 
     def read(self, at: str | None = None) -> replies.Doc:
-        """The present text, or that at an earlier version or change."""
+        """The present text, or that at a version, a change, `name:NAME`, `time:TIME` or `original`."""
         return decode(replies.Doc, self._get(at=at))
 
     def outline(self) -> replies.Outline:
@@ -94,8 +94,38 @@ class Document:
     def search(self, phrase: str, limit: int | None = None) -> replies.Matches:
         return decode(replies.Matches, self._get("search", q=phrase, limit=limit))
 
-    def changes(self, since: str) -> replies.Changes:
-        return decode(replies.Changes, self._get("changes", since=since))
+    def changes(self, since: str, until: str | None = None) -> replies.Changes:
+        """What differs between two versions, named as for `read`, and who made each difference."""
+        return decode(replies.Changes, self._get("changes", since=since, until=until))
+
+    def versions(self) -> Iterator[replies.NamedVersion]:
+        """The latest named first."""
+        return (decode(replies.NamedVersion, version) for version in self._pages("versions"))
+
+    def name_version(self, name: str, at: str | None = None) -> replies.VersionNamed:
+        """Names the present version, or another, for good."""
+        return decode(replies.VersionNamed, self._write("versions", name=name, at=at))
+
+    def comments(self) -> Iterator[replies.Thread]:
+        """In the text's order."""
+        return (decode(replies.Thread, thread) for thread in self._pages("comments"))
+
+    def comment(self, find: str, text: str, *, clause: str | None = None, shared: bool = False) -> replies.Commented:
+        """Begins a thread on some words, which must match once."""
+        return decode(replies.Commented, self._write("comments", find=find, text=text, clause=clause, shared=shared))
+
+    def reply(self, comment: str, text: str, *, shared: bool = False) -> replies.Commented:
+        return decode(replies.Commented, self._write("comments", comment, "replies", text=text, shared=shared))
+
+    def resolve(self, comment: str, resolved: bool = True) -> replies.Receipt:
+        return decode(replies.Receipt, self._write("comments", comment, "resolve", resolved=resolved))
+
+    def share_comment(self, comment: str, shared: bool = True) -> replies.Receipt:
+        """Marks a comment as one that the other side may see."""
+        return decode(replies.Receipt, self._write("comments", comment, "share", shared=shared))
+
+    def delete_comment(self, comment: str) -> replies.Receipt:
+        return decode(replies.Receipt, self._write("comments", comment, "delete"))
 
     def rename(self, title: str) -> replies.Receipt:
         return decode(replies.Receipt, self._write("rename", title=title))
@@ -134,7 +164,18 @@ class Document:
 
     def passages(self, run: str) -> list[replies.Passage]:
         """A run as readable changes, in document order."""
-        return decode(list[replies.Passage], self._get("runs", run, "passages")["passages"])
+        return self.redline(run).passages
+
+    def redline(self, run: str) -> replies.Redline:
+        """The same with the run, and the `version` that `accept` takes."""
+        return decode(replies.Redline, self._get("runs", run, "passages"))
+
+    def accept(
+        self, run: str, previewed: str, *, passages: list[str] | None = None, accepted: bool = True
+    ) -> replies.RunAccepted:
+        """Accepts the edits that a run, or some of its passages, had at the version that you read."""
+        reply = self._write("runs", run, "accept", previewed=previewed, passages=passages, accepted=accepted)
+        return decode(replies.RunAccepted, reply)
 
     def revert(
         self,
@@ -161,10 +202,11 @@ class Document:
         *,
         since: datetime | None = None,
         until: datetime | None = None,
+        spare_accepted: bool = False,
         **options: Unpack[RevertOptions],
     ) -> replies.RevertReply:
         """Takes back every run that the author began in that time."""
-        return self._revert(options, author=author, since=since, until=until)
+        return self._revert(options, author=author, since=since, until=until, spare_accepted=spare_accepted)
 
     def _revert(self, options: RevertOptions, **selection: Any) -> replies.RevertReply:
         return _dated(decode(replies.RevertReply, self._write("reverts", **selection, **options)))

@@ -35,6 +35,7 @@ Code = (
 KeptKind = Literal["not_restored", "already_removed", "not_removed", "stranded"] | str
 NotReady = Literal["joining", "cut_off", "disk_failed", "draining", "left", "twin"] | str
 PeerDoubt = Literal["joining", "alone", "reading_disk", "counting_copies", "other_roster"] | str
+Review = Literal["accepted", "taken_back", "open"] | str
 Settlement = Literal["leave", "remove", "restore", "keep"] | str
 Stake = Literal["number", "negation", "sentence", "words", "form"] | str
 State = Literal["reverted", "restored"] | str
@@ -108,12 +109,14 @@ class Hunk:
     inserted: str
     before: str
     after: str
+    by: list[Writer]
 
 
 @dataclass(frozen=True)
 class Changes:
-    """How the present text differs from an earlier one."""
+    """How the text at `version` differs from that at `since`."""
 
+    since: str
     version: str
     hunks: list[Hunk]
     total: int
@@ -207,6 +210,48 @@ class ClusterStatus:
     at_risk: list[DocAtRisk]
     twins: list[Twin]
     outsiders: list[Outsider]
+
+
+@dataclass(frozen=True)
+class Comment:
+    comment: str
+    author: str
+    kind: AuthorKind
+    text: str
+    created_ms: int
+    shared: bool
+
+
+@dataclass(frozen=True)
+class Thread:
+    comment: str
+    author: str
+    kind: AuthorKind
+    text: str
+    created_ms: int
+    shared: bool
+    resolved: bool
+    detached: bool
+    at: int
+    len: int
+    quote: str
+    replies: list[Comment]
+
+
+@dataclass(frozen=True)
+class CommentList:
+    """Threads in the text's order."""
+
+    version: str
+    comments: list[Thread]
+    next: str | None
+
+
+@dataclass(frozen=True)
+class Commented:
+    comment: str
+    version: str
+    saved: bool
 
 
 @dataclass(frozen=True)
@@ -424,8 +469,10 @@ class Passage:
     clause: str | None
     section: str | None
     reverted: bool
+    review: Review
     own: list[Extent]
     contested: bool
+    accepted_by: str | None
     moved_from: int | None
     readings: Readings | None
 
@@ -518,6 +565,7 @@ class RunInfo:
     open: bool
     reverted: bool
     reverted_by: list[Signed]
+    review: Review
     automatic: bool
     started_ms: int
     closed_ms: int | None
@@ -630,6 +678,7 @@ class RevertReply:
     check: list[Check]
     spots: list[Spot]
     outvoted: list[Outvoted]
+    accepted: list[Passage]
     runs: list[str]
     changed: bool
     contested: list[Passage]
@@ -651,6 +700,13 @@ class Revoked:
     until_ms: int | None
     saved: bool
     unconfirmed: list[str]
+
+
+@dataclass(frozen=True)
+class RunAccepted:
+    review: Review
+    version: str
+    saved: bool
 
 
 @dataclass(frozen=True)
@@ -736,3 +792,29 @@ class Sweep:
 @dataclass(frozen=True)
 class TokenChecked:
     revoked: bool
+
+
+@dataclass(frozen=True)
+class NamedVersion:
+    name: str
+    version: str
+    author: str
+    created_ms: int
+    to: str | None
+    from_: str | None
+
+
+@dataclass(frozen=True)
+class VersionList:
+    """The latest named first."""
+
+    versions: list[NamedVersion]
+    next: str | None
+
+
+@dataclass(frozen=True)
+class VersionNamed:
+    name: str
+    at: str
+    version: str
+    saved: bool

@@ -64,7 +64,14 @@ class Relocate:
     after: Named | None = None
 
 
-Edit = Quote | Rewrite | Splice | Move | Relocate
+@dataclass(frozen=True)
+class Restore:
+    """The whole text of an earlier version."""
+
+    restore: str
+
+
+Edit = Quote | Rewrite | Splice | Move | Relocate | Restore
 
 
 class Run:
@@ -105,6 +112,10 @@ class Run:
         if isinstance(seen, ClauseText):
             edit = Rewrite(text, seen.clause.name, Extent(seen.clause.at, seen.clause.len))
         return self.edit([edit], base=seen.version, key=key)
+
+    def restore(self, seen: Doc, version: str, *, key: str | None = None) -> EditReply:
+        """Replaces a text that was read by that of an earlier version, such as `name:Signed`."""
+        return self.edit([Restore(version)], base=seen.version, key=key)
 
     def move(
         self,

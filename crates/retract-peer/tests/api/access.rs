@@ -18,8 +18,18 @@ pub fn calls(cluster: &Cluster, doc: &str) -> Vec<(String, String, Value)> {
         "edit": {"edits": [{"find": "England", "replace": "Wales"}]}, "undoOwn": {"first": change, "last": change},
         "revert": {"run": run}, "sweep": {"author": "drafter"}, "sweepDoc": {"action": "revert"},
         "drain": {"machine": "m0"}, "acceptLoss": {"doc": id}, "revoke": {"author": "drafter"},
+        "addComment": {"text": "?", "find": "England"}, "addReply": {"text": "?"}, "resolveThread": {"resolved": true},
+        "shareComment": {"shared": true}, "acceptRun": {"previewed": change}, "nameVersion": {"name": "V"},
     });
-    let names = [("doc", id), ("run", &run), ("revert", &revert), ("sweep", &sweep), ("clause", "1"), ("place", "p")];
+    let names = [
+        ("doc", id),
+        ("run", &run),
+        ("revert", &revert),
+        ("sweep", &sweep),
+        ("clause", "1"),
+        ("place", "p"),
+        ("comment", &run),
+    ];
     let mut calls = Vec::new();
     for (template, methods) in retract_peer::openapi()["paths"].as_object().unwrap() {
         let path =

@@ -8,6 +8,7 @@ mod edits;
 mod live;
 mod reverts;
 mod reviewers;
+mod reviewing;
 mod revoking;
 mod sharing;
 mod spec;

@@ -103,7 +103,8 @@ fn typing_at_the_edge_of_a_quote_or_clause_makes_it_stale_if_it_now_means_more()
     let cluster = Cluster::start(3);
     let text = "1. Fees. The cap is $500 in all.\n(a) one.\n2. Law. Ohio.\n";
     let sum = json!({"find": "$500", "replace": "$750"});
-    let (rewrite, delete) = (json!({"clause": "2", "text": "Utah."}), json!({"clause": "1", "text": ""}));
+    let (rewrite, delete) =
+        (json!({"clause": "2", "text": "Utah."}), json!({"clause": "1", "text": "", "read": {"at": 0, "len": 41}}));
     for (typed, edit) in [
         (["$500", "$500,000"], &sum),
         (["$500", "$500 million"], &sum),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{Code, Read, SweepAction, SweepStep, SweptDoc, SweptState, Unsure};
 use retract_sync::{DocId, Node, RevertScope, Time, in_force, lifted_by};
-use retract_text::{ChangeId, Document, Key, Preview, Report, RevertInfo, RunId, Selection, Unit};
+use retract_text::{ChangeId, Document, Key, Preview, Report, RevertInfo, RunId, Unit};
 
 use super::plan::{Plan, parse_scope};
 use super::sighting::{Left, Scope, Site, has_seen};
@@ -170,7 +170,7 @@ impl Visit<'_> {
         if left.take.is_empty() {
             return Ok((done, left));
         }
-        let (selection, key) = (Selection::Author(left.take), Some(plan.keys().of(done.len())));
+        let (selection, key) = (plan.work().selection(left.take), Some(plan.keys().of(done.len())));
         if let Some(made) = reverts::make_if_slow(handle, &selection, &Default::default(), &plan.reason, key).await? {
             handle.conclude(made, self.wait).await?;
             handle.note_written();
@@ -180,7 +180,7 @@ impl Visit<'_> {
             let write = |node: &mut Node, now| {
                 let (done, left) = self.progress(node, now)?;
                 let signature = node.sign(now, &handle.caller.writer(), &plan.reason);
-                let (selection, key) = (Selection::Author(left.take.clone()), Some(plan.keys().of(done.len())));
+                let (selection, key) = (plan.work().selection(left.take.clone()), Some(plan.keys().of(done.len())));
                 let make = || handle.make(node, now, key, |document| document.revert(&selection, &signature, key));
                 Ok(((!left.take.is_empty()).then(make).transpose()?, signature, (done, left)))
             };
@@ -216,9 +216,11 @@ impl Visit<'_> {
         let swept = match (whole, action == SweepAction::Look && handle.read(is_left).await?) {
             (None, _) => match handle.read(|document| Ok(document.written_with(plan.keys().called_off())?)).await? {
                 Some(note) => self.called_off(note).await?,
-                None => unswept(handle, take).await?,
+                None => unswept(handle, plan, take).await?,
             },
-            (Some(whole), true) if whole.runs.is_empty() && whole.lifts.is_empty() => unswept(handle, take).await?,
+            (Some(whole), true) if whole.runs.is_empty() && whole.lifts.is_empty() => {
+                unswept(handle, plan, take).await?
+            }
             (Some(whole), true) => SweptDoc { state: SweptState::Pending, ..whole },
             (Some(whole), false) => {
                 let check = |document: &mut Document| match action {
@@ -354,14 +356,15 @@ fn describe_unsure(document: &Document, name: RunId) -> Option<Unsure> {
     Some(Unsure { id: name.to_string(), is_revert: run.is_none(), label, started_ms: begun.time_ms, edits })
 }
 
-async fn unswept(handle: &Handle, work: Vec<RunId>) -> Result<SweptDoc> {
+async fn unswept(handle: &Handle, plan: &Plan, work: Vec<RunId>) -> Result<SweptDoc> {
     let (doc, unit, subjects) = (handle.doc, handle.unit, work.clone());
+    let selection = plan.work().selection(work.clone());
     let look = move |document: &mut Document| {
         let described = describe_left(doc, document, &work);
         if described.runs.is_empty() && described.lifts.is_empty() {
             return Ok(described);
         }
-        let Preview { kept, spots, .. } = document.preview(&Selection::Author(work.clone()))?;
+        let Preview { kept, spots, .. } = document.preview(&selection)?;
         Ok(with_marks(unit, described, Report { kept, spots, ..Report::default() }))
     };
     handle.review(&subjects, look).await

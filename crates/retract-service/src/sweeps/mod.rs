@@ -48,17 +48,18 @@ pub(super) async fn start(
     sharing::check_author(&request.author)?;
     check_name("reason", &request.reason)?;
     let (since_ms, until_ms) = parse_period(request.since.as_ref(), request.until.as_ref())?;
-    let SweepRequest { author, reason, key, dry_run, previewed, .. } = request;
-    let content = ("sweep", &author, since_ms, until_ms, &reason, &previewed);
+    let SweepRequest { author, reason, key, dry_run, previewed, spare_accepted: spares_accepted, .. } = request;
+    let content =
+        (if spares_accepted { "sparing sweep" } else { "sweep" }, &author, since_ms, until_ms, &reason, &previewed);
     let stored_key = caller.key(key.as_deref(), &content)?;
-    let plain_key = key.as_deref().filter(|_| previewed.is_none());
+    let plain_key = key.as_deref().filter(|_| previewed.is_none() && !spares_accepted);
     let first_releases_key = caller.key(plain_key, &("sweep", &author, since_ms, until_ms))?;
     let previewed = previewed.map(|preview| parse_preview(&author, &preview)).transpose()?;
     let nonce = key
         .as_ref()
         .map_or_else(|| api.core.random(), |key| DocId::for_key(caller.author(), &format!("sweep {key}")).0);
     let is_reviewers = rights::is_reviewer(&caller);
-    let plan = Plan { nonce, author, since_ms, until_ms, reason, is_reviewers, early_name: None };
+    let plan = Plan { nonce, author, since_ms, until_ms, reason, is_reviewers, spares_accepted, early_name: None };
     let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
     let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
     let found = sweeper.survey().await?;

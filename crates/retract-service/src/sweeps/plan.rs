@@ -15,6 +15,7 @@ use crate::{Api, rights};
 
 /// Each starts a kind of packed text, and carries its format's version.
 const NAME: &str = "s4";
+const SPARING_NAME: &str = "u4";
 const SIGHTING: &str = "r4";
 const SCOPE: &str = "c2";
 const PREVIEW: &str = "p2";
@@ -73,6 +74,9 @@ pub struct Plan {
     pub reason: String,
     /// A reviewer began it, so only reviewers go on with it or undo it. Its keys say so too, since anyone can make up a name.
     pub is_reviewers: bool,
+    /// Its name's first letter says so.
+    #[serde(skip)]
+    pub spares_accepted: bool,
     /// The name that an earlier release gave it. Such a sweep may have no record.
     #[serde(skip)]
     pub early_name: Option<String>,
@@ -80,15 +84,18 @@ pub struct Plan {
 
 impl Plan {
     pub fn name(&self) -> String {
-        self.early_name.clone().unwrap_or_else(|| pack(NAME, self))
+        self.early_name.clone().unwrap_or_else(|| pack(if self.spares_accepted { SPARING_NAME } else { NAME }, self))
     }
 
     pub fn parse(name: &str) -> Result<Self> {
         let early = |(nonce, author, since_ms, until_ms, _, reason): (_, _, _, _, u64, _)| {
             let (is_reviewers, early_name) = (is_early_reviewers(name), Some(name.to_owned()));
-            Self { nonce, author, since_ms, until_ms, reason, is_reviewers, early_name }
+            Self { nonce, author, since_ms, until_ms, reason, is_reviewers, spares_accepted: false, early_name }
         };
-        let plan = unpack(NAME, name).or_else(|| EARLY_NAMES.iter().find_map(|it| unpack(it, name)).map(early));
+        let sparing = || unpack(SPARING_NAME, name).map(|plan| Self { spares_accepted: true, ..plan });
+        let plan = unpack(NAME, name)
+            .or_else(sparing)
+            .or_else(|| EARLY_NAMES.iter().find_map(|it| unpack(it, name)).map(early));
         let plan = plan.ok_or_else(|| Failure::new(Code::NotFound, "no such sweep"))?;
         check_name("author", &plan.author)?;
         check_name("reason", &plan.reason).map(|()| plan)
@@ -117,7 +124,12 @@ impl Plan {
 
     /// All that it might select.
     pub fn work(&self) -> AuthorWork {
-        AuthorWork { author: self.author.clone(), since_ms: self.since_ms, until_ms: self.until_ms }
+        AuthorWork {
+            author: self.author.clone(),
+            since_ms: self.since_ms,
+            until_ms: self.until_ms,
+            spares_accepted: self.spares_accepted,
+        }
     }
 
     async fn create_record(

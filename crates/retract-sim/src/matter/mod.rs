@@ -4,6 +4,7 @@
 //! hold each replica to those once the cluster has settled.
 
 mod guarding;
+mod remarking;
 mod reviewing;
 mod writing;
 
@@ -38,14 +39,25 @@ pub(crate) struct Matter {
     keys: Cell<u32>,
     /// The drafter's edits.
     serials: RefCell<Vec<Serial>>,
+    remarks: RefCell<remarking::Remarks>,
     /// The leaver's removal is saved.
     is_closed_to_leaver: Cell<bool>,
 }
 
 impl Matter {
     pub fn new(sim: &Sim, scenario: &Rc<Scenario>) -> Rc<Self> {
-        let ((doc, keys, serials, is_closed_to_leaver), pen) = (Default::default(), Pen::new(&VOCABULARY).into());
-        Rc::new(Self { sim: sim.clone(), scenario: scenario.clone(), doc, pen, keys, serials, is_closed_to_leaver })
+        let ((doc, keys, serials, remarks, is_closed_to_leaver), pen) =
+            (Default::default(), Pen::new(&VOCABULARY).into());
+        Rc::new(Self {
+            sim: sim.clone(),
+            scenario: scenario.clone(),
+            doc,
+            pen,
+            keys,
+            serials,
+            remarks,
+            is_closed_to_leaver,
+        })
     }
 
     pub fn doc(&self) -> DocId {
@@ -68,6 +80,7 @@ impl Matter {
         self.sim.spawn(self.clone().draft(client("drafter", Kind::Agent)));
         self.sim.spawn(self.clone().blunder(client("clumsy", Kind::Agent)));
         self.sim.spawn(self.clone().review(client("reviewer", Kind::Person)));
+        self.sim.spawn(self.clone().remark(client("reviewer", Kind::Person)));
         self.sim.spawn(self.clone().add_colleagues(client("ada", Kind::Person)));
         self.sim.spawn(self.clone().pry(client("leaver", Kind::Person)));
         self.shut_out(owner).await;
@@ -100,9 +113,19 @@ impl Matter {
     pub async fn check_final_state(&self, admin: &Client) -> Option<()> {
         let replicas = Vec::from_iter(self.sim.world().replicas(self.doc()));
         let read = async |peer, rest: &str| admin.require::<Value>(peer, &Request::get_in(self.doc(), rest)).await;
-        let mut paths = ["", "/authorship", "/runs?limit=1000", "/reverts?limit=1000", "/places", "/access"]
-            .map(String::from)
-            .to_vec();
+        let mut paths = [
+            "",
+            "/authorship",
+            "/runs?limit=1000",
+            "/reverts?limit=1000",
+            "/places",
+            "/access",
+            "/comments",
+            "/versions",
+            "/changes?since=original",
+        ]
+        .map(String::from)
+        .to_vec();
         let (doc, authorship): (Doc, Authorship) =
             (parse(read(replicas[0], &paths[0]).await?), parse(read(replicas[0], &paths[1]).await?));
         let (RunList { runs, .. }, RevertList { reverts, .. }) =
@@ -124,11 +147,11 @@ impl Matter {
             self.fail(format!("a refusal left run {}", run.run));
         }
         self.check_serials(&doc.text, &authorship);
-        for peer in replicas {
+        for &peer in &replicas {
             self.check_keys(peer).await;
             self.check_leaver(peer).await;
         }
-        Some(())
+        self.check_remarks(admin, replicas[0]).await
     }
 }
 

@@ -107,7 +107,8 @@ fn an_authors_runs_are_gathered_from_the_replicas_first() {
     let doc = cluster.create("ada", "Pay.");
     cluster.cut("ada", "cyd");
     cluster.append_saved("ada", doc, " One.");
-    let work = |author: &str| AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX };
+    let work =
+        |author: &str| AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX, spares_accepted: false };
     let of = |author| RevertScope::Author(work(author));
     cluster.revert("cyd", doc, of("lawyer"), 5_000).unwrap();
     assert_eq!(cluster.own_text("cyd", doc), "Pay.");

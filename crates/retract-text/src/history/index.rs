@@ -72,7 +72,10 @@ impl History {
             Effect::Attribute(index) => {
                 let (rank, name) = ((self.clock(op), self.run_of(op.chain).id), &self.attributes[index as usize].0);
                 let winner = self.latest_attributes.entry(name.clone()).or_insert((rank, index));
-                *winner = (*winner).max((rank, index));
+                if *winner != (rank, index) {
+                    self.earlier_attributes.entry(name.clone()).or_default().push((*winner).min((rank, index)));
+                    *winner = (*winner).max((rank, index));
+                }
             }
             Effect::Close { .. } => {
                 let closed = &mut self.runs[self.chains[op.chain as usize].run as usize].closed_ms;

@@ -90,7 +90,9 @@ pub(crate) struct History {
     /// The operations that settled each place.
     settlements: BTreeMap<String, SmallVec<[Op; 1]>>,
     /// The winning write of each attribute: its Lamport time and run, and its place in the log.
-    pub latest_attributes: BTreeMap<String, ((u32, RunId), u32)>,
+    pub latest_attributes: BTreeMap<String, AttributeEntry>,
+    /// The other writes, in the same way and in no order.
+    pub earlier_attributes: BTreeMap<String, Vec<AttributeEntry>>,
     /// Every attribute write, as a name and a value.
     pub attributes: Vec<(String, String)>,
     /// The changes that carry a key, in order.
@@ -425,3 +427,5 @@ pub(crate) fn cut_of(cuts: &[Op], chain: ChainIx) -> u32 {
 pub(crate) fn add_cut(cuts: &mut Cuts, op: Op) -> bool {
     cuts.binary_search_by_key(&op.chain, |cut| cut.chain).map_err(|place| cuts.insert(place, op)).is_err()
 }
+
+type AttributeEntry = ((u32, RunId), u32);

@@ -20,7 +20,7 @@ impl View<'_> {
     }
 
     /// The offset and the length of a move's text as it stands now, and the offset of the move's other end.
-    pub(super) fn ends_of(self, one: &Move) -> ((Size, Size), Size) {
+    pub(crate) fn ends_of(self, one: &Move) -> ((Size, Size), Size) {
         let to = self.offset_at(one.to);
         let Some((&(first, first_end), &(_, last_end))) = one.parts.first().zip(one.parts.last()) else {
             return ((to, Size::default()), to);
@@ -81,6 +81,7 @@ impl View<'_> {
                 contested: false,
                 readings: None,
                 moved_from: Some(other_end),
+                accepted_by: None,
             });
         }
         all.extend(passages.into_iter().map(|(passage, _)| passage));

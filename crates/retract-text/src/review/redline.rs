@@ -1,7 +1,5 @@
 //! A run as a few readable passages of whole words, each of which can be taken back alone.
 
-use smallvec::SmallVec;
-
 use super::choices::overlaps;
 use super::lens::{Supposal, When};
 use super::rewrite::Rewrite;
@@ -25,7 +23,7 @@ impl Document {
 
     /// The redline, and also the passages that the run rewrote as they were. Others may have overwritten those too.
     pub fn passages(&self, run: RunId) -> Result<Vec<Passage>, Error> {
-        self.passages_of(Target { run: self.find_edit_run(run)?, edits: SmallVec::new(), own: false })
+        Ok(self.with_acceptors(self.passages_of(Target::whole(self.find_edit_run(run)?))?))
     }
 
     pub(super) fn passages_of(&self, whole: Target) -> Result<Vec<Passage>, Error> {
@@ -114,7 +112,20 @@ impl Survey<'_> {
             }
         }
         let contested = !traced.rivals.is_empty();
-        Passage { id, at, len, original, written, present, reverted, own, contested, readings: None, moved_from: None }
+        Passage {
+            id,
+            at,
+            len,
+            original,
+            written,
+            present,
+            reverted,
+            own,
+            contested,
+            readings: None,
+            moved_from: None,
+            accepted_by: None,
+        }
     }
 
     fn with_readings(&self, traced: &Traced, repaired: &Repaired) -> Passage {

@@ -99,7 +99,7 @@ impl Action for List {
 struct Source {
     #[command(flatten)]
     doc: DocName,
-    /// The text as it was at this version or change
+    /// The text as it was at a version, name:NAME, time:2027-01-04T09:30:00Z or original
     #[arg(long, value_name = "VERSION")]
     at: Option<String>,
 }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use retract_client::api;
+use retract_client::{Doc, api};
 
 use super::{Action, Context, DocName, render};
 use crate::connect::{found_anywhere, short};
@@ -79,20 +79,25 @@ impl Action for Move {
 
 async fn write(context: &Context, name: &DocName, label: String, edit: api::Edit) -> Result<ExitCode> {
     let (doc, _) = context.find(name).await?;
+    // A refusal must not leave an empty run behind.
+    let check = || async {
+        let checked = retract_service::check_edits(doc.read().await?.text, std::slice::from_ref(&edit));
+        Ok(checked.map_err(|refusal| retract_client::Error::Peer(refusal.0))?)
+    };
+    found_anywhere(&doc, check).await?;
+    write_in_run(context, &doc, label, edit).await
+}
+
+pub(super) async fn write_in_run(context: &Context, doc: &Doc, label: String, edit: api::Edit) -> Result<ExitCode> {
     let (done, needless) = match &edit {
         api::Edit::Relocate(edit) if edit.moved.find.is_none() => {
             ("Moved, without renumbering,", "it is there already")
         }
         api::Edit::Relocate(_) => ("Moved", "it is there already"),
+        api::Edit::Restore(_) => ("Restored", "the text is that already"),
         _ => ("Edited", "the text already says that"),
     };
-    // A refusal must not leave an empty run behind.
     let edits = vec![edit];
-    let check = || async {
-        let checked = retract_service::check_edits(doc.read().await?.text, &edits);
-        Ok(checked.map_err(|refusal| retract_client::Error::Peer(refusal.0))?)
-    };
-    found_anywhere(&doc, check).await?;
     // Only the edit waits in full to be saved. On a peer that is alone, each wait runs to its end.
     let wait_ms = Some(250);
     let opened = doc.open_run(api::OpenRun { label, wait_ms, ..Default::default() }).await?;

@@ -1,5 +1,6 @@
 //! The client commands. Each makes its calls, then prints the reply for people or as JSON.
 
+mod comments;
 mod documents;
 mod editing;
 pub mod marks;
@@ -10,6 +11,7 @@ mod review;
 mod share;
 mod status;
 mod sweep;
+mod versions;
 mod when;
 
 use std::process::ExitCode;
@@ -56,6 +58,22 @@ pub enum Command {
     /// Show what a run changed, as a redline
     #[command(visible_alias = "redline")]
     Show(Call<review::Show>),
+    /// Accept a run's changes, which leaves the text as it is
+    Accept(Call<review::Accept>),
+    /// List a document's threads of comments
+    Comments(Call<comments::Comments>),
+    /// Comment on a quoted passage
+    Comment(Call<comments::Comment>),
+    /// Reply in a thread
+    Reply(Call<comments::Reply>),
+    /// Resolve a thread, or open it again
+    Resolve(Call<comments::Resolve>),
+    /// List a document's named versions, or name one
+    Versions(Call<versions::Versions>),
+    /// Show what changed between two versions, and who changed it
+    Diff(Call<versions::Diff>),
+    /// Make the text that of an earlier version, in a run that can be taken back
+    Rollback(Call<versions::Rollback>),
     /// Take back a run, a part of one, or an author's runs in one document
     Revert(Call<reverting::Revert>),
     /// Undo a revert, a settlement or an undo
@@ -119,6 +137,14 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         Command::Share(call) => call.run().await,
         Command::Runs(call) => call.run().await,
         Command::Show(call) => call.run().await,
+        Command::Accept(call) => call.run().await,
+        Command::Comments(call) => call.run().await,
+        Command::Comment(call) => call.run().await,
+        Command::Reply(call) => call.run().await,
+        Command::Resolve(call) => call.run().await,
+        Command::Versions(call) => call.run().await,
+        Command::Diff(call) => call.run().await,
+        Command::Rollback(call) => call.run().await,
         Command::Revert(call) => call.run().await,
         Command::Undo(call) => call.run().await,
         Command::History(call) => call.run().await,

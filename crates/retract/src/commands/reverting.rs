@@ -51,6 +51,10 @@ pub struct Revert {
     author: Option<String>,
     #[command(flatten)]
     period: Period,
+    // Sets `spare_accepted`, which has its reasons.
+    /// Leave the edits that a person has accepted
+    #[arg(long, requires = "author")]
+    spare_accepted: bool,
     /// Show what would happen, with each way that a contested change could read, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -73,7 +77,15 @@ impl Action for Revert {
         let (doc, _) = context.find(&self.doc).await?;
         let Self { clause, through, include_unseen, first, last, author, dry_run, previewed, reason, .. } = self;
         let [since, until] = self.period.announce();
-        let mut request = api::RevertRequest { first, last, author, since, until, ..Default::default() };
+        let mut request = api::RevertRequest {
+            first,
+            last,
+            author,
+            since,
+            until,
+            spare_accepted: self.spare_accepted,
+            ..Default::default()
+        };
         if let Some(run) = &self.run {
             let run = find_run(&doc, run).await?;
             let passages = if self.change.is_empty() { None } else { Some(chosen(&doc, &run, &self.change).await?) };
@@ -141,6 +153,10 @@ fn preview(request: &api::RevertRequest, reply: &api::RevertReply) {
     let changes = count(render::hunks(hunks), "change");
     if !reply.related.is_empty() {
         in_clause(reply);
+    }
+    if !reply.accepted.is_empty() {
+        say!("\n{}", paint(NOTICE, "These would go although they were accepted:"));
+        reply.accepted.iter().for_each(super::review::passage);
     }
     if !reply.contested.is_empty() {
         let changes = count(reply.contested.len(), "change");

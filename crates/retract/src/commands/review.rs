@@ -6,8 +6,8 @@ use anyhow::Result;
 use retract_client::api;
 
 use super::{Action, Context, DocName, render};
-use crate::connect::{find_run, handle, short};
-use crate::terminal::{self, FAINT, NOTICE, STRONG, brief, count, grouped, line, paint, say};
+use crate::connect::{by_handle, find_run, handle, short};
+use crate::terminal::{self, FAINT, GOOD, NOTICE, STRONG, brief, count, grouped, line, paint, say};
 
 /// Which entries of a document's list to show.
 #[derive(clap::Args)]
@@ -56,6 +56,10 @@ impl Action for Runs {
 fn standing(run: &api::Run) -> String {
     match run {
         api::Run { reverted: true, .. } => paint(NOTICE, "taken back"),
+        api::Run { review: api::Review::TakenBack, .. } => paint(NOTICE, "taken back"),
+        api::Run { review: api::Review::Accepted, reverted_by, .. } => {
+            paint(GOOD, if reverted_by.is_empty() { "accepted" } else { "partly taken back, the rest accepted" })
+        }
         api::Run { reverted_by, .. } if !reverted_by.is_empty() => paint(NOTICE, "partly taken back"),
         api::Run { open: true, .. } => "open".into(),
         _ => "closed".into(),
@@ -91,10 +95,47 @@ impl Action for Show {
     }
 }
 
+#[derive(clap::Args)]
+pub struct Accept {
+    #[command(flatten)]
+    shown: Show,
+    /// Only these of the run's changes, as `retract show` names them
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    change: Vec<String>,
+    /// The version that you read; the run's later edits stay open [default: the present]
+    #[arg(long, value_name = "VERSION")]
+    previewed: Option<String>,
+    /// Lift the acceptance instead
+    #[arg(long)]
+    lift: bool,
+}
+
+impl Action for Accept {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let (doc, _) = context.find(&self.shown.doc).await?;
+        let api::Redline { version, run, passages } = doc.redline(&find_run(&doc, &self.shown.run).await?).await?;
+        let named = |name: &String| by_handle("change in this run named", name, passages.iter().map(|it| &it.id));
+        let chosen = Some(self.change.iter().map(named).collect::<Result<Vec<_>>>()?).filter(|ids| !ids.is_empty());
+        let (previewed, accepted) = (self.previewed.unwrap_or(version), Some(!self.lift));
+        let reply =
+            doc.accept(&run.run, api::Accept { previewed, passages: chosen, accepted, ..Default::default() }).await?;
+        let now = doc.after(&reply.version).redline(&run.run).await;
+        context.receipt(&reply, reply.saved, |reply| {
+            now.iter().flat_map(|redline| &redline.passages).for_each(passage);
+            let left = if reply.review == api::Review::Open { "still has changes" } else { "has nothing left" };
+            say!("{} Run {} {left} to review.", if self.lift { "Lifted." } else { "Accepted." }, short(&run.run));
+        })
+    }
+}
+
 pub(super) fn passage(passage: &api::Passage) {
-    let taken_back = if passage.reverted { paint(NOTICE, " (taken back)") } else { String::new() };
+    let review = match &passage.accepted_by {
+        _ if passage.reverted => paint(NOTICE, " (taken back)"),
+        Some(author) => paint(GOOD, format_args!(" (accepted by {})", brief(author, 40))),
+        None => String::new(),
+    };
     let id = paint(FAINT, handle(&passage.id));
-    say!("  {id}  {}{taken_back}", render::passage(passage));
+    say!("  {id}  {}{review}", render::passage(passage));
     if passage.moved_from.is_some() && passage.original.trim() != passage.written.trim() {
         say!("          {} {}", paint(NOTICE, "was:"), brief(passage.original.trim(), 120));
     }

@@ -43,6 +43,10 @@ pub struct Start {
     author: String,
     #[command(flatten)]
     period: Period,
+    // Sets `spare_accepted`, which has its reasons.
+    /// Leave the edits that a person has accepted
+    #[arg(long)]
+    spare_accepted: bool,
     /// List what would be taken back, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -56,10 +60,11 @@ pub struct Start {
 
 impl Action for Start {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let Self { author, period, dry_run, previewed, reason } = self;
+        let Self { author, period, spare_accepted, dry_run, previewed, reason } = self;
         let [since, until] = period.announce();
         let wait_ms = if dry_run { Some(api::limits::WAIT_MS) } else { WAIT.wait_ms };
-        let request = api::SweepRequest { author, since, until, dry_run, previewed, reason, wait_ms, key: None };
+        let request =
+            api::SweepRequest { author, since, until, spare_accepted, dry_run, previewed, reason, wait_ms, key: None };
         let started = context.client.start_sweep(request).await?;
         let Some(id) = started.sweep.clone() else {
             return context.print(&started, |sweep| report(sweep, "resume"));

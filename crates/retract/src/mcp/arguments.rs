@@ -260,7 +260,7 @@ pub struct UndoRevert {
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct ListPlaces {
+pub struct ListInDocument {
     /// The document's ID or whole title.
     pub doc: String,
     /// The `next_from` of the reply before.
@@ -278,6 +278,27 @@ pub struct Settle {
     /// The `version` that list_places gave. Send it, so that nothing is settled if the place has been edited since.
     pub previewed: Option<String>,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
+    pub key: Option<String>,
+    // Sets `Tries::alone`, which has its reasons.
+    /// Only after the error `cut_off`, which says when.
+    #[serde(default)]
+    pub alone: bool,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Comment {
+    /// The document's ID or whole title.
+    pub doc: String,
+    pub text: String,
+    /// The words that a new thread is about, quoted so that they match once.
+    pub find: Option<String>,
+    /// Look for `find` only in this clause.
+    #[serde(default, deserialize_with = "optional_clause")]
+    pub clause: Option<String>,
+    /// In place of `find`: a thread's `comment`, from list_comments.
+    pub reply_to: Option<String>,
+    /// Any text of your choice. Needed only to say the very same again.
     pub key: Option<String>,
     // Sets `Tries::alone`, which has its reasons.
     /// Only after the error `cut_off`, which says when.

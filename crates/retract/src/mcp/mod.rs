@@ -2,6 +2,7 @@
 
 mod arguments;
 mod blanks;
+mod commenting;
 mod paging;
 mod reading;
 mod repeats;
@@ -71,7 +72,7 @@ impl ServerHandler for Tools {
 
 impl Tools {
     fn all() -> ToolRouter<Self> {
-        Self::reading() + Self::writing() + Self::reviewing() + Self::settling()
+        Self::reading() + Self::writing() + Self::reviewing() + Self::settling() + Self::commenting()
     }
 
     /// Fails unless the cluster accepts the client's token.

@@ -87,10 +87,11 @@ impl Tools {
         self.on_doc(&call.doc, async |doc, _| {
             let query = api::ReadChanges {
                 since: shown::plain(call.version),
+                until: None,
                 skip: None,
                 limit: Some(fetched(call.from.as_ref())),
             };
-            let api::Changes { version, hunks, total } = doc.changes_with(&query).await?;
+            let api::Changes { version, hunks, total, .. } = doc.changes_with(&query).await?;
             let changes = page_of(BUDGET, total as usize, hunks.iter().map(hunk), call.from.as_ref());
             Ok(json!({ "version": version, "changes": changes }))
         })

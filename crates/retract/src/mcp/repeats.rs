@@ -80,7 +80,7 @@ impl Decision {
 pub const REPEATED: &str =
     "This is the receipt of an earlier, identical call. Nothing was applied again; to do that, pass a new key.";
 
-fn key_of(arguments: &impl serde::Serialize) -> String {
+pub fn key_of(arguments: &impl serde::Serialize) -> String {
     blake3::hash(&serde_json::to_vec(arguments).expect("arguments are plain data")).to_string()
 }
 

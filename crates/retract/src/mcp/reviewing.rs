@@ -136,6 +136,7 @@ pub(super) fn passage(passage: &api::Passage) -> Value {
         "after": passage.after,
         "contested": passage.contested.then_some(true),
         "reverted": passage.reverted.then_some(true),
+        "accepted_by": passage.accepted_by,
     })
 }
 

@@ -16,7 +16,7 @@ use super::{BUDGET, Tools, arguments, clipped};
 impl Tools {
     /// List the places that someone should read after a revert, a race or an edit without access, the weightiest first, with how each could read.
     #[tool(annotations(read_only_hint = true))]
-    async fn list_places(&self, Parameters(call): Parameters<arguments::ListPlaces>) -> CallToolResult {
+    async fn list_places(&self, Parameters(call): Parameters<arguments::ListInDocument>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
             let api::Places { version, places: kept, check, spots } = doc.places().await?;
             let places = places(BUDGET, &spots, kept.iter().map(|place| &place.kept), &check, call.from.as_ref());

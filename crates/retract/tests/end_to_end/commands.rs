@@ -321,3 +321,23 @@ async fn a_sweep_that_could_not_reach_every_document_says_so_and_resumes() {
         assert_eq!(cluster.agreed(&doc.id, 0..5, SOON).await.text, TERMS);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reviewer_comments_accepts_compares_and_rolls_back() {
+    let cluster = Cluster::start(3).await;
+    cluster.import("Terms", TERMS).await;
+    let run = |author, arguments: &[&str]| succeed(&mut cluster.command(0, author, arguments));
+    run("Rosa", &["versions", "Terms", "--add", "First draft"]);
+    run("agent", &["edit", "Terms", "by post", "by fax", "--label", "Faster"]);
+    run("Rosa", &["comment", "Terms", "fax", "Who has one?", "--shared"]);
+    let thread = id_beside(&run("Rosa", &["comments", "Terms"]), "(shared)");
+    run("agent", &["reply", "Terms", &thread, "The bank."]);
+    run("Rosa", &["resolve", "Terms", &thread]);
+    assert_has(&run("Lee", &["comments", "Terms"]), &["“fax” (resolved)", "Who has one?", "The bank.", "0 open"]);
+    let agent = id_beside(&run("Rosa", &["runs", "Terms"]), "Faster");
+    assert_has(&run("Rosa", &["accept", "Terms", &agent]), &["(accepted by Rosa)", "nothing left"]);
+    assert_has(&run("Lee", &["revert", "Terms", &agent, "--dry-run"]), &["although they were accepted"]);
+    assert_has(&run("Lee", &["diff", "Terms", "--since", "name:First draft"]), &["agent (agent)", "[-post-]{+fax+}"]);
+    run("Lee", &["rollback", "Terms", "name:First draft"]);
+    assert_eq!(run("Lee", &["print", "Terms"]), TERMS);
+}

@@ -115,7 +115,20 @@ impl Survey<'_> {
         let (readings, moved_from) = (None, None);
         Some((
             traced,
-            Passage { id, at, len, original, written, present, reverted, own, contested, readings, moved_from },
+            Passage {
+                id,
+                at,
+                len,
+                original,
+                written,
+                present,
+                reverted,
+                own,
+                contested,
+                readings,
+                moved_from,
+                accepted_by: None,
+            },
         ))
     }
 

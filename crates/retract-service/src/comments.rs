@@ -1,0 +1,234 @@
+//! Comments. Each is one write of an attribute, and is named by that write's run.
+//!
+//! | Attribute | Each write is |
+//! | --- | --- |
+//! | `comment` | A thread, as a [`Note`] |
+//! | `comment/THREAD/reply` | A reply, as a [`Note`] |
+//! | `comment/THREAD/resolved`, `comment/COMMENT/shared` | `1`, or empty for no. Of those that stand, a no counts. |
+//! | `comment/COMMENT/deleted` | Empty. It hides the comment for good. |
+//!
+//! Rights are checked again as these are read, since a laptop writes its own changes.
+
+use retract_api::{
+    AddComment, AddReply, Code, Comment, CommentList, Commented, PlainPage, Receipt, ResolveThread, ShareComment,
+    Thread, Write, limits,
+};
+use retract_text::{AnchorRange, AttributeWrite, AuthorKind, Document, RunId, Size, Unit, Version};
+use serde::{Deserialize, Serialize};
+
+use super::attributes::{Recorded, to_value};
+use super::extract::{Body, Name, Params, Reply, parse_version, wait_ms};
+use super::failure::{Failure, Result};
+use super::handle::Handle;
+use super::{resolve, rights, views};
+
+const THREADS: &str = "comment";
+const REPLY: &str = "reply";
+const RESOLVED: &str = "resolved";
+const SHARED: &str = "shared";
+const DELETED: &str = "deleted";
+const YES: &str = "1";
+/// A page ends early once its words take this many bytes.
+const PAGE_BYTES: usize = 8 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub struct Note {
+    pub text: String,
+    /// Until a later write says otherwise.
+    pub shared: bool,
+    /// A thread's start and end.
+    pub anchors: Option<[String; 2]>,
+}
+
+fn attribute(comment: RunId, part: &str) -> String {
+    format!("{THREADS}/{comment}/{part}")
+}
+
+fn is_persons(document: &Document, write: RunId) -> bool {
+    document.signature(write).is_some_and(|by| by.kind != AuthorKind::Agent)
+}
+
+/// `None` if it is deleted.
+fn comment(document: &Document, AttributeWrite { run, value }: AttributeWrite) -> Option<Comment> {
+    let (by, Note { text, shared, .. }) = (document.signature(run)?, serde_json::from_str(value).ok()?);
+    let mut deleters =
+        document.writes_of(&attribute(run, DELETED)).into_iter().filter_map(|it| document.signature(it.run));
+    if deleters.any(|deleter| deleter.author == by.author || deleter.kind == AuthorKind::Admin) {
+        return None;
+    }
+    let shared = match &document.standing(document.writes_of(&attribute(run, SHARED)))[..] {
+        [] => shared && is_persons(document, run),
+        standing => standing.iter().all(|write| write.value == YES && is_persons(document, write.run)),
+    };
+    let (author, kind) = (by.author.clone(), views::author_kind(by.kind));
+    Some(Comment { comment: run.to_string(), author, kind, text, created_ms: by.time_ms, shared })
+}
+
+type Placed<'a> = (std::ops::Range<Size>, AttributeWrite<'a>);
+
+/// Every thread, deleted or not, in the text's order.
+fn placed(document: &Document) -> Vec<Placed<'_>> {
+    let place = |write| {
+        let AttributeWrite { value, .. } = write;
+        let [start, end] = serde_json::from_str::<Note>(value).ok()?.anchors?.map(|anchor| anchor.parse().ok());
+        Some((document.range_of(&AnchorRange { start: start?, end: end? })?, write))
+    };
+    let mut all = Vec::from_iter(document.writes_of(THREADS).into_iter().filter_map(place));
+    all.sort_by_key(|(range, _)| range.start);
+    all
+}
+
+fn thread(document: &Document, (range, write): &Placed, unit: Unit) -> Option<Thread> {
+    let Comment { comment: name, author, kind, text, created_ms, shared } = comment(document, *write)?;
+    let written = document.writes_of(&attribute(write.run, REPLY)).into_iter();
+    let (runs, replies): (Vec<RunId>, _) = written.filter_map(|it| Some((it.run, comment(document, it)?))).unzip();
+    let verdicts = document.standing(document.writes_of(&attribute(write.run, RESOLVED)));
+    let resolved = verdicts.iter().all(|verdict| verdict.value == YES)
+        && verdicts.iter().any(|verdict| runs.iter().all(|&reply| document.has_seen(verdict.run, reply)));
+    let (start, at, len) = (range.start.chars as usize, range.start.get(unit), (range.end - range.start).get(unit));
+    let quote = document.slice(start..(range.end.chars as usize).min(start + limits::COMMENT_CHARS));
+    let detached = len == 0;
+    Some(Thread { comment: name, author, kind, text, created_ms, shared, resolved, detached, at, len, quote, replies })
+}
+
+pub async fn list(handle: Handle, Params(page): Params<PlainPage>) -> Result<Reply<CommentList>> {
+    let (limit, last) = handle.page_start(&page).await?;
+    let list = handle.read(|document| {
+        let all = placed(document);
+        let start = all.iter().position(|(_, write)| Some(write.run) == last).map_or(0, |at| at + 1);
+        let mut threads = all[start..].iter().filter_map(|placed| thread(document, placed, handle.unit));
+        let (mut comments, mut bytes) = (Vec::<Thread>::new(), 0);
+        while let Some(one) = (comments.len() < limit && bytes < PAGE_BYTES).then(|| threads.next()).flatten() {
+            bytes += one.text.len() + one.quote.len() + one.replies.iter().map(|it| it.text.len()).sum::<usize>();
+            comments.push(one);
+        }
+        let next = threads.next().and(comments.last()).map(|last| last.comment.clone());
+        Ok(CommentList { version: document.version().to_string(), comments, next })
+    });
+    Reply::ok(list.await?)
+}
+
+fn check_note(handle: &Handle, text: &str, shared: bool) -> Result<()> {
+    if text.trim().is_empty() {
+        return Err(Failure::bad("the comment's `text` is empty"));
+    } else if text.chars().nth(limits::COMMENT_CHARS).is_some() {
+        return Err(Failure::bad(format!("a comment's `text` may have {} characters", limits::COMMENT_CHARS)));
+    }
+    if shared { rights::require_person(&handle.caller, "share a comment") } else { Ok(()) }
+}
+
+fn commented((change, saved): Recorded) -> Result<Reply<Commented>> {
+    Reply::created(
+        saved,
+        Commented { comment: change.run.to_string(), version: Version::from(change).to_string(), saved },
+    )
+}
+
+pub async fn add(handle: Handle, Body(request): Body<AddComment>) -> Result<Reply<Commented>> {
+    check_note(&handle, &request.text, request.shared)?;
+    // A quote means the same at any base, so a retry may bring a newer one.
+    let base = request.base.clone().filter(|_| request.find.is_none());
+    let content = ("comment", AddComment { key: None, wait_ms: None, base, ..request.clone() });
+    let key = handle.caller.key(request.key.as_deref(), &content)?;
+    let prepare = async {
+        let AnchorRange { start, end } = anchors(&handle, &request).await?;
+        let anchors = Some([start, end].map(|anchor| anchor.to_string()));
+        Ok((THREADS.to_owned(), to_value(&Note { text: request.text.clone(), shared: request.shared, anchors })))
+    };
+    commented(handle.set_attribute((key, request.wait_ms), prepare).await?)
+}
+
+async fn anchors(handle: &Handle, request: &AddComment) -> Result<AnchorRange> {
+    let base = match &request.base {
+        Some(base) => parse_version("base", base)?,
+        None => handle.read(|document| Ok(document.version())).await?,
+    };
+    handle.await_version(&base, wait_ms(request.wait_ms)).await?;
+    let unit = views::unit(request.unit);
+    let (stretch, unit) = match request.clone() {
+        AddComment { find: Some(find), clause, at: None, len: None, .. } => {
+            let text = handle.text_at(&base).await?;
+            let bytes = text.len() + find.len();
+            let found = handle.compute(bytes, move || resolve::find_quote(&text, &find, clause.as_deref(), unit));
+            (found.await??.chars, Unit::Scalar)
+        }
+        _ if handle.unit == Unit::Utf16 && unit != handle.unit => {
+            return Err(Failure::bad("the `unit` of a comment's offsets belongs in its body"));
+        }
+        AddComment { find: None, clause: None, at: Some(at), len: Some(len @ 1..), base: Some(_), .. } => {
+            (at as usize..at as usize + len as usize, unit)
+        }
+        _ => return Err(Failure::bad("say which words the comment is on: {find, clause?}, or {at, len, base}")),
+    };
+    let at = base.clone();
+    handle.look_back(&base, move |document| Ok(document.anchor_range_at(&at, stretch, unit)?)).await
+}
+
+/// The thread that a comment begins or is a reply in, and the comment. Neither is deleted.
+async fn find(handle: &Handle, name: RunId, wait: Option<u64>) -> Result<(RunId, Comment)> {
+    let missing = || Failure::new(Code::NotFound, format!("this document has no comment {name}"));
+    let awaited = handle.await_run(name, wait_ms(wait)).await;
+    awaited.map_err(|failure| if failure.code() == Code::NotFound { missing() } else { failure })?;
+    let look = |document: &Document| {
+        let stored =
+            |run| document.attribute_in(run).map(|(attribute, value)| (attribute, AttributeWrite { run, value }));
+        let (attribute, write) = stored(name)?;
+        let thread = match attribute.split('/').collect::<Vec<_>>()[..] {
+            [THREADS] => name,
+            [THREADS, thread, REPLY] => thread.parse().ok()?,
+            _ => return None,
+        };
+        comment(document, stored(thread)?.1).and(Some((thread, comment(document, write)?)))
+    };
+    handle.read(|document| look(document).ok_or_else(missing)).await
+}
+
+pub async fn reply(handle: Handle, name: Name, Body(request): Body<AddReply>) -> Result<Reply<Commented>> {
+    let (to, AddReply { text, shared, key, wait_ms }) = (name.run()?, request);
+    check_note(&handle, &text, shared)?;
+    let key = handle.caller.key(key.as_deref(), &(REPLY, to, &text, shared))?;
+    let prepare = async {
+        let (thread, _) = find(&handle, to, wait_ms).await?;
+        Ok((attribute(thread, REPLY), to_value(&Note { text, shared, anchors: None })))
+    };
+    commented(handle.set_attribute((key, wait_ms), prepare).await?)
+}
+
+/// Writes yes or no about the comment or the thread that `subject` chooses.
+async fn mark(
+    handle: &Handle,
+    (name, part, is_yes): (Name, &str, bool),
+    Write { key, wait_ms }: Write,
+    subject: impl FnOnce(RunId, RunId, Comment) -> Result<RunId>,
+) -> Result<Reply<Receipt>> {
+    let name = name.run()?;
+    let key = handle.caller.key(key.as_deref(), &(part, name, is_yes))?;
+    let prepare = async {
+        let (thread, comment) = find(handle, name, wait_ms).await?;
+        Ok((attribute(subject(name, thread, comment)?, part), if is_yes { YES } else { "" }.to_owned()))
+    };
+    let (change, saved) = handle.set_attribute((key, wait_ms), prepare).await?;
+    Reply::written(saved, Receipt { version: Version::from(change).to_string(), saved })
+}
+
+pub async fn resolve(handle: Handle, name: Name, Body(request): Body<ResolveThread>) -> Result<Reply<Receipt>> {
+    let ResolveThread { resolved, key, wait_ms } = request;
+    mark(&handle, (name, RESOLVED, resolved), Write { key, wait_ms }, |_, thread, _| Ok(thread)).await
+}
+
+pub async fn share(handle: Handle, name: Name, Body(request): Body<ShareComment>) -> Result<Reply<Receipt>> {
+    let ShareComment { shared, key, wait_ms } = request;
+    rights::require_person(&handle.caller, "decide whether a comment is shared")?;
+    mark(&handle, (name, SHARED, shared), Write { key, wait_ms }, |name, _, _| Ok(name)).await
+}
+
+pub async fn delete(handle: Handle, name: Name, Body(request): Body<Write>) -> Result<Reply<Receipt>> {
+    let own = |name, _, Comment { author, .. }| match handle.caller.is_admin() || author == handle.caller.author() {
+        true => Ok(name),
+        false => Err(Failure::new(Code::Forbidden, format!("only {author} or an admin may delete this comment"))),
+    };
+    mark(&handle, (name, DELETED, false), request, own).await
+}
+
+#[cfg(test)]
+mod tests;

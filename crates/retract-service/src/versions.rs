@@ -1,0 +1,147 @@
+//! Named versions, and the ways to speak of a past version.
+//!
+//! Each naming is a write of `version/name/NAME`, `version/sent` or `version/received`, whose value is a [`Named`].
+
+use retract_api::{Code, Edit, NameVersion, NamedVersion, PlainPage, Restore, Time, VersionList, VersionNamed, limits};
+use retract_text::{AttributeWrite, Document, Version};
+use serde::{Deserialize, Serialize};
+
+use super::attributes::to_value;
+use super::extract::{Body, Params, Reply, check_name, parse_period, parse_version, wait_ms};
+use super::failure::{Failure, Result};
+use super::handle::Handle;
+
+const ALL: &str = "version/";
+const BY_NAME: &str = "version/name/";
+
+#[derive(Serialize, Deserialize)]
+pub struct Named {
+    pub version: String,
+    pub to: Option<String>,
+    pub from: Option<String>,
+}
+
+impl Named {
+    fn read(write: &AttributeWrite) -> Option<Self> {
+        serde_json::from_str(write.value).ok()
+    }
+}
+
+/// A version or a change, or else a name as the writes that `counts` accepts give it.
+fn find(document: &Document, field: &str, text: &str, counts: impl Fn(&AttributeWrite) -> bool) -> Result<Version> {
+    let writes = |attribute: String| Vec::from_iter(document.writes_of(&attribute).into_iter().filter(&counts));
+    let versions = |writes: Vec<AttributeWrite>| {
+        Vec::from_iter(writes.iter().filter_map(|write| Named::read(write)?.version.parse::<Version>().ok()))
+    };
+    let mut found = match text.split_once(':') {
+        Some(("name", name)) => versions(writes(format!("{BY_NAME}{name}"))),
+        Some(("time", time)) => {
+            let time = time.parse().map_or_else(|_| Time::Text(time.to_owned()), Time::Millis);
+            let wrong = |_| Failure::bad("`time:` takes milliseconds since 1970, or a time like 2027-01-04T09:30:00Z");
+            Vec::from_iter(document.version_by(parse_period(None, Some(&time)).map_err(wrong)?.1))
+        }
+        _ if text == "original" => Vec::from_iter(document.original()),
+        _ if text == "sent" || text == "received" => versions(document.standing(writes(format!("{ALL}{text}")))),
+        _ => {
+            let forms = "a version, `name:NAME`, `time:TIME` or `original`";
+            return parse_version(field, text).map_err(|_| Failure::bad(format!("`{field}` must be {forms}")));
+        }
+    };
+    found.dedup();
+    match &found[..] {
+        [one] => Ok(one.clone()),
+        [] => Err(Failure::new(Code::NotFound, format!("this document has no version `{text:.100}`"))),
+        _ => {
+            let message =
+                format!("several versions became `{text:.100}` at once; name one by its `version` in the list");
+            Err(Failure::new(Code::Ambiguous, message))
+        }
+    }
+}
+
+/// The past version that a request names, once this peer holds it.
+pub async fn resolve(handle: &Handle, field: &str, text: &str) -> Result<Version> {
+    let version = handle.read(|document| find(document, field, text, |_| true)).await?;
+    handle.await_version(&version, wait_ms(None)).await.map(|()| version)
+}
+
+/// Puts in each `{restore}` the text of the version that it names. A retry on any peer must find the same one, so
+/// `sent` and `received` are read at `base`, and a time will not do.
+pub async fn spell_out(handle: &Handle, edits: &mut [Edit], base: Option<&Version>, wait: u64) -> Result<()> {
+    let mut bytes = 0;
+    for (index, edit) in edits.iter_mut().enumerate() {
+        let (Edit::Restore(Restore { restore }), Some(base)) = (&*edit, base) else { continue };
+        let text = async {
+            if restore.starts_with("time:") {
+                return Err(Failure::bad(
+                    "`restore` takes no time; read the document at that time, and send its `version`",
+                ));
+            } else if bytes > limits::REQUEST_BYTES {
+                return Err(Failure::new(Code::TooLarge, "this restores too many texts at once"));
+            }
+            handle.await_version(base, wait).await?;
+            let look = |document: &mut Document| {
+                let is_at_base =
+                    |run| document.version_of(run).is_some_and(|it| document.includes(base, &it) == Ok(true));
+                find(document, "restore", restore, |write| restore.starts_with("name:") || is_at_base(write.run))
+            };
+            let version = handle.read(look).await?;
+            handle.await_version(&version, wait).await?;
+            handle.text_at(&version).await
+        };
+        let text = Box::pin(text).await.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
+        bytes += text.len();
+        *edit = Edit::Restore(Restore { restore: text });
+    }
+    Ok(())
+}
+
+pub async fn name(handle: Handle, Body(request): Body<NameVersion>) -> Result<Reply<VersionNamed>> {
+    let NameVersion { name, at, key, wait_ms } = request;
+    check_name("name", &name)?;
+    if name.trim().is_empty() {
+        return Err(Failure::bad("`name` is empty"));
+    }
+    let (key, attribute) = (handle.caller.key(key.as_deref(), &("version", &name, &at))?, format!("{BY_NAME}{name}"));
+    let _turn = handle.line_up(&attribute).await;
+    let prepare = async {
+        let version = match &at {
+            Some(at) => resolve(&handle, "at", at).await?,
+            None => handle.read(|document| Ok(document.version())).await?,
+        };
+        if handle.read(|document| Ok(document.attribute(&attribute).is_some())).await? {
+            return Err(Failure::new(Code::Conflict, "a version has that name already"));
+        }
+        Ok((attribute.clone(), to_value(&Named { version: version.to_string(), to: None, from: None })))
+    };
+    let (change, saved) = handle.set_attribute((key, wait_ms), prepare).await?;
+    let stored = |document: &mut Document| {
+        Ok(document
+            .attribute_in(change.run)
+            .and_then(|(_, value)| Named::read(&AttributeWrite { run: change.run, value })))
+    };
+    let at = handle.read(stored).await?.map(|named| named.version).unwrap_or_default();
+    Reply::created(saved, VersionNamed { name, at, version: Version::from(change).to_string(), saved })
+}
+
+pub async fn list(handle: Handle, Params(page): Params<PlainPage>) -> Result<Reply<VersionList>> {
+    let (limit, last) = handle.page_start(&page).await?;
+    let list = handle.read(|document| {
+        let describe = |attribute: &str, write: AttributeWrite| {
+            let (Named { version, to, from }, by) = (Named::read(&write)?, document.signature(write.run)?);
+            let name = attribute.strip_prefix(BY_NAME).unwrap_or(&attribute[ALL.len()..]).to_owned();
+            Some((
+                write.run,
+                NamedVersion { name, version, author: by.author.clone(), created_ms: by.time_ms, to, from },
+            ))
+        };
+        let named =
+            |(attribute, _)| document.writes_of(attribute).into_iter().filter_map(move |it| describe(attribute, it));
+        let mut all = Vec::from_iter(document.attributes(ALL).flat_map(named));
+        all.sort_by_key(|(run, it)| std::cmp::Reverse((it.created_ms, *run)));
+        all.drain(..all.iter().position(|(run, _)| Some(*run) == last).map_or(0, |at| at + 1));
+        let next = all.get(limit).map(|_| all[limit - 1].0.to_string());
+        Ok(VersionList { versions: all.into_iter().take(limit).map(|(_, it)| it).collect(), next })
+    });
+    Reply::ok(list.await?)
+}

@@ -1,0 +1,59 @@
+//! Attributes that have many writes. A write *stands* if no other write of its attribute has seen it.
+
+use crate::local::{Effect, Lv};
+use crate::{Document, RunId, Version};
+
+/// One write of an attribute. Its run says who made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AttributeWrite<'a> {
+    pub run: RunId,
+    pub value: &'a str,
+}
+
+impl Document {
+    /// By Lamport time, and so each after those that it has seen. Costs in proportion to their number.
+    pub fn writes_of(&self, name: &str) -> Vec<AttributeWrite<'_>> {
+        let history = &self.history;
+        let earlier = history.earlier_attributes.get(name).into_iter().flatten();
+        let mut all = Vec::from_iter(earlier.chain(history.latest_attributes.get(name)).copied());
+        all.sort_unstable();
+        let write = |((_, run), index): (_, u32)| AttributeWrite { run, value: &history.attributes[index as usize].1 };
+        all.into_iter().map(write).collect()
+    }
+
+    /// Those of some writes, in the order of [`Self::writes_of`], that none of the others has seen.
+    pub fn standing<'a>(&self, writes: Vec<AttributeWrite<'a>>) -> Vec<AttributeWrite<'a>> {
+        let mut standing: Vec<AttributeWrite> = Vec::new();
+        for write in writes.into_iter().rev() {
+            if !standing.iter().any(|later| self.has_seen(later.run, write.run)) {
+                standing.push(write);
+            }
+        }
+        standing
+    }
+
+    /// The first attribute that a run wrote, as its name and its value.
+    pub fn attribute_in(&self, run: RunId) -> Option<(&str, &str)> {
+        let history = &self.history;
+        history.effects(history.opening(history.find_run(run).ok()?)).iter().find_map(|effect| match *effect {
+            Effect::Attribute(index) => history.attributes.get(index as usize).map(|it| (&it.0[..], &it.1[..])),
+            _ => None,
+        })
+    }
+
+    /// Whether the first change of one run builds on that of another.
+    pub fn has_seen(&self, run: RunId, other: RunId) -> bool {
+        let openings = self.opening_of(run).zip(self.opening_of(other));
+        openings.is_some_and(|(run, other)| self.history.graph.reaches(&[run], other))
+    }
+
+    /// A run's first change, with all that it builds on.
+    pub fn version_of(&self, run: RunId) -> Option<Version> {
+        Some(self.history.id(self.opening_of(run)?).into())
+    }
+
+    fn opening_of(&self, run: RunId) -> Option<Lv> {
+        let history = &self.history;
+        Some(history.graph.change_of(history.lv(history.opening(history.find_run(run).ok()?))).end - 1)
+    }
+}

@@ -1,0 +1,138 @@
+//! Finding a past version, and comparing two.
+
+use std::ops::Range;
+
+use crate::change::Role;
+use crate::checkout::{OpSet, Standing, View, Watch};
+use crate::history::{Cuts, cut_of};
+use crate::local::{Lv, Op, Ops, RunIx, Target};
+use crate::{Document, Error, Hunk, RunId, Version};
+
+/// A difference between two versions, with the runs, reverts and undos that made it, oldest first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Credited {
+    pub hunk: Hunk,
+    pub by: Vec<RunId>,
+}
+
+impl Document {
+    /// The text that the document began with.
+    pub fn original(&self) -> Option<Version> {
+        self.version_of(self.history.runs.iter().find(|run| run.opening.role == Role::Import)?.id)
+    }
+
+    /// The runs that had closed by a time and the reverts made by then, with all that they build on.
+    pub fn version_by(&self, time_ms: u64) -> Option<Version> {
+        let history = &self.history;
+        let ended = history.runs.iter().filter(|run| match run.closed_ms {
+            Some(closed_ms) => closed_ms <= time_ms,
+            None => self.is_step(run.id) && run.opening.signature.time_ms <= time_ms,
+        });
+        let last = |&chain: &_| Op { chain, seq: history.chain(chain).next_seq - 1 };
+        let (mut ends, mut heads) = (Vec::from_iter(ended.flat_map(|run| &run.chains).map(last)), Vec::<Lv>::new());
+        while let Some(newest) = ends.iter().map(|&op| history.lv(op)).max() {
+            heads.insert(0, newest);
+            let cuts = history.cuts(&heads);
+            ends.retain(|op| cut_of(&cuts, op.chain) <= op.seq);
+        }
+        (!heads.is_empty()).then(|| heads.into_iter().map(|head| history.id(head).head()).collect())
+    }
+
+    /// How the text at `until` differs from that at `since`. Neither need include the other.
+    pub fn differences(&mut self, since: &Version, until: &Version) -> Result<Vec<Credited>, Error> {
+        let (history, [older, newer]) = (&self.history, [self.cuts_at(since)?, self.cuts_at(until)?]);
+        let (present, between) = (&mut self.present, Between::new(history, &older, &newer));
+        present.look_at(history, newer.clone(), &mut Watch::Nothing);
+        let hunks = present.hunks_undone_by(|present, watch| _ = present.look_at(history, older.clone(), watch));
+        let mut growth = 0;
+        let stretches = Vec::from_iter(hunks.iter().map(|Hunk { at, removed, inserted }| {
+            let ([gone, come], start) =
+                ([removed, inserted].map(|it| it.chars().count() as u32), at.chars.wrapping_add(growth));
+            growth = growth.wrapping_add(come).wrapping_sub(gone);
+            [at.chars..at.chars + gone, start..start + come]
+        }));
+        // Each side names the operations that bear on its words. Those that are in effect on just one side made the difference.
+        let mut bearing = vec![Vec::new(); hunks.len()];
+        let mut standings = Vec::new();
+        for (side, cuts) in [&older, &newer].into_iter().enumerate() {
+            present.look_at(history, cuts.clone(), &mut Watch::Nothing);
+            let (view, moves) = (present.view(history), between.moves(present.view(history)));
+            for (ops, stretch) in bearing.iter_mut().zip(&stretches) {
+                view.add_bearing(stretch[side].clone(), &moves, ops);
+            }
+            standings = Vec::from_iter(bearing.iter().flatten().map(|&op| view.standing(op)));
+        }
+        present.look_at(history, older, &mut Watch::Nothing);
+        let (view, mut standings) = (present.view(history), standings.into_iter());
+        let credit = |(hunk, ops): (Hunk, Vec<Op>)| {
+            let turns = ops.into_iter().zip(&mut standings).map(|(op, newer)| (op, [view.standing(op), newer]));
+            let mut by = Vec::from_iter(turns.flat_map(|(op, turn)| between.causes(view, op, turn)));
+            by.sort_unstable_by_key(|&run| (history.run(run).opening.signature.time_ms, history.run(run).id));
+            by.dedup();
+            Credited { hunk, by: by.into_iter().map(|run| history.run(run).id).collect() }
+        };
+        let credited = hunks.into_iter().zip(bearing).map(credit).collect();
+        self.look_at_present();
+        Ok(credited)
+    }
+}
+
+/// What one of two versions has and the other lacks.
+struct Between {
+    ops: Vec<Ops>,
+    /// Each revert, undo or settlement among them, with the edits that it is about.
+    steps: Vec<(RunIx, OpSet)>,
+}
+
+impl Between {
+    fn new(history: &crate::history::History, one: &Cuts, other: &Cuts) -> Self {
+        let differing = |cut: &Op| {
+            let ends = [one, other].map(|cuts| cut_of(cuts, cut.chain).min(history.chain(cut.chain).next_seq));
+            Ops { chain: cut.chain, start: ends[0].min(ends[1]), end: ends[0].max(ends[1]) }
+        };
+        let ops = Ops::normalize(one.iter().chain(other).map(differing).filter(|ops| !ops.is_empty())).into_vec();
+        let step = |ops: &Ops| {
+            let run = Some(history.chain(ops.chain)).filter(|chain| !chain.edits_text)?.run;
+            let targets = history.targets_beneath(run).into_iter().map(|it| &history.targets[it as usize]);
+            let edits = OpSet::new(history, targets.flat_map(|target: &Target| history.target_ops(target)));
+            (!edits.ops.is_empty()).then_some((run, edits))
+        };
+        Self { steps: ops.iter().filter_map(step).collect(), ops }
+    }
+
+    /// The moves that may differ, each with where its text is.
+    fn moves(&self, view: View) -> Vec<(Op, Range<u32>)> {
+        let all = Ops::normalize(self.ops.iter().chain(self.steps.iter().flat_map(|it| &it.1.ops)).copied());
+        let moves = all.into_iter().flat_map(|ops| view.moves_of(ops));
+        let placed =
+            moves.filter(|one| view.standing(one.op) != Standing::Absent).map(|one| (one.op, view.ends_of(&one).0));
+        placed.map(|(op, (at, len))| (op, at.chars..(at + len).chars)).collect()
+    }
+
+    /// The runs by which an operation is in effect in one of the versions only.
+    fn causes(&self, view: View, op: Op, standings: [Standing; 2]) -> Vec<RunIx> {
+        match standings {
+            [Standing::InEffect, Standing::InEffect] => Vec::new(),
+            [Standing::InEffect, Standing::Reverted] | [Standing::Reverted, Standing::InEffect] => {
+                self.steps.iter().filter(|(_, edits)| edits.holds(op)).map(|(step, _)| *step).collect()
+            }
+            [Standing::InEffect, _] | [_, Standing::InEffect] => vec![view.history.chain(op.chain).run],
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl View<'_> {
+    /// Adds the operations that wrote, deleted or moved any of a stretch.
+    fn add_bearing(self, stretch: Range<u32>, moves: &[(Op, Range<u32>)], ops: &mut Vec<Op>) {
+        let overlaps = |moved: &Range<u32>| moved.start.max(stretch.start) < moved.end.min(stretch.end);
+        ops.extend(moves.iter().filter(|(_, moved)| overlaps(moved)).map(|(op, _)| op));
+        let none = OpSet::EMPTY;
+        self.each_visible(stretch, |slots| {
+            for even in (!slots.first().is_space()).then(|| self.stretches_in(slots, &none)).into_iter().flatten() {
+                ops.push(self.history.writer(even.slots.first()));
+                ops.extend(self.marks().hiders(even.marks, even.slots.start).map(|(_, op)| op));
+            }
+        });
+    }
+}

@@ -1,0 +1,58 @@
+//! The tools for comments.
+
+use retract_client::api;
+use rmcp::handler::server::wrapper::Parameters;
+use rmcp::model::CallToolResult;
+use rmcp::{tool, tool_router};
+use serde_json::{Value, json};
+
+use super::{Tools, arguments, clipped, page, repeats};
+use crate::connect::find_comment;
+
+#[tool_router(router = commenting, vis = "pub(super)")]
+impl Tools {
+    /// List the threads of comments, in the text's order.
+    #[tool(annotations(read_only_hint = true))]
+    async fn list_comments(&self, Parameters(call): Parameters<arguments::ListInDocument>) -> CallToolResult {
+        self.on_doc(&call.doc, async |doc, _| {
+            Ok(json!({ "threads": page(doc.threads().await?.comments.iter().map(thread), call.from.as_ref()) }))
+        })
+        .await
+    }
+
+    /// Leave a question or a warning on some words without changing them, or reply in a thread. Only the firm sees it.
+    #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
+    async fn comment(&self, Parameters(call): Parameters<arguments::Comment>) -> CallToolResult {
+        let arguments::Comment { doc, text, find, clause, reply_to, key, alone } = call;
+        self.on_doc(&doc, async |doc, _| {
+            let doc = repeats::vouched(doc, alone);
+            let key = key.or_else(|| Some(repeats::key_of(&("comment", &text, &find, &clause, &reply_to))));
+            let made = match (reply_to, &find) {
+                (None, Some(_)) => {
+                    doc.comment(api::AddComment { text, find, clause, key, ..Default::default() }).await?
+                }
+                (Some(thread), None) => {
+                    let thread = find_comment(&doc, &thread).await?;
+                    doc.reply(&thread, api::AddReply { text, key, ..Default::default() }).await?
+                }
+                _ => {
+                    let error = api::Error::new(api::Code::BadRequest, "give either `find` or `reply_to`");
+                    return Err(retract_client::Error::from(error).into());
+                }
+            };
+            Ok(json!({ "comment": made.comment, "saved": made.saved }))
+        })
+        .await
+    }
+}
+
+fn thread(thread: &api::Thread) -> Value {
+    let said = |it: &api::Comment| json!({ "by": it.author, "text": it.text });
+    json!({
+        "comment": thread.comment,
+        "quote": clipped(&thread.quote),
+        "resolved": thread.resolved.then_some(true),
+        "detached": thread.detached.then_some(true),
+        "said": Vec::from_iter([thread.first()].iter().chain(&thread.replies).map(said)),
+    })
+}

@@ -1,0 +1,197 @@
+// The threads beside the page, each as near to its words as the others allow.
+
+import { useSignal } from "@preact/signals";
+import { useLayoutEffect, useRef } from "preact/hooks";
+import { messageOf } from "../api/client";
+import type { Comment, Me, Thread } from "../api/types";
+import { count, when } from "../ui/format";
+import { attempt, notifyBusy } from "../ui/notices";
+import { Act, Avatar, Dialog, Icon, Menu, Problem } from "../ui/parts";
+import { type Comments, NEW } from "./comments";
+
+const GAP_PX = 8;
+
+interface Props {
+  comments: Comments;
+  me: Me;
+}
+
+function Said({ comments, me, said, thread }: Props & { said: Comment; thread: Thread }) {
+  const { comment, author, shared, text } = said;
+  const deleting = useSignal(false);
+  const [isFirst, editable] = [comment === thread.comment, !comments.doc.readOnly.value];
+  const verb = thread.resolved ? "Reopen" : "Resolve";
+  return (
+    <div class={shared ? "said shared" : "said"}>
+      <div class="row">
+        <Avatar {...said} />
+        <span class="summary grow">
+          <strong>{author}</strong> <span class="muted">{when(said.created_ms)}</span>
+        </span>
+        {editable && isFirst && (
+          <Act
+            class="quiet square"
+            about={[comment, verb, thread.replies.length]}
+            aria-label={verb}
+            title={verb}
+            onClick={() => attempt(comments.change(comment, "resolve", { resolved: !thread.resolved }))}
+          >
+            <Icon name={thread.resolved ? "undo" : "check"} />
+          </Act>
+        )}
+        {editable && me.kind !== "agent" && (
+          <Menu label={`Options for the comment by ${author}`} face={<Icon name="more" />}>
+            <button onClick={() => attempt(comments.change(comment, "share", { shared: !shared }))}>
+              {shared ? "Make internal" : "Mark as shared"}
+            </button>
+            {(author === me.author || me.kind === "admin") && (
+              <button onClick={() => (deleting.value = true)}>Delete</button>
+            )}
+          </Menu>
+        )}
+      </div>
+      <p>{text}</p>
+      {shared && <span class="badge blue">Shared: the other side may see it</span>}
+      {deleting.value && (
+        <Dialog
+          title="Delete this comment?"
+          action="Delete for everyone"
+          submit={() => comments.change(comment, "delete", {})}
+          onClose={() => (deleting.value = false)}
+        >
+          <p>
+            It cannot be brought back
+            {isFirst &&
+              thread.replies.length > 0 &&
+              `, nor can its ${count(thread.replies.length, "reply", "replies")}`}
+            .
+          </p>
+        </Dialog>
+      )}
+    </div>
+  );
+}
+
+function Writing({ comments, me, id }: Props & { id: string }) {
+  const [text, busy, problem] = [useSignal(comments.drafts.get(id) ?? ""), useSignal(false), useSignal("")];
+  const verb = id === NEW ? "Comment" : "Reply";
+  const leave = () => {
+    comments.activate(undefined);
+    comments.view.focus();
+  };
+  const submit = (event: Event) => {
+    event.preventDefault();
+    if (busy.value) return notifyBusy();
+    const form = event.target as HTMLFormElement;
+    [busy.value, problem.value] = [true, ""];
+    const done = () => {
+      if (document.activeElement === document.body || form.contains(document.activeElement)) comments.view.focus();
+      text.value = "";
+    };
+    comments
+      .send(id, text.value, new FormData(form).has("shared"))
+      .then(done, (error: unknown) => (problem.value = messageOf(error)))
+      .finally(() => (busy.value = false));
+  };
+  const press = ({ key, ctrlKey, metaKey, currentTarget }: KeyboardEvent) => {
+    if (key === "Enter" && (ctrlKey || metaKey)) (currentTarget as HTMLFormElement).requestSubmit();
+    if (key === "Escape") leave();
+  };
+  return (
+    <form class="stack" onSubmit={submit} onKeyDown={press}>
+      <textarea
+        aria-label={verb}
+        placeholder={verb}
+        required
+        maxLength={10_000}
+        rows={1}
+        readOnly={busy.value}
+        value={text}
+        onInput={({ currentTarget }) => comments.drafts.set(id, (text.value = currentTarget.value))}
+      />
+      <Problem text={problem.value} />
+      {(id === NEW || text.value) && (
+        <div class="row">
+          <label class="choice" hidden={me.kind === "agent"} title="The other side may see it">
+            <input type="checkbox" name="shared" /> Shared
+          </label>
+          <button type="button" class="quiet" onClick={() => (comments.drafts.delete(id), leave())}>
+            Cancel
+          </button>
+          <button class="primary" aria-disabled={busy.value}>
+            {verb}
+          </button>
+        </div>
+      )}
+    </form>
+  );
+}
+
+function Card({ id, ...props }: Props & { id: string }) {
+  const { comments } = props;
+  const [thread, isActive] = [
+    comments.threads.value.find(({ comment }) => comment === id),
+    comments.active.value === id,
+  ];
+  return (
+    <li
+      class={`thread stack${isActive ? " active" : ""}`}
+      data-thread={id}
+      tabIndex={0}
+      onFocusIn={() => isActive || comments.activate(id)}
+    >
+      {thread?.resolved && <span class="badge good">Resolved</span>}
+      {thread?.detached && <span class="badge amber">Its words are no longer in the text</span>}
+      {thread &&
+        [thread, ...thread.replies].map((said) => <Said key={said.comment} {...props} said={said} thread={thread} />)}
+      {(isActive || comments.drafts.get(id)) && !comments.doc.readOnly.value && <Writing {...props} id={id} />}
+    </li>
+  );
+}
+
+/** The active card stands beside its words. The others make way, upwards and downwards. */
+function arrange(list: HTMLElement, comments: Comments): void {
+  const { view } = comments;
+  const read = () => {
+    const { top } = list.getBoundingClientRect();
+    return [...(list.children as HTMLCollectionOf<HTMLElement>)].map((card) => {
+      const at = comments.placeOf(card.dataset.thread!)?.from ?? 0;
+      const wanted = view.coordsAtPos(at)?.top ?? view.documentTop + view.lineBlockAt(at).top;
+      return { card, top: wanted - top - GAP_PX, room: card.offsetHeight + GAP_PX };
+    });
+  };
+  const write = (cards: ReturnType<typeof read>) => {
+    for (let index = cards.findIndex(({ card }) => card.classList.contains("active")) - 1; index >= 0; index--)
+      cards[index]!.top = Math.min(cards[index]!.top, cards[index + 1]!.top - cards[index]!.room);
+    let free = GAP_PX;
+    for (const { card, top, room } of cards) {
+      card.style.top = `${Math.max(top, free)}px`;
+      free = Math.max(top, free) + room;
+    }
+  };
+  write(read());
+}
+
+export function Margin(props: Props) {
+  const { comments } = props;
+  const list = useRef<HTMLUListElement>(null);
+  const near = comments.near.value;
+  useLayoutEffect(() => {
+    const layOut = () => arrange(list.current!, comments);
+    const sizes = new ResizeObserver(layOut);
+    for (const card of list.current!.children) sizes.observe(card);
+    layOut();
+    comments.onLayout = layOut;
+    return () => {
+      comments.onLayout = undefined;
+      sizes.disconnect();
+    };
+  }, [near]);
+  return (
+    <ul aria-label="Comments" ref={list}>
+      {near.map((id) => (
+        <Card key={id} {...props} id={id} />
+      ))}
+    </ul>
+  );
+}
