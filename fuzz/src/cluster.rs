@@ -28,8 +28,8 @@ fn start(number: usize) -> (Node, Store<MemoryDisk>) {
     let (address, machine) = (ADDRESSES[number].to_string(), number.to_string());
     let (id, name, office, url) = (PeerId(number as u64 + 1), machine.clone(), String::new(), String::new());
     let me = Profile { id, name, machine, office, address, url, owner: None };
-    let config =
-        Config { me, join: vec![ADDRESSES[0].into()], key_mark: [0; 8], seed: id.0, tuning: Tuning::default() };
+    let (join, release) = (vec![ADDRESSES[0].into()], retract_sync::Release::this());
+    let config = Config { me, join, key_mark: [0; 8], release, seed: id.0, tuning: Tuning::default() };
     (Node::new(Time::default(), config, recovered), store)
 }
 

@@ -27,6 +27,8 @@ pub enum NotReady {
     Left,
     /// An earlier process runs under its identity.
     Twin,
+    /// The cluster's format level is above those that it lists, so it has no link until it is upgraded.
+    Outdated,
 }
 
 /// What the caller's token allows, and which peer answered.
@@ -75,6 +77,10 @@ pub struct ClusterStatus {
     #[serde(default)]
     #[schema(required = true)]
     pub outsiders: Vec<Outsider>,
+    /// The format level. It rises once every server lists a higher one, and never falls.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub level: u8,
 }
 
 impl ClusterStatus {
@@ -149,6 +155,14 @@ pub struct PeerStatus {
     #[serde(default)]
     #[schema(required = true)]
     pub doubt: Option<PeerDoubt>,
+    /// The number of the release that it last ran. Empty for one from before 0.5.0.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub release: String,
+    /// The highest format level that it lists. Below the cluster's, it has no link until it is upgraded.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub level: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use retract_sync::Tuning;
+use retract_sync::{Level, Tuning};
 
 use crate::access::{Credential, Denied};
 
@@ -29,6 +29,8 @@ pub struct Config {
     pub transport: Transport,
     /// Any peers of the cluster. Only the folder that was [founded](crate::found) can do without.
     pub join: Vec<String>,
+    /// The highest format level that this peer lists.
+    pub level: Level,
     pub tuning: Tuning,
     /// Added to the time of day, so that a test can give peers in one process clocks that disagree.
     pub clock_error_ms: i64,
@@ -49,6 +51,7 @@ impl Config {
             url: None,
             transport: Transport::Loopback,
             join: Vec::new(),
+            level: Level::NEWEST,
             tuning: Tuning::default(),
             clock_error_ms: 0,
         }
@@ -86,6 +89,8 @@ pub enum StartError {
     Store(PathBuf, retract_store::Error),
     #[error("cannot read the roster in {0}; a later release may have written it, so start that one")]
     Roster(PathBuf),
+    #[error("{0} is at format level {1}, and this program lists levels up to {2}; use a later release, with no lower max-level")]
+    Level(PathBuf, Level, Level),
     #[error("the laptop's credential is unusable: {0}")]
     Laptop(#[from] Denied),
 }

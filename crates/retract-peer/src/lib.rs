@@ -11,15 +11,16 @@ mod driver;
 mod memory;
 mod metrics;
 mod net;
+mod news;
 mod peer;
 mod rhythm;
 mod shell;
 
 pub use clock::now_ms;
 pub use config::{Config, StartError, Transport};
-pub use peer::{Peer, found};
+pub use peer::{Peer, check_readable, found};
 pub use retract_service::openapi;
-pub use retract_sync::{DocId, Membership, Node, Profile, Tuning};
+pub use retract_sync::{DocId, Level, Membership, Node, Profile, Tuning};
 use shell::Shell;
 
 /// Makes every panic end the process, but for one in a request's work on a document. The runtime would otherwise drop

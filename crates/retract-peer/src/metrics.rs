@@ -12,6 +12,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use retract_service::Pattern;
 use retract_sync::Node;
@@ -55,6 +56,9 @@ impl Metrics {
 
     /// A peer that is down is everyday news. One that is refused, or refuses this one, needs an operator.
     pub fn note_failed_handshake(&self, address: &str, error: &io::Error) {
+        if error.kind() == io::ErrorKind::Unsupported && self.may_warn() {
+            return tracing::warn!(address, %error, "no link");
+        }
         if error.kind() != io::ErrorKind::InvalidData {
             return tracing::debug!(address, %error, "no link");
         }
@@ -78,6 +82,7 @@ impl Metrics {
         registry.register("forward_failures", "Requests that no replica answered", self.forward_failures.clone());
         registry.register("refused_handshakes", "Links that failed authentication", self.refused_handshakes.clone());
         registry.register("live_connections", "Open WebSockets", ConstGauge::new(connections as i64));
+        registry.register("release", "What this peer runs", Info::new([("number", node.release().number.clone())]));
         register_gauges(&mut registry, node);
         register_counters(&mut registry, node);
         let mut text = String::new();
@@ -88,10 +93,14 @@ impl Metrics {
 
 fn register_gauges(registry: &mut Registry, node: &Node) {
     let status = node.status();
+    let outdated = node.members().filter(|member| node.is_outdated(member)).count();
     let counts = [
         ("ready", "1 while /v1/health says that this peer is ready", node.hindrance().is_none().into()),
         ("disk_failed", "1 while this peer cannot use its disk", status.disk_failure.is_some().into()),
         ("members", "Peers in the roster", node.members().count() as u64),
+        ("format_level", "The format level by which this peer writes", node.level().0.into()),
+        ("listed_format_level", "The highest that it lists", node.release().level.0.into()),
+        ("outdated_members", "Members that have no link until they are upgraded", outdated as u64),
         ("links", "Open links to other peers", status.links),
         ("unreachable_peers", "Neighbours that cannot be reached", status.unreachable.len() as u64),
         ("documents", "Documents on this disk", status.documents),

@@ -1,5 +1,6 @@
 //! Starts and stops a peer: one event-loop thread, the disk's threads, and workers on demand.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use retract_service::{Clock as _, Service};
 use retract_store::{Completion, Folder, Recovered, Store};
-use retract_sync::{ClusterId, FoundingError, Membership, Node, PeerId, Profile};
+use retract_sync::{ClusterId, FoundingError, Level, Membership, Node, PeerId, Profile, Release};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -24,7 +25,7 @@ use crate::net::links::Links;
 use crate::net::secure::Secure;
 use crate::rhythm::Rhythm;
 use crate::shell::{Shared, Tokio};
-use crate::{Config, Shell, StartError, driver, net};
+use crate::{Config, Shell, StartError, driver, net, news};
 
 /// Two, so that a small document can open while a large one is being compacted.
 const WORKERS: usize = 2;
@@ -141,10 +142,9 @@ async fn assemble(
         (None, None) => return Err(StartError::NoListen),
     };
     let mut profile = profile(&config, &http, listener.as_ref())?;
+    // Before recovery, which may write.
+    check_readable(&config.dir, &retract_store::read_blobs(&folder).map_err(in_folder)?, config.level)?;
     let (store, recovered) = Store::open(folder.clone(), retract_store::Options::default()).map_err(in_folder)?;
-    if Membership::of(&recovered.blobs) == Membership::Unreadable {
-        return Err(StartError::Roster(config.dir));
-    }
     if let Some(token) = &laptop {
         let claims = Claims::unverified(token)?;
         (profile.id, profile.owner) = (PeerId::derive("laptop", &claims.id), Some(claims.author));
@@ -154,12 +154,13 @@ async fn assemble(
     let (clock, metrics, secure) =
         (Clock::start(config.clock_error_ms), Metrics::new(), Secure::new(&config.credential)?);
     let (seed, key_mark) = (u64::from_le_bytes(random()), config.credential.key_mark());
-    let settings = retract_sync::Config { me: profile, join: config.join, key_mark, seed, tuning: config.tuning };
+    let release = Release { level: config.level, ..Release::this() };
+    let settings = retract_sync::Config { me: profile, join: config.join, key_mark, release, seed, tuning: config.tuning };
     let documents = recovered.docs.len();
     let mut node = Node::new(clock.now(), settings, recovered);
     let profile = node.profile().clone();
     let Profile { id, name, machine, office, address, url, .. } = &profile;
-    tracing::info!(%id, name, machine, office, address, url, documents, "started");
+    tracing::info!(%id, name, machine, office, address, url, documents, release = node.release().number, format_level = node.level().0, "started");
     if node.cluster().is_none() {
         tracing::info!("joining through --join; a new cluster needs `retract found` on one server's folder first");
     }
@@ -180,6 +181,7 @@ async fn assemble(
         Shell(shared, retract_service::Core::new(node, profile, config.credential.gate(), Arc::new(clock), host));
     // The runtime would otherwise make every socket after the 128th of a round look full.
     tokio::spawn(tokio::task::unconstrained(shell.rooms().deliver()));
+    tokio::spawn(news::log(shell.clone()));
 
     let scrape = axum::routing::get(metrics::scrape).with_state(shell.clone());
     let service = Service::new(shell.1.clone());
@@ -189,6 +191,15 @@ async fn assemble(
     }
     tokio::spawn(http.serve(api.layer(axum::middleware::from_fn_with_state(shell.clone(), metrics::time_request))));
     Ok((shell, completions))
+}
+
+/// Whether a program that lists the levels up to this one may use the folder that has these values.
+pub fn check_readable(dir: &Path, blobs: &BTreeMap<String, Vec<u8>>, listed: Level) -> Result<(), StartError> {
+    match Membership::of(blobs, listed) {
+        Membership::Unreadable => Err(StartError::Roster(dir.into())),
+        Membership::Later(level) => Err(StartError::Level(dir.into(), level, listed)),
+        Membership::None | Membership::Of(_) => Ok(()),
+    }
 }
 
 /// Makes the folder, which need not exist, the first of a new cluster.

@@ -84,6 +84,7 @@ pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStat
         peers,
         at_risk,
         twins,
+        level: api.core.peek(Node::cluster_level).0,
         outsiders: BTreeSet::from_iter(outsiders).into_iter().collect(),
     })
 }
@@ -100,6 +101,8 @@ fn peer_status(member: &Member, status: Option<&Status>, doubt: Option<Doubt>) -
         up: status.is_some(),
         draining: member.state == MemberState::Draining,
         laptop: member.is_laptop(),
+        release: member.release.number.clone(),
+        level: member.release.level.0,
         documents: figure(|status| status.documents),
         unsaved: figure(|status| status.unsaved_changes),
         short_of_copies: figure(|status| status.short_of_copies),

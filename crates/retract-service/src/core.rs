@@ -195,6 +195,7 @@ impl Core {
         if !self.drive(Node::is_briefed) {
             let unbriefed = || {
                 let why = match self.peek(Node::cluster) {
+                    _ if self.peek(Node::outdated_by).is_some() => "this peer is too old for its cluster; upgrade it",
                     Some(_) => "this peer has yet to hear which tokens are revoked",
                     None => {
                         "this peer is joining, and has reached no server of a cluster; \

@@ -14,6 +14,7 @@ pub(super) async fn health(api: Api) -> Result<Reply<Health>> {
     let (hindrance, peers) = api.core.peek(|node| (node.hindrance(), node.members().count() as u32));
     let reason = hindrance.map(|hindrance| match hindrance {
         Hindrance::Twin => NotReady::Twin,
+        Hindrance::Outdated => NotReady::Outdated,
         Hindrance::Joining => NotReady::Joining,
         Hindrance::DiskFailed => NotReady::DiskFailed,
         Hindrance::Left => NotReady::Left,

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use retract_sync::{Channel, PeerId};
+use retract_sync::{Channel, Node, PeerId};
 
 use crate::peer::{Input, Peer};
 use crate::world::{MS, World};
@@ -129,6 +129,9 @@ impl World {
             let at = if self.chance(0.5) { self.now } else { self.now + DIAL_TIMEOUT };
             return self.post(at, from, Input::DialFailed { address });
         };
+        if !self.exchange_greetings([from, to]) {
+            return self.post(self.now, from, Input::DialFailed { address });
+        }
         self.network.connections += 1;
         let (from_id, to_id) = (self.peers[from].id(), self.peers[to].id());
         if from != to {
@@ -137,6 +140,15 @@ impl World {
             self.deliver(to, Input::LinkUp { far: from, id: from_id, dialed: None });
         }
         self.deliver(from, Input::LinkUp { far: to, id: to_id, dialed: Some(address) });
+    }
+
+    /// Says whether both ends want the link.
+    fn exchange_greetings(&mut self, ends: [usize; 2]) -> bool {
+        let said = ends.map(|end| (self.peers[end].credential(), self.peers[end].process_mut().core.peek(Node::greeting)));
+        let hear = |(end, (from, greeting)): (usize, &(_, _))| {
+            self.peers[end].process_mut().core.with(|node, now| node.handle_greeting(now, from, *greeting)).is_ok()
+        };
+        [(ends[0], &said[1]), (ends[1], &said[0])].map(hear) == [true; 2]
     }
 
     /// The newest connection takes the place of any other to the same process or the same name.

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use retract_service::{Clock, Core, Service, Task};
 use retract_store::{Completion, Finished, MemoryDisk, Options, Store};
-use retract_sync::{Action, Channel, ClusterId, Config, Credential, DocId, Node, PeerId, Profile, Time, Tuning};
+use retract_sync::{Action, Channel, ClusterId, Config, Credential, DocId, Membership, Node, PeerId, Profile, Release, Time, Tuning};
 use retract_text::Document;
 
 use crate::copies::Copies;
@@ -197,7 +197,7 @@ impl Peer {
         self.process.iter().for_each(|process| process.clock.set_skew(skew_ms));
     }
 
-    fn credential(&self) -> Credential {
+    pub fn credential(&self) -> Credential {
         let laptop = |owner| Credential::Laptop { owner, id: self.config.me.id.to_string() };
         self.config.me.owner.clone().map_or(Credential::Server, laptop)
     }
@@ -231,10 +231,11 @@ impl World {
         let address_of =
             |&peer: &usize| self.peers.get(peer).map_or_else(|| address(peer), |it| it.config.me.address.clone());
         let join = join.iter().map(address_of).collect();
+        let release = self.peers.iter().map(|peer| &peer.config.release).max().cloned().unwrap_or_else(Release::this);
         self.peers.push(Peer {
             id: me.id,
             is_twin: false,
-            config: Config { me, join, key_mark: [0; 8], seed: 0, tuning: setup.tuning.clone() },
+            config: Config { me, join, key_mark: [0; 8], release, seed: 0, tuning: setup.tuning.clone() },
             machine,
             disk: MemoryDisk::default(),
             copies: Copies::default(),
@@ -276,6 +277,9 @@ impl World {
             Ok(opened) => opened,
             Err(error) => return self.fail(format!("p{number} cannot start: {error}")),
         };
+        if let Membership::Later(level) = Membership::of(&recovered.blobs, peer.config.release.level) {
+            return self.fail(format!("p{number} cannot start, since its folder is at level {level}"));
+        }
         let (torn, damage) = (recovered.torn_bytes, recovered.damage.clone());
         peer.config.seed = self.rng.u64(..);
         (peer.starts, peer.started_us) = (peer.starts + 1, self.now);

@@ -51,6 +51,8 @@ pub(crate) struct Scenario {
     /// A writer's mean time between edits.
     pub pace: u64,
     pub faults: Vec<Fault>,
+    /// Every machine gets a release of a higher level, amid the other faults.
+    pub is_upgraded: bool,
     pub fault_gap: u64,
     pub faults_until: u64,
     pub busy_until: u64,
@@ -103,6 +105,7 @@ impl Scenario {
             writers: rng.usize(1..4),
             pace: one_of(rng, &[150 * MS, 300 * MS, 800 * MS]),
             faults: FAULTS[..PLAIN_FAULTS].iter().map(|&(fault, _)| fault).filter(|_| rng.f64() < share).collect(),
+            is_upgraded: faults_until.is_multiple_of(5),
             fault_gap: one_of(rng, &[300 * MS, SECOND, 2 * SECOND]),
             faults_until,
             busy_until: faults_until + one_of(rng, &[0, 0, 0, 7 * SECOND]),
@@ -358,6 +361,9 @@ fn find_worry(world: &World, peer: &Peer, node: &Node) -> Option<String> {
     let worries = status.unsaved_changes + status.behind + status.handing_off + status.damaged;
     if worries > 0 || !status.ready || (left && status.documents > 0) {
         return Some(format!("{} has {status:?}", peer.name()));
+    }
+    if !left && world.audit.dead.is_none() && node.level() < node.release().level {
+        return Some(format!("{} is still at level {}", peer.name(), node.level()));
     }
     let is_running = |id| world.peers[world.owner_of(id)].process.is_some();
     let is_stale = |it: &&retract_sync::Member| {

@@ -1,7 +1,7 @@
 //! What a node is told at its start.
 
-use crate::Profile;
 use crate::member::KeyMark;
+use crate::{Profile, Release};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -10,6 +10,8 @@ pub struct Config {
     /// Addresses of existing peers. The node's own is ignored.
     pub join: Vec<String>,
     pub key_mark: KeyMark,
+    /// It must list the folder's level, which [`crate::Membership::of`] checks.
+    pub release: Release,
     /// The source of nonces and jitter. It must differ at every start.
     pub seed: u64,
     pub tuning: Tuning,

@@ -22,7 +22,7 @@ pub(crate) const DIALLED_MS: u64 = 1_000;
 const SLOWEST_JOIN_MS: u64 = 1_000;
 /// A newcomer tries one of its seeds at a time, so that they share a crowd. It gives each this long, unless it fails.
 const NEXT_SEED_MS: u64 = 3_000;
-/// So many links in a row that ended before a frame was understood lead to a peer on another release. That lasts until
+/// So many links in a row that ended before a frame was understood lead to a peer of another cluster, or a faulty one. That lasts until
 /// one of the two is restarted, which then dials by itself.
 const MUTE_LINKS: u32 = 5;
 const MUTE_REDIAL_MS: u64 = 10_000;
@@ -208,6 +208,14 @@ impl Node {
         self.forget_link(peer);
         self.contacts.absences.entry(peer).or_insert(Absence { since_ms: self.now.steady_ms, failed: true });
         self.actions.push_back(Action::Close { peer });
+    }
+
+    /// Also those that are held back.
+    pub(crate) fn close_all_links(&mut self) {
+        let held = self.gossip.revocations.take_held_links();
+        for peer in Vec::from_iter(self.links.open.keys().copied().chain(held)) {
+            self.close_link(peer);
+        }
     }
 
     /// The link was dropped by its far end, or for a frame that made no sense.
@@ -408,6 +416,10 @@ impl Node {
     }
 
     pub(crate) fn dial(&mut self, address: String) {
+        // The level never falls, and thousands of laptops may be outdated at once.
+        if self.outdated_by().is_some() {
+            return;
+        }
         let now_ms = self.now.steady_ms;
         let dial = self.contacts.dials.entry(address.clone()).or_default();
         if dial.answered_by.is_some_and(|other| other == self.me || self.links.open.contains_key(&other)) {

@@ -16,6 +16,8 @@ const RESTART_MS: u64 = 10_000;
 pub enum Hindrance {
     /// An earlier process runs under its identity.
     Twin,
+    /// The cluster's level is above those that it lists.
+    Outdated,
     Joining,
     DiskFailed,
     Left,
@@ -30,6 +32,7 @@ impl Node {
         let state = self.own_entry().state;
         let hindrances = [
             (self.is_twin(), Hindrance::Twin),
+            (self.outdated_by().is_some(), Hindrance::Outdated),
             (!self.gossip.joined || !self.is_known(self.me), Hindrance::Joining),
             (self.disk.failure.is_some(), Hindrance::DiskFailed),
             (state == MemberState::Left, Hindrance::Left),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::roster::{self, Roster};
 use crate::wire::{self, Message};
-use crate::{Node, PeerId, Profile};
+use crate::{Level, Node, PeerId, Profile};
 
 /// A refused server dials again well within this time, if it still runs.
 const OUTSIDER_MS: u64 = 25_000;
@@ -32,10 +32,17 @@ pub enum Membership {
     Of(ClusterId),
     /// It must not be started or backed up: a new roster would replace its members and revocations.
     Unreadable,
+    /// Likewise, since any of its files may be written by this level.
+    Later(Level),
 }
 
 impl Membership {
-    pub fn of(blobs: &BTreeMap<String, Vec<u8>>) -> Self {
+    /// For a program that reads the levels up to `listed`.
+    pub fn of(blobs: &BTreeMap<String, Vec<u8>>, listed: Level) -> Self {
+        let level = blobs.get(roster::BLOB).map(|bytes| Roster::level_in(bytes));
+        if let Some(later) = level.filter(|level| *level > listed) {
+            return Self::Later(later);
+        }
         match blobs.get(roster::BLOB).map(|bytes| Roster::decode(bytes)) {
             Some(None) => Self::Unreadable,
             roster => roster.flatten().and_then(|roster| roster.cluster).map_or(Self::None, Self::Of),
@@ -72,11 +79,13 @@ impl Node {
         self.roster.cluster
     }
 
-    /// A laptop is none, so that its offline work reaches a cluster that was restored and founded anew.
     pub(crate) fn is_outsider(&self, peer: PeerId, theirs: Option<ClusterId>) -> bool {
-        self.cluster().zip(theirs).is_some_and(|(own, theirs)| own != theirs)
-            && self.links.is_server(peer)
-            && !self.own_entry().is_laptop()
+        self.is_other_cluster(theirs) && self.links.is_server(peer)
+    }
+
+    /// Never for a laptop, so that its offline work reaches a cluster that was restored and founded anew.
+    pub(crate) fn is_other_cluster(&self, theirs: Option<ClusterId>) -> bool {
+        self.cluster().zip(theirs).is_some_and(|(own, theirs)| own != theirs) && !self.own_entry().is_laptop()
     }
 
     /// A link's first frame has its sender's entry, which is read only to name it.

@@ -12,7 +12,7 @@ use crate::member::KeyMark;
 use crate::revocations::Revocations;
 use crate::roster;
 use crate::wire::Message;
-use crate::{Action, Marks, Member, MemberState, Node, PeerId, Profile, Ring};
+use crate::{Action, Level, Marks, Member, MemberState, Node, PeerId, Profile, Release, Ring};
 
 /// How many servers each piece of news is passed to.
 const FANOUT: usize = 6;
@@ -29,6 +29,8 @@ pub(crate) struct Gossip {
     /// Its folder belongs to a cluster, and it has not stepped aside for a twin.
     pub joined: bool,
     pub identity: Identity,
+    /// See [`Node::outdated_by`].
+    pub outdated_by: Option<Level>,
     pub revocations: Revocations,
     news: BTreeSet<PeerId>,
     changed_ms: u64,
@@ -51,6 +53,7 @@ pub(crate) struct Gossip {
     /// Its own, as they are on the disk and on the way there.
     pub stored_marks: Marks,
     storing_marks: Marks,
+    storing_level: Level,
 }
 
 impl Gossip {
@@ -108,12 +111,13 @@ impl Node {
         &mut self,
         profile: Profile,
         key_mark: KeyMark,
+        release: Release,
         join: Vec<String>,
         blobs: &BTreeMap<String, Vec<u8>>,
     ) {
         self.contacts.set_seeds(join.into_iter().filter(|address| *address != profile.address).collect(), self.me.0);
         self.gossip.joined = self.roster.cluster.is_some();
-        self.begin_life(profile, key_mark, blobs);
+        self.begin_life(profile, key_mark, release, blobs);
         self.start_briefing();
         self.gossip.hasten_ring();
         self.gossip.hasten_store();
@@ -313,7 +317,7 @@ impl Node {
         let (marks, gossip) = (self.own_entry().marks, &mut self.gossip);
         if gossip.unstored && gossip.joined && !gossip.storing && now_ms >= gossip.next_store_ms {
             (gossip.unstored, gossip.storing, gossip.next_store_ms) = (false, true, now_ms + size);
-            gossip.storing_marks = marks;
+            (gossip.storing_marks, gossip.storing_level) = (marks, self.roster.level);
             gossip.revocations.begin_storing();
             let request = Request::PutBlob { name: roster::BLOB.to_owned(), bytes: self.roster.encode() };
             self.actions.push_back(Action::Disk(request));
@@ -323,6 +327,10 @@ impl Node {
     pub(crate) fn on_roster_stored(&mut self) {
         (self.gossip.storing, self.gossip.stores) = (false, self.gossip.stores + 1);
         self.gossip.stored_marks = self.gossip.storing_marks;
+        if self.gossip.storing_level > self.level() {
+            self.links.raise_level(self.gossip.storing_level);
+            self.beat_soon();
+        }
         self.note_life_stored();
         self.acknowledge_newcomers();
         self.acknowledge_visitors();

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::member::{KeyMark, Start};
 use crate::roster::Roster;
-use crate::{DiskId, Life, Marks, Member, MemberState, Node, PeerId, Profile, Time};
+use crate::{DiskId, Life, Marks, Member, MemberState, Node, PeerId, Profile, Release, Time};
 
 /// Where a server kept its ID before the roster did.
 const ID_BLOB: &str = "peer-id";
@@ -96,7 +96,7 @@ impl Node {
         self.roster.get(id).map_or_else(has_room, is_owners)
     }
 
-    pub(crate) fn begin_life(&mut self, profile: Profile, key_mark: KeyMark, blobs: &BTreeMap<String, Vec<u8>>) {
+    pub(crate) fn begin_life(&mut self, profile: Profile, key_mark: KeyMark, release: Release, blobs: &BTreeMap<String, Vec<u8>>) {
         let stored = stored_id(&self.roster, blobs, &profile);
         let is_new = stored.is_none();
         let parent = stored.and_then(|id| self.member(id)).map(|member| member.life);
@@ -116,10 +116,10 @@ impl Node {
                 let moved = stored.profile != profile;
                 let start = if stored.is_laptop() { Start::Stored } else { Start::Unstored(stored.life.nonce) };
                 let past_visitors = self.past_visitors_after(&stored);
-                let entry = Member { down: false, profile, life, start, past_visitors, more, ..stored.clone() };
+                let entry = Member { down: false, profile, life, start, past_visitors, release, more, ..stored.clone() };
                 if moved || entry < stored { entry.raised(1) } else { entry }
             }
-            None => Member { disk: DiskId(self.random() | 1), life, more, ..Member::new(profile, self.now.unix_ms) },
+            None => Member { disk: DiskId(self.random() | 1), life, release, more, ..Member::new(profile, self.now.unix_ms) },
         };
         self.adopt(entry);
     }
@@ -194,11 +194,7 @@ impl Node {
     }
 
     fn take_id(&mut self, id: PeerId, entry: Member) {
-        // A link that is held back was made under the old ID too.
-        let held = self.gossip.revocations.take_held_links();
-        for peer in Vec::from_iter(self.links.open.keys().copied().chain(held)) {
-            self.close_link(peer);
-        }
+        self.close_all_links();
         let entry = Member { profile: self.under(id, entry.profile.clone()), ..entry };
         self.roster.yield_to(&entry);
         (self.me, self.roster.me, self.roster.is_guess) = (id, Some(id), false);

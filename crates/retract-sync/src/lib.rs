@@ -13,6 +13,7 @@
 //! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
 //! | Which servers hold it | | `holders` |
 //! | Which change a key stands for | | `agreement` |
+//! | Which formats are written | | `level` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
 //! | The cluster's time | | `clocks`, `growth` |
@@ -56,6 +57,7 @@ mod jobs;
 mod knowledge;
 mod lags;
 mod laptops;
+mod level;
 mod links;
 mod member;
 mod names;
@@ -91,6 +93,7 @@ pub use ids::{BadId, DocId, PeerId, Time};
 pub use interface::*;
 pub use jobs::{Job, JobResult};
 pub use knowledge::Moment;
+pub use level::{Greeting, Level, Mismatch, Release};
 pub use member::{Credential, DiskId, Life, Marks, Member, MemberState, PastVisitors, Profile};
 pub use names::{Names, fold_name};
 pub use node::Node;

@@ -9,7 +9,7 @@ use crate::anti_entropy::Comparison;
 use crate::bulk::{Bulk, Subject};
 use crate::knowledge::Calls;
 use crate::wire::{self, Beat, DocMessage, Header, Message, Urgency};
-use crate::{Action, Channel, ClusterId, Credential, DocId, Grant, PeerId, Summary, Tuning};
+use crate::{Action, Channel, ClusterId, Credential, DocId, Grant, Level, PeerId, Summary, Tuning};
 
 /// A frame goes out once it is this full, so that a burst of messages does not sit in one allocation.
 const FULL_FRAME_BYTES: usize = 256 << 10;
@@ -113,6 +113,7 @@ fn patience_ms(message: &Message) -> u64 {
 pub(crate) struct Links {
     pub open: BTreeMap<PeerId, Link>,
     pub now_ms: u64,
+    level: Level,
     /// The links with a frame begun, by when it has to leave.
     due: BTreeSet<(u64, PeerId)>,
     full: VecDeque<(PeerId, Channel, Vec<u8>)>,
@@ -122,9 +123,20 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn new(now_ms: u64, tuning: &Tuning) -> Self {
+    pub fn new(now_ms: u64, level: Level, tuning: &Tuning) -> Self {
         let (large_bytes, patience_ms) = (tuning.slice_bytes / 4, tuning.patience_ms);
-        Self { open: BTreeMap::new(), now_ms, due: BTreeSet::new(), full: VecDeque::new(), large_bytes, patience_ms }
+        Self { open: BTreeMap::new(), now_ms, level, due: BTreeSet::new(), full: VecDeque::new(), large_bytes, patience_ms }
+    }
+
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
+    /// The frames that are begun leave as they are, since a frame has one level.
+    pub fn raise_level(&mut self, level: Level) {
+        let begun = self.open.iter_mut().filter(|(_, link)| !link.frame.is_empty());
+        self.full.extend(begun.map(|(peer, link)| (*peer, Channel::Prompt, std::mem::take(&mut link.frame))));
+        self.level = level;
     }
 
     pub fn is_server(&self, peer: PeerId) -> bool {
@@ -209,13 +221,13 @@ impl Links {
         let Some(link) = self.open.get_mut(&peer) else { return };
         if let Some(number) = link.bulk.claim(message, wire::size(message), self.large_bytes, self.now_ms) {
             let mut frame = Vec::new();
-            wire::begin_frame(&mut frame, Channel::Bulk, number);
+            wire::begin_frame(&mut frame, self.level, Channel::Bulk, number);
             wire::put(&mut frame, message);
             return self.full.push_back((peer, Channel::Bulk, frame));
         }
         if link.frame.is_empty() {
             link.frame.reserve(256);
-            wire::begin_frame(&mut link.frame, Channel::Prompt, link.sent);
+            wire::begin_frame(&mut link.frame, self.level, Channel::Prompt, link.sent);
             link.sent = link.sent.wrapping_add(1);
         }
         wire::put(&mut link.frame, message);

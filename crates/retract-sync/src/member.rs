@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::PeerId;
 use crate::wire::Stamp;
+use crate::{PeerId, Release};
 
 /// What a peer says about itself.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -114,6 +114,8 @@ pub struct Member {
     pub asks: Vec<PeerId>,
     /// For the neighbours that were away when those lives ended, and so hold older lists.
     pub past_visitors: Vec<PastVisitors>,
+    /// What it last ran.
+    pub release: Release,
     /// The mark of the key that it last ran under, and then the fields of later releases, which this one stores and
     /// passes on unread.
     pub more: Vec<u8>,
@@ -138,6 +140,7 @@ impl Member {
             awaits,
             asks,
             past_visitors,
+            release: Release::default(),
             more,
         }
     }

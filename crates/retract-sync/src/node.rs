@@ -24,7 +24,7 @@ use crate::roster::{self, Roster};
 use crate::survey::Surveys;
 use crate::twins::Twins;
 use crate::wire::{self, DocMessage, Message, Stamp};
-use crate::{Action, Config, Counters, DocId, Names, PeerId, Ring, Time, Tuning};
+use crate::{Action, Config, Counters, DocId, Level, Names, PeerId, Ring, Time, Tuning};
 
 /// How often timers are looked at while anything is in progress, and while nothing is.
 const BUSY_TICK_MS: u64 = 40;
@@ -75,10 +75,12 @@ pub struct Node {
 
 impl Node {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
-        let Config { me, join, key_mark, seed, tuning } = config;
+        let Config { me, join, key_mark, release, seed, tuning } = config;
+        let mut roster = Roster::recover(&recovered).unwrap_or_default();
+        roster.level = roster.level.max(Level::FIRST);
         let mut node = Self {
             me: me.id,
-            links: Links::new(now.steady_ms, &tuning),
+            links: Links::new(now.steady_ms, roster.level, &tuning),
             agenda: Agenda::new(&tuning),
             tuning,
             now,
@@ -91,7 +93,7 @@ impl Node {
             actions: Actions::default(),
             counters: Counters::default(),
             disk: DiskState::default(),
-            roster: Roster::recover(&recovered).unwrap_or_default(),
+            roster,
             ring: Ring::default(),
             gossip: Gossip::default(),
             contacts: Contacts::default(),
@@ -116,7 +118,7 @@ impl Node {
             node.recover_evidence(&recovered.blobs);
         }
         retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
-        node.start_membership(me, key_mark, join, &recovered.blobs);
+        node.start_membership(me, key_mark, release, join, &recovered.blobs);
         for entry in node.roster.revoked() {
             node.endings.hear(entry, None);
         }
@@ -294,6 +296,7 @@ impl Node {
         if now_ms - self.chores_ms >= CHORES_MS {
             self.chores_ms = now_ms;
             self.review_members();
+            self.review_level();
             self.review_knowledge();
             self.review_memory();
             self.mend_some();
@@ -359,6 +362,9 @@ impl Node {
         let Ok((header, messages)) = wire::open_frame(bytes) else { return self.reject_link(from) };
         if self.is_outsider(from, header.cluster) {
             return self.refuse_outsider(from, messages);
+        }
+        if header.level > self.roster.level && self.hear_level(self.links.is_server(from), header.level).is_err() {
+            return self.close_link(from);
         }
         self.links.note_arrival(from, header.channel, Some(&header));
         self.dispatch_all(from, messages);

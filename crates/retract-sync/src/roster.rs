@@ -9,13 +9,15 @@ use crate::endings::{Date, Endings};
 use crate::ids::{hash_bytes, mix};
 use crate::member::Start;
 use crate::wire::Visitors;
-use crate::{ClusterId, DiskId, DocId, Life, Marks, Member, MemberState, PastVisitors, PeerId, Profile};
+use crate::{ClusterId, DiskId, DocId, Level, Life, Marks, Member, MemberState, PastVisitors, PeerId, Profile};
 
 pub(crate) const BLOB: &str = "roster";
 const MAX_BUCKETS: usize = 4096;
 /// Formats up to 5 say whether the cluster is founded, and have no `cluster`. Their entries are `OldMember`s in 4 and 5,
 /// `UnmarkedMember`s in 3 and `EarlyMember`s before. Format 4 lacks `released`, 3 also the rest of `Own`, and 2 also `me`.
-const FORMAT: u8 = 6;
+const FORMAT: u8 = 7;
+/// From this format on, whatever follows, the second byte is the level.
+const FORMAT_WITH_LEVEL: u8 = 7;
 
 /// Incarnation, state, `down`, `joined_ms` and profile.
 type EarlyMember = (u64, MemberState, bool, u64, Profile);
@@ -34,6 +36,8 @@ pub(crate) struct Roster {
     revoked: BTreeSet<String>,
     /// None until this peer has had a whole roster from a server that has one. This is stored, but not merged.
     pub cluster: Option<ClusterId>,
+    /// The highest that this peer lists and knows the cluster to have reached. Likewise.
+    pub level: Level,
     /// Whose folder this is. Likewise.
     pub me: Option<PeerId>,
     /// `me` is only an empty folder's guess: it has yet to see whom it replaces. Likewise.
@@ -185,7 +189,7 @@ impl Roster {
         let members: Vec<&Arc<Member>> = self.iter().collect();
         let own = (self.is_guess, &self.visitors, &self.own_visitors, &self.unmet);
         let stored = (members, &self.revoked, self.cluster, self.me, own, &self.released);
-        postcard::to_extend(&stored, vec![FORMAT]).expect("a vector takes any length")
+        postcard::to_extend(&stored, vec![FORMAT, self.level.0]).expect("a vector takes any length")
     }
 
     /// An empty roster if the folder has none, and `None` if it cannot be read.
@@ -198,10 +202,15 @@ impl Roster {
         Some(roster)
     }
 
+    /// Also of a roster that this release cannot read.
+    pub fn level_in(bytes: &[u8]) -> Level {
+        if let [FORMAT_WITH_LEVEL.., level, ..] = bytes { Level(*level) } else { Level::default() }
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let upgraded = |is_founded: bool| is_founded.then_some(ClusterId::UPGRADED);
         let (members, revoked, cluster, me, own, released): (_, Vec<&str>, _, _, Own, _) = match bytes.split_first()? {
-            (&FORMAT, bytes) => postcard::from_bytes(bytes).ok()?,
+            (&FORMAT, [_level, bytes @ ..]) => postcard::from_bytes(bytes).ok()?,
             (5, bytes) => {
                 let (members, revoked, _, me, is_founded, own, released): (Vec<OldMember<u8>>, _, bool, _, _, _, _) =
                     postcard::from_bytes(bytes).ok()?;
@@ -234,6 +243,7 @@ impl Roster {
         };
         let (is_guess, visitors, own_visitors, unmet) = own;
         let mut roster = Self { cluster, me, is_guess, visitors, own_visitors, unmet, released, ..Self::default() };
+        roster.level = Self::level_in(bytes);
         for member in members {
             roster.merge(Arc::new(member));
         }

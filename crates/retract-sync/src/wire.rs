@@ -1,4 +1,4 @@
-//! What peers say to each other. A frame is a format byte, a [`Header`], and any number of messages.
+//! What peers say to each other. A frame is a [`Header`], whose layout no level changes, and any number of messages.
 //!
 //! Each message follows its length. So a reader skips a kind that it does not know, and fields added at a message's end.
 
@@ -14,9 +14,7 @@ use crate::knowledge::{Lack, Notices};
 use crate::placement::Epoch;
 use crate::provenance::{Evidence, Saved, Seal};
 use crate::survey::{Offer, Wanted};
-use crate::{Channel, ClusterId, DocId, Doubt, Life, Member, Names, PeerId, Query, Status};
-
-const FORMAT: u8 = 7;
+use crate::{Channel, ClusterId, DocId, Doubt, Level, Life, Member, Names, PeerId, Query, Status};
 
 /// A reading of the asker's logical clock. An answer echoes it, which shows what the answer came after.
 pub(crate) type Stamp = u64;
@@ -342,10 +340,12 @@ pub(crate) enum Question {
     WhoHolds(DocId),
 }
 
-/// The frame is of another format, or does not parse.
+/// The frame does not parse.
 pub(crate) struct BadFrame;
 
 pub(crate) struct Header {
+    /// The sender's, by which the messages are written.
+    pub level: Level,
     pub channel: Channel,
     /// Counts the frames on that channel.
     pub number: u32,
@@ -361,8 +361,8 @@ const BULK: u8 = 1;
 const HAS_ECHO: u8 = 2;
 const HAS_CLUSTER: u8 = 4;
 
-pub(crate) fn begin_frame(out: &mut Vec<u8>, channel: Channel, number: u32) {
-    out.extend([FORMAT, if channel == Channel::Bulk { BULK } else { 0 }, 0, 0, 0, 0]);
+pub(crate) fn begin_frame(out: &mut Vec<u8>, level: Level, channel: Channel, number: u32) {
+    out.extend([level.0, if channel == Channel::Bulk { BULK } else { 0 }, 0, 0, 0, 0]);
     out.extend_from_slice(&number.to_le_bytes());
     out.extend([0; 8]);
 }
@@ -391,11 +391,12 @@ pub(crate) fn put(out: &mut Vec<u8>, message: &Message) {
 
 /// The header, and the messages' bytes.
 pub(crate) fn open_frame(frame: &[u8]) -> Result<(Header, &[u8]), BadFrame> {
-    let Some((&[FORMAT, flags, c0, c1, e0, e1, ref number @ ..], rest)) = frame.split_first_chunk::<10>() else {
+    let Some((&[level, flags, c0, c1, e0, e1, ref number @ ..], rest)) = frame.split_first_chunk::<10>() else {
         return Err(BadFrame);
     };
     let (cluster, rest) = rest.split_first_chunk().ok_or(BadFrame)?;
     let header = Header {
+        level: Level(level),
         cluster: (flags & HAS_CLUSTER != 0).then_some(ClusterId(u64::from_le_bytes(*cluster))),
         channel: if flags & BULK == 0 { Channel::Prompt } else { Channel::Bulk },
         number: u32::from_le_bytes(*number),

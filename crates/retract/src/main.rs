@@ -11,14 +11,17 @@ mod operate;
 mod terminal;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use retract_client::api;
 
+static VERSION: LazyLock<String> = LazyLock::new(|| format!("{} (format level {})", env!("CARGO_PKG_VERSION"), retract_peer::Level::NEWEST));
+
 /// A shared editor for people and agents in which any run of edits can be taken back.
 #[derive(Parser)]
-#[command(name = "retract", version, after_help = "To see it work, run `retract demo`.")]
+#[command(name = "retract", version = VERSION.as_str(), after_help = "To see it work, run `retract demo`.")]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -30,12 +30,12 @@ function trouble(peer: PeerStatus): number {
       : 0;
 }
 
-function verdict({ safe, unsaved, short_of_copies, peers, twins, outsiders, uncounted }: ClusterStatus): string {
+function verdict({ safe, unsaved, short_of_copies, peers, twins, outsiders, uncounted, level }: ClusterStatus): string {
   if (safe) return "Everything is safe. Every edit is on two machines, and every document has all its copies.";
   const down = peers.filter((peer) => !peer.up && !peer.laptop).length;
   const failed = peers.filter((peer) => peer.disk_failure || peer.damaged).length;
   const unsure = peers.filter((peer) => peer.doubt).length;
-  const outdated = peers.filter((peer) => peer.unreadable).length;
+  const outdated = peers.filter((peer) => peer.unreadable || (!peer.laptop && peer.level < level)).length;
   const awaited = peers.filter((peer) => peer.awaited).length;
   const refused = peers.filter((peer) => peer.refused).length;
   const reasons = [
@@ -54,11 +54,11 @@ function verdict({ safe, unsaved, short_of_copies, peers, twins, outsiders, unco
   return `Needs attention: ${reasons.length ? list(reasons) : "not every peer has answered"}.${others}`;
 }
 
-function Peers({ peers }: { peers: PeerStatus[] }) {
+function Peers({ peers, level }: { peers: PeerStatus[]; level: number }) {
   const sorted = peers.toSorted(
     (a, b) => trouble(b) - trouble(a) || a.machine.localeCompare(b.machine, "en", { numeric: true }),
   );
-  const columns = ["Machine", "State", "Address", "Documents", "Short of copies", "Unsaved", "Lag"];
+  const columns = ["Machine", "State", "Address", "Release", "Documents", "Short of copies", "Unsaved", "Lag"];
   return (
     <>
       <Table label="Machines" columns={columns}>
@@ -79,6 +79,7 @@ function Peers({ peers }: { peers: PeerStatus[] }) {
                   Cannot read {count(peer.unreadable, "document")} that a later release wrote. Upgrade it.
                 </p>
               )}
+              {peer.level < level && <p class="minus">It is too old for the cluster, and syncs once it is upgraded.</p>}
               {peer.awaited && (
                 <p class="minus">
                   It may hold the only copy of a saved edit, since a server has lost data or was restarted under it.
@@ -93,6 +94,7 @@ function Peers({ peers }: { peers: PeerStatus[] }) {
               {peer.disk_failure && <p class="minus">Cannot write: {peer.disk_failure}</p>}
             </td>
             <td class="muted">{peer.url.replace(/^\w+:\/\//, "")}</td>
+            <td class="muted">{peer.release || "–"}</td>
             {[peer.documents, peer.short_of_copies, peer.unsaved, `${peer.lag_ms.toLocaleString("en")} ms`].map(
               (figure) => (
                 <td>{peer.up ? figure.toLocaleString("en") : "–"}</td>
@@ -152,7 +154,8 @@ function Status({ status, client }: { status: ClusterStatus; client: Client }) {
         ))}
       </dl>
       <h2 class="label">Machines</h2>
-      <Peers peers={status.peers} />
+      <Peers peers={status.peers} level={status.level} />
+      <p class="muted">The format level is {status.level}.</p>
       {(status.at_risk.length > 0 || status.short_of_copies > 0) && <AtRisk status={status} client={client} />}
     </>
   );

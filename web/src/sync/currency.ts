@@ -1,7 +1,7 @@
 // Whether the peer's copy of a document may lack edits: those that were saved elsewhere, or that damage has taken.
 
 import { signal } from "@preact/signals";
-import { type Client, path } from "../api/client";
+import { type Client, healthOf, path } from "../api/client";
 import type { Doc, Replica } from "../api/types";
 import { Refresher } from "../ui/refresher";
 
@@ -17,6 +17,8 @@ export class Currency {
   readonly unheard = signal<string[]>([]);
   /** Edits are damaged in every copy, and the text lacks them. */
   readonly lostChanges = signal(false);
+  /** The peer syncs nothing until it is upgraded. */
+  readonly needsUpgrade = signal(false);
   private readonly asking = new Refresher(ASK_AGAIN_MS, () => this.ask());
   /** Counts connections, so that an answer from an earlier one is not taken for this one's. */
   private connection = 0;
@@ -45,7 +47,9 @@ export class Currency {
     const { connection } = this;
     if (!this.isOnline()) return;
     const { replicas, lost_changes } = await this.client.get<Doc>(path`/docs/${this.doc}`, { brief: true });
+    const health = unheard(replicas).length ? await healthOf(this.client.peers[0]!).catch(() => undefined) : undefined;
     if (connection !== this.connection) return;
+    this.needsUpgrade.value = health?.reason === "outdated";
     this.lostChanges.value = lost_changes;
     this.told(replicas);
   }

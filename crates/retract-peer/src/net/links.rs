@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use retract_sync::{Channel, Credential, Node, PeerId};
+use retract_sync::{Channel, Credential, Greeting, Level, Mismatch, Node, PeerId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -17,14 +17,14 @@ use crate::Shell;
 use crate::access::{Claims, Gate, Revocation};
 use crate::clock::{now_ms, random};
 
-const MAX_HELLO: usize = 256;
+const MAX_HELLO: usize = 4 << 10;
 const MAX_CLAIM: usize = 16 << 10;
 
 /// Two links to one peer that come up within this time, and a long handshake's, were dialled at once. It is below the
 /// node's link timeout, so a later one means that the other end has given the first up.
 const CROSSING: Duration = Duration::from_secs(2);
 
-/// The first frame each way.
+/// The first frame each way. It comes before the level is known, so a later release may only add fields at its end.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Hello {
     peer: PeerId,
@@ -32,6 +32,7 @@ struct Hello {
     start: u64,
     /// Counts the sender's connections.
     serial: u64,
+    greeting: Greeting,
 }
 
 pub struct Links {
@@ -94,15 +95,15 @@ impl Links {
         dialled: bool,
         began: Instant,
     ) -> io::Result<Link> {
-        let me = shell.peek(Node::id);
-        let ours = Hello { peer: me, start: self.start, serial: self.serial.fetch_add(1, Ordering::Relaxed) };
+        let (me, greeting) = shell.peek(|node| (node.id(), node.greeting()));
+        let ours = Hello { peer: me, start: self.start, serial: self.serial.fetch_add(1, Ordering::Relaxed), greeting };
         let encoded = postcard::to_stdvec(&ours).map_err(io::Error::other)?;
         if dialled {
             write_frame(stream, &encoded).await?;
         }
         let asked = Instant::now();
         let theirs = tokio::time::timeout(HANDSHAKE_GAP + began.elapsed(), read_frame(stream, MAX_HELLO)).await??;
-        let theirs: Hello = postcard::from_bytes(&theirs).map_err(refusal)?;
+        let theirs: Hello = postcard::from_bytes(&theirs).map_err(|_| mismatch(Mismatch::OtherIsOutdated(Level::FIRST)))?;
         let is_twin = theirs.peer == ours.peer && theirs.start != ours.start;
         if is_twin && laptop.is_some() {
             return Err(refusal("a laptop claims this peer's name"));
@@ -110,6 +111,7 @@ impl Links {
         if !dialled {
             write_frame(stream, &encoded).await?;
         }
+        shell.with(|node, now| node.handle_greeting(now, &credential_of(&laptop), theirs.greeting)).map_err(mismatch)?;
         if is_twin {
             exchange_claims(shell, stream).await?;
             return Err(refusal("another process has this peer's name; was its folder copied?"));
@@ -151,6 +153,17 @@ impl Links {
     fn open(&self) -> MutexGuard<'_, FxHashMap<PeerId, Arc<Link>>> {
         self.open.lock().expect("no holder of the lock panics")
     }
+}
+
+fn mismatch(mismatch: Mismatch) -> io::Error {
+    io::Error::new(io::ErrorKind::Unsupported, mismatch)
+}
+
+fn credential_of(laptop: &Option<Arc<Claims>>) -> Credential {
+    laptop.as_ref().map_or(Credential::Server, |claims| Credential::Laptop {
+        owner: claims.author.clone(),
+        id: Revocation::Id(claims.id.clone()).to_string(),
+    })
 }
 
 /// One of the two then takes another ID, under which they can be linked.
@@ -208,10 +221,7 @@ pub async fn answer_bulk(shell: &Shell, mut stream: Stream, laptop: Option<Arc<C
 
 async fn carry(shell: &Shell, stream: Stream, link: Link, dialled: Option<&str>) {
     let (peer, link) = (link.peer, Arc::new(link));
-    let credential = link.laptop.as_ref().map_or(Credential::Server, |claims| Credential::Laptop {
-        owner: claims.author.clone(),
-        id: Revocation::Id(claims.id.clone()).to_string(),
-    });
+    let credential = credential_of(&link.laptop);
     // Checked before the link replaces another, which a laptop could otherwise do to any peer's.
     if !shell.peek(|node| link.me == node.id() && node.admits(peer, &credential)) {
         return dialled.into_iter().for_each(|address| shell.with(|node, now| node.handle_dial_failed(now, address)));
@@ -246,7 +256,7 @@ async fn carry(shell: &Shell, stream: Stream, link: Link, dialled: Option<&str>)
         let reason = ended.err().map_or("closed here".to_owned(), |error| error.to_string());
         tracing::info!(%peer, reason, "link down");
     } else if bad_frames() > bad_before && shell.0.metrics.may_warn() {
-        tracing::warn!(%peer, "a peer's messages cannot be understood; do both run the same version?");
+        tracing::warn!(%peer, "a peer's messages cannot be understood; is either a build between two releases?");
     }
     if shell.0.links.retire(&link) {
         shell.with(|node, now| node.handle_link_down(now, peer));

@@ -34,7 +34,7 @@ const MAX_TOKEN: usize = 16 << 10;
 
 pub type Stream = TlsStream<TcpStream>;
 
-/// What a connection is for. It is agreed through ALPN, whose names carry the version of the wire format.
+/// What a connection is for. It is agreed through ALPN. A new purpose may be dialled from the level that adds it on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Replication,

@@ -107,6 +107,7 @@ impl Nemesis {
         let Peer { config, machine, skew_ms, .. } = &world.peers[peer];
         let (office, join, machine, skew_ms) = (config.me.office.clone(), config.join.clone(), *machine, *skew_ms);
         let new = world.add_peer(&self.scenario.setup, machine, &[], |profile| profile.office = office.clone());
+        world.peers[new].config.release = world.peers[peer].config.release.clone();
         (world.peers[new].config.join, world.peers[new].skew_ms) = (join, skew_ms);
         new
     }

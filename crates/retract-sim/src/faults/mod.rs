@@ -2,6 +2,7 @@
 
 mod identity;
 mod operator;
+mod upgrade;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -153,6 +154,9 @@ impl Nemesis {
     }
 
     pub async fn run(self: Rc<Self>) {
+        if self.scenario.is_upgraded {
+            self.sim.spawn(self.clone().upgrade());
+        }
         loop {
             if self.scenario.files == 0 || self.sim.chance(0.8) {
                 self.sim.sleep(0..2 * self.scenario.fault_gap).await;

@@ -26,8 +26,8 @@ pub struct Peer {
     /// How long each job takes, and those that are running, with when they end.
     pub job_ms: u64,
     pub jobs: Vec<(u64, Job)>,
-    /// Its frames are in another format, and it takes the others' to be.
-    pub other_release: bool,
+    /// No frame to it or from it makes sense.
+    pub is_garbled: bool,
     /// Every frame for it takes this much longer.
     pub receives_late_ms: u64,
     running: Option<(Node, Store<MemoryDisk>)>,
@@ -57,6 +57,10 @@ pub struct Cluster {
 
 pub fn writer(author: &str) -> Writer {
     Writer { author: author.to_owned(), kind: AuthorKind::Person, token: None }
+}
+
+fn credential(profile: &Profile) -> Credential {
+    profile.owner.clone().map_or(Credential::Server, |owner| Credential::Laptop { owner, id: profile.name.clone() })
 }
 
 /// A sound proof is `token of NAME`.
@@ -103,7 +107,7 @@ impl Cluster {
         };
         adjust(&mut me);
         let join = self.peers.keys().take(1).map(|first| first.to_string()).collect();
-        let config = Config { me, join, key_mark: [0; 8], seed: 0, tuning: self.tuning.clone() };
+        let config = Config { me, join, key_mark: [0; 8], release: Release::this(), seed: 0, tuning: self.tuning.clone() };
         let (mut disk, done, changed) = Default::default();
         if self.peers.is_empty() {
             disk = founded(1);
@@ -119,7 +123,7 @@ impl Cluster {
                 workers_starved: false,
                 job_ms: 0,
                 jobs: Vec::new(),
-                other_release: false,
+                is_garbled: false,
                 receives_late_ms: 0,
                 running: None,
                 done,
@@ -273,7 +277,7 @@ impl Cluster {
             Action::Send { peer, channel, mut bytes } => {
                 let Some(to) = self.far_end(name, peer) else { return };
                 self.sent_bytes += bytes.len();
-                bytes[0] += u8::from(self.peers[name].other_release != self.peers[to].other_release);
+                if self.peers[name].is_garbled != self.peers[to].is_garbled { bytes.truncate(1); }
                 if let Some(line) = self.lines.get_mut(&(name, to)) {
                     return line.send(channel, bytes);
                 }
@@ -308,12 +312,16 @@ impl Cluster {
             return self.node(from).handle_dial_failed(now, address);
         }
         let [dialler, dialled] = [from, to].map(|name| self.node(name).profile().clone());
+        let greetings = [(to, &dialler, self.node(from).greeting()), (from, &dialled, self.node(to).greeting())];
+        let met = greetings.map(|(end, far, greeting)| self.node(end).handle_greeting(now, &credential(far), greeting));
+        if met.iter().any(Result::is_err) {
+            return self.node(from).handle_dial_failed(now, address);
+        }
         for (end, far, profile, dialed) in [(to, from, dialler, None), (from, to, dialled, Some(address))] {
             // Another process of that identity loses its link.
             self.far_end(end, profile.id).filter(|old| *old != far).into_iter().for_each(|old| self.unlink(end, old));
             self.links.insert((end, far), profile.id);
-            let laptop = |owner| Credential::Laptop { owner, id: profile.name };
-            self.node(end).handle_link_up(now, profile.id, profile.owner.map_or(Credential::Server, laptop), dialed);
+            self.node(end).handle_link_up(now, profile.id, credential(&profile), dialed);
             if let Some(speed) = self.lines.get(&(end, far)).map(|line| line.speed) {
                 self.lines.insert((end, far), Line::new(speed));
                 self.node(end).note_handshake(profile.id, 2 * speed.one_way_ms);

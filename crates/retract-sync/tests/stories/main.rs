@@ -10,6 +10,7 @@ mod identity;
 mod lapses;
 mod laptops;
 mod later_release;
+mod levels;
 mod line;
 mod lists;
 mod look_alikes;

@@ -113,15 +113,15 @@ fn a_stale_address_to_join_raises_no_doubt_in_a_cluster_that_remembers_itself() 
 }
 
 #[test]
-fn a_peer_on_another_release_is_dialled_seldom_and_joined_once_it_is_upgraded() {
+fn a_peer_whose_frames_make_no_sense_is_dialled_seldom_and_joined_once_they_do() {
     let mut cluster = Cluster::of(&["ada"]);
-    cluster.peer("ada").other_release = true;
+    cluster.peer("ada").is_garbled = true;
     cluster.add("ben", |_| {});
     cluster.pass(25_000);
     let refused = cluster.node("ada").counters().bad_frames;
     assert!((5..10).contains(&refused), "{refused} links");
     assert!(!cluster.node("ben").is_ready());
-    cluster.peer("ada").other_release = false;
+    cluster.peer("ada").is_garbled = false;
     cluster.pass(10_000);
     assert_eq!(cluster.node("ben").members().count(), 2);
 }

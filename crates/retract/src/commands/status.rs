@@ -1,5 +1,6 @@
 //! `retract status`: is everything safe?
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -39,6 +40,7 @@ impl Action for Status {
         let done = context.print(&status, |status| {
             say!("{}\n", verdict(status));
             peers(status, self.all);
+            levels(status);
             at_risk(&status.at_risk);
             status.twins.iter().for_each(twin);
             status.outsiders.iter().for_each(outsider);
@@ -69,11 +71,12 @@ fn verdict(status: &api::ClusterStatus) -> String {
             paint(GOOD, "Safe.")
         );
     }
+    let needs_upgrade = |peer: &&api::PeerStatus| peer.unreadable > 0 || (!peer.laptop && peer.level < status.level);
     let troubles = [
         (servers().filter(|peer| !peer.up).count() as u64, "peer", "down"),
         (status.peers.iter().filter(|peer| peer.disk_failure.is_some()).count() as u64, "peer", "unable to write"),
         (status.peers.iter().map(|peer| peer.damaged).sum(), "document", "with a damaged copy"),
-        (status.peers.iter().filter(|peer| peer.unreadable > 0).count() as u64, "peer", "in need of an upgrade"),
+        (status.peers.iter().filter(needs_upgrade).count() as u64, "peer", "in need of an upgrade"),
         (status.twins.len() as u64, "peer", "under another's identity"),
         (status.outsiders.len() as u64, "peer", "of another cluster"),
         (status.peers.iter().filter(|peer| peer.doubt.is_some()).count() as u64, "peer", "unable to tell"),
@@ -114,6 +117,8 @@ fn peers(status: &api::ClusterStatus, all: bool) {
     listed.sort_by_key(|peer| (&peer.office, &peer.machine, &peer.url));
     let row = |peer: &&api::PeerStatus| {
         let state = match peer {
+            api::PeerStatus { laptop: true, .. } if peer.level < status.level => paint(NOTICE, "laptop, upgrade it"),
+            _ if peer.level < status.level => paint(BAD, "upgrade it"),
             api::PeerStatus { up: false, laptop: false, .. } => paint(BAD, "down"),
             api::PeerStatus { disk_failure: Some(cause), .. } => paint(BAD, brief(cause, 60)),
             api::PeerStatus { damaged: damaged @ 1.., .. } => paint(BAD, format_args!("{damaged} damaged")),
@@ -135,13 +140,37 @@ fn peers(status: &api::ClusterStatus, all: bool) {
         } else {
             line(&format!("{} ({})", peer.machine, peer.office))
         };
-        [place, line(&peer.url), state, documents, unsaved, short, lag]
+        [place, line(&peer.url), state, release(peer), documents, unsaved, short, lag]
     };
     if !listed.is_empty() {
-        terminal::table(["MACHINE", "URL", "STATE", "DOCUMENTS", "UNSAVED", "SHORT", "LAG MS"], listed.iter().map(row));
+        terminal::table(["MACHINE", "URL", "STATE", "RELEASE", "DOCUMENTS", "UNSAVED", "SHORT", "LAG MS"], listed.iter().map(row));
     }
     if listed.len() < status.peers.len() {
         say!("{} in order; --all lists them.", count(status.peers.len() - listed.len(), "other peer"));
+    }
+}
+
+fn release(peer: &api::PeerStatus) -> String {
+    if peer.release.is_empty() { "-".into() } else { brief(&peer.release, 20) }
+}
+
+/// The format level, what keeps it from rising, and who is or would be left behind.
+fn levels(status: &api::ClusterStatus) {
+    let (level, highest) = (status.level, status.peers.iter().filter(|it| !it.laptop).map(|it| it.level).max());
+    let machines = |is_laptop: bool, lists: &dyn Fn(u8) -> bool| {
+        let peers = status.peers.iter().filter(|peer| peer.laptop == is_laptop && lists(peer.level));
+        let names = Vec::from_iter(BTreeSet::from_iter(peers.map(|peer| peer.machine.as_str())));
+        (!names.is_empty()).then(|| format!("{} ({})", count(names.len(), if is_laptop { "laptop" } else { "machine" }), brief(&names.join(", "), 200)))
+    };
+    say!("\nThe format level is {level}.");
+    if let Some(servers) = machines(false, &|listed| listed <= level).filter(|_| highest > Some(level)) {
+        say!("It rises after the upgrade of {servers}.");
+        if let Some(laptops) = machines(true, &|listed| listed == level) {
+            say!("Upgrade {laptops} before that, or sync stops there until you do.");
+        }
+    }
+    if let Some(laptops) = machines(true, &|listed| listed < level) {
+        say!("Upgrade {laptops}. Edits are kept there, and sync afterwards.");
     }
 }
 

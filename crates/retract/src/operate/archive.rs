@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use retract_peer::{DocId, Membership, Node};
+use retract_peer::{DocId, Level, Node};
 use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store, Summaries};
 
 use crate::draft::write_whole;
@@ -32,7 +32,7 @@ impl Backup {
         let folder = Folder::read_only(&self.dir)?;
         super::peer::allow_many_open_files();
         let blobs = retract_store::read_blobs(&folder)?;
-        ensure!(Membership::of(&blobs) != Membership::Unreadable, retract_peer::StartError::Roster(self.dir));
+        retract_peer::check_readable(&self.dir, &blobs, Level::NEWEST)?;
         let revoked = Node::stored_revocations(&blobs);
         let fill = |file: &File| {
             Ok(retract_store::backup_with_revocations(&folder, &revoked, Node::is_lacking, BufWriter::new(file))?)
@@ -81,9 +81,16 @@ impl Restore {
 }
 
 fn open_store(dir: &Path) -> Result<Store<Folder>> {
-    let (store, found) = Store::open(Folder::lock(dir)?, Options::default()).with_context(|| cannot_use(dir))?;
+    let folder = Folder::lock(dir)?;
+    check_readable(dir, &folder)?;
+    let (store, found) = Store::open(folder, Options::default()).with_context(|| cannot_use(dir))?;
     found.damage.iter().for_each(|damage| eprintln!("{}: {damage}", dir.display()));
     Ok(store)
+}
+
+fn check_readable(dir: &Path, folder: &Folder) -> Result<()> {
+    let blobs = retract_store::read_blobs(folder).with_context(|| cannot_use(dir))?;
+    Ok(retract_peer::check_readable(dir, &blobs, Level::NEWEST)?)
 }
 
 fn cannot_use(dir: &Path) -> String {
@@ -158,6 +165,7 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self) -> Result<()> {
+        check_readable(&self.dir, &Folder::read_only(&self.dir)?)?;
         let verify = || retract_store::verify_with_summaries(&Folder::read_only(&self.dir)?, Node::is_lacking);
         let mut verified = verify()?;
         if self.accept_loss && !verified.problems.is_empty() {

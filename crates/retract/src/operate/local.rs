@@ -129,7 +129,7 @@ impl LocalCluster {
         let folder = |index: usize| dir.join(format!("peer{index}"));
         let is_member = |index: &usize| {
             let blobs = Folder::read_only(&folder(*index)).and_then(|folder| retract_store::read_blobs(&folder));
-            !blobs.is_ok_and(|blobs| Membership::of(&blobs) == Membership::None)
+            !blobs.is_ok_and(|blobs| Membership::of(&blobs, retract_peer::Level::NEWEST) == Membership::None)
         };
         // The folder holds the whole cluster. So if no peer there belongs to one, it is new or restored.
         let member = earlier.iter().copied().find(is_member);

@@ -1,10 +1,11 @@
 //! A peer's settings, which come from flags and from a TOML file with the same names.
 
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use retract_peer::access::Credential;
-use retract_peer::{Config, Transport, Tuning};
+use retract_peer::{Config, Level, Transport, Tuning};
 use serde::Deserialize;
 
 use super::keys::name;
@@ -59,6 +60,14 @@ pub struct Settings {
     /// How long a machine may be down before its documents are copied elsewhere [default: 5m]
     #[arg(long, value_name = "TIME")]
     grace: Option<String>,
+    /// List no format level above this, so that the cluster can still go back to an earlier release [default: the newest]
+    #[arg(long, value_name = "LEVEL")]
+    max_level: Option<NonZeroU8>,
+    // Lets a test upgrade a cluster without a second build. Off because no release could open the folder afterwards. Turn
+    // it on only in a cluster that is thrown away. See journal/format-level.md.
+    #[arg(long, hide = true)]
+    #[serde(skip)]
+    pretend_level: Option<NonZeroU8>,
     /// The least level to log: error, warn, info or debug [default: info]
     #[arg(long, value_name = "LEVEL")]
     log: Option<String>,
@@ -86,6 +95,8 @@ impl Settings {
             plain_http: self.plain_http || file.plain_http,
             memory_mib: self.memory_mib.or(file.memory_mib),
             grace: self.grace.or(file.grace),
+            max_level: self.max_level.or(file.max_level),
+            pretend_level: self.pretend_level,
             log: self.log.or(file.log),
         })
     }
@@ -97,6 +108,8 @@ impl Settings {
     pub fn into_config(self) -> Result<Config> {
         let named = |flag, text: Option<String>| text.map(|text| name(&text).context(flag)).transpose();
         let tuning = self.tuning()?;
+        let newest = self.pretend_level.map_or(Level::NEWEST, |level| Level(level.get()));
+        let level = self.max_level.map_or(newest, |most| newest.min(Level(most.get())));
         let transport = match (self.tls_cert, self.tls_key, self.plain_http) {
             (None, None, false) => Transport::Loopback,
             (None, None, true) => Transport::Plain,
@@ -125,6 +138,7 @@ impl Settings {
             url: self.url,
             transport,
             join: self.join,
+            level,
             tuning,
         })
     }

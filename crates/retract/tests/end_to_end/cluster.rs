@@ -1,9 +1,10 @@
 //! Starts, kills and cuts off real peers, and runs commands against them.
 
+use std::cell::RefCell;
 use std::fmt::Debug;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
 pub use retract_bench::drill::free_address;
@@ -215,6 +216,33 @@ impl Cluster {
         let mut doomed: Vec<_> = peers.into_iter().filter_map(|index| self.peers[index].process.take()).collect();
         doomed.iter_mut().for_each(|process| process.kill().unwrap());
         doomed.iter_mut().for_each(|process| drop(process.wait()));
+    }
+
+    /// SIGTERM, and waits until the peer has ended cleanly.
+    pub async fn stop(&mut self, index: usize) {
+        self.signal(index, rustix::process::Signal::TERM);
+        assert!(self.end_of(index).await.success());
+    }
+
+    /// Waits until the peer ends by itself.
+    pub async fn end_of(&mut self, index: usize) -> ExitStatus {
+        let process = RefCell::new(self.peers[index].process.take().unwrap());
+        eventually(SOON, async || process.borrow_mut().try_wait().unwrap().ok_or("it still runs")).await
+    }
+
+    pub fn log(&self, index: usize) -> String {
+        std::fs::read_to_string(self.peers[index].dir.with_extension("log")).unwrap()
+    }
+
+    /// Waits until the peer's metrics have this line.
+    pub async fn metric(&self, index: usize, line: &str) {
+        let request = || reqwest::Client::new().get(format!("{}/metrics", self.peers[index].url));
+        eventually(SOON, async || {
+            let metrics = request().bearer_auth(self.token("admin")).send().await?.text().await?;
+            anyhow::ensure!(metrics.lines().any(|each| each == line), "no {line} in {metrics}");
+            Ok(())
+        })
+        .await;
     }
 
     /// SIGSTOP: its connections stay open, and nothing answers.

@@ -28,3 +28,4 @@ mod sharing;
 mod slow_links;
 mod startup;
 mod under_faults;
+mod upgrading;

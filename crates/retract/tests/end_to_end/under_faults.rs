@@ -16,7 +16,7 @@ const PEERS: usize = 5;
 const CALM: Duration = CONVERGENCE.saturating_add(Duration::from_secs(2));
 
 /// Parses a command line of `retract-bench` that is aimed at this cluster.
-fn options<T: clap::Args>(cluster: &Cluster, file_flag: &str, rest: &str) -> T {
+pub fn options<T: clap::Args>(cluster: &Cluster, file_flag: &str, rest: &str) -> T {
     #[derive(Parser)]
     struct Line<T: clap::Args> {
         #[command(flatten)]

@@ -1,0 +1,35 @@
+//! Writes a line to the log when the peer's standing in its cluster changes.
+
+use std::time::Duration;
+
+use retract_sync::{Level, Node};
+
+use crate::Shell;
+
+const EVERY: Duration = Duration::from_secs(1);
+
+struct Standing {
+    level: Level,
+    outdated_by: Option<Level>,
+}
+
+impl Standing {
+    fn of(node: &Node) -> Self {
+        Self { level: node.level(), outdated_by: node.outdated_by() }
+    }
+}
+
+pub async fn log(shell: Shell) {
+    let mut before = shell.peek(Standing::of);
+    loop {
+        tokio::time::sleep(EVERY).await;
+        let now = shell.peek(Standing::of);
+        if now.level != before.level {
+            tracing::info!(format_level = now.level.0, "the format level has risen; earlier releases can no longer be used");
+        }
+        if let Some(level) = now.outdated_by.filter(|_| before.outdated_by.is_none()) {
+            tracing::error!(format_level = level.0, "this peer is too old for its cluster; it keeps its edits, and syncs once it is upgraded");
+        }
+        before = now;
+    }
+}
