@@ -80,6 +80,32 @@ def test_scripted_replies(case: dict[str, Any]) -> None:
         assert list(queries) == case["queries"]
 
 
+@contextmanager
+def naming(name: str, fitter: str) -> Iterator[tuple[str, list[bool]]]:
+    """The URL of a peer that names another in each reply, and whether each of its calls was movable."""
+    movable: list[bool] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            movable.append("Retract-Movable" in self.headers)
+            self.send_response(TABLE["replies"][name]["status"])
+            self.send_header("Retract-Elsewhere", fitter)
+            self.end_headers()
+            self.wfile.write(TABLE["replies"][name]["body"].encode())
+
+    with serving(Handler) as url:
+        yield url, movable
+
+
+@pytest.mark.parametrize(("reply", "expected"), [("saved", [True]), ("catching up", [False, True])])
+def test_calls_go_to_the_peer_that_a_reply_names_and_each_moves_once(reply: str, expected: list[bool]) -> None:
+    with naming("saved", "") as (fit, to_fit), naming(reply, fit) as (unfit, to_unfit):
+        client = Client(unfit, "token")
+        assert [outcome(client)[0] for _ in range(2)] == ["saved"] * 2
+    assert (to_unfit, to_fit) == ([True], expected)
+
+
 class NamesTheConnection(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 

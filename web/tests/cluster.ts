@@ -88,9 +88,9 @@ export class Cluster {
   }
 
   /** Resolves once the process is gone. */
-  async kill(index: number): Promise<void> {
+  async kill(index: number, signal: "SIGKILL" | "SIGTERM" = "SIGKILL"): Promise<void> {
     const child = this.children.find(({ pid }) => pid === this.peers[index]!.pid)!;
-    child.kill("SIGKILL");
+    child.kill(signal);
     await once(child, "exit");
   }
 

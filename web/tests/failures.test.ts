@@ -31,6 +31,32 @@ test.for(["SIGKILL", "SIGSTOP"] as const)("typing goes on at another replica aft
   await world.agreeOn(text, doc, tabs);
 });
 
+test("while every peer is restarted in turn, a typist is never without a socket", async () => {
+  const doc = await create();
+  const tabs = await Promise.all([world.open("Ana", 0, { doc }), world.open("Ben", 1, { doc })]);
+  const [ana, ben] = tabs;
+  const sockets: string[] = [];
+  ana.page.on("websocket", (socket) => {
+    socket.on("framereceived", ({ payload }) => String(payload).includes('{"welcome"') && sockets.push("welcomed"));
+    socket.on("close", () => sockets.push("closed"));
+  });
+  await ana.page.reload();
+  await Promise.all([ana.place("by noon"), ben.place("written notice")]);
+  const [hers, his] = [" or when the rain stops", " by recorded post"];
+  for (const peer of [0, 1, 2]) {
+    // The others' heartbeats have to say that they have caught up.
+    await ana.page.waitForTimeout(4000);
+    await Promise.all([ana.type(hers, 15), ben.type(his, 15), world.cluster.kill(peer, "SIGTERM")]);
+    await world.cluster.restart(peer);
+  }
+  await world.agreeOn(
+    CONTRACT.replace("noon", `$&${hers.repeat(3)}`).replace("written notice", `$&${his.repeat(3)}`),
+    doc,
+    tabs,
+  );
+  expect(sockets.join(" ")).toMatch(/^welcomed( welcomed closed){2,3}$/);
+});
+
 test("typing on a train survives a reload and merges with what the office did", async () => {
   const doc = await create();
   const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);

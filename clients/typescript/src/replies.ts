@@ -49,6 +49,10 @@ export type AccessAction = "restrict" | "amend" | "open";
 export type AuthorKind = "person" | "agent" | "admin";
 export type PeerDoubt = "joining" | "alone" | "reading_disk" | "counting_copies" | "other_roster";
 /**
+ * The last three are named once they have lasted for three seconds of four.
+ */
+export type Sickness = "cut_off" | "busy_processor" | "slow_disk" | "bad_link";
+/**
  * Why a call failed. After a 4xx nothing was written. After a 5xx a write may have taken effect: retry by key.
  */
 export type Code =
@@ -70,7 +74,7 @@ export type Code =
   | "cut_off"
   | "unavailable"
   | "internal";
-export type NotReady = "joining" | "cut_off" | "disk_failed" | "draining" | "left" | "twin";
+export type NotReady = "joining" | "cut_off" | "disk_failed" | "draining" | "left" | "twin" | "outdated" | "stopping";
 /**
  * Why some text should be read.
  */
@@ -260,6 +264,10 @@ export interface ClusterStatus {
   at_risk: DocAtRisk[];
   documents: number;
   /**
+   * The format level. It rises once every server lists a higher one, and never falls.
+   */
+  level: number;
+  /**
    * While there is one, the cluster is not safe.
    */
   outsiders: Outsider[];
@@ -332,6 +340,10 @@ export interface PeerStatus {
    */
   lag_ms: number;
   laptop: boolean;
+  /**
+   * The highest format level that it lists. Below the cluster's, it has no link until it is upgraded.
+   */
+  level: number;
   machine: string;
   office: string;
   peer: string;
@@ -339,7 +351,12 @@ export interface PeerStatus {
    * Documents in which this laptop has edits that the servers refuse, since it cannot prove their author.
    */
   refused: number;
+  /**
+   * The number of the release that it last ran. Empty for one from before 0.5.0.
+   */
+  release: string;
   short_of_copies: number;
+  sick: Sickness | null;
   /**
    * Documents that a later release has written to. It cannot serve them until it is upgraded.
    */

@@ -34,6 +34,8 @@ export interface Options {
   // journal/saved-rule.md.
   /** Settles for a write that is on one machine, as on a laptop that is offline. */
   acceptUnsaved?: boolean;
+  /** Waits for a peer that is catching up, in place of going to a replica that it names. */
+  awaitCatchUp?: boolean;
   /** Once this is aborted, calls under way end and no more begin. A write that had left may still take effect. */
   signal?: AbortSignal;
   /** Hears of each change to the peers or their order, for a caller that remembers them. */
@@ -60,6 +62,8 @@ export class Tries {
   isPending = false;
   /** That first peer is to write it without the others, so no other may get it again. */
   alone = false;
+  /** A peer has named others. That moves a call once, since the client may not reach them. */
+  hasMoved = false;
 
   note(url: string, answer: { status: number; reply: Reply } | Lost): void {
     this.isPending ||= !this.cutOff.length && !(answer instanceof Lost) && answer.reply.error?.pending === true;
@@ -240,7 +244,7 @@ export class Transport {
       const attempt = async () =>
         isDown
           ? new Lost("it does not answer", false)
-          : this.#attempt(url, tries.addTo(route), body, probes, { pulse, limit, dueMs });
+          : this.#attempt(url, route, body, tries, probes, { pulse, limit, dueMs });
       const answer = await attempt().catch((error: unknown) => {
         throw unsaved ?? (error instanceof RetractError ? new RetractError(error.message, uncertain) : error);
       });
@@ -260,7 +264,7 @@ export class Transport {
         if (isFinal && answer.status < 500 && answer.status !== 429)
           throw unsaved ?? new Refused(answer.reply.error, uncertain);
         ({ message: cause, retry_after_ms: asked } = answer.reply.error);
-        uncertain ||= body !== undefined && answer.status !== 429;
+        uncertain ||= body !== undefined && answer.status !== 429 && answer.reply.error.code !== "catching_up";
       } else {
         const took = performance.now() - began;
         const earned = Math.ceil(took * PULSE_MARGIN);
@@ -294,7 +298,7 @@ export class Transport {
     }
   }
 
-  async #attempt(url: string, route: string, body: string | undefined, probes: Probes, limits: Limits) {
+  async #attempt(url: string, route: string, body: string | undefined, tries: Tries, probes: Probes, limits: Limits) {
     const { pulse, limit, dueMs } = limits;
     const abort = new AbortController();
     const giveUp = () => abort.abort(new Error("it has gone silent"));
@@ -325,8 +329,11 @@ export class Transport {
       timer = setTimeout(giveUp, ATTEMPT_MS);
     };
     try {
-      const request = { method: body === undefined ? "GET" : "POST", headers: this.#headers, body };
-      const response = await fetch(url + route, { ...request, redirect: "manual", signal: abort.signal });
+      const request = { method: body === undefined ? "GET" : "POST", headers: this.#headersFor(tries), body };
+      const response = await fetch(url + tries.addTo(route), { ...request, redirect: "manual", signal: abort.signal });
+      const fitter = response.headers.get("retract-elsewhere");
+      if (fitter) this.prefer(fitter.split(" "));
+      tries.hasMoved ||= Boolean(fitter);
       return read(url, response.status, await textOf(response, arrived));
     } catch (error) {
       if (error instanceof RetractError) throw error;
@@ -338,6 +345,11 @@ export class Transport {
       waits.forEach(clearTimeout);
       clearTimeout(timer);
     }
+  }
+
+  #headersFor({ hasMoved, inDoubt, cutOff }: Tries): Record<string, string> {
+    const stays = this.#options.awaitCatchUp || this.#options.patienceMs === 0 || hasMoved || inDoubt || cutOff.length;
+    return stays ? this.#headers : { ...this.#headers, "retract-movable": "1" };
   }
 
   /** Never sends the token in the clear where it began with TLS. */

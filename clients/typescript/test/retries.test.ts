@@ -72,6 +72,25 @@ test.for(table.cases)("$peers: $outcome", async ({ peers: scripts, sent, queries
   if (queries) expect(peers.map((peer) => peer.queries)).toEqual(queries);
 });
 
+test.for([
+  ["saved", [true]],
+  ["catching up", [false, true]],
+] as const)("calls go to the peer that a reply names (%s), and each moves once", async ([reply, expected]) => {
+  const naming = async (name: string, fitter: string) => {
+    const [{ status, body }, movable] = [table.replies[name]!, [] as boolean[]];
+    const url = await listen((request, response) => {
+      if (request.method === "POST") movable.push("retract-movable" in request.headers);
+      response.writeHead(status, { "retract-elsewhere": fitter }).end(body);
+    });
+    return { url, movable };
+  };
+  const fit = await naming("saved", "");
+  const unfit = await naming(reply, fit.url);
+  const document = new Client(unfit.url, "token").document("d");
+  for (const title of ["Terms", "Rules"]) await document.rename(title);
+  expect([unfit.movable, fit.movable]).toEqual([[true], expected]);
+});
+
 test("a page is told of each change to the order of peers, and can set it", async () => {
   const [a, b] = [(await scripted(["hangs up"])).url, (await scripted(["saved"])).url];
   const orders: (readonly string[])[] = [];

@@ -29,6 +29,8 @@ pub enum NotReady {
     Twin,
     /// The cluster's format level is above those that it lists, so it has no link until it is upgraded.
     Outdated,
+    /// It is handing its clients on, and then ends.
+    Stopping,
 }
 
 /// What the caller's token allows, and which peer answered.
@@ -163,6 +165,24 @@ pub struct PeerStatus {
     #[serde(default)]
     #[schema(required = true)]
     pub level: u8,
+    /// Why it keeps its clients waiting, although it answers.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub sick: Option<Sickness>,
+}
+
+/// The last three are named once they have lasted for three seconds of four.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Sickness {
+    /// It reaches no other machine.
+    CutOff,
+    /// Its timers go off 50 ms late.
+    BusyProcessor,
+    /// Its commits take 50 ms.
+    SlowDisk,
+    /// Its round trips to most machines take 50 ms more than they can.
+    BadLink,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -69,6 +69,7 @@ mod common;
 mod docs;
 mod edits;
 mod error;
+pub mod headers;
 pub mod limits;
 pub mod live;
 mod reverts;

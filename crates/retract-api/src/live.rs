@@ -43,6 +43,8 @@ pub enum ClientMessage {
 pub enum PeerMessage {
     Welcome(Box<Welcome>),
     Elsewhere(Elsewhere),
+    /// This peer will close the connection in a second. Connect to one of these, and keep this one until its welcome.
+    Leaving(Elsewhere),
     Opened(Opened),
     Change(Change),
     Saved(Saved),
@@ -101,6 +103,11 @@ pub struct Hello {
     /// Each answer also has `own` and `rest`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub exact: bool,
+    // Spares a client the wait for a peer that has just started. Off because the client must be able to reach other peers.
+    // Turn it on for the first try of a connection, as the shipped clients do. See journal/handing-on.md.
+    /// A peer that is catching up or leaving may answer `elsewhere`, if it knows a fitter replica.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub movable: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -121,7 +128,7 @@ pub struct Welcome {
     pub unsaved_ms: u64,
 }
 
-/// This peer has stopped holding the document. Connect again, to any peer.
+/// Other peers serve the document better than this one. Connect again, to one of these or to any other peer.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Elsewhere {
     pub replicas: Vec<Replica>,

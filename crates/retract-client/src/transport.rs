@@ -1,5 +1,6 @@
 //! Sends one request until a peer answers it.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -67,6 +68,21 @@ pub(crate) struct Terms {
     pub sending: Duration,
     /// How long the peer may rightly wait before it answers.
     pub wait: Duration,
+}
+
+/// Whether a call would rather go to another replica than wait for one that is catching up. It moves once, since the client
+/// may not reach the peers that are named.
+#[derive(Default)]
+pub(crate) struct Movable(AtomicBool);
+
+impl Movable {
+    pub fn holds(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub fn end(&self) {
+        self.0.store(false, Ordering::Relaxed);
+    }
 }
 
 struct Answer<T> {
@@ -224,6 +240,16 @@ impl Transport {
         }
     }
 
+    /// Puts first the peers that one has named in its own place.
+    pub fn follow(&self, fitter: &[String]) {
+        self.learn(fitter.iter());
+        fitter.iter().rev().for_each(|url| self.prefer(url));
+    }
+
+    pub fn movable(&self) -> Movable {
+        Movable((!self.fixed && !self.patience.is_zero()).into())
+    }
+
     /// Moves a peer to the back of the order.
     pub fn demote(&self, url: &str) {
         self.urls().sort_by_key(|each| each == url);
@@ -236,7 +262,9 @@ impl Transport {
         }
         let (sending, writes) = (PER_BYTE * request.body.len() as u32, request.method != Method::GET);
         let terms = Terms { writes, sending, wait: request.wait.unwrap_or_default().max(USUAL_WAIT) };
-        let first: Answer<T> = self.persist(terms, |url, read, tries| self.attempt(url, read, &request, tries)).await?;
+        let movable = self.movable();
+        let first: Answer<T> =
+            self.persist(terms, |url, read, tries| self.attempt(url, read, &request, tries, &movable)).await?;
         if !first.unsaved || first.is_alone {
             return Ok(first.reply);
         }
@@ -244,7 +272,7 @@ impl Transport {
         let has_waited = request.wait.is_none_or(|wait| wait >= USUAL_WAIT);
         let Some(other) = self.better_than(&first.url, has_waited).await else { return Ok(first.reply) };
         let read = Progress::default();
-        let second = self.attempt(other, read.clone(), &request, api::Tries { resent: true, alone: false });
+        let second = self.attempt(other, read.clone(), &request, api::Tries { resent: true, alone: false }, &movable);
         match read.unless_quiet(terms.wait + OVERDUE + sending, second).await {
             Some(Ok(Answer { reply, url, unsaved: false, .. })) => {
                 self.prefer(&url);
@@ -421,6 +449,7 @@ impl Transport {
         read: Progress,
         request: &Request,
         tries: api::Tries,
+        movable: &Movable,
     ) -> Result<Answer<T>> {
         self.check_trust(&url)?;
         let is_alone = tries.alone || self.is_alone;
@@ -431,10 +460,13 @@ impl Transport {
         let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token))
             .map_err(|_| Error::Invalid("the token holds characters that no token has".into()))?;
         bearer.set_sensitive(true);
-        let headers = HeaderMap::from_iter([
+        let mut headers = HeaderMap::from_iter([
             (AUTHORIZATION, bearer),
             (CONTENT_TYPE, HeaderValue::from_static("application/json")),
         ]);
+        if movable.holds() && !tries.resent {
+            headers.insert(api::headers::MOVABLE, HeaderValue::from_static("1"));
+        }
         let (method, body) = (request.method.clone(), request.body.clone());
         let mut response: Response = match &self.handler {
             Some(handler) => {
@@ -448,6 +480,10 @@ impl Transport {
                 call.send().await.map_err(|error| Error::lost(&url, &error))?
             }
         };
+        if let Some(Ok(fitter)) = response.headers().get(api::headers::ELSEWHERE).map(HeaderValue::to_str) {
+            self.follow(&Vec::from_iter(fitter.split_whitespace().map(String::from)));
+            movable.end();
+        }
         if !response.status().is_success() {
             return Err(refusal(&url, response).await);
         }

@@ -118,3 +118,33 @@ async fn scripted_replies_end_as_for_every_client() {
         assert!(case["sent"].is_null() || case["sent"] == json!(bodies.each_ref().map(Vec::len)), "{case}: {bodies:?}");
     }
 }
+
+/// A peer that gives every call this reply, naming another. Returns its URL, and whether each call was movable.
+fn naming(status: u16, body: &'static str, fitter: &str) -> (String, Receiver<bool>) {
+    let (listener, (sender, calls)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let reply = format!("HTTP/1.1 {status} X\r\nconnection: close\r\nretract-elsewhere: {fitter}\r\n\r\n{body}");
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            let head =
+                Vec::from_iter(BufReader::new(&stream).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+            if head.first().is_some_and(|line| !line.contains("/health")) {
+                sender.send(head.iter().any(|line| line.starts_with("retract-movable"))).unwrap();
+            }
+            stream.write_all(reply.as_bytes()).ok();
+        }
+    });
+    (url, calls)
+}
+
+#[tokio::test]
+async fn calls_go_to_the_peer_that_a_reply_names_and_each_moves_once() {
+    const PINS: &str = r#"{"docs":[]}"#;
+    for ((status, body), expected) in [((200, PINS), &[true][..]), (CATCHING_UP.unwrap(), &[false, true])] {
+        let fit = naming(200, PINS, "");
+        let unfit = naming(status, body, &fit.0);
+        let client = Client::new([&unfit.0], "token").unwrap();
+        client.pins().await.and(client.pins().await).unwrap();
+        assert_eq!([unfit, fit].map(|(_, calls)| Vec::from_iter(calls.try_iter())), [&[true], expected]);
+    }
+}

@@ -89,7 +89,9 @@ pub enum StartError {
     Store(PathBuf, retract_store::Error),
     #[error("cannot read the roster in {0}; a later release may have written it, so start that one")]
     Roster(PathBuf),
-    #[error("{0} is at format level {1}, and this program lists levels up to {2}; use a later release, with no lower max-level")]
+    #[error(
+        "{0} is at format level {1}, and this program lists levels up to {2}; use a later release, with no lower max-level"
+    )]
     Level(PathBuf, Level, Level),
     #[error("the laptop's credential is unusable: {0}")]
     Laptop(#[from] Denied),

@@ -22,6 +22,7 @@ pub async fn run(shell: Shell, rhythm: Arc<Rhythm>, mut completions: UnboundedRe
         tokio::select! {
             biased;
             () = &mut alarm => {
+                shell.drive(|node, now| node.note_timer(now, alarm.deadline().elapsed().as_millis() as u64));
                 shell.drive(|node, now| node.handle_tick(now));
                 let now = shell.now();
                 if now.steady_ms >= chores_ms {

@@ -10,12 +10,12 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use retract_service::Pattern;
-use retract_sync::Node;
+use retract_sync::{Ailment, Node};
 
 use crate::{Shell, now_ms};
 
@@ -102,6 +102,11 @@ fn register_gauges(registry: &mut Registry, node: &Node) {
         ("listed_format_level", "The highest that it lists", node.release().level.0.into()),
         ("outdated_members", "Members that have no link until they are upgraded", outdated as u64),
         ("links", "Open links to other peers", status.links),
+        (
+            "fit_neighbours",
+            "Servers that it could hand its clients on to, up to three",
+            node.fit_servers().len() as u64,
+        ),
         ("unreachable_peers", "Neighbours that cannot be reached", status.unreachable.len() as u64),
         ("documents", "Documents on this disk", status.documents),
         ("loaded_documents", "Documents in memory", status.loaded),
@@ -116,6 +121,17 @@ fn register_gauges(registry: &mut Registry, node: &Node) {
     for (name, help, value) in counts {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
+    let sick = Family::<_, Gauge>::default();
+    let causes = [
+        ("cut_off", Ailment::CutOff),
+        ("busy_processor", Ailment::BusyProcessor),
+        ("slow_disk", Ailment::SlowDisk),
+        ("bad_link", Ailment::BadLink),
+    ];
+    for (cause, ailment) in causes {
+        sick.get_or_create(&[("cause", cause)]).set((status.ailment == Some(ailment)).into());
+    }
+    registry.register("sick", "1 while this peer keeps its clients waiting for that cause", sick);
     let ages = [
         ("oldest_unsaved_seconds", "Age of the oldest unsaved change", status.oldest_unsaved_ms),
         ("lag_seconds", "How long this peer has been behind", status.lag_ms),

@@ -34,7 +34,7 @@ const WORKERS: usize = 2;
 /// which the runtime's 61 would cut into pieces with a commit each.
 const TURN_POLLS: u32 = 2_048;
 
-/// A running peer. Dropping it stops it cleanly.
+/// A running peer. Dropping it hands its clients on, and stops it cleanly.
 pub struct Peer {
     profile: Profile,
     stop: Option<oneshot::Sender<()>>,
@@ -64,16 +64,20 @@ impl Peer {
                 .on_thread_start(yield_to_typing)
                 .build();
             runtime.expect("the system can start a runtime").block_on(async {
-                let (shell, completions) = match assemble(config, pages).await {
+                let (shell, service, completions) = match assemble(config, pages).await {
                     Ok(assembled) => assembled,
                     Err(error) => return drop(report.send(Err(error))),
                 };
                 report.send(Ok(shell.profile().clone())).ok();
                 // As a task, the driver takes its turn after those that were ready before it.
                 let mut driver = tokio::spawn(driver::run(shell.clone(), rhythm, completions));
+                let handed_on = async {
+                    stopped.await.ok();
+                    service.hand_clients_on().await;
+                };
                 tokio::select! {
                     ended = &mut driver => std::panic::resume_unwind(ended.expect_err("it never ends").into_panic()),
-                    _ = stopped => driver.abort(),
+                    () = handed_on => driver.abort(),
                 }
                 shell.with(|node, now| node.prepare_to_stop(now));
                 shell.flush();
@@ -131,7 +135,7 @@ pub(crate) fn take_short_slices(nicer: i32) {
 async fn assemble(
     config: Config,
     pages: impl FnOnce(&str, Router) -> Router,
-) -> Result<(Shell, UnboundedReceiver<Vec<Completion>>), StartError> {
+) -> Result<(Shell, Service, UnboundedReceiver<Vec<Completion>>), StartError> {
     let laptop = config.credential.laptop_token();
     let in_folder = |error| StartError::Store(config.dir.clone(), error);
     let folder = lock(&config.dir).await.map_err(in_folder)?;
@@ -155,7 +159,8 @@ async fn assemble(
         (Clock::start(config.clock_error_ms), Metrics::new(), Secure::new(&config.credential)?);
     let (seed, key_mark) = (u64::from_le_bytes(random()), config.credential.key_mark());
     let release = Release { level: config.level, ..Release::this() };
-    let settings = retract_sync::Config { me: profile, join: config.join, key_mark, release, seed, tuning: config.tuning };
+    let settings =
+        retract_sync::Config { me: profile, join: config.join, key_mark, release, seed, tuning: config.tuning };
     let documents = recovered.docs.len();
     let mut node = Node::new(clock.now(), settings, recovered);
     let profile = node.profile().clone();
@@ -185,12 +190,12 @@ async fn assemble(
 
     let scrape = axum::routing::get(metrics::scrape).with_state(shell.clone());
     let service = Service::new(shell.1.clone());
-    let api = net::api::router(service, |api| pages(&shell.profile().url, api).route("/metrics", scrape));
+    let api = net::api::router(service.clone(), |api| pages(&shell.profile().url, api).route("/metrics", scrape));
     if let Some(listener) = listener {
         tokio::spawn(net::serve_peers(shell.clone(), listener, secure, api.clone()));
     }
     tokio::spawn(http.serve(api.layer(axum::middleware::from_fn_with_state(shell.clone(), metrics::time_request))));
-    Ok((shell, completions))
+    Ok((shell, service, completions))
 }
 
 /// Whether a program that lists the levels up to this one may use the folder that has these values.

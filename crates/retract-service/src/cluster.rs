@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use retract_api::{ClusterStatus, Code, DocAtRisk, Me, Outsider, PeerDoubt, PeerStatus, Pins, Read, Write};
+use retract_api::{ClusterStatus, Code, DocAtRisk, Me, Outsider, PeerDoubt, PeerStatus, Pins, Read, Sickness, Write};
 use retract_sync::{
-    DocId, Doubt, MIN_REPLICAS, Member, MemberState, Need, Node, Outcome, PeerId, Query, Status, Survey,
+    Ailment, DocId, Doubt, MIN_REPLICAS, Member, MemberState, Need, Node, Outcome, PeerId, Query, Status, Survey,
 };
 
 use super::extract::{Body, Caller, Name, Reply, parse_doc, wait_ms};
@@ -111,6 +111,12 @@ fn peer_status(member: &Member, status: Option<&Status>, doubt: Option<Doubt>) -
         damaged: figure(|status| status.damaged),
         unreadable: figure(|status| status.unreadable),
         disk_failure: status.and_then(|status| status.disk_failure.clone()),
+        sick: status.and_then(|status| status.ailment).map(|ailment| match ailment {
+            Ailment::CutOff => Sickness::CutOff,
+            Ailment::BusyProcessor => Sickness::BusyProcessor,
+            Ailment::SlowDisk => Sickness::SlowDisk,
+            Ailment::BadLink => Sickness::BadLink,
+        }),
         doubt: doubt.and_then(|doubt| match doubt {
             Doubt::Joining => Some(PeerDoubt::Joining),
             Doubt::Alone => Some(PeerDoubt::Alone),

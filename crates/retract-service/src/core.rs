@@ -155,7 +155,10 @@ impl Core {
                     None => rooms.done(node, now, ticket, result),
                 },
                 Action::Changed(changed) => rooms.changed(node, now, changed),
-                Action::Moved { doc } => rooms.moved(node, doc),
+                Action::Moved { doc } => {
+                    rooms.moved(node, doc);
+                    crate::steering::follow_move(self, node, doc);
+                }
                 Action::Reloaded { doc } => rooms.dismiss(doc),
                 Action::Presence { doc, bytes, .. } => rooms.presence(doc, &bytes),
                 Action::Revoked => {

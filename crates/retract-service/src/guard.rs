@@ -14,7 +14,7 @@ use super::failure::{Failure, Result};
 use super::message::{Payload, Response, payload};
 use super::pace::Held;
 use super::router::Route;
-use super::{Api, relay};
+use super::{Api, relay, steering};
 
 /// A sender that pauses for this long in the middle of a body is given up.
 const BODY_SILENCE: Duration = Duration::from_secs(30);
@@ -63,6 +63,9 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
         check_values(&body)?;
         // The caller's turn and the body can both be long in coming.
         api.core.recheck(&caller.0)?;
+        if let Some(refusal) = steering::turn_call_away(&api.core, &parts) {
+            return Ok(refusal);
+        }
         if let Some(response) = relay::pass_on(api, &parts, &body).await? {
             return Ok(response);
         }

@@ -40,6 +40,7 @@ mod sharing;
 mod since;
 mod spec;
 mod spelling;
+mod steering;
 mod sweeps;
 mod taken_back;
 #[cfg(test)]

@@ -15,6 +15,7 @@ pub(super) async fn health(api: Api) -> Result<Reply<Health>> {
     let reason = hindrance.map(|hindrance| match hindrance {
         Hindrance::Twin => NotReady::Twin,
         Hindrance::Outdated => NotReady::Outdated,
+        Hindrance::Stopping => NotReady::Stopping,
         Hindrance::Joining => NotReady::Joining,
         Hindrance::DiskFailed => NotReady::DiskFailed,
         Hindrance::Left => NotReady::Left,

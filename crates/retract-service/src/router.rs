@@ -13,7 +13,7 @@ use crate::failure::{Failure, Result};
 use crate::host::Task;
 use crate::message::{IntoResponse, Payload, Request, Response};
 use crate::pace::Pace;
-use crate::{Api, Core, guard, routes};
+use crate::{Api, Core, guard, routes, steering};
 
 /// How long the rest of a refused body is read and thrown away.
 const LINGER: Duration = Duration::from_secs(10);
@@ -51,6 +51,7 @@ static PATHS: LazyLock<matchit::Router<Vec<Route>>> = LazyLock::new(|| {
 #[derive(Clone)]
 pub struct Service {
     api: Api,
+    calls: Arc<steering::Calls>,
 }
 
 impl Service {
@@ -63,13 +64,18 @@ impl Service {
                 pauses: Arc::default(),
                 core,
             },
+            calls: Arc::default(),
         }
     }
 
     pub async fn answer(&self, request: Request) -> Response {
         let (parts, mut body) = request.into_parts();
         let waits_to_send = parts.headers.contains_key(header::EXPECT);
-        let response = self.route(parts, &mut body).await;
+        let (_call, advice) = (self.calls.begin(), steering::advice(&self.api.core, &parts));
+        let mut response = self.route(parts, &mut body).await;
+        if let Some(urls) = advice {
+            response.headers_mut().insert(retract_api::headers::ELSEWHERE, urls);
+        }
         self.finish(response, body, waits_to_send)
     }
 
@@ -84,8 +90,14 @@ impl Service {
     {
         let (parts, mut body) = request.into_parts();
         let waits_to_send = parts.headers.contains_key(header::EXPECT);
+        let _call = self.calls.begin();
         let response = guard::guard_mcp(&self.api, parts, &mut body, serve).await.into_response();
         self.finish(response, body, waits_to_send)
+    }
+
+    /// Comes before a clean stop, and takes a few seconds at most. The peer has to work on meanwhile.
+    pub async fn hand_clients_on(&self) {
+        steering::stop(&self.api.core, &self.calls).await;
     }
 
     /// Deals with what a refusal has left unread of its request's body.

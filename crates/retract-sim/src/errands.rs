@@ -59,6 +59,24 @@ impl World {
     }
 }
 
+impl Sim {
+    /// SIGTERM: the peer hands its clients on, and ends.
+    pub async fn stop_cleanly(&self, peer: usize) {
+        let (end, ended) = oneshot::channel::<()>();
+        let task = |service: retract_service::Service| async move {
+            service.hand_clients_on().await;
+            drop(end);
+        };
+        let is_running =
+            self.world().peers[peer].process.as_ref().map(|it| it.spawn(Box::pin(task(it.service.clone()))));
+        if is_running.is_some() {
+            self.world().set_ill(peer, true);
+            ended.await.ok();
+            self.world().stop(peer, false);
+        }
+    }
+}
+
 /// A request that a peer passes on.
 pub(crate) struct Errand {
     pub peers: Vec<PeerId>,

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use futures_channel::mpsc;
 use futures_util::StreamExt;
-use retract_api::live::{Patch, PeerMessage};
+use retract_api::live::{Elsewhere, Patch, PeerMessage};
 use retract_check::{self as check, Outcome};
 use retract_sync::DocId;
 use retract_text::ChangeId;
@@ -25,6 +25,8 @@ pub(crate) struct Editor {
     doc: DocId,
     socket: Option<Socket>,
     moves: usize,
+    /// The peer that the last one has named.
+    advice: Option<usize>,
     pub mirror: Vec<char>,
     pub version: String,
     pub run: Option<String>,
@@ -70,6 +72,7 @@ impl Editor {
             doc,
             socket,
             moves: 0,
+            advice: None,
             mirror,
             version,
             run,
@@ -79,7 +82,9 @@ impl Editor {
             ended,
             is_broken: false,
         };
-        editor.dial(entry).await?;
+        if editor.dial(entry).await.is_none() {
+            editor.dial(editor.advice?).await?;
+        }
         Some(editor)
     }
 
@@ -91,6 +96,10 @@ impl Editor {
         self.socket.is_some()
     }
 
+    pub fn is_asked_to_move(&self) -> bool {
+        self.advice.is_some()
+    }
+
     /// Whether the mirror holds all of this editor's edits.
     pub fn is_answered(&self) -> bool {
         self.unsaved.iter().all(|edit| edit.id.is_some()) && self.moves == 0
@@ -98,6 +107,7 @@ impl Editor {
 
     async fn dial(&mut self, entry: usize) -> Option<()> {
         let (sim, dialled_us) = (self.client.sim.clone(), self.client.sim.now());
+        let movable = self.advice.take().is_none();
         let (pipe, to_peer, from_peer) = Pipe::new([40, 1_500, usize::MAX][sim.draw(0..3) as usize]);
         let mut request = self.client.encode(&Request::get_in(self.doc, "/live"));
         request.extensions_mut().insert(pipe);
@@ -107,8 +117,9 @@ impl Editor {
         self.socket =
             Some(Socket { to_peer, from_peer, partial: Vec::new(), peer: entry, is_welcome: false, dialled_us });
         let (since, stale) = (Some(&self.version).filter(|it| !it.is_empty()), sim.world().peers[entry].is_laptop());
+        let (token, sparse) = (&*self.client.token, sim.chance(0.5));
         self.say(
-            json!({"hello": {"token": *self.client.token, "since": since, "stale": stale, "sparse": sim.chance(0.5)}}),
+            json!({"hello": {"token": token, "since": since, "stale": stale, "sparse": sparse, "movable": movable}}),
         );
         self.listen_for(2 * SECOND, |editor| editor.socket.as_ref().is_some_and(|socket| socket.is_welcome)).await
     }
@@ -139,14 +150,16 @@ impl Editor {
     /// Follows the document until `deadline`, and moves on if its peer fails or, now and then, for no reason.
     pub async fn follow(&mut self, deadline: u64) {
         let sim = self.client.sim.clone();
-        while self.hear(deadline).await {}
+        while !self.is_asked_to_move() && self.hear(deadline).await {}
+        // The old peer goes on with what it was sent, while the new one gets the same.
+        let _old = self.advice.and_then(|_| self.hang_up());
         let is_overdue = self.unsaved.front().is_some_and(|first| sim.now() > first.sent_us + SECOND);
         if is_overdue || sim.chance(0.05) {
             self.hang_up();
         }
         while self.socket.is_none() && self.moves < MOVES {
             self.moves += 1;
-            if self.dial(self.client.any_server()).await.is_some() {
+            if self.dial(self.advice.unwrap_or_else(|| self.client.any_server())).await.is_some() {
                 self.resend();
             }
         }
@@ -177,8 +190,9 @@ impl Editor {
         }
     }
 
-    fn hang_up(&mut self) {
-        let Some(socket) = self.socket.take() else { return };
+    /// The connection ends when the result is dropped.
+    fn hang_up(&mut self) -> Option<Socket> {
+        let socket = self.socket.take()?;
         for index in (0..self.unsaved.len()).filter(|_| socket.is_welcome) {
             let edit = &mut self.unsaved[index];
             edit.first_id = edit.first_id.take().or(edit.id.take());
@@ -186,6 +200,7 @@ impl Editor {
             let (n, sent_us) = (edit.n, edit.sent_us);
             self.end(n, sent_us, socket.peer, Outcome::Unknown);
         }
+        Some(socket)
     }
 
     fn end(&mut self, n: u64, sent_us: u64, peer: usize, outcome: Outcome) {
@@ -288,9 +303,19 @@ impl Editor {
                 // Those behind it must not be sent again, on top of the one before it.
                 self.moves = MOVES;
             }
-            PeerMessage::Error(_) | PeerMessage::Elsewhere(_) => self.hang_up(),
+            PeerMessage::Leaving(fitter) => self.heed(&fitter, "editors that were asked to move"),
+            PeerMessage::Elsewhere(fitter) if self.socket.as_ref().is_some_and(|socket| !socket.is_welcome) => {
+                self.heed(&fitter, "editors that were turned away");
+                self.hang_up();
+            }
+            PeerMessage::Error(_) | PeerMessage::Elsewhere(_) => _ = self.hang_up(),
             _ => {}
         }
+    }
+
+    fn heed(&mut self, fitter: &Elsewhere, counted: &'static str) {
+        self.client.sim.world().count(counted, 1);
+        self.advice = Some(name(fitter.replicas[0].peer.trim_start_matches('p')));
     }
 
     /// A change in the middle of a sparse row has no version.

@@ -144,7 +144,8 @@ impl World {
 
     /// Says whether both ends want the link.
     fn exchange_greetings(&mut self, ends: [usize; 2]) -> bool {
-        let said = ends.map(|end| (self.peers[end].credential(), self.peers[end].process_mut().core.peek(Node::greeting)));
+        let said =
+            ends.map(|end| (self.peers[end].credential(), self.peers[end].process_mut().core.peek(Node::greeting)));
         let hear = |(end, (from, greeting)): (usize, &(_, _))| {
             self.peers[end].process_mut().core.with(|node, now| node.handle_greeting(now, from, *greeting)).is_ok()
         };

@@ -10,7 +10,9 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use retract_service::{Clock, Core, Service, Task};
 use retract_store::{Completion, Finished, MemoryDisk, Options, Store};
-use retract_sync::{Action, Channel, ClusterId, Config, Credential, DocId, Membership, Node, PeerId, Profile, Release, Time, Tuning};
+use retract_sync::{
+    Action, Channel, ClusterId, Config, Credential, DocId, Membership, Node, PeerId, Profile, Release, Time, Tuning,
+};
 use retract_text::Document;
 
 use crate::copies::Copies;
@@ -379,7 +381,8 @@ impl World {
         let is_linked = |from, connection| process.links.get(&from).is_some_and(|link| link.connection == connection);
         match input {
             Input::Tick if process.tick_at <= self.now => {
-                process.tick_at = u64::MAX;
+                let late_ms = (self.now - std::mem::replace(&mut process.tick_at, u64::MAX)) / MS;
+                process.core.drive(|node, now| node.note_timer(now, late_ms));
                 self.with_node(number, Node::handle_tick);
             }
             Input::PollTasks => {

@@ -86,7 +86,7 @@ impl Node {
 
     /// Whoever is ignored repeats it.
     pub(crate) fn believes(&self, from: PeerId, message: &Message) -> bool {
-        matches!(message, Message::Beat(_) | Message::AskRoster { .. } | Message::Roster { .. })
+        matches!(message, Message::Beat(_) | Message::Shape(_) | Message::AskRoster { .. } | Message::Roster { .. })
             || !self.may_be_twin(from)
     }
 }

@@ -277,7 +277,7 @@ impl Node {
             let watched = self.links.open.contains_key(peer) || self.contacts.absent_ms(*peer, self.now.steady_ms) > 0;
             let failing = watched && !self.is_healthy(*peer) && self.reach(*peer) != Reach::Dialling;
             let far = self.member(*peer).is_none_or(|member| member.profile.office != *office);
-            (failing, far, mix(peer.0 ^ self.me.0.rotate_left(1) ^ doc.scrambled()))
+            (failing, self.says_it_is_unfit(*peer), far, mix(peer.0 ^ self.me.0.rotate_left(1) ^ doc.scrambled()))
         });
         let filling = self.docs.get(&doc).is_some_and(|replica| !replica.state.is_whole() && replica.is_streaming());
         Route { local: replica && !filling && self.disk.failure.is_none(), peers: peers.into_vec() }

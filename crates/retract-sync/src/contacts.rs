@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::addresses::{Whereabouts, address_mark};
+use crate::fitness::Shape;
 use crate::ids::{hash_bytes, mix};
 use crate::links::Link;
 use crate::wire::{Beat, Message};
@@ -346,11 +347,13 @@ impl Node {
             link.wanted_ms = self.now.steady_ms;
         }
         self.links.send(peer, &Message::Beat(beat));
+        self.tell_shape(peer);
     }
 
     pub(crate) fn on_beat(&mut self, from: PeerId, beat: Beat) {
         let Some(link) = self.links.open.get_mut(&from) else { return };
         let previous = std::mem::replace(&mut link.last_beat, beat);
+        link.shape = Shape::WELL;
         if beat.wanted {
             link.wanted_ms = self.now.steady_ms;
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::fitness::Phase;
 use crate::knowledge::Condition;
 use crate::replica::Replica;
 use crate::{Error, Marks, Member, MemberState, Node, PeerId, Status, Time};
@@ -18,6 +19,7 @@ pub enum Hindrance {
     Twin,
     /// The cluster's level is above those that it lists.
     Outdated,
+    Stopping,
     Joining,
     DiskFailed,
     Left,
@@ -33,6 +35,7 @@ impl Node {
         let hindrances = [
             (self.is_twin(), Hindrance::Twin),
             (self.outdated_by().is_some(), Hindrance::Outdated),
+            (self.phase == Phase::Stopping, Hindrance::Stopping),
             (!self.gossip.joined || !self.is_known(self.me), Hindrance::Joining),
             (self.disk.failure.is_some(), Hindrance::DiskFailed),
             (state == MemberState::Left, Hindrance::Left),

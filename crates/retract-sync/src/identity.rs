@@ -96,7 +96,13 @@ impl Node {
         self.roster.get(id).map_or_else(has_room, is_owners)
     }
 
-    pub(crate) fn begin_life(&mut self, profile: Profile, key_mark: KeyMark, release: Release, blobs: &BTreeMap<String, Vec<u8>>) {
+    pub(crate) fn begin_life(
+        &mut self,
+        profile: Profile,
+        key_mark: KeyMark,
+        release: Release,
+        blobs: &BTreeMap<String, Vec<u8>>,
+    ) {
         let stored = stored_id(&self.roster, blobs, &profile);
         let is_new = stored.is_none();
         let parent = stored.and_then(|id| self.member(id)).map(|member| member.life);
@@ -116,10 +122,17 @@ impl Node {
                 let moved = stored.profile != profile;
                 let start = if stored.is_laptop() { Start::Stored } else { Start::Unstored(stored.life.nonce) };
                 let past_visitors = self.past_visitors_after(&stored);
-                let entry = Member { down: false, profile, life, start, past_visitors, release, more, ..stored.clone() };
+                let entry =
+                    Member { down: false, profile, life, start, past_visitors, release, more, ..stored.clone() };
                 if moved || entry < stored { entry.raised(1) } else { entry }
             }
-            None => Member { disk: DiskId(self.random() | 1), life, release, more, ..Member::new(profile, self.now.unix_ms) },
+            None => Member {
+                disk: DiskId(self.random() | 1),
+                life,
+                release,
+                more,
+                ..Member::new(profile, self.now.unix_ms)
+            },
         };
         self.adopt(entry);
     }

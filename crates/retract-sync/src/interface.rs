@@ -312,6 +312,7 @@ pub struct Status {
     pub peer: PeerId,
     pub ready: bool,
     pub disk_failure: Option<String>,
+    pub ailment: Option<crate::Ailment>,
     pub documents: u64,
     /// Documents for which this peer is the first reachable home, so that the counts of all peers add up.
     pub first_home_of: u64,

@@ -14,6 +14,7 @@
 //! | Which servers hold it | | `holders` |
 //! | Which change a key stands for | | `agreement` |
 //! | Which formats are written | | `level` |
+//! | Whether clients would fare better elsewhere | | `fitness`, `vitals` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
 //! | The cluster's time | | `clocks`, `growth` |
@@ -45,6 +46,7 @@ mod drain;
 mod editing;
 mod endings;
 mod exchanges;
+mod fitness;
 mod founding;
 mod gossip;
 mod growth;
@@ -77,6 +79,7 @@ mod status;
 mod summary;
 mod survey;
 mod twins;
+mod vitals;
 mod wire;
 
 pub use access::{Access, AccessAction, AccessChange};
@@ -101,3 +104,4 @@ pub use placement::Ring;
 pub use provenance::{Grant, Notary};
 pub use summary::{MAX_REPLICAS, MIN_REPLICAS, Summary, attribute};
 pub use survey::SURVEY_PAGE;
+pub use vitals::Ailment;

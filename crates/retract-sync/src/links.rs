@@ -7,7 +7,9 @@ use retract_text::{Head, Version};
 use crate::addresses::Whereabouts;
 use crate::anti_entropy::Comparison;
 use crate::bulk::{Bulk, Subject};
+use crate::fitness::{Fitness, Shape};
 use crate::knowledge::Calls;
+use crate::vitals::RoundTrips;
 use crate::wire::{self, Beat, DocMessage, Header, Message, Urgency};
 use crate::{Action, Channel, ClusterId, Credential, DocId, Grant, Level, PeerId, Summary, Tuning};
 
@@ -24,6 +26,7 @@ pub(crate) struct Link {
     pub heard_ms: u64,
     /// The latest round trip, queues included. Until one has been timed, how long the handshake took.
     pub delay_ms: u64,
+    pub round_trips: RoundTrips,
     /// What to add to this peer's clock to get the far end's, as of its last prompt frame's sending.
     far_clock: Option<u16>,
     /// When either end last had a use for the link.
@@ -36,6 +39,7 @@ pub(crate) struct Link {
     pub is_beside: bool,
     pub whereabouts: Whereabouts,
     pub last_beat: Beat,
+    pub shape: Shape,
     pub comparison: Comparison,
     pub calls: Calls,
     /// The proofs of tokens that a laptop last sent, each with what it turned out to show.
@@ -61,6 +65,7 @@ impl Link {
             cluster: None,
             heard_ms: now_ms,
             delay_ms: 0,
+            round_trips: RoundTrips::default(),
             far_clock: None,
             wanted_ms: now_ms,
             round_trip_ms: None,
@@ -68,6 +73,7 @@ impl Link {
             is_beside: false,
             whereabouts: Whereabouts::default(),
             last_beat: Beat::default(),
+            shape: Shape::default(),
             comparison: Comparison::default(),
             calls: Calls::default(),
             grants: BTreeMap::new(),
@@ -103,7 +109,8 @@ impl Link {
 /// How long a message may wait for another to share its frame. Packets are scarcer than CPU time.
 fn patience_ms(message: &Message) -> u64 {
     match message {
-        Message::Beat(_) | Message::Doc(_, DocMessage::Have(_)) => 150,
+        Message::Shape(Shape { fitness: Fitness::Stopping, .. }) => 0,
+        Message::Beat(_) | Message::Shape(_) | Message::Doc(_, DocMessage::Have(_)) => 150,
         Message::Doc(_, DocMessage::Stored { urgency: Urgency::Spare, .. }) => 150,
         Message::BulkReceipt { .. } | Message::Doc(_, DocMessage::Presence(_)) => 30,
         _ => 0,
@@ -125,7 +132,15 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(now_ms: u64, level: Level, tuning: &Tuning) -> Self {
         let (large_bytes, patience_ms) = (tuning.slice_bytes / 4, tuning.patience_ms);
-        Self { open: BTreeMap::new(), now_ms, level, due: BTreeSet::new(), full: VecDeque::new(), large_bytes, patience_ms }
+        Self {
+            open: BTreeMap::new(),
+            now_ms,
+            level,
+            due: BTreeSet::new(),
+            full: VecDeque::new(),
+            large_bytes,
+            patience_ms,
+        }
     }
 
     pub fn level(&self) -> Level {
@@ -205,6 +220,7 @@ impl Links {
             link.far_clock = Some(header.clock.wrapping_sub(clock));
             if let Some(echo) = header.echo {
                 link.delay_ms = (clock.wrapping_sub(echo) as i16).max(0) as u64;
+                link.round_trips.note(self.now_ms, link.delay_ms);
             }
         }
     }

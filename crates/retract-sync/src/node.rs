@@ -12,6 +12,7 @@ use crate::bulk::Subject;
 use crate::clocks::Clocks;
 use crate::contacts::Contacts;
 use crate::endings::Endings;
+use crate::fitness::Phase;
 use crate::founding::Outsiders;
 use crate::gossip::Gossip;
 use crate::holders;
@@ -23,6 +24,7 @@ use crate::requests::Requests;
 use crate::roster::{self, Roster};
 use crate::survey::Surveys;
 use crate::twins::Twins;
+use crate::vitals::Vitals;
 use crate::wire::{self, DocMessage, Message, Stamp};
 use crate::{Action, Config, Counters, DocId, Level, Names, PeerId, Ring, Time, Tuning};
 
@@ -47,6 +49,8 @@ pub struct Node {
     pub(crate) actions: Actions,
     pub(crate) counters: Counters,
     pub(crate) disk: DiskState,
+    pub(crate) phase: Phase,
+    pub(crate) vitals: Vitals,
 
     pub(crate) roster: Roster,
     pub(crate) ring: Ring,
@@ -93,6 +97,8 @@ impl Node {
             actions: Actions::default(),
             counters: Counters::default(),
             disk: DiskState::default(),
+            phase: Phase::default(),
+            vitals: Vitals::default(),
             roster,
             ring: Ring::default(),
             gossip: Gossip::default(),
@@ -227,6 +233,7 @@ impl Node {
     /// Only the disk's actions, for a caller who wants their results before it sends anything.
     pub fn poll_disk(&mut self) -> Option<Request> {
         self.follow_agenda();
+        self.time_commits();
         self.actions.pop_disk()
     }
 
@@ -312,6 +319,7 @@ impl Node {
         self.follow_roster();
         self.review_briefing();
         self.review_clock();
+        self.review_phase();
         self.tick_links();
         self.announce_if_due();
         self.catch_up_some();
@@ -392,6 +400,7 @@ impl Node {
                 Message::BulkReceipt { expected } => self.links.on_receipt(from, expected),
                 Message::Doc(doc, message) => self.dispatch_doc(from, doc, message, encoded),
                 Message::Beat(beat) => self.on_beat(from, beat),
+                Message::Shape(shape) => _ = self.links.open.entry(from).and_modify(|link| link.shape = shape),
                 Message::Compare { stamp, sent_ms, buckets } => self.on_compare(from, stamp, sent_ms, &buckets),
                 Message::Listing(listed) => self.on_listing(from, listed),
                 Message::RollCall { stamp, epoch } => self.on_roll_call(from, stamp, epoch),

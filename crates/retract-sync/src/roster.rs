@@ -204,7 +204,7 @@ impl Roster {
 
     /// Also of a roster that this release cannot read.
     pub fn level_in(bytes: &[u8]) -> Level {
-        if let [FORMAT_WITH_LEVEL.., level, ..] = bytes { Level(*level) } else { Level::default() }
+        if let [FORMAT_WITH_LEVEL..=u8::MAX, level, ..] = bytes { Level(*level) } else { Level::default() }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {

@@ -61,6 +61,7 @@ impl Node {
             peer: self.me,
             ready: self.can_serve(),
             disk_failure: self.disk.failure.clone(),
+            ailment: self.ailment(),
             documents: held().count() as u64,
             first_home_of: tally.first_home_of,
             loaded: self.agenda.index.loaded.len() as u64,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
 use crate::agreement::KeyMessage;
+use crate::fitness::Shape;
 use crate::holders::Rest;
 use crate::knowledge::{Lack, Notices};
 use crate::placement::Epoch;
@@ -96,6 +97,8 @@ pub(crate) enum Message<'a> {
     CompareAlarms {
         digest: u64,
     },
+    /// Follows each `Beat` of a peer that is not [well](Shape::WELL).
+    Shape(Shape),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -17,7 +17,8 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use retract_client::api;
 
-static VERSION: LazyLock<String> = LazyLock::new(|| format!("{} (format level {})", env!("CARGO_PKG_VERSION"), retract_peer::Level::NEWEST));
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} (format level {})", env!("CARGO_PKG_VERSION"), retract_peer::Level::NEWEST));
 
 /// A shared editor for people and agents in which any run of edits can be taken back.
 #[derive(Parser)]

@@ -76,7 +76,8 @@ export class Client {
   /** The keys of writes that may or may not have taken effect, by what they asked for. */
   private readonly inDoubt = new Map<string, { key: string; wasSent: boolean; tries: Tries }>();
   private readonly closing = new AbortController();
-  private readonly options = { acceptUnsaved: true, signal: this.closing.signal };
+  /** The live socket chooses a document's peer, and calls follow it. */
+  private readonly options = { acceptUnsaved: true, awaitCatchUp: true, signal: this.closing.signal };
 
   constructor(
     readonly token: string,

@@ -4,7 +4,7 @@ import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { type Account, learnPeers } from "../account";
 import { type Client, line, messageOf, path } from "../api/client";
-import type { ClusterStatus, Doc, DocAtRisk, Me, PeerDoubt, PeerStatus, Twin } from "../api/types";
+import type { ClusterStatus, Doc, DocAtRisk, Me, PeerDoubt, PeerStatus, Sickness, Twin } from "../api/types";
 import { href } from "../route";
 import { count, list } from "../ui/format";
 import { Icon, Problem, Table } from "../ui/parts";
@@ -22,8 +22,15 @@ const DOUBTS: Record<PeerDoubt, string> = {
   other_roster: "It knows other servers than this peer does.",
 };
 
+const SICKNESSES: Record<Sickness, string> = {
+  cut_off: "Cut off",
+  busy_processor: "Busy processor",
+  slow_disk: "Slow disk",
+  bad_link: "Bad link",
+};
+
 function trouble(peer: PeerStatus): number {
-  return !peer.up || peer.disk_failure || peer.damaged || peer.unreadable || peer.refused
+  return !peer.up || peer.sick || peer.disk_failure || peer.damaged || peer.unreadable || peer.refused
     ? 2
     : peer.unsaved || peer.short_of_copies || peer.behind || peer.doubt || peer.draining
       ? 1
@@ -71,6 +78,7 @@ function Peers({ peers, level }: { peers: PeerStatus[]; level: number }) {
               <span class={`badge ${!peer.up ? "bad" : peer.draining ? "amber" : "good"}`}>
                 {!peer.up ? "Down" : peer.draining ? "Draining" : "Up"}
               </span>
+              {peer.sick && <span class="badge bad">{SICKNESSES[peer.sick] ?? "Sick"}</span>}
               {peer.damaged > 0 && <span class="badge bad">{peer.damaged} damaged</span>}
               {peer.behind > 0 && <span class="badge amber">Behind on {count(peer.behind, "document")}</span>}
               {peer.doubt && <p class="muted">{DOUBTS[peer.doubt] ?? "It cannot vouch for its figures."}</p>}

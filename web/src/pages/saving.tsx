@@ -158,7 +158,9 @@ export function Obstacles({ doc, view }: { doc: LiveDocument; view?: EditorView 
       {obstacle && <Refusal doc={doc} obstacle={obstacle} />}
       {doc.currency.lostChanges.value && <Banner text={DAMAGED} />}
       {doc.currency.needsUpgrade.value && (
-        <Banner text={`Retract on ${doc.safety.machine.value} is too old for the cluster. Your edits are kept there, and sync once it is upgraded.`} />
+        <Banner
+          text={`Retract on ${doc.safety.machine.value} is too old for the cluster. Your edits are kept there, and sync once it is upgraded.`}
+        />
       )}
       {doc.ahead.versions.value.map(([name, own]) => (
         <Behind key={name} {...{ doc, view, name, own }} />

@@ -1,5 +1,6 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import type { Client } from "../api/client";
+import { DIALECT } from "../api/live";
 import { Link } from "./link";
 
 class FakeSocket {
@@ -14,7 +15,10 @@ class FakeSocket {
     FakeSocket.all.push(this);
   }
 
-  send(): void {}
+  readonly sent: unknown[] = [];
+  send(frame: string): void {
+    this.sent.push(JSON.parse(frame));
+  }
   close(): void {
     this.closed = true;
   }
@@ -119,4 +123,36 @@ test("a peer that holds many unsaved edits is given longer, until they are saved
   socket().onmessage!({ data: '{"saved":{"n":51}}' });
   vi.advanceTimersByTime(3400);
   expect(FakeSocket.all).toHaveLength(2);
+});
+
+test("a leaving peer is kept until another has welcomed the editor, and what it says meanwhile is never shown twice", () => {
+  vi.stubGlobal("location", { protocol: "http:" });
+  const say = (from: FakeSocket, message: object) => from.onmessage!({ data: JSON.stringify(message) });
+  const [old, replicas] = [socket(), ["c", "b"].map((peer) => ({ peer, url: `http://${peer}` }))];
+  edit();
+  say(old, { leaving: { replicas } });
+  socket().onopen!();
+  say(old, { change: { n: 1 } });
+  say(socket(), { error: { code: "unavailable" } });
+  socket().onopen!();
+  link.send({ edit: { n: 2, run: "r", base: "v", splices: [] } });
+  say(old, { change: { n: 2 } });
+  expect([old.closed, old.sent.length]).toEqual([false, 2]);
+  say(socket(), { welcome: { replicas } });
+  expect(received.flat()).toEqual([{ leaving: { replicas } }, { change: { n: 1 } }, { welcome: { replicas } }]);
+  expect(FakeSocket.all.filter(({ closed }) => !closed).map(({ url }) => url)).toEqual(["ws://b/v1/live"]);
+});
+
+test("the editor lets itself be sent on once, and then waits for the peer that it reaches", () => {
+  vi.stubGlobal("location", { protocol: "http:" });
+  for (let turn = 0; turn < 2; turn++) {
+    vi.advanceTimersByTime(100);
+    socket().onopen!();
+    link.send({ hello: { token: "t", stale: false, ...DIALECT } });
+    socket().onmessage!({ data: JSON.stringify({ elsewhere: { replicas: [{ url: "http://c" }] } }) });
+  }
+  expect(FakeSocket.all).toMatchObject([
+    { url: "ws://a/v1/live", sent: [{ hello: { movable: true } }] },
+    { url: "ws://c/v1/live", sent: [{ hello: { movable: false } }] },
+  ]);
 });

@@ -4,6 +4,7 @@ import { type Client, healthOf, line, ready } from "../api/client";
 import type { ClientMessage, PeerMessage } from "../api/live";
 import type { Replica } from "../api/types";
 import { Patience } from "./patience";
+import { discard, Frames, socketTo, Successor } from "./successor";
 
 const TICK_MS = 500;
 /** Silence is counted in ticks, not by the clock, so that a busy or sleeping tab blames no peer. */
@@ -42,17 +43,13 @@ export interface Wire {
   readonly exhausted: boolean;
 }
 
-function discard(socket: WebSocket): void {
-  socket.onopen = socket.onclose = socket.onmessage = null;
-  socket.close();
-}
-
 export class Link implements Wire {
   private socket?: WebSocket;
   /** Handshakes under way, by peer. A slow one goes on while the next peer is tried, and the first to end is kept. */
   private readonly dials = new Map<string, { socket: WebSocket; tick: number }>();
-  /** The start of a frame that comes in pieces. */
-  private pieces: string[] = [];
+  private successor?: Successor;
+  /** A peer has sent the tab on since its last good connection. It may not reach those that were named, so it now waits. */
+  private wasSentOn = false;
   private peers: string[];
   /** The replicas on other machines than the present peer's. */
   private others: string[] = [];
@@ -96,7 +93,7 @@ export class Link implements Wire {
     [this.quiet, this.retry] = [0, undefined];
     if (pending && this.ticks - pending.tick < SLOW_TICKS) return;
     if (pending) discard(pending.socket);
-    const socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1${this.route}`);
+    const socket = socketTo(url, this.route);
     this.dials.set(url, { socket, tick: this.ticks });
     socket.onclose = () => {
       this.dials.delete(url);
@@ -106,25 +103,46 @@ export class Link implements Wire {
       this.dials.delete(url);
       this.hangUp();
       // The peers that were tried meanwhile have not failed: the line is slow.
-      [this.socket, this.failures, this.quiet] = [socket, failures, 0];
+      [this.failures, this.quiet] = [failures, 0];
       this.peers.push(...this.peers.splice(0, this.peers.indexOf(url)));
       this.asked = { since: performance.now(), timed: true };
-      socket.onclose = () => this.drop();
-      socket.onmessage = ({ data }: MessageEvent<string>) => this.read(data);
+      this.listenTo(socket);
       this.events.opened();
     };
   }
 
-  /** Nothing until a frame's last piece. */
-  private messagesOf(piece: string): PeerMessage[] {
-    if (piece.startsWith("+")) return (this.pieces.push(piece.slice(1)), []);
-    const frame = this.pieces.splice(0).join("") + piece;
-    return frame.split("\n").flatMap((text) => (text ? [JSON.parse(text) as PeerMessage] : []));
+  private listenTo(socket: WebSocket): void {
+    const frames = new Frames();
+    this.socket = socket;
+    socket.onclose = () => this.drop();
+    socket.onmessage = ({ data }: MessageEvent<string>) => this.read(frames.messagesOf(data));
   }
 
-  private read(piece: string): void {
+  /** Goes to the first of these that welcomes the tab. Until then the present peer serves it. */
+  private handOver([url, ...rest]: string[]): void {
+    if (!url || !this.socket || this.successor) return;
+    const successor: Successor = new Successor(url, this.route, {
+      greet: () => this.events.opened(),
+      welcomed: (messages) => {
+        this.successor = undefined;
+        this.hangUp();
+        this.peers = [...new Set([url, ...this.peers.slice(1), this.peers[0]!])];
+        this.listenTo(successor.socket);
+        this.events.lost();
+        this.read(messages);
+      },
+      failed: () => {
+        this.successor = undefined;
+        discard(successor.socket);
+        for (const messages of successor.held ?? []) this.events.received(messages);
+        this.handOver(rest);
+      },
+    });
+    this.successor = successor;
+  }
+
+  private read(messages: PeerMessage[]): void {
     this.quiet = 0;
-    const messages = this.messagesOf(piece);
     if (this.asked && messages.some(({ welcome, pong }) => welcome ?? pong)) {
       const took = performance.now() - this.asked.since;
       if (this.asked.timed) this.patience.measured(took);
@@ -142,6 +160,7 @@ export class Link implements Wire {
     const { welcome, elsewhere } = messages[0] ?? {};
     if (elsewhere) {
       this.learn(elsewhere.replicas);
+      this.wasSentOn = true;
       return this.drop();
     }
     if (welcome) {
@@ -161,16 +180,19 @@ export class Link implements Wire {
         // The peer has just answered a ping, so its silence means only that the line is full.
         () => undefined,
       );
-    if (messages.length) this.events.received(messages);
+    if (messages.length && !this.successor?.held?.push(messages)) this.events.received(messages);
+    for (const { leaving } of messages) if (leaving) this.handOver(this.learn(leaving.replicas));
   }
 
-  private learn(replicas: Replica[]): void {
+  /** Returns those that the tab can use. */
+  private learn(replicas: Replica[]): string[] {
     // A browser refuses plain connections from a secure page, by throwing.
     const usable = location.protocol === "https:" ? /^https:/ : /^https?:/;
     const urls = replicas.map((replica) => replica.url).filter((url) => usable.test(url));
     // Longest untried first. In the peer's own order, the editor would go back and forth between the first two.
     const inTurn = urls.toSorted((a, b) => this.peers.indexOf(a) - this.peers.indexOf(b));
     this.peers = [...new Set([this.peers[0]!, ...inTurn, ...this.peers])];
+    return urls;
   }
 
   private tick(): void {
@@ -199,6 +221,10 @@ export class Link implements Wire {
 
   send(message: ClientMessage): void {
     if (this.socket?.readyState !== WebSocket.OPEN) return;
+    if ("hello" in message) {
+      const hello = { ...message.hello, movable: !this.successor && !this.wasSentOn };
+      return (this.successor?.socket ?? this.socket).send(JSON.stringify({ hello }));
+    }
     const frame = JSON.stringify(message);
     this.socket.send(frame);
     const { n } = (Object.values(message)[0] ?? {}) as { n?: number };
@@ -224,7 +250,7 @@ export class Link implements Wire {
   }
 
   settle(): void {
-    [this.failures, this.settled] = [0, true];
+    [this.failures, this.settled, this.wasSentOn] = [0, true, false];
   }
 
   drop(pause = 0): void {
@@ -265,9 +291,10 @@ export class Link implements Wire {
     if (this.socket) discard(this.socket);
     for (const { socket } of this.dials.values()) discard(socket);
     this.dials.clear();
+    if (this.successor) discard(this.successor.socket);
     clearTimeout(this.retry);
-    this.socket = this.owed = this.asked = this.retry = undefined;
-    [this.unsaved, this.settled, this.pieces] = [0, false, []];
+    this.socket = this.successor = this.owed = this.asked = this.retry = undefined;
+    [this.unsaved, this.settled] = [0, false];
     this.awaitFrame();
   }
 

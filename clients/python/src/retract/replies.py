@@ -33,10 +33,11 @@ Code = (
     | str
 )
 KeptKind = Literal["not_restored", "already_removed", "not_removed", "stranded"] | str
-NotReady = Literal["joining", "cut_off", "disk_failed", "draining", "left", "twin"] | str
+NotReady = Literal["joining", "cut_off", "disk_failed", "draining", "left", "twin", "outdated", "stopping"] | str
 PeerDoubt = Literal["joining", "alone", "reading_disk", "counting_copies", "other_roster"] | str
 Review = Literal["accepted", "taken_back", "open"] | str
 Settlement = Literal["leave", "remove", "restore", "keep"] | str
+Sickness = Literal["cut_off", "busy_processor", "slow_disk", "bad_link"] | str
 Stake = Literal["number", "negation", "sentence", "words", "form"] | str
 State = Literal["reverted", "restored"] | str
 SweptState = Literal["pending", "reverted", "restored", "failed"] | str
@@ -162,6 +163,9 @@ class PeerStatus:
     refused: int
     disk_failure: str | None
     doubt: PeerDoubt | None
+    release: str
+    level: int
+    sick: Sickness | None
     id: str | None
 
 
@@ -210,6 +214,7 @@ class ClusterStatus:
     at_risk: list[DocAtRisk]
     twins: list[Twin]
     outsiders: list[Outsider]
+    level: int
 
 
 @dataclass(frozen=True)

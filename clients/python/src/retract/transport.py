@@ -64,6 +64,8 @@ class _Tries:
     """That first peer would make the write at the heal, so another's refusal does not end the call."""
     alone: bool = False
     """That first peer is to write it without the others, so no other may get it again."""
+    has_moved: bool = False
+    """A peer has named others. That moves a call once, since the client may not reach them."""
 
     def note(self, url: str, status: int, error: Json) -> None:
         if (code := error.get("code")) == "cut_off":
@@ -137,7 +139,7 @@ class Transport:
 
     def _prefer(self, urls: Sequence[str]) -> None:
         with self._lock:
-            self._urls = sorted(self._urls, key=lambda each: each not in urls)
+            self._urls = sorted(self._urls, key=lambda each: urls.index(each) if each in urls else len(urls))
 
     def _is_ready(self, url: str) -> bool | None:
         try:
@@ -168,7 +170,7 @@ class Transport:
                 is_at_stake = tries.is_told and tried < peers and not (tries.in_doubt or tries.cut_off)
                 if is_at_stake and not (is_fresh or self._answers(url, 2 * PULSE)):
                     raise _Absent("it does not answer")
-                status, reply = self._attempt(url, method, tries.add_to(route), body, pulse, limit, overdue)
+                status, reply = self._attempt(url, method, route, body, tries, pulse, limit, overdue)
             except RetractError as error:
                 raise unsaved or _marked(error, uncertain) from None
             except (HTTPError, TimeoutError) as error:
@@ -195,7 +197,7 @@ class Transport:
                     raise unsaved or _marked(Refused(reply["error"]), uncertain)
                 else:
                     cause, asked = f"{url}: {reply['error']['message']}", reply["error"].get("retry_after_ms", 0) / 1000
-                    uncertain |= body is not None and status != 429
+                    uncertain |= body is not None and status != 429 and reply["error"]["code"] != "catching_up"
             if tries.cut_off and not (tries.in_doubt or tries.alone or asked):
                 # A peer that is not ready could leave the write in doubt, and then none could take it alone.
                 tries.cut_off.append(url)
@@ -222,21 +224,31 @@ class Transport:
         self._last = url, min(most, max(QUICKEST_PULSE, took * PULSE_MARGIN))
 
     def _attempt(
-        self, url: str, method: str, route: str, body: bytes | None, pulse: float, limit: float, overdue: float
+        self,
+        url: str,
+        method: str,
+        route: str,
+        body: bytes | None,
+        tries: _Tries,
+        pulse: float,
+        limit: float,
+        overdue: float,
     ) -> tuple[int, Json]:
-        answer: Future[int] = Future()
+        answer: Future[urllib3.BaseHTTPResponse] = Future()
         parts: list[bytes] = []
         # The limit on connecting also covers sending.
         sending = PER_BYTE * len(body or b"")
         timeout = urllib3.Timeout(connect=CONNECT_TIMEOUT + sending, read=READ_TIMEOUT + sending)
+        stays = not self._patience or tries.has_moved or tries.in_doubt or tries.cut_off
+        headers = self._headers if stays else {**self._headers, "Retract-Movable": "1"}
 
         def send() -> None:
             try:
                 response = self._pool.request(
-                    method, url + route, body, headers=self._headers, timeout=timeout, preload_content=False
+                    method, url + tries.add_to(route), body, headers=headers, timeout=timeout, preload_content=False
                 )
                 parts.extend(response.stream(8192))
-                answer.set_result(response.status)
+                answer.set_result(response)
             except Exception as error:  # noqa: BLE001 - the calling thread raises it
                 answer.set_exception(error)
 
@@ -250,7 +262,12 @@ class Transport:
             # A reply may fill a thin line and leave no room for the health call.
             if not self._answers(url, limit) and not answer.done() and len(parts) == arrived:
                 raise TimeoutError("it has gone silent")
-        return answer.result(), _read(url, answer.result(), b"".join(parts))
+        response = answer.result()
+        if fitter := response.headers.get("Retract-Elsewhere", "").split():
+            self._learn(fitter)
+            self._prefer(fitter)
+            tries.has_moved = True
+        return response.status, _read(url, response.status, b"".join(parts))
 
     def _answers(self, url: str, limit: float) -> bool:
         try:

@@ -41,7 +41,7 @@ impl Mirror {
         match &message {
             _ if self.hello.write_only => return,
             // The session deals with these.
-            PeerMessage::Error(_) | PeerMessage::Elsewhere(_) => return,
+            PeerMessage::Error(_) | PeerMessage::Elsewhere(_) | PeerMessage::Leaving(_) => return,
             PeerMessage::Welcome(welcome) => self.version.clone_from(&welcome.version),
             PeerMessage::Change(change) => self.version.clone_from(&change.version),
             _ => {}

@@ -1,6 +1,7 @@
 //! The live WebSocket: [`Doc::live`](crate::Doc::live) gives one connection, and a [`Session`] outlives its peer.
 
 mod following;
+mod moving;
 mod noting;
 mod patience;
 mod session;

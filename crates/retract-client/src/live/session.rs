@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use retract_api::live::{ClientMessage, Hello, LiveEdit, LiveStep, Open, PeerMessage};
+use retract_api::live::{ClientMessage, Elsewhere, Hello, LiveEdit, LiveStep, Open, PeerMessage, Welcome};
 use tokio::time::sleep;
 
 use super::following::Mirror;
@@ -198,6 +198,7 @@ impl Session {
             // These are the edits that were dropped above.
             Ok(PeerMessage::Error(failure)) if self.adjusted.is_some_and(|last| failure.n > Some(last)) => {}
             Ok(PeerMessage::Error(failure)) => self.recover(failure.error.clone().into()).await?,
+            Ok(PeerMessage::Leaving(fitter)) => Box::pin(self.hand_over(fitter)).await?,
             Ok(_) => {}
             Err(error) => self.recover(error.clone()).await?,
         }
@@ -227,7 +228,7 @@ impl Session {
 
     /// Asks for a sign of life halfway through its patience.
     async fn hear(&mut self) -> Result<PeerMessage> {
-        let (half, read) = (self.half_limit(), self.receiver.read.clone());
+        let (half, read) = (self.half_limit(), self.receiver.incoming.read.clone());
         let left = half.saturating_sub(self.quiet_since.elapsed());
         if let Some(heard) = read.unless_quiet(left, self.receiver.next()).await {
             return heard;
@@ -248,17 +249,31 @@ impl Session {
                 self.doc.avoid(self.receiver.url());
             }
             sleep(error.retry_after().unwrap_or_else(|| self.patience.lost(Instant::now()))).await;
-            let welcome;
-            (welcome, self.sender, self.receiver) = self.doc.live(self.mirror.hello(&self.base)).await?;
-            self.mirror.moved(welcome, error);
-            self.patience.connected(self.receiver.round_trip());
-            self.quiet_since = Instant::now();
-            let messages: Vec<_> = (0..self.unsaved.len()).map(|index| self.message(index)).collect();
-            match self.sender.send(&messages).await {
+            let connection = self.doc.live(self.mirror.hello(&self.base)).await?;
+            match self.resume(connection, error).await {
                 Ok(()) => return Ok(()),
                 Err(again) => error = again,
             }
         }
         Err(error)
+    }
+
+    async fn hand_over(&mut self, fitter: &Elsewhere) -> Result<()> {
+        let hello = self.mirror.hello(&self.base);
+        let Some(connection) = self.receiver.hand_over(&self.doc, fitter, hello).await else { return Ok(()) };
+        let why = retract_api::Error::new(retract_api::Code::Unavailable, "the peer handed its clients on");
+        match self.resume(connection, why.into()).await {
+            Ok(()) => Ok(()),
+            Err(error) => self.recover(error).await,
+        }
+    }
+
+    async fn resume(&mut self, (welcome, sender, receiver): (Welcome, Sender, Receiver), why: Error) -> Result<()> {
+        self.mirror.moved(welcome, why);
+        (self.sender, self.receiver) = (sender, receiver);
+        self.patience.connected(self.receiver.round_trip());
+        self.quiet_since = Instant::now();
+        let messages: Vec<_> = (0..self.unsaved.len()).map(|index| self.message(index)).collect();
+        self.sender.send(&messages).await
     }
 }

@@ -5,16 +5,17 @@ use std::time::{Duration, Instant};
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use reqwest::{StatusCode, header};
-use retract_api::live::{ClientMessage, Hello, PeerMessage, Welcome};
+use retract_api::live::{ClientMessage, Elsewhere, Hello, PeerMessage, Welcome};
 use retract_api::{self as api, Code};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::client::generate_key;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
+use super::moving::Successor;
 use super::noting::Noting;
 use crate::progress::Progress;
-use crate::transport::{Request, Terms, USUAL_WAIT, refusal};
+use crate::transport::{Movable, Request, Terms, USUAL_WAIT, refusal};
 use crate::{Doc, Error, Result};
 
 /// A peer speaks at least every 5 s.
@@ -29,21 +30,26 @@ pub struct Sender {
 }
 
 pub struct Receiver {
+    pub(super) incoming: Incoming,
+    pub(super) successor: Successor,
+    round_trip: Duration,
+}
+
+pub(super) struct Incoming {
     stream: SplitStream<WebSocketStream<Noting>>,
     pub(super) read: Progress,
     url: String,
     frame: Utf8Bytes,
     /// How much of `frame` has been handed out.
     taken: usize,
-    round_trip: Duration,
 }
 
 impl Doc {
-    /// Connects to a replica, whichever peer the client started with. The client fills in `hello.token`.
+    /// Connects to a replica, whichever peer the client started with. The client fills in `token` and `movable`.
     pub async fn live(&self, hello: Hello) -> Result<(Welcome, Sender, Receiver)> {
-        let hello = ClientMessage::Hello(Hello { token: self.transport.token.to_string(), ..hello });
+        let movable = self.transport.movable();
         let terms = Terms { writes: false, sending: Duration::ZERO, wait: USUAL_WAIT };
-        self.transport.persist(terms, |url, read, _| self.greet(url, read, &hello)).await
+        self.transport.persist(terms, |url, read, _| self.connect(url, read, &hello, &movable)).await
     }
 
     /// After a lost connection: tries that peer last from now on.
@@ -51,11 +57,27 @@ impl Doc {
         self.transport.demote(url);
     }
 
-    async fn greet(&self, url: String, read: Progress, hello: &ClientMessage) -> Result<(Welcome, Sender, Receiver)> {
+    async fn connect(
+        &self,
+        url: String,
+        read: Progress,
+        hello: &Hello,
+        movable: &Movable,
+    ) -> Result<(Welcome, Sender, Receiver)> {
+        self.greet(self.upgrade(&url, read).await?, hello.clone(), movable).await
+    }
+
+    pub(super) async fn greet(
+        &self,
+        (mut sender, mut receiver): (Sender, Receiver),
+        hello: Hello,
+        movable: &Movable,
+    ) -> Result<(Welcome, Sender, Receiver)> {
+        let url = receiver.url().to_owned();
         self.transport.check_trust(&url)?;
-        let (mut sender, mut receiver) = self.upgrade(&url, read).await?;
+        let hello = Hello { token: self.transport.token.to_string(), movable: movable.holds(), ..hello };
         let asked = Instant::now();
-        sender.send([hello]).await?;
+        sender.send([&ClientMessage::Hello(hello)]).await?;
         let mut answer = receiver.next().await?;
         receiver.round_trip = receiver.round_trip.min(asked.elapsed());
         // A document that is slow to load outlasts the peer's heartbeat.
@@ -68,16 +90,16 @@ impl Doc {
                 Ok((*welcome, sender, receiver))
             }
             PeerMessage::Elsewhere(elsewhere) => {
-                self.learn(&elsewhere.replicas);
-                self.transport.urls().sort_by_key(|url| !elsewhere.replicas.iter().any(|replica| replica.url == *url));
-                Err(api::Error::new(Code::Unavailable, format!("{url} holds no copy of this document")).into())
+                self.transport.follow(&urls_of(&elsewhere));
+                movable.end();
+                Err(api::Error::new(Code::Unavailable, format!("{url} has named other peers for this document")).into())
             }
             PeerMessage::Error(failure) => Err(failure.error.into()),
             _ => Err(Error::Invalid(format!("{url} did not answer the hello"))),
         }
     }
 
-    async fn upgrade(&self, url: &str, read: Progress) -> Result<(Sender, Receiver)> {
+    pub(super) async fn upgrade(&self, url: &str, read: Progress) -> Result<(Sender, Receiver)> {
         let request = self.transport.http().get(format!("{url}{}", Request::get(&["docs", self.id(), "live"]).path()));
         let request = request
             .header(header::CONNECTION, "upgrade")
@@ -98,11 +120,13 @@ impl Doc {
         let written = Progress::default();
         let socket = Noting { socket, read: read.clone(), written: written.clone() };
         let (sink, stream) = WebSocketStream::from_raw_socket(socket, Role::Client, Some(config)).await.split();
-        Ok((
-            Sender { sink, written, url: url.into() },
-            Receiver { stream, read, url: url.into(), frame: "".into(), taken: 0, round_trip },
-        ))
+        let incoming = Incoming { stream, read, url: url.into(), frame: "".into(), taken: 0 };
+        Ok((Sender { sink, written, url: url.into() }, Receiver { incoming, successor: Successor::None, round_trip }))
     }
+}
+
+pub(super) fn urls_of(fitter: &Elsewhere) -> Vec<String> {
+    fitter.replicas.iter().map(|replica| replica.url.clone()).collect()
 }
 
 impl Sender {
@@ -122,7 +146,7 @@ impl Sender {
 impl Receiver {
     /// The peer at the other end.
     pub fn url(&self) -> &str {
-        &self.url
+        &self.incoming.url
     }
 
     /// The quicker of the two exchanges that made the connection. The first may include a TLS handshake, and the
@@ -130,8 +154,9 @@ impl Receiver {
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }
+}
 
-    /// The next message. Any error ends the connection. Safe to cancel.
+impl Incoming {
     pub async fn next(&mut self) -> Result<PeerMessage> {
         loop {
             let Some(line) = self.frame[self.taken..].split_inclusive('\n').next() else {

@@ -14,7 +14,8 @@ const fn value(text: &'static str) -> HeaderValue {
     HeaderValue::from_static(text)
 }
 
-static API: [(HeaderName, HeaderValue); 4] = [
+static API: [(HeaderName, HeaderValue); 5] = [
+    (header::ACCESS_CONTROL_EXPOSE_HEADERS, value(retract_api::headers::ELSEWHERE)),
     (header::ACCESS_CONTROL_ALLOW_ORIGIN, value("*")),
     (header::CACHE_CONTROL, value("no-store")),
     (header::CONTENT_SECURITY_POLICY, value("default-src 'none'; frame-ancestors 'none'")),
@@ -24,7 +25,7 @@ static API: [(HeaderName, HeaderValue); 4] = [
 static PREFLIGHT: [(HeaderName, HeaderValue); 4] = [
     (header::ACCESS_CONTROL_ALLOW_ORIGIN, value("*")),
     (header::ACCESS_CONTROL_ALLOW_METHODS, value("GET, POST, PUT, DELETE")),
-    (header::ACCESS_CONTROL_ALLOW_HEADERS, value("authorization, content-type")),
+    (header::ACCESS_CONTROL_ALLOW_HEADERS, value("authorization, content-type, retract-movable")),
     (header::ACCESS_CONTROL_MAX_AGE, value("7200")),
 ];
 

@@ -103,7 +103,8 @@ impl Links {
         }
         let asked = Instant::now();
         let theirs = tokio::time::timeout(HANDSHAKE_GAP + began.elapsed(), read_frame(stream, MAX_HELLO)).await??;
-        let theirs: Hello = postcard::from_bytes(&theirs).map_err(|_| mismatch(Mismatch::OtherIsOutdated(Level::FIRST)))?;
+        let theirs: Hello =
+            postcard::from_bytes(&theirs).map_err(|_| mismatch(Mismatch::OtherIsOutdated(Level::FIRST)))?;
         let is_twin = theirs.peer == ours.peer && theirs.start != ours.start;
         if is_twin && laptop.is_some() {
             return Err(refusal("a laptop claims this peer's name"));
@@ -111,7 +112,9 @@ impl Links {
         if !dialled {
             write_frame(stream, &encoded).await?;
         }
-        shell.with(|node, now| node.handle_greeting(now, &credential_of(&laptop), theirs.greeting)).map_err(mismatch)?;
+        shell
+            .with(|node, now| node.handle_greeting(now, &credential_of(&laptop), theirs.greeting))
+            .map_err(mismatch)?;
         if is_twin {
             exchange_claims(shell, stream).await?;
             return Err(refusal("another process has this peer's name; was its folder copied?"));

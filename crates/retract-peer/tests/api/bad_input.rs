@@ -262,7 +262,7 @@ fn the_room_that_frame_headers_claim_counts_against_their_author() {
 #[test]
 fn a_roster_that_cannot_be_read_stops_the_start_and_is_kept() {
     let folder = tempfile::tempdir().unwrap();
-    let (dir, key_file, bytes) = (folder.path().join("peer"), folder.path().join("key"), b"\xff later".to_vec());
+    let (dir, key_file, bytes) = (folder.path().join("peer"), folder.path().join("key"), b"\xff\x01later".to_vec());
     let open = || Store::open(Folder::lock(&dir).unwrap(), Options::default()).unwrap();
     let disk = Folder::lock(&dir).unwrap();
     let (mut store, _) = Store::open(disk.clone(), Options::default()).unwrap();

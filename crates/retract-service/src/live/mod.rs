@@ -31,7 +31,7 @@ use super::extract::Caller;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::{Api, relay};
-use crate::{Core, Response, Task};
+use crate::{Core, Forwarded, Response, Task, steering};
 
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// How long a closing connection gets to take its last lines.
@@ -50,11 +50,12 @@ pub(super) async fn connect(api: Api, parts: Parts) -> Result<Response> {
     {
         return Ok(response);
     }
-    api.core.host().spawn(Box::pin(serve(api.clone(), doc, socket)));
+    let is_relayed = parts.extensions.get::<Forwarded>().is_some();
+    api.core.host().spawn(Box::pin(serve(api.clone(), doc, is_relayed, socket)));
     Ok(accepted)
 }
 
-async fn serve(api: Api, doc: Result<DocId>, socket: Task<Option<Socket>>) {
+async fn serve(api: Api, doc: Result<DocId>, is_relayed: bool, socket: Task<Option<Socket>>) {
     let Some(Socket { outbox, mut frames }) = socket.await else { return };
     frames.await_hello(api.pace.strangers());
     let read = async {
@@ -65,7 +66,13 @@ async fn serve(api: Api, doc: Result<DocId>, socket: Task<Option<Socket>>) {
         };
         let first = socket::text(&first)?;
         let (hello, rest) = first.split_once('\n').unwrap_or((first, ""));
-        let (handle, hello) = greet(api.clone(), doc?, hello).await?;
+        let (doc, (caller, hello)) = (doc?, greet(&api, hello).await?);
+        if !is_relayed && let Some(elsewhere) = api.core.peek(|node| steering::turn_hello_away(node, doc, &hello)) {
+            outbox.close(&elsewhere);
+            return Ok(());
+        }
+        let read = Read { stale: hello.stale, unit: hello.unit, ..Read::default() };
+        let handle = Handle::open(api.clone(), caller, doc, &read).await?;
         Session::join(handle, hello, outbox.clone()).await?.run(rest, &mut frames).await
     };
     match select(pin!(outbox.attend()), pin!(with_pulse(&api.core, &outbox, HEARTBEAT_MS, pin!(read)))).await {
@@ -84,14 +91,13 @@ async fn serve(api: Api, doc: Result<DocId>, socket: Task<Option<Socket>>) {
     api.core.within(FAREWELL_WAIT, farewell).await;
 }
 
-async fn greet(api: Api, doc: DocId, line: &str) -> Result<(Handle, Hello)> {
+async fn greet(api: &Api, line: &str) -> Result<(Caller, Hello)> {
     let Ok(ClientMessage::Hello(hello)) = serde_json::from_str(line) else {
         return Err(Failure::new(Code::Unauthorized, r#"the first message must be {"hello": {"token": ...}}"#));
     };
     let caller = Caller(api.core.admit(&hello.token).await?);
     api.pace.account(&caller).admit().await?;
-    let read = Read { stale: hello.stale, unit: hello.unit, ..Read::default() };
-    Ok((Handle::open(api, caller, doc, &read).await?, hello))
+    Ok((caller, hello))
 }
 
 /// Runs `work`, and meanwhile sends a `pong` whenever the client has been told nothing for `most_ms`.

@@ -182,7 +182,7 @@ impl Outbox {
         });
     }
 
-    pub(super) fn send(self: &Arc<Self>, message: &PeerMessage) {
+    pub(crate) fn send(self: &Arc<Self>, message: &PeerMessage) {
         self.push(Urgency::Now, &lines::line(message));
     }
 
@@ -287,7 +287,7 @@ impl Outbox {
     }
 
     /// Nothing is sent after `last`.
-    pub(super) fn close(self: &Arc<Self>, last: &PeerMessage) {
+    pub(crate) fn close(self: &Arc<Self>, last: &PeerMessage) {
         self.send(last);
         let mut state = self.state();
         state.closed = true;

@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use retract_api::live::{Attributes, Elsewhere, PeerMessage};
+use retract_api::live::{Attributes, PeerMessage};
 use retract_api::{Code, limits};
 use retract_sync::{Changed, DocId, Need, Node, Outcome, Ticket, Time};
 use retract_text::{Document, RunId, Version};
@@ -141,15 +141,20 @@ impl Rooms {
         }
     }
 
-    /// The document's access list has changed, or this peer is no longer one of its replicas.
+    /// The document's access list may have changed.
     pub(crate) fn moved(&self, node: &Node, doc: DocId) {
         let state = self.state();
         let Some(Room { clients, .. }) = state.rooms.get(&doc) else { return };
         check_all(node, doc, clients);
-        if !node.route(doc).local {
-            let elsewhere = PeerMessage::Elsewhere(Elsewhere { replicas: views::holders(node, node.placement(doc)) });
-            clients.iter().for_each(|client| client.outbox.close(&elsewhere));
-        }
+    }
+
+    /// Those that have clients.
+    pub(crate) fn documents(&self) -> Vec<DocId> {
+        self.state().rooms.keys().copied().collect()
+    }
+
+    pub(crate) fn clients_of(&self, doc: DocId) -> Vec<Arc<Outbox>> {
+        self.state().rooms.get(&doc).into_iter().flat_map(|room| &room.clients).map(|it| it.outbox.clone()).collect()
     }
 
     /// The clients' mirrors may no longer follow this peer's copy.

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use futures_util::future::join_all;
 use retract_check::{Event, Fault, FaultKind};
 use retract_sync::{Level, Node};
 
@@ -14,7 +15,8 @@ const NEW: Level = Level(OLD.0 + 1);
 
 impl World {
     fn machines_at(&self, level: Level) -> Vec<usize> {
-        let is_at = |machine: &usize| self.peers_on(*machine).iter().any(|&it| self.peers[it].config.release.level == level);
+        let is_at =
+            |machine: &usize| self.peers_on(*machine).iter().any(|&it| self.peers[it].config.release.level == level);
         (0..self.machines()).filter(|machine| !self.audit.gone.contains(machine)).filter(is_at).collect()
     }
 
@@ -56,9 +58,9 @@ impl Nemesis {
         self.each(&peers, |world, peer| {
             let is_outdated = world.peers[peer].peek(Node::outdated_by).flatten().is_some();
             world.count("peers that were told to upgrade", is_outdated.into());
-            world.stop(peer, false);
             world.peers[peer].config.release.level = level;
         });
+        join_all(peers.iter().map(|&peer| self.sim.stop_cleanly(peer))).await;
         self.sim.sleep(MS..SECOND / 2).await;
         self.each(&peers, World::start);
         self.taken.borrow_mut().remove(&machine);

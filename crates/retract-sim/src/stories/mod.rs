@@ -10,6 +10,7 @@ mod missing;
 mod paging;
 mod revoking;
 mod service;
+mod steering;
 mod sweeps;
 mod twins;
 

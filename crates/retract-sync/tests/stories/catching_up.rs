@@ -135,12 +135,12 @@ fn a_watcher_sees_each_change_once_and_in_order() {
 fn a_garbled_frame_only_closes_its_link() {
     let mut cluster = Cluster::of(&TRIO);
     let doc = cluster.create("ada", "Pay.");
-    let message = |bytes: &[u8]| [&[7][..], &[0; 17], bytes].concat();
+    let message = |bytes: &[u8]| [&[Level::NEWEST.0][..], &[0; 17], bytes].concat();
     // The header is sound, so the last two are refused for their messages: one cut short, and a list of 268 million.
     let (now, ben) = (cluster.now(), cluster.id("ben"));
     cluster.node("ada").handle_message(now, ben, &message(&[]));
     assert_eq!(cluster.node("ada").counters().bad_frames, 0);
-    for frame in [vec![], vec![7, 0], message(&[200, 1]), message(&[7, 3, 1, 1, 255, 255, 255, 127])] {
+    for frame in [vec![], vec![Level::NEWEST.0, 0], message(&[200, 1]), message(&[7, 3, 1, 1, 255, 255, 255, 127])] {
         let (now, ben) = (cluster.now(), cluster.id("ben"));
         cluster.node("ada").handle_message(now, ben, &frame);
         cluster.pass(1_000);

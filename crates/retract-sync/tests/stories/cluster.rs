@@ -107,7 +107,8 @@ impl Cluster {
         };
         adjust(&mut me);
         let join = self.peers.keys().take(1).map(|first| first.to_string()).collect();
-        let config = Config { me, join, key_mark: [0; 8], release: Release::this(), seed: 0, tuning: self.tuning.clone() };
+        let config =
+            Config { me, join, key_mark: [0; 8], release: Release::this(), seed: 0, tuning: self.tuning.clone() };
         let (mut disk, done, changed) = Default::default();
         if self.peers.is_empty() {
             disk = founded(1);
@@ -277,7 +278,9 @@ impl Cluster {
             Action::Send { peer, channel, mut bytes } => {
                 let Some(to) = self.far_end(name, peer) else { return };
                 self.sent_bytes += bytes.len();
-                if self.peers[name].is_garbled != self.peers[to].is_garbled { bytes.truncate(1); }
+                if self.peers[name].is_garbled != self.peers[to].is_garbled {
+                    bytes.truncate(1);
+                }
                 if let Some(line) = self.lines.get_mut(&(name, to)) {
                     return line.send(channel, bytes);
                 }

@@ -22,6 +22,11 @@ fn membership(cluster: &mut Cluster, name: Name, listed: Level) -> Membership {
     Membership::of(&retract_store::read_blobs(&cluster.peer(name).disk.durable_copy()).unwrap(), listed)
 }
 
+fn save(cluster: &mut Cluster, name: Name, doc: DocId, insert: &str) {
+    let change = cluster.append(name, doc, "lou", None, insert);
+    assert!(cluster.is_saved(name, doc, change));
+}
+
 fn levels(cluster: &mut Cluster) -> [Level; 3] {
     TRIO.map(|name| cluster.node(name).level())
 }
@@ -32,8 +37,8 @@ fn the_level_rises_with_the_last_server_and_until_then_any_can_go_back() {
     for (name, level) in [("laptop", NEW), ("ada", NEW), ("ben", NEW), ("ada", OLD), ("cyd", NEW), ("ada", NEW)] {
         assert_eq!(levels(&mut cluster), [OLD; 3]);
         install(&mut cluster, name, level);
-        cluster.append_saved(name, doc, " a");
-        cluster.append_saved("laptop", doc, " a");
+        save(&mut cluster, name, doc, " a");
+        save(&mut cluster, "laptop", doc, " a");
     }
     assert_eq!((levels(&mut cluster), cluster.node("laptop").level()), ([NEW; 3], NEW));
     for name in cluster.names() {
@@ -61,7 +66,7 @@ fn a_server_that_is_down_holds_the_level_until_it_is_given_up() {
 fn an_older_laptop_syncs_until_the_level_rises_and_then_keeps_its_edits_for_its_upgrade() {
     let (mut cluster, doc) = office();
     ["ada", "ben"].into_iter().for_each(|name| install(&mut cluster, name, NEW));
-    cluster.append_saved("laptop", doc, " One.");
+    save(&mut cluster, "laptop", doc, " One.");
     install(&mut cluster, "cyd", NEW);
     assert_eq!(cluster.node("laptop").hindrance(), Some(Hindrance::Outdated));
     let change = cluster.append("laptop", doc, "lou", None, " Two.");
@@ -139,8 +144,9 @@ fn neither_a_laptop_nor_another_cluster_raises_the_level_or_outdates_a_server() 
         cluster.restart_with(name, disk);
     }
     cluster.pass(3_000);
+    assert_eq!(cluster.node("laptop").hindrance(), Some(Hindrance::CutOff));
     cluster.start("cyd");
     install(&mut cluster, "ben", NEW);
     assert_eq!(levels(&mut cluster), [OLD, OLD, NEW]);
-    assert_eq!(["ada", "ben", "laptop"].map(|name| cluster.node(name).hindrance()), [None, None, Some(Hindrance::CutOff)]);
+    assert_eq!(["ada", "ben"].map(|name| cluster.node(name).hindrance()), [None; 2]);
 }

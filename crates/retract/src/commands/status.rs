@@ -41,6 +41,7 @@ impl Action for Status {
             say!("{}\n", verdict(status));
             peers(status, self.all);
             levels(status);
+            name_the_sick(&status.peers);
             at_risk(&status.at_risk);
             status.twins.iter().for_each(twin);
             status.outsiders.iter().for_each(outsider);
@@ -104,10 +105,27 @@ fn explain(doubt: api::PeerDoubt) -> &'static str {
     }
 }
 
+fn diagnosis(sickness: api::Sickness) -> &'static str {
+    match sickness {
+        api::Sickness::CutOff => "cut off",
+        api::Sickness::BusyProcessor => "busy processor",
+        api::Sickness::SlowDisk => "slow disk",
+        api::Sickness::BadLink => "bad link",
+    }
+}
+
+fn name_the_sick(peers: &[api::PeerStatus]) {
+    let sick = BTreeSet::from_iter(peers.iter().filter_map(|peer| Some((line(&peer.machine), diagnosis(peer.sick?)))));
+    for (machine, cause) in sick.iter().take(MOST_PEERS) {
+        say!("\n{machine} is sick ({cause}), and keeps its clients waiting.");
+    }
+}
+
 fn peers(status: &api::ClusterStatus, all: bool) {
     let troubled = |peer: &api::PeerStatus| {
         !peer.up
             || peer.draining
+            || peer.sick.is_some()
             || peer.disk_failure.is_some()
             || peer.doubt.is_some()
             || peer.unsaved + peer.behind + peer.short_of_copies + peer.damaged + peer.unreadable > 0
@@ -126,6 +144,7 @@ fn peers(status: &api::ClusterStatus, all: bool) {
                 paint(BAD, format_args!("upgrade it: {later} unreadable"))
             }
             api::PeerStatus { refused: 1.., .. } => paint(BAD, "laptop, edits refused"),
+            api::PeerStatus { sick: Some(sickness), .. } => paint(BAD, diagnosis(*sickness)),
             api::PeerStatus { awaited: true, .. } => paint(NOTICE, "laptop, awaited"),
             api::PeerStatus { doubt: Some(doubt), .. } => paint(NOTICE, explain(*doubt)),
             api::PeerStatus { draining: true, .. } => paint(NOTICE, "draining"),
@@ -143,7 +162,10 @@ fn peers(status: &api::ClusterStatus, all: bool) {
         [place, line(&peer.url), state, release(peer), documents, unsaved, short, lag]
     };
     if !listed.is_empty() {
-        terminal::table(["MACHINE", "URL", "STATE", "RELEASE", "DOCUMENTS", "UNSAVED", "SHORT", "LAG MS"], listed.iter().map(row));
+        terminal::table(
+            ["MACHINE", "URL", "STATE", "RELEASE", "DOCUMENTS", "UNSAVED", "SHORT", "LAG MS"],
+            listed.iter().map(row),
+        );
     }
     if listed.len() < status.peers.len() {
         say!("{} in order; --all lists them.", count(status.peers.len() - listed.len(), "other peer"));
@@ -160,7 +182,13 @@ fn levels(status: &api::ClusterStatus) {
     let machines = |is_laptop: bool, lists: &dyn Fn(u8) -> bool| {
         let peers = status.peers.iter().filter(|peer| peer.laptop == is_laptop && lists(peer.level));
         let names = Vec::from_iter(BTreeSet::from_iter(peers.map(|peer| peer.machine.as_str())));
-        (!names.is_empty()).then(|| format!("{} ({})", count(names.len(), if is_laptop { "laptop" } else { "machine" }), brief(&names.join(", "), 200)))
+        (!names.is_empty()).then(|| {
+            format!(
+                "{} ({})",
+                count(names.len(), if is_laptop { "laptop" } else { "machine" }),
+                brief(&names.join(", "), 200)
+            )
+        })
     };
     say!("\nThe format level is {level}.");
     if let Some(servers) = machines(false, &|listed| listed <= level).filter(|_| highest > Some(level)) {

@@ -236,7 +236,8 @@ impl Cluster {
 
     /// Waits until the peer's metrics have this line.
     pub async fn metric(&self, index: usize, line: &str) {
-        let request = || reqwest::Client::new().get(format!("{}/metrics", self.peers[index].url));
+        let http = crate::settings::http().tls_certs_only([]).build().unwrap();
+        let request = || http.get(format!("{}/metrics", self.peers[index].url));
         eventually(SOON, async || {
             let metrics = request().bearer_auth(self.token("admin")).send().await?.text().await?;
             anyhow::ensure!(metrics.lines().any(|each| each == line), "no {line} in {metrics}");

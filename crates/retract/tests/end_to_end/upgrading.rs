@@ -1,12 +1,15 @@
 //! An upgrade to the next format level, which the same binary plays with `--pretend-level`.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use retract_bench::load;
+use retract_client::api::live::PeerMessage;
 use retract_client::api::{self, NotReady};
+use retract_client::live::Session;
 use retract_peer::Level;
 
-use crate::cluster::{Cluster, SOON, eventually, fail, replace, retract, succeed};
+use crate::cluster::{Cluster, SOON, eventually, fail, replace, retract, splice, succeed};
 use crate::under_faults::options;
 
 const OLD: u8 = Level::NEWEST.0;
@@ -79,17 +82,51 @@ async fn an_older_laptop_syncs_while_the_level_is_held_and_is_then_told_to_upgra
     assert_eq!(cluster.status_where(0, |status| status.safe).await.level, OLD);
     replace(&lee.doc(&id), "30", "45").await;
     let shown = status(&cluster);
-    assert!(shown.contains("after the upgrade of 1 machine (m2)") && shown.contains("Upgrade 1 laptop (m3) before"), "{shown}");
+    assert!(
+        shown.contains("after the upgrade of 1 machine (m2)") && shown.contains("Upgrade 1 laptop (m3) before"),
+        "{shown}"
+    );
 
     restart_with(&mut cluster, 2, "--max-level", NEW).await;
     cluster.hindered(laptop, Some(NotReady::Outdated)).await;
     cluster.metric(0, "retract_outdated_members 1").await;
     assert!(status(&cluster).contains("laptop, upgrade it"));
-    eventually(SOON, async || cluster.log(laptop).contains("too old for its cluster").then_some(()).ok_or("not told")).await;
+    eventually(SOON, async || cluster.log(laptop).contains("too old for its cluster").then_some(()).ok_or("not told"))
+        .await;
     let quote = api::Quote { find: "45".into(), replace: "60".into(), clause: None };
     let edit = api::EditRequest { edits: vec![api::Edit::Quote(quote)], wait_ms: Some(100), ..Default::default() };
     assert!(!lee.doc(&id).edit(edit).await.unwrap().saved);
 
     install(&mut cluster, laptop, NEW).await;
     assert_eq!(cluster.agreed(&id, 0..4, SOON).await.text, "Pay in 60 days.");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopping_peer_names_the_others_and_a_session_types_on_there() {
+    let mut cluster = Cluster::start(3).await;
+    let doc = cluster.client(0, "agent").doc(cluster.import("Keys", ".").await.id());
+    for peer in 0..3 {
+        cluster.metric(peer, "retract_fit_neighbours 2").await;
+    }
+    let opened = doc.open_run(api::OpenRun::default()).await.unwrap();
+    let mut session = Session::start(&doc, &opened.run, &opened.version).await.unwrap();
+    let (_, _sender, mut onlooker) = doc.live(Default::default()).await.unwrap();
+    let (mut typed, has_stopped) = (0, Cell::new(false));
+    let typing = async {
+        while !has_stopped.get() {
+            session.edit(vec![splice(typed, 0, "x")]).await.unwrap();
+            typed += 1;
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        session.flush().await.unwrap();
+    };
+    let watching = async {
+        loop {
+            if let PeerMessage::Leaving(fitter) = onlooker.next().await.unwrap() {
+                break assert_eq!(fitter.replicas.len(), 2);
+            }
+        }
+    };
+    tokio::join!(typing, watching, async { (cluster.stop(0).await, has_stopped.set(true)) });
+    assert_eq!(cluster.agreed(doc.id(), 1..3, SOON).await.text, "x".repeat(typed) + ".");
 }

@@ -1,0 +1,8 @@
+//! The headers by which a peer hands its clients on.
+
+/// On a request about a document, with any value: a peer that is catching up on it may answer `catching_up` at once, if it
+/// knows a fitter replica. Without it, the peer holds the request until it has caught up.
+pub const MOVABLE: &str = "retract-movable";
+
+/// On any reply: the URLs of peers to use from now on in place of this one, best first and parted by spaces.
+pub const ELSEWHERE: &str = "retract-elsewhere";

@@ -1,0 +1,127 @@
+//! Whether this machine is sick: it still answers, but keeps its clients waiting.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Node, Time};
+
+/// The longest that a client of a sick machine should wait. A commit, a timer or a round trip that is later is slow.
+const SLOW_MS: u64 = 50;
+/// A second is bad if at least one sample in so many is slow.
+const SLOW_ONE_IN: u32 = 20;
+/// So many of the last four seconds have to be bad. One pause, of any length, spoils at most two.
+const BAD_SECONDS: u32 = 3;
+
+/// Each can look like those below it, so only the first that holds is named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ailment {
+    CutOff,
+    BusyProcessor,
+    SlowDisk,
+    BadLink,
+}
+
+/// Tells lasting slowness from a hiccup.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Gauge {
+    second: u64,
+    samples: u32,
+    slow: u32,
+    /// A bit for each second before, the latest lowest.
+    bad: u8,
+}
+
+impl Gauge {
+    pub fn note(&mut self, now_ms: u64, late_ms: u64) {
+        *self = self.at(now_ms);
+        self.samples += 1;
+        self.slow += u32::from(late_ms >= SLOW_MS);
+    }
+
+    fn at(self, now_ms: u64) -> Self {
+        let (second, is_bad) = (now_ms / 1_000, self.slow > 0 && self.slow * SLOW_ONE_IN >= self.samples);
+        match second - self.second {
+            0 => self,
+            passed => {
+                Self { second, bad: (self.bad << 1 | u8::from(is_bad)) << (passed - 1).min(7), ..Self::default() }
+            }
+        }
+    }
+
+    fn is_ailing(self, now_ms: u64) -> bool {
+        (self.at(now_ms).bad & 0b1111).count_ones() >= BAD_SECONDS
+    }
+}
+
+/// One link's round trips, against its quickest.
+#[derive(Default)]
+pub(crate) struct RoundTrips {
+    least_ms: Option<u64>,
+    gauge: Gauge,
+}
+
+impl RoundTrips {
+    pub fn note(&mut self, now_ms: u64, took_ms: u64) {
+        let least_ms = *self.least_ms.insert(self.least_ms.map_or(took_ms, |least_ms| least_ms.min(took_ms)));
+        self.gauge.note(now_ms, took_ms - least_ms);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Vitals {
+    timers: Gauge,
+    commits: Gauge,
+    /// The append that is being timed, and since when.
+    commit: Option<(u64, u64)>,
+}
+
+impl Node {
+    pub fn ailment(&self) -> Option<Ailment> {
+        let ailments = [
+            (self.is_ready() && self.is_cut_off(), Ailment::CutOff),
+            (self.is_busy(), Ailment::BusyProcessor),
+            (self.vitals.commits.is_ailing(self.now.steady_ms), Ailment::SlowDisk),
+            (self.has_bad_link(), Ailment::BadLink),
+        ];
+        ailments.into_iter().find_map(|(holds, ailment)| holds.then_some(ailment))
+    }
+
+    /// A timer of the event loop has gone off so late.
+    pub fn note_timer(&mut self, now: Time, late_ms: u64) {
+        self.enter(now);
+        self.vitals.timers.note(self.now.steady_ms, late_ms);
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.vitals.timers.is_ailing(self.now.steady_ms)
+    }
+
+    /// One slow link may be the far end's fault, and one to a busy machine is. It takes those to most machines.
+    fn has_bad_link(&self) -> bool {
+        let (mut all, mut slow) = (BTreeSet::new(), BTreeSet::new());
+        for (peer, link) in
+            self.links.open.iter().filter(|(_, it)| it.is_server() && !it.is_beside && !it.shape.is_busy)
+        {
+            let machine = self.member(*peer).map(|member| &member.profile.machine);
+            all.insert(machine);
+            slow.extend(link.round_trips.gauge.is_ailing(self.now.steady_ms).then_some(machine));
+        }
+        slow.len() > 1 && 2 * slow.len() > all.len()
+    }
+
+    /// Times one commit after another. One that hangs counts for as long as it does.
+    pub(crate) fn time_commits(&mut self) {
+        let (now_ms, vitals) = (self.now.steady_ms, &mut self.vitals);
+        match vitals.commit {
+            Some((through, since_ms)) if through <= self.disk.synced || now_ms - since_ms >= SLOW_MS => {
+                vitals.commits.note(now_ms, now_ms - since_ms);
+                vitals.commit = None;
+            }
+            _ => {}
+        }
+        if self.disk.synced < self.disk.appended {
+            vitals.commit.get_or_insert((self.disk.appended, now_ms));
+        }
+    }
+}
