@@ -2,6 +2,8 @@ import { availableParallelism } from "node:os";
 import { defineConfig } from "vitest/config";
 
 export default defineConfig({
+  // A proxy may serve the editor under any path.
+  base: "./",
   build: {
     // Names without hashes keep the committed build's history small, and give the service worker a fixed list.
     rolldownOptions: { output: { entryFileNames: "assets/editor.js", assetFileNames: "assets/editor[extname]" } },

@@ -3,6 +3,7 @@
 import { signal } from "@preact/signals";
 import { Client, messageOf } from "./api/client";
 import type { ClusterStatus, Me } from "./api/types";
+import { homeUrl } from "./home";
 import { endEra, type Era, isPresent, presentEra } from "./era";
 import { forget, forgetExpired, forgetStrangers, isReader, isSuperseded, noteReader, seeOff, tidyUp } from "./readers";
 import { local, perTab, type Store } from "./storage";
@@ -50,7 +51,7 @@ function enter({ token, me, peers }: Stored): void {
   const era = presentEra();
   const store = (storage: Store, known: string[]) =>
     storage.write(KEY, JSON.stringify({ token, me, peers: known, ...era } satisfies Stored));
-  const client: Client = new Client(token, [...new Set([location.origin, ...peers])], {
+  const client: Client = new Client(token, [...new Set([homeUrl(), ...peers])], {
     peersChanged(known) {
       for (const storage of stores) if (read(storage)?.token === token) store(storage, known);
     },
@@ -116,7 +117,7 @@ export function resume(): void {
 
 async function identify(token: string): Promise<Me> {
   if (!/^[!-~]+$/.test(token)) throw new Error("That is not a token. Paste the whole token or sign-in link.");
-  return new Client(token, [location.origin]).get<Me>("/me");
+  return new Client(token, [homeUrl()]).get<Me>("/me");
 }
 
 /** A token that does not work changes nothing for whoever is signed in. */

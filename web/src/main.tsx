@@ -56,4 +56,4 @@ render(
 );
 
 // Without it the editor still works, but cannot be reloaded while its peer is down.
-navigator.serviceWorker?.register("/sw.js").catch(() => undefined);
+navigator.serviceWorker?.register("sw.js").catch(() => undefined);

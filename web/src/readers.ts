@@ -5,6 +5,7 @@
 
 import { Client } from "./api/client";
 import type { Me, TokenChecked } from "./api/types";
+import { homeUrl } from "./home";
 import { local } from "./storage";
 import { dropSpare } from "./sync/leftovers";
 import { Shelf } from "./sync/shelf";
@@ -63,7 +64,7 @@ export async function forgetStrangers(): Promise<void> {
 
 /** The last use of a token whose account has ended without its author's word. */
 export async function seeOff({ token, me, peers }: { token: string; me: Me; peers: string[] }): Promise<void> {
-  const client = new Client(token, [...new Set([location.origin, ...peers])], {
+  const client = new Client(token, [...new Set([homeUrl(), ...peers])], {
     refused: () => void (isSuperseded(me.author, token) || forget(me.author)),
   });
   await Promise.all([client.get("/me").catch(String), dropSpare(me.author, client, true)]);

@@ -338,7 +338,8 @@ export class World {
     const tab = new Tab(await context.newPage());
     if (network) await tab.network.install(down);
     const fragment = new URLSearchParams({ token: this.cluster.token(author), ...route });
-    await tab.page.goto(`${this.cluster.peers[peer]!.url}/#${fragment.toString()}`);
+    const { front, url } = this.cluster.peers[peer]!;
+    await tab.page.goto(`${front ?? url}/#${fragment.toString()}`);
     if (route.doc && !down) await tab.saved();
     return tab;
   }

@@ -21,12 +21,14 @@ interface Peer {
   key: string;
   /** Where the others dial it, if not at `listen`. */
   advertise?: string;
+  /** Where clients are told to go, if not to `url`. */
+  front?: string;
 }
 
 const QUIET = { stdio: "pipe" } as const;
 const BUILDS = ["release", "debug"].map((profile) => join(import.meta.dirname, "../../target", profile, "retract"));
 
-function binary(): string {
+export function binary(): string {
   const path = process.env.RETRACT_BIN ?? BUILDS.find(existsSync);
   if (!path) throw new Error("Build the retract binary first, or name it in RETRACT_BIN.");
   return path;
@@ -185,6 +187,7 @@ export class Cluster {
       grace: this.grace,
       ...others,
       ...(advertise && { advertise }),
+      ...(peer.front && { url: peer.front }),
     };
     const list = Object.entries(flags).flatMap(([flag, value]) => [`--${flag}`, value]);
     const child = spawn(binary(), ["peer", "--supervised", ...list], { stdio: ["pipe", "pipe", "ignore"] });
@@ -193,8 +196,8 @@ export class Cluster {
       child.stdout.once("data", resolve);
       child.once("exit", (code) => reject(new Error(`${name} did not start: exit code ${code}`)));
     });
-    const profile = JSON.parse(line.toString()) as { url: string; address: string };
-    Object.assign(peer, { url: profile.url, listen: profile.address || listen, pid: child.pid });
+    const profile = JSON.parse(line.toString()) as { address: string };
+    Object.assign(peer, { url: `http://${http}`, listen: profile.address || listen, pid: child.pid });
   }
 
   private async end(signal: "SIGTERM" | "SIGKILL"): Promise<void> {

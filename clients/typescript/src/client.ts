@@ -1,6 +1,12 @@
 import { Document } from "./document.js";
 import type { DocCreated, DocSummary, Sweep } from "./replies.js";
-import { type Options, Transport } from "./transport.js";
+import { type Fetch, type Options, Transport } from "./transport.js";
+
+function usualFetch(): Fetch | undefined {
+  const { env } = (globalThis as { process?: { env?: Record<string, string | undefined> } }).process ?? {};
+  if (!(env?.["https_proxy"] ?? env?.["HTTPS_PROXY"])) return undefined;
+  return async (url, init) => (await import("./proxy.js")).fetchThroughProxy(url, init);
+}
 
 /** One author's way into a cluster. A write resolves once it is on two machines. */
 export class Client {
@@ -9,7 +15,10 @@ export class Client {
   /** `urls` is one peer or several, as a list or with commas. */
   constructor(urls: string | readonly string[], token: string, options: Options = {}) {
     if (!urls || !token) throw new TypeError("a client needs a peer's URL and a token");
-    this.#transport = new Transport(typeof urls === "string" ? urls.split(",") : urls, token, options);
+    this.#transport = new Transport(typeof urls === "string" ? urls.split(",") : urls, token, {
+      fetch: usualFetch(),
+      ...options,
+    });
   }
 
   /** Makes a document, restricted to `authors` if they are given. The same `key` gives the same document. */

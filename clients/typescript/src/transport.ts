@@ -26,6 +26,8 @@ const PROXY_REFUSALS: Record<number, [Failure["code"], string] | undefined> = {
   429: ["rate_limited", "there are too many requests"],
 };
 
+export type Fetch = (url: string, init: RequestInit) => Promise<Response>;
+
 export interface Options {
   /** How long a call goes on trying peers. The default is 15,000. */
   patienceMs?: number;
@@ -36,6 +38,8 @@ export interface Options {
   acceptUnsaved?: boolean;
   /** Waits for a peer that is catching up, in place of going to a replica that it names. */
   awaitCatchUp?: boolean;
+  /** Makes each request. In Node, the default heeds `HTTPS_PROXY` and `NO_PROXY`. */
+  fetch?: Fetch;
   /** Once this is aborted, calls under way end and no more begin. A write that had left may still take effect. */
   signal?: AbortSignal;
   /** Hears of each change to the peers or their order, for a caller that remembers them. */
@@ -103,19 +107,30 @@ class Lost extends Error {
   }
 }
 
+/** An answer that is no peer's. A proxy may have put it in the place of one. */
+class Stranger extends Lost {
+  constructor(url: string, status: number) {
+    // A browser hides the status of a redirect.
+    super(`${url} is not a Retract peer: it answered with ${status ? `status ${status}` : "a redirect"}`, true);
+  }
+}
+
 /** The health calls that one call has made. They outlive their attempts, since a late answer measures the line. */
 class Probes {
   readonly #ended = new AbortController();
   readonly #pending = new Set<Promise<unknown>>();
   readonly #line: Line;
 
-  constructor(line: Line) {
+  constructor(
+    line: Line,
+    private readonly fetch: Fetch,
+  ) {
     this.#line = line;
   }
 
   async ask(url: string): Promise<void> {
     const began = performance.now();
-    const probe = fetch(`${url}/v1/health`, { signal: this.#ended.signal }).then((reply) => reply.text());
+    const probe = this.fetch(`${url}/v1/health`, { signal: this.#ended.signal }).then((reply) => reply.text());
     this.#pending.add(probe);
     await probe.finally(() => this.#pending.delete(probe));
     this.#line.roundTripMs = performance.now() - began;
@@ -139,6 +154,7 @@ export class Transport {
   #urls: string[];
   readonly #headers: Record<string, string>;
   readonly #options: Options;
+  readonly #fetch: Fetch = (url, init) => (this.#options.fetch ?? fetch)(url, init);
   readonly #line: Line;
   /** The peer that gave the last answer, and the pulse that this has earned it. */
   #last = { url: "", pulse: PULSE_MS, at: 0 };
@@ -178,7 +194,9 @@ export class Transport {
 
   async #isReady(url: string): Promise<boolean | undefined> {
     const signal = AbortSignal.timeout(Math.ceil(2 * PULSE_MS + ROUND_TRIPS * this.#line.roundTripMs));
-    const health = fetch(`${url}/v1/health`, { signal }).then((reply) => reply.json() as Promise<{ ready?: boolean }>);
+    const health = this.#fetch(`${url}/v1/health`, { signal }).then(
+      (reply) => reply.json() as Promise<{ ready?: boolean }>,
+    );
     return health.then(({ ready }) => ready).catch(() => undefined);
   }
 
@@ -213,7 +231,7 @@ export class Transport {
   }
 
   async #call(route: string, waitMs: number, body?: string, tries = new Tries()): Promise<Reply> {
-    const probes = new Probes(this.#line);
+    const probes = new Probes(this.#line, this.#fetch);
     return this.#retry(route, waitMs, body, probes, tries).finally(() => probes.end());
   }
 
@@ -221,6 +239,7 @@ export class Transport {
     let deadline = performance.now() + (this.#options.patienceMs ?? 15_000) + ROUND_TRIPS * this.#line.roundTripMs;
     let prolonged = false;
     let pause = 20;
+    let strangers = 0;
     let uncertain = false;
     let unsaved: Unsaved | undefined;
     let lacking: Failure | undefined;
@@ -241,19 +260,16 @@ export class Transport {
         (lacking || (isAtStake && !isFresh)) &&
         body !== undefined &&
         !(await answers(probes.ask(url), Math.max(PULSE_MS, ROUND_TRIPS * this.#line.roundTripMs)));
-      const attempt = async () =>
-        isDown
-          ? new Lost("it does not answer", false)
-          : this.#attempt(url, route, body, tries, probes, { pulse, limit, dueMs });
-      const answer = await attempt().catch((error: unknown) => {
-        throw unsaved ?? (error instanceof RetractError ? new RetractError(error.message, uncertain) : error);
-      });
+      const answer = isDown
+        ? new Lost("it does not answer", false)
+        : await this.#attempt(url, route, body, tries, probes, { pulse, limit, dueMs });
       if (body !== undefined) tries.note(url, answer);
       let cause = "not saved";
       let asked: number | undefined;
       if (answer instanceof Lost) {
         cause = answer.message;
-        uncertain ||= body !== undefined && answer.sent;
+        if (!(answer instanceof Stranger)) uncertain ||= body !== undefined && answer.sent;
+        else if (++strangers >= Math.max(tried, peers)) throw new RetractError(cause, false);
         if (answer.overdue)
           [dueMs, deadline] = [undefined, Math.max(deadline, performance.now() + 2 * LONGEST_PAUSE_MS)];
       } else if (answer.reply.error?.code === "missing_changes" && !lacking) {
@@ -330,13 +346,16 @@ export class Transport {
     };
     try {
       const request = { method: body === undefined ? "GET" : "POST", headers: this.#headersFor(tries), body };
-      const response = await fetch(url + tries.addTo(route), { ...request, redirect: "manual", signal: abort.signal });
+      const response = await this.#fetch(url + tries.addTo(route), {
+        ...request,
+        redirect: "manual",
+        signal: abort.signal,
+      });
       const fitter = response.headers.get("retract-elsewhere");
       if (fitter) this.prefer(fitter.split(" "));
       tries.hasMoved ||= Boolean(fitter);
       return read(url, response.status, await textOf(response, arrived));
     } catch (error) {
-      if (error instanceof RetractError) throw error;
       const cause = ((error as Error).cause ?? error) as Error & { code?: string };
       return new Lost(cause.message || String(cause.code), cause.code !== "ECONNREFUSED", overdue);
     } finally {
@@ -400,7 +419,7 @@ function read(url: string, status: number, text: string): { status: number; repl
   if (code) return { status, reply: { error: { code, message: `${cause} for a proxy in front of ${url}` } } };
   // A proxy in front of a dead peer answers so.
   if (status >= 500) return new Lost(`status ${status}`, true);
-  throw new RetractError(`${url} is not a Retract peer: it answered with status ${status}`);
+  return new Stranger(url, status);
 }
 
 /** How long a peer may rightly wait before it answers a request with these fields. */

@@ -26,6 +26,7 @@ mod doc;
 mod error;
 pub mod live;
 mod progress;
+mod proxy;
 mod tls;
 mod transport;
 

@@ -154,6 +154,7 @@ pub(crate) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
 pub(crate) struct Transport {
     http: Arc<Mutex<reqwest::Client>>,
     tls: Arc<rustls::ClientConfig>,
+    proxy: Arc<Option<reqwest::Proxy>>,
     pub token: Arc<str>,
     pub patience: Duration,
     /// Tries only the peers that it was given.
@@ -176,12 +177,15 @@ impl Transport {
         if let Some(url) = urls.iter().find(|url| !is_web(url)).map(String::as_str).or(urls.is_empty().then_some("")) {
             return Err(Error::Invalid(format!("a peer's URL looks like http://127.0.0.1:7400, not {url:?}")));
         }
-        let tls = crate::tls::config(urls.iter().any(|url| is_secure(url)));
+        let has_tls = urls.iter().any(|url| is_secure(url));
+        let proxy = if has_tls { crate::proxy::from_environment()? } else { None };
+        let tls = crate::tls::config(has_tls);
         let tls = tls.map_err(|error| Error::Invalid(error.to_string()))?;
         let urls = Arc::new(Urls::new(urls));
         Ok(Self {
-            http: Arc::new(pool(&tls).into()),
+            http: Arc::new(pool(&tls, &proxy).into()),
             tls: Arc::new(tls),
+            proxy: Arc::new(proxy),
             token: token.trim().into(),
             patience: PATIENCE,
             fixed: false,
@@ -326,6 +330,7 @@ impl Transport {
         let mut pause = *PAUSES.start();
         let (mut cut_off, mut tries) = (Vec::<String>::new(), api::Tries::default());
         let mut lacking: Option<Error> = None;
+        let mut strangers = 0;
         let (mut tried, mut gave_up, mut in_doubt, mut is_pending) = (0, false, false, false);
         let marked = |error: Error, in_doubt: bool| if in_doubt { error.in_doubt() } else { error };
         // Only once, so that a call which is merely slow still gets its answer.
@@ -350,6 +355,11 @@ impl Transport {
                 biased;
                 result = read.unless_quiet(ATTEMPT_TIMEOUT + sending, attempt(url.clone(), read.clone(), tries)) => match result {
                     Some(Err(error)) if error.is_transient() => error,
+                    // A proxy may have put its own page in the place of a peer's answer.
+                    Some(Err(Error::Invalid(cause))) if strangers + 1 < tried.max(peers) => {
+                        (strangers, in_doubt) = (strangers + 1, writes);
+                        Error::Unreachable { url: url.clone(), cause, sent: false }
+                    }
                     // The first peer would make the write at the heal, though the caller was told of a refusal.
                     Some(Err(error)) if is_pending && !in_doubt && !tries.alone => error,
                     // That speaks of this peer only, which may be cut off.
@@ -369,7 +379,7 @@ impl Transport {
                 () = until_overdue(&read, wait + OVERDUE + sending), if may_be_overdue => {
                     may_be_overdue = false;
                     // The other kept connections may have been forgotten with this one.
-                    *lock(&self.http) = pool(&self.tls);
+                    *lock(&self.http) = pool(&self.tls, &self.proxy);
                     deadline = deadline.max(Instant::now() + 2 * *PAUSES.end());
                     Error::silent(&url)
                 }
@@ -500,8 +510,9 @@ impl Transport {
     }
 }
 
-fn pool(tls: &rustls::ClientConfig) -> reqwest::Client {
+fn pool(tls: &rustls::ClientConfig, proxy: &Option<reqwest::Proxy>) -> reqwest::Client {
     let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+    let http = proxy.iter().cloned().fold(http, reqwest::ClientBuilder::proxy);
     http.tls_backend_preconfigured(tls.clone())
         .connect_timeout(CONNECT_TIMEOUT)
         .build()

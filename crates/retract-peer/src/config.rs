@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use retract_sync::{Level, Tuning};
 
@@ -27,6 +28,8 @@ pub struct Config {
     /// The address that clients should use, if it does not follow from `http`.
     pub url: Option<String>,
     pub transport: Transport,
+    /// How long a client's connection is kept without a request.
+    pub idle_timeout: Duration,
     /// Any peers of the cluster. Only the folder that was [founded](crate::found) can do without.
     pub join: Vec<String>,
     /// The highest format level that this peer lists.
@@ -37,6 +40,9 @@ pub struct Config {
 }
 
 impl Config {
+    /// Longer than clients' pools keep their connections, so that they hang up first.
+    pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
     /// A peer on free loopback ports.
     pub fn local(dir: PathBuf, credential: Credential, machine: &str) -> Self {
         Self {
@@ -50,6 +56,7 @@ impl Config {
             http: "127.0.0.1:0".to_owned(),
             url: None,
             transport: Transport::Loopback,
+            idle_timeout: Self::IDLE_TIMEOUT,
             join: Vec::new(),
             level: Level::NEWEST,
             tuning: Tuning::default(),

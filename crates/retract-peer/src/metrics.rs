@@ -162,8 +162,7 @@ fn register_counters(registry: &mut Registry, node: &Node) {
 
 /// `GET /metrics`, for any valid token.
 pub async fn scrape(State(shell): State<Shell>, headers: HeaderMap) -> Response {
-    let token = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
-    match shell.admit(token.unwrap_or_default()).await {
+    match async { shell.admit(retract_service::bearer(&headers)?).await }.await {
         Ok(_) => {
             let format = [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")];
             (format, shell.peek(|node| shell.0.metrics.render(node, shell.rooms().connections()))).into_response()

@@ -11,7 +11,6 @@ use axum::Router;
 use retract_service::{Clock as _, Service};
 use retract_store::{Completion, Folder, Recovered, Store};
 use retract_sync::{ClusterId, FoundingError, Level, Membership, Node, PeerId, Profile, Release};
-use tokio::net::TcpListener;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
@@ -22,6 +21,7 @@ use crate::metrics::{self, Metrics};
 use crate::net::forward::Forwarder;
 use crate::net::http::HttpServer;
 use crate::net::links::Links;
+use crate::net::listen::Listener;
 use crate::net::secure::Secure;
 use crate::rhythm::Rhythm;
 use crate::shell::{Shared, Tokio};
@@ -139,10 +139,10 @@ async fn assemble(
     let laptop = config.credential.laptop_token();
     let in_folder = |error| StartError::Store(config.dir.clone(), error);
     let folder = lock(&config.dir).await.map_err(in_folder)?;
-    let http = HttpServer::bind(&config.http, &config.transport).await?;
+    let http = HttpServer::bind(&config.http, &config.transport, config.idle_timeout).await?;
     let listener = match (&laptop, &config.listen) {
         (Some(_), _) => None,
-        (None, Some(address)) => Some(net::listen::bind(address).await?),
+        (None, Some(address)) => Some(Listener::bind(address).await?),
         (None, None) => return Err(StartError::NoListen),
     };
     let mut profile = profile(&config, &http, listener.as_ref())?;
@@ -225,8 +225,8 @@ async fn lock(dir: &Path) -> Result<Folder, retract_store::Error> {
 }
 
 /// What a server with an empty folder would say about itself.
-fn profile(config: &Config, http: &HttpServer, listener: Option<&TcpListener>) -> Result<Profile, StartError> {
-    let address = match (listener.map(|open| open.local_addr().expect("the socket is bound")), &config.advertise) {
+fn profile(config: &Config, http: &HttpServer, listener: Option<&Listener>) -> Result<Profile, StartError> {
+    let address = match (listener.map(Listener::address), &config.advertise) {
         (None, _) => String::new(),
         (Some(_), Some(advertised)) => advertised.clone(),
         (Some(bound), None) if bound.ip().is_unspecified() => return Err(StartError::NotDiallable(bound)),

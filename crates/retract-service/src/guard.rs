@@ -117,7 +117,8 @@ impl Buffers {
     }
 }
 
-fn bearer(headers: &HeaderMap) -> Result<&str> {
+/// The token of a request.
+pub fn bearer(headers: &HeaderMap) -> Result<&str> {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match value.and_then(|value| value.split_once(' ')) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),

@@ -57,7 +57,7 @@ use std::sync::Arc;
 pub use self::core::{Core, Pending};
 pub use self::failure::Failure;
 pub use self::forwarding::{Attempt, ForwardError, Forwarded, Forwarding, Repeat};
-pub use self::guard::Buffers;
+pub use self::guard::{Buffers, bearer};
 pub use self::host::{Clock, Host, Task};
 pub use self::message::{IntoResponse, Payload, Request, Response, payload};
 use self::pace::Pace;

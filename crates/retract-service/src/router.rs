@@ -42,7 +42,8 @@ static PATHS: LazyLock<matchit::Router<Vec<Route>>> = LazyLock::new(|| {
     let (mut all, mut paths) = (routes::table().into_routes(), matchit::Router::new());
     while let Some(path) = all.first().map(|route| route.path) {
         let routes = all.extract_if(.., |route| route.path == path).collect();
-        paths.insert(path, routes).expect("no two paths can be confused");
+        // A heading may have a slash, and some proxies take off its escape.
+        paths.insert(path.replace("{clause}", "{*clause}"), routes).expect("no two paths can be confused");
     }
     paths
 });

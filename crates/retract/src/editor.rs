@@ -1,9 +1,12 @@
 //! Serves the browser editor, which is built into the binary from `web/dist`.
 
 use axum::Router;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+
+/// By this the service worker tells a peer's file from a proxy's page.
+const RELEASE: HeaderName = HeaderName::from_static("retract-release");
 
 #[derive(rust_embed::Embed)]
 #[folder = "../../web/dist"]
@@ -30,8 +33,12 @@ fn serve(path: &str, request: &HeaderMap) -> Response {
     };
     let hash = file.metadata.sha256_hash();
     let tag = format!("\"{:x}\"", u128::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes")));
-    let headers =
-        [(header::CONTENT_TYPE, file.metadata.mimetype()), (header::ETAG, &tag), (header::CACHE_CONTROL, "no-cache")];
+    let headers = [
+        (header::CONTENT_TYPE, file.metadata.mimetype()),
+        (header::ETAG, &tag),
+        (header::CACHE_CONTROL, "no-cache"),
+        (RELEASE, env!("CARGO_PKG_VERSION")),
+    ];
     if request.get(header::IF_NONE_MATCH).is_some_and(|known| *known == *tag) {
         return (StatusCode::NOT_MODIFIED, headers).into_response();
     }

@@ -127,7 +127,9 @@ function Opening({ doc }: { doc?: LiveDocument }) {
     <main class="centred stack">
       <h1 class={failed ? "" : "patient"}>{failed ? "This document cannot be opened right now" : "Opening…"}</h1>
       {doc && <Obstacles doc={doc} />}
-      {state === "offline" && <p>No peer can be reached. It opens as soon as one answers.</p>}
+      {state === "offline" && !doc?.barrier.cause.value && (
+        <p>No peer can be reached. It opens as soon as one answers.</p>
+      )}
       {waiting > 0 && <p>This browser is keeping {count(waiting, "edit")} of yours until then.</p>}
       {failed && <a href="#">All documents</a>}
     </main>

@@ -82,7 +82,7 @@ export function Frame({ account, title, children }: { account: Account; title: s
     <>
       <header class="bar">
         <span class="brand">
-          <img src="/icon.svg" alt="" /> Retract
+          <img src="icon.svg" alt="" /> Retract
         </span>
         <nav aria-label="Pages">
           {PAGES.map(([page, name]) => (

@@ -6,6 +6,7 @@ import type { ComponentChildren } from "preact";
 import { account } from "../account";
 import { messageOf } from "../api/client";
 import type { OwnVersion } from "../sync/ahead";
+import type { Cause } from "../sync/barrier";
 import type { LiveDocument } from "../sync/document";
 import type { Outbox } from "../sync/outbox";
 import type { SaveState } from "../sync/safety";
@@ -148,6 +149,20 @@ function Behind({ doc, view, name, own }: { doc: LiveDocument; view?: EditorView
   );
 }
 
+const BARRIERS: Record<Cause, string> = {
+  "no sockets":
+    "A peer answers, but a proxy or firewall on the way does not let WebSockets through, which editing needs. Ask whoever runs it to allow them.",
+  "sign-in": "A proxy on the way to the peers wants you to sign in. This browser keeps your edits meanwhile.",
+};
+
+function Barred({ cause }: { cause: Cause }) {
+  return (
+    <Banner text={BARRIERS[cause]}>
+      {cause === "sign-in" && <button onClick={() => location.reload()}>Reload</button>}
+    </Banner>
+  );
+}
+
 /** What the user should know, and can do, when waiting a moment will not put everything on screen and save it. */
 export function Obstacles({ doc, view }: { doc: LiveDocument; view?: EditorView }) {
   const [obstacle, elsewhere, missing] = [doc.obstacle.value, doc.elsewhere.value, doc.safety.missing.value];
@@ -156,6 +171,7 @@ export function Obstacles({ doc, view }: { doc: LiveDocument; view?: EditorView 
   return (
     <>
       {obstacle && <Refusal doc={doc} obstacle={obstacle} />}
+      {doc.barrier.cause.value && <Barred cause={doc.barrier.cause.value} />}
       {doc.currency.lostChanges.value && <Banner text={DAMAGED} />}
       {doc.currency.needsUpgrade.value && (
         <Banner

@@ -5,6 +5,7 @@ import { useEffect } from "preact/hooks";
 import { account } from "../account";
 import { codeOf, InDoubt, messageOf, path } from "../api/client";
 import type { Access, AccessChange, Shared } from "../api/types";
+import { homeUrl } from "../home";
 import { href } from "../route";
 import { list, when } from "../ui/format";
 import { attempt } from "../ui/notices";
@@ -14,7 +15,7 @@ import { type DocDialog, warnIfUnsaved } from "./files";
 const LATEST_CHANGES = 5;
 
 function LinkField({ id }: { id: string }) {
-  const link = `${location.origin}/${href({ doc: id })}`;
+  const link = `${homeUrl()}/${href({ doc: id })}`;
   const copied = useSignal(false);
   const copy = () => attempt(navigator.clipboard.writeText(link).then(() => (copied.value = true)));
   return (

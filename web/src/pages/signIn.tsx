@@ -13,7 +13,7 @@ export function SignInPage() {
     <main class="centred">
       <form class="card stack" onSubmit={submit}>
         <h1 class="brand">
-          <img src="/icon.svg" alt="" /> Sign in to Retract
+          <img src="icon.svg" alt="" /> Sign in to Retract
         </h1>
         <label>
           Token or sign-in link

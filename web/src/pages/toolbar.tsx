@@ -90,7 +90,7 @@ export function Toolbar(props: {
   return (
     <header class="bar">
       <a class="brand" href="#" title="All documents">
-        <img src="/icon.svg" alt="All documents" />
+        <img src="icon.svg" alt="All documents" />
       </a>
       <IconButton
         icon="outline"

@@ -7,6 +7,7 @@ import { digestOf, type PeerMessage } from "../api/live";
 import { perTab } from "../storage";
 import { Ahead, type OwnVersion } from "./ahead";
 import type { Courier } from "./courier";
+import { Barrier } from "./barrier";
 import { Currency } from "./currency";
 import { askToPersist } from "./database";
 import { Link } from "./link";
@@ -41,6 +42,7 @@ export class LiveDocument {
   readonly safety: Safety;
   readonly ahead: Ahead;
   readonly currency: Currency;
+  readonly barrier = new Barrier();
   readonly onChange = new Set<(changes: ChangeSet, own: boolean, follow?: Follow) => void>();
   readonly onMessage = new Set<(message: PeerMessage) => void>();
   /** Set once nobody is looking: the document closes itself when all is saved. */
@@ -72,7 +74,7 @@ export class LiveDocument {
       client.token,
       shelf.outbox,
       shelf.copy?.text,
-      (events) => new Link(client, `${this.route}/live`, events),
+      (events) => new Link(client, `${this.route}/live`, events, this.barrier),
       {
         ready: () => (this.ready.value = true),
         changed: (...change) => this.onChange.forEach((listener) => listener(...change)),

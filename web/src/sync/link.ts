@@ -3,6 +3,7 @@
 import { type Client, healthOf, line, ready } from "../api/client";
 import type { ClientMessage, PeerMessage } from "../api/live";
 import type { Replica } from "../api/types";
+import type { Barrier } from "./barrier";
 import { Patience } from "./patience";
 import { discard, Frames, socketTo, Successor } from "./successor";
 
@@ -78,6 +79,7 @@ export class Link implements Wire {
     private readonly client: Client,
     private readonly route: string,
     private readonly events: LinkEvents,
+    private readonly barrier?: Barrier,
   ) {
     this.peers = [...client.peers];
     this.dial();
@@ -97,11 +99,13 @@ export class Link implements Wire {
     this.dials.set(url, { socket, tick: this.ticks });
     socket.onclose = () => {
       this.dials.delete(url);
+      if (this.exhausted) void this.barrier?.refused(url);
       if (url === this.peers[0] && !this.retry) this.moveOn();
     };
     socket.onopen = () => {
       this.dials.delete(url);
       this.hangUp();
+      this.barrier?.opened();
       // The peers that were tried meanwhile have not failed: the line is slow.
       [this.failures, this.quiet] = [failures, 0];
       this.peers.push(...this.peers.splice(0, this.peers.indexOf(url)));

@@ -18,9 +18,10 @@ from urllib.parse import quote, urlencode
 from weakref import WeakSet
 
 import urllib3
-from urllib3.exceptions import ConnectTimeoutError, HTTPError, SSLError
+from urllib3.exceptions import ConnectTimeoutError, HTTPError, ProxyError, SSLError
 
 from .errors import Incomplete, Refused, RetractError, Unreachable, Unsaved
+from .pools import Pools
 
 Json = dict[str, Any]
 
@@ -45,6 +46,10 @@ PROXY_REFUSALS = {413: ("too_large", "the request is too large"), 429: ("rate_li
 
 class _Absent(TimeoutError):
     """The peer did not answer a health call, so the request was not sent."""
+
+
+class _Stranger(HTTPError):
+    """The answer is no peer's. A proxy may have put it in the place of one."""
 
 
 class _Overdue(TimeoutError):
@@ -100,7 +105,7 @@ class Transport:
         self._accept_unsaved = accept_unsaved
 
     def _start_afresh(self) -> None:
-        self._pool = urllib3.PoolManager(maxsize=8, retries=False, ca_certs=self._ca_file)
+        self._pools = Pools(self._ca_file)
         self._lock = threading.Lock()
 
     def get(self, path: Sequence[str], **query: Any) -> Json:
@@ -143,13 +148,13 @@ class Transport:
 
     def _is_ready(self, url: str) -> bool | None:
         try:
-            reply = self._pool.request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=2 * PULSE))
+            reply = self._pools.to(url).request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=2 * PULSE))
             return bool(json.loads(reply.data)["ready"])
         except (HTTPError, ValueError, LookupError, TypeError):
             return None
 
     def _call(self, method: str, route: str, body: bytes | None) -> Json:
-        deadline, pause, tried = time.monotonic() + self._patience, 0.02, 0
+        deadline, pause, tried, strangers = time.monotonic() + self._patience, 0.02, 0, 0
         uncertain = gave_up = False
         unsaved: Unsaved | None = None
         lacking: Refused | None = None
@@ -171,15 +176,17 @@ class Transport:
                 if is_at_stake and not (is_fresh or self._answers(url, 2 * PULSE)):
                     raise _Absent("it does not answer")
                 status, reply = self._attempt(url, method, route, body, tries, pulse, limit, overdue)
-            except RetractError as error:
-                raise unsaved or _marked(error, uncertain) from None
+            except _Stranger as error:
+                cause, strangers, tries.in_doubt = str(error), strangers + 1, True
+                if strangers >= max(tried, peers):
+                    raise RetractError(cause) from None
             except (HTTPError, TimeoutError) as error:
                 cause, gave_up = f"{url}: {error}", gave_up or isinstance(error, TimeoutError)
                 uncertain |= body is not None and not _was_not_sent(error)
                 tries.in_doubt |= not _was_not_sent(error)
                 if isinstance(error, TimeoutError):
                     # The other kept connections may have been forgotten with this one.
-                    self._pool.clear()
+                    self._pools.clear()
                 if isinstance(error, _Overdue):
                     overdue, deadline = math.inf, max(deadline, time.monotonic() + 2 * LONGEST_PAUSE)
             else:
@@ -244,7 +251,7 @@ class Transport:
 
         def send() -> None:
             try:
-                response = self._pool.request(
+                response = self._pools.to(url).request(
                     method, url + tries.add_to(route), body, headers=headers, timeout=timeout, preload_content=False
                 )
                 parts.extend(response.stream(8192))
@@ -271,7 +278,7 @@ class Transport:
 
     def _answers(self, url: str, limit: float) -> bool:
         try:
-            self._pool.request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=limit))
+            self._pools.to(url).request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=limit))
         except HTTPError:
             return False
         return True
@@ -311,11 +318,14 @@ def _read(url: str, status: int, body: bytes) -> Json:
     if status >= 500:
         # A proxy in front of a dead peer answers so.
         raise HTTPError(f"status {status}")
-    raise RetractError(f"{url} is not a Retract peer: it answered with status {status}")
+    raise _Stranger(f"{url} is not a Retract peer: it answered with status {status}")
 
 
 def _was_not_sent(error: Exception) -> bool:
     """Other errors of TLS can come while the reply is read."""
+    if isinstance(error, ProxyError):
+        # It says so of a refused tunnel, and of some failures in the middle of a reply.
+        return isinstance(error.original_error, ConnectTimeoutError)
     distrusted = isinstance(error, SSLError) and any(isinstance(cause, ssl.CertificateError) for cause in error.args)
     return distrusted or isinstance(error, ConnectTimeoutError | _Absent)
 

@@ -11,19 +11,16 @@ use retract_service::Buffers;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use super::idle::{Idlers, Seat};
-use super::listen::{accept_each, bind};
+use super::listen::{Listener, accept_each};
 use crate::{StartError, Transport};
 
 /// HTTP connections at once. One that becomes a WebSocket leaves this count for the API's own.
 const MAX_CONNECTIONS: usize = 16_384;
 
-/// Also how long an idle connection is kept: longer than clients' pools keep theirs, so that they hang up first.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A client that takes no byte of what waits for it for this long is given up, and with it the memory of its reply.
@@ -31,25 +28,29 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_MS: u32 = 30_000;
 
 pub struct HttpServer {
-    listener: TcpListener,
+    listener: Listener,
+    /// Also the time for a request's head to arrive.
+    idle_timeout: Duration,
     tls: Option<TlsAcceptor>,
 }
 
 impl HttpServer {
-    pub async fn bind(address: &str, transport: &Transport) -> Result<Self, StartError> {
+    pub async fn bind(address: &str, transport: &Transport, idle_timeout: Duration) -> Result<Self, StartError> {
         let tls = match transport {
             Transport::Tls { certificate, key } => Some(acceptor(certificate, key)?),
             Transport::Loopback | Transport::Plain => None,
         };
-        let server = Self { listener: bind(address).await?, tls };
-        if matches!(transport, Transport::Loopback) && !server.address().ip().is_loopback() {
-            return Err(StartError::Unencrypted(server.address()));
+        let server = Self { listener: Listener::bind(address).await?, idle_timeout, tls };
+        if matches!(transport, Transport::Loopback)
+            && let Some(open) = server.listener.addresses().find(|it| !it.ip().is_loopback())
+        {
+            return Err(StartError::Unencrypted(open));
         }
         Ok(server)
     }
 
     pub fn address(&self) -> std::net::SocketAddr {
-        self.listener.local_addr().expect("the socket is bound")
+        self.listener.address()
     }
 
     pub fn scheme(&self) -> &'static str {
@@ -71,12 +72,12 @@ impl HttpServer {
                     let socket = seat.attend(socket);
                     let served = async {
                         match tls {
-                            None => converse(socket, router, &seat).await,
+                            None => converse(socket, router, &seat, self.idle_timeout).await,
                             Some(tls) => {
                                 if let Ok(Ok(stream)) =
                                     tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await
                                 {
-                                    converse(stream, router, &seat).await;
+                                    converse(stream, router, &seat, self.idle_timeout).await;
                                 }
                             }
                         }
@@ -94,7 +95,12 @@ impl HttpServer {
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router, seat: &Seat) {
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    seat: &Seat,
+    idle_timeout: Duration,
+) {
     let service = hyper::service::service_fn(|mut request: hyper::Request<_>| {
         if seat.is_heavy() {
             request.extensions_mut().insert(Buffers(limits::HEAD_BYTES));
@@ -103,7 +109,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, 
     });
     let served = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(HEADER_TIMEOUT)
+        .header_read_timeout(idle_timeout)
         .max_buf_size(limits::HEAD_BYTES)
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();

@@ -15,7 +15,6 @@ pub mod socket;
 mod watched;
 
 use axum::Router;
-use tokio::net::TcpListener;
 
 use crate::{Shell, now_ms};
 use secure::{Admitted, Purpose, Secure};
@@ -24,7 +23,7 @@ use secure::{Admitted, Purpose, Secure};
 const MAX_HANDSHAKES: usize = 1_024;
 
 /// Answers other peers: their replication links, and the requests that they pass on to `api`.
-pub async fn serve_peers(shell: Shell, listener: TcpListener, secure: Secure, api: Router) {
+pub async fn serve_peers(shell: Shell, listener: listen::Listener, secure: Secure, api: Router) {
     // Each handshake ends within its time, and cutting one short for another would let none of a crowd finish.
     let make_room = || {};
     listen::accept_each(listener, MAX_HANDSHAKES, make_room, |socket, permit| {

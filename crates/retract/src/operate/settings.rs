@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use retract_peer::access::Credential;
@@ -54,6 +55,9 @@ pub struct Settings {
     /// Allow unencrypted HTTP off loopback, as behind a proxy that does TLS
     #[arg(long)]
     plain_http: bool,
+    /// How long an idle connection is kept. Set it above a proxy's own [default: 2m]
+    #[arg(long, value_name = "TIME")]
+    idle_timeout: Option<String>,
     /// Idle documents leave memory while the open ones take more than this [default: 512]
     #[arg(long, value_name = "MIB")]
     memory_mib: Option<u32>,
@@ -93,6 +97,7 @@ impl Settings {
             tls_cert: self.tls_cert.or(beside(file.tls_cert)),
             tls_key: self.tls_key.or(beside(file.tls_key)),
             plain_http: self.plain_http || file.plain_http,
+            idle_timeout: self.idle_timeout.or(file.idle_timeout),
             memory_mib: self.memory_mib.or(file.memory_mib),
             grace: self.grace.or(file.grace),
             max_level: self.max_level.or(file.max_level),
@@ -137,6 +142,7 @@ impl Settings {
             http: required(self.http, "http")?,
             url: self.url,
             transport,
+            idle_timeout: self.idle_timeout.map_or(Ok(Config::IDLE_TIMEOUT), |text| time("--idle-timeout", &text))?,
             join: self.join,
             level,
             tuning,
@@ -149,12 +155,16 @@ impl Settings {
             tuning.memory_budget_bytes = (mib as usize) << 20;
         }
         if let Some(grace) = &self.grace {
-            let grace = humantime::parse_duration(grace).context("--grace is a time such as 90s or 5m")?;
-            ensure!((1..=366 * 24 * 3_600).contains(&grace.as_secs()), "--grace is from a second to a year");
-            tuning.grace_ms = grace.as_millis() as u64;
+            tuning.grace_ms = time("--grace", grace)?.as_millis() as u64;
         }
         Ok(tuning)
     }
+}
+
+fn time(flag: &str, text: &str) -> Result<Duration> {
+    let time = humantime::parse_duration(text).with_context(|| format!("{flag} is a time such as 90s or 5m"))?;
+    ensure!((1..=366 * 24 * 3_600).contains(&time.as_secs()), "{flag} is from a second to a year");
+    Ok(time)
 }
 
 fn required<T>(value: Option<T>, flag: &str) -> Result<T> {

@@ -108,3 +108,12 @@ async fn servers_that_nobody_has_founded_say_how_to() {
     let refusal = admin.me().await.unwrap_err().to_string();
     assert!(refusal.contains("retract found"), "{refusal}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_connection_is_closed_after_the_time_that_is_set() {
+    let mut cluster = Cluster::plan(1, &["--idle-timeout", "1s"]).await;
+    cluster.start_all().await;
+    let idle = std::net::TcpStream::connect(cluster.peers[0].url.trim_start_matches("http://")).unwrap();
+    idle.set_read_timeout(Some(retract_peer::Config::IDLE_TIMEOUT / 2)).unwrap();
+    std::io::read_to_string(idle).expect("the peer hangs up");
+}

@@ -177,7 +177,7 @@ async fn a_websocket_is_tunnelled_and_ends_when_its_replica_goes_silent() {
     let pass_on = any(move |request: Request<Body>| async move {
         forwarder.forward(&addresses, |_| Duration::ZERO, request.map(|_| Bytes::new()), Repeat::Safe).await.unwrap()
     });
-    let front = HttpServer::bind("127.0.0.1:0", &Transport::Loopback).await.unwrap();
+    let front = HttpServer::bind("127.0.0.1:0", &Transport::Loopback, crate::Config::IDLE_TIMEOUT).await.unwrap();
     let url = format!("ws://{}/live", front.address());
     tokio::spawn(front.serve(Router::new().route("/live", pass_on)));
 

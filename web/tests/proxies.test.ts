@@ -1,0 +1,90 @@
+// The editor behind the example in deploy/, with one nginx for each peer. TLS is left to the tests of the clients.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { expect, onTestFinished, test } from "vitest";
+import { World } from "./browser";
+import { freeAddress } from "./ports";
+
+const EXAMPLE = readFileSync(join(import.meta.dirname, "../../deploy/nginx.conf"), "utf8");
+const TERMS = "Pay in 30 days.";
+
+const world = World.forEachTest();
+
+/** Restarts each peer behind its nginx, and returns a document. */
+async function behindNginx(adjust = (site: string) => site): Promise<string> {
+  const { cluster } = world;
+  const doc = await cluster.author("Ines").create("Terms", TERMS);
+  for (const [index, peer] of cluster.peers.entries()) {
+    const [address, file] = [await freeAddress(), `${peer.dir}.conf`];
+    const site = EXAMPLE.replace("443 ssl", address)
+      .replaceAll(/ssl_cert.*/g, "")
+      .replaceAll("127.0.0.1:7400", new URL(peer.url).host);
+    const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((use) => `${use}_temp_path ${file}.d;`);
+    writeFileSync(
+      file,
+      `daemon off; master_process off; pid ${file}.pid; events {} http { access_log off; ${folders.join("")}\n${adjust(site)} }`,
+    );
+    const nginx = spawn("nginx", ["-c", file, "-e", "stderr"], { stdio: "ignore" });
+    onTestFinished(() => void nginx.kill("SIGKILL"));
+    await once(nginx, "spawn");
+    peer.front = `http://${address}/retract`;
+    await cluster.kill(index, "SIGTERM");
+    await cluster.restart(index);
+    await expect
+      .poll(() => fetch(`${peer.front}/v1/health`).then((reply) => reply.json()))
+      .toMatchObject({ ready: true });
+  }
+  return doc;
+}
+
+test("under a path the editor works, its links keep the path, and it reloads while its peer is down", async () => {
+  const doc = await behindNginx();
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.cached();
+  await expect
+    .poll(() => ana.page.getByAltText("All documents").evaluate((icon: HTMLImageElement) => icon.naturalWidth))
+    .toBeTruthy();
+  await ana.button("Share").click();
+  expect(await ana.page.locator("dialog input[readonly]").inputValue()).toBe(
+    `${world.cluster.peers[0]!.front}/#doc=${doc}`,
+  );
+  await world.cluster.kill(0);
+  await ana.page.reload();
+  await ana.place("30");
+  await ana.type(" working");
+  await world.agreeOn("Pay in 30 working days.", doc, [ana], [1, 2]);
+});
+
+test.for(["302 /door", "401 'Who are you?'", "200 'Who are you?'"])(
+  "a proxy's sign-in (%s) is shown when it has lapsed, and no typing is lost",
+  async (answer) => {
+    const lapsed = join(world.cluster.dir, "lapsed");
+    const door = `location /door { return 200 'Who are you?'; } $& if (-f ${lapsed}) { return ${answer}; }`;
+    const doc = await behindNginx((site) => site.replace("location /retract/ {", door));
+    const ana = await world.open("Ana", 0, { doc });
+    const page = ana.page.url();
+    await ana.cached();
+    writeFileSync(lapsed, "");
+    for (const index of [0, 1, 2]) await world.cluster.kill(index).then(() => world.cluster.restart(index));
+    await ana.place("30");
+    await ana.type(" working");
+    await ana.shows("wants you to sign in");
+    await ana.button("Reload").click();
+    await ana.shows("Who are you?");
+    rmSync(lapsed);
+    await ana.page.goto("about:blank");
+    await ana.page.goto(page);
+    await world.agreeOn("Pay in 30 working days.", doc, [ana]);
+  },
+);
+
+test("a proxy that passes no WebSockets is named as the cause", async () => {
+  await behindNginx((site) => site.replace(/proxy_set_header Upgrade.*/, ""));
+  const ana = await world.open("Ana", 0);
+  await ana.page.getByRole("link", { name: "Terms" }).click();
+  await ana.shows("does not let WebSockets through");
+  expect(await ana.page.locator("body").innerText()).not.toContain("No peer");
+});
