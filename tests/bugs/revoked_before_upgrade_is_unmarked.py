@@ -42,4 +42,10 @@ need(
 start(P, P)
 ready(*P, L)
 need(until(lambda: "ROGUE" in text(P[0], D), 20), "the edit does not arrive")
-end("" if until(lambda: ok(P[0], ADA, D + "/places")["check"], 60) else f"no mark in {text(P[0], D)!r}")
+
+
+def is_marked():
+    return any(it["why"] == "unauthorized" and "ROGUE" in it["text"] for it in ok(P[0], ADA, D + "/places")["check"])
+
+
+end("" if until(is_marked, 60) else f"no mark in {text(P[0], D)!r}")

@@ -15,7 +15,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from typing import Any
 
-from wire import Json
+from wire import Json, code
 
 # The time from which a word was due, and that word
 Oldest = tuple[float, Any]
@@ -209,7 +209,6 @@ class Judge:
             self.outcome(op, tries[op["op"]])
             op["ins"], op["dels"] = ([w for p in op["places"] for w in p[k]] for k in ("ins", "dels"))
             op["resent"] = sum(not refused(c) for c in op["tries"]) > 1
-            op["twin"] = op["resent"] and not (op["run"] and op["based"])
             for w in op["ins"]:
                 self.writer[w] = op
             for w in op["dels"]:
@@ -359,9 +358,7 @@ class Judge:
         """The promises that a word's state rests on, the most particular first."""
         by, deleters = self.writer.get(w), self.deleters.get(w, [])
         ops = [x for x in [by] + deleters if x]
-        promises = ["S4"] * bool(shows and by and by["done"] is False) + ["T1"] * bool(
-            by and by["twin"] and (deleters or by["sels"])
-        )
+        promises = ["S4"] * bool(shows and by and by["done"] is False)
         promises += ["R6" for x in ops for s in x["sels"] if s["how"] == "clause" and s["back"] and shows == (x is by)]
         for x in ops:
             promises += [s["promise"] or ("R1" if x is by else "R2") for s in x["sels"]]
@@ -428,11 +425,7 @@ class Judge:
             place = {w: i for i, w in enumerate(WORD.findall(text))}
             for op in self.ops_of[d]:
                 for p in op["places"]:
-                    row = [
-                        w
-                        for w in [p["left"]] + p["ins"] + [p["right"]]
-                        if shown[w] == 1 and not self.writer.get(w, {}).get("twin")
-                    ]
+                    row = [w for w in [p["left"]] + p["ins"] + [p["right"]] if shown[w] == 1]
                     good = row == sorted(row, key=place.__getitem__) and all(
                         lines[w] == str(p["clause"]) for w in p["ins"] if w in lines
                     )
@@ -513,10 +506,7 @@ class Judge:
             if ok(c) and not c.get("part")
         ]
         views += [({**m, "t0": m["t"], "path": "a live mirror"}, m) for m in self.of["mirror"]]
-        self.order = {
-            d: {w: i for i, w in enumerate(WORD.findall(text)) if not self.writer.get(w, {}).get("twin")}
-            for d, text in self.last.items()
-        }
+        self.order = {d: {w: i for i, w in enumerate(WORD.findall(text))} for d, text in self.last.items()}
         self.lasting = {
             d: [w for w in self.words[d] if self.expected[w] and w in self.due and w not in self.wrong]
             for d in self.main
@@ -571,12 +561,6 @@ class Judge:
         )
         for w in [w for w, n in Counter(words).items() if n > 1] if len(shown) < len(words) else []:
             by = self.writer.get(w, {})
-            if by.get("twin") and c.get("tag") in (
-                "past",
-                None,
-            ):  # The version between a second copy's arrival and its withdrawal
-                self.notes["passing versions with both copies of a retried edit"] += 1
-                continue
             self.check(
                 "R2" if not by.get("resent") else "T1" if by["keyed"] else "T3",
                 False,
@@ -613,9 +597,6 @@ class Judge:
     def freshness(self, c: Json, text: str, saved: Oldest, taken: Oldest, with_laptop: Oldest) -> None:
         def holds(promise: str, oldest: Oldest, bound: float, why: str) -> None:
             w = oldest[1]
-            # Whoever deleted one copy of a retried edit's word should be rid of it.
-            if oldest[0] < bound and self.writer.get(w, {}).get("twin") and w in text:
-                promise = "T1"
             self.check(
                 promise,
                 oldest[0] >= bound,
@@ -645,9 +626,7 @@ class Judge:
         if op := self.ops.get(c.get("shows")):
             for w in op["ins"]:
                 if all(x["sent"] > c["t1"] for x in self.deleters.get(w, []) + op["sels"]):
-                    self.check(
-                        "T1" if op["twin"] else "S5", w in text, lambda: f"{self.said(c)} lacks {w}, {self.story(w)}", w
-                    )
+                    self.check("S5", w in text, lambda: f"{self.said(c)} lacks {w}, {self.story(w)}", w)
 
     def replicas(self) -> None:
         machines = len({machine(p) for parts in self.final.values() for p in parts[""]})
@@ -831,6 +810,8 @@ class Judge:
                 and self.alone("lap", c["t0"], c["t1"])
                 and c["status"] > 0
                 and c["status"] not in (409, 429)
+                # That asks for the next try to say `alone`, which must then be taken.
+                and (code(c["reply"]) != "cut_off" or "alone=true" in c["path"])
             ) and not self.during(c["t0"] - 3, c["t1"], [f for f in self.laptop_faults if f["kind"] == "kill"]):
                 self.check(
                     "L1",

@@ -8,10 +8,13 @@ use retract_store::{MemoryDisk, Stored, receive_in_any_order};
 use retract_sync::DocId;
 use retract_text::{Change, Document};
 
-/// The last rebuilding of each document from one peer's disks. A disk is read anew each time, and only what its
-/// bytes lead to is remembered.
+/// What one peer's disks last gave. A disk is read anew after any sync or damage.
 #[derive(Default)]
-pub(crate) struct Copies(RefCell<BTreeMap<DocId, (Stored, Rc<Document>)>>);
+pub(crate) struct Copies {
+    /// With the state of the disk that they were read from.
+    bytes: RefCell<(Rc<()>, Rc<BTreeMap<DocId, Stored>>)>,
+    rebuilt: RefCell<BTreeMap<DocId, (Stored, Rc<Document>)>>,
+}
 
 pub(crate) fn durable_bytes(disk: &MemoryDisk) -> BTreeMap<DocId, Stored> {
     let mut found = BTreeMap::new();
@@ -32,16 +35,28 @@ pub(crate) fn take_changes(document: &mut Document, changes: &[Vec<u8>]) -> bool
 
 impl Copies {
     pub fn read(&self, disk: &MemoryDisk, doc: DocId) -> Rc<Document> {
-        self.rebuild(doc, durable_bytes(disk).remove(&doc).unwrap_or_default())
+        self.rebuild(doc, self.bytes(disk).get(&doc).unwrap_or(&Stored::default()))
     }
 
     /// The documents of which the disk has anything.
     pub fn read_all(&self, disk: &MemoryDisk) -> BTreeMap<DocId, Rc<Document>> {
-        durable_bytes(disk).into_iter().map(|(doc, stored)| (doc, self.rebuild(doc, stored))).collect()
+        self.bytes(disk).iter().map(|(&doc, stored)| (doc, self.rebuild(doc, stored))).collect()
     }
 
-    fn rebuild(&self, doc: DocId, stored: Stored) -> Rc<Document> {
-        let mut copies = self.0.borrow_mut();
+    pub fn bytes(&self, disk: &MemoryDisk) -> Rc<BTreeMap<DocId, Stored>> {
+        let (mut last, state) = (self.bytes.borrow_mut(), disk.durable_state());
+        if !Rc::ptr_eq(&last.0, &state) {
+            *last = (state, durable_bytes(disk).into());
+        }
+        last.1.clone()
+    }
+
+    fn rebuild(&self, doc: DocId, stored: &Stored) -> Rc<Document> {
+        let mut copies = self.rebuilt.borrow_mut();
+        let is_same = |before: &Stored| (&before.snapshot, &before.changes) == (&stored.snapshot, &stored.changes);
+        if let Some((_, document)) = copies.get(&doc).filter(|(before, _)| is_same(before)) {
+            return document.clone();
+        }
         let (before, mut document) = copies.remove(&doc).unwrap_or_default();
         let added = stored.changes.strip_prefix(&before.changes[..]).filter(|_| stored.snapshot == before.snapshot);
         let is_whole = match added {
@@ -53,7 +68,7 @@ impl Copies {
             }
         };
         // A change that waits for its parents would be missed when they come.
-        copies.extend(is_whole.then(|| (doc, (stored, document.clone()))));
+        copies.extend(is_whole.then(|| (doc, (stored.clone(), document.clone()))));
         document
     }
 }

@@ -45,6 +45,7 @@ struct State {
     full: bool,
     blocked: bool,
     lacks_links: bool,
+    durable_state: Rc<()>,
 }
 
 /// One step that happens whole or not at all: a name goes, a name comes, or both.
@@ -76,6 +77,15 @@ impl MemoryDisk {
     pub fn durable_copy(&self) -> Self {
         let state = self.0.borrow();
         Self::holding(state.durable_names.iter().map(|(name, file)| (name.clone(), file.borrow().durable.clone())))
+    }
+
+    /// The same allocation for as long as [`Self::durable_copy`] gives the same bytes.
+    pub fn durable_state(&self) -> Rc<()> {
+        self.0.borrow().durable_state.clone()
+    }
+
+    fn alter_durably(&self) {
+        self.0.borrow_mut().durable_state = Rc::new(());
     }
 
     /// A separate disk as a power loss might leave this one: any of the unsynced sectors and names have landed.
@@ -118,6 +128,7 @@ impl MemoryDisk {
 
     /// Changes a file behind its owner's back, as a bad medium does.
     pub fn tamper(&self, name: &str, change: impl Fn(&mut Vec<u8>)) {
+        self.alter_durably();
         if let Some(file) = self.0.borrow().names.get(name) {
             let mut file = file.borrow_mut();
             change(&mut file.cached);
@@ -198,6 +209,7 @@ impl Disk for MemoryDisk {
     fn sync_names(&self) -> io::Result<()> {
         self.check_unblocked()?;
         self.spend()?;
+        self.alter_durably();
         let state = &mut *self.0.borrow_mut();
         state.unsynced_names.drain(..).for_each(|renaming| renaming.apply(&mut state.durable_names));
         Ok(())
@@ -238,6 +250,7 @@ impl DiskFile for MemoryFile {
     fn sync(&self) -> io::Result<()> {
         let contents = &mut *self.contents.borrow_mut();
         self.disk.spend().inspect_err(|_| contents.abandoned.append(&mut contents.unsynced))?;
+        self.disk.alter_durably();
         contents.abandoned.clear();
         contents.unsynced.drain(..).for_each(|(offset, bytes)| write_into(&mut contents.durable, offset, &bytes));
         Ok(())

@@ -12,13 +12,12 @@ use serde_json::{Value, json};
 use super::inspector::SCRIBE;
 use super::missing::give_up;
 use crate::calls::{Client, Request, name};
-use crate::copies::durable_bytes;
 use crate::peer::{Peer, machine_name};
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND, World, trace};
 
 /// From the end of the faults and the making of the copies, until every claim must be positive.
-pub(super) const SETTLING: u64 = 5 * SECOND;
+pub(crate) const SETTLING: u64 = 5 * SECOND;
 /// How long a server is out of reach before its visitors are asked to show their copies.
 const RELEASE: u64 = 7_500 * MS;
 /// How long copies may take, beside any grace period.
@@ -49,7 +48,7 @@ impl World {
         for (number, peer) in self.peers.iter().enumerate().filter(|(_, it)| !it.is_laptop() && it.process.is_some()) {
             // Once a log is damaged, a snapshot that outlived its drop reads as a damaged copy.
             let stored =
-                if self.audit.tampered.contains(&number) { durable_bytes(&peer.disk) } else { BTreeMap::new() };
+                if self.audit.tampered.contains(&number) { peer.copies.bytes(&peer.disk) } else { Default::default() };
             let is_sound = |doc: &DocId| stored.get(doc).is_none_or(|stored| !stored.damaged);
             let is_held = |doc: &DocId| peer.peek(|node| node.summary(*doc).is_some()) == Some(true);
             if let Some(doc) = stored.keys().find(|doc| !is_sound(doc) && is_held(doc)) {
@@ -108,7 +107,7 @@ impl World {
     }
 
     /// Whether another machine may have forgotten something since the dead one was last in reach of all.
-    fn may_be_second_loss(&self, dead: usize) -> bool {
+    pub(super) fn may_be_second_loss(&self, dead: usize) -> bool {
         let since = self.peers_on(dead).into_iter().map(|peer| self.peers[peer].calm_us).min().unwrap_or(0);
         self.peers.iter().enumerate().filter(|(_, peer)| peer.machine != dead).any(|(number, peer)| {
             // A laptop's stop counts only once it has started again.
@@ -133,7 +132,7 @@ impl World {
                 .any(|&it| !self.peers[it].is_laptop() && self.has_found_damage_since(it, laptop.calm_us))
     }
 
-    fn doubts(&mut self, by: usize, flaw: Option<String>) {
+    pub(super) fn doubts(&mut self, by: usize, flaw: Option<String>) {
         self.rule("claims judged: doubt", by, flaw);
     }
 }

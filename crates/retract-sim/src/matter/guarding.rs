@@ -11,11 +11,12 @@ use serde_json::{Value, json};
 
 use super::Matter;
 use crate::calls::{Answer, Client, Request, name};
+use crate::evidence::SETTLING;
 use crate::faults::Fault;
 use crate::live::Editor;
 use crate::scenario::Scenario;
 use crate::tasks::Sim;
-use crate::world::SECOND;
+use crate::world::{SECOND, World};
 
 /// Written only on top of the leaver's removal.
 const SECRET: &str = "CONFIDENTIAL";
@@ -76,6 +77,15 @@ impl Matter {
     }
 }
 
+impl World {
+    /// Whether any question that one server has put to the cluster since `sent_us` has had the other's answer.
+    fn has_surely_heard(&self, asker: usize, other: usize, sent_us: u64) -> bool {
+        let has_twin = |peer: usize| self.peers.iter().any(|it| it.is_twin && it.machine == self.peers[peer].machine);
+        let is_sound = |peer| self.servers().contains(&peer) && !self.audit.tampered.contains(&peer) && !has_twin(peer);
+        is_sound(asker) && is_sound(other) && self.in_reach_since(asker, other) <= sent_us.saturating_sub(SETTLING)
+    }
+}
+
 /// What spans the documents of words.
 pub(crate) struct Firm {
     sim: Sim,
@@ -87,7 +97,7 @@ pub(crate) struct Firm {
     /// The rogue's runs with a saved edit, each with when it was asked for and when that edit was confirmed.
     rogue_runs: RefCell<Vec<(DocId, String, [u64; 2])>>,
     swept: Cell<Option<Swept>>,
-    /// The runs that the sweep was unsure of, and was told to leave.
+    /// The runs that the sweep was unsure of, and was told to leave. No server in its reach had them.
     left: RefCell<Vec<String>>,
 }
 
@@ -145,8 +155,17 @@ impl Firm {
         self.sim.sleep(self.scenario.busy_until / 3..self.scenario.busy_until).await;
         let (sent_us, start) =
             (self.sim.now(), Request::post("/v1/sweeps", json!({"author": "rogue", "key": "sweep"})));
-        let first = reviewer.ask::<Sweep>(reviewer.any_server(), &start, Some(3 * SECOND)).await.result.ok();
-        let answered = if first.is_some() { first } else { self.insist(&reviewer, &start, |_| true).await };
+        let (mut answered, mut in_sight) = (None, self.saved_work());
+        for _ in 0..5 {
+            let asked = reviewer.any_server();
+            answered = reviewer.ask::<Sweep>(asked, &start, Some(3 * SECOND)).await.result.ok();
+            // Any of the tries may be the one that began it.
+            in_sight.retain(|(_, holder)| self.sim.world().has_surely_heard(asked, *holder, sent_us));
+            if answered.is_some() {
+                break;
+            }
+            self.sim.sleep(0..SECOND).await;
+        }
         let Some(Sweep { sweep: Some(name), complete, .. }) = answered else { return };
         let mut began_us = [sent_us, self.sim.now()];
         let step = |step| Request::post(&format!("/v1/sweeps/{name}/{step}"), json!({}));
@@ -154,6 +173,10 @@ impl Firm {
         let mut is_complete = complete;
         if !complete && let Some(resumed) = self.insist(&reviewer, &step("resume"), |it| it.complete || asks(it)).await
         {
+            let mut unsure = resumed.docs.iter().flat_map(|doc| &doc.unsure);
+            if let Some((run, holder)) = unsure.find_map(|it| in_sight.iter().find(|(run, _)| *run == it.id)) {
+                self.sim.world().fail(format!("a sweep is unsure of run {run}, which p{holder} had in its reach"));
+            }
             let choice = if self.sim.chance(0.5) { "take" } else { "leave" };
             let answer = Request { body: json!({"unsure": choice}), ..step("resume") };
             is_complete = resumed.complete || self.insist(&reviewer, &answer, |sweep| sweep.complete).await.is_some();
@@ -172,6 +195,16 @@ impl Firm {
                 self.swept.set(Some(Swept { began_us, is_undone }));
             }
         }
+    }
+
+    /// The rogue's saved runs so far, each with every home that has it on disk.
+    fn saved_work(&self) -> Vec<(String, usize)> {
+        let (world, mut work) = (self.sim.world(), Vec::new());
+        for (doc, run, _) in self.rogue_runs.borrow().iter() {
+            let has_it = |peer: &usize| world.peers[*peer].durable(*doc).signature(name(run)).is_some();
+            work.extend(world.replicas(*doc).into_iter().filter(has_it).map(|peer| (run.clone(), peer)));
+        }
+        work
     }
 
     /// Asks a few peers in turn, until one gives an answer that will do.

@@ -364,7 +364,9 @@ fn a_laptop_is_not_in_touch_with_a_home_that_does_not_know_of_its_pin() {
     cluster.pass(2_000);
     ["ada", "ben"].into_iter().for_each(|name| cluster.cut("cyd", name));
     cluster.pass(3_000);
-    // The pin builds on an edit that no home takes yet.
+    // The pin builds on an edit whose proof and seals Cyd alone does not believe.
+    cluster.node("cyd").set_notary(Notary { seal_key: [8; 32], check_proof: Box::new(|_| None) });
+    cluster.node("laptop").keep_proof("kim".into(), "token of kim".into());
     cluster.read("laptop", doc).unwrap();
     cluster.append("laptop", doc, "kim", None, "");
     cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap();
@@ -374,10 +376,9 @@ fn a_laptop_is_not_in_touch_with_a_home_that_does_not_know_of_its_pin() {
         cluster.pass(100);
     }
     assert_eq!([cluster.own_text("cyd", doc), cluster.own_text("laptop", doc)], ["Old.", "Old"]);
-    assert!(out_of_touch(&mut cluster, "laptop", doc).contains(&"cyd"));
+    assert_eq!(out_of_touch(&mut cluster, "laptop", doc), ["cyd"]);
 
     // Cyd's first announcement shows that it knows of the pin, and not that its earlier words covered the document.
-    cluster.node("laptop").keep_proof("kim".into(), "token of kim".into());
     cluster.heal();
     assert_laptop_catches_up_honestly(&mut cluster, "cyd", doc, "Old.");
 }
