@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::addresses::{Whereabouts, address_mark};
 use crate::fitness::Shape;
+use crate::addresses::{Addresses, Whereabouts, address_mark};
 use crate::ids::{hash_bytes, mix};
 use crate::links::Link;
 use crate::wire::{Beat, Message};
@@ -66,8 +66,7 @@ pub(crate) struct Contacts {
     untried_ms: u64,
     /// See `Ring::adjacent`.
     pub adjacent: Vec<PeerId>,
-    /// Where servers were before their entries changed, until a dial there has failed.
-    pub former_addresses: BTreeMap<PeerId, String>,
+    pub addresses: Addresses,
     /// Peers wanted for a passing reason, and until when.
     errands: BTreeMap<PeerId, u64>,
     absences: BTreeMap<PeerId, Absence>,

@@ -387,5 +387,6 @@ impl Node {
             }
         }
         self.review_own_drain();
+        self.forget_former_addresses();
     }
 }

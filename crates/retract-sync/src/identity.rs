@@ -124,6 +124,7 @@ impl Node {
                 let past_visitors = self.past_visitors_after(&stored);
                 let entry =
                     Member { down: false, profile, life, start, past_visitors, release, more, ..stored.clone() };
+                let entry = entry.moved_from(&stored);
                 if moved || entry < stored { entry.raised(1) } else { entry }
             }
             None => Member {
@@ -240,7 +241,9 @@ impl Node {
         }
         let is_known = own.marks.is_known || (theirs.marks.is_known && theirs.state != MemberState::Left);
         let is_news = self.roster.is_news(&theirs);
-        let mut own = self.with_doubts_of(&theirs, own);
+        // A twin's address is no former one of the original's.
+        let mut own =
+            self.with_doubts_of(&theirs, if is_earlier && !is_guesser { own.moved_from(&theirs) } else { own });
         if theirs.life != own.life && theirs.marks.is_known && theirs.state != MemberState::Left {
             let shown_before = &mut self.knowledge.losses.shown_before;
             *shown_before = Some(theirs.marks.shown).max(*shown_before);

@@ -116,6 +116,8 @@ pub struct Member {
     pub past_visitors: Vec<PastVisitors>,
     /// What it last ran.
     pub release: Release,
+    /// Where a server ran before it lately moved, the latest last. If this life is a twin's, the original is at one of them.
+    pub former_addresses: Vec<String>,
     /// The mark of the key that it last ran under, and then the fields of later releases, which this one stores and
     /// passes on unread.
     pub more: Vec<u8>,
@@ -141,6 +143,7 @@ impl Member {
             asks,
             past_visitors,
             release: Release::default(),
+            former_addresses: Vec::new(),
             more,
         }
     }
