@@ -9,8 +9,8 @@ mod report;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use self::page::Gathered;
 pub use self::page::SURVEY_PAGE;
+use self::page::{Answers, Gathered};
 pub(crate) use self::page::{Offer, Wanted};
 use self::report::{Answering, Recipient, SURVEY_MS};
 use crate::placement::Epoch;
@@ -275,7 +275,10 @@ impl Node {
         };
         let (mut documents, mut resume, mut is_disputed) = (Vec::new(), None, false);
         if let Question::List(wanted) = &mut inquiry.question {
-            (documents, resume) = inquiry.documents.into_page(wanted);
+            let silent = inquiry.unheard.iter().chain(doubts.keys()).copied().collect();
+            let mut answers = Answers { silent, as_of_ms: inquiry.slowest_clock_ms };
+            (documents, resume) = inquiry.documents.into_page(wanted, &mut answers, inquiry.round == MOST_ROUNDS);
+            inquiry.slowest_clock_ms = answers.as_of_ms;
             is_disputed = !wanted.disputed_by.is_empty();
             inquiry.unheard.extend(&wanted.disputed_by);
         }

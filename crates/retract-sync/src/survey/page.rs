@@ -48,6 +48,24 @@ pub(crate) struct Wanted {
     /// The peers that have overruled a replica which lags. Either may lack the other's share or title, so a page may be short.
     #[serde(skip)]
     pub disputed_by: BTreeSet<PeerId>,
+    #[serde(skip)]
+    previous: Option<Round>,
+}
+
+/// What one round of a page's questions has found.
+#[derive(Clone, Debug)]
+struct Round {
+    answers: Answers,
+    docs: BTreeSet<DocId>,
+    /// The last place, if they filled the page.
+    end: Option<Place>,
+}
+
+/// Who did not vouch for an answer in a round, and the time as of which later pages are to be ordered.
+#[derive(Clone, Debug)]
+pub(super) struct Answers {
+    pub silent: BTreeSet<PeerId>,
+    pub as_of_ms: u64,
 }
 
 /// How far a copy can be believed.
@@ -188,7 +206,7 @@ fn prints_with(doc: DocId, prefix: &str) -> bool {
 
 impl Wanted {
     pub fn new(filter: Filter) -> Self {
-        Self { filter, doubted: BTreeSet::new(), barred: BTreeSet::new(), disputed_by: BTreeSet::new() }
+        Self { filter, doubted: BTreeSet::new(), barred: BTreeSet::new(), disputed_by: BTreeSet::new(), previous: None }
     }
 
     /// `restarted_ms` is from [`FirstPages::note`].
@@ -289,11 +307,25 @@ impl Gathered {
 
     /// Gives as much of the page as stands. If that is not all, it gives the place after which the list goes on, and
     /// `wanted` has become the question that gets further.
-    pub fn into_page(self, wanted: &mut Wanted) -> (Vec<(DocId, Listing)>, Option<Place>) {
+    pub fn into_page(
+        self,
+        wanted: &mut Wanted,
+        answers: &mut Answers,
+        is_last_round: bool,
+    ) -> (Vec<(DocId, Listing)>, Option<Place>) {
         let (mut listed, limit) = (Vec::from_iter(self.listed), wanted.filter.page_size());
         cut(&mut listed, limit, |(listing, _)| listing.rank_ms);
         let end = listed.last().filter(|_| listed.len() == limit).map(|(doc, (listing, _))| (listing.rank_ms, *doc));
         let (mut page, mut first_doubted) = (Vec::new(), None);
+        let docs = BTreeSet::from_iter(listed.iter().map(|(doc, _)| *doc));
+        let previous = wanted.previous.replace(Round { answers: answers.clone(), docs: docs.clone(), end });
+        // While documents are being created, each round finds a new one to doubt, at the very top. So the last goes without those
+        // that have come or risen since the one before, and takes its time.
+        if let Some(previous) = previous.filter(|it| is_last_round && it.answers.silent.is_subset(&answers.silent)) {
+            listed.retain(|(doc, (it, _))| previous.docs.contains(doc) || Some((it.rank_ms, *doc)) < previous.end);
+            answers.as_of_ms = previous.answers.as_of_ms;
+        }
+        let had_doubts = !wanted.doubted.is_empty();
         for (doc, (listing, standing)) in listed {
             // A search by author must miss nothing, and its caller opens each result.
             let is_sure = standing == Standing::Current || wanted.filter.author.is_some();
@@ -310,6 +342,8 @@ impl Gathered {
                 page.push((doc, listing));
             }
         }
+        // Where copies fall behind in turn, each round would find another to doubt. So a second doubt is about them all.
+        wanted.doubted.extend(docs.into_iter().filter(|_| had_doubts));
         let resume = first_doubted.map(ahead_of).or(end.filter(|_| page.len() < limit));
         (page, resume)
     }
