@@ -7,7 +7,7 @@ Found by a tester of the operator's tools. `backup` of the same folder exited wi
 The same tester found that `verify` passes a folder which was restored from a backup with an alarm in it. That is [meant](shared-alarm-stops-drains.md), since the copy is sound, and storage.md now says so.
 `restore` gives no warning of it. The tester saw a cluster that was rebuilt from such a backup say Safe for about 0.5 s. That was before the alarm moved into the summary, and was not tried again.
 
-**Open.** `restore` still says only "Restored" of such a backup, and the operator learns of the lost edits once the peer runs. No fix was tried. `operate_restore_is_silent_about_an_alarm.py` is marked as open.
+`restore` now warns of each document that has an alarm once all its backups are in. `operate_restore_is_silent_about_an_alarm.py` tests that.
 
 **Not traced.** That script first damaged a saved edit in all three copies. In 1 of 12 runs of that set-up, not all three peers reported `lost_changes` within 60 s. What they answered was not kept.
 It now damages one server and backs up a sound one.

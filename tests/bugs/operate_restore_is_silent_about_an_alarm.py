@@ -1,7 +1,5 @@
 """`restore` gives no warning of an alarm of lost edits that comes with a backup."""
 
-# open: verify-skips-moved-files
-
 from _operate import ADA, cluster, edit, end, need, ready, run, safe, server, start, stop, until
 from _peers import TMP, call, new
 from _replica import flip

@@ -358,6 +358,10 @@ export interface PeerStatus {
   short_of_copies: number;
   sick: Sickness | null;
   /**
+   * Documents with a keyed write that it cannot finish while two of their holders are out of reach. Those hold up its drain.
+   */
+  undecided: number;
+  /**
    * Documents that a later release has written to. It cannot serve them until it is upgraded.
    */
   unreadable: number;

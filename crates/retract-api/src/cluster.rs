@@ -150,6 +150,10 @@ pub struct PeerStatus {
     #[serde(default)]
     #[schema(required = true)]
     pub refused: u64,
+    /// Documents with a keyed write that it cannot finish while two of their holders are out of reach. Those hold up its drain.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub undecided: u64,
     /// Why it can no longer write.
     #[schema(required = true)]
     pub disk_failure: Option<String>,

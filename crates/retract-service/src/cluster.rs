@@ -110,6 +110,7 @@ fn peer_status(member: &Member, status: Option<&Status>, doubt: Option<Doubt>) -
         behind: figure(|status| status.behind),
         damaged: figure(|status| status.damaged),
         unreadable: figure(|status| status.unreadable),
+        undecided: figure(|status| status.stuck_plans),
         disk_failure: status.and_then(|status| status.disk_failure.clone()),
         sick: status.and_then(|status| status.ailment).map(|ailment| match ailment {
             Ailment::CutOff => Sickness::CutOff,

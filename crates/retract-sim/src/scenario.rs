@@ -224,10 +224,10 @@ impl Scenario {
         for peer in 0..old {
             let mut file = Vec::new();
             if world.peers[peer].process.is_some() {
-                retract_store::backup(&world.peers[peer].disk, &mut file).expect("a running peer can be backed up");
+                Node::back_up(&world.peers[peer].disk, &mut file).expect("a running peer can be backed up");
                 let disk = world.peers[world.rng.usize(old..old + new.len())].disk.clone();
                 let (mut store, _) = Store::open(disk, self.setup.store.clone()).expect("the disk is sound");
-                retract_store::restore(&file[..], &mut store).expect("the backup is sound");
+                Node::restore(&file[..], &mut store).expect("the backup is sound");
             }
         }
         (0..machines).for_each(|machine| world.destroy_for_good(machine));

@@ -34,19 +34,23 @@ pub struct Copied {
     pub current: BTreeSet<DocKey>,
     /// Of a restore: documents that a moved copy was the first to bring. They are as they were when they moved.
     pub as_moved: BTreeSet<DocKey>,
+    /// Of a restore: whether each of its documents, as it now is in the folder, has an alarm of lost edits.
+    pub alarms: BTreeMap<DocKey, bool>,
 }
 
 /// Writes at least all that was durable when the call began, or names what it lacks. Works on the folder of a running
 /// peer: pass [`crate::Folder::read_only`].
 pub fn backup(disk: &impl Disk, out: impl Write) -> Result<Copied, Error> {
-    backup_with_revocations(disk, &BTreeSet::new(), |_, _| false, out)
+    backup_with_revocations(disk, &BTreeSet::new(), |_, _| false, |_| Vec::new(), out)
 }
 
-/// The store cannot read a roster or a summary, so its caller says what is revoked, and which documents have a loss.
+/// The store cannot read a roster or a summary, so its caller says what is revoked, which documents have a loss, and
+/// what a summary records of its copy's growth. That goes by the order of the operations, so a damaged copy gives no summary.
 pub fn backup_with_revocations(
     disk: &impl Disk,
     revoked: &BTreeSet<String>,
     lacks_some: LacksSome,
+    growth_in: impl Fn(&[u8]) -> Vec<u8>,
     out: impl Write,
 ) -> Result<Copied, Error> {
     let (mut copied, mut out) = (Copied::default(), Writer::begin(out)?);
@@ -55,12 +59,13 @@ pub fn backup_with_revocations(
     }
     let mut unseen = view::walk(disk, |doc, stored, summary| {
         let (Salvage { document, loose }, problem) = stored.salvage();
+        let growth = growth_in(if problem.is_none() { summary } else { &[] });
         let problem = problem.or_else(|| lacks_some(summary, &document).then_some(Problem::Lost));
         copied.problems.extend(problem.map(|problem| format!("document {}: {problem}", files::hex(&doc))));
         if document.operations() > 0 {
             copied.documents += 1;
             copied.operations += document.operations();
-            out.put(Kind::Document, doc, &document.save())?;
+            put_copy(&mut out, Kind::Document, doc, &document, &growth)?;
         }
         if !loose.is_empty() {
             out.put(Kind::Loose, doc, &pack(loose.iter().map(Change::bytes)))?;
@@ -69,16 +74,15 @@ pub fn backup_with_revocations(
     })?;
     // A copy is kept before it is dropped, so this later list has all that the walk came too late for.
     for name in files::list(disk)? {
-        let Name::Moved { doc, .. } = name else { continue };
-        match moved::read(disk, &name) {
-            Ok(stored) => {
-                if let Some((document, _)) = stored.map(|it| it.rebuild()).filter(|(it, _)| it.operations() > 0) {
-                    copied.moved += 1;
-                    unseen.left.remove(&doc);
-                    out.put(Kind::Moved, doc, &document.save())?;
-                }
+        let copies = moved::read(disk, &name).map_err(|cause| copied.problems.push(moved::problem(&name, &cause)));
+        for moved::Moved { doc, summary, stored } in copies.unwrap_or_default() {
+            let (document, problem) = stored.rebuild();
+            if document.operations() > 0 {
+                copied.moved += 1;
+                unseen.left.remove(&doc);
+                let growth = growth_in(if problem.is_none() { &summary } else { &[] });
+                put_copy(&mut out, Kind::Moved, doc, &document, &growth)?;
             }
-            Err(cause) => copied.problems.push(moved::problem(&name, &cause)),
         }
     }
     let missed = |doc| format!("document {}: it moved to other peers before it was read", files::hex(doc));
@@ -89,6 +93,19 @@ pub fn backup_with_revocations(
     }
     out.end()?;
     Ok(copied)
+}
+
+fn put_copy(
+    out: &mut Writer<impl Write>,
+    kind: Kind,
+    doc: DocKey,
+    document: &Document,
+    growth: &[u8],
+) -> io::Result<()> {
+    if !growth.is_empty() {
+        out.put(Kind::Growth, doc, growth)?;
+    }
+    out.put(kind, doc, &document.save())
 }
 
 /// The revocations that restores have brought into a folder with these blobs.
@@ -107,16 +124,22 @@ fn unpack_names(bytes: &[u8]) -> Option<BTreeSet<String>> {
 /// Damage in the backup is an error, but only after all that is whole in it has been restored.
 pub fn restore<D: Disk>(from: impl Read, store: &mut Store<D>) -> Result<Copied, Error> {
     let version = |summary: &[u8]| (!summary.is_empty()).then(Version::default);
-    restore_with_summaries(from, store, Summaries { version, without_order: <[u8]>::to_vec })
+    restore_with_summaries(
+        from,
+        store,
+        Summaries { version, with_growth: |summary, _| summary.to_vec(), has_alarm: |_| false },
+    )
 }
 
-/// The store cannot read a summary, so its caller does that for the damaged documents in a folder.
+/// The store cannot read a summary, so its caller does that.
 #[derive(Clone, Copy)]
 pub struct Summaries {
     /// Gives the version that one describes, if it has one.
     pub version: fn(&[u8]) -> Option<Version>,
-    /// Leaves out all that rests on the order in which its copy got its operations.
-    pub without_order: fn(&[u8]) -> Vec<u8>,
+    /// Gives it the record of growth, or the lack of one, of a copy that got its operations in another order.
+    pub with_growth: fn(&[u8], Option<&[u8]>) -> Vec<u8>,
+    /// Whether a document says that it has lost edits.
+    pub has_alarm: fn(&Document) -> bool,
 }
 
 pub fn restore_with_summaries<D: Disk>(
@@ -127,7 +150,9 @@ pub fn restore_with_summaries<D: Disk>(
     store.check_unfailed()?;
     let (mut copied, mut reader, mut refusals) = (Copied::default(), Reader::new(from), Vec::new());
     let mut mark = Some(Request::PutBlob { name: RESTORED.into(), bytes: vec![1] });
+    let mut last_growth = None::<Entry>;
     while let Some(entry) = reader.next()? {
+        let growth = last_growth.take().filter(|it| it.doc == entry.doc).map(|it| it.body);
         mark.take().map(|mark| ask(store, mark)).transpose()?;
         let restored = match entry.kind {
             Kind::Revocations => restore_revocations(store, &entry.body),
@@ -135,7 +160,11 @@ pub fn restore_with_summaries<D: Disk>(
                 copied.elsewhere.extend(entry.body.as_chunks::<{ size_of::<DocKey>() }>().0);
                 Ok(())
             }
-            _ => restore_document(store, entry, summaries, &mut copied),
+            Kind::Growth => {
+                last_growth = Some(entry);
+                Ok(())
+            }
+            _ => restore_document(store, entry, growth, summaries, &mut copied),
         };
         match restored {
             Err(Error::Invalid(cause)) => refusals.push(cause),
@@ -175,6 +204,7 @@ fn parse(kind: Kind, bytes: &[u8]) -> Result<Salvage, retract_text::Error> {
 fn restore_document<D: Disk>(
     store: &mut Store<D>,
     entry: Entry,
+    growth: Option<Vec<u8>>,
     summaries: Summaries,
     copied: &mut Copied,
 ) -> Result<(), Error> {
@@ -195,8 +225,11 @@ fn restore_document<D: Disk>(
     };
     let (known, held_operations) = (held.document.landmarks(), held.operations());
     let is_new = held.document.operations() == 0;
-    // The folder's operations stay first and in their order, since its summary says how many it had at which time.
-    let rest = if is_new { held } else { std::mem::replace(&mut all, held) };
+    // A record of growth says how many operations its copy had at which time, so those stay first and in their order. The
+    // backup's takes the place of the folder's if it covers more.
+    let has_more = operations > held.document.operations() && all.document.holds(&held.document.version());
+    let growth = growth.filter(|_| has_more);
+    let rest = if is_new || growth.is_some() { held } else { std::mem::replace(&mut all, held) };
     all.absorb(rest).map_err(invalid)?;
     let is_made_good = !stored.damaged || {
         let had = store.index.get(&doc).and_then(|entry| what_it_had(entry, &stored, summaries));
@@ -215,10 +248,11 @@ fn restore_document<D: Disk>(
         }
         copied.problems.extend(damage);
     } else if all.document.operations() > 0 {
-        if let Some(entry) = store.index.get_mut(&doc).filter(|_| damage.is_some()) {
-            entry.note.summary = (summaries.without_order)(&entry.note.summary);
+        let mut summary = store.index.get(&doc).map(|entry| entry.note.summary.clone()).unwrap_or_default();
+        if damage.is_some() || growth.is_some() {
+            summary = (summaries.with_growth)(&summary, growth.as_deref());
         }
-        store.start_restored_snapshot(doc, through, &all.document);
+        store.start_restored_snapshot(doc, through, &all.document, summary);
         if !settle(store)?.contains(&Completion::SnapshotStored { doc, through }) {
             return Err(io::Error::other("a snapshot was not stored").into());
         }
@@ -226,6 +260,7 @@ fn restore_document<D: Disk>(
     } else {
         copied.problems.extend(damage);
     }
+    copied.alarms.insert(doc, (summaries.has_alarm)(&all.document));
     copied.current.extend((kind == Kind::Document).then_some(doc));
     copied.as_moved.extend((kind == Kind::Moved && is_new).then_some(doc));
     copied.documents += u64::from(kind == Kind::Document);

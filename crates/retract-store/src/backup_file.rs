@@ -23,6 +23,8 @@ pub(crate) enum Kind {
     Elsewhere = 5,
     /// A document as it was when the peer handed it on.
     Moved = 6,
+    /// When the copy in the next entry had how many of its operations.
+    Growth = 7,
 }
 
 pub(crate) struct Entry {
@@ -109,7 +111,8 @@ impl<R: Read> Reader<R> {
         else {
             return Ok(None);
         };
-        let kinds = [Kind::Document, Kind::End, Kind::Loose, Kind::Revocations, Kind::Elsewhere, Kind::Moved];
+        let kinds =
+            [Kind::Document, Kind::End, Kind::Loose, Kind::Revocations, Kind::Elsewhere, Kind::Moved, Kind::Growth];
         let Some(kind) = kinds.into_iter().find(|known| *known as u8 == kind) else { return Ok(None) };
         let (head, body) = self.peek(ENTRY_HEADER_BYTES + len as usize)?.split_at(ENTRY_HEADER_BYTES);
         if body.len() as u64 != len || stored != checksum(&head[..ENTRY_HEADER_BYTES - 4], body) {

@@ -33,7 +33,7 @@ pub(crate) enum Name {
     },
     /// A copy that was handed on, on that day since 1970.
     Moved {
-        doc: DocKey,
+        id: [u8; 16],
         day: u64,
     },
     Blob(String),
@@ -64,7 +64,7 @@ impl Name {
             }
             Some(("moved", rest)) => {
                 let (doc, day) = rest.split_once('-')?;
-                Name::Moved { doc: u128::from_str_radix(doc, 16).ok()?.to_be_bytes(), day: day.parse().ok()? }
+                Name::Moved { id: u128::from_str_radix(doc, 16).ok()?.to_be_bytes(), day: day.parse().ok()? }
             }
             _ => Name::Unfinished,
         };
@@ -78,7 +78,7 @@ impl fmt::Display for Name {
             Name::Segment(number) => write!(f, "log-{number:010}"),
             Name::Witness(number) => write!(f, "witness-{number:010}"),
             Name::Snapshot { doc, generation } => write!(f, "doc-{}-{generation}", hex(doc)),
-            Name::Moved { doc, day } => write!(f, "moved-{}-{day}", hex(doc)),
+            Name::Moved { id, day } => write!(f, "moved-{}-{day}", hex(id)),
             Name::Blob(name) => write!(f, "blob-{name}"),
             Name::Span(Span { first, last }) => write!(f, "span-{first}-{last}"),
             Name::Unfinished => f.write_str("unfinished"),

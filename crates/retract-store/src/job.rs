@@ -54,8 +54,9 @@ pub(crate) enum Work {
         shift: Shift,
     },
     Keep {
-        load: Load,
-        day: u64,
+        name: Name,
+        /// Each with its summary.
+        copies: Vec<(Load, Vec<u8>)>,
     },
     Expire {
         before_day: u64,
@@ -84,7 +85,7 @@ pub(crate) enum Outcome {
 
 #[derive(Debug)]
 pub(crate) struct Load {
-    doc: DocKey,
+    pub doc: DocKey,
     snapshot: Option<Name>,
     pub tail: Vec<Appended>,
     damaged: bool,
@@ -158,9 +159,9 @@ impl Job {
                 shift.store(disk)?;
                 remove(disk, &Name::Segment(*number)).map(|()| Outcome::Nothing)?
             }
-            Work::Keep { load, day } => {
-                moved::keep(disk, load.doc, *day, &load.run(disk)?.0)?;
-                Outcome::Answer(Completion::Kept { doc: load.doc })
+            Work::Keep { name, copies } => {
+                moved::keep(disk, name, copies)?;
+                Outcome::Answer(Completion::Kept { docs: copies.iter().map(|(load, _)| load.doc).collect() })
             }
             Work::Expire { before_day } => moved::expire(disk, *before_day).map(|()| Outcome::Nothing)?,
             Work::SetAside(names) => files::set_aside(disk, names).map(|()| Outcome::Nothing)?,
@@ -206,7 +207,7 @@ impl Load {
         }
     }
 
-    fn run(&self, disk: &impl Disk) -> io::Result<(Stored, Vec<Place>)> {
+    pub fn run(&self, disk: &impl Disk) -> io::Result<(Stored, Vec<Place>)> {
         self.run_on(|name| Ok(files::open_unless_lost(disk, name)?.map(Rc::new)))
     }
 

@@ -33,9 +33,9 @@ pub enum Request {
     /// Keeps the files that hold the document now, under second names that the store never removes. For bytes that
     /// could not be read or applied, before a snapshot or a drop replaces them. Has no answer.
     SetAside { doc: DocKey },
-    /// Copies what the document holds now to a file that outlasts a drop, and that only backups read. It replaces one of the
-    /// same day. Answered by [`Completion::Kept`].
-    Keep { doc: DocKey, day: u64 },
+    /// Copies what the documents hold now to one file that outlasts their drops, and that only backups read. `id` tells it from
+    /// the day's other files. Answered by [`Completion::Kept`].
+    Keep { docs: Vec<DocKey>, id: [u8; 16], day: u64 },
     /// Removes the copies that were kept on earlier days. Has no answer.
     Expire { before_day: u64 },
     /// Forgets a document. Has no answer: a crash can bring the document back until a later ticket is durable.
@@ -66,9 +66,9 @@ pub enum Completion {
     BlobStored {
         name: String,
     },
-    /// That copy survives a power loss.
+    /// Those copies survive a power loss.
     Kept {
-        doc: DocKey,
+        docs: Vec<DocKey>,
     },
     /// The document is damaged, or its tail keeps an old log segment from going. Send a [`Request::Snapshot`] or a
     /// [`Request::Drop`] soon. Few are outstanding at a time, and an ignored one is repeated as the log grows.

@@ -53,7 +53,7 @@ enum NextSegment {
 /// What says what a new snapshot holds.
 enum Contents {
     Summarized(Vec<u8>),
-    Restored(Version),
+    Restored(Version, Vec<u8>),
 }
 
 pub struct Store<D: Disk> {
@@ -213,9 +213,11 @@ impl<D: Disk> Store<D> {
             Request::SetAside { doc } => {
                 self.staged_jobs.extend(self.index.get(&doc).map(|entry| Work::SetAside(entry.files(doc))))
             }
-            Request::Keep { doc, day } => {
-                let load = Load::new(doc, self.index.get(&doc).unwrap_or(&Entry::default()));
-                self.staged_jobs.push(Work::Keep { load, day });
+            Request::Keep { docs, id, day } => {
+                let none = Entry::default();
+                let entries = docs.into_iter().map(|doc| (doc, self.index.get(&doc).unwrap_or(&none)));
+                let copies = entries.map(|(doc, entry)| (Load::new(doc, entry), entry.note.summary.clone())).collect();
+                self.staged_jobs.push(Work::Keep { name: Name::Moved { id, day }, copies });
             }
             Request::Expire { before_day } => self.staged_jobs.push(Work::Expire { before_day }),
             Request::Drop { doc } => {
@@ -353,8 +355,14 @@ impl<D: Disk> Store<D> {
     }
 
     /// Keeps the summary, as an outdated one. It tells the peer what the copy once had, and so whether that is all back.
-    pub(crate) fn start_restored_snapshot(&mut self, doc: DocKey, through: Ticket, document: &Document) {
-        self.start_snapshot(doc, through, document.save(), Contents::Restored(document.version()));
+    pub(crate) fn start_restored_snapshot(
+        &mut self,
+        doc: DocKey,
+        through: Ticket,
+        document: &Document,
+        summary: Vec<u8>,
+    ) {
+        self.start_snapshot(doc, through, document.save(), Contents::Restored(document.version(), summary));
     }
 
     fn start_snapshot(&mut self, doc: DocKey, through: Ticket, bytes: Vec<u8>, contents: Contents) {
@@ -369,7 +377,7 @@ impl<D: Disk> Store<D> {
         let replaced = entry.count_through(through);
         let (summarized, restored, summary) = match contents {
             Contents::Summarized(summary) => (replaced, None, summary),
-            Contents::Restored(version) => (OUTDATED, Some(Box::new(version)), entry.note.summary.clone()),
+            Contents::Restored(version, summary) => (OUTDATED, Some(Box::new(version)), summary),
         };
         let note = Note { generation: self.last_generation, replaced, summarized, restored, summary };
         self.staged_jobs.push(Work::Snapshot { doc, through, note, bytes });

@@ -311,7 +311,7 @@ fn a_rotten_snapshot_is_replaced_only_by_a_backup_that_is_known_to_have_all_that
         let file = if is_newest { backed_up(&disk) } else { older };
         disk.tamper(&format!("doc-{}-1", "07".repeat(16)), |bytes| bytes[30] ^= 1);
         let version = |summary: &[u8]| str::from_utf8(summary).ok()?.parse().ok();
-        let summaries = Summaries { version, without_order: <[u8]>::to_vec };
+        let summaries = Summaries { version, with_growth: |summary, _| summary.to_vec(), has_alarm: |_| false };
         let copied = retract_store::restore_with_summaries(&file[..], &mut store_on(&disk), summaries).unwrap();
         let is_whole = has_summary && is_newest;
         assert_eq!([copied.problems.is_empty(), verify(&disk).unwrap().problems.is_empty()], [is_whole; 2]);
@@ -433,9 +433,9 @@ fn a_backup_holds_a_kept_copy_with_its_later_changes_and_names_one_that_is_damag
     let mut replica = Replica::create(&disk);
     replica.snapshot();
     replica.run("agent", 7, 2, "60");
-    replica.store.submit(Request::Keep { doc: DOC, day: 5 });
+    replica.store.submit(Request::Keep { docs: vec![DOC], id: DOC, day: 5 });
     replica.store.submit(Request::Drop { doc: DOC });
-    assert!(replica.store.settle().contains(&Completion::Kept { doc: DOC }));
+    assert!(replica.store.settle().contains(&Completion::Kept { docs: vec![DOC] }));
     drop(store_on(&disk));
     assert_eq!(restored(&[&backed_up(&disk)]).unwrap().version(), replica.document.version());
 
@@ -459,7 +459,8 @@ fn a_restore_keeps_the_order_of_a_folders_operations_or_else_has_the_summary_for
         if is_rotten {
             here.tamper(&format!("doc-{}-1", "07".repeat(16)), |bytes| bytes[30] ^= 1);
         }
-        let summaries = Summaries { version: |_| Some(Default::default()), without_order: |_| vec![2] };
+        let summaries =
+            Summaries { version: |_| Some(Default::default()), with_growth: |_, _| vec![2], has_alarm: |_| false };
         retract_store::restore_with_summaries(&backed_up(&there)[..], &mut store_on(&here), summaries).unwrap();
         let summary = Store::open(here.clone(), Options::default()).unwrap().1.docs.remove(0).summary;
         assert_eq!(summary, Some(vec![if is_rotten { 2 } else { 1 }]));
@@ -475,7 +476,14 @@ fn the_revocations_of_several_backups_add_up() {
     let disk = MemoryDisk::default();
     for name in ["eve", "mal"] {
         let mut file = Vec::new();
-        backup_with_revocations(&holding(0..1), &BTreeSet::from([name.into()]), |_, _| false, &mut file).unwrap();
+        backup_with_revocations(
+            &holding(0..1),
+            &BTreeSet::from([name.into()]),
+            |_, _| false,
+            |_| Vec::new(),
+            &mut file,
+        )
+        .unwrap();
         restore(&file[..], &mut store_on(&disk)).unwrap();
     }
     assert_eq!(Vec::from_iter(restored_revocations(&read_blobs(&disk).unwrap())), ["eve", "mal"]);

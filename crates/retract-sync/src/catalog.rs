@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::anti_entropy::Part;
 use crate::contacts::Reach;
+use crate::growth::Growth;
 use crate::ids::mix;
 use crate::knowledge::{Condition, CopyState};
 use crate::placement::Peers;
@@ -201,6 +202,12 @@ impl Replica {
         postcard::to_extend(&stored, vec![NOTE_FORMAT]).expect("a vector takes any length")
     }
 
+    pub fn store_summary_if_due(&mut self, cx: &mut Context) {
+        if self.loaded().is_some_and(|loaded| !loaded.summary_is_stored) {
+            self.store_summary(cx);
+        }
+    }
+
     pub fn store_summary(&mut self, cx: &mut Context) {
         self.refresh_summary(cx);
         if !self.summary_is_old {
@@ -217,6 +224,21 @@ fn take_note(stored: &[u8]) -> Option<(Note<'_>, &[u8])> {
 
 pub(crate) fn noted_version(stored: &[u8]) -> Option<Version> {
     take_note(stored).map(|(note, _)| note.summary.into_owned().version)
+}
+
+pub(crate) fn noted_growth(stored: &[u8]) -> Option<Growth> {
+    let (postscript, _): (Postscript, _) = postcard::take_from_bytes(take_note(stored)?.1).ok()?;
+    Some(postscript.earlier?.growth)
+}
+
+/// A stored summary, for when a restore makes its copy anew. One that tells of a partial or damaged copy has no growth, and stays.
+pub(crate) fn with_noted_growth(stored: &[u8], growth: Option<Growth>) -> Vec<u8> {
+    let new = || (stored.is_empty() && growth.is_some()).then(Default::default);
+    let Some((note, rest)) = take_note(stored).or_else(new) else { return stored.to_vec() };
+    let (postscript, rest): (Postscript, &[u8]) = postcard::take_from_bytes(rest).unwrap_or_default();
+    let postscript = Postscript { earlier: growth.map(|growth| Box::new(Earlier::of(growth))), ..postscript };
+    let start = postcard::to_extend(&(note, postscript), vec![NOTE_FORMAT]).expect("a vector takes any length");
+    [&start, rest].concat()
 }
 
 /// The pins that count: of laptops still in the roster, whose owners may read the document.
@@ -331,17 +353,6 @@ impl Node {
         if partial {
             self.agenda.mending.insert(doc);
         }
-    }
-
-    /// A stored summary, for when a restore makes its copy anew. It no longer says when that grew.
-    pub fn stored_without_order(stored: &[u8]) -> Vec<u8> {
-        let rewrite = || {
-            let (note, rest) = take_note(stored)?;
-            let (postscript, rest): (Postscript, _) = postcard::take_from_bytes(rest).ok()?;
-            let start = postcard::to_extend(&(note, Postscript { earlier: None, ..postscript }), vec![NOTE_FORMAT]);
-            Some([&start.ok()?, rest].concat())
-        };
-        rewrite().unwrap_or_else(|| stored.to_vec())
     }
 
     pub(crate) fn needs_upgrade(&self, doc: DocId) -> bool {

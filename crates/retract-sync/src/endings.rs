@@ -1,6 +1,6 @@
 //! What a revocation says, when it was made, and when this peer heard of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -106,6 +106,11 @@ impl Endings {
     /// The roster's entry that dates a revocation.
     pub fn date(credential: &str, Date { peer, mark, ms }: Date) -> Option<String> {
         credential.parse::<Revocation>().ok().map(|_| format!("{DATE}{ms}/{peer}/{mark}:{credential}"))
+    }
+
+    /// The latest date among a roster's entries.
+    pub fn latest_among(entries: &BTreeSet<String>) -> Option<u64> {
+        entries.iter().filter_map(|entry| Some(parse_date(entry)?.0.ms)).max()
     }
 
     pub fn len(&self) -> usize {

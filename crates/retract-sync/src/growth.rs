@@ -99,12 +99,21 @@ impl Growth {
 
     /// For a revocation that is heard of only now. If the copy has come since that was made, those it came from may have dropped
     /// theirs without hearing, so it vouches for nothing. Says whether that is so.
-    pub fn disown_before(&mut self, at_ms: u64) -> bool {
-        let came_later = self.0.first().is_some_and(|first| first.process != 0 || first.ms > at_ms);
+    pub fn disown_from(&mut self, at_ms: u64) -> bool {
+        let came_later = self.0.first().is_none_or(|first| first.process != 0 || first.ms > at_ms);
         if came_later {
             self.0.insert(0, Entry { process: 0, ms: at_ms, operations: 0, is_pinned: true });
         }
         came_later
+    }
+
+    /// Counts all that the copy had at `until_ms` as held at `at_ms`. Says whether that is more.
+    pub fn backdate(&mut self, at_ms: u64, until_ms: u64) -> bool {
+        let mut is_more = false;
+        for entry in self.0.iter_mut().filter(|it| it.process == 0 && it.ms > at_ms && it.ms <= until_ms) {
+            (entry.ms, is_more) = (at_ms, true);
+        }
+        is_more
     }
 
     /// How many operations the copy came with.

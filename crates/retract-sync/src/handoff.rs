@@ -24,6 +24,9 @@ const KEPT_DAYS: u64 = 7;
 const DAY_MS: u64 = 86_400_000;
 const EXPIRE_EVERY_MS: u64 = 3_600_000;
 
+/// Copies share a file until they weigh so much.
+const KEPT_TOGETHER_BYTES: usize = 4 << 20;
+
 /// A copy that the store has been asked to keep.
 struct Kept {
     /// The replica's at that time.
@@ -51,6 +54,8 @@ pub(crate) struct Handoffs {
     kept: BTreeMap<DocId, Kept>,
     /// How many of those the store has yet to write.
     keeping: usize,
+    /// Those that wait for it to finish the file before.
+    to_keep: VecDeque<DocId>,
     expired_ms: u64,
 }
 
@@ -76,6 +81,11 @@ impl Node {
             let before_day = (self.now.unix_ms / DAY_MS).saturating_sub(KEPT_DAYS);
             self.actions.push_back(Action::Disk(Request::Expire { before_day }));
         }
+    }
+
+    /// For when a copy has become a guest's, or has gone. With more than one each time, the offers under way regain their limit.
+    pub(crate) fn offer_next(&mut self) {
+        self.make_offers(2);
     }
 
     /// Looks at up to `limit` guests, and offers those that are ready while there is room.
@@ -115,7 +125,7 @@ impl Node {
             self.counters.handoffs += 1;
             self.end_tenure(doc);
             self.drop_copy(doc);
-            self.make_offers(1);
+            self.offer_next();
         }
     }
 
@@ -132,18 +142,41 @@ impl Node {
             _ => {
                 handoffs.kept.insert(doc, Kept { altered, waiting: Some(answer) });
                 handoffs.keeping += 1;
-                self.actions.push_back(Action::Disk(Request::Keep { doc: doc.0, day: self.now.unix_ms / DAY_MS }));
+                handoffs.to_keep.push_back(doc);
+                self.keep_some();
             }
         }
         self.disk.failure.is_some()
     }
 
-    pub(crate) fn on_kept(&mut self, doc: DocId) {
-        let handoffs = &mut self.agenda.handoffs;
-        handoffs.keeping -= 1;
-        if let Some((from, stamp, epoch)) = handoffs.kept.get_mut(&doc).and_then(|kept| kept.waiting.take()) {
-            self.on_handed_over(from, doc, stamp, epoch);
+    /// One file at a time, so a slow disk makes the files larger, and holds up the loads that share its thread only briefly.
+    fn keep_some(&mut self) {
+        if self.agenda.handoffs.keeping > self.agenda.handoffs.to_keep.len() {
+            return;
         }
+        let (mut docs, mut bytes) = (Vec::new(), 0);
+        while let Some(doc) = self.agenda.handoffs.to_keep.pop_front_if(|_| bytes < KEPT_TOGETHER_BYTES) {
+            docs.push(doc.0);
+            self.with(doc, |replica, cx| {
+                bytes += replica.weight(cx);
+                replica.store_summary_if_due(cx);
+            });
+        }
+        if !docs.is_empty() {
+            let (id, day) = (self.new_doc_id().0, self.now.unix_ms / DAY_MS);
+            self.actions.push_back(Action::Disk(Request::Keep { docs, id, day }));
+        }
+    }
+
+    pub(crate) fn on_kept(&mut self, docs: impl Iterator<Item = DocId>) {
+        for doc in docs {
+            let handoffs = &mut self.agenda.handoffs;
+            handoffs.keeping -= 1;
+            if let Some((from, stamp, epoch)) = handoffs.kept.get_mut(&doc).and_then(|kept| kept.waiting.take()) {
+                self.on_handed_over(from, doc, stamp, epoch);
+            }
+        }
+        self.keep_some();
     }
 }
 

@@ -355,6 +355,8 @@ pub struct Status {
     pub refused: Vec<(PeerId, DocId)>,
     /// Copies may be on their way here, so its counts may rise.
     pub is_filling: bool,
+    /// Documents that it cannot leave, since a keyed write there waits for holders that are out of reach.
+    pub stuck_plans: u64,
     /// A power cut could make it forget that it is known, or that it has seen an order to give a member up through.
     pub has_unstored_marks: bool,
 }

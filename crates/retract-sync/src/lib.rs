@@ -16,7 +16,7 @@
 //! | Which formats are written | | `level` |
 //! | Whether clients would fare better elsewhere | | `fitness`, `vitals` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
-//! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
+//! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names`, `backups` |
 //! | The cluster's time | | `clocks`, `growth` |
 //! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `runs` |
 //! | Finding what is missing | | `anti_entropy`, `lags`, `catch_up`, `handoff` |
@@ -33,6 +33,7 @@ mod agenda;
 mod agreement;
 mod anti_entropy;
 mod authors;
+mod backups;
 mod bulk;
 mod catalog;
 mod catch_up;

@@ -343,7 +343,7 @@ impl Node {
             Completion::BlobStored { name } if name == provenance::BLOB => self.on_evidence_stored(),
             Completion::BlobStored { name } if name == holders::BLOB => self.on_departures_stored(),
             Completion::BlobStored { .. } => {}
-            Completion::Kept { doc } => self.on_kept(DocId(doc)),
+            Completion::Kept { docs } => self.on_kept(docs.into_iter().map(DocId)),
             Completion::SnapshotStored { doc, through } => self.on_snapshot_stored(DocId(doc), through),
             Completion::Failed { reason } => {
                 self.disk.is_broken = true;

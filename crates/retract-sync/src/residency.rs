@@ -165,13 +165,6 @@ impl Node {
     /// Before a clean stop: asks the store to note every summary, so that the next start loads nothing.
     pub fn prepare_to_stop(&mut self, now: Time) {
         self.enter(now);
-        self.with_each(
-            |index| &index.loaded,
-            |replica, cx| {
-                if !replica.in_memory().summary_is_stored {
-                    replica.store_summary(cx);
-                }
-            },
-        );
+        self.with_each(|index| &index.loaded, Replica::store_summary_if_due);
     }
 }

@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::clocks::Instant;
 use crate::contacts::Reach;
-use crate::endings::{Date, Endings};
-use crate::roster::{self, Roster};
+use crate::endings::{Date, Ending, Endings};
 use crate::wire::{Message, Stamp};
 use crate::{Action, Credential, Error, Member, Node, PeerId, Time};
 
@@ -114,12 +113,6 @@ impl Node {
         self.roster.revoked().iter().map(String::as_str)
     }
 
-    /// Those of a folder with these blobs, for its backup.
-    pub fn stored_revocations(blobs: &BTreeMap<String, Vec<u8>>) -> BTreeSet<String> {
-        let roster = blobs.get(roster::BLOB).and_then(|bytes| Roster::decode(bytes)).unwrap_or_default();
-        roster.revoked() | &retract_store::restored_revocations(blobs)
-    }
-
     pub(crate) fn merge_revocations(&mut self, mut revoked: Vec<String>) {
         revoked.retain(|entry| self.roster.revoke(entry));
         if revoked.is_empty() {
@@ -132,7 +125,7 @@ impl Node {
         // A folder that has lost its roster hears of all a second time.
         if let Some(at_ms) = earliest_ms.filter(|_| self.gossip.joined && !self.own_entry().is_laptop()) {
             for doc in Vec::from_iter(self.docs.keys().copied()) {
-                self.with(doc, |replica, cx| replica.note_revocation(cx, at_ms));
+                self.with(doc, |replica, cx| replica.note_revocation(cx, Ending { at_ms, heard_ms }));
             }
         }
         self.gossip.revocations.unstored.extend(revoked.iter().cloned());

@@ -92,6 +92,7 @@ impl Node {
             awaited: self.awaited_laptops(|_, _| true),
             unmet: self.unmet_partners(),
             refused: self.refused_work(),
+            stuck_plans: self.stuck_plans(),
             is_filling: self.is_filling(),
             has_unstored_marks: self.has_unstored_marks(),
         }

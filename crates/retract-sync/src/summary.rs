@@ -81,6 +81,12 @@ pub(crate) struct Earlier {
     pub growth: Growth,
 }
 
+impl Earlier {
+    pub fn of(growth: Growth) -> Self {
+        Self { growth, ..Self::default() }
+    }
+}
+
 /// Keeps the entries of the latest period. The last one before it is the answer for its start.
 fn keep_latest<T>(entries: &mut Vec<T>, time_ms: impl Fn(&T) -> u64) {
     let last_ms = entries.last().map_or(0, &time_ms);

@@ -161,6 +161,7 @@ class PeerStatus:
     unreadable: int
     awaited: bool
     refused: int
+    undecided: int
     disk_failure: str | None
     doubt: PeerDoubt | None
     release: str

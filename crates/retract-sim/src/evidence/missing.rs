@@ -1,10 +1,10 @@
-//! The two cases in which a cluster must wait for its operator to give a member up, although the faults have ended.
+//! The cases in which a cluster must wait for its operator to give a member up, although the faults have ended.
 //!
 //! Whether such a wait has a ground follows from the faults alone. What the peers say only shows whether they do wait.
 
 use std::collections::BTreeSet;
 
-use retract_api::Draining;
+use retract_api::{ClusterStatus, Draining};
 use retract_service::access::Kind;
 use retract_sync::{Hindrance, Member, Node};
 use serde_json::json;
@@ -127,8 +127,24 @@ pub(crate) async fn give_up_for_open_plans(sim: &Sim) {
         let by = world.servers().into_iter().find(|&peer| world.peers[peer].peek(is_held_up) == Some(true))?;
         Some((by, world.audit.dead.filter(|_| !world.audit.is_dead_given_up)?))
     };
+    // The holders may only be finishing it.
+    if sim.wait_for(sim.now() + SETTLING, SECOND, |world| find(world).is_none()).await {
+        return;
+    }
     let Some((by, dead)) = find(&sim.world()) else { return };
-    sim.world().audit.is_dead_given_up = true;
     sim.world().count("dead machines given up for an open plan", 1);
-    give_up(sim, by, &machine_name(dead)).await;
+    let status = Client::new(sim, "operator", Kind::Admin).require(by, &Request::get("/v1/cluster")).await;
+    let is_explained = status.is_some_and(|it: ClusterStatus| it.peers.iter().any(|peer| peer.undecided > 0));
+    let may_need_flag = sim.world().may_be_second_loss(dead);
+    let given_up = give_up(sim, by, &machine_name(dead)).await;
+    let flaw = match &given_up {
+        _ if !is_explained => Some("does not say that a plan is open".into()),
+        None => Some(format!("does not give m{dead} up")),
+        Some((_, has_flag)) => {
+            (*has_flag && !may_need_flag).then(|| format!("wants `--accept-loss` for m{dead} alone"))
+        }
+    };
+    let mut world = sim.world();
+    world.audit.is_dead_given_up = given_up.is_some_and(|(draining, _)| draining.given_up);
+    world.doubts(by, flaw);
 }

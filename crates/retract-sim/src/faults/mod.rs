@@ -16,6 +16,8 @@ use retract_store::{Disk, MemoryDisk};
 use retract_sync::MemberState;
 use serde_json::json;
 
+#[cfg(test)]
+pub(crate) use self::operator::Backup;
 use crate::calls::{Client, Request};
 use crate::network::{self, Weather};
 use crate::peer::machine_name;

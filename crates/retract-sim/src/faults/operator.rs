@@ -4,6 +4,7 @@ use retract_api::{ClusterStatus, Draining};
 use retract_check::FaultKind;
 use retract_service::access::Kind;
 use retract_store::{MemoryDisk, Store};
+use retract_sync::Node;
 use serde_json::json;
 
 use super::Nemesis;
@@ -21,7 +22,7 @@ pub(crate) struct Backup {
 impl World {
     pub fn back_up(&self, peer: usize) -> Option<Backup> {
         let (mut file, disk) = (Vec::new(), self.peers[peer].disk.durable_copy());
-        retract_store::backup(&disk, &mut file).ok()?;
+        Node::back_up(&disk, &mut file).ok()?;
         Some(Backup { file, disk })
     }
 
@@ -32,7 +33,7 @@ impl World {
         let peer = &self.peers[number];
         let (mut store, _) = Store::open(peer.disk.clone(), peer.store.clone()).expect("a folder always opens");
         let (mut before, mut lost) = (durable_bytes(&peer.disk), None);
-        retract_store::restore(&backup.file[..], &mut store).expect("the backup is sound");
+        Node::restore(&backup.file[..], &mut store).expect("the backup is sound");
         for (doc, mut together) in Copies::default().read_all(&backup.disk) {
             let (stored, after) = (before.remove(&doc).unwrap_or_default(), peer.durable(doc));
             take_changes(std::rc::Rc::make_mut(&mut together), &stored.changes);

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use super::claims::cut_off;
 use super::revoking::post_in;
-use super::{pass, play, terms};
+use super::{pass, play, seeds, terms};
 use crate::calls::{Client, Request};
 use crate::tasks::Sim;
 use crate::world::SECOND;
@@ -105,10 +105,7 @@ impl Story {
 }
 
 fn each_seed(story: impl AsyncFn(Story, &Client) + Copy + 'static) {
-    let seeds = std::env::var("STORY_SEEDS").unwrap_or("0..60".to_owned());
-    let [first, end] = <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse::<u64>().unwrap());
-    for seed in first..end {
-        println!("seed {seed}");
+    for seed in seeds(0..60) {
         play(async move |sim, ada| story(Story::new(sim, ada, seed).await, ada).await);
     }
 }

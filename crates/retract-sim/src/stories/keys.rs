@@ -70,6 +70,29 @@ fn a_keyed_revert_and_its_undo_are_saved_after_one_round_trip_also_with_a_holder
     }
 }
 
+/// Only the reviewer's peer is far from the others. They hear each other's votes, and say so without being asked again.
+#[test]
+fn a_keyed_revert_crosses_a_long_link_once_each_way_with_any_holders_and_from_a_laptop() {
+    const MESSAGE: u64 = 50 * MS;
+    for (replicas, is_laptop) in [(3, true), (6, true), (4, false), (5, false), (7, false)] {
+        play_on(replicas, with_grace(300_000), async move |sim, ada| {
+            let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "replicas": replicas})).await;
+            let far = if is_laptop { add_machine(sim, &with_grace(300_000), Some("ada")) } else { 1 };
+            pass(sim, 3).await;
+            if is_laptop {
+                let pin = Request { method: http::Method::PUT, ..Request::get(&format!("/v1/pins/{doc}")) };
+                ada.require::<Value>(far, &pin).await;
+            }
+            let run = edited(sim, doc).await.run;
+            sim.world().network.slow.insert(far, crate::network::SlowLink { delay: MESSAGE, us_per_byte: 0 });
+            pass(sim, 5).await;
+            let began = sim.now();
+            let reply: RevertReply = ada.require(far, &keyed(doc, "/reverts", "k", json!({"run": run}))).await.unwrap();
+            assert_eq!((reply.saved, (sim.now() - began) / MESSAGE), (true, 2), "{replicas} {is_laptop}");
+        });
+    }
+}
+
 /// The first try comes before its peer has noticed the cut, so it leaves a plan.
 #[test]
 fn a_stranded_try_of_any_write_adds_nothing_to_its_retry_and_what_followed_that() {
@@ -217,10 +240,17 @@ fn a_holder_with_an_open_plan_stays_although_it_is_drained() {
         cut_off(sim, &[c], 1);
         let drain = Request::post("/v1/cluster/drain", json!({"machine": format!("m{a}")}));
         pass(sim, 10).await;
-        Client::new(sim, "operator", Kind::Admin).require::<Value>(a, &drain).await;
+        let admin = Client::new(sim, "operator", Kind::Admin);
+        admin.require::<Value>(a, &drain).await;
+        let undecided = async || {
+            let status: retract_api::ClusterStatus = admin.require(a, &Request::get("/v1/cluster")).await.unwrap();
+            Vec::from_iter(status.peers.into_iter().filter(|it| it.undecided > 0).map(|it| (it.peer, it.draining)))
+        };
         pass(sim, 20).await;
+        assert_eq!(undecided().await, [(format!("p{a}"), true)]);
         cut_off(sim, &[c], -1);
         pass(sim, 6).await;
+        assert_eq!(undecided().await, []);
         c
     });
 }

@@ -1,5 +1,6 @@
 //! Faults that take a partition, a clock or a change of machines to show, each played on its own.
 
+mod backups;
 mod claims;
 mod clocks;
 mod dates;
@@ -13,6 +14,8 @@ mod service;
 mod steering;
 mod sweeps;
 mod twins;
+
+use std::ops::Range;
 
 use fastrand::Rng;
 use retract_api::{Doc, DocCreated};
@@ -32,6 +35,13 @@ const TERMS: &str = "Pay in 30 days.";
 /// Plays a story on three machines, with a client called ada.
 fn play(story: impl AsyncFnOnce(&Sim, &Client) + 'static) {
     play_on(3, setup(Tuning::default(), Options::default()), story);
+}
+
+/// `STORY_SEEDS=FIRST..END` chooses others than the usual ones.
+fn seeds(usual: Range<u64>) -> impl Iterator<Item = u64> {
+    let parse = |seeds: String| seeds.split_once("..").map(|(from, to)| from.parse().unwrap()..to.parse().unwrap());
+    let seeds = std::env::var("STORY_SEEDS").map_or(usual, |seeds| parse(seeds).expect("a range"));
+    seeds.inspect(|seed| println!("seed {seed}"))
 }
 
 fn setup(tuning: Tuning, store: Options) -> Setup {

@@ -10,6 +10,7 @@ use super::claims::cut_off;
 use super::{TERMS, add_machine, create, pass, play, play_on, setup};
 use crate::calls::{Client, Request, name};
 use crate::tasks::Sim;
+use crate::world::MS;
 
 /// Seven documents, oldest first.
 async fn documents(sim: &Sim, ada: &Client) -> Vec<DocId> {
@@ -160,4 +161,56 @@ fn a_clock_that_is_steadily_slow_repeats_no_document() {
         pass(sim, 2).await;
         assert_each_comes_once(ada, &docs, async || {}).await;
     });
+}
+
+#[test]
+fn a_page_is_full_although_the_copies_of_one_document_after_another_fall_behind() {
+    for seed in super::seeds(0..4) {
+        super::play(async move |sim, ada| {
+            let mut docs = Vec::new();
+            for _ in 0..40 {
+                docs.push(super::terms(ada).await.0);
+            }
+            sim.world().rng.seed(seed);
+            sim.world().network.latency = 20 * MS..60 * MS;
+            sim.world().network.weather.loss = 0.2;
+            let edit = json!({"edits": [{"find": "days", "replace": "more days"}], "wait_ms": 0});
+            let step = async |step: u64| {
+                sim.sleep_until(sim.now() + step * 10 * MS).await;
+                let (doc, peer) = (*sim.pick(&docs).unwrap(), ada.any_server());
+                ada.ask::<serde_json::Value>(peer, &Request::post_in(doc, "/edits", edit.clone()), None).await;
+                if step.is_multiple_of(20) {
+                    let list: DocList = ada.require(peer, &Request::get("/v1/docs")).await.unwrap();
+                    assert_eq!((list.docs.len(), list.next), (docs.len(), None));
+                }
+            };
+            futures_util::future::join_all((0..800).map(step)).await;
+        });
+    }
+}
+
+#[test]
+fn a_page_has_the_earlier_documents_while_new_ones_keep_coming() {
+    for seed in super::seeds(0..4) {
+        play_on(8, setup(Tuning::default(), Options::default()), async move |sim, ada| {
+            sim.world().rng.seed(seed);
+            sim.world().network.latency = 10 * MS..40 * MS;
+            let (saved, limit) = (std::cell::RefCell::new(Vec::new()), [10, 100][seed as usize % 2]);
+            let step = async |step: u64| {
+                sim.sleep_until(sim.now() + step * 60 * MS).await;
+                let create = Request::post("/v1/docs", json!({"title": "Terms", "text": TERMS}));
+                let DocCreated { id, .. } = ada.require(ada.any_server(), &create).await.unwrap();
+                saved.borrow_mut().push(id);
+                let (mut owed, mut query) = (saved.borrow().clone(), step.is_multiple_of(6).then(String::new));
+                while let Some(cursor) = query.filter(|_| !owed.is_empty()) {
+                    let page = Request::get(&format!("/v1/docs?limit={limit}{cursor}"));
+                    let DocList { docs, next, .. } = ada.require(ada.any_server(), &page).await.unwrap();
+                    owed.retain(|id| docs.iter().all(|doc| doc.id != *id));
+                    assert!(!docs.is_empty() && (next.is_some() || owed.is_empty()), "{docs:?} lacks {owed:?}");
+                    query = next.map(|next| format!("&cursor={next}"));
+                }
+            };
+            futures_util::future::join_all((0..60).map(step)).await;
+        });
+    }
 }

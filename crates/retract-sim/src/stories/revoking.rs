@@ -13,7 +13,7 @@ use crate::calls::{Client, Request, name};
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND};
 
-async fn revoke(sim: &Sim, peer: usize, bearer: &Client) {
+pub async fn revoke(sim: &Sim, peer: usize, bearer: &Client) {
     let revoke = Request::post("/v1/tokens/revoke", json!({"token": bearer.claims.id}));
     Client::new(sim, "operator", Kind::Admin).require::<Value>(peer, &revoke).await.unwrap();
     pass(sim, 2).await;

@@ -1,12 +1,14 @@
 //! A second process on a copy of a server's folder, before it has stepped aside.
 
+use fastrand::Rng;
 use retract_api::{ClusterStatus, Draining, Receipt};
 use retract_service::access::Kind;
 use retract_store::{MemoryDisk, Options};
 use retract_sync::Tuning;
 use serde_json::{Value, json};
 
-use super::{TERMS, create, pass, play, play_on, setup, terms};
+use super::claims::{cut_off, replace_disk};
+use super::{TERMS, create, pass, play, play_on, seeds, setup, terms};
 use crate::calls::{Client, Request};
 use crate::network::SlowLink;
 use crate::peer::Setup;
@@ -73,4 +75,59 @@ fn a_returning_server_hears_of_a_removal_although_a_twin_that_lacks_it_takes_the
             assert!(read.is_err(), "p1 lets in eve, with a twin after {twin_after_ms} ms");
         });
     }
+}
+
+/// The twin stands in while the original is frozen, so the second server stores the twin's address, and perhaps no other.
+#[test]
+fn a_starting_server_asks_the_original_although_its_roster_has_the_twins_address() {
+    for mut rng in seeds(0..24).map(Rng::with_seed) {
+        play(async move |sim, ada| {
+            let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "authors": ["eve"]})).await;
+            pass(sim, 3).await;
+            let copy = sim.world().peers[0].disk.durable_copy();
+            let mut perhaps_move = async |peer| {
+                sim.world().stop(peer, false);
+                rng.bool().then(|| sim.world().set_address(peer, format!("10.9.0.{peer}:1")));
+                sim.world().start(peer);
+                pass(sim, 4).await;
+            };
+            perhaps_move(0).await;
+            sim.world().set_join(&[1, 2]);
+            sim.world().set_paused(0, true);
+            start_twin(sim, copy);
+            pass(sim, 4).await;
+            perhaps_move(3).await;
+            rng.bool().then(|| replace_disk(sim, 1));
+            pass(sim, 6).await;
+            [1, 2].into_iter().for_each(|peer| sim.world().stop(peer, rng.bool()));
+            sim.world().set_paused(0, false);
+            pass(sim, 5).await;
+            let removal = Request::post_in(doc, "/share", json!({"authors": [], "wait_ms": 300}));
+            ada.require::<Receipt>(0, &removal).await.unwrap();
+            sim.sleep_until(sim.now() + rng.u64(..SECOND)).await;
+            sim.world().start(1);
+            let eve = Client::new(sim, "eve", Kind::Person);
+            let read = eve.ask::<Value>(1, &Request::get_in(doc, ""), Some(5 * SECOND)).await.result;
+            assert!(read.is_err(), "p1 lets in eve");
+            pass(sim, 5).await;
+            ada.require::<Value>(1, &Request::get_in(doc, "")).await;
+        });
+    }
+}
+
+#[test]
+fn a_server_that_has_moved_holds_up_a_starting_neighbour_for_one_dial() {
+    play(async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        for address in ["10.9.0.1:1", "10.9.0.2:1"] {
+            sim.world().stop(0, false);
+            sim.world().set_address(0, address.into());
+            sim.world().start(0);
+            pass(sim, 4).await;
+        }
+        cut_off(sim, &[2], 1);
+        sim.world().stop(1, false);
+        sim.world().start(1);
+        assert!(ada.ask::<Value>(1, &Request::get_in(doc, ""), Some(2 * SECOND)).await.result.is_ok());
+    });
 }

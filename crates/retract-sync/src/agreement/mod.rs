@@ -123,6 +123,15 @@ impl Node {
         voted.map(|((doc, _), _)| *doc).filter(|doc| self.is_seated(*doc))
     }
 
+    /// How many documents have such a plan that too few of their holders are in reach to finish. This peer cannot leave those.
+    pub(crate) fn stuck_plans(&self) -> u64 {
+        let is_stuck = |doc: &DocId| {
+            let electorate = self.electorate(*doc);
+            electorate.voters.iter().filter(|peer| self.is_healthy(**peer)).count() < electorate.quorum
+        };
+        BTreeSet::from_iter(self.open_plans()).into_iter().filter(is_stuck).count() as u64
+    }
+
     fn case(&mut self, id: CaseId) -> &mut Case {
         let since_ms = self.now.steady_ms;
         self.agenda.agreements.cases.entry(id).or_insert_with(|| Case { since_ms, ..Case::default() })

@@ -143,7 +143,6 @@ impl Node {
             self.write_plan(id, &plan.clone(), true);
         }
         if self.fetch_unless_held(from, id.0, &vec![change].into(), true)
-            && !self.own_entry().is_laptop()
             && let Some(stamp) = self.docs[&id.0].push_ending_in(change)
         {
             self.on_stored(from, id.0, stamp);

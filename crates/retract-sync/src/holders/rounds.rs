@@ -132,6 +132,7 @@ impl Node {
                 self.knowledge.departures.is_stored(doc).then_some(())?;
                 self.load_for_chore(doc)?;
                 self.with(doc, Replica::depart);
+                self.offer_next();
             }
             Chore::NoteLost(lost) => {
                 (self.member(lost.peer).is_some() || self.shares_its_ring_with_all_neighbours()).then_some(())?;

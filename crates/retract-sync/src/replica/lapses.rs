@@ -118,10 +118,15 @@ impl Replica {
         }
     }
 
-    /// This server has just heard of a revocation of that date.
-    pub fn note_revocation(&mut self, cx: &mut Context, at_ms: u64) {
-        if self.summary.growth().is_some() && self.summary.growth_mut().disown_before(at_ms) && cx.is_writable() {
-            self.store_summary(cx);
+    /// This server has just heard of a revocation. What the copy holds goes to the disk, for a restart or a backup to judge by.
+    pub fn note_revocation(&mut self, cx: &mut Context, ending: Ending) {
+        if self.summary.growth().is_none() {
+            return;
+        }
+        let growth = self.summary.growth_mut();
+        let is_altered = growth.backdate(ending.at_ms, vouched_until_ms(ending)) | growth.disown_from(ending.at_ms);
+        if cx.is_writable() {
+            if is_altered { self.store_summary(cx) } else { self.store_summary_if_due(cx) }
         }
     }
 
@@ -167,12 +172,17 @@ impl Replica {
     }
 }
 
+fn vouched_until_ms(Ending { at_ms, heard_ms }: Ending) -> u64 {
+    heard_ms
+        .filter(|heard_ms| *heard_ms <= at_ms.saturating_add(PROMPT_MS))
+        .map_or(at_ms, |heard_ms| heard_ms.max(at_ms))
+}
+
 /// A copy that came after its server had heard of a revocation leaves what it came with to the servers that it came from, which drop
-/// no copy unjudged. If a stint's own date is later, it marks that all the same, since a backup has judged nothing.
-fn held_at(growth: &mut Growth, Ending { at_ms, heard_ms }: Ending, stint: &Stint) -> Held {
-    let is_prompt = heard_ms.is_some_and(|heard_ms| heard_ms <= at_ms.saturating_add(PROMPT_MS));
-    match growth.pin(at_ms, heard_ms.filter(|_| is_prompt).map_or(at_ms, |heard_ms| heard_ms.max(at_ms))) {
+/// no copy unjudged. If a stint's own date is later, it marks that all the same, since an earlier release's backup has no record.
+fn held_at(growth: &mut Growth, ending: Ending, stint: &Stint) -> Held {
+    match growth.pin(ending.at_ms, vouched_until_ms(ending)) {
         Some(operations) => Held::AtRevocation(operations),
-        None => Held::AtFirst(if stint.by.time_ms > at_ms { 0 } else { growth.at_first() }),
+        None => Held::AtFirst(if stint.by.time_ms > ending.at_ms { 0 } else { growth.at_first() }),
     }
 }

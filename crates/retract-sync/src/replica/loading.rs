@@ -132,7 +132,8 @@ impl Replica {
         let access = self.summary.access.clone();
         built.summary.succeed(&self.summary, cx.agenda.changes.learning_ms(cx.now));
         built.summary.forget_growth_after(if damaged { 0 } else { built.document.operations() });
-        if built.summary.version != self.summary.version && built.tail_bytes > 0 && self.state.is_whole() {
+        let has_grown = summary_was_old || (built.summary.version != self.summary.version && built.tail_bytes > 0);
+        if has_grown && self.state.is_whole() {
             built.summary.growth_mut().note(cx.clocks, cx.now.steady_ms, built.document.operations());
         }
         // The new one lies among the document's own allocations, and would keep their pages in use when they are freed.

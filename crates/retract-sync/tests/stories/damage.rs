@@ -449,7 +449,7 @@ fn damage_to_an_unsaved_edit_and_to_the_roster_is_no_alarm() {
 fn is_sound(cluster: &mut Cluster, name: Name) -> [bool; 2] {
     let disk = &cluster.peer(name).disk;
     let verified = retract_store::verify_with_summaries(disk, Node::is_lacking).unwrap();
-    let copied = retract_store::backup_with_revocations(disk, &[].into(), Node::is_lacking, Vec::new()).unwrap();
+    let copied = Node::back_up(disk, Vec::new()).unwrap();
     [verified.problems.is_empty(), copied.problems.is_empty()]
 }
 

@@ -6,6 +6,9 @@ use retract_client::api;
 
 use crate::terminal::{self, FAINT, GOOD, NOTICE, STRONG, brief, line, paint, say};
 
+pub const UNDECIDED: &str = "A write was being agreed when two machines that hold its document went out of reach. Its other \
+    holders cannot be drained until one of those is back, or is given up with: retract drain MACHINE";
+
 pub fn warn(message: &str) {
     anstream::eprintln!("{} {}", paint(NOTICE, "warning:"), line(message));
 }

@@ -83,6 +83,7 @@ fn verdict(status: &api::ClusterStatus) -> String {
         (status.peers.iter().filter(|peer| peer.doubt.is_some()).count() as u64, "peer", "unable to tell"),
         (status.peers.iter().filter(|peer| peer.awaited).count() as u64, "laptop", "awaited after a loss or a restart"),
         (status.peers.iter().map(|peer| peer.refused).sum(), "document", "with a laptop's edits refused"),
+        (status.peers.iter().filter(|peer| peer.undecided > 0).count() as u64, "peer", "with an undecided write"),
         (status.unsaved, "change", "on one machine only"),
         (status.short_of_copies, "document", "short of copies"),
     ];
@@ -128,7 +129,7 @@ fn peers(status: &api::ClusterStatus, all: bool) {
             || peer.sick.is_some()
             || peer.disk_failure.is_some()
             || peer.doubt.is_some()
-            || peer.unsaved + peer.behind + peer.short_of_copies + peer.damaged + peer.unreadable > 0
+            || peer.unsaved + peer.behind + peer.short_of_copies + peer.damaged + peer.unreadable + peer.undecided > 0
     };
     let all = all || status.peers.len() <= MOST_PEERS;
     let mut listed: Vec<_> = status.peers.iter().filter(|peer| all || troubled(peer)).collect();
@@ -147,6 +148,7 @@ fn peers(status: &api::ClusterStatus, all: bool) {
             api::PeerStatus { sick: Some(sickness), .. } => paint(BAD, diagnosis(*sickness)),
             api::PeerStatus { awaited: true, .. } => paint(NOTICE, "laptop, awaited"),
             api::PeerStatus { doubt: Some(doubt), .. } => paint(NOTICE, explain(*doubt)),
+            api::PeerStatus { undecided: 1.., .. } => paint(NOTICE, "a write is undecided"),
             api::PeerStatus { draining: true, .. } => paint(NOTICE, "draining"),
             api::PeerStatus { laptop: true, .. } => "laptop".into(),
             _ => "up".into(),
@@ -225,6 +227,9 @@ fn advise_on_doubts(peers: &[api::PeerStatus]) {
             "If it stays awaited, its owner has lost access to a document that it pins. Share that again for a moment."
         );
         say!("If it is gone for good, this gives such edits up: retract drain MACHINE --accept-loss");
+    }
+    if peers.iter().any(|peer| peer.undecided > 0) {
+        say!("\n{}", super::render::UNDECIDED);
     }
     if peers.iter().any(|peer| peer.refused > 0) {
         say!("\nA laptop's edits are refused until each of their authors has used a valid token on it.");

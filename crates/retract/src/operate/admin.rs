@@ -71,6 +71,8 @@ impl Drain {
             );
             let progress = if remaining.is_empty() {
                 "Waiting for a peer that is in doubt. See `retract status`.".into()
+            } else if remaining.iter().any(|peer| peer.undecided > 0) {
+                render::UNDECIDED.into()
             } else if remaining.iter().all(|peer| peer.up) {
                 format!("{} to go.", count(remaining.iter().map(|peer| peer.documents).sum::<u64>(), "document"))
             } else {

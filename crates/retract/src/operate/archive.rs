@@ -1,6 +1,6 @@
 //! `retract backup`, `restore` and `verify`. They work on a peer's folder, and need no token or key.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, Permissions};
 use std::io::BufWriter;
 use std::os::unix::fs::PermissionsExt;
@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use retract_peer::{DocId, Level, Node};
-use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store, Summaries};
+use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store};
 
 use crate::draft::write_whole;
 use crate::terminal::count;
@@ -33,10 +33,7 @@ impl Backup {
         super::peer::allow_many_open_files();
         let blobs = retract_store::read_blobs(&folder)?;
         retract_peer::check_readable(&self.dir, &blobs, Level::NEWEST)?;
-        let revoked = Node::stored_revocations(&blobs);
-        let fill = |file: &File| {
-            Ok(retract_store::backup_with_revocations(&folder, &revoked, Node::is_lacking, BufWriter::new(file))?)
-        };
+        let fill = |file: &File| Ok(Node::back_up(&folder, BufWriter::new(file))?);
         let copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
             .with_context(|| format!("cannot back up to {path}"))?;
         println!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
@@ -103,6 +100,7 @@ struct Whereabouts {
     elsewhere: BTreeSet<DocKey>,
     current: BTreeSet<DocKey>,
     as_moved: BTreeSet<DocKey>,
+    alarms: BTreeMap<DocKey, bool>,
 }
 
 impl Whereabouts {
@@ -124,6 +122,14 @@ impl Whereabouts {
                 "Later edits and changes of access are in those peers' backups. Restore any that you have left out."
             );
         }
+        let alarmed = BTreeSet::from_iter(self.alarms.into_iter().filter_map(|(doc, stands)| stands.then_some(doc)));
+        if !alarmed.is_empty() {
+            let (amount, named) = (count(alarmed.len(), "document"), name_some(&alarmed));
+            eprintln!("warning: {amount} had lost edits to damage before the backup was made: {named}");
+            eprintln!(
+                "An earlier backup may have them. Until then, or until the loss is accepted, `status` is not Safe."
+            );
+        }
     }
 }
 
@@ -135,12 +141,12 @@ fn name_some(docs: &BTreeSet<DocKey>) -> String {
 fn restore_file(path: &Path, store: &mut Store<Folder>, seen: &mut Whereabouts) -> Result<()> {
     let file = File::open(path)?;
     let mut from = PastErrors::new(&file, file.metadata()?.len());
-    let summaries = Summaries { version: Node::stored_version, without_order: Node::stored_without_order };
-    let restored = retract_store::restore_with_summaries(&mut from, store, summaries);
+    let restored = Node::restore(&mut from, store);
     if let Some(cause) = from.unread {
         eprintln!("{}: a part of it cannot be read: {cause}", path.display());
     }
-    let Copied { documents, operations, moved, problems, mended, elsewhere, current, as_moved } = restored?;
+    let Copied { documents, operations, moved, problems, mended, elsewhere, current, as_moved, alarms } = restored?;
+    seen.alarms.extend(alarms);
     seen.elsewhere.extend(elsewhere);
     seen.current.extend(current);
     seen.as_moved.extend(as_moved);

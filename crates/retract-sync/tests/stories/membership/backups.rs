@@ -78,7 +78,9 @@ fn a_copy_goes_only_once_it_is_kept_for_backups() {
     assert_eq!(cluster.node("dot").status().documents, held);
     cluster.peer("dot").files_stalled = false;
     cluster.pass(3_000);
-    assert_eq!((cluster.node("dot").status().documents, moved_files(&mut cluster, "dot") as u64), (0, held));
+    let kept = Node::back_up(&cluster.peer("dot").disk.durable_copy(), Vec::new()).unwrap().moved;
+    assert_eq!((cluster.node("dot").status().documents, kept), (0, held));
+    assert!((moved_files(&mut cluster, "dot") as u64) < held / 2, "those that wait share a file");
 }
 
 #[test]
