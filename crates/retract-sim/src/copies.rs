@@ -8,11 +8,13 @@ use retract_store::{MemoryDisk, Stored, receive_in_any_order};
 use retract_sync::DocId;
 use retract_text::{Change, Document};
 
+type Contents = Rc<BTreeMap<DocId, Stored>>;
+
 /// What one peer's disks last gave. A disk is read anew after any sync or damage.
 #[derive(Default)]
 pub(crate) struct Copies {
     /// With the state of the disk that they were read from.
-    bytes: RefCell<(Rc<()>, Rc<BTreeMap<DocId, Stored>>)>,
+    bytes: RefCell<(Rc<()>, Contents)>,
     rebuilt: RefCell<BTreeMap<DocId, (Stored, Rc<Document>)>>,
 }
 
@@ -43,7 +45,7 @@ impl Copies {
         self.bytes(disk).iter().map(|(&doc, stored)| (doc, self.rebuild(doc, stored))).collect()
     }
 
-    pub fn bytes(&self, disk: &MemoryDisk) -> Rc<BTreeMap<DocId, Stored>> {
+    pub fn bytes(&self, disk: &MemoryDisk) -> Contents {
         let (mut last, state) = (self.bytes.borrow_mut(), disk.durable_state());
         if !Rc::ptr_eq(&last.0, &state) {
             *last = (state, durable_bytes(disk).into());

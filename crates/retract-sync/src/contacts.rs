@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::fitness::Shape;
 use crate::addresses::{Addresses, Whereabouts, address_mark};
+use crate::fitness::Shape;
 use crate::ids::{hash_bytes, mix};
 use crate::links::Link;
 use crate::wire::{Beat, Message};

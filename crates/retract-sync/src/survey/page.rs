@@ -49,7 +49,7 @@ pub(crate) struct Wanted {
     #[serde(skip)]
     pub disputed_by: BTreeSet<PeerId>,
     #[serde(skip)]
-    previous: Option<Round>,
+    previous: Option<Box<Round>>,
 }
 
 /// What one round of a page's questions has found.
@@ -318,7 +318,7 @@ impl Gathered {
         let end = listed.last().filter(|_| listed.len() == limit).map(|(doc, (listing, _))| (listing.rank_ms, *doc));
         let (mut page, mut first_doubted) = (Vec::new(), None);
         let docs = BTreeSet::from_iter(listed.iter().map(|(doc, _)| *doc));
-        let previous = wanted.previous.replace(Round { answers: answers.clone(), docs: docs.clone(), end });
+        let previous = wanted.previous.replace(Round { answers: answers.clone(), docs: docs.clone(), end }.into());
         // While documents are being created, each round finds a new one to doubt, at the very top. So the last goes without those
         // that have come or risen since the one before, and takes its time.
         if let Some(previous) = previous.filter(|it| is_last_round && it.answers.silent.is_subset(&answers.silent)) {
