@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from retract import Client, Incomplete, Refused, RetractError, Unreachable
+from retract import Client, Incomplete, Overloaded, Refused, RetractError, Unreachable
 
 TABLE = json.loads((Path(__file__).parent.parent / "clients/retries.json").read_text())
 
@@ -60,6 +60,9 @@ def outcome(client: Client) -> tuple[str, str | None, bool]:
         client.document("d").rename("Terms")
     except Refused as error:
         return "refused", error.code, error.uncertain
+    except Overloaded as error:
+        assert error.retry_after == 0.001
+        return "overloaded", None, error.uncertain
     except Unreachable as error:
         return "gave up", None, error.uncertain
     except RetractError as error:

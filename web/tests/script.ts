@@ -13,6 +13,8 @@ import { between, patched, type Slot, slotsOf, spelt } from "./slots";
 type Sent = { n: number; base: string; splices?: Edit[] };
 
 export class Script {
+  /** Those that the peer has asked for. */
+  readonly waitsMs: number[] = [];
   screen = Text.empty;
   readonly sent: ClientMessage[] = [];
   readonly session: Session;
@@ -32,6 +34,7 @@ export class Script {
     this.wire = {
       send: (message: ClientMessage) => this.sent.push(message),
       drop: () => this.session.lost(),
+      comeBack: (afterMs: number) => (this.waitsMs.push(afterMs), this.session.lost()),
       leaveIf: () => Promise.resolve(),
       settle: nothing,
       pingSoon: nothing,

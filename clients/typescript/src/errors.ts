@@ -57,6 +57,18 @@ export class ClusterBehind extends Refused {
 /** No peer could serve the call in time. */
 export class Unreachable extends RetractError {}
 
+/** The peer has asked for a wait each time, until the client's patience ran out. */
+export class Overloaded extends Unreachable {
+  constructor(
+    message: string,
+    /** What it last asked for. */
+    readonly retryAfterMs: number,
+    uncertain: boolean,
+  ) {
+    super(message, uncertain);
+  }
+}
+
 /** A list has ended, but may lack documents that only the `unreachable` peers hold. */
 export class Incomplete extends Unreachable {
   constructor(readonly unreachable: string[]) {

@@ -1,7 +1,7 @@
 // Sends one request until a peer answers it. Each is safe to repeat on any peer, until one is told to write alone.
 // The editor uses it too, so it needs nothing that a browser lacks, also on a page served without TLS.
 
-import { Incomplete, Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
+import { Incomplete, Overloaded, Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
 import type { Failure, Replica } from "./replies.js";
 
 /** A request may rightly take long, so a peer is judged by its health call, which is due within this time. */
@@ -281,6 +281,8 @@ export class Transport {
           throw unsaved ?? new Refused(answer.reply.error, uncertain);
         ({ message: cause, retry_after_ms: asked } = answer.reply.error);
         uncertain ||= body !== undefined && answer.status !== 429 && answer.reply.error.code !== "catching_up";
+        // A peer that asks for a wait has yet to say anything about the request.
+        if (asked) [tried, this.#last] = [tried - 1, { url, pulse: PULSE_MS, at: performance.now() }];
       } else {
         const took = performance.now() - began;
         const earned = Math.ceil(took * PULSE_MARGIN);
@@ -304,6 +306,7 @@ export class Transport {
         // At random, so that clients that failed together do not try again together.
         const wait = asked || pause * (0.5 + Math.random());
         if (performance.now() + wait >= deadline) {
+          if (asked) throw unsaved ?? new Overloaded(`${url}: ${cause}`, asked, uncertain);
           if (prolonged || !(await probes.answerLate()))
             throw unsaved ?? new Unreachable(`${url}: ${cause}`, uncertain);
           [prolonged, deadline] = [true, performance.now() + wait];

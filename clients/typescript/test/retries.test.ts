@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { expect, onTestFinished, test } from "vitest";
-import { Client, Refused, type RetractError, Unreachable } from "../src/index.js";
+import { Client, Overloaded, Refused, type RetractError, Unreachable } from "../src/index.js";
 import { Transport } from "../src/transport.js";
 
 interface Table {
@@ -50,6 +50,7 @@ async function scripted(script: string[]): Promise<{ url: string; bodies: string
 
 function outcomeOf(error: Error): { outcome: string; code?: string } {
   if (error instanceof Refused) return { outcome: "refused", code: error.code };
+  if (error instanceof Overloaded && error.retryAfterMs === 1) return { outcome: "overloaded" };
   if (error instanceof Unreachable) return { outcome: "gave up" };
   return { outcome: error.message.includes("is not a Retract peer") ? "not a peer" : error.message };
 }

@@ -11,6 +11,7 @@ pub mod drill;
 #[cfg(target_os = "linux")]
 pub mod floor;
 pub mod load;
+pub mod overload;
 pub mod record;
 
 pub use clock::now_us;

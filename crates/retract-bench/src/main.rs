@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use retract_bench::{drill, load, record};
+use retract_bench::{drill, load, overload, record};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Puts a Retract cluster under load, and checks its answers.
@@ -24,6 +24,8 @@ enum Command {
     Sweep(load::SweepOptions),
     /// Polls the documents until all replicas of each hold one version, and says when that was.
     Agree(load::AgreeOptions),
+    /// Offers more than the cluster can carry, and counts what is saved, refused and left unanswered.
+    Overload(overload::Options),
     /// Edits, retries, reverts and undoes while you cause faults, and records every answer.
     Record(record::Options),
     /// Judges records, and files of faults in the same form, against the promises.
@@ -52,6 +54,7 @@ async fn main() -> Result<ExitCode> {
         Command::Floor(options) => retract_bench::floor::run(options).map(|()| true)?,
         Command::Sweep(options) => load::sweep(options).await.map(|()| true)?,
         Command::Agree(options) => load::agree(options).await.map(|()| true)?,
+        Command::Overload(options) => overload::run(options).await.map(|()| true)?,
         Command::Record(options) => record::run(options).await.map(|()| true)?,
         Command::Check { records } => {
             let verdict = retract_check::check(&record::read(&records)?);

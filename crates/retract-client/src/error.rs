@@ -48,9 +48,12 @@ impl Error {
     }
 
     /// How long a peer has asked the client to wait.
-    pub(crate) fn retry_after(&self) -> Option<Duration> {
-        let Self::Peer(error) = self else { return None };
-        error.retry_after_ms.map(|ms| Duration::from_millis(ms.into()))
+    pub fn retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Peer(error) => error.retry_after_ms.map(|ms| Duration::from_millis(ms.into())),
+            Self::Uncertain(last) => last.retry_after(),
+            _ => None,
+        }
     }
 
     /// Whether the request may have taken effect in spite of this error.

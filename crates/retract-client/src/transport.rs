@@ -386,6 +386,11 @@ impl Transport {
             };
             let (was_sent, is_cut_off, asked) =
                 (tries.resent, error.code() == Some(api::Code::CutOff), error.retry_after());
+            if asked.is_some() {
+                // The peer lives, is slow, and has yet to say anything about the request.
+                self.note_answer(url.clone(), began.elapsed(), gave_up || earned > PULSE);
+                tried -= 1;
+            }
             tries.resent |= writes && error.is_uncertain();
             in_doubt |= writes && error.is_uncertain() && !is_cut_off;
             is_pending |= cut_off.is_empty() && matches!(&error, Error::Peer(it) if it.pending == Some(true));

@@ -105,6 +105,7 @@ async fn scripted_replies_end_as_for_every_client() {
         assert!(case["uncertain"].is_null() || case["uncertain"] == uncertain, "{case}");
         let (outcome, code) = match result {
             Ok(receipt) => (if receipt.saved { "saved" } else { "unsaved" }, None),
+            Err(error) if error.retry_after() == Some(Duration::from_millis(1)) => ("overloaded", None),
             Err(error) if error.is_transient() => ("gave up", None),
             Err(error) if error.to_string().contains("is not a Retract peer") => ("not a peer", None),
             Err(error) => ("refused", Some(error.code().unwrap())),

@@ -14,7 +14,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use retract_service::Pattern;
+use retract_service::{Pattern, Pressure};
 use retract_sync::{Ailment, Node};
 
 use crate::{Shell, now_ms};
@@ -74,7 +74,7 @@ impl Metrics {
         self.warned_ms.fetch_update(Ordering::Relaxed, Ordering::Relaxed, due).is_ok()
     }
 
-    fn render(&self, node: &Node, connections: usize) -> String {
+    fn render(&self, node: &Node, connections: usize, pressure: Pressure) -> String {
         let mut registry = Registry::with_prefix("retract");
         registry.register("commit_seconds", "Time to write and sync one batch", self.commits.clone());
         registry.register("http_request_seconds", "Time to answer a request", self.requests.clone());
@@ -83,12 +83,20 @@ impl Metrics {
         registry.register("refused_handshakes", "Links that failed authentication", self.refused_handshakes.clone());
         registry.register("live_connections", "Open WebSockets", ConstGauge::new(connections as i64));
         registry.register("release", "What this peer runs", Info::new([("number", node.release().number.clone())]));
+        register_pressure(&mut registry, pressure);
         register_gauges(&mut registry, node);
         register_counters(&mut registry, node);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any length");
         text
     }
+}
+
+fn register_pressure(registry: &mut Registry, pressure: Pressure) {
+    let [for_loop, for_workers] = [pressure.waiting_for_loop, pressure.waiting_for_workers].map(|it| it as i64);
+    registry.register("waiting_for_loop", "Work that waits for the event loop", ConstGauge::new(for_loop));
+    registry.register("waiting_for_workers", "Work that waits for a worker", ConstGauge::new(for_workers));
+    registry.register("overload_refusals", "Requests refused for the load", ConstCounter::new(pressure.refused));
 }
 
 fn register_gauges(registry: &mut Registry, node: &Node) {
@@ -165,7 +173,8 @@ pub async fn scrape(State(shell): State<Shell>, headers: HeaderMap) -> Response 
     match async { shell.admit(retract_service::bearer(&headers)?).await }.await {
         Ok(_) => {
             let format = [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")];
-            (format, shell.peek(|node| shell.0.metrics.render(node, shell.rooms().connections()))).into_response()
+            let (connections, pressure) = (shell.rooms().connections(), shell.schedule().pressure());
+            (format, shell.peek(|node| shell.0.metrics.render(node, connections, pressure))).into_response()
         }
         Err(failure) => retract_service::IntoResponse::into_response(failure).map(axum::body::Body::new),
     }

@@ -12,7 +12,7 @@ use retract_service::{Clock as _, Service};
 use retract_store::{Completion, Folder, Recovered, Store};
 use retract_sync::{ClusterId, FoundingError, Level, Membership, Node, PeerId, Profile, Release};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, oneshot};
 
 use crate::access::Claims;
 use crate::clock::{Clock, random};
@@ -26,9 +26,6 @@ use crate::net::secure::Secure;
 use crate::rhythm::Rhythm;
 use crate::shell::{Shared, Tokio};
 use crate::{Config, Shell, StartError, driver, net, news};
-
-/// Two, so that a small document can open while a large one is being compacted.
-const WORKERS: usize = 2;
 
 /// Tasks that run before the loop looks at its sockets again, if that many are ready. Enough for all of a busy turn,
 /// which the runtime's 61 would cut into pieces with a commit each.
@@ -175,8 +172,6 @@ async fn assemble(
         touched: Notify::new(),
         links: Links::new(secure.clone()),
         forwarder: Forwarder::new(secure.clone()),
-        workers: Semaphore::new(WORKERS),
-        urgent_workers: Semaphore::new(WORKERS),
         clock,
         disk,
         metrics,
@@ -187,6 +182,7 @@ async fn assemble(
     // The runtime would otherwise make every socket after the 128th of a round look full.
     tokio::spawn(tokio::task::unconstrained(shell.rooms().deliver()));
     tokio::spawn(news::log(shell.clone()));
+    tokio::spawn(shell.1.clone().call_rounds());
 
     let scrape = axum::routing::get(metrics::scrape).with_state(shell.clone());
     let service = Service::new(shell.1.clone());
@@ -194,7 +190,8 @@ async fn assemble(
     if let Some(listener) = listener {
         tokio::spawn(net::serve_peers(shell.clone(), listener, secure, api.clone()));
     }
-    tokio::spawn(http.serve(api.layer(axum::middleware::from_fn_with_state(shell.clone(), metrics::time_request))));
+    let api = api.layer(axum::middleware::from_fn_with_state(shell.clone(), metrics::time_request));
+    tokio::spawn(http.serve(api, shell.schedule().clone()));
     Ok((shell, service, completions))
 }
 

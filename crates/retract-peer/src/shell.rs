@@ -10,8 +10,8 @@ use axum::http::request::Parts;
 use bytes::Bytes;
 use retract_service::live::Socket;
 use retract_service::{Core, Failure, ForwardError, Host, Repeat, Response, Task};
-use retract_sync::{Action, Job, Node, PeerId};
-use tokio::sync::{Notify, Semaphore, oneshot};
+use retract_sync::{Action, Node, PeerId};
+use tokio::sync::{Notify, oneshot};
 
 use crate::clock::{Clock, random};
 use crate::disk::Disk;
@@ -20,6 +20,9 @@ use crate::net::api::payload;
 use crate::net::forward::Forwarder;
 use crate::net::links::{self, Links};
 use crate::net::socket;
+
+/// One for each core, within these. A single one would idle between jobs, and each job may hold a copy of a document.
+const WORKERS: std::ops::RangeInclusive<usize> = 2..=4;
 
 /// Cheap to clone. The [`Core`]'s methods can be called on it.
 #[derive(Clone)]
@@ -32,8 +35,6 @@ pub struct Shared {
     pub disk: Disk,
     pub links: Links,
     pub forwarder: Forwarder,
-    pub workers: Semaphore,
-    pub urgent_workers: Semaphore,
     pub metrics: Metrics,
 }
 
@@ -42,20 +43,6 @@ impl Deref for Shell {
 
     fn deref(&self) -> &Core {
         &self.1
-    }
-}
-
-impl Shell {
-    /// Runs a job on a thread that yields the processor to typing, unless it is urgent. A few run at a time.
-    async fn work(self, job: Job) {
-        let result = if job.is_urgent() {
-            let _turn = self.0.urgent_workers.acquire().await;
-            on_urgent_thread(|| job.run()).await
-        } else {
-            let _turn = self.0.workers.acquire().await;
-            on_worker(|| job.run()).await
-        };
-        self.with(|node, now| node.handle_job(now, result));
     }
 }
 
@@ -77,7 +64,6 @@ impl Host for Tokio {
                     self.0.forwarder.suspect(&member.profile.address);
                 }
             }
-            Action::Work(job) => drop(tokio::spawn(shell().work(job))),
             Action::Revoked => self.0.links.expel_laptops(core.gate()),
             _ => unreachable!("the service carries out the other actions"),
         }
@@ -103,6 +89,10 @@ impl Host for Tokio {
             crate::peer::take_short_slices(0);
             work()
         }))
+    }
+
+    fn workers(&self) -> usize {
+        std::thread::available_parallelism().map_or(0, usize::from).clamp(*WORKERS.start(), *WORKERS.end())
     }
 
     fn random(&self) -> [u8; 16] {

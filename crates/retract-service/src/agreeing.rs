@@ -47,7 +47,7 @@ impl Lines {
         let mut lines = self.0.lock().expect("no holder of the lock panics");
         lines.retain(|_, lane| lane.strong_count() > 0);
         let known = lines.entry((doc, name.to_owned())).or_default();
-        let lane = known.upgrade().unwrap_or_else(|| Lane::new(1));
+        let lane = known.upgrade().unwrap_or_default();
         *known = Arc::downgrade(&lane);
         lane
     }
@@ -115,6 +115,7 @@ impl Handle {
 
     /// The key's change, which need not be the one that was planned here.
     pub async fn conclude(&self, made: Made, wait: u64) -> Result<ChangeId> {
+        self.note_begun();
         let (key, plan) = match made {
             Made::Written(change) => return Ok(change),
             Made::Planned(key, plan) => (key, plan),
@@ -161,7 +162,7 @@ impl Handle {
                 if copy.needs_handover(id, signature.token) { copy.hand_over(id, &signature)?.change } else { None };
             Ok((Some(id), Made::Planned(key, opening.into_iter().chain([change]).chain(handover).collect())))
         };
-        let (own, made) = self.on_copy(draft).await?;
+        let (own, made) = self.study(draft).await?;
         let change = self.conclude(made, wait).await?;
         self.api.core.with(|node, now| {
             if run.is_none() {

@@ -10,15 +10,15 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use futures_util::future::{Either, select};
 use retract_api::Code;
-use retract_sync::{Action, Error, Need, Node, Outcome, Profile, Ticket, Time};
+use retract_sync::{Action, Error, Job, Need, Node, Outcome, Profile, Ticket, Time};
 use rustc_hash::FxHashMap;
 
 use crate::access::{Claims, Gate, proof_of};
 use crate::failure::Failure;
 use crate::host::{Clock, Host};
 use crate::live::Rooms;
+use crate::schedule::{Party, Rank, Schedule, Worker};
 
 const BRIEFED_WITHIN: Duration = Duration::from_secs(5);
 const LONGEST_POLL: Duration = Duration::from_millis(16);
@@ -31,6 +31,7 @@ struct Shared {
     state: Mutex<State>,
     abandoned: Arc<Mutex<Vec<Ticket>>>,
     rooms: Rooms,
+    schedule: Schedule,
     profile: Profile,
     gate: Gate,
     clock: Arc<dyn Clock>,
@@ -80,6 +81,7 @@ impl Core {
             state,
             abandoned: Arc::default(),
             rooms: Rooms::new(&clock),
+            schedule: Schedule::new(clock.clone(), host.workers()),
             profile,
             gate,
             clock,
@@ -161,6 +163,7 @@ impl Core {
                 }
                 Action::Reloaded { doc } => rooms.dismiss(doc),
                 Action::Presence { doc, bytes, .. } => rooms.presence(doc, &bytes),
+                Action::Work(job) => host.spawn(Box::pin(self.clone().work(job))),
                 Action::Revoked => {
                     self.gate().follow(node.revocations());
                     rooms.revoked(self.gate(), now);
@@ -175,9 +178,30 @@ impl Core {
             }
         }
         rooms.flush();
+        self.schedule().note_flush();
         if !requests.is_empty() {
             host.submit(requests);
         }
+    }
+
+    async fn work(self, job: Job) {
+        let party = Party { rank: if job.is_urgent() { Rank::CatchUp } else { Rank::Background }, author: Party::PEER };
+        let worker = self.schedule().worker(party).await;
+        let result = self.off_loop(worker, || job.run()).await;
+        self.schedule().run(party, pin!(async { self.with(|node, now| node.handle_job(now, result)) })).await;
+    }
+
+    pub(crate) async fn off_loop<T: Send + 'static>(
+        &self,
+        worker: Worker,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        worker.run(|is_urgent, work| self.host().off_loop(is_urgent, work), work).await
+    }
+
+    /// Gives those who wait for the event loop their turns, for as long as the peer runs.
+    pub async fn call_rounds(self) {
+        self.schedule().drive(|| self.host().yield_now()).await;
     }
 
     /// Checks a client's token, once this peer has heard what the servers in its reach have revoked. Has the node
@@ -242,11 +266,12 @@ impl Core {
     }
 
     /// Gives up on `work` once `patience` has run out.
-    pub(crate) async fn within<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
-        match select(pin!(work), pin!(self.clock().sleep(patience))).await {
-            Either::Left((result, _)) => Some(result),
-            Either::Right(_) => None,
-        }
+    pub(crate) fn within<T>(
+        &self,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> impl Future<Output = Option<T>> {
+        self.clock().within(patience, work)
     }
 
     /// Starts a task that goes on even if the result, which tells of its end, is dropped.
@@ -271,6 +296,10 @@ impl Core {
 
     pub fn rooms(&self) -> &Rooms {
         &self.0.rooms
+    }
+
+    pub fn schedule(&self) -> &Schedule {
+        &self.0.schedule
     }
 
     pub fn gate(&self) -> &Gate {

@@ -11,14 +11,19 @@ use retract_text::{AuthorKind, Version};
 
 use self::cursor::Cursor;
 use super::cluster::{peer_names, survey};
-use super::extract::{Body, Caller, Params, Reply, check_name, page_size, wait_ms};
+use super::extract::{Admission, Body, Caller, Params, Reply, check_name, page_size, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::{Handle, saved, written};
 use super::message::{IntoResponse, Response};
 use super::relay::is_guest;
 use super::{Api, files, sharing, views};
 
-pub(super) async fn create(api: Api, caller: Caller, Body(mut request): Body<CreateDoc>) -> Result<Reply<DocCreated>> {
+pub(super) async fn create(
+    api: Api,
+    caller: Caller,
+    admission: Admission,
+    Body(mut request): Body<CreateDoc>,
+) -> Result<Reply<DocCreated>> {
     caller.require_writer()?;
     caller.require_unlimited()?;
     if let Some(file) = request.file.take() {
@@ -26,7 +31,7 @@ pub(super) async fn create(api: Api, caller: Caller, Body(mut request): Body<Cre
             return Err(Failure::bad("send `text` or `file`, not both"));
         }
         let name = file.name.clone();
-        let read = api.pace.turn(&caller).await.off_loop(move || files::text_of(&file));
+        let read = admission.off_loop(&api, move || files::text_of(&file));
         request.text = read.await?.map_err(Failure::bad)?;
         if request.title.is_empty() {
             request.title = files::title_of(&request.text, &name);

@@ -16,6 +16,7 @@ use super::Api;
 use super::failure::{Failure, Result};
 use super::message::{FromRequestParts, IntoResponse, Response, payload};
 use super::router::LastName;
+use super::schedule::{Party, Worker};
 use crate::access::{Claims, Kind};
 
 const DEFAULT_WAIT_MS: u64 = 5_000;
@@ -111,6 +112,38 @@ impl FromRequestParts for Caller {
     }
 }
 
+/// How the guard has ranked a request.
+#[derive(Clone, Copy)]
+pub struct Admission {
+    pub party: Party,
+    pub may_be_refused: bool,
+}
+
+impl Admission {
+    pub(crate) async fn worker(self, api: &Api) -> Result<Worker> {
+        let schedule = api.core.schedule();
+        if self.may_be_refused {
+            schedule.worker_or_refuse(self.party).await
+        } else {
+            Ok(schedule.worker(self.party).await)
+        }
+    }
+
+    pub(crate) async fn off_loop<T: Send + 'static>(
+        self,
+        api: &Api,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        api.off_loop(self.worker(api).await?, work).await
+    }
+}
+
+impl FromRequestParts for Admission {
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self> {
+        Ok(*parts.extensions.get::<Self>().expect("the guard ran first"))
+    }
+}
+
 /// A request's whole body, which the guard has read within the limits.
 #[derive(Clone)]
 pub struct RawBody(pub Bytes);
@@ -124,8 +157,7 @@ impl<T: DeserializeOwned + Send + 'static> FromRequestParts for Body<T> {
         if bytes.len() < LARGE_BODY {
             return parse_body(&bytes).map(Self);
         }
-        let turn = api.pace.turn(&Caller::from_request_parts(parts, api).await?).await;
-        turn.off_loop(move || parse_body(&bytes).map(Self)).await?
+        Admission::from_request_parts(parts, api).await?.off_loop(api, move || parse_body(&bytes).map(Self)).await?
     }
 }
 

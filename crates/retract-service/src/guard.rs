@@ -1,5 +1,6 @@
 //! What every call with a token goes through before its handler.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,12 +10,12 @@ use http_body::Body;
 use http_body_util::BodyExt;
 use retract_api::{Code, limits};
 
-use super::extract::{Caller, RawBody, check_query, check_values, count_values};
+use super::extract::{Admission, Caller, RawBody, check_query, check_values, count_values};
 use super::failure::{Failure, Result};
 use super::message::{Payload, Response, payload};
 use super::pace::Held;
-use super::router::Route;
-use super::{Api, relay, steering};
+use super::router::{Precedence, Route};
+use super::{Api, Rank, relay, steering};
 
 /// A sender that pauses for this long in the middle of a body is given up.
 const BODY_SILENCE: Duration = Duration::from_secs(30);
@@ -57,9 +58,14 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
     let mut held = account.hold()?;
     held.grow(Buffers::of(&parts))?;
     account.admit().await?;
-    let bytes = body.size_hint().upper().map_or(usize::MAX, |bytes| bytes as usize);
+    // Only once the body has been read does the host notice a caller who hangs up.
+    let body = read_body(api, body, &mut held).await?;
+    let party = match route.precedence {
+        Precedence::First => account.party_at(Rank::Revert, Rank::CatchUp),
+        _ => account.party(),
+    };
+    let (bytes, may_be_refused) = (body.len(), route.precedence == Precedence::Usual);
     let answer = async {
-        let body = read_body(api, body, &mut held).await?;
         check_values(&body)?;
         // The caller's turn and the body can both be long in coming.
         api.core.recheck(&caller.0)?;
@@ -70,6 +76,7 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
             return Ok(response);
         }
         parts.extensions.insert(caller.clone());
+        parts.extensions.insert(Admission { party, may_be_refused });
         parts.extensions.insert(RawBody(body));
         let is_read = parts.method == Method::GET;
         let response = (route.handler)(api.clone(), parts).await?;
@@ -83,7 +90,8 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
         api.core.recheck(&caller.0)?;
         hold_until_sent(response, held).await
     };
-    account.meter(bytes, answer).await
+    let (schedule, answer) = (api.core.schedule(), pin!(account.meter(bytes, answer)));
+    if may_be_refused { schedule.run_or_refuse(party, answer).await } else { schedule.run(party, answer).await }
 }
 
 /// Counts a large reply against its reader until its last byte is written, which a stalled reader puts off for good.

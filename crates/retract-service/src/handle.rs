@@ -9,10 +9,11 @@ use retract_sync::{DocId, Need, Node, Outcome, Time, Try};
 use retract_text::{ChangeId, Document, Patience, RunId, Unit, Version};
 
 use super::agreeing::Sender;
-use super::extract::{Caller, Params, parse_version, wait_ms};
+use super::extract::{Admission, Caller, Params, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::message::FromRequestParts;
 use super::pace::Held;
+use super::schedule::Worker;
 use super::{Api, Forwarded, relay, views};
 
 /// Work on a text shorter than this many bytes costs less than handing it to another thread.
@@ -32,11 +33,13 @@ pub struct Handle {
     pub unit: Unit,
     pub(crate) stale: bool,
     pub(crate) sender: Sender,
+    admission: Admission,
     request: Arc<Request>,
 }
 
 /// What the handles of one request share.
 struct Request {
+    has_begun: AtomicBool,
     has_written: AtomicBool,
     /// For the copies of the text that it has taken.
     held: Mutex<Held>,
@@ -45,8 +48,12 @@ struct Request {
 impl Handle {
     /// Loads the document, and refuses a caller who may not read it.
     pub(super) async fn open(api: Api, caller: Caller, doc: DocId, read: &Read) -> Result<Self> {
-        let request =
-            Arc::new(Request { has_written: false.into(), held: api.pace.account(&caller).hold_nothing().into() });
+        let account = api.pace.account(&caller);
+        let request = Arc::new(Request {
+            has_begun: false.into(),
+            has_written: false.into(),
+            held: account.hold_nothing().into(),
+        });
         let handle = Self {
             api,
             doc,
@@ -54,6 +61,7 @@ impl Handle {
             unit: views::unit(read.unit),
             stale: read.stale,
             sender: Sender::Client(Try::First),
+            admission: Admission { party: account.party(), may_be_refused: false },
             request,
         };
         if !handle.caller.covers(doc) {
@@ -153,8 +161,14 @@ impl Handle {
         Ok(())
     }
 
+    /// From now on, this request is not refused for the load. Says whether that held before.
+    pub fn note_begun(&self) -> bool {
+        self.request.has_begun.swap(true, Ordering::Relaxed)
+    }
+
     /// From now on, no failure of this request is a refusal.
     pub fn note_written(&self) {
+        self.note_begun();
         self.request.has_written.store(true, Ordering::Relaxed);
     }
 
@@ -162,6 +176,12 @@ impl Handle {
     pub async fn saved(&self, change: ChangeId, wait_ms: u64) -> Result<bool> {
         self.note_written();
         saved(&self.api, self.doc, change, wait_ms).await
+    }
+
+    /// Only a request's first can be refused, so that no worker's time is spent in vain.
+    async fn worker(&self) -> Result<Worker> {
+        let may_be_refused = !self.note_begun() && self.admission.may_be_refused;
+        Box::pin(Admission { may_be_refused, ..self.admission }.worker(&self.api)).await
     }
 
     /// Runs work that passes over about `bytes` of text, off the event loop unless that is little.
@@ -173,7 +193,7 @@ impl Handle {
         if bytes < SMALL_TEXT {
             Ok(retract_sync::contain(work)?)
         } else {
-            self.api.pace.turn(&self.caller).await.off_loop(work).await
+            self.api.off_loop(self.worker().await?, work).await
         }
     }
 
@@ -218,11 +238,11 @@ impl Handle {
             return Ok(());
         }
         Box::pin(async {
-            let turn = self.api.pace.turn(&self.caller).await;
+            let worker = self.worker().await?;
             // Another request may have gone the same way meanwhile.
             let prepare = |document: &mut Document| document.is_far_to_edit(base).then(|| document.errand(base));
             let Some(errand) = self.read(|document| Ok(prepare(document).transpose()?)).await? else { return Ok(()) };
-            let spare = turn.off_loop(move || errand.run()).await?;
+            let spare = self.api.off_loop(worker, move || errand.run()).await?;
             self.read(|document| {
                 document.keep(spare);
                 Ok(())
@@ -237,9 +257,9 @@ impl Handle {
         &self,
         work: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let turn = self.api.pace.turn(&self.caller).await;
+        let worker = self.worker().await?;
         let mut copy = self.read(|document| Ok(document.clone())).await?;
-        turn.off_loop(move || work(&mut copy)).await?
+        self.api.off_loop(worker, move || work(&mut copy)).await?
     }
 
     /// Runs a look at passages, reports or places on the event loop. `None` if it is known to be heavy, or turns out so.
@@ -257,7 +277,7 @@ impl Handle {
         Ok(self.glance(|_| false, |document| Ok(plan(document).is_ok())).await?.is_none())
     }
 
-    /// Runs a look like a glance's on a copy, and ends it if the caller goes away.
+    /// Runs a draft, or a look like a glance's, on a copy, and ends it if the caller goes away.
     pub async fn study<T: Send + 'static>(
         &self,
         look: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
@@ -338,6 +358,7 @@ impl FromRequestParts for Handle {
             _ => Try::First,
         };
         let sender = if parts.extensions.get::<Forwarded>().is_some() { Sender::Relay } else { Sender::Client }(which);
-        Ok(Self { sender, ..Self::open(api.clone(), caller, doc, &read).await? })
+        let admission = Admission::from_request_parts(parts, api).await?;
+        Ok(Self { sender, admission, ..Self::open(api.clone(), caller, doc, &read).await? })
     }
 }

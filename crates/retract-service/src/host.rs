@@ -1,9 +1,10 @@
 //! All that the service asks of the world outside. A real peer answers with tokio, and the simulator from its seed.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, Either, select};
 use http::request::Parts;
 use retract_sync::{Action, Node, PeerId, Time};
 
@@ -23,6 +24,11 @@ pub trait Clock: Send + Sync {
     fn elapsed(&self) -> Duration;
 
     fn sleep_until(&self, elapsed: Duration) -> Task;
+
+    /// Two readings differ by what the work between them cost. In the simulator no time passes meanwhile.
+    fn stopwatch(&self) -> Duration {
+        self.elapsed()
+    }
 }
 
 impl dyn Clock {
@@ -32,6 +38,14 @@ impl dyn Clock {
             self.sleep_until(self.elapsed() + delay).await;
         }
     }
+
+    /// Gives up on `work` once `patience` has run out.
+    pub(crate) async fn within<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), pin!(self.sleep(patience))).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        }
+    }
 }
 
 /// Every task runs on one thread, the event loop.
@@ -39,7 +53,7 @@ pub trait Host: Send + Sync {
     /// The node may have actions, or an earlier deadline. The host calls [`Core::flush`] after the tasks that are ready.
     fn touch(&self);
 
-    /// Carries out an action that concerns the links or the workers. The node is locked meanwhile.
+    /// Carries out an action that concerns the links. The node is locked meanwhile.
     fn perform(&self, core: &Core, node: &Node, action: Action);
 
     /// Hands the disk the requests of one flush.
@@ -52,6 +66,9 @@ pub trait Host: Send + Sync {
 
     /// Runs `work` where it does not hold up the event loop. Work that is not urgent may starve on a busy machine.
     fn off_loop(&self, is_urgent: bool, work: Box<dyn FnOnce() + Send>) -> Task;
+
+    /// How many threads of [`Self::off_loop`] should be busy with short jobs at once.
+    fn workers(&self) -> usize;
 
     fn random(&self) -> [u8; 16];
 

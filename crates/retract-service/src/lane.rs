@@ -1,14 +1,16 @@
-//! Turns at work off the event loop: a few at a time, in the order in which they were asked for.
+//! Turns for writes that must go one at a time, in the order in which they were asked for.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_channel::oneshot;
 
+#[derive(Default)]
 pub struct Lane(Mutex<State>);
 
+#[derive(Default)]
 struct State {
-    free: usize,
+    is_taken: bool,
     queue: VecDeque<oneshot::Sender<Permit>>,
 }
 
@@ -16,15 +18,10 @@ struct State {
 pub struct Permit(Option<Arc<Lane>>);
 
 impl Lane {
-    pub fn new(width: usize) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(State { free: width, queue: VecDeque::new() })))
-    }
-
     pub async fn enter(self: &Arc<Self>) -> Permit {
         let called = {
             let mut state = self.state();
-            if state.free > 0 {
-                state.free -= 1;
+            if !std::mem::replace(&mut state.is_taken, true) {
                 return Permit(Some(self.clone()));
             }
             let (call, called) = oneshot::channel();
@@ -43,7 +40,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         while let Some(lane) = self.0.take() {
             let mut state = lane.state();
-            let Some(next) = state.queue.pop_front() else { return state.free += 1 };
+            let Some(next) = state.queue.pop_front() else { return state.is_taken = false };
             drop(state);
             if let Err(mut unwanted) = next.send(Self(Some(lane))) {
                 self.0 = unwanted.0.take();
@@ -60,7 +57,7 @@ mod tests {
 
     #[test]
     fn a_turn_passes_to_the_first_who_still_waits() {
-        let lane = Lane::new(1);
+        let lane = Arc::<Lane>::default();
         let first = lane.enter().now_or_never().unwrap();
         let mut waiting: Vec<_> = (0..4).map(|_| Box::pin(lane.enter())).collect();
         assert!(waiting.iter_mut().all(|each| each.now_or_never().is_none()));
@@ -71,6 +68,6 @@ mod tests {
         assert!((&mut waiting[1]).now_or_never().is_none());
         drop((&mut waiting[0]).now_or_never().unwrap());
         drop((&mut waiting[1]).now_or_never().unwrap());
-        assert_eq!(lane.state().free, 1);
+        assert!(!lane.state().is_taken);
     }
 }

@@ -1,7 +1,7 @@
 //! The HTTP API and the live socket: who may call, where a call runs, and its JSON.
 //!
-//! A request passes `guard` (token, pace, size), then `relay` if another peer holds its document, and then a handler,
-//! which reaches the document only through a `Handle` that checks access each time.
+//! A request passes `guard` (token, pace, size) and waits for its turn in the `schedule`. Then comes `relay` if another peer
+//! holds its document, or else a handler, which reaches the document only through a `Handle` that checks access each time.
 //!
 //! There are no sockets, clocks or threads here. A [`Host`] lends them, so the simulator runs the same handlers.
 
@@ -36,6 +36,7 @@ mod rights;
 mod router;
 mod routes;
 mod runs;
+mod schedule;
 mod sharing;
 mod since;
 mod spec;
@@ -64,6 +65,7 @@ use self::pace::Pace;
 pub use self::resolve::check_edits;
 pub use self::router::{Pattern, Service, no_such_route};
 pub use self::routes::openapi;
+pub use self::schedule::{Party, Pressure, Rank, Schedule};
 use self::texts::Texts;
 
 /// What every handler shares.
@@ -74,4 +76,15 @@ struct Api {
     texts: Arc<Texts>,
     lines: Arc<agreeing::Lines>,
     pauses: Arc<agreeing::Lines>,
+}
+
+impl Api {
+    /// Runs a request's work on another thread. A panic there fails only that request.
+    async fn off_loop<T: Send + 'static>(
+        &self,
+        worker: schedule::Worker,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        Ok(self.core.off_loop(worker, || retract_sync::contain(work)).await?)
+    }
 }

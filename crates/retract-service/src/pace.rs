@@ -2,6 +2,7 @@
 //!
 //! Counting requests is not enough, since one can cost a thousand times another. So each author pays for the time that
 //! their requests keep the event loop busy, and one who is over their share is first slowed and then refused.
+//! What all authors do together is for the `schedule` to weigh.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -11,14 +12,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::ready;
 use std::time::Duration;
 
-use futures_channel::oneshot;
 use retract_api::{Code, limits};
 
 use super::extract::Caller;
 use super::failure::{Failure, Result};
-use super::lane::{Lane, Permit};
 use crate::access::Kind;
-use crate::{Clock, Core};
+use crate::{Clock, Party, Rank};
 
 /// Paid in advance for each request or live frame, which allows 10,000 a second.
 const ENTRY_COST: Duration = Duration::from_micros(100);
@@ -28,10 +27,9 @@ const BURST: Duration = Duration::from_secs(4);
 const MAX_CHARGE: Duration = Duration::from_secs(1);
 /// A request that would have to wait longer is refused.
 const MAX_DELAY: Duration = Duration::from_millis(250);
-/// Within its burst too, an agent that has kept the loop this long must leave it to others for as long again.
-/// Otherwise its requests run back to back, and a keystroke waits for all of them.
+/// A request that keeps the loop for longer is a stall.
 const STINT: Duration = Duration::from_millis(2);
-/// A request cannot be interrupted, so breaks do not help against large ones. While people type, an agent pays this
+/// A slice cannot be interrupted, so ranks do not help against large ones. While people type, an agent pays this
 /// price for what such a request keeps the loop beyond a [`STINT`], and so holds up about one keystroke in a hundred.
 const STALL_PRICE: u32 = 100;
 /// Smaller requests never pay it: if one takes long, the machine has stalled.
@@ -49,13 +47,10 @@ const MIN_SWEEP_AT: usize = 1_024;
 type Instant = Duration;
 
 pub struct Pace {
-    core: Core,
+    clock: Arc<dyn Clock>,
     accounts: Mutex<Accounts>,
     everyone: Arc<Everyone>,
     strangers: Arc<Account>,
-    /// Work off the event loop still shares the peer's core. Agents queue apart, so that they never hold up a person.
-    agents_lane: Arc<Lane>,
-    peoples_lane: Arc<Lane>,
 }
 
 /// What all accounts share.
@@ -70,13 +65,13 @@ struct Everyone {
 struct Accounts {
     by_author: HashMap<String, Arc<Account>>,
     sweep_at: usize,
+    opened: u64,
 }
 
 impl Pace {
-    pub fn new(core: Core) -> Self {
-        let (agents_lane, peoples_lane) = (Lane::new(1), Lane::new(2));
-        let strangers = Arc::new(Account::for_crowd(core.clock()));
-        Self { core, accounts: Mutex::default(), everyone: Arc::default(), strangers, agents_lane, peoples_lane }
+    pub fn new(clock: &Arc<dyn Clock>) -> Self {
+        let strangers = Arc::new(Account::new(Kind::Agent, clock));
+        Self { clock: clock.clone(), accounts: Mutex::default(), everyone: Arc::default(), strangers }
     }
 
     /// For all who have shown no token yet. What they hold takes nothing from the authors' share.
@@ -89,38 +84,17 @@ impl Pace {
         if let Some(account) = accounts.by_author.get(caller.author()) {
             return account.clone();
         }
-        let (clock, everyone) = (self.core.clock(), self.everyone.clone());
+        let (clock, everyone) = (&self.clock, self.everyone.clone());
         let now = clock.elapsed();
         if accounts.by_author.len() >= accounts.sweep_at {
             accounts.by_author.retain(|_, account| Arc::strong_count(account) > 1 || account.state().paid_until > now);
             accounts.sweep_at = MIN_SWEEP_AT.max(2 * accounts.by_author.len());
         }
-        let account = Arc::new(Account { everyone, ..Account::new(caller.0.kind, clock) });
+        accounts.opened += 1;
+        let account =
+            Arc::new(Account { everyone, number: Party::PEER + accounts.opened, ..Account::new(caller.0.kind, clock) });
         accounts.by_author.insert(caller.author().to_owned(), account.clone());
         account
-    }
-
-    /// Waits for the caller's turn to run work whose cost grows with a document's size.
-    pub async fn turn(&self, caller: &Caller) -> Turn {
-        let is_persons = caller.0.kind != Kind::Agent;
-        let lane = if is_persons { &self.peoples_lane } else { &self.agents_lane };
-        Turn { permit: lane.enter().await, is_persons, core: self.core.clone() }
-    }
-}
-
-pub struct Turn {
-    permit: Permit,
-    is_persons: bool,
-    core: Core,
-}
-
-impl Turn {
-    /// The other thread holds the turn, since it goes on even if the client hangs up.
-    pub async fn off_loop<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
-        let (Self { permit, is_persons, core }, (done, result)) = (self, oneshot::channel());
-        let work = Box::new(move || drop((done.send(retract_sync::contain(work)), permit)));
-        core.host().off_loop(is_persons, work).await;
-        Ok(result.await.expect("the work has run")?)
     }
 }
 
@@ -128,7 +102,8 @@ impl Turn {
 pub struct Account {
     /// What a moment of the event loop costs: an agent may have a quarter of its time, and a person half.
     price: u32,
-    takes_breaks: bool,
+    is_agent: bool,
+    number: u64,
     clock: Arc<dyn Clock>,
     everyone: Arc<Everyone>,
     state: Mutex<AccountState>,
@@ -137,27 +112,30 @@ pub struct Account {
 struct AccountState {
     /// When the author's debt will have run out.
     paid_until: Instant,
-    /// When the breaks that it owes will have been taken.
-    rested_at: Instant,
     bytes_held: usize,
 }
 
 impl Account {
     fn new(kind: Kind, clock: &Arc<dyn Clock>) -> Self {
         let now = clock.elapsed();
-        let (price, takes_breaks) = if kind == Kind::Agent { (4, true) } else { (2, false) };
+        let (price, is_agent) = if kind == Kind::Agent { (4, true) } else { (2, false) };
         Self {
             price,
-            takes_breaks,
+            is_agent,
+            number: Party::PEER,
             clock: clock.clone(),
             everyone: Arc::default(),
-            state: Mutex::new(AccountState { paid_until: now, rested_at: now, bytes_held: 0 }),
+            state: Mutex::new(AccountState { paid_until: now, bytes_held: 0 }),
         }
     }
 
-    /// For work that many authors ask for at once, and that must leave half of the loop to others.
-    pub fn for_crowd(clock: &Arc<dyn Clock>) -> Self {
-        Self::new(Kind::Agent, clock)
+    pub fn party(&self) -> Party {
+        self.party_at(Rank::Person, Rank::Agent)
+    }
+
+    /// For work that has the one rank if a person asks for it, and the other if an agent does.
+    pub fn party_at(&self, persons: Rank, agents: Rank) -> Party {
+        Party { rank: if self.is_agent { agents } else { persons }, author: self.number }
     }
 
     /// Waits for the author's turn, or refuses if that is too far off.
@@ -173,7 +151,7 @@ impl Account {
     /// Waits for the author's turn, however long. A live socket is slowed by not being read, which loses nothing.
     pub async fn wait_turn(&self) {
         let now = self.clock.elapsed();
-        if !self.takes_breaks {
+        if !self.is_agent {
             *self.typing() = Some(now);
         }
         let (Ok(delay) | Err(delay)) = self.book(now, Duration::MAX);
@@ -187,15 +165,15 @@ impl Account {
         poll_fn(|context| {
             let start = self.clock.elapsed();
             let is_rationed = self.is_rationed(bytes, start);
-            let resume = self.state().resume(is_rationed);
-            if let Some(resume) = resume.filter(|&resume| self.takes_breaks && resume > start) {
+            // Rationed requests were let in together, so each also waits for the others' debt.
+            let resume = if is_rationed { self.state().paid_until.checked_sub(BURST) } else { None };
+            if let Some(resume) = resume.filter(|&resume| resume > start) {
                 ready!(pause.insert(self.clock.sleep_until(resume)).as_mut().poll(context));
             }
             let poll = work.as_mut().poll(context);
             let (busy, mut state) = (self.clock.elapsed() - start, self.state());
             let cost = busy * self.price + busy.saturating_sub(STINT) * if is_rationed { STALL_PRICE } else { 0 };
             state.charge(start, cost.saturating_sub(prepaid).min(MAX_CHARGE));
-            state.rested_at = state.rested_at.max(start) + busy + busy.min(MAX_DELAY);
             prepaid = prepaid.saturating_sub(cost);
             poll
         })
@@ -203,7 +181,7 @@ impl Account {
     }
 
     fn is_rationed(&self, bytes: usize, now: Instant) -> bool {
-        self.takes_breaks && bytes > LARGE_BYTES && self.typing().is_some_and(|typed| now < typed + TYPING)
+        self.is_agent && bytes > LARGE_BYTES && self.typing().is_some_and(|typed| now < typed + TYPING)
     }
 
     fn typing(&self) -> MutexGuard<'_, Option<Instant>> {
@@ -242,11 +220,6 @@ impl Account {
 }
 
 impl AccountState {
-    /// When an agent may run again. Rationed requests were let in together, so each also waits for the others' debt.
-    fn resume(&self, is_rationed: bool) -> Option<Instant> {
-        self.rested_at.checked_sub(STINT).max(self.paid_until.checked_sub(BURST).filter(|_| is_rationed))
-    }
-
     fn charge(&mut self, now: Instant, cost: Duration) {
         self.paid_until = self.paid_until.max(now) + cost;
     }

@@ -25,9 +25,21 @@ pub(crate) struct Route {
     pub methods: Vec<Method>,
     pub path: &'static str,
     pub needs_token: bool,
+    pub precedence: Precedence,
     /// The names that its query may have.
     pub query: Vec<String>,
     pub handler: Box<dyn Fn(Api, Parts) -> Task<Result<Response>> + Send + Sync>,
+}
+
+/// How a call fares on a peer that has more to do than it can.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Precedence {
+    /// It has its author's rank, and is refused if it waits too long.
+    Usual,
+    /// It has that rank, and is never refused for the load.
+    Certain,
+    /// Nor is this, which also goes ahead of that rank.
+    First,
 }
 
 /// An extension on a response: the path of its call as the spec has it, which holds no user's text.
@@ -59,7 +71,7 @@ impl Service {
     pub fn new(core: Core) -> Self {
         Self {
             api: Api {
-                pace: Arc::new(Pace::new(core.clone())),
+                pace: Arc::new(Pace::new(core.clock())),
                 texts: Arc::default(),
                 lines: Arc::default(),
                 pauses: Arc::default(),

@@ -5,6 +5,7 @@ use retract_api::*;
 use serde_json::Value;
 
 use super::extract::Reply;
+use super::router::Precedence::{Certain, First};
 use super::spec::Table;
 use super::{
     Api, cluster, comments, docs, edits, live, operating, places, reading, reverts, runs, sharing, sweeps, tokens,
@@ -58,7 +59,7 @@ fn parts(table: &mut Table) {
 fn editing(table: &mut Table) {
     table.call("POST /v1/docs/{doc}/edits", "edit", edits::edit)
         .about("Edit by offset, quote or whole text").query::<Tries>().body::<EditRequest>().saves::<EditReply>(200);
-    table.call("POST /v1/docs/{doc}/edits/undo", "undoOwn", edits::undo_own)
+    table.call("POST /v1/docs/{doc}/edits/undo", "undoOwn", edits::undo_own).goes(Certain)
         .about("Undo or redo one's own changes").query::<Tries>().body::<UndoOwn>().saves::<EditReply>(200);
     table.call("POST /v1/docs/{doc}/runs", "openRun", runs::open)
         .about("Open a run").body::<OpenRun>().saves::<RunOpened>(201);
@@ -99,7 +100,7 @@ fn reviewing(table: &mut Table) {
 
 #[rustfmt::skip]
 fn taking_back(table: &mut Table) {
-    table.call("POST /v1/docs/{doc}/reverts", "revert", reverts::revert)
+    table.call("POST /v1/docs/{doc}/reverts", "revert", reverts::revert).goes(First)
         .about("Take edits back, or preview that").query::<Tries>().body::<RevertRequest>().saves::<RevertReply>(200);
     table.call("GET /v1/docs/{doc}/reverts", "listReverts", reverts::list)
         .about("List reverts and undos, newest first").query::<Page>().reply::<RevertList>();
@@ -107,25 +108,25 @@ fn taking_back(table: &mut Table) {
         .about("A revert's state and what it kept").query::<ReportQuery>().reply::<Report>();
     table.call("GET /v1/docs/{doc}/reverts/{revert}/effect", "readEffect", reverts::effect)
         .about("What a revert removed and restored").reply::<Effect>();
-    table.call("POST /v1/docs/{doc}/reverts/{revert}/undo", "undoRevert", reverts::undo)
+    table.call("POST /v1/docs/{doc}/reverts/{revert}/undo", "undoRevert", reverts::undo).goes(First)
         .about("Undo a revert or an undo").query::<Tries>().body::<UndoRevert>().saves::<RevertReply>(200);
     table.call("GET /v1/docs/{doc}/places", "listPlaces", places::list)
         .about("The kept and stranded places that nobody has settled").reply::<Places>();
-    table.call("POST /v1/docs/{doc}/places/{place}/settle", "settlePlace", places::settle)
+    table.call("POST /v1/docs/{doc}/places/{place}/settle", "settlePlace", places::settle).goes(First)
         .about("Settle a place for everyone").query::<Tries>().body::<Settle>().saves::<Settled>(200);
 }
 
 #[rustfmt::skip]
 fn sweeping(table: &mut Table) {
-    table.call("POST /v1/sweeps", "sweep", sweeps::start)
+    table.call("POST /v1/sweeps", "sweep", sweeps::start).goes(Certain)
         .about("Take back an author's runs in every document, or preview that").body::<SweepRequest>().saves::<Sweep>(200);
     table.call("GET /v1/sweeps/{sweep}", "readSweep", sweeps::read)
         .about("A sweep's progress and report").reply::<Sweep>();
-    table.call("POST /v1/sweeps/{sweep}/resume", "resumeSweep", sweeps::resume)
+    table.call("POST /v1/sweeps/{sweep}/resume", "resumeSweep", sweeps::resume).goes(Certain)
         .about("Do what is left of a sweep").body::<ResumeSweep>().saves::<Sweep>(200);
-    table.call("POST /v1/sweeps/{sweep}/undo", "undoSweep", sweeps::undo)
+    table.call("POST /v1/sweeps/{sweep}/undo", "undoSweep", sweeps::undo).goes(Certain)
         .about("Undo a sweep").body::<UndoSweep>().saves::<Sweep>(200);
-    table.call("POST /v1/docs/{doc}/sweeps/{sweep}", "sweepDoc", sweeps::step)
+    table.call("POST /v1/docs/{doc}/sweeps/{sweep}", "sweepDoc", sweeps::step).goes(Certain)
         .about("One document's part of a sweep").body::<SweepStep>().saves::<SweptDoc>(200);
 }
 
@@ -145,7 +146,7 @@ fn operating(table: &mut Table) {
         .about("End the alarm over a document's lost changes").body::<AcceptLoss>().reply::<LossAccepted>();
     table.call("GET /v1/tokens/check", "checkToken", tokens::check)
         .about("Whether a token has been revoked").query::<CheckToken>().reply::<TokenChecked>();
-    table.call("POST /v1/tokens/revoke", "revoke", tokens::revoke)
+    table.call("POST /v1/tokens/revoke", "revoke", tokens::revoke).goes(First)
         .about("Revoke a token, or all of an author's").body::<Revoke>().saves::<Revoked>(200);
     table.call("GET /v1/pins", "listPins", cluster::pins)
         .about("The documents that this laptop keeps").reply::<Pins>();

@@ -6,7 +6,7 @@ use serde_json::{Map, Value, json};
 use utoipa::{IntoParams, ToSchema};
 
 use super::message::Handler;
-use super::router::Route;
+use super::router::{Precedence, Route};
 
 #[derive(Default)]
 pub struct Table {
@@ -36,7 +36,8 @@ impl Table {
         let for_document =
             ["after", "wait_ms", "unit", "resent", "alone"].into_iter().filter(|_| path.contains("{doc}"));
         let query = ["stale"].into_iter().chain(for_document).map(str::to_owned).collect();
-        self.calls.push(Call { route: Route { methods, path, handler, needs_token: true, query }, operation });
+        let route = Route { methods, path, handler, needs_token: true, precedence: Precedence::Usual, query };
+        self.calls.push(Call { route, operation });
         if line.starts_with("GET /v1/docs/") && !line.ends_with("/live") { self.query::<Read>() } else { self }
     }
 
@@ -48,6 +49,11 @@ impl Table {
     pub fn without_token(&mut self) -> &mut Self {
         self.last().route.needs_token = false;
         self.last().operation["security"] = json!([]);
+        self
+    }
+
+    pub(super) fn goes(&mut self, precedence: Precedence) -> &mut Self {
+        self.last().route.precedence = precedence;
         self
     }
 

@@ -136,7 +136,7 @@ async fn draft_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option
         };
         Ok(change.map(|change| Box::new(Draft { opening, change })))
     };
-    handle.on_copy(make).await
+    handle.study(make).await
 }
 
 /// Makes an edit on a copy of the document. The inner error is the document's, and the outer one a limit.

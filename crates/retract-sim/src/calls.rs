@@ -242,6 +242,10 @@ impl Client {
             match answer.map(|answer| (answer.is_cut_off, answer.result)) {
                 Some((_, Ok(receipt))) if receipt.is_saved() || self.sim.chance(0.7) => return Some(receipt),
                 Some((_, Ok(receipt))) => (best, in_doubt) = (Some(receipt), true),
+                Some((_, Err(Failed::Refused(error)))) if error.code == Code::RateLimited => {
+                    self.sim.sleep_until(self.sim.now() + u64::from(error.retry_after_ms.unwrap_or(0)) * MS).await;
+                    continue;
+                }
                 Some((_, Err(Failed::Refused(error))))
                     if !matches!(error.code, Code::MissingChanges | Code::CatchingUp) =>
                 {
@@ -278,6 +282,7 @@ impl Client {
         self.sim.sleep(if self.sim.chance(0.02) { 0..3 * SECOND } else { 50..500 }).await;
         let mut answer: Answer<T> = self.ask(peer, &request, self.sim.chance(0.3).then_some(patience)).await;
         answer.call.sent_us = sent_us;
+        self.sim.world().count("writes refused for the load", (answer.refusal() == Some(Code::RateLimited)).into());
         if let (Ok(receipt), Some(doc)) = (&answer.result, request.doc)
             && let Some(written) = receipt.written()
         {

@@ -30,8 +30,13 @@ pub(crate) enum Effect {
     Touch,
     Act(Action),
     Spawn(Task),
-    Wake { at: u64, waker: Waker },
+    Wake {
+        at: u64,
+        waker: Waker,
+    },
     OffLoop(Box<dyn FnOnce() + Send>),
+    /// The sender is dropped once the loop has been round its sockets.
+    Yield(oneshot::Sender<()>),
     Forward(Box<Errand>),
 }
 
@@ -71,13 +76,19 @@ impl Host for Mailbox {
     }
 
     fn yield_now(&self) -> Task {
-        self.off_loop(false, Box::new(|| {}))
+        let (end, ended) = oneshot::channel();
+        self.leave(Effect::Yield(end));
+        Box::pin(async { ended.await.unwrap_or(()) })
     }
 
     fn off_loop(&self, _: bool, work: Box<dyn FnOnce() + Send>) -> Task {
         let (end, ended) = oneshot::channel::<()>();
         self.leave(Effect::OffLoop(Box::new(|| drop((work(), end)))));
         Box::pin(async { ended.await.unwrap_or(()) })
+    }
+
+    fn workers(&self) -> usize {
+        2
     }
 
     fn random(&self) -> [u8; 16] {
@@ -115,13 +126,24 @@ pub(crate) struct PeerClock {
     /// Ticks of the steady clock for each thousand of the world's.
     rate: u64,
     skew_ms: AtomicI64,
+    /// What each slice of work on the loop counts as, and all of them so far.
+    slice_us: AtomicU64,
+    worked_us: AtomicU64,
     mailbox: Mailbox,
 }
 
 impl PeerClock {
     pub fn new(time: &Arc<AtomicU64>, rate: u64, skew_ms: i64, seed: u64) -> Self {
         let mailbox = Mailbox(Arc::new(Mutex::new((Vec::new(), Rng::with_seed(seed)))));
-        Self { time: time.clone(), started_at: time.load(Ordering::Relaxed), rate, skew_ms: skew_ms.into(), mailbox }
+        Self {
+            time: time.clone(),
+            started_at: time.load(Ordering::Relaxed),
+            rate,
+            skew_ms: skew_ms.into(),
+            slice_us: 0.into(),
+            worked_us: 0.into(),
+            mailbox,
+        }
     }
 
     pub fn mailbox(&self) -> Mailbox {
@@ -130,6 +152,14 @@ impl PeerClock {
 
     pub fn set_skew(&self, skew_ms: i64) {
         self.skew_ms.store(skew_ms, Ordering::Relaxed);
+    }
+
+    pub fn set_slice_cost(&self, slice_us: u64) {
+        self.slice_us.store(slice_us, Ordering::Relaxed);
+    }
+
+    pub fn slice_cost(&self) -> u64 {
+        self.slice_us.load(Ordering::Relaxed)
     }
 
     /// The world's time when the steady clock reads so many microseconds.
@@ -147,6 +177,10 @@ impl Clock for PeerClock {
 
     fn elapsed(&self) -> Duration {
         Duration::from_micros((self.time.load(Ordering::Relaxed) - self.started_at) * self.rate / 1000)
+    }
+
+    fn stopwatch(&self) -> Duration {
+        Duration::from_micros(self.worked_us.fetch_add(self.slice_cost(), Ordering::Relaxed))
     }
 
     fn sleep_until(&self, elapsed: Duration) -> Task {

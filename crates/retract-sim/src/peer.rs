@@ -102,9 +102,10 @@ impl Process {
         self.links.iter().find(|(_, link)| link.id == id).map(|(&far, _)| far)
     }
 
-    /// Whether it has a request, a socket or a sweep in hand. The task that writes to the sockets never ends.
+    /// Whether it has a request, a socket, a sweep or a job in hand. The tasks that write to the sockets and call the rounds
+    /// never end.
     pub fn is_serving(&self) -> bool {
-        self.tasks.len() > 1
+        self.tasks.len() > 2
     }
 }
 
@@ -147,7 +148,6 @@ pub(crate) enum Input {
     Commit,
     RunDiskJob,
     Committed(Vec<Completion>),
-    RunNodeJob(Box<retract_sync::Job>),
 }
 
 impl Peer {
@@ -291,7 +291,7 @@ impl World {
             node.set_notary(crate::tokens::notary());
         }
         let core = Core::new(node, peer.config.me.clone(), crate::tokens::gate(), clock.clone(), mailbox.clone());
-        let deliver = Box::pin(core.rooms().deliver());
+        let (deliver, call_rounds) = (Box::pin(core.rooms().deliver()), Box::pin(core.clone().call_rounds()));
         peer.process = Some(Box::new(Process {
             service: Service::new(core.clone()),
             core,
@@ -311,6 +311,7 @@ impl World {
             held: None,
         }));
         peer.process_mut().spawn(deliver);
+        peer.process_mut().spawn(call_rounds);
         trace!(self, "p{number} starts; {torn} bytes torn, damage {damage:?}");
         self.count("starts that cut a torn tail", u64::from(torn > 0));
         self.count("starts that found damage", u64::from(!damage.is_empty()));
@@ -427,7 +428,6 @@ impl World {
             Input::Committed(answers) => {
                 self.with_node(number, |node, now| answers.into_iter().for_each(|it| node.handle_disk(now, it)));
             }
-            Input::RunNodeJob(job) => self.with_node(number, |node, now| node.handle_job(now, job.run())),
         }
     }
 
@@ -472,6 +472,11 @@ impl World {
                     let at = self.after_disk(number);
                     self.post(at, number, Input::OffLoop(work));
                 }
+                Effect::Yield(end) => {
+                    let slice_us = process.clock.slice_cost();
+                    let at = self.after(slice_us..4 * slice_us + MS);
+                    self.post(at, number, Input::OffLoop(Box::new(|| drop(end))));
+                }
                 Effect::Forward(errand) => self.launch(move |sim| errand.run(sim, number)),
             }
         }
@@ -493,10 +498,6 @@ impl World {
                 self.audit_request(number, &request);
                 self.peers[number].process_mut().store.submit(request);
                 self.wake_commit_lane(number);
-            }
-            Action::Work(job) => {
-                let at = self.after_disk(number);
-                self.post(at, number, Input::RunNodeJob(Box::new(job)));
             }
             _ => {}
         }

@@ -21,7 +21,7 @@ fn the_quick_set_passes_and_exercises_every_fault_and_promise() {
         *totals.entry(what).or_default() += count;
     }
     assert!(totals.values().all(|&count| count > 0), "{totals:#?}");
-    assert_eq!(totals.keys().filter(|what| what.starts_with("fault: ")).count(), 26, "{totals:#?}");
+    assert_eq!(totals.keys().filter(|what| what.starts_with("fault: ")).count(), 27, "{totals:#?}");
 }
 
 #[test]

@@ -14,7 +14,7 @@ pub struct Job(pub(crate) Work);
 pub struct JobResult(pub(crate) Product);
 
 pub(crate) enum Work {
-    Build { doc: DocId, stored: Stored },
+    Build { doc: DocId, stored: Stored, is_awaited: bool },
     Snapshot { plan: SnapshotPlan, document: Box<Document> },
     Compact { plan: SnapshotPlan, version: Version, stored: Stored },
     Export { doc: DocId, job: Stamp, document: Box<Document>, _lease: Lease },
@@ -89,14 +89,14 @@ impl Built {
 }
 
 impl Job {
-    /// Replicas stay apart until it ends, so it must get its share of a busy machine. Only a few exist at a time.
+    /// A client waits for it, or replicas stay apart until it ends, so it must get its share of a busy machine.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.0, Work::Export { .. } | Work::Merge { .. })
+        matches!(self.0, Work::Build { is_awaited: true, .. } | Work::Export { .. } | Work::Merge { .. })
     }
 
     pub fn run(self) -> JobResult {
         JobResult(match self.0 {
-            Work::Build { doc, stored } => Product::Built { doc, built: Box::new(build(stored)) },
+            Work::Build { doc, stored, .. } => Product::Built { doc, built: Box::new(build(stored)) },
             Work::Snapshot { plan, document } => Product::Snapshot { plan, bytes: document.save() },
             Work::Compact { plan, version, stored } => match build(stored) {
                 Built { document, damaged: false, needs_upgrade: false, .. } if document.version() == version => {

@@ -434,6 +434,9 @@ impl Node {
         let is_errand = matches!(message, DocMessage::Pull { .. } | DocMessage::AskPart { .. });
         if needs_document && !(if is_errand { self.load_for(from, doc) } else { self.ensure_loaded(doc) }) {
             self.with(doc, |replica, cx| replica.defer(cx, from, encoded));
+            if matches!(message, DocMessage::Push { .. } | DocMessage::Key(..)) {
+                self.with(doc, Replica::await_load);
+            }
             return;
         }
         match message {

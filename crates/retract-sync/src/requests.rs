@@ -189,6 +189,7 @@ impl Node {
             return Some(Err(retract_text::Error::NeedsUpgrade.into()));
         }
         if !self.ensure_loaded(doc) {
+            self.with(doc, Replica::await_load);
             let overdue = self.now.steady_ms - request.started_ms >= OPENING_MS;
             return overdue.then_some(Err(Error::Busy("the document is taking too long to load")));
         }

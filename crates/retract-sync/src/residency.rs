@@ -83,8 +83,9 @@ impl Node {
     pub(crate) fn on_loaded(&mut self, doc: DocId, stored: Stored) {
         if let Some((plan, version)) = self.agenda.residency.compacting.remove(&doc) {
             self.context(doc).start_job(Work::Compact { plan, version, stored });
-        } else if self.docs.get(&doc).is_some_and(Replica::is_loading) {
-            self.context(doc).start_job(Work::Build { doc, stored });
+        } else if let Some(replica) = self.docs.get(&doc).filter(|it| it.is_loading()) {
+            let is_awaited = replica.is_load_awaited();
+            self.context(doc).start_job(Work::Build { doc, stored, is_awaited });
         }
     }
 

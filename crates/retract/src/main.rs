@@ -67,8 +67,9 @@ fn as_api_error(error: &anyhow::Error) -> api::Error {
     match error.downcast_ref() {
         Some(retract_client::Error::Peer(answer)) => api::Error { message, ..(**answer).clone() },
         // Any other code would promise that nothing was written.
-        Some(retract_client::Error::Unreachable { .. } | retract_client::Error::Uncertain(_)) => {
-            api::Error::new(api::Code::Unavailable, message)
+        Some(last @ (retract_client::Error::Unreachable { .. } | retract_client::Error::Uncertain(_))) => {
+            let retry_after_ms = last.retry_after().map(|wait| wait.as_millis() as u32);
+            api::Error { retry_after_ms, ..api::Error::new(api::Code::Unavailable, message) }
         }
         _ => api::Error::new(api::Code::BadRequest, message),
     }

@@ -1,6 +1,6 @@
 // HTTP calls. The TypeScript client's transport does the retries and moves on from a peer that does not answer.
 
-import { Refused, RetractError, Unreachable } from "../../../clients/typescript/src/errors";
+import { Overloaded, Refused, RetractError, Unreachable } from "../../../clients/typescript/src/errors";
 import { type Line, type Query, Transport, Tries } from "../../../clients/typescript/src/transport";
 import type { Health } from "./types";
 
@@ -30,6 +30,7 @@ export async function ready(url: string): Promise<string> {
 
 /** As a sentence. */
 export function messageOf(error: unknown): string {
+  if (error instanceof Overloaded) return "The server is too busy. Try again in a moment.";
   if (error instanceof Unreachable) return "No peer can be reached. Check your connection and try again.";
   const text = (error as { message?: string }).message ?? String(error);
   return text.charAt(0).toUpperCase() + text.slice(1) + (/[.!?]$/.test(text) ? "" : ".");
@@ -179,7 +180,7 @@ export class Client {
     const stale = doc !== undefined && this.stale.get(doc) === this.peers[0];
     try {
       return await send(parts, stale ? { stale } : {}).catch(async (error: unknown) => {
-        if (!(error instanceof Unreachable) || doc === undefined || stale) throw error;
+        if (!(error instanceof Unreachable) || error instanceof Overloaded || doc === undefined || stale) throw error;
         const reply = await send(parts, { stale: true });
         this.acceptStale(doc, true);
         return reply;

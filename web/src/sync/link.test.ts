@@ -71,6 +71,15 @@ test.each([0, 150])("a timer that was not cleared after %i ms does nothing once 
   expect(FakeSocket.all.map(({ closed }) => closed)).toEqual([false]);
 });
 
+test("a peer that is overloaded is dialled again at the time that it names, and no other is", () => {
+  socket().onopen!();
+  link.comeBack(4000);
+  vi.advanceTimersByTime(3999);
+  expect(FakeSocket.all.map(({ closed }) => closed)).toEqual([true]);
+  vi.advanceTimersByTime(1);
+  expect([FakeSocket.all.length, socket().url, link.exhausted]).toEqual([2, "ws://a/v1/live", false]);
+});
+
 test("every replica gets its turn while each welcomes the editor and then has to be left", () => {
   vi.stubGlobal("location", { protocol: "http:" });
   const replicas = ["a", "b", "c"].map((peer) => ({ peer, url: `http://${peer}` }));

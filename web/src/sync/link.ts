@@ -37,6 +37,8 @@ export interface Wire {
   pingSoon(): void;
   /** Hangs up and tries the next replica. */
   drop(): void;
+  /** Hangs up, and comes back to the same peer when it has asked. Another would only be made as busy. */
+  comeBack(afterMs: number): void;
   /** Moves to another replica that is ready, if there is one and the reason still holds by then. */
   leaveIf(reason: () => boolean): Promise<void>;
   close(): void;
@@ -261,6 +263,12 @@ export class Link implements Wire {
     if (!this.socket) return;
     this.hangUp();
     this.moveOn(pause);
+  }
+
+  comeBack(afterMs: number): void {
+    this.hangUp();
+    this.retry = setTimeout(() => this.dial(), afterMs);
+    this.events.lost();
   }
 
   async leaveIf(reason: () => boolean): Promise<void> {

@@ -350,10 +350,11 @@ export class Session implements LinkEvents {
     if (this.opening?.run && this.opening.n <= n) this.useRun(this.opening.run);
   }
 
-  private refused({ n, code, message }: Failure & { n: number | null }): void {
+  private refused({ n, code, message, retry_after_ms }: Failure & { n: number | null }): void {
     const request = this.answered(n);
     const missing = code === "missing_changes" || code === "not_found";
     const ended = code === "run_closed" || code === "run_reverted";
+    if (retry_after_ms) return this.wire.comeBack(retry_after_ms);
     if (PASSING.has(code)) return this.wire.drop();
     if (code === "not_found" && n === null) {
       this.doubtCluster();

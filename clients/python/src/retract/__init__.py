@@ -3,7 +3,7 @@
 from . import replies
 from .client import Client
 from .document import Document
-from .errors import ClusterBehind, Incomplete, Refused, RetractError, Unreachable, Unsaved
+from .errors import ClusterBehind, Incomplete, Overloaded, Refused, RetractError, Unreachable, Unsaved
 from .run import Move, Named, Quote, Relocate, Rewrite, Run, Splice
 
 __all__ = [
@@ -13,6 +13,7 @@ __all__ = [
     "Incomplete",
     "Move",
     "Named",
+    "Overloaded",
     "Quote",
     "Refused",
     "Relocate",

@@ -47,6 +47,15 @@ class Unreachable(RetractError):
     """No peer could serve the call in time."""
 
 
+class Overloaded(Unreachable):
+    """The peer has asked for a wait each time, until the client's patience ran out."""
+
+    def __init__(self, message: str, retry_after: float) -> None:
+        super().__init__(message)
+        self.retry_after = retry_after
+        """The seconds that it last asked for."""
+
+
 class Incomplete(Unreachable):
     """A list has ended, but may lack documents that only the `unreachable` peers hold."""
 

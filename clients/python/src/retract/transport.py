@@ -20,7 +20,7 @@ from weakref import WeakSet
 import urllib3
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, ProxyError, SSLError
 
-from .errors import Incomplete, Refused, RetractError, Unreachable, Unsaved
+from .errors import Incomplete, Overloaded, Refused, RetractError, Unreachable, Unsaved
 from .pools import Pools
 
 Json = dict[str, Any]
@@ -205,6 +205,8 @@ class Transport:
                 else:
                     cause, asked = f"{url}: {reply['error']['message']}", reply["error"].get("retry_after_ms", 0) / 1000
                     uncertain |= body is not None and status != 429 and reply["error"]["code"] != "catching_up"
+                    # A peer that asks for a wait has yet to say anything about the request.
+                    tried -= bool(asked)
             if tries.cut_off and not (tries.in_doubt or tries.alone or asked):
                 # A peer that is not ready could leave the write in doubt, and then none could take it alone.
                 tries.cut_off.append(url)
@@ -220,7 +222,7 @@ class Transport:
                 # At random, so that clients that failed together do not try again together.
                 wait = asked or pause * random.uniform(0.5, 1.5)
                 if time.monotonic() + wait >= deadline:
-                    raise unsaved or _marked(Unreachable(cause), uncertain)
+                    raise unsaved or _marked(Overloaded(cause, asked) if asked else Unreachable(cause), uncertain)
                 time.sleep(wait)
                 pause = min(2 * pause, LONGEST_PAUSE)
 

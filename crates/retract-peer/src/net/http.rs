@@ -1,5 +1,6 @@
 //! Serves clients over HTTP or HTTPS.
 
+use std::hash::BuildHasher;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,10 +8,12 @@ use std::time::Duration;
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use retract_api::limits;
-use retract_service::Buffers;
+use retract_service::{Buffers, Party, Rank, Schedule};
+use rustc_hash::FxBuildHasher;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
@@ -57,7 +60,7 @@ impl HttpServer {
         if self.tls.is_some() { "https" } else { "http" }
     }
 
-    pub async fn serve(self, router: Router) {
+    pub async fn serve(self, router: Router, schedule: Schedule) {
         let idlers = Idlers::default();
         accept_each(
             self.listener,
@@ -65,6 +68,7 @@ impl HttpServer {
             || idlers.dismiss_longest(),
             |socket, permit| {
                 let (tls, router, seat) = (self.tls.clone(), router.clone(), idlers.seat());
+                let (schedule, party) = (schedule.clone(), newcomer(&socket));
                 async move {
                     socket.set_nodelay(true).ok();
                     #[cfg(target_os = "linux")]
@@ -74,9 +78,8 @@ impl HttpServer {
                         match tls {
                             None => converse(socket, router, &seat, self.idle_timeout).await,
                             Some(tls) => {
-                                if let Ok(Ok(stream)) =
-                                    tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await
-                                {
+                                let handshake = schedule.run(party, tls.accept(socket));
+                                if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {
                                     converse(stream, router, &seat, self.idle_timeout).await;
                                 }
                             }
@@ -93,6 +96,12 @@ impl HttpServer {
         )
         .await;
     }
+}
+
+/// It has shown no token yet. Addresses take turns, so that a lawyer's laptop gets past a machine full of agents.
+fn newcomer(socket: &TcpStream) -> Party {
+    let author = FxBuildHasher.hash_one(socket.peer_addr().ok().map(|address| address.ip()));
+    Party { rank: Rank::Newcomer, author }
 }
 
 async fn converse(

@@ -31,7 +31,7 @@ use super::extract::Caller;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::{Api, relay};
-use crate::{Core, Forwarded, Response, Task, steering};
+use crate::{Core, Forwarded, Rank, Response, Task, steering};
 
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// How long a closing connection gets to take its last lines.
@@ -71,9 +71,7 @@ async fn serve(api: Api, doc: Result<DocId>, is_relayed: bool, socket: Task<Opti
             outbox.close(&elsewhere);
             return Ok(());
         }
-        let read = Read { stale: hello.stale, unit: hello.unit, ..Read::default() };
-        let handle = Handle::open(api.clone(), caller, doc, &read).await?;
-        Session::join(handle, hello, outbox.clone()).await?.run(rest, &mut frames).await
+        enter(&api, doc, caller, hello, outbox.clone()).await?.run(rest, &mut frames).await
     };
     match select(pin!(outbox.attend()), pin!(with_pulse(&api.core, &outbox, HEARTBEAT_MS, pin!(read)))).await {
         Either::Left((Err(_), _)) => return,
@@ -98,6 +96,15 @@ async fn greet(api: &Api, line: &str) -> Result<(Caller, Hello)> {
     let caller = Caller(api.core.admit(&hello.token).await?);
     api.pace.account(&caller).admit().await?;
     Ok((caller, hello))
+}
+
+async fn enter(api: &Api, doc: DocId, caller: Caller, hello: Hello, outbox: Arc<Outbox>) -> Result<Session> {
+    let account = api.pace.account(&caller);
+    let read = Read { stale: hello.stale, unit: hello.unit, ..Read::default() };
+    // An agent that comes back may have unsaved edits.
+    let party = account.party_at(Rank::CatchUp, if hello.since.is_some() { Rank::Agent } else { Rank::Newcomer });
+    let join = async { Session::join(Handle::open(api.clone(), caller, doc, &read).await?, hello, outbox).await };
+    api.core.schedule().run_or_refuse(party, Box::pin(account.meter(0, join))).await
 }
 
 /// Runs `work`, and meanwhile sends a `pong` whenever the client has been told nothing for `most_ms`.

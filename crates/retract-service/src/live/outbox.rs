@@ -410,7 +410,7 @@ mod tests {
 
     #[test]
     fn small_messages_that_nobody_reads_count_against_their_reader() {
-        let (account, line) = (Arc::new(Account::for_crowd(&test_clock())), "x".repeat(10_000));
+        let (account, line) = (crate::pace::Pace::new(&test_clock()).strangers(), "x".repeat(10_000));
         let outboxes: Vec<_> = (0..200).map(|_| connected().0).collect();
         outboxes.iter().for_each(|outbox| outbox.charge_to(&account));
         for _ in 0..300 {

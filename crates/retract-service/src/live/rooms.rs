@@ -20,7 +20,6 @@ use crate::Clock;
 use crate::access::Gate;
 use crate::failure::Failure;
 use crate::handle::check_access;
-use crate::pace::Account;
 use crate::views;
 
 /// With so many clients on one document, each of its changes costs this peer more in packets than in anything else.
@@ -34,8 +33,6 @@ pub struct Rooms {
     /// Locked only while the node is, or alone.
     state: Mutex<State>,
     post: Arc<Post>,
-    /// Pays for every welcome and resend, so that a crowd at the door leaves time for those inside.
-    pub(super) door: Account,
 }
 
 #[derive(Default)]
@@ -73,7 +70,7 @@ impl Room {
 
 impl Rooms {
     pub(crate) fn new(clock: &Arc<dyn Clock>) -> Self {
-        Self { state: Mutex::default(), post: Post::new(clock), door: Account::for_crowd(clock) }
+        Self { state: Mutex::default(), post: Post::new(clock) }
     }
 
     /// Makes the outbox of a new connection.

@@ -20,11 +20,12 @@ use super::{PULSE_MS, lines, with_pulse};
 use crate::extract::{check_values, parse_change, parse_run, parse_version, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::{Handle, check_access, saved};
+use crate::schedule::{Rank, SLICE};
 use crate::{edits, runs, views, write};
 
 /// Confirmations that one connection may be waiting for. Past this its socket is not read.
 const MAX_UNSAVED: usize = 100_000;
-/// Messages taken in one turn of the event loop.
+/// Messages taken in one turn of the event loop, if they fit in a [`SLICE`].
 const TURN: usize = 64;
 /// How long a new run may take to be saved before its writer may use it anyway, as on a laptop that is offline.
 const OPEN_WAIT_MS: u64 = 300;
@@ -91,12 +92,9 @@ impl Session {
             handle.api.core.rooms().join(doc, &version, Client::new(outbox.clone(), handle.caller.clone(), &hello));
             Ok::<_, Failure>(())
         };
-        let enter = async {
-            // Changes that the node has yet to report will be in the welcome, so they must not follow it.
-            handle.api.core.flush();
-            handle.api.core.with(enter)
-        };
-        handle.api.pace.account(&handle.caller).meter(0, handle.api.core.rooms().door.meter(0, enter)).await?;
+        // Changes that the node has yet to report will be in the welcome, so they must not follow it.
+        handle.api.core.flush();
+        handle.api.core.with(enter)?;
         let (writer, name) =
             (handle.caller.writer(), format!("{:016x}", u128::from_le_bytes(handle.api.core.random()) as u64));
         Ok(Self {
@@ -127,11 +125,12 @@ impl Session {
                 let mut messages = socket::text(&frame)?.lines().peekable();
                 while messages.peek().is_some() {
                     self.returned.take_if(|returned| core.clock().elapsed() > *returned + RESENDING);
-                    let returning = self.returned.is_some();
+                    let party = account.party_at(self.returned.map_or(Rank::Person, |_| Rank::CatchUp), Rank::Agent);
                     let turn = async {
                         account.wait_turn().await;
-                        let turn = account.meter(frame.len(), self.take_turn(&mut messages));
-                        if returning { Box::pin(core.rooms().door.meter(0, turn)).await } else { turn.await }
+                        core.schedule()
+                            .run(party, pin!(account.meter(frame.len(), self.take_turn(&mut messages))))
+                            .await
                     };
                     with_pulse(core, &outbox, PULSE_MS, pin!(turn)).await?;
                     if messages.peek().is_some() {
@@ -147,6 +146,7 @@ impl Session {
     }
 
     async fn take_turn(&mut self, messages: &mut std::iter::Peekable<std::str::Lines<'_>>) -> Result<()> {
+        let ends = self.handle.api.core.clock().elapsed() + SLICE;
         for line in messages.take(TURN) {
             if line.trim().is_empty() {
                 continue;
@@ -155,6 +155,9 @@ impl Session {
             let message =
                 serde_json::from_str(line).map_err(|error| Failure::bad(format!("a message is not valid: {error}")));
             self.take(message?).await?;
+            if self.handle.api.core.clock().elapsed() > ends {
+                break;
+            }
         }
         while self.confirm() >= MAX_UNSAVED {
             self.handle.api.core.clock().sleep(Duration::from_millis(PULSE_MS)).await;

@@ -8,6 +8,7 @@ mod plan;
 mod sighting;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -263,7 +264,8 @@ impl Sweeper {
         // A task of its own goes on after the wait runs out or the client hangs up.
         let (core, account) = (self.api.core.clone(), self.api.pace.account(&self.caller));
         let visits = self.visit_all(steps, unreachable.is_empty(), progress.clone());
-        let work = core.spawn(async move { account.meter(0, visits).await });
+        let schedule = core.schedule().clone();
+        let work = core.spawn(async move { schedule.run(account.party(), pin!(account.meter(0, visits))).await });
         let patience = if action == SweepAction::Look { limits::WAIT_MS } else { wait_ms(wait) };
         let mut complete = core.within(Duration::from_millis(patience), work).await.is_some() && unreachable.is_empty();
         let mut said = Vec::new();

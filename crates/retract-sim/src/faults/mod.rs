@@ -2,6 +2,7 @@
 
 mod identity;
 mod operator;
+mod overload;
 mod upgrade;
 
 use std::cell::{Cell, RefCell};
@@ -54,11 +55,12 @@ pub(crate) enum Fault {
     Renewal,
     NewAddress,
     Twin,
+    Overload,
 }
 
 use Fault::*;
 
-pub(crate) const FAULTS: [(Fault, &str); 25] = [
+pub(crate) const FAULTS: [(Fault, &str); 26] = [
     (BadWeather, "fault: lost, repeated and reordered frames"),
     (Partition, "fault: partition"),
     (OneWayPartition, "fault: one-way partition"),
@@ -84,6 +86,7 @@ pub(crate) const FAULTS: [(Fault, &str); 25] = [
     (Renewal, "fault: renewed laptop"),
     (NewAddress, "fault: new address"),
     (Twin, "fault: twin"),
+    (Overload, "fault: overload"),
 ];
 
 /// The rest strike only where an inspector is there to question the peers.
@@ -185,6 +188,7 @@ impl Nemesis {
             BadWeather => Some((self.bad_weather().await, machines)),
             // Sometimes so many at once that all of a document's new homes are empty.
             Join => self.join(if self.sim.chance(0.3) { 5 } else { 1 }).last().map(|_| (FaultKind::Other, machines)),
+            Overload => Some((self.overload(one).await, machines)),
             Renewal => self.renew().await.map(|kind| (kind, Vec::new())),
             ReplaceDisks | ReplaceMachines if self.is_replacing.replace(true) => None,
             ReplaceDisks | ReplaceMachines => {

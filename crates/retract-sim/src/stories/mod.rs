@@ -8,6 +8,7 @@ mod holders;
 mod keys;
 mod links;
 mod missing;
+mod overload;
 mod paging;
 mod revoking;
 mod service;

@@ -32,6 +32,7 @@ pub(super) struct Loading {
     pub wants_snapshot: bool,
     /// The disk has not been asked yet, for lack of room.
     is_queued: bool,
+    is_awaited: bool,
 }
 
 /// A document that could leave memory now. The least goes first.
@@ -91,6 +92,15 @@ impl Replica {
 
     pub fn is_queued(&self) -> bool {
         self.ongoing.as_ref().and_then(|ongoing| ongoing.loading.as_ref()).is_some_and(|loading| loading.is_queued)
+    }
+
+    /// A request here, or a push from elsewhere, cannot go on before the load ends.
+    pub fn await_load(&mut self, _: &mut Context) {
+        self.ongoing().loading.iter_mut().for_each(|loading| loading.is_awaited = true);
+    }
+
+    pub fn is_load_awaited(&self) -> bool {
+        self.ongoing.as_ref().and_then(|ongoing| ongoing.loading.as_ref()).is_some_and(|loading| loading.is_awaited)
     }
 
     pub fn is_loading(&self) -> bool {

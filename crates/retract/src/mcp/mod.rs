@@ -156,9 +156,10 @@ fn failure(error: &api::Error) -> Value {
         Unavailable | Internal => {
             "A write may have been made. Repeat this call unchanged in a moment. It cannot take effect twice."
         }
-        MissingChanges | RateLimited | CatchingUp => {
-            "Repeat this call unchanged in a moment. It cannot take effect twice."
+        RateLimited => {
+            "The peer is busy. Wait `retry_after_ms`, and repeat this call unchanged. It cannot take effect twice."
         }
+        MissingChanges | CatchingUp => "Repeat this call unchanged in a moment. It cannot take effect twice.",
         _ => "Nothing was changed.",
     };
     let by = error.reverted_by.as_ref();
@@ -167,6 +168,7 @@ fn failure(error: &api::Error) -> Value {
         "error": error.code,
         "message": error.message,
         "next": next,
+        "retry_after_ms": error.retry_after_ms,
         "edit": error.edit,
         "passages": (!error.passages.is_empty()).then(|| page(error.passages.iter().map(excerpt), None)["items"].take()),
         "selected": ids(&error.selected),

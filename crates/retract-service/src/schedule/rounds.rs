@@ -1,0 +1,82 @@
+//! The event loop's time, handed out in rounds.
+//!
+//! A *slice* is one poll of a request. Once a round's slices have taken [`ROUND`], the rest queue, and the loop goes back to
+//! its sockets. So however many requests there are, a push or a keystroke that arrives is seen within one round.
+
+use std::time::Duration;
+
+use super::Rank;
+use super::queues::{Queues, Stage};
+
+/// Each round has a commit and a frame for each link of its own, so shorter ones carry less. See journal/overload.md.
+const ROUND: Duration = Duration::from_millis(2);
+/// However busy the ranks above it are, each gets one part in so many.
+const FLOOR: u32 = 10;
+/// What a slice costs is known only afterwards. So a round calls as many as would have filled the last, and so many more.
+const SPARE_CALLS: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Rounds {
+    pub queues: Queues,
+    spent: Duration,
+    served: usize,
+    /// In nanoseconds. A rank that has some may run although the round is spent.
+    credit: [i64; Rank::ALL.len()],
+    /// Agents' new requests stay in their queue meanwhile.
+    pub holds_agents: bool,
+}
+
+impl Rounds {
+    fn is_held(&self, rank: Rank, stage: Stage) -> bool {
+        self.holds_agents && (rank, stage) == (Rank::Agent, Stage::New)
+    }
+
+    /// The most urgent queue from which anyone could be called.
+    pub fn first_waiting(&self) -> Option<(Rank, Stage)> {
+        let mut all = Rank::ALL.into_iter().flat_map(|rank| Stage::ALL.map(|stage| (rank, stage)));
+        all.find(|&(rank, stage)| !self.queues.of(rank, stage).is_empty() && !self.is_held(rank, stage))
+    }
+
+    pub fn may_run(&self, rank: Rank, stage: Stage, is_called: bool) -> bool {
+        match is_called {
+            _ if self.is_held(rank, stage) => false,
+            true => self.spent < ROUND || self.credit[rank as usize] > 0,
+            false => self.spent < ROUND && self.first_waiting().is_none_or(|first| first > (rank, stage)),
+        }
+    }
+
+    pub fn count_slice(&mut self, rank: Rank, took: Duration) {
+        if self.spent >= ROUND {
+            self.credit[rank as usize] -= took.as_nanos() as i64;
+        }
+        self.spent += took;
+        self.served += 1;
+    }
+
+    /// The loop is about to look at its sockets of its own accord.
+    pub fn end_if_all_are_served(&mut self) {
+        if self.served > 0 && self.first_waiting().is_none() {
+            (self.spent, self.served) = (Duration::ZERO, 0);
+        }
+    }
+
+    /// Those who are called and find the round spent go back to the front.
+    pub fn begin(&mut self) {
+        let growth = ROUND.div_duration_f32(self.spent.max(ROUND / 4));
+        let mut calls = (std::mem::take(&mut self.served) as f32 * growth) as usize + SPARE_CALLS;
+        let earned = (std::mem::take(&mut self.spent) / FLOOR).as_nanos() as i64;
+        for rank in Rank::ALL {
+            let credit = &mut self.credit[rank as usize];
+            *credit = earned + (*credit).min(0);
+            let mut own_calls = if *credit > 0 { SPARE_CALLS } else { 0 };
+            for stage in Stage::ALL {
+                while calls.max(own_calls) > 0
+                    && !self.is_held(rank, stage)
+                    && self.queues.of_mut(rank, stage).call(|_| true).is_some()
+                {
+                    (calls, own_calls) = (calls.saturating_sub(1), own_calls.saturating_sub(1));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures_util::StreamExt;
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::FuturesUnordered;
+use retract_sync::Time;
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+
+/// Moves only when it is told to.
+#[derive(Clone, Default)]
+struct Watch(Arc<(AtomicU64, Mutex<Vec<Waker>>)>);
+
+impl Watch {
+    fn pass(&self, time: Duration) {
+        self.0.0.fetch_add(time.as_micros() as u64, Ordering::Relaxed);
+    }
+}
+
+impl Clock for Watch {
+    fn now(&self) -> Time {
+        Time::default()
+    }
+
+    fn elapsed(&self) -> Duration {
+        Duration::from_micros(self.0.0.load(Ordering::Relaxed))
+    }
+
+    fn sleep_until(&self, elapsed: Duration) -> Task {
+        let watch = self.clone();
+        Box::pin(poll_fn(move |context| {
+            watch.0.1.lock().unwrap().push(context.waker().clone());
+            if watch.elapsed() >= elapsed { Poll::Ready(()) } else { Poll::Pending }
+        }))
+    }
+}
+
+/// When a request ended, whose it was, and the time that its refusal named.
+type Ending = (Duration, Party, Option<u32>);
+
+struct Loop {
+    watch: Watch,
+    schedule: Schedule,
+    tasks: FuturesUnordered<LocalBoxFuture<'static, ()>>,
+    ended: Rc<RefCell<Vec<Ending>>>,
+}
+
+impl Loop {
+    fn new() -> Self {
+        let watch = Watch::default();
+        let schedule = Schedule::new(Arc::new(watch.clone()), 2);
+        Self { watch, schedule, tasks: FuturesUnordered::new(), ended: Rc::default() }
+    }
+
+    fn ask(&mut self, rank: Rank, author: u64, cost: Duration) {
+        let (watch, schedule, ended) = (self.watch.clone(), self.schedule.clone(), self.ended.clone());
+        self.tasks.push(Box::pin(async move {
+            let (party, work) = (Party { rank, author }, async { watch.pass(cost) }.map(Ok));
+            let refusal = schedule.run_or_refuse(party, pin!(work)).await.err();
+            ended.borrow_mut().push((watch.elapsed(), party, refusal.map(|it| it.0.retry_after_ms.unwrap())));
+        }));
+        self.poll();
+    }
+
+    fn poll(&mut self) {
+        while let Some(Some(())) = self.tasks.next().now_or_never() {}
+    }
+
+    fn round(&mut self) {
+        self.watch.pass(MS);
+        std::mem::take(&mut *self.watch.0.1.lock().unwrap()).into_iter().for_each(Waker::wake);
+        self.poll();
+        self.schedule.state().rounds.begin();
+        self.poll();
+    }
+
+    fn finish(mut self) -> Vec<Ending> {
+        while !self.tasks.is_empty() {
+            self.round();
+        }
+        assert_eq!(self.schedule.pressure().waiting_for_loop, 0);
+        self.ended.take()
+    }
+}
+
+#[test]
+fn whatever_waits_a_revert_is_served_in_the_next_round_and_every_request_is_answered() {
+    for seed in 0..50 {
+        let (mut rng, mut peer, mut asked) = (fastrand::Rng::with_seed(seed), Loop::new(), 0);
+        for _ in 0..40 {
+            for _ in 0..rng.usize(..12) {
+                let cost = Duration::from_micros(1 << rng.u32(..13));
+                peer.ask(Rank::ALL[rng.usize(1..Rank::ALL.len())], rng.u64(1..9), cost);
+                asked += 1;
+            }
+            peer.ask(Rank::Revert, asked, MS);
+            peer.round();
+            let is_served = |(_, party, _): &Ending| (party.rank, party.author) == (Rank::Revert, asked);
+            assert!(peer.ended.borrow().iter().any(is_served), "seed {seed}");
+            asked += 1;
+        }
+        assert_eq!(peer.finish().len() as u64, asked, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_lower_rank_gets_about_a_tenth_of_a_full_loop() {
+    let mut peer = Loop::new();
+    (0..1_000).for_each(|_| peer.ask(Rank::Person, 1, MS / 10));
+    (0..1_000).for_each(|_| peer.ask(Rank::Background, 2, MS / 10));
+    let served = peer.finish()[..1_000].iter().filter(|(_, party, _)| party.rank == Rank::Background).count();
+    assert!((80..120).contains(&served), "{served}");
+}
+
+#[test]
+fn one_agents_flood_is_refused_at_a_pace_and_the_other_agents_are_served() {
+    let mut peer = Loop::new();
+    (0..500).for_each(|_| peer.ask(Rank::Agent, 1, MS));
+    (2..30).for_each(|author| peer.ask(Rank::Agent, author, MS));
+    let mut refused = peer.finish();
+    refused.retain(|(.., retry_after)| retry_after.is_some());
+    assert!(refused.iter().all(|(at, party, _)| party.author == 1 && (100..800).contains(&at.as_millis())));
+    let ((first_at, _, first_retry), (last_at, _, last_retry)) = (refused[0], refused[refused.len() - 1]);
+    assert!(last_at - first_at > 400 * MS && last_retry > first_retry, "{refused:?}");
+}
+
+#[test]
+fn a_stall_with_few_waiting_refuses_nobody() {
+    let mut peer = Loop::new();
+    (0..CROWD as u64).for_each(|author| peer.ask(Rank::Agent, author, 300 * MS));
+    assert!(peer.finish().iter().all(|(.., retry_after)| retry_after.is_none()));
+}
+
+#[test]
+fn a_long_job_gives_up_its_worker_and_a_person_needs_none_of_the_agents() {
+    let Loop { watch, schedule, .. } = Loop::new();
+    let worker = |rank, author| Box::pin(schedule.worker(Party { rank, author }));
+    let [first, _second] = [1, 2].map(|author| worker(Rank::Agent, author).now_or_never().unwrap());
+    let [mut again, mut left, mut third] = [1, 3, 4].map(|author| worker(Rank::Agent, author));
+    assert!([&mut again, &mut left, &mut third].into_iter().all(|it| it.now_or_never().is_none()));
+    assert!(worker(Rank::Person, 5).now_or_never().is_some());
+    drop(left);
+
+    let thread = RefCell::new(None);
+    let start = |_, work| -> Task {
+        thread.replace(Some(work));
+        Box::pin(std::future::pending())
+    };
+    let mut job = pin!(first.run(start, || ()));
+    assert!((&mut job).now_or_never().is_none() && (&mut third).now_or_never().is_none());
+    watch.pass(LONG_JOB);
+    assert!((&mut job).now_or_never().is_none() && third.now_or_never().is_some());
+    assert!((&mut again).now_or_never().is_none(), "an agent has one job at a time");
+    thread.take().unwrap()();
+    assert!(again.now_or_never().is_some());
+    assert_eq!(schedule.pressure(), Pressure::default());
+}
+
+#[test]
+fn no_agent_begins_while_many_wait_for_a_worker() {
+    let mut peer = Loop::new();
+    let schedule = peer.schedule.clone();
+    let worker = |author| Box::pin(schedule.worker_or_refuse(Party { rank: Rank::Agent, author }));
+    let busy = [1, 2].map(|author| worker(author).now_or_never().unwrap());
+    let mut waiting = Vec::from_iter((3..3 + CROWD as u64).map(worker));
+    assert!(waiting.iter_mut().all(|it| it.now_or_never().is_none()));
+    peer.ask(Rank::Agent, 20, MS);
+    peer.ask(Rank::Person, 21, MS);
+    peer.round();
+    assert_eq!(Vec::from_iter(peer.ended.borrow().iter().map(|(_, party, _)| party.author)), [21]);
+    drop(busy);
+    assert_eq!(
+        Vec::from_iter(peer.finish().iter().map(|(_, it, retry)| (it.author, *retry))),
+        [(21, None), (20, None)]
+    );
+}

@@ -1,0 +1,84 @@
+//! A peer with more to do than it can.
+
+use std::cell::{Cell, RefCell};
+
+use futures_util::future::{join, join_all};
+use retract_api::{Code, EditReply, RevertReply};
+use retract_service::Pressure;
+use retract_service::access::Kind;
+use serde_json::json;
+
+use super::{TERMS, pass, play, terms, texts};
+use crate::calls::{Client, Failed, Request};
+use crate::live::Editor;
+use crate::tasks::Sim;
+use crate::world::{MS, SECOND};
+
+const AGENTS: usize = 100;
+
+fn agents(sim: &Sim) -> Vec<Client> {
+    Vec::from_iter((0..AGENTS).map(|it| Client::new(sim, &format!("agent{it}"), Kind::Agent)))
+}
+
+fn pressure(sim: &Sim) -> Pressure {
+    sim.world().peers[0].process_mut().core.schedule().pressure()
+}
+
+#[test]
+fn under_a_flood_people_go_first_and_each_agent_is_served_or_told_when_to_come_back() {
+    play(async |sim, ada| {
+        let ((flooded, base), (own, _)) = (terms(ada).await, terms(ada).await);
+        sim.world().set_slice_cost(0, MS);
+        let (until, words, saved) = (sim.now() + 4 * SECOND, Cell::new(0), RefCell::new(Vec::new()));
+        let flood = async |agent: &Client| {
+            while sim.now() < until {
+                let word = format!("w{}", words.replace(words.get() + 1));
+                let edit = json!({"base": base, "edits": [{"at": 0, "insert": format!("{word} ")}]});
+                match agent.ask::<EditReply>(0, &Request::post_in(flooded, "/edits", edit), Some(SECOND)).await.result {
+                    Ok(reply) if reply.saved => saved.borrow_mut().push(word),
+                    Err(Failed::Refused(error)) if error.code == Code::RateLimited => {
+                        assert!(error.retry_after_ms.is_some_and(|ms| (200..2_000).contains(&ms)), "{error:?}");
+                    }
+                    other => panic!("a try ended in {other:?}"),
+                }
+            }
+        };
+        let review = async {
+            pass(sim, 1).await;
+            let began = sim.now();
+            let mut editor = Editor::connect(ada, own, 0).await.unwrap();
+            let run = editor.open_run(false).await.unwrap();
+            editor.edit(Some(editor.version.clone()), json!([{"at": 0, "insert": "Do "}]), format!("Do {TERMS}"));
+            while editor.ended.is_empty() && editor.hear(until).await {}
+            let revert = Request::post_in(own, "/reverts", json!({"run": run}));
+            assert!(ada.require::<RevertReply>(0, &revert).await.unwrap().saved);
+            assert!(sim.now() - began < 100 * MS, "all of it takes less than an agent waits to be refused");
+        };
+        let agents = agents(sim);
+        join(join_all(agents.iter().map(flood)), review).await;
+
+        let (mut saved, Pressure { waiting_for_loop, refused, .. }) = (saved.take(), pressure(sim));
+        assert_eq!((waiting_for_loop, saved.len() + refused as usize), (0, words.get()));
+        assert!(refused > 0 && saved.len() > 1_000, "{} were saved, and {refused} refused", saved.len());
+        pass(sim, 1).await;
+        saved.sort();
+        for text in texts(ada, flooded).await {
+            let mut shown = Vec::from_iter(text.strip_suffix(TERMS).unwrap().split_whitespace());
+            shown.sort();
+            assert_eq!(shown, saved);
+        }
+    });
+}
+
+#[test]
+fn nothing_is_begun_for_callers_who_have_left() {
+    play(async |sim, ada| {
+        let (doc, base) = terms(ada).await;
+        sim.world().set_slice_cost(0, 50 * MS);
+        let edit = Request::post_in(doc, "/edits", json!({"base": base, "edits": [{"at": 0, "insert": "Do "}]}));
+        join_all(agents(sim).iter().map(|agent| agent.ask::<EditReply>(0, &edit, Some(10 * MS)))).await;
+        pass(sim, 1).await;
+        assert_eq!(pressure(sim), Pressure::default());
+        assert_eq!(texts(ada, doc).await, vec![format!("Do {TERMS}"); 3], "only the first had its turn in time");
+    });
+}
