@@ -545,3 +545,16 @@ async def test_a_repeated_comment_is_said_once(cluster: Cluster) -> None:
             "One year",
             ["Too short?", "See the playbook."],
         )
+
+
+async def test_an_agent_rewrites_a_word_clause_as_it_read_it(cluster: Cluster) -> None:
+    rosa = Api(cluster.urls[0], cluster.token("Rosa"))
+    draft = rosa.create("Draft", "# Fees\n\n- Pay **now**.\n- Add tax.\n\n# Law\n\nOurs.\n")
+    doc, _ = rosa.import_word("Terms", draft.export_word()[0])
+    async with agent_on(cluster, "http") as agent:
+        agent.doc = doc.id
+        read = await agent.call("read", clause="Fees")
+        assert read["text"] == "Fees\n• Pay now.\n• Add tax."
+        run, text = await agent.start(), read["text"].replace("now", "soon")
+        await agent.call("rewrite_clause", run=run, clause="Fees", text=text, version=read["version"])
+    assert doc.read().text == "Fees\nPay soon.\nAdd tax.\nLaw\nOurs.\n"

@@ -36,10 +36,11 @@ def test_the_api_keeps_to_its_spec(cluster: Cluster, tmp_path: Path) -> None:
     names = "\n".join(f'"path.{name}" = "{value}"' for name, value in real_names(url, token).items())
     config = tmp_path / "schemathesis.toml"
     # The spec cannot say which names exist, or that an offset lies inside the text, so a valid request may get a 400.
+    # Nor can it say what a Word file is, hence 415.
     config.write_text(
         f"[parameters]\n{names}\n"
         "[checks.positive_data_acceptance]\n"
-        'expected-statuses = ["2xx", "400", "401", "403", "404", "409"]\n'
+        'expected-statuses = ["2xx", "400", "401", "403", "404", "409", "415"]\n'
     )
     command = [sys.executable, "-m", "schemathesis.cli", "--config-file", str(config), "run", f"{url}/v1/openapi.json"]
     command += ["--header", f"Authorization: Bearer {token}", "--checks", "all", "--max-examples", "30", "--seed", "1"]

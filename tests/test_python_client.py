@@ -363,3 +363,14 @@ def test_a_lawyer_comments_accepts_and_restores(cluster: Cluster) -> None:
     with doc.run("Go back") as run:
         run.restore(doc.read(), "name:First")
     assert doc.read().text == TEXT
+
+
+def test_a_word_file_comes_in_goes_out_and_comes_back(cluster: Cluster) -> None:
+    client = Client(cluster.urls[0], cluster.token("ann"))
+    ours, theirs = (client.create("Draft", text).export_word()[0] for text in (TEXT, TEXT.replace("post", "fax")))
+    doc, created = client.import_word("Terms", ours)
+    assert (doc.read().text, created.warnings) == (TEXT, [])
+    assert [paragraph.at for paragraph in doc.paragraphs().paragraphs] == [0, TEXT.index("2.")]
+    assert doc.import_reply(doc.export_word(to="Acme")[0], "Acme").runs == []
+    assert [run.outside for run in doc.import_reply(theirs, "Acme", base="sent").runs] == ["Acme"]
+    assert "fax" in doc.clause("2", view="numbered").text

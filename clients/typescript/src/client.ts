@@ -1,3 +1,4 @@
+import { toBase64 } from "./base64.js";
 import { Document } from "./document.js";
 import type { DocCreated, DocSummary, Sweep } from "./replies.js";
 import { type Fetch, type Options, Transport } from "./transport.js";
@@ -29,6 +30,16 @@ export class Client {
   ): Promise<Document> {
     const reply = await this.#transport.write<DocCreated>(["docs"], { title, text, ...options });
     return new Document(this.#transport, reply.id, reply.saved ? reply.version : undefined);
+  }
+
+  /** Makes a document of a Word file. The reply has the runs of its tracked changes, and any warnings. */
+  async importWord(
+    title: string,
+    docx: Uint8Array,
+    options: { from?: string; replicas?: number; authors?: string[]; key?: string } = {},
+  ): Promise<[Document, DocCreated]> {
+    const reply = await this.#transport.write<DocCreated>(["docs"], { title, docx: toBase64(docx), ...options });
+    return [new Document(this.#transport, reply.id, reply.saved ? reply.version : undefined), reply];
   }
 
   document(id: string): Document {

@@ -1,3 +1,4 @@
+import { fromBase64, toBase64 } from "./base64.js";
 import { ClusterBehind, Refused } from "./errors.js";
 import type * as replies from "./replies.js";
 import { Run } from "./run.js";
@@ -90,8 +91,8 @@ export class Document {
   };
 
   /** The present text, or that at a version, a change, `name:NAME`, `time:TIME` or `original`. */
-  read(at?: string): Promise<replies.Doc> {
-    return this.#get([], { at });
+  read(at?: string, view?: replies.View): Promise<replies.Doc> {
+    return this.#get([], { at, view });
   }
 
   outline(): Promise<replies.Outline> {
@@ -99,8 +100,38 @@ export class Document {
   }
 
   /** One clause, by its number or title. */
-  clause(name: string): Promise<replies.ClauseText> {
-    return this.#get(["clauses", name]);
+  clause(name: string, view?: replies.View): Promise<replies.ClauseText> {
+    return this.#get(["clauses", name], { view });
+  }
+
+  /** Each line with its number, style, cell, format and objects. */
+  paragraphs(query: { at?: string; start?: number; end?: number } = {}): Promise<replies.Paragraphs> {
+    return this.#get(["paragraphs"], query);
+  }
+
+  /** A Word file, and the reply with its warnings. `since` makes it a redline, and `to` names the version `sent`. */
+  async exportWord(
+    options: { at?: string; since?: string; to?: string; comments?: "shared" | "none"; dry_run?: boolean } = {},
+  ): Promise<[Uint8Array, replies.Exported]> {
+    const { docx, ...reply } = await this.#past<replies.Exported>("exports", options);
+    return [fromBase64(docx ?? ""), reply];
+  }
+
+  /** Takes in a Word file that has come back, as runs on the version that was sent in it, or on `base`. */
+  importReply(
+    docx: Uint8Array,
+    from: string,
+    options: { base?: string; dry_run?: boolean } = {},
+  ): Promise<replies.Imported> {
+    return this.#past("imports", { docx: toBase64(docx), from, ...options });
+  }
+
+  /** A write whose reply names an older version, which may lack this handle's writes. */
+  async #past<T extends { saved: boolean; after?: string }>(call: string, body: Record<string, unknown>): Promise<T> {
+    const query = { unit, after: this.#written };
+    const reply = await this.#transport.write<T>(["docs", this.id, call], body, query).catch(this.#explain);
+    if (reply.saved) this.#written = reply.after ?? this.#written;
+    return reply;
   }
 
   search(phrase: string, limit?: number): Promise<replies.Matches> {

@@ -16,11 +16,14 @@ export type Reply =
   | EditReply
   | Effect
   | ErrorReply
+  | Exported
   | Health
+  | Imported
   | LossAccepted
   | Matches
   | Me
   | Outline
+  | Paragraphs
   | Pins
   | Places
   | Receipt
@@ -46,12 +49,37 @@ export type AccessAction = "restrict" | "amend" | "open";
 /**
  * What kind of author a token stands for.
  */
-export type AuthorKind = "person" | "agent" | "admin";
+export type AuthorKind = "person" | "agent" | "admin" | "outside";
+/**
+ * A Word document's text with more in it, for reading only. Any other document's is as it stands.
+ */
+export type View = "numbered" | "markdown";
 export type PeerDoubt = "joining" | "alone" | "reading_disk" | "counting_copies" | "other_roster";
 /**
  * The last three are named once they have lasted for three seconds of four.
  */
 export type Sickness = "cut_off" | "busy_processor" | "slow_disk" | "bad_link";
+/**
+ * What a document was made from. The text of a Word document holds only words, one paragraph a line.
+ */
+export type DocFormat = "text" | "docx";
+/**
+ * Where a run or a passage stands with its reviewers. Take one that you do not know for `open`.
+ */
+export type Review = "accepted" | "taken_back" | "open";
+export type WarningKind =
+  | "unreviewed_run"
+  | "unsettled_place"
+  | "out_of_touch"
+  | "unsent_base"
+  | "hidden_text"
+  | "stale_reference"
+  | "broken_reference"
+  | "typed_reference"
+  | "stale_contents"
+  | "accepted_changes"
+  | "not_applied"
+  | "unread_content";
 /**
  * Why a call failed. After a 4xx nothing was written. After a 5xx a write may have taken effect: retry by key.
  */
@@ -68,13 +96,45 @@ export type Code =
   | "missing_changes"
   | "key_reused"
   | "conflict"
+  | "read_only"
+  | "unknown_base"
   | "too_large"
+  | "unsupported_file"
   | "rate_limited"
   | "catching_up"
   | "cut_off"
   | "unavailable"
   | "internal";
+/**
+ * What is wrong with a file.
+ */
+export type Unsupported = "doc" | "encrypted" | "macros" | "strict" | "not_word" | "damaged";
 export type NotReady = "joining" | "cut_off" | "disk_failed" | "draining" | "left" | "twin" | "outdated" | "stopping";
+/**
+ * Something in a Word file that is more than words. The kinds up to `other` are objects.
+ */
+export type Element =
+  | "field"
+  | "contents"
+  | "image"
+  | "text_box"
+  | "equation"
+  | "page_break"
+  | "footnote"
+  | "endnote"
+  | "note_number"
+  | "symbol"
+  | "other"
+  | "row"
+  | "table"
+  | "cell"
+  | "note"
+  | "header"
+  | "footer"
+  | "hidden_text"
+  | "format";
+export type Align = "left" | "center" | "right" | "justify";
+export type Part = "body" | "footnote" | "endnote" | "header" | "footer";
 /**
  * Why some text should be read.
  */
@@ -96,10 +156,6 @@ export type Place = Kept & {
   revert: string;
 };
 export type KeptKind = "not_restored" | "already_removed" | "not_removed" | "stranded";
-/**
- * Where a run or a passage stands with its reviewers. Take one that you do not know for `open`.
- */
-export type Review = "accepted" | "taken_back" | "open";
 export type Settlement = "leave" | "remove" | "restore" | "keep";
 /**
  * What is at stake at a spot, from the most to the least.
@@ -193,6 +249,10 @@ export interface Stretch {
 export interface Writer {
   author: string;
   kind: AuthorKind;
+  /**
+   * For the kind `outside`, the name that its file claims. `author` is who brought the file in.
+   */
+  outside?: string;
   run: string;
 }
 /**
@@ -228,6 +288,7 @@ export interface ClauseText {
   clause: Clause;
   text: string;
   version: string;
+  view?: View;
 }
 /**
  * A heading or a numbered clause, with all that is under it.
@@ -407,6 +468,10 @@ export interface Thread {
   kind: AuthorKind;
   len: number;
   /**
+   * For the kind `outside`, the name that its file claims. `author` is who brought the file in.
+   */
+  outside?: string;
+  /**
    * What shows there now, up to 10,000 characters.
    */
   quote: string;
@@ -426,6 +491,10 @@ export interface Comment {
   comment: string;
   created_ms: number;
   kind: AuthorKind;
+  /**
+   * For the kind `outside`, the name that its file claims. `author` is who brought the file in.
+   */
+  outside?: string;
   shared: boolean;
   text: string;
 }
@@ -442,6 +511,7 @@ export interface Doc {
    * The authors that it is restricted to. Null if it is open to everyone with a token.
    */
   authors: string[] | null;
+  format: DocFormat;
   id: string;
   /**
    * Changes that this replica once stored are damaged, and no other has given them back. The text is without them.
@@ -451,6 +521,7 @@ export interface Doc {
   text: string;
   title: string;
   version: string;
+  view?: View;
 }
 /**
  * A peer that holds a document, or a former home that may still hold changes which its homes lack.
@@ -474,9 +545,74 @@ export interface DocCreated {
   chars?: number;
   id: string;
   replicas: Replica[];
+  /**
+   * One for each author of a Word file's tracked changes.
+   */
+  runs: RunInfo[];
   saved: boolean;
   title?: string;
   version: string;
+  warnings: FileWarning[];
+}
+export interface RunInfo {
+  author: string;
+  /**
+   * It is typing that the peer grouped.
+   */
+  automatic: boolean;
+  closed_ms: number | null;
+  deleted: number;
+  edits: number;
+  /**
+   * The first and the last change that hold edits. Null if there are none.
+   */
+  first: string | null;
+  /**
+   * Characters written and removed.
+   */
+  inserted: number;
+  kind: AuthorKind;
+  label: string;
+  last: string | null;
+  open: boolean;
+  /**
+   * For the kind `outside`, the name that its file claims. `author` is who brought the file in.
+   */
+  outside?: string;
+  /**
+   * The whole run stands taken back.
+   */
+  reverted: boolean;
+  /**
+   * The latest reverts that hold some or all of it now, oldest first.
+   */
+  reverted_by: Signed[];
+  review: Review;
+  run: string;
+  started_ms: number;
+  /**
+   * It is all that a returned file changed without tracking it.
+   */
+  untracked: boolean;
+}
+/**
+ * Who made a revert or an undo, when and why.
+ */
+export interface Signed {
+  author: string;
+  kind: AuthorKind;
+  reason: string;
+  revert: string;
+  time_ms: number;
+}
+/**
+ * Something to know before relying on a file. It stops nothing.
+ */
+export interface FileWarning {
+  at?: number;
+  kind: WarningKind;
+  message: string;
+  run?: string;
 }
 /**
  * The cluster's documents that the caller may read, the latest changed first.
@@ -551,16 +687,6 @@ export interface EditReply {
   version: string;
 }
 /**
- * Who made a revert or an undo, when and why.
- */
-export interface Signed {
-  author: string;
-  kind: AuthorKind;
-  reason: string;
-  revert: string;
-  time_ms: number;
-}
-/**
  * What a revert or an undo removed and restored when it was made.
  */
 export interface Effect {
@@ -573,6 +699,10 @@ export interface ErrorReply {
   error: Failure;
 }
 export interface Failure {
+  /**
+   * For `unknown_base`: the original, and each version that was sent or received.
+   */
+  candidates?: NamedVersion[];
   code: Code;
   /**
    * Which of the request's edits failed, from 0.
@@ -590,6 +720,7 @@ export interface Failure {
    * For `cut_off`: this peer has stored the write, and makes it at the heal unless another peer has made it by then.
    */
   pending?: boolean;
+  reason?: Unsupported;
   /**
    * For the same, the IDs of its passages elsewhere that may be the other half of a moved line.
    */
@@ -608,6 +739,23 @@ export interface Failure {
    */
   version?: string;
 }
+export interface NamedVersion {
+  /**
+   * Who named it, and when.
+   */
+  author: string;
+  created_ms: number;
+  /**
+   * Who sent it.
+   */
+  from: string | null;
+  name: string;
+  /**
+   * Whom it was sent to.
+   */
+  to: string | null;
+  version: string;
+}
 /**
  * A stretch of a document, with a few words on each side.
  */
@@ -621,6 +769,26 @@ export interface Excerpt {
   clause: string | null;
   text: string;
 }
+export interface Exported {
+  /**
+   * If anything was written, a version that holds it, for a later call's `after`.
+   */
+  after?: string;
+  /**
+   * The file, in base64.
+   */
+  docx?: string;
+  /**
+   * False only if `to` has named the version, and that is on one machine so far.
+   */
+  saved: boolean;
+  since: string | null;
+  /**
+   * The version that is in it.
+   */
+  version: string;
+  warnings: FileWarning[];
+}
 export interface Health {
   /**
    * The members that this peer knows, itself included.
@@ -631,6 +799,47 @@ export interface Health {
    */
   ready: boolean;
   reason?: NotReady | null;
+}
+export interface Imported {
+  /**
+   * If anything was written, a version that holds it, for a later call's `after`.
+   */
+  after?: string;
+  /**
+   * The version that the offsets of `hunks` and `not_applied` refer to.
+   */
+  base: string;
+  /**
+   * How many of the file's comments are new.
+   */
+  comments: number;
+  /**
+   * In a dry run, what the runs would do to the base.
+   */
+  hunks?: Hunk[];
+  not_applied: NotApplied[];
+  /**
+   * This file had come back on this base before, and nothing was written.
+   */
+  repeated: boolean;
+  /**
+   * One for each author of tracked changes, and one for all that was not tracked.
+   */
+  runs: RunInfo[];
+  saved: boolean;
+  /**
+   * The base with these runs, which is now named `received`. In a dry run, the base.
+   */
+  version: string;
+  warnings: FileWarning[];
+}
+/**
+ * A change of theirs that no edit of the text can say. An internal comment marks its place.
+ */
+export interface NotApplied {
+  at: number;
+  kind: Element;
+  text: string;
 }
 export interface LossAccepted {
   /**
@@ -681,6 +890,93 @@ export interface Outline {
   len: number;
   title: string;
   version: string;
+}
+export interface Paragraphs {
+  paragraphs: Paragraph[];
+  version: string;
+}
+/**
+ * One line of the text.
+ */
+export interface Paragraph {
+  align: Align;
+  at: number;
+  cell: Cell | null;
+  /**
+   * What its first line adds to that.
+   */
+  first_line: number;
+  /**
+   * Equal for the lines of one cell, note, header or footer, and for the rest of the body. Only such lines can be joined.
+   */
+  flow: number;
+  /**
+   * The stretches that are not plain.
+   */
+  formats: Format[];
+  /**
+   * Its level as a heading, from 1.
+   */
+  heading: number | null;
+  /**
+   * In twentieths of a point.
+   */
+  indent: number;
+  /**
+   * Without its line end.
+   */
+  len: number;
+  /**
+   * Its level in its list, from 1.
+   */
+  level: number | null;
+  /**
+   * The content controls that cannot be edited. One that locks the whole line takes in its end.
+   */
+  locked: Extent[];
+  /**
+   * Its automatic number or bullet, as Word prints it.
+   */
+  number: string | null;
+  objects: Embedded[];
+  part: Part;
+  /**
+   * Its style's name.
+   */
+  style: string | null;
+}
+/**
+ * The innermost cell around a line. All count from 0, and tables in the order in which they begin.
+ */
+export interface Cell {
+  column: number;
+  row: number;
+  /**
+   * How many columns of the table's grid it takes.
+   */
+  span: number;
+  table: number;
+}
+export interface Format {
+  at: number;
+  bold: boolean;
+  hidden: boolean;
+  italic: boolean;
+  len: number;
+  struck: boolean;
+  underline: boolean;
+}
+export interface Extent {
+  at: number;
+  len: number;
+}
+/**
+ * An object: what one U+FFFC in the text stands for.
+ */
+export interface Embedded {
+  at: number;
+  kind: Element;
+  shown: string;
 }
 /**
  * The documents that the answering peer keeps a copy of, to work on offline.
@@ -807,10 +1103,6 @@ export interface Passage {
    */
   written: string;
 }
-export interface Extent {
-  at: number;
-  len: number;
-}
 /**
  * What would stand in the place of a contested passage's `present` under each choice.
  */
@@ -911,39 +1203,6 @@ export interface Redline {
    * The version that the offsets refer to.
    */
   version: string;
-}
-export interface RunInfo {
-  author: string;
-  /**
-   * It is typing that the peer grouped.
-   */
-  automatic: boolean;
-  closed_ms: number | null;
-  deleted: number;
-  edits: number;
-  /**
-   * The first and the last change that hold edits. Null if there are none.
-   */
-  first: string | null;
-  /**
-   * Characters written and removed.
-   */
-  inserted: number;
-  kind: AuthorKind;
-  label: string;
-  last: string | null;
-  open: boolean;
-  /**
-   * The whole run stands taken back.
-   */
-  reverted: boolean;
-  /**
-   * The latest reverts that hold some or all of it now, oldest first.
-   */
-  reverted_by: Signed[];
-  review: Review;
-  run: string;
-  started_ms: number;
 }
 /**
  * A revert, a settlement or an undo, as history lists it.
@@ -1259,23 +1518,6 @@ export interface TokenChecked {
 export interface VersionList {
   next: string | null;
   versions: NamedVersion[];
-}
-export interface NamedVersion {
-  /**
-   * Who named it, and when.
-   */
-  author: string;
-  created_ms: number;
-  /**
-   * Who sent it.
-   */
-  from: string | null;
-  name: string;
-  /**
-   * Whom it was sent to.
-   */
-  to: string | null;
-  version: string;
 }
 export interface VersionNamed {
   /**

@@ -331,3 +331,16 @@ test("a lawyer comments, accepts and restores", async () => {
   await doc.withRun("Go back", async (run) => run.restore(await doc.read(), "name:First"));
   expect((await doc.read()).text).toBe(TEXT);
 });
+
+test("a Word file comes in, goes out and comes back", async () => {
+  const { doc: draft, lawyer } = await start();
+  const [doc] = await lawyer(0).importWord("Terms", (await draft.exportWord())[0]);
+  expect((await doc.paragraphs()).paragraphs).toMatchObject([{ at: 0 }, { at: FEES.length }]);
+  const [sent] = await doc.exportWord({ to: "Acme" });
+  expect((await doc.importReply(sent, "Acme")).runs).toEqual([]);
+
+  await draft.withRun("Reply", (run) => run.replace("post", "fax"));
+  const { runs } = await doc.importReply((await draft.exportWord())[0], "Acme", { base: "sent" });
+  expect(runs).toMatchObject([{ outside: "Acme", untracked: true }]);
+  expect((await doc.read()).text).toBe(TEXT.replace("post", "fax"));
+});

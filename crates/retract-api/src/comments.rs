@@ -93,6 +93,10 @@ pub struct Thread {
     pub comment: String,
     pub author: String,
     pub kind: AuthorKind,
+    /// For the kind `outside`, the name that its file claims. `author` is who brought the file in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub outside: Option<String>,
     pub text: String,
     pub created_ms: u64,
     pub shared: bool,
@@ -113,6 +117,10 @@ pub struct Comment {
     pub comment: String,
     pub author: String,
     pub kind: AuthorKind,
+    /// For the kind `outside`, the name that its file claims. `author` is who brought the file in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub outside: Option<String>,
     pub text: String,
     pub created_ms: u64,
     pub shared: bool,
@@ -126,6 +134,7 @@ impl Thread {
             comment: self.comment.clone(),
             author: self.author.clone(),
             kind,
+            outside: self.outside.clone(),
             text: self.text.clone(),
             created_ms,
             shared,

@@ -14,6 +14,8 @@ pub enum AuthorKind {
     Person,
     Agent,
     Admin,
+    /// Someone whose edits or comments came in a Word file. No token has this kind.
+    Outside,
 }
 
 /// What offsets and lengths count.

@@ -18,6 +18,13 @@ pub struct CreateDoc {
     /// In place of `text`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub file: Option<File>,
+    /// In place of `text`: a Word file, in base64.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub docx: Option<String>,
+    /// Who sent that file. Its version is then named `received`, and its comments are shared.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(min_length = 1, max_length = 1000)]
+    pub from: Option<String>,
     /// How many peers hold it. The default is 3.
     #[schema(minimum = 3, maximum = 7)]
     pub replicas: Option<u8>,
@@ -27,7 +34,7 @@ pub struct CreateDoc {
     pub wait_ms: Option<u64>,
 }
 
-/// A plain text or Markdown file. The peer reads it, or says why it cannot.
+/// A Word, Markdown or plain text file. The peer reads it, or says why it cannot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct File {
@@ -50,6 +57,13 @@ pub struct DocCreated {
     pub version: String,
     pub saved: bool,
     pub replicas: Vec<Replica>,
+    /// One for each author of a Word file's tracked changes.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub runs: Vec<crate::Run>,
+    #[serde(default)]
+    #[schema(required = true)]
+    pub warnings: Vec<crate::FileWarning>,
 }
 
 /// The parameters of [`crate::Read`] apply too.
@@ -65,6 +79,8 @@ pub struct ReadDoc {
     /// Leaves `text` empty, for a caller that wants only the version or the replicas.
     #[serde(skip_serializing_if = "is_default")]
     pub brief: bool,
+    #[serde(skip_serializing_if = "is_default")]
+    pub view: Option<crate::View>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -81,6 +97,13 @@ pub struct Doc {
     #[serde(default)]
     #[schema(required = true)]
     pub lost_changes: bool,
+    #[serde(default)]
+    #[schema(required = true)]
+    pub format: crate::DocFormat,
+    /// The view that `text` is, if one was asked for. Offsets and edits still refer to the plain text.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub view: Option<crate::View>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -193,6 +216,10 @@ pub struct ClauseText {
     pub version: String,
     pub clause: Clause,
     pub text: String,
+    /// The view that `text` is, if one was asked for. Offsets and edits still refer to the plain text.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub view: Option<crate::View>,
 }
 
 impl ClauseText {
@@ -250,4 +277,8 @@ pub struct Writer {
     pub run: String,
     pub author: String,
     pub kind: AuthorKind,
+    /// For the kind `outside`, the name that its file claims. `author` is who brought the file in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub outside: Option<String>,
 }

@@ -48,6 +48,25 @@ pub struct Error {
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]
     pub pending: Option<bool>,
+    /// For `unsupported_file`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub reason: Option<Unsupported>,
+    /// For `unknown_base`: the original, and each version that was sent or received.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub candidates: Vec<crate::NamedVersion>,
+}
+
+/// What is wrong with a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Unsupported {
+    Doc,
+    Encrypted,
+    Macros,
+    Strict,
+    NotWord,
+    Damaged,
 }
 
 /// Why a call failed. After a 4xx nothing was written. After a 5xx a write may have taken effect: retry by key.
@@ -78,8 +97,14 @@ pub enum Code {
     KeyReused,
     /// 409: the request is well formed, but cannot be done as things stand.
     Conflict,
+    /// 409: a Word document has no way to say this edit, or forbids it.
+    ReadOnly,
+    /// 409: it is not clear which version a returned file was made from.
+    UnknownBase,
     /// 413: past one of the stated limits.
     TooLarge,
+    /// 415: the file is no Word document that can be read.
+    UnsupportedFile,
     /// 429.
     RateLimited,
     /// 503: this peer has just started and may hold an old copy.
@@ -108,7 +133,10 @@ impl Code {
             | Self::RunReverted
             | Self::MissingChanges
             | Self::KeyReused
+            | Self::ReadOnly
+            | Self::UnknownBase
             | Self::Conflict => 409,
+            Self::UnsupportedFile => 415,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::Internal => 500,
@@ -130,6 +158,8 @@ impl Error {
             reverted_by: None,
             retry_after_ms: None,
             pending: None,
+            reason: None,
+            candidates: Vec::new(),
         }
     }
 }

@@ -22,9 +22,12 @@
 //! | `GET /v1/docs/{doc}/access` | [`ReadAccess`] | [`Access`] |
 //! | `GET /v1/docs/{doc}/changes` | [`ReadChanges`] | [`Changes`] |
 //! | `GET /v1/docs/{doc}/outline` | [`Read`] | [`Outline`] |
-//! | `GET /v1/docs/{doc}/clauses/{clause}` | [`Read`] | [`ClauseText`] |
+//! | `GET /v1/docs/{doc}/clauses/{clause}` | [`ReadClause`] | [`ClauseText`] |
 //! | `GET /v1/docs/{doc}/search` | [`Search`] | [`Matches`] |
 //! | `GET /v1/docs/{doc}/authorship` | [`Read`] | [`Authorship`] |
+//! | `GET /v1/docs/{doc}/paragraphs` | [`ReadParagraphs`] | [`Paragraphs`] |
+//! | `POST /v1/docs/{doc}/exports` | [`ExportRequest`] | [`Exported`] |
+//! | `POST /v1/docs/{doc}/imports` | [`ImportRequest`] | [`Imported`] |
 //! | `POST /v1/docs/{doc}/edits` | [`EditRequest`] | [`EditReply`] |
 //! | `POST /v1/docs/{doc}/edits/undo` | [`UndoOwn`] | [`EditReply`] |
 //! | `POST /v1/docs/{doc}/runs` | [`OpenRun`] | [`RunOpened`] |
@@ -76,6 +79,7 @@ mod reverts;
 mod runs;
 mod sweeps;
 mod versions;
+mod word;
 
 pub use access::*;
 pub use cluster::*;
@@ -88,3 +92,4 @@ pub use reverts::*;
 pub use runs::*;
 pub use sweeps::*;
 pub use versions::*;
+pub use word::*;

@@ -49,3 +49,9 @@ pub const ACCESS_HISTORY_BYTES: usize = 8 << 20;
 pub const FEW_READER_BYTES: usize = 4 << 10;
 /// The rows of characters beyond U+FFFF, such as emoji, in one request's new text. Each row is stored apart.
 pub const WIDE_ROWS: usize = 100_000;
+/// The names among a Word file's tracked changes. Each gets a run.
+pub const FILE_AUTHORS: usize = 1_000;
+/// The comments in one Word file.
+pub const FILE_COMMENTS: usize = 10_000;
+/// The bytes of all changes that one Word file comes to. For a new document they hold the file, its text and its source map.
+pub const FILE_CHANGE_BYTES: usize = 30 << 20;

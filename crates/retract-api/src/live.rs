@@ -123,6 +123,8 @@ pub struct Welcome {
     /// The name of this peer.
     pub peer: String,
     pub read_only: bool,
+    #[serde(default)]
+    pub format: crate::DocFormat,
     /// How long the oldest change to the document that was written on this peer has waited to be saved. 0 if none waits.
     #[serde(default)]
     pub unsaved_ms: u64,

@@ -46,6 +46,14 @@ pub struct Run {
     pub run: String,
     pub author: String,
     pub kind: AuthorKind,
+    /// For the kind `outside`, the name that its file claims. `author` is who brought the file in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub outside: Option<String>,
+    /// It is all that a returned file changed without tracking it.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub untracked: bool,
     pub label: String,
     /// The first and the last change that hold edits. Null if there are none.
     #[schema(required = true)]

@@ -92,7 +92,27 @@ impl Doc {
     }
 
     pub async fn clause(&self, name: &str) -> Result<api::ClauseText> {
-        self.get(&["clauses", name], &()).await
+        self.clause_with(name, &api::ReadClause::default()).await
+    }
+
+    pub async fn clause_with(&self, name: &str, query: &api::ReadClause) -> Result<api::ClauseText> {
+        self.get(&["clauses", name], query).await
+    }
+
+    pub async fn paragraphs(&self, query: &api::ReadParagraphs) -> Result<api::Paragraphs> {
+        self.get(&["paragraphs"], query).await
+    }
+
+    /// The document as a Word file.
+    pub async fn export(&self, mut request: api::ExportRequest) -> Result<api::Exported> {
+        ensure_key(&mut request.key);
+        self.post(&["exports"], &request).await
+    }
+
+    /// Takes in a Word file that has come back.
+    pub async fn import(&self, mut request: api::ImportRequest) -> Result<api::Imported> {
+        ensure_key(&mut request.key);
+        self.post(&["imports"], &request).await
     }
 
     pub async fn search(&self, query: &api::Search) -> Result<api::Matches> {

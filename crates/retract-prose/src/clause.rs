@@ -38,14 +38,31 @@ pub enum RewriteError {
         "it is not clear which words are this clause's heading; send the whole clause, with its number and any title"
     )]
     UnclearHeading(Vec<Excerpt>),
+    #[error(
+        "a new line begins with {0:.40?}, but the paragraphs here are numbered automatically; leave its number out"
+    )]
+    Numbered(String),
 }
 
 impl RewriteError {
     pub fn passages(&self) -> &[Excerpt] {
         use RewriteError::*;
         let (DropsParts(it) | DropsDoubtful(it) | DropsUnread(it) | DropsNeeded(it) | OtherClause(it)
-        | UnclearHeading(it)) = self;
+        | UnclearHeading(it)) = self
+        else {
+            return &[];
+        };
         it
+    }
+
+    pub(crate) fn map(mut self, change: impl FnOnce(Vec<Excerpt>) -> Vec<Excerpt>) -> Self {
+        use RewriteError::*;
+        if let DropsParts(it) | DropsDoubtful(it) | DropsUnread(it) | DropsNeeded(it) | OtherClause(it)
+        | UnclearHeading(it) = &mut self
+        {
+            *it = change(std::mem::take(it));
+        }
+        self
     }
 }
 

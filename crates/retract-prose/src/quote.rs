@@ -25,6 +25,14 @@ pub enum QuoteError {
     /// The match, with the marks around it.
     #[error("the replacement does not fit the emphasis or link that the quote is in")]
     Marked { passage: Excerpt },
+    #[error(
+        "the quote begins or ends inside an automatic number or a field; quote all of it, with the words beside it"
+    )]
+    Computed,
+    #[error(
+        "a new line begins with {0:.40?}, but the paragraphs here are numbered automatically; leave its number out"
+    )]
+    Numbered(String),
 }
 
 /// The one place where `quote` stands, in the whole text or `within` a part of it such as a clause, past whose

@@ -38,6 +38,11 @@ pub async fn select(handle: &Handle, run: RunId, clause: String, previewed: Opti
     };
     let as_seen = move |copy: &mut retract_text::Document| {
         let (text, passages) = copy.passages_at(run, &version)?;
+        let text = if copy.attachment().is_some() {
+            crate::word::Source::of(copy, Some(&version))?.page()?
+        } else {
+            text.into()
+        };
         Ok(InClause::find(&Outlined::new(version.to_string(), text), passages, &clause, unit)?.ids())
     };
     handle.study(as_seen).await

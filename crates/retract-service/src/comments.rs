@@ -20,27 +20,64 @@ use super::attributes::{Recorded, to_value};
 use super::extract::{Body, Name, Params, Reply, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::word::Outside;
 use super::{resolve, rights, views};
 
-const THREADS: &str = "comment";
-const REPLY: &str = "reply";
-const RESOLVED: &str = "resolved";
+pub const THREADS: &str = "comment";
+pub const REPLY: &str = "reply";
+pub const RESOLVED: &str = "resolved";
 const SHARED: &str = "shared";
 const DELETED: &str = "deleted";
-const YES: &str = "1";
+pub const YES: &str = "1";
 /// A page ends early once its words take this many bytes.
 const PAGE_BYTES: usize = 8 << 20;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Note {
     pub text: String,
     /// Until a later write says otherwise.
     pub shared: bool,
     /// A thread's start and end.
     pub anchors: Option<[String; 2]>,
+    /// It came in a file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outside: Option<Outside>,
+    /// It marks a change in a returned file that could not be applied.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub not_applied: bool,
 }
 
-fn attribute(comment: RunId, part: &str) -> String {
+impl Note {
+    /// `run` is the one that wrote it.
+    pub fn created_ms(&self, document: &Document, run: RunId) -> u64 {
+        self.outside.as_ref().and_then(|it| it.time_ms).unwrap_or_else(|| views::started_ms(document, run))
+    }
+
+    fn anchors(value: &str) -> Option<AnchorRange> {
+        let [start, end] = serde_json::from_str::<Self>(value).ok()?.anchors?.map(|anchor| anchor.parse().ok());
+        Some(AnchorRange { start: start?, end: end? })
+    }
+}
+
+/// The threads that a document has now, where they are in its text at a version. Offsets are in characters.
+pub fn threads_at(document: &mut Document, version: &Version) -> Result<Vec<Thread>> {
+    let with_anchors = |placed: &Placed| thread(document, placed, Unit::Scalar).zip(Note::anchors(placed.1.value));
+    let (threads, anchors): (Vec<_>, Vec<_>) = placed(document).iter().filter_map(with_anchors).unzip();
+    let then = |(thread, range): (Thread, std::ops::Range<u32>)| Thread {
+        at: range.start,
+        len: range.len() as u32,
+        detached: range.is_empty(),
+        ..thread
+    };
+    Ok(threads.into_iter().zip(document.ranges_at(version, &anchors)?).map(then).collect())
+}
+
+pub fn is_not_applied(document: &Document, thread: &Thread) -> bool {
+    let stored = thread.comment.parse().ok().and_then(|run| document.attribute_of(run, THREADS));
+    stored.and_then(|stored| serde_json::from_str::<Note>(stored).ok()).is_some_and(|note| note.not_applied)
+}
+
+pub fn attribute(comment: RunId, part: &str) -> String {
     format!("{THREADS}/{comment}/{part}")
 }
 
@@ -50,7 +87,8 @@ fn is_persons(document: &Document, write: RunId) -> bool {
 
 /// `None` if it is deleted.
 fn comment(document: &Document, AttributeWrite { run, value }: AttributeWrite) -> Option<Comment> {
-    let (by, Note { text, shared, .. }) = (document.signature(run)?, serde_json::from_str(value).ok()?);
+    let (by, note) = (document.signature(run)?, serde_json::from_str::<Note>(value).ok()?);
+    let (created_ms, Note { text, shared, outside, .. }) = (note.created_ms(document, run), note);
     let mut deleters =
         document.writes_of(&attribute(run, DELETED)).into_iter().filter_map(|it| document.signature(it.run));
     if deleters.any(|deleter| deleter.author == by.author || deleter.kind == AuthorKind::Admin) {
@@ -60,8 +98,9 @@ fn comment(document: &Document, AttributeWrite { run, value }: AttributeWrite) -
         [] => shared && is_persons(document, run),
         standing => standing.iter().all(|write| write.value == YES && is_persons(document, write.run)),
     };
-    let (author, kind) = (by.author.clone(), views::author_kind(by.kind));
-    Some(Comment { comment: run.to_string(), author, kind, text, created_ms: by.time_ms, shared })
+    let kind = outside.as_ref().map_or(views::author_kind(by.kind), |_| retract_api::AuthorKind::Outside);
+    let (author, outside) = (by.author.clone(), outside.map(|outside| outside.name));
+    Some(Comment { comment: run.to_string(), author, kind, outside, text, created_ms, shared })
 }
 
 type Placed<'a> = (std::ops::Range<Size>, AttributeWrite<'a>);
@@ -70,8 +109,7 @@ type Placed<'a> = (std::ops::Range<Size>, AttributeWrite<'a>);
 fn placed(document: &Document) -> Vec<Placed<'_>> {
     let place = |write| {
         let AttributeWrite { value, .. } = write;
-        let [start, end] = serde_json::from_str::<Note>(value).ok()?.anchors?.map(|anchor| anchor.parse().ok());
-        Some((document.range_of(&AnchorRange { start: start?, end: end? })?, write))
+        Some((document.range_of(&Note::anchors(value)?)?, write))
     };
     let mut all = Vec::from_iter(document.writes_of(THREADS).into_iter().filter_map(place));
     all.sort_by_key(|(range, _)| range.start);
@@ -79,7 +117,7 @@ fn placed(document: &Document) -> Vec<Placed<'_>> {
 }
 
 fn thread(document: &Document, (range, write): &Placed, unit: Unit) -> Option<Thread> {
-    let Comment { comment: name, author, kind, text, created_ms, shared } = comment(document, *write)?;
+    let Comment { comment: name, author, kind, outside, text, created_ms, shared } = comment(document, *write)?;
     let written = document.writes_of(&attribute(write.run, REPLY)).into_iter();
     let (runs, replies): (Vec<RunId>, _) = written.filter_map(|it| Some((it.run, comment(document, it)?))).unzip();
     let verdicts = document.standing(document.writes_of(&attribute(write.run, RESOLVED)));
@@ -88,7 +126,21 @@ fn thread(document: &Document, (range, write): &Placed, unit: Unit) -> Option<Th
     let (start, at, len) = (range.start.chars as usize, range.start.get(unit), (range.end - range.start).get(unit));
     let quote = document.slice(start..(range.end.chars as usize).min(start + limits::COMMENT_CHARS));
     let detached = len == 0;
-    Some(Thread { comment: name, author, kind, text, created_ms, shared, resolved, detached, at, len, quote, replies })
+    Some(Thread {
+        comment: name,
+        author,
+        kind,
+        outside,
+        text,
+        created_ms,
+        shared,
+        resolved,
+        detached,
+        at,
+        len,
+        quote,
+        replies,
+    })
 }
 
 pub async fn list(handle: Handle, Params(page): Params<PlainPage>) -> Result<Reply<CommentList>> {
@@ -133,7 +185,10 @@ pub async fn add(handle: Handle, Body(request): Body<AddComment>) -> Result<Repl
     let prepare = async {
         let AnchorRange { start, end } = anchors(&handle, &request).await?;
         let anchors = Some([start, end].map(|anchor| anchor.to_string()));
-        Ok((THREADS.to_owned(), to_value(&Note { text: request.text.clone(), shared: request.shared, anchors })))
+        Ok((
+            THREADS.to_owned(),
+            to_value(&Note { text: request.text.clone(), shared: request.shared, anchors, ..Note::default() }),
+        ))
     };
     commented(handle.set_attribute((key, request.wait_ms), prepare).await?)
 }
@@ -147,9 +202,10 @@ async fn anchors(handle: &Handle, request: &AddComment) -> Result<AnchorRange> {
     let unit = views::unit(request.unit);
     let (stretch, unit) = match request.clone() {
         AddComment { find: Some(find), clause, at: None, len: None, .. } => {
-            let text = handle.text_at(&base).await?;
-            let bytes = text.len() + find.len();
-            let found = handle.compute(bytes, move || resolve::find_quote(&text, &find, clause.as_deref(), unit));
+            let source = handle.source_at(&base).await?;
+            let bytes = source.work() + find.len();
+            let found =
+                handle.compute(bytes, move || resolve::find_quote(&source.page()?, &find, clause.as_deref(), unit));
             (found.await??.chars, Unit::Scalar)
         }
         _ if handle.unit == Unit::Utf16 && unit != handle.unit => {
@@ -189,7 +245,7 @@ pub async fn reply(handle: Handle, name: Name, Body(request): Body<AddReply>) ->
     let key = handle.caller.key(key.as_deref(), &(REPLY, to, &text, shared))?;
     let prepare = async {
         let (thread, _) = find(&handle, to, wait_ms).await?;
-        Ok((attribute(thread, REPLY), to_value(&Note { text, shared, anchors: None })))
+        Ok((attribute(thread, REPLY), to_value(&Note { text, shared, ..Note::default() })))
     };
     commented(handle.set_attribute((key, wait_ms), prepare).await?)
 }

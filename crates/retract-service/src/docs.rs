@@ -2,6 +2,8 @@
 
 mod cursor;
 
+use std::sync::Arc;
+
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
     DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Outcome, PeerId, Query, SURVEY_PAGE,
@@ -16,6 +18,7 @@ use super::failure::{Failure, Result};
 use super::handle::{Handle, saved, written};
 use super::message::{IntoResponse, Response};
 use super::relay::is_guest;
+use super::word::Incoming;
 use super::{Api, files, sharing, views};
 
 pub(super) async fn create(
@@ -26,10 +29,10 @@ pub(super) async fn create(
 ) -> Result<Reply<DocCreated>> {
     caller.require_writer()?;
     caller.require_unlimited()?;
-    if let Some(file) = request.file.take() {
-        if !request.text.is_empty() {
-            return Err(Failure::bad("send `text` or `file`, not both"));
-        }
+    let mut word = None;
+    if let Some(read) = Incoming::take(&mut request)? {
+        request.text = word.insert(Arc::new(admission.off_loop(&api, read).await??)).digest.clone();
+    } else if let Some(file) = request.file.take() {
         let name = file.name.clone();
         let read = admission.off_loop(&api, move || files::text_of(&file));
         request.text = read.await?.map_err(Failure::bad)?;
@@ -38,7 +41,8 @@ pub(super) async fn create(
         }
     }
     check_name("title", &request.title)?;
-    let chars = request.text.chars().count();
+    let (chars, warnings) =
+        word.as_ref().map_or_else(|| (request.text.chars().count(), Vec::new()), |word| word.summary());
     check_size(0, chars)?;
     check_wide_rows(std::iter::once(request.text.as_str()))?;
     let replicas = request.replicas.unwrap_or(MIN_REPLICAS as u8);
@@ -53,7 +57,7 @@ pub(super) async fn create(
         return Err(Failure::new(Code::Unavailable, message));
     }
     let key = caller.key(request.key.as_deref(), &("create", &request.title, &request.text, replicas, &access))?;
-    let content = NewDocument { title: request.title, text: request.text, replicas, access };
+    let mut content = NewDocument { title: request.title, text: request.text, replicas, access, ..Default::default() };
     let key_id = request.key.map(|key| DocId::for_key(caller.author(), &key));
     let mut writer = caller.writer();
     let mut doc = match key_id {
@@ -68,6 +72,10 @@ pub(super) async fn create(
     }
     let mut kinds = vec![AuthorKind::Person, AuthorKind::Agent, AuthorKind::Admin];
     let change = loop {
+        if let Some(word) = word.clone() {
+            let (plain, writer) = (content.clone(), writer.clone());
+            content.changes = admission.off_loop(&api, move || word.changes(&plain, doc, &writer, key)).await??;
+        }
         let need = Need::Create { doc, content: content.clone(), writer: writer.clone(), key };
         match api.core.request_as(&caller.0, need, wait, false).await?? {
             // The first release named a document by its key alone. That document can tell whether this is a retry.
@@ -81,10 +89,26 @@ pub(super) async fn create(
             outcome => break written(outcome),
         }
     };
+    // Before the wait, since this peer may hand the document on and keep no copy.
+    let opened = content.changes.iter().skip(1).map(|change| change.id()).filter(|id| id.seq == 1).map(|id| id.run);
+    let runs =
+        word.and_then(|_| api.core.with(|node, now| node.read(now, doc, |it| views::runs(it, opened))).ok()?.ok());
     let saved = saved(&api, doc, change, wait).await?;
     let replicas = api.core.with(|node, now| views::replicas(node, now, doc));
     let (id, version) = (doc.to_string(), Version::from(change).to_string());
-    Reply::created(saved, DocCreated { id, title: content.title, chars, version, saved, replicas })
+    Reply::created(
+        saved,
+        DocCreated {
+            id,
+            title: content.title,
+            chars,
+            version,
+            saved,
+            replicas,
+            runs: runs.unwrap_or_default(),
+            warnings,
+        },
+    )
 }
 
 /// Refuses a text that would grow past the limit. One that merges or reverts have pushed past it can still shrink.
@@ -116,9 +140,9 @@ pub fn check_wide_rows<'a>(texts: impl Iterator<Item = &'a str> + Clone) -> Resu
 
 pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Response> {
     let (mut at, mut past_text) = (None, None);
-    if let Some(asked) = &query.at {
-        let version = at.insert(crate::versions::resolve(&handle, "at", asked).await?);
-        past_text = Some(if query.brief { String::new() } else { handle.text_at(version).await? });
+    if query.at.is_some() || query.view.is_some() {
+        let version = at.insert(handle.version_at(query.at.as_deref()).await?);
+        past_text = Some(if query.brief { String::new() } else { handle.view_at(version, query.view).await? });
     }
     let replicas = handle.with(|node, now| Ok(views::replicas(node, now, handle.doc))).await?;
     let authors = handle.with(|node, _| Ok(views::readers(node, handle.doc))).await?;
@@ -127,7 +151,17 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
         let text = past_text.map_or_else(|| if query.brief { Ok(String::new()) } else { handle.text(document) }, Ok)?;
         let version = at.unwrap_or_else(|| document.version()).to_string();
         let title = views::title(document);
-        Ok(Doc { id: handle.doc.to_string(), title, text, version, replicas, authors, lost_changes })
+        Ok(Doc {
+            format: views::format(document),
+            view: query.view,
+            id: handle.doc.to_string(),
+            title,
+            text,
+            version,
+            replicas,
+            authors,
+            lost_changes,
+        })
     });
     let doc = doc.await?;
     // Writing a text as JSON is much quicker than other passes over it.

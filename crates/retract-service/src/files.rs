@@ -8,7 +8,7 @@ use encoding_rs::{Encoding, UTF_8};
 use retract_api::{File, limits};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
-/// Endings that promise a format which is neither read nor written.
+/// Endings that promise a format which is not text.
 const OTHER_ENDINGS: [&str; 15] = [
     "doc", "docm", "docx", "dotm", "dotx", "htm", "html", "mht", "mhtml", "odt", "pages", "pdf", "rtf", "wpd", "xhtml",
 ];
@@ -19,6 +19,16 @@ const OTHER_STARTS: [(&str, &str); 5] =
 /// The format that a file's name promises, unless that may be text.
 pub fn other_format(name: &Path) -> Option<String> {
     Some(name.extension()?.to_string_lossy().to_lowercase()).filter(|ending| OTHER_ENDINGS.contains(&&**ending))
+}
+
+/// Whether a file is for the reader of Word files, by its first bytes or else by its name.
+pub fn is_word(file: &File) -> bool {
+    let start = file.data.get(..8).and_then(|start| BASE64_STANDARD.decode(start).ok());
+    start.is_some_and(|start| retract_word::is_word(&start)) || names_word(Path::new(&file.name))
+}
+
+pub fn names_word(name: &Path) -> bool {
+    name.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("docx"))
 }
 
 /// A file's text, with its line ends unchanged, or why it has none.
@@ -33,11 +43,11 @@ pub fn text_of(file: &File) -> Result<String, String> {
     let by_content = || OTHER_STARTS.iter().find(|(start, _)| begins(start)).map(|&(_, format)| format.into());
     if let Some(format) = other_format(Path::new(&file.name)).or_else(by_content) {
         return Err(format!(
-            "it is a .{format} file; save it as plain text or Markdown, in a file that ends in .txt or .md"
+            "it is a .{format} file; save it as plain text, Markdown or Word, in a file that ends in .txt, .md or .docx"
         ));
     }
     if text.contains('\0') {
-        return Err("it holds NUL bytes. If it is a Word file or a PDF, save it as plain text or Markdown in UTF-8. \
+        return Err("it holds NUL bytes. If it is a PDF, save it as plain text or Markdown in UTF-8. \
                     If it is UTF-16 without a byte-order mark, use `retract import --encoding utf-16le`"
             .into());
     }

@@ -204,7 +204,7 @@ impl Handle {
     }
 
     /// Counts a copy of the text, and what is made of it, against the caller's memory until the request ends.
-    fn hold_text(&self, document: &Document) -> Result<()> {
+    pub fn hold_text(&self, document: &Document) -> Result<()> {
         let bytes = TEXT_BYTES_PER_UNIT * document.size().utf16 as usize;
         self.request.held.lock().expect("no holder of the lock panics").grow(bytes.min(MOST_TEXT_BYTES))
     }

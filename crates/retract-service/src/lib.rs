@@ -50,6 +50,7 @@ mod texts;
 mod tokens;
 mod versions;
 mod views;
+mod word;
 mod wording;
 mod write;
 
@@ -67,6 +68,7 @@ pub use self::router::{Pattern, Service, no_such_route};
 pub use self::routes::openapi;
 pub use self::schedule::{Party, Pressure, Rank, Schedule};
 use self::texts::Texts;
+pub use self::word::page_of;
 
 /// What every handler shares.
 #[derive(Clone)]

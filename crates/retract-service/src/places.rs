@@ -16,17 +16,15 @@ pub async fn list(handle: Handle) -> Result<Reply<Places>> {
     let unit = handle.unit;
     if let Some((all, version, text)) = glance(&handle).await? {
         return handle
-            .compute(text.len(), move || Reply::ok(describe(Outlined::new(version, text), all, unit)))
+            .compute(text.work(), move || Reply::ok(describe(Outlined::new(version, text.page()?), all, unit)))
             .await?;
     }
-    let on_copy = move |copy: &mut Document| {
-        Reply::ok(describe(Outlined::new(copy.version().to_string(), copy.text()), copy.places(), unit))
-    };
+    let on_copy = move |copy: &mut Document| Reply::ok(describe(Outlined::of(copy)?, copy.places(), unit));
     handle.study(on_copy).await
 }
 
 /// The places with their version and text, if short turns of the event loop are enough to find them.
-async fn glance(handle: &Handle) -> Result<Option<(Report, String, String)>> {
+async fn glance(handle: &Handle) -> Result<Option<(Report, String, crate::word::Source)>> {
     // A pass over a big document takes too long for one turn, and so would copying it.
     let Some(mut search) = handle.glance(Document::has_heavy_places, |it| Ok(it.begin_search())).await? else {
         return Ok(None);
@@ -38,7 +36,7 @@ async fn glance(handle: &Handle) -> Result<Option<(Report, String, String)>> {
             None => return Ok(None),
         }
     }
-    let look = |it: &mut Document| Ok((it.places_after(search)?, it.version().to_string(), handle.text(it)?));
+    let look = |it: &mut Document| Ok((it.places_after(search)?, it.version().to_string(), handle.source(it)?));
     handle.glance(|_| false, look).await
 }
 

@@ -1,9 +1,9 @@
 //! Reads that give a part of a document, so that a caller need not fetch it all.
 
 use retract_api::{
-    Authorship, Changes, ClauseText, Code, Excerpt, Matches, Outline, ReadChanges, Search, Stretch, Writer,
+    Authorship, Changes, ClauseText, Code, Excerpt, Matches, Outline, ReadChanges, ReadClause, Search, Stretch, Writer,
 };
-use retract_prose::{Clause, ClauseError};
+use retract_prose::{Clause, ClauseError, Page};
 use retract_text::{Document, Hunk, Unit};
 use rustc_hash::FxHashMap;
 
@@ -13,6 +13,7 @@ use super::handle::Handle;
 use super::message::{IntoResponse, Response};
 use super::versions;
 use super::views::{self, Side, Text};
+use super::word::{Source, kind_of};
 
 /// The present text with its outline.
 pub struct Outlined {
@@ -22,9 +23,16 @@ pub struct Outlined {
 }
 
 impl Outlined {
-    pub fn new(version: String, text: String) -> Self {
-        Self { version, outline: retract_prose::outline(&text), text: Text::new(text) }
+    pub fn new(version: String, page: impl Into<Page>) -> Self {
+        let page = page.into();
+        Self { version, outline: page.outline(), text: Text::new(page.text) }
     }
+
+    /// For a copy of the document, off the event loop.
+    pub fn of(copy: &mut Document) -> Result<Self> {
+        Ok(Self::new(copy.version().to_string(), Source::of(copy, None)?.page()?))
+    }
+
     /// Takes `more` from the document in the same moment as its text, and has `work` use both off the event loop.
     pub async fn read<M: Send + 'static, T: Send + 'static>(
         handle: &Handle,
@@ -32,8 +40,8 @@ impl Outlined {
         work: impl FnOnce(Self, M) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (more, version, text) =
-            handle.read(|doc| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)?))).await?;
-        handle.compute(text.len(), move || work(Self::new(version, text), more)).await?
+            handle.read(|doc| Ok((more(doc)?, doc.version().to_string(), handle.source(doc)?))).await?;
+        handle.compute(text.work(), move || work(Self::new(version, text.page()?), more)).await?
     }
 
     /// The same where `more` reads a run's passages, which for a large run is done on a copy.
@@ -43,15 +51,11 @@ impl Outlined {
         more: impl Fn(&mut Document) -> Result<M> + Send + Sync + 'static,
         work: impl FnOnce(Self, M) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let look = |doc: &mut Document| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)?));
+        let look = |doc: &mut Document| Ok((more(doc)?, doc.version().to_string(), handle.source(doc)?));
         if let Some((more, version, text)) = handle.glance(|document| document.is_heavy(run), look).await? {
-            return handle.compute(text.len(), move || work(Self::new(version, text), more)).await?;
+            return handle.compute(text.work(), move || work(Self::new(version, text.page()?), more)).await?;
         }
-        handle
-            .study(move |copy| {
-                more(copy).and_then(|more| work(Self::new(copy.version().to_string(), copy.text()), more))
-            })
-            .await
+        handle.study(move |copy| more(copy).and_then(|more| work(Self::of(copy)?, more))).await
     }
 }
 
@@ -110,14 +114,18 @@ pub async fn outline(handle: Handle) -> Result<Reply<Outline>> {
     .await
 }
 
-pub async fn clause(handle: Handle, Name(name): Name) -> Result<Reply<ClauseText>> {
-    let unit = handle.unit;
-    let work = move |Outlined { version, text, outline }, ()| {
+pub async fn clause(handle: Handle, Name(name): Name, Params(query): Params<ReadClause>) -> Result<Reply<ClauseText>> {
+    let (unit, version) = (handle.unit, handle.version_at(query.at.as_deref()).await?);
+    let source = handle.source_at(&version).await?;
+    let bytes = source.work();
+    let work = move || {
+        let Outlined { version, text, outline } = Outlined::new(version.to_string(), source.page()?);
         let clause = find_clause(&text.string, &outline, &name, unit)?;
-        let words = text.string[clause.span.bytes.clone()].to_owned();
-        Reply::ok(ClauseText { version, clause: text.clause(clause, unit), text: words })
+        let shown = source.view(query.view, clause.span.chars.clone())?;
+        let words = shown.unwrap_or_else(|| text.string[clause.span.bytes.clone()].to_owned());
+        Reply::ok(ClauseText { version, clause: text.clause(clause, unit), text: words, view: query.view })
     };
-    Outlined::read(&handle, |_| Ok(()), work).await
+    handle.compute(bytes, work).await?
 }
 
 pub async fn search(handle: Handle, Params(query): Params<Search>) -> Result<Reply<Matches>> {
@@ -126,12 +134,15 @@ pub async fn search(handle: Handle, Params(query): Params<Search>) -> Result<Rep
         return Err(Failure::bad("`q` is empty"));
     }
     let (limit, unit) = (page_size(query.limit)?, handle.unit);
-    let work = move |Outlined { version, text, outline }, ()| {
-        let found = retract_prose::search(&text.string, &query.q, limit);
+    let (version, source) = handle.read(|it| Ok((it.version().to_string(), handle.source(it)?))).await?;
+    let bytes = source.work();
+    let work = move || {
+        let page = source.page()?;
+        let (found, Outlined { version, text, outline }) = (page.search(&query.q, limit), Outlined::new(version, page));
         let matches = found.first.into_iter().map(|each| text.excerpt(each, &outline, unit)).collect();
         Reply::ok(Matches { version, matches, total: found.total as u32 })
     };
-    Outlined::read(&handle, |_| Ok(()), work).await
+    handle.compute(bytes, work).await?
 }
 
 pub async fn changes(handle: Handle, Params(query): Params<ReadChanges>) -> Result<Response> {
@@ -161,9 +172,10 @@ pub async fn changes(handle: Handle, Params(query): Params<ReadChanges>) -> Resu
     if is_far { handle.on_copy(compare).await } else { handle.read(compare).await }
 }
 
-fn writer(document: &Document, run: retract_text::RunId) -> Writer {
+pub fn writer(document: &Document, run: retract_text::RunId) -> Writer {
     let signature = document.signature(run).expect("a run that changed the text has begun");
-    Writer { run: run.to_string(), author: signature.author.clone(), kind: views::author_kind(signature.kind) }
+    let (kind, outside) = kind_of(document, run, signature);
+    Writer { run: run.to_string(), author: signature.author.clone(), kind, outside }
 }
 
 pub async fn authorship(handle: Handle) -> Result<Response> {

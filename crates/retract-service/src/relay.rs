@@ -124,7 +124,7 @@ async fn forward(api: &Api, peers: &[PeerId], request: Request<Bytes>, repeat: R
 /// lift a newer restriction. With a key, that replica knows it for a repeat.
 fn with_key(api: &Api, call: &str, body: &[u8]) -> Option<Bytes> {
     let body = Some(body).filter(|_| {
-        matches!(call, "reverts" | "share" | "rename" | "versions")
+        matches!(call, "reverts" | "share" | "rename" | "versions" | "exports")
             || call.starts_with("comments")
             || call.ends_with("/accept")
     })?;

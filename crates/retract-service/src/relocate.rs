@@ -3,43 +3,40 @@
 use std::ops::Range;
 
 use retract_api::{Code, Named, Relocate};
-use retract_prose::{Difference, RelocateError, Side, Span};
+use retract_prose::{Difference, Page, RelocateError, Side, Span};
 use retract_text::Unit;
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
 use super::resolve::{Naming, Placed, before, quote_failure, quoted, with_passages};
 
-pub fn place(text: &str, edit: &Relocate, unit: Unit) -> Result<Placed> {
+pub fn place(page: &Page, edit: &Relocate, unit: Unit) -> Result<Placed> {
     let (side, target) = match (&edit.before, &edit.after) {
         (Some(target), None) => (Side::Before, target),
         (None, Some(target)) => (Side::After, target),
         _ => return Err(Failure::bad("a move needs either `before` or `after`")),
     };
-    let outline = retract_prose::outline(text);
+    let (text, outline) = (&page.text, page.outline());
     let span = |Named { clause, find }: &Named, needs_end: bool| -> Result<Span> {
         let clause = clause.as_deref().map(|name| find_clause_to_write(text, &outline, name, unit)).transpose()?;
         let within = clause.map(|clause| &clause.span);
         match find {
-            Some(find) => {
-                retract_prose::find_quote(text, find, within).map_err(|error| quote_failure(text, error, unit))
-            }
+            Some(find) => page.find_quote(find, within).map_err(|error| quote_failure(page, error, unit)),
             None => {
                 let clause =
                     clause.ok_or_else(|| Failure::bad("name what moves, and its place, by `clause` or `find`"))?;
-                let doubtful =
-                    if needs_end { retract_prose::doubtful_parts(text, &outline, clause) } else { Vec::new() };
+                let doubtful = if needs_end { page.doubtful_parts(&outline, clause) } else { Vec::new() };
                 if doubtful.is_empty() {
                     return Ok(clause.span.clone());
                 }
                 let message =
                     "these passages may not be part of that clause; name what moves, or its place, by a quote";
-                Err(with_passages(Failure::new(Code::Ambiguous, message), text, &doubtful, unit))
+                Err(with_passages(Failure::new(Code::Ambiguous, message), page, &doubtful, unit))
             }
         }
     };
     let (passage, place) = (span(&edit.moved, true)?, span(target, side == Side::After)?);
-    let moves = retract_prose::relocate(text, &outline, &passage, (side, &place)).map_err(|error| {
+    let moves = page.relocate(&outline, &passage, (side, &place)).map_err(|error| {
         let is_unclear = !matches!(error, RelocateError::IntoItself | RelocateError::BeforeHeading);
         Failure::new(if is_unclear { Code::Ambiguous } else { Code::BadRequest }, error.to_string())
     })?;

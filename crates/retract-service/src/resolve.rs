@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use retract_api::{Code, Edit, Extent, Move, Quote, Rewrite};
-use retract_prose::{Difference, Excerpt, QuoteError, RewriteError, Span, Splice, Styles};
+use retract_prose::{Difference, Excerpt, Page, QuoteError, RewriteError, Span, Splice};
 use retract_text::{Step, Unit};
 
 use super::failure::{Failure, Result};
@@ -96,54 +96,55 @@ pub fn before(Range { start, end }: Range<usize>, difference: &Difference) -> Ve
 }
 
 /// The refusal that these edits would get in this text, for a client that would otherwise open a run for nothing.
-pub fn check_edits(text: String, edits: &[Edit]) -> Result<()> {
+pub fn check_edits(text: impl Into<Page>, edits: &[Edit]) -> Result<()> {
     Resolver::new(text, Unit::Scalar).go_on(edits, usize::MAX).map(drop)
 }
 
 /// Resolves a request's edits a few at a time, so that others get their turn, and nothing is done for a caller who has gone.
 pub struct Resolver {
     /// As the edits so far have left it.
-    text: String,
+    page: Page,
     unit: Unit,
     pub done: usize,
     pub resolved: Resolved,
 }
 
 impl Resolver {
-    pub fn new(text: String, unit: Unit) -> Self {
-        Self { text, unit, done: 0, resolved: Resolved::default() }
+    pub fn new(page: impl Into<Page>, unit: Unit) -> Self {
+        Self { page: page.into(), unit, done: 0, resolved: Resolved::default() }
     }
 
     /// Resolves the next edit, and more until it has searched `bytes` of text.
     pub fn go_on(mut self, edits: &[Edit], mut bytes: usize) -> Result<Self> {
         while let Some(edit) = edits.get(self.done).filter(|_| bytes > 0) {
-            let (text, unit, index) = (&self.text, self.unit, self.done);
+            let (page, text, unit, index) = (&self.page, &self.page.text, self.unit, self.done);
             bytes = bytes.saturating_sub(text.len() + own_bytes(edit));
             let placed = match edit {
                 Edit::Splice(_) | Edit::Move(_) if self.resolved.is_restyled => Err(offsets_would_miss()),
                 Edit::Splice(splice) => scalar_splice(text, splice, unit, index).map(|splice| (vec![splice], vec![])),
                 Edit::Move(edit) => scalar_move(text, edit.moved, unit, index).map(|moved| (vec![moved], vec![])),
-                Edit::Relocate(edit) => super::relocate::place(text, edit, unit),
-                Edit::Quote(quote) => replace_quote(text, quote, unit),
-                Edit::Rewrite(rewrite) => replace_whole(text, rewrite, unit),
+                Edit::Relocate(edit) => super::relocate::place(page, edit, unit),
+                Edit::Quote(quote) => replace_quote(page, quote, unit),
+                Edit::Rewrite(rewrite) => replace_whole(page, rewrite, unit),
                 // By now it holds the text, whose spaces and quotation marks return too.
-                Edit::Restore(old) => Ok((retract_prose::compare(text, &old.restore, Styles::Take), vec![])),
+                Edit::Restore(old) => Ok((page.restore(&old.restore), vec![])),
             };
             let (differences, named) =
                 placed.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
-            let after = retract_prose::apply(text, &differences);
+            let next = page.after(&differences);
+            let after = &next.text;
             let named_part = named.first().map(|(_, stretch)| stretch);
             self.resolved.is_restyled = match (edit, named_part) {
-                (Edit::Rewrite(rewrite), None) => !spelling::is_whole(&after, &rewrite.text),
+                (Edit::Rewrite(rewrite), None) => !spelling::is_whole(after, &rewrite.text),
                 (Edit::Restore(_), _) => false,
                 _ if self.resolved.is_restyled => true,
-                (Edit::Rewrite(rewrite), Some(clause)) => !spelling::ends_clause(text, &after, clause, &rewrite.text),
-                (Edit::Quote(quote), Some(found)) => !spelling::replaces(text, &after, found, &quote.replace),
+                (Edit::Rewrite(rewrite), Some(clause)) => !spelling::ends_clause(text, after, clause, &rewrite.text),
+                (Edit::Quote(quote), Some(found)) => !spelling::replaces(text, after, found, &quote.replace),
                 _ => false,
             };
             named.into_iter().for_each(|(naming, stretch)| self.resolved.rely_on(index, &naming, stretch));
             self.done += 1;
-            self.text = after;
+            self.page = next;
             let is_typed = matches!(edit, Edit::Splice(_));
             self.resolved.differences.extend(differences.into_iter().map(|difference| (difference, is_typed)));
         }
@@ -195,26 +196,27 @@ pub fn quoted(passage: &Span, clause: Option<&String>) -> Vec<(Naming, Range<usi
     namings.map(|naming| (naming, passage.chars.clone())).collect()
 }
 
-pub fn find_quote(text: &str, quote: &str, clause: Option<&str>, unit: Unit) -> Result<Span> {
-    let span = |name| Ok(find_clause_to_write(text, &retract_prose::outline(text), name, unit)?.span.clone());
+pub fn find_quote(page: &Page, quote: &str, clause: Option<&str>, unit: Unit) -> Result<Span> {
+    let span = |name| Ok(find_clause_to_write(&page.text, &page.outline(), name, unit)?.span.clone());
     let within: Result<Option<Span>> = clause.map(span).transpose();
-    retract_prose::find_quote(text, quote, within?.as_ref()).map_err(|error| quote_failure(text, error, unit))
+    page.find_quote(quote, within?.as_ref()).map_err(|error| quote_failure(page, error, unit))
 }
 
-fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Placed> {
-    let passage = find_quote(text, &quote.find, quote.clause.as_deref(), unit)?;
-    let steps = retract_prose::replace_match(text, &passage, &quote.find, &quote.replace);
-    Ok((steps.map_err(|error| quote_failure(text, error, unit))?, quoted(&passage, quote.clause.as_ref())))
+fn replace_quote(page: &Page, quote: &Quote, unit: Unit) -> Result<Placed> {
+    let passage = find_quote(page, &quote.find, quote.clause.as_deref(), unit)?;
+    let steps = page.replace_match(&passage, &quote.find, &quote.replace);
+    Ok((steps.map_err(|error| quote_failure(page, error, unit))?, quoted(&passage, quote.clause.as_ref())))
 }
 
-fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
+fn replace_whole(page: &Page, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
     let Some(name) = &rewrite.clause else {
         if rewrite.read.is_some() {
             return Err(Failure::bad("`read` goes with `clause`; a whole text replaces all that its `base` has"));
         }
-        return Ok((retract_prose::compare(text, &rewrite.text, Styles::Keep), Vec::new()));
+        let steps = page.rewrite(&rewrite.text).map_err(|error| Failure::new(Code::Ambiguous, error.to_string()))?;
+        return Ok((steps, Vec::new()));
     };
-    let outline = retract_prose::outline(text);
+    let (text, outline) = (&page.text, page.outline());
     let clause = find_clause_to_write(text, &outline, name, unit)?;
     // Earlier edits of the request may have made the text shorter.
     let byte = |offset: u32| {
@@ -226,29 +228,30 @@ fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
         text.char_indices().find(is_there).map_or(text.len(), |(at, _)| at)
     };
     let read = rewrite.read.map_or(0..0, |Extent { at, len }| byte(at)..byte(at.saturating_add(len)));
-    let splices = retract_prose::rewrite_clause(text, &outline, clause, &rewrite.text, read).map_err(|error| {
+    let splices = page.rewrite_clause(&outline, clause, &rewrite.text, read).map_err(|error| {
         let is_unsaid = matches!(error, RewriteError::DropsUnread(_)) && rewrite.read.is_none();
         let advice = if is_unsaid { ", with the clause's `at` and `len` as `read`" } else { "" };
-        with_passages(Failure::new(Code::Ambiguous, format!("{error}{advice}")), text, error.passages(), unit)
+        with_passages(Failure::new(Code::Ambiguous, format!("{error}{advice}")), page, error.passages(), unit)
     })?;
     Ok((splices, vec![(Naming::Rewritten, clause.span.chars.clone())]))
 }
 
-pub fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
+pub fn quote_failure(page: &Page, error: QuoteError, unit: Unit) -> Failure {
     let (code, advice, excerpts): (_, _, &[Excerpt]) = match &error {
         QuoteError::Empty => return Failure::bad("`find` is empty"),
         QuoteError::NoMatch { nearest } if nearest.is_empty() => (Code::NoMatch, "nothing there is like it", nearest),
         QuoteError::NoMatch { nearest } => (Code::NoMatch, "these passages are the nearest, as they are now", nearest),
+        QuoteError::Computed | QuoteError::Numbered(_) => return Failure::new(Code::Ambiguous, error.to_string()),
         QuoteError::Marked { passage } => (Code::Ambiguous, "quote it with its marks", std::slice::from_ref(passage)),
         QuoteError::Ambiguous { candidates, .. } => {
             (Code::Ambiguous, "quote more of one of these passages, or name its clause", candidates)
         }
     };
-    with_passages(Failure::new(code, format!("{error}; {advice}")), text, excerpts, unit)
+    with_passages(Failure::new(code, format!("{error}; {advice}")), page, excerpts, unit)
 }
 
-pub fn with_passages(failure: Failure, text: &str, excerpts: &[Excerpt], unit: Unit) -> Failure {
-    let (outline, text) = (retract_prose::outline(text), Text::new(text.to_owned()));
+pub fn with_passages(failure: Failure, page: &Page, excerpts: &[Excerpt], unit: Unit) -> Failure {
+    let (outline, text) = (page.outline(), Text::new(page.text.clone()));
     let passages = excerpts.iter().map(|excerpt| text.excerpt(excerpt.clone(), &outline, unit)).collect();
     failure.with(|error| error.passages = passages)
 }
@@ -298,7 +301,7 @@ mod tests {
     #[test]
     fn one_turn_searches_only_its_share() {
         let edits = [quote("one", "two"), quote("two", "six"), quote("six", "ten")];
-        let first = Resolver::new("Pay one.".into(), Unit::Scalar).go_on(&edits, 15).unwrap();
+        let first = Resolver::new("Pay one.", Unit::Scalar).go_on(&edits, 15).unwrap();
         assert_eq!(first.done, 2);
         let whole = resolve("Pay one.".into(), &edits, Unit::Scalar).unwrap();
         assert_eq!(first.go_on(&edits, 1).unwrap().resolved.steps(), whole.steps());

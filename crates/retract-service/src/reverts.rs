@@ -22,6 +22,7 @@ use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::reading::Outlined;
 use super::views::{self, Side, Text};
+use super::word::Source;
 use super::{clause_passages, rights, runs, sweeps};
 
 const PREVIEW_WAIT_MS: u64 = 300;
@@ -312,7 +313,7 @@ async fn preview(
         // Only what a reviewer has to decide needs the names of clauses, and so the whole text.
         let accepted = document.accepted_among(&selection)?;
         let is_plain = preview.spots.is_empty() && preview.contested.is_empty() && accepted.is_empty();
-        let text = if is_plain { String::new() } else { document.text() };
+        let text = if is_plain { Source::Text(String::new()) } else { Source::of(document, None)? };
         let (reply, complete) = dry_run_reply(document, preview, accepted, unit);
         Ok((
             RevertReply { runs: names.clone(), lifts: lifts.iter().map(RunId::to_string).collect(), ..reply },
@@ -321,7 +322,7 @@ async fn preview(
         ))
     };
     let (reply, complete, text) = handle.review(&subjects, preview).await?;
-    handle.compute(text.len(), move || complete(reply, &Outlined::new(String::new(), text))).await
+    handle.compute(text.work(), move || Ok(complete(reply, &Outlined::new(String::new(), text.page()?)))).await?
 }
 
 /// Selects and previews at one version, so that a revert with that `previewed` takes just what this shows.
@@ -333,7 +334,7 @@ async fn preview_clause(
 ) -> Result<RevertReply> {
     let reviewer = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
     let preview = move |copy: &mut Document| {
-        let present = Outlined::new(String::new(), copy.text());
+        let present = Outlined::of(copy)?;
         let found = InClause::find(&present, copy.passages(run)?, &clause, unit)?;
         let selection = Selection::Passages { run, ids: found.ids() };
         let preview = copy.preview_by(&reviewer, &selection, &choices)?;

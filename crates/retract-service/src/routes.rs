@@ -19,7 +19,7 @@ pub fn openapi() -> Value {
 
 pub(super) fn table() -> Table {
     let mut table = Table::default();
-    for add in [documents, parts, editing, reviewing, taking_back, sweeping, operating] {
+    for add in [documents, parts, word_files, editing, reviewing, taking_back, sweeping, operating] {
         add(&mut table);
     }
     table
@@ -48,11 +48,22 @@ fn parts(table: &mut Table) {
     table.call("GET /v1/docs/{doc}/outline", "readOutline", reading::outline)
         .about("The headings and numbered clauses").reply::<Outline>();
     table.call("GET /v1/docs/{doc}/clauses/{clause}", "readClause", reading::clause)
-        .about("One clause, by number or heading").reply::<ClauseText>();
+        .about("One clause, by number or heading").query::<ReadClause>().reply::<ClauseText>();
     table.call("GET /v1/docs/{doc}/search", "searchDoc", reading::search)
         .about("Find a phrase").query::<Search>().reply::<Matches>();
     table.call("GET /v1/docs/{doc}/authorship", "readAuthorship", reading::authorship)
         .about("Who wrote each stretch").reply::<Authorship>();
+}
+
+#[rustfmt::skip]
+fn word_files(table: &mut Table) {
+    table.call("GET /v1/docs/{doc}/paragraphs", "readParagraphs", super::word::paragraphs)
+        .about("Each line with its number, style, cell, format and objects").query::<ReadParagraphs>().reply::<Paragraphs>();
+    table.call("POST /v1/docs/{doc}/exports", "exportDoc", super::word::exports::export)
+        .about("Write a Word file, clean or as a redline").query::<Tries>().body::<ExportRequest>().saves::<Exported>(200);
+    table.call("POST /v1/docs/{doc}/imports", "importReply", super::word::imports::import)
+        .about("Take in a Word file that has come back, or preview that").query::<Tries>().body::<ImportRequest>()
+        .saves::<Imported>(201);
 }
 
 #[rustfmt::skip]

@@ -90,7 +90,9 @@ pub fn page(
         .filter(|run| names.is_some_and(|(least, greatest)| (least..=greatest).contains(run)))
         .filter_map(|run| Some((document.signature(run)?, run)))
         .filter(|(signature, _)| page.author.as_ref().is_none_or(|author| *author == signature.author))
-        .filter(|(signature, _)| page.kind.is_none_or(|kind| kind == views::author_kind(signature.kind)))
+        .filter(|(signature, run)| {
+            page.kind.is_none_or(|kind| kind == crate::word::kind_of(document, *run, signature).0)
+        })
         .map(|(signature, run)| (signature.time_ms, run))
         .skip_while(|entry| cursor.is_some_and(|cursor| *entry >= cursor))
         .take(limit + 1)

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use retract_api::{Code, Edit, Excerpt};
-use retract_prose::{Clause, ClauseError, Splice, find_clause_to_write};
+use retract_prose::{Clause, ClauseError, Page, Splice, find_clause_to_write};
 use retract_text::{Hunk, Unit};
 use rustc_hash::FxHashSet;
 
@@ -14,27 +14,30 @@ use super::views::Text;
 
 /// One of the two texts. Its outline is read only if a request names a clause.
 struct Reading {
-    text: String,
+    page: Page,
     outline: OnceCell<Vec<Clause>>,
 }
 
 impl Reading {
     fn outline(&self) -> &[Clause] {
-        self.outline.get_or_init(|| retract_prose::outline(&self.text))
+        self.outline.get_or_init(|| self.page.outline())
     }
 
     /// For each stretch in scalar values, whether a quote may begin and end there. Costs one pass in all.
     fn whole_ends(&self, stretches: &[Range<usize>]) -> Vec<[bool; 2]> {
         let mut ends: Vec<usize> = stretches.iter().flat_map(|it| [it.start, it.end]).collect();
         ends.sort_unstable();
-        let (mut rest, mut done) = (self.text.chars(), 0);
+        let (mut rest, mut done) = (self.page.text.chars(), 0);
         let in_bytes = |&end: &usize| {
             rest.by_ref().take(end - std::mem::replace(&mut done, end)).for_each(drop);
-            self.text.len() - rest.as_str().len()
+            self.page.text.len() - rest.as_str().len()
         };
         let bytes: Vec<usize> = ends.iter().map(in_bytes).collect();
         let byte = |at: usize| bytes[ends.partition_point(|&end| end < at)];
-        stretches.iter().map(|it| retract_prose::has_whole_ends(&self.text, &(byte(it.start)..byte(it.end)))).collect()
+        stretches
+            .iter()
+            .map(|it| retract_prose::has_whole_ends(&self.page.text, &(byte(it.start)..byte(it.end))))
+            .collect()
     }
 }
 
@@ -49,7 +52,8 @@ pub struct Since {
 }
 
 impl Since {
-    pub fn new(base: String, hunks: &[Hunk]) -> Self {
+    /// `now` is given for a Word document, whose numbers do not follow from the hunks.
+    pub fn new(base: Page, hunks: &[Hunk], now: Option<Page>) -> Self {
         let (mut changes, mut splices) = (Vec::<(Range<usize>, Range<usize>)>::new(), Vec::new());
         let mut new_lines = FxHashSet::default();
         for Hunk { at, removed, inserted } in hunks {
@@ -61,13 +65,15 @@ impl Since {
             changes.push((was..was + delete, at..at + inserted.chars().count()));
             splices.push(Splice { at, delete, insert: inserted.clone() });
         }
-        let reading = |text| Reading { text, outline: OnceCell::new() };
-        let now = if hunks.is_empty() { base.clone() } else { retract_prose::apply(&base, &splices) };
+        let reading = |page| Reading { page, outline: OnceCell::new() };
+        let now = now.unwrap_or_else(|| {
+            if hunks.is_empty() { base.clone() } else { retract_prose::apply(&base.text, &splices).into() }
+        });
         Self { now: reading(now), base: reading(base), changes, new_lines }
     }
 
-    pub fn into_present(self) -> String {
-        self.now.text
+    pub fn into_present(self) -> Page {
+        self.now.page
     }
 
     /// The first edit for which what it relies on no longer holds.
@@ -203,7 +209,7 @@ impl Since {
         clauses: impl Iterator<Item = &'a Clause>,
         unit: Unit,
     ) -> Failure {
-        let text = Text::new(self.now.text.clone());
+        let text = Text::new(self.now.page.text.clone());
         let passage = |clause: &Clause| Excerpt {
             at: text.offset(clause.span.chars.start, unit),
             text: text.string[clause.span.bytes.clone()].to_owned(),
@@ -237,8 +243,8 @@ mod tests {
     }
 
     fn first_stale(text: &str, edits: &[Edit], hunks: &[Hunk]) -> Option<usize> {
-        let resolved = Resolver::new(text.into(), Unit::Scalar).go_on(edits, usize::MAX).unwrap().resolved;
-        Since::new(text.into(), hunks).first_stale(&resolved.relied_on)
+        let resolved = Resolver::new(text, Unit::Scalar).go_on(edits, usize::MAX).unwrap().resolved;
+        Since::new(text.into(), hunks, None).first_stale(&resolved.relied_on)
     }
 
     #[test]

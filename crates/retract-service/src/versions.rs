@@ -3,7 +3,7 @@
 //! Each naming is a write of `version/name/NAME`, `version/sent` or `version/received`, whose value is a [`Named`].
 
 use retract_api::{Code, Edit, NameVersion, NamedVersion, PlainPage, Restore, Time, VersionList, VersionNamed, limits};
-use retract_text::{AttributeWrite, Document, Version};
+use retract_text::{AttributeWrite, Document, RunId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::attributes::to_value;
@@ -12,6 +12,8 @@ use super::failure::{Failure, Result};
 use super::handle::Handle;
 
 const ALL: &str = "version/";
+pub const SENT: &str = "version/sent";
+pub const RECEIVED: &str = "version/received";
 const BY_NAME: &str = "version/name/";
 
 #[derive(Serialize, Deserialize)]
@@ -43,7 +45,7 @@ fn find(document: &Document, field: &str, text: &str, counts: impl Fn(&Attribute
         _ if text == "original" => Vec::from_iter(document.original()),
         _ if text == "sent" || text == "received" => versions(document.standing(writes(format!("{ALL}{text}")))),
         _ => {
-            let forms = "a version, `name:NAME`, `time:TIME` or `original`";
+            let forms = "a version, `name:NAME`, `time:TIME`, `original`, `sent` or `received`";
             return parse_version(field, text).map_err(|_| Failure::bad(format!("`{field}` must be {forms}")));
         }
     };
@@ -87,6 +89,7 @@ pub async fn spell_out(handle: &Handle, edits: &mut [Edit], base: Option<&Versio
             };
             let version = handle.read(look).await?;
             handle.await_version(&version, wait).await?;
+            crate::word::check_restore(handle, base, &version).await?;
             handle.text_at(&version).await
         };
         let text = Box::pin(text).await.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
@@ -105,10 +108,7 @@ pub async fn name(handle: Handle, Body(request): Body<NameVersion>) -> Result<Re
     let (key, attribute) = (handle.caller.key(key.as_deref(), &("version", &name, &at))?, format!("{BY_NAME}{name}"));
     let _turn = handle.line_up(&attribute).await;
     let prepare = async {
-        let version = match &at {
-            Some(at) => resolve(&handle, "at", at).await?,
-            None => handle.read(|document| Ok(document.version())).await?,
-        };
+        let version = handle.version_at(at.as_deref()).await?;
         if handle.read(|document| Ok(document.attribute(&attribute).is_some())).await? {
             return Err(Failure::new(Code::Conflict, "a version has that name already"));
         }
@@ -124,21 +124,39 @@ pub async fn name(handle: Handle, Body(request): Body<NameVersion>) -> Result<Re
     Reply::created(saved, VersionNamed { name, at, version: Version::from(change).to_string(), saved })
 }
 
+/// The latest named first.
+pub fn all(document: &Document) -> Vec<(RunId, NamedVersion)> {
+    let describe = |attribute: &str, write: AttributeWrite| {
+        let (Named { version, to, from }, by) = (Named::read(&write)?, document.signature(write.run)?);
+        let name = attribute.strip_prefix(BY_NAME).unwrap_or(&attribute[ALL.len()..]).to_owned();
+        Some((
+            write.run,
+            NamedVersion {
+                name,
+                version,
+                author: by.author.clone(),
+                created_ms: crate::views::started_ms(document, write.run),
+                to,
+                from,
+            },
+        ))
+    };
+    let named =
+        |(attribute, _)| document.writes_of(attribute).into_iter().filter_map(move |it| describe(attribute, it));
+    let mut all = Vec::from_iter(document.attributes(ALL).flat_map(named));
+    all.sort_by_key(|(run, it)| std::cmp::Reverse((it.created_ms, *run)));
+    all
+}
+
+/// The version that a run has named `sent` or `received`.
+pub fn named_by(document: &Document, run: RunId, attribute: &str) -> Option<Version> {
+    Named::read(&AttributeWrite { run, value: document.attribute_of(run, attribute)? })?.version.parse().ok()
+}
+
 pub async fn list(handle: Handle, Params(page): Params<PlainPage>) -> Result<Reply<VersionList>> {
     let (limit, last) = handle.page_start(&page).await?;
     let list = handle.read(|document| {
-        let describe = |attribute: &str, write: AttributeWrite| {
-            let (Named { version, to, from }, by) = (Named::read(&write)?, document.signature(write.run)?);
-            let name = attribute.strip_prefix(BY_NAME).unwrap_or(&attribute[ALL.len()..]).to_owned();
-            Some((
-                write.run,
-                NamedVersion { name, version, author: by.author.clone(), created_ms: by.time_ms, to, from },
-            ))
-        };
-        let named =
-            |(attribute, _)| document.writes_of(attribute).into_iter().filter_map(move |it| describe(attribute, it));
-        let mut all = Vec::from_iter(document.attributes(ALL).flat_map(named));
-        all.sort_by_key(|(run, it)| std::cmp::Reverse((it.created_ms, *run)));
+        let mut all = all(document);
         all.drain(..all.iter().position(|(run, _)| Some(*run) == last).map_or(0, |at| at + 1));
         let next = all.get(limit).map(|_| all[limit - 1].0.to_string());
         Ok(VersionList { versions: all.into_iter().take(limit).map(|(_, it)| it).collect(), next })

@@ -9,6 +9,7 @@ use retract_text::{
 };
 
 use super::failure::Result;
+use super::word::Outside;
 
 /// How much text is given on each side of a hunk or a passage, before it is cut to whole words.
 const CONTEXT_CHARS: usize = 48;
@@ -53,6 +54,10 @@ pub fn title(document: &Document) -> String {
     document.attribute(attribute::TITLE).unwrap_or_default().to_owned()
 }
 
+pub fn format(document: &Document) -> api::DocFormat {
+    if document.attachment().is_some() { api::DocFormat::Docx } else { api::DocFormat::Text }
+}
+
 pub fn authors(document: &Document) -> Option<Vec<String>> {
     Access::of(document).authors()
 }
@@ -77,10 +82,13 @@ pub fn runs(document: &Document, runs: impl IntoIterator<Item = RunId>) -> Resul
 
 fn describe_run(document: &Document, run: RunId, known: &mut Standing) -> Result<api::Run> {
     let info = document.run(run).ok_or(retract_text::Error::UnknownRun(run))?;
+    let outside = Outside::of(document, run);
     Ok(api::Run {
         run: run.to_string(),
         author: info.signature.author,
-        kind: author_kind(info.signature.kind),
+        kind: outside.as_ref().map_or(author_kind(info.signature.kind), |_| api::AuthorKind::Outside),
+        untracked: outside.as_ref().is_some_and(|outside| outside.untracked),
+        outside: outside.map(|outside| outside.name),
         label: info.signature.label,
         first: info.first.map(|change| change.to_string()),
         last: info.last.map(|change| change.to_string()),
@@ -92,10 +100,18 @@ fn describe_run(document: &Document, run: RunId, known: &mut Standing) -> Result
         reverted_by: standing(document, run, &info.reverts, known),
         review: review(document, run),
         automatic: info.signature.automatic,
-        // The run that creates a document has no time of its own, so that a retry builds the same change.
-        started_ms: if info.signature.time_ms == 0 { info.closed_ms.unwrap_or(0) } else { info.signature.time_ms },
+        started_ms: started_ms(document, run),
         closed_ms: info.closed_ms,
     })
+}
+
+/// The run that creates a document has the time 0, so that a retry builds the same change, and what comes in with it this.
+pub const WITH_IMPORT_MS: u64 = 1;
+
+/// When a run began, or what its file claims.
+pub fn started_ms(document: &Document, run: RunId) -> u64 {
+    let own = document.signature(run).map(|by| by.time_ms).filter(|&time_ms| time_ms > WITH_IMPORT_MS);
+    Outside::of(document, run).and_then(|it| it.time_ms).or(own).or_else(|| document.created_ms()).unwrap_or(0)
 }
 
 pub fn review(document: &Document, run: RunId) -> api::Review {
@@ -314,6 +330,12 @@ impl Text {
             Unit::Scalar => chars as u32,
             Unit::Utf16 => self.convert(chars, 2) as u32,
         }
+    }
+
+    /// The characters before an offset in some unit.
+    pub fn scalar(&self, offset: u32, unit: Unit) -> u32 {
+        let passed = self.wide[..self.wide.partition_point(|entry| entry[2] <= offset)].last();
+        passed.filter(|_| unit == Unit::Utf16).map_or(offset, |entry| entry[0] + 1 + (offset - entry[2]))
     }
 
     /// Clamped to the text's end.

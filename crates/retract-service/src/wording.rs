@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use retract_api::{Code, Edit, Rewrite, limits};
+use retract_prose::Page;
 use retract_text::{ChangeId, Key, RunId, Unit, Version};
 
 use super::edits::{Outcome, only_quotes, write};
@@ -11,6 +12,7 @@ use super::handle::Handle;
 use super::resolve::{Resolved, Resolver, named_by, new_bytes, own_bytes};
 use super::since::Since;
 use super::taken_back;
+use super::word::Source;
 
 /// How many bytes a request searches before the next in line gets a turn.
 const TURN_BYTES: usize = 4 << 20;
@@ -59,7 +61,7 @@ impl Wording<'_> {
     /// at `base`, that copy was `adjusted`.
     pub async fn repeat(&self, first: ChangeId, base: Option<&Version>) -> Outcome {
         let Some(base) = base.filter(|_| is_worded(&self.edits)) else { return Outcome::repeat(first) };
-        let placed = async { self.place(self.handle.text_at(base).await?, base.clone()).await }.await;
+        let placed = async { self.place(self.page_at(base).await?, base.clone()).await }.await;
         let is_unknown = |failure: Failure| !may_be_new(&failure);
         Outcome { restyled: placed.map_or_else(is_unknown, |(_, it)| it.is_restyled), ..Outcome::repeat(first) }
     }
@@ -85,14 +87,26 @@ impl Wording<'_> {
     }
 
     async fn place_now(&self) -> Result<(Version, Resolved)> {
-        let (text, version) =
-            self.handle.read(|document| Ok((self.handle.text(document)?, document.version()))).await?;
-        self.place(text, version).await
+        let (source, version) =
+            self.handle.read(|document| Ok((self.handle.source(document)?, document.version()))).await?;
+        self.place(self.page(source).await?, version).await
+    }
+
+    async fn page_at(&self, version: &Version) -> Result<Page> {
+        self.page(self.handle.source_at(version).await?).await
+    }
+
+    async fn page(&self, source: Source) -> Result<Page> {
+        match source {
+            Source::Text(text) => Ok(text.into()),
+            word => self.handle.compute(word.work(), move || word.page()).await?,
+        }
     }
 
     /// Resolves the edits in `text`, which is that at `version`.
-    async fn place(&self, text: String, version: Version) -> Result<(Version, Resolved)> {
-        let searched = (text.len() + self.edits.iter().map(new_bytes).sum::<usize>()).saturating_mul(self.edits.len());
+    async fn place(&self, text: Page, version: Version) -> Result<(Version, Resolved)> {
+        let searched =
+            (text.text.len() + self.edits.iter().map(new_bytes).sum::<usize>()).saturating_mul(self.edits.len());
         if searched > limits::QUOTE_WORK {
             return Err(too_many_quotes());
         }
@@ -111,7 +125,7 @@ impl Wording<'_> {
     async fn place_at_base(&self, base: Version) -> Result<(Version, Resolved)> {
         self.check_whole_text(&base).await?;
         let only_quotes = only_quotes(&self.edits);
-        let text = self.handle.text_at(&base).await?;
+        let text = self.page_at(&base).await?;
         let resolved = match self.place(text.clone(), base.clone()).await {
             Ok((_, resolved)) if resolved.relied_on.is_empty() => return Ok((base, resolved)),
             Ok((_, resolved)) => Some(resolved),
@@ -119,15 +133,21 @@ impl Wording<'_> {
             Err(failure) => return Err(failure),
         };
         let since = base.clone();
-        let look =
-            move |document: &mut retract_text::Document| Ok((document.rewrites_since(&since)?, document.version()));
-        let (hunks, version) = self.handle.look_back(&base, look).await?;
+        let look = move |document: &mut retract_text::Document| {
+            let hunks = document.rewrites_since(&since)?;
+            let is_renumbered = !hunks.is_empty() && document.attachment().is_some();
+            Ok((hunks, is_renumbered.then(|| Source::of(document, None)).transpose()?, document.version()))
+        };
+        let (hunks, present, version) = self.handle.look_back(&base, look).await?;
         let (edits, unit, now) = (self.edits.clone(), self.unit, version.to_string());
-        let work =
-            if hunks.is_empty() { 0 } else { text.len() + hunks.iter().map(|it| it.inserted.len()).sum::<usize>() };
+        let work = if hunks.is_empty() {
+            0
+        } else {
+            text.text.len() + hunks.iter().map(|it| it.inserted.len()).sum::<usize>()
+        };
         let is_fixed = resolved.is_some() && self.run.is_some();
         let judge = move || {
-            let since = Since::new(text, &hunks);
+            let since = Since::new(text, &hunks, present.map(|it| it.page()).transpose()?);
             let stale = resolved.as_ref().and_then(|resolved| since.first_stale(&resolved.relied_on));
             let refusal = since
                 .renamed(&edits, unit)
@@ -162,7 +182,7 @@ impl Wording<'_> {
     }
 
     /// A request that `is_fixed` is never placed there: a peer that has not seen what made it stale takes it at its base.
-    async fn place_in_present(&self, text: String, version: Version, is_fixed: bool) -> Result<(Version, Resolved)> {
+    async fn place_in_present(&self, text: Page, version: Version, is_fixed: bool) -> Result<(Version, Resolved)> {
         let (version, resolved) = self.place(text, version).await?;
         if !is_fixed {
             return Ok((version, resolved));

@@ -216,7 +216,11 @@ fn check(node: &mut Node, now: Time, doc: DocId, writer: &Writer, edit: &EditReq
     if let Some(run) = edit.run {
         node.check_author(now, doc, writer, run)?;
     }
-    if let Some(first) = node.read(now, doc, |document| check_limits(document, writer, edit))?? {
+    let has_object = || edit.steps.iter().filter_map(Step::splice).any(|it| it.insert.contains(retract_word::OBJECT));
+    let run = has_object().then(|| {
+        edit.run.or_else(|| node.automatic_run(now, doc, writer)).ok_or_else(|| node.sign_automatic(now, writer))
+    });
+    if let Some(first) = node.read(now, doc, |document| check_limits(document, writer, edit, run))?? {
         return Ok(Some(first));
     }
     if edit.run.is_none() {
@@ -267,8 +271,14 @@ pub fn take_drafted(document: &mut Document, change: &Change, key: Option<Key>) 
 }
 
 /// An edit that the limits would refuse may be a retry, and then adds nothing. This gives its first copy.
-fn check_limits(document: &mut Document, writer: &Writer, edit: &EditRequest) -> Result<Option<ChangeId>> {
+fn check_limits(
+    document: &mut Document,
+    writer: &Writer,
+    edit: &EditRequest,
+    run: Option<super::word::Destined>,
+) -> Result<Option<ChangeId>> {
     let checked = check_growth(document, edit).and_then(|()| Ok(document.check_quota(&writer.author, edit.steps)?));
+    let checked = checked.and_then(|()| super::word::check_steps(document, edit, run));
     let (Err(refusal), EditRequest { run, base, steps, unit, key }) = (checked, *edit) else { return Ok(None) };
     match run {
         Some(run) => document.first_copy_of(&Edit { run, base, steps, unit, key })?.map(Some).ok_or(refusal),

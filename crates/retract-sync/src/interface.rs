@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_text::{AuthorKind, ChangeId, Key, Patches, RunId, Selection, Step, Unit, Version};
+use retract_text::{AuthorKind, ChangeId, Key, Patches, RunId, Selection, Signature, Step, Unit, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::attribute::{ACCESS, REPLICAS, TITLE};
 use crate::{AuthorWork, DocId, Job, Names, PeerId};
 
 /// Something for the caller to do.
@@ -117,13 +118,35 @@ pub struct Writer {
     pub token: Option<retract_text::TokenId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NewDocument {
     pub title: String,
     pub text: String,
     pub replicas: u8,
     /// Empty: open to the firm.
     pub access: Vec<String>,
+    /// For a document from a file: its first change, made by [`Self::begin`], and those that come in with that. `text` then
+    /// only has to tell the file from others. Their runs are closed here.
+    pub changes: std::sync::Arc<[retract_text::Change]>,
+}
+
+impl NewDocument {
+    /// Lets `create` have the signature and the attributes of the first change. Nothing in those depends on when or where
+    /// it is made. The run's end records the time.
+    pub fn begin<T>(&self, doc: DocId, writer: &Writer, create: impl FnOnce(&Signature, &[(&str, &str)]) -> T) -> T {
+        let signature = Signature {
+            author: writer.author.clone(),
+            kind: writer.kind,
+            label: "Import".to_owned(),
+            origin: String::new(),
+            time_ms: 0,
+            nonce: doc.scrambled(),
+            automatic: false,
+            token: None,
+        };
+        let (replicas, access) = (self.replicas.to_string(), self.access.join("\n"));
+        create(&signature, &[(ACCESS, &*access), (REPLICAS, &replicas), (TITLE, &self.title)])
+    }
 }
 
 /// A revert's selection, as a client names it.

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_text::{AuthorKind, Key, Signature};
+use retract_text::{AuthorKind, Key};
 
 use crate::catalog::pins_of;
 use crate::catch_up::{CatchUp, Poll};
@@ -307,25 +307,16 @@ impl Node {
         if !(MIN_REPLICAS..=MAX_REPLICAS).contains(&new.replicas.into()) {
             return Err(Error::Refused("a document has 3 to 7 replicas"));
         }
-        // Nothing in the first change depends on when or where it is made. The run's end records the time.
-        let signature = Signature {
-            author: writer.author.clone(),
-            kind: writer.kind,
-            label: "Import".to_owned(),
-            origin: String::new(),
-            time_ms: 0,
-            nonce: doc.scrambled(),
-            automatic: false,
-            token: None,
-        };
-        let (replicas, access) = (new.replicas.to_string(), new.access.join("\n"));
-        let attributes =
-            [(attribute::ACCESS, &*access), (attribute::REPLICAS, &replicas), (attribute::TITLE, &new.title)];
         let document = &mut self.loaded_mut(doc).ok_or(Error::NotOpen)?.document;
-        let first = document.create(&signature, &new.text, &attributes, key)?;
+        let (first, rest) = match new.changes.split_first() {
+            Some((first, rest)) => (document.take_over(first.clone(), key)?, rest),
+            None => {
+                (new.begin(doc, writer, |by, attributes| document.create(by, &new.text, attributes, key))?, &[][..])
+            }
+        };
         let (run, fresh) = (first.id.run, first.change.is_some());
         self.with(doc, |replica, cx| {
-            replica.publish_import(cx, first, key.is_some());
+            replica.publish_import(cx, (first, rest), key.is_some());
             match (fresh, poll.waiting, poll.unreachable.is_empty()) {
                 (false, ..) => {}
                 // An earlier try may have been edited for years, so this copy is as good as an old disk's.
@@ -340,6 +331,11 @@ impl Node {
         });
         let now = self.now;
         let was_open = self.document(doc)?.run(run).is_some_and(|run| run.closed_ms.is_none());
+        for opening in rest.iter().map(|change| change.id()).filter(|id| id.seq == 0) {
+            if self.document(doc)?.check_open(opening.run).is_ok() {
+                self.write_after(doc, |document| document.close_run(opening.run, now.unix_ms));
+            }
+        }
         let closed = self.write(now, doc, |document| document.close_run(run, now.unix_ms))?;
         let is_record = new.access.iter().any(|name| name == attribute::RECORD);
         // No peer can be sure that the token is not revoked already, so every document names it.

@@ -13,7 +13,7 @@ use crate::{DocId, NewDocument, Node};
 impl DocId {
     /// The document with this content, among those of the key that `self` [stands for](Self::for_key).
     pub fn with_content(self, content: &NewDocument, kind: AuthorKind) -> Self {
-        let NewDocument { title, text, replicas, access } = content;
+        let NewDocument { title, text, replicas, access, .. } = content;
         let mut hasher = blake3::Hasher::new_derive_key("retract document for content");
         hasher.update(&self.0).update(&[*replicas]);
         for part in [title, text].into_iter().chain(access) {

@@ -189,6 +189,7 @@ impl Document {
         2 * self.present.memory_bytes()
             + self.pool.memory_bytes()
             + 2 * history.chars
+            + history.attachment().map_or(0, |[file, map]| file.len() + map.len())
             + history.graph.memory_bytes()
             + 40 * history.keys.len()
             + 800 * history.chains.len()

@@ -71,7 +71,8 @@ impl Document {
                 }
             }
         }
-        let (verbatim, mut patches) = ((resolver.irregular || fields.unknown).then(|| change.bytes()), Patches::new());
+        let (verbatim, mut patches) =
+            ((resolver.irregular || fields.are_opaque()).then(|| change.bytes()), Patches::new());
         if let Place::Opens(opening) = header.place {
             self.history.add_run(id.run, opening);
         }

@@ -78,14 +78,14 @@ impl Document {
 }
 
 /// What one of two versions has and the other lacks.
-struct Between {
+pub(crate) struct Between {
     ops: Vec<Ops>,
     /// Each revert, undo or settlement among them, with the edits that it is about.
     steps: Vec<(RunIx, OpSet)>,
 }
 
 impl Between {
-    fn new(history: &crate::history::History, one: &Cuts, other: &Cuts) -> Self {
+    pub fn new(history: &crate::history::History, one: &Cuts, other: &Cuts) -> Self {
         let differing = |cut: &Op| {
             let ends = [one, other].map(|cuts| cut_of(cuts, cut.chain).min(history.chain(cut.chain).next_seq));
             Ops { chain: cut.chain, start: ends[0].min(ends[1]), end: ends[0].max(ends[1]) }
@@ -101,7 +101,7 @@ impl Between {
     }
 
     /// The moves that may differ, each with where its text is.
-    fn moves(&self, view: View) -> Vec<(Op, Range<u32>)> {
+    pub fn moves(&self, view: View) -> Vec<(Op, Range<u32>)> {
         let all = Ops::normalize(self.ops.iter().chain(self.steps.iter().flat_map(|it| &it.1.ops)).copied());
         let moves = all.into_iter().flat_map(|ops| view.moves_of(ops));
         let placed =
@@ -110,7 +110,7 @@ impl Between {
     }
 
     /// The runs by which an operation is in effect in one of the versions only.
-    fn causes(&self, view: View, op: Op, standings: [Standing; 2]) -> Vec<RunIx> {
+    pub fn causes(&self, view: View, op: Op, standings: [Standing; 2]) -> Vec<RunIx> {
         match standings {
             [Standing::InEffect, Standing::InEffect] => Vec::new(),
             [Standing::InEffect, Standing::Reverted] | [Standing::Reverted, Standing::InEffect] => {

@@ -14,7 +14,7 @@ pub enum Error {
     Strict,
     #[error("this is not a Word document (.docx)")]
     NotWord,
-    #[error("the file is damaged: {0}")]
+    #[error("the Word file is damaged: {0}")]
     Damaged(String),
 }
 

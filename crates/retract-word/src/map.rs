@@ -325,19 +325,23 @@ pub(crate) struct Level {
 
 impl Map {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT]).expect("a vector takes any bytes")
+        postcard::to_extend(self, vec![FORMAT, self.has_locks().into()]).expect("a vector takes any bytes")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
         let damaged = |fault: &dyn std::fmt::Display| Error::in_part("its source map", fault);
-        let [FORMAT, rest @ ..] = bytes else { return Err(damaged(&"a later release wrote it")) };
+        let [FORMAT, _, rest @ ..] = bytes else { return Err(damaged(&"a later release wrote it")) };
         let map: Self = postcard::from_bytes(rest).map_err(|error| damaged(&error))?;
         let is_tree = (0..).zip(&map.frames).all(|(index, frame)| frame.parent.is_none_or(|parent| parent < index));
         if is_tree && !map.paragraphs.is_empty() { Ok(map) } else { Err(damaged(&"it is no document")) }
     }
 
-    /// Whether some text cannot be edited.
-    pub fn has_locks(&self) -> bool {
+    /// Whether some text of an encoded map cannot be edited. Constant time.
+    pub fn encodes_locks(bytes: &[u8]) -> bool {
+        !bytes.starts_with(&[FORMAT, 0])
+    }
+
+    pub(crate) fn has_locks(&self) -> bool {
         self.frames.iter().any(|frame| matches!(&frame.kind, FrameKind::Control(control) if control.is_locked))
     }
 

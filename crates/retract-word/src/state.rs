@@ -5,7 +5,7 @@ pub const OBJECT: char = '\u{fffc}';
 pub const LINE_BREAK: char = '\u{2028}';
 
 /// What some characters are to the file. Each names an atom of its [`crate::Map`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Source {
     /// They are the file's own, from this one on.
     Own(u32),

@@ -1,13 +1,14 @@
 """The calls that concern the whole cluster."""
 
+import base64
 import os
 from collections.abc import Iterator, Sequence
 from datetime import datetime
-from typing import Literal
+from typing import Any, Literal
 
 from .decoding import decode
 from .document import Document
-from .replies import DocSummary, Sweep
+from .replies import DocCreated, DocSummary, Sweep
 from .transport import Transport
 
 
@@ -52,6 +53,22 @@ class Client:
         """Makes a document, restricted to `authors` if they are given. The same `key` gives the same document."""
         reply = self._transport.write(["docs"], key, title=title, text=text, replicas=replicas, authors=authors)
         return Document(self._transport, reply["id"], reply["version"] if reply["saved"] else None)
+
+    def import_word(
+        self,
+        title: str,
+        docx: bytes,
+        *,
+        sender: str | None = None,
+        replicas: int | None = None,
+        authors: list[str] | None = None,
+        key: str | None = None,
+    ) -> tuple[Document, DocCreated]:
+        """Makes a document of a Word file. The reply has the runs of its tracked changes, and any warnings."""
+        file: dict[str, Any] = {"docx": base64.b64encode(docx).decode(), "from": sender}
+        reply = self._transport.write(["docs"], key, title=title, replicas=replicas, authors=authors, **file)
+        created = decode(DocCreated, reply)
+        return Document(self._transport, created.id, created.version if created.saved else None), created
 
     def document(self, id: str) -> Document:
         return Document(self._transport, id, None)

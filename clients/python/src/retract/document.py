@@ -1,5 +1,6 @@
 """The calls that concern one document."""
 
+import base64
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import datetime
@@ -80,16 +81,51 @@ class Document:
             self._written = reply.get("version", self._written)
         return reply
 
-    def read(self, at: str | None = None) -> replies.Doc:
+    def read(self, at: str | None = None, *, view: replies.View | None = None) -> replies.Doc:
         """The present text, or that at a version, a change, `name:NAME`, `time:TIME` or `original`."""
-        return decode(replies.Doc, self._get(at=at))
+        return decode(replies.Doc, self._get(at=at, view=view))
 
     def outline(self) -> replies.Outline:
         return decode(replies.Outline, self._get("outline"))
 
-    def clause(self, name: str) -> replies.ClauseText:
+    def clause(self, name: str, *, view: replies.View | None = None) -> replies.ClauseText:
         """One clause, by its number or title."""
-        return decode(replies.ClauseText, self._get("clauses", name))
+        return decode(replies.ClauseText, self._get("clauses", name, view=view))
+
+    def paragraphs(
+        self, at: str | None = None, *, start: int | None = None, end: int | None = None
+    ) -> replies.Paragraphs:
+        """Each line with its number, style, cell, format and objects."""
+        return decode(replies.Paragraphs, self._get("paragraphs", at=at, start=start, end=end))
+
+    def export_word(
+        self,
+        *,
+        at: str | None = None,
+        since: str | None = None,
+        to: str | None = None,
+        comments: bool = True,
+        dry_run: bool = False,
+    ) -> tuple[bytes, replies.Exported]:
+        """A Word file, and the reply with its warnings. `since` makes it a redline, and `to` names the version `sent`."""
+        shared = "shared" if comments else "none"
+        reply = self._past("exports", at=at, since=since, to=to, comments=shared, dry_run=dry_run)
+        return base64.b64decode(reply.pop("docx", "")), decode(replies.Exported, reply)
+
+    def import_reply(
+        self, docx: bytes, sender: str, *, base: str | None = None, dry_run: bool = False
+    ) -> replies.Imported:
+        """Takes in a Word file that has come back, as runs on the version that was sent in it, or on `base`."""
+        file = {"docx": base64.b64encode(docx).decode(), "from": sender}
+        return decode(replies.Imported, self._past("imports", base=base, dry_run=dry_run, **file))
+
+    def _past(self, call: str, **body: Any) -> Json:
+        """A write whose reply names an older version, which may lack this handle's writes."""
+        with self._explaining():
+            reply = self._transport.write(["docs", self.id, call], after=self._written, **body)
+        if reply["saved"]:
+            self._written = reply.get("after", self._written)
+        return reply
 
     def search(self, phrase: str, limit: int | None = None) -> replies.Matches:
         return decode(replies.Matches, self._get("search", q=phrase, limit=limit))

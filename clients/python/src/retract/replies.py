@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from typing import Literal
 
 AccessAction = Literal["restrict", "amend", "open"] | str
-AuthorKind = Literal["person", "agent", "admin"] | str
+Align = Literal["left", "center", "right", "justify"] | str
+AuthorKind = Literal["person", "agent", "admin", "outside"] | str
 Choice = Literal["exact", "keep", "original"] | str
 Code = (
     Literal[
@@ -23,7 +24,10 @@ Code = (
         "missing_changes",
         "key_reused",
         "conflict",
+        "read_only",
+        "unknown_base",
         "too_large",
+        "unsupported_file",
         "rate_limited",
         "catching_up",
         "cut_off",
@@ -32,8 +36,34 @@ Code = (
     ]
     | str
 )
+DocFormat = Literal["text", "docx"] | str
+Element = (
+    Literal[
+        "field",
+        "contents",
+        "image",
+        "text_box",
+        "equation",
+        "page_break",
+        "footnote",
+        "endnote",
+        "note_number",
+        "symbol",
+        "other",
+        "row",
+        "table",
+        "cell",
+        "note",
+        "header",
+        "footer",
+        "hidden_text",
+        "format",
+    ]
+    | str
+)
 KeptKind = Literal["not_restored", "already_removed", "not_removed", "stranded"] | str
 NotReady = Literal["joining", "cut_off", "disk_failed", "draining", "left", "twin", "outdated", "stopping"] | str
+Part = Literal["body", "footnote", "endnote", "header", "footer"] | str
 PeerDoubt = Literal["joining", "alone", "reading_disk", "counting_copies", "other_roster"] | str
 Review = Literal["accepted", "taken_back", "open"] | str
 Settlement = Literal["leave", "remove", "restore", "keep"] | str
@@ -41,6 +71,25 @@ Sickness = Literal["cut_off", "busy_processor", "slow_disk", "bad_link"] | str
 Stake = Literal["number", "negation", "sentence", "words", "form"] | str
 State = Literal["reverted", "restored"] | str
 SweptState = Literal["pending", "reverted", "restored", "failed"] | str
+Unsupported = Literal["doc", "encrypted", "macros", "strict", "not_word", "damaged"] | str
+View = Literal["numbered", "markdown"] | str
+WarningKind = (
+    Literal[
+        "unreviewed_run",
+        "unsettled_place",
+        "out_of_touch",
+        "unsent_base",
+        "hidden_text",
+        "stale_reference",
+        "broken_reference",
+        "typed_reference",
+        "stale_contents",
+        "accepted_changes",
+        "not_applied",
+        "unread_content",
+    ]
+    | str
+)
 Why = (
     Literal[
         "unread",
@@ -90,6 +139,7 @@ class Writer:
     run: str
     author: str
     kind: AuthorKind
+    outside: str | None
 
 
 @dataclass(frozen=True)
@@ -141,6 +191,7 @@ class ClauseText:
     version: str
     clause: Clause
     text: str
+    view: View | None
 
 
 @dataclass(frozen=True)
@@ -226,6 +277,7 @@ class Comment:
     text: str
     created_ms: int
     shared: bool
+    outside: str | None
 
 
 @dataclass(frozen=True)
@@ -242,6 +294,7 @@ class Thread:
     len: int
     quote: str
     replies: list[Comment]
+    outside: str | None
 
 
 @dataclass(frozen=True)
@@ -279,6 +332,51 @@ class Doc:
     replicas: list[Replica]
     authors: list[str] | None
     lost_changes: bool
+    format: DocFormat
+    view: View | None
+
+
+@dataclass(frozen=True)
+class Signed:
+    """Who made a revert or an undo, when and why."""
+
+    revert: str
+    author: str
+    kind: AuthorKind
+    reason: str
+    time_ms: int
+
+
+@dataclass(frozen=True)
+class RunInfo:
+    run: str
+    author: str
+    kind: AuthorKind
+    untracked: bool
+    label: str
+    first: str | None
+    last: str | None
+    edits: int
+    inserted: int
+    deleted: int
+    open: bool
+    reverted: bool
+    reverted_by: list[Signed]
+    review: Review
+    automatic: bool
+    started_ms: int
+    closed_ms: int | None
+    outside: str | None
+
+
+@dataclass(frozen=True)
+class FileWarning:
+    """Something to know before relying on a file. It stops nothing."""
+
+    kind: WarningKind
+    message: str
+    at: int | None
+    run: str | None
 
 
 @dataclass(frozen=True)
@@ -287,6 +385,8 @@ class DocCreated:
     version: str
     saved: bool
     replicas: list[Replica]
+    runs: list[RunInfo]
+    warnings: list[FileWarning]
     chars: int | None
     title: str | None
 
@@ -317,17 +417,6 @@ class Draining:
 
 
 @dataclass(frozen=True)
-class Signed:
-    """Who made a revert or an undo, when and why."""
-
-    revert: str
-    author: str
-    kind: AuthorKind
-    reason: str
-    time_ms: int
-
-
-@dataclass(frozen=True)
 class EditReply:
     change: str
     run: str
@@ -350,6 +439,16 @@ class Effect:
 
 
 @dataclass(frozen=True)
+class NamedVersion:
+    name: str
+    version: str
+    author: str
+    created_ms: int
+    to: str | None
+    from_: str | None
+
+
+@dataclass(frozen=True)
 class Excerpt:
     """A stretch of a document, with a few words on each side."""
 
@@ -364,9 +463,11 @@ class Excerpt:
 class Failure:
     code: Code
     message: str
+    candidates: list[NamedVersion]
     edit: int | None
     passages: list[Excerpt]
     pending: bool
+    reason: Unsupported | None
     related: list[str]
     retry_after_ms: int | None
     reverted_by: Signed | None
@@ -382,10 +483,43 @@ class ErrorReply:
 
 
 @dataclass(frozen=True)
+class Exported:
+    version: str
+    since: str | None
+    warnings: list[FileWarning]
+    saved: bool
+    after: str | None
+    docx: str | None
+
+
+@dataclass(frozen=True)
 class Health:
     ready: bool
     peers: int
     reason: NotReady | None
+
+
+@dataclass(frozen=True)
+class NotApplied:
+    """A change of theirs that no edit of the text can say. An internal comment marks its place."""
+
+    kind: Element
+    text: str
+    at: int
+
+
+@dataclass(frozen=True)
+class Imported:
+    base: str
+    version: str
+    runs: list[RunInfo]
+    comments: int
+    not_applied: list[NotApplied]
+    repeated: bool
+    warnings: list[FileWarning]
+    saved: bool
+    after: str | None
+    hunks: list[Hunk]
 
 
 @dataclass(frozen=True)
@@ -425,6 +559,69 @@ class Outline:
 
 
 @dataclass(frozen=True)
+class Cell:
+    """The innermost cell around a line. All count from 0, and tables in the order in which they begin."""
+
+    table: int
+    row: int
+    column: int
+    span: int
+
+
+@dataclass(frozen=True)
+class Format:
+    at: int
+    len: int
+    bold: bool
+    italic: bool
+    underline: bool
+    hidden: bool
+    struck: bool
+
+
+@dataclass(frozen=True)
+class Embedded:
+    """An object: what one U+FFFC in the text stands for."""
+
+    at: int
+    kind: Element
+    shown: str
+
+
+@dataclass(frozen=True)
+class Extent:
+    at: int
+    len: int
+
+
+@dataclass(frozen=True)
+class Paragraph:
+    """One line of the text."""
+
+    at: int
+    len: int
+    number: str | None
+    style: str | None
+    level: int | None
+    heading: int | None
+    part: Part
+    cell: Cell | None
+    flow: int
+    indent: int
+    first_line: int
+    align: Align
+    formats: list[Format]
+    objects: list[Embedded]
+    locked: list[Extent]
+
+
+@dataclass(frozen=True)
+class Paragraphs:
+    version: str
+    paragraphs: list[Paragraph]
+
+
+@dataclass(frozen=True)
 class Pins:
     """The documents that the answering peer keeps a copy of, to work on offline."""
 
@@ -435,12 +632,6 @@ class Pins:
 class Responsible:
     author: str
     change: str
-
-
-@dataclass(frozen=True)
-class Extent:
-    at: int
-    len: int
 
 
 @dataclass(frozen=True)
@@ -555,26 +746,6 @@ class Receipt:
 
     version: str
     saved: bool
-
-
-@dataclass(frozen=True)
-class RunInfo:
-    run: str
-    author: str
-    kind: AuthorKind
-    label: str
-    first: str | None
-    last: str | None
-    edits: int
-    inserted: int
-    deleted: int
-    open: bool
-    reverted: bool
-    reverted_by: list[Signed]
-    review: Review
-    automatic: bool
-    started_ms: int
-    closed_ms: int | None
 
 
 @dataclass(frozen=True)
@@ -798,16 +969,6 @@ class Sweep:
 @dataclass(frozen=True)
 class TokenChecked:
     revoked: bool
-
-
-@dataclass(frozen=True)
-class NamedVersion:
-    name: str
-    version: str
-    author: str
-    created_ms: int
-    to: str | None
-    from_: str | None
 
 
 @dataclass(frozen=True)

@@ -20,6 +20,7 @@ pub fn calls(cluster: &Cluster, doc: &str) -> Vec<(String, String, Value)> {
         "drain": {"machine": "m0"}, "acceptLoss": {"doc": id}, "revoke": {"author": "drafter"},
         "addComment": {"text": "?", "find": "England"}, "addReply": {"text": "?"}, "resolveThread": {"resolved": true},
         "shareComment": {"shared": true}, "acceptRun": {"previewed": change}, "nameVersion": {"name": "V"},
+        "exportDoc": {"to": "Acme"}, "importReply": {"docx": "", "from": "Acme"},
     });
     let names = [
         ("doc", id),

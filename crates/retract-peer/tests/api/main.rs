@@ -14,5 +14,6 @@ mod sharing;
 mod spec;
 mod support;
 mod sweeps;
+mod word;
 mod wording;
 mod writes;

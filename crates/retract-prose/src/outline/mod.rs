@@ -47,6 +47,8 @@ pub struct Clause {
     /// From the start of its first line to the end of its last sub-clause, without the blank space after that.
     pub span: Span,
     pub(crate) next: Next,
+    /// It is a Word document's, so its number may not be in the text.
+    pub(crate) is_word: bool,
 }
 
 /// What a clause's list has of the number after its own.
@@ -169,7 +171,16 @@ impl<'a, 'b> Builder<'a, 'b> {
         }
         let gathers = marker.is_none_or(|(marker, _)| marker.is_division());
         self.open.push(Open { clause: self.clauses.len(), line, reading, item });
-        self.clauses.push(Clause { name: String::new(), number, title, depth, gathers, span, next: Next::None });
+        self.clauses.push(Clause {
+            name: String::new(),
+            number,
+            title,
+            depth,
+            gathers,
+            span,
+            next: Next::None,
+            is_word: false,
+        });
         (self.end, self.prose_end) = (line.bytes.end, line.bytes.end);
     }
 

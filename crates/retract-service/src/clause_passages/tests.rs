@@ -39,7 +39,7 @@ fn rewritten(old: &str, new: &str) -> Result<(Document, RunId)> {
     document.create(&by(AuthorKind::Person, 1), old, &[], None)?;
     let run = document.open_run(&by(AuthorKind::Agent, 2), None)?.id.run;
     let edits = [Edit::Rewrite(Rewrite { text: new.into(), ..Default::default() })];
-    let resolved = Resolver::new(old.into(), unit).go_on(&edits, usize::MAX)?.resolved;
+    let resolved = Resolver::new(old.to_owned(), unit).go_on(&edits, usize::MAX)?.resolved;
     document.edit(&retract_text::Edit { run, base: None, steps: &resolved.steps(), unit, key: None })?;
     assert_eq!(document.text(), new);
     Ok((document, run))
@@ -73,7 +73,7 @@ fn without(document: &Document, run: RunId, ids: Vec<String>) -> Result<String> 
 fn taken_back(old: &str, new: &str, clause: &str) -> Result<Outcome> {
     let (document, run) = rewritten(old, new)?;
     let found =
-        InClause::find(&Outlined::new(String::new(), new.into()), document.passages(run)?, clause, Unit::Scalar)?;
+        InClause::find(&Outlined::new(String::new(), new.to_owned()), document.passages(run)?, clause, Unit::Scalar)?;
     let error = match found.unseen(String::new()) {
         Ok(ids) => return Ok(Outcome::Taken(without(&document, run, ids)?)),
         Err(failure) => failure.0,

@@ -42,8 +42,11 @@ fn contract() -> (Document, RunId, RunId) {
         document.edit(&Edit { run, base: None, steps: &steps, unit: Unit::Scalar, key: None }).unwrap();
     }
     let AnchorRange { start, end } = document.anchor_range(4..9);
-    let note =
-        to_value(&Note { text: "Who?".into(), shared: false, anchors: Some([start, end].map(|it| it.to_string())) });
+    let note = to_value(&Note {
+        text: "Who?".into(),
+        anchors: Some([start, end].map(|it| it.to_string())),
+        ..Note::default()
+    });
     let thread = document.set_attributes(&[(THREADS, &note)], &by("ada", AuthorKind::Person, 2), None).unwrap().id.run;
     (document, thread, run)
 }
@@ -76,7 +79,7 @@ fn of_racing_writes_the_most_careful_counts() {
                 26..38 => Act::Share(yes),
                 _ => Act::Accept(rng.bool().then_some(passage), yes),
             };
-            let reply = to_value(&Note { text: "Us.".into(), shared: false, anchors: None });
+            let reply = to_value(&Note { text: "Us.".into(), ..Note::default() });
             let mut set = |part, value| document.set_attributes(&[(&attribute(name, part), value)], &signature, None);
             match act {
                 Act::Reply => set(REPLY, &reply),

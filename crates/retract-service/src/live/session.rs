@@ -75,6 +75,7 @@ impl Session {
                 let hunks = since.and_then(|since| document.hunks_since(&since).ok());
                 let version = document.version();
                 let welcome = Welcome {
+                    format: views::format(document),
                     version: version.to_string(),
                     text: (hunks.is_none() && !hello.write_only).then(|| handle.api.texts.present(doc, document)),
                     patches: lines::patches(hunks.unwrap_or_default(), unit),

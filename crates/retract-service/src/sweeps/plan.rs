@@ -141,7 +141,7 @@ impl Plan {
     ) -> Result<Result<(), retract_sync::Error>> {
         // Servers take a document from a laptop only if its owner is listed.
         let (replicas, access) = (MIN_REPLICAS as u8, vec![attribute::RECORD.to_owned(), caller.author().to_owned()]);
-        let content = NewDocument { title: String::new(), text: String::new(), replicas, access };
+        let content = NewDocument { title: String::new(), text: String::new(), replicas, access, ..Default::default() };
         let create = Need::Create { doc: self.record(), content, writer: caller.writer(), key };
         Ok(api.core.request_as(&caller.0, create, wait, false).await?.map(drop))
     }

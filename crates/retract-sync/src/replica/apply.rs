@@ -48,8 +48,9 @@ impl Replica {
         written.id
     }
 
-    /// The first list of holders shares the import's push, since that is what seats those who are to confirm it.
-    pub fn publish_import(&mut self, cx: &mut Context, import: Written, is_keyed: bool) {
+    /// The first list of holders shares the import's push, since that is what seats those who are to confirm it. So does
+    /// the `rest` of what came from its file, so that no replica shows a part of that.
+    pub fn publish_import(&mut self, cx: &mut Context, (import, rest): (Written, &[Change]), is_keyed: bool) {
         let (before, mut changes, mut intake) = (cx.clock.last(), Vec::new(), Intake::default());
         self.in_one_append(cx, |replica, cx| {
             let mut next = Some(import);
@@ -58,6 +59,15 @@ impl Replica {
                 intake.freed.extend(replica.record(cx, &change, patches, Some(cx.me)));
                 next = changes.is_empty().then(|| replica.draft_first_list(cx, is_keyed)).flatten();
                 changes.push(change);
+            }
+            for change in rest {
+                let Some(Ok(Received::Applied(patches))) = replica.loaded_mut().map(|it| it.document.receive(change))
+                else {
+                    continue;
+                };
+                cx.counters.changes_written += 1;
+                intake.freed.extend(replica.record(cx, change, patches, Some(cx.me)));
+                changes.push(change.clone());
             }
         });
         self.push(cx, &changes, before);

@@ -315,7 +315,13 @@ fn with_a_machine_dead_every_document_works_and_names_it_only_if_it_was_a_home()
 fn a_document_of_five_homes_opens_once_two_are_back() {
     let mut cluster = Cluster::of(&FIVE);
     let (doc, writer) = (cluster.node("ada").new_doc_id(), crate::cluster::writer("clerk"));
-    let content = NewDocument { title: "Terms".into(), text: "Old".into(), replicas: 5, access: Vec::new() };
+    let content = NewDocument {
+        title: "Terms".into(),
+        text: "Old".into(),
+        replicas: 5,
+        access: Vec::new(),
+        ..Default::default()
+    };
     cluster.written("ada", Need::Create { doc, content, writer, key: None }, 1_000).unwrap();
     cluster.pass(3_000);
     FIVE.into_iter().for_each(|name| cluster.power_off(name));
@@ -575,7 +581,13 @@ fn in_a_large_cluster_new_homes_name_the_former_ones_that_are_silent() {
     let mut cluster = Cluster::of(&old);
     let create = |cluster: &mut Cluster| {
         let doc = cluster.node("ada").new_doc_id();
-        let content = NewDocument { title: "Terms".into(), text: "Old".into(), replicas: 7, access: Vec::new() };
+        let content = NewDocument {
+            title: "Terms".into(),
+            text: "Old".into(),
+            replicas: 7,
+            access: Vec::new(),
+            ..Default::default()
+        };
         cluster
             .written("ada", Need::Create { doc, content, writer: crate::cluster::writer("clerk"), key: None }, 0)
             .unwrap();

@@ -69,7 +69,8 @@ fn check_proof(proof: &str) -> Option<Grant> {
 }
 
 pub fn creation(doc: DocId, text: &str, key: Option<Key>) -> Need {
-    let content = NewDocument { title: "Terms".into(), text: text.into(), replicas: 3, access: Vec::new() };
+    let content =
+        NewDocument { title: "Terms".into(), text: text.into(), replicas: 3, access: Vec::new(), ..Default::default() };
     Need::Create { doc, content, writer: writer("clerk"), key }
 }
 

@@ -199,7 +199,8 @@ fn a_laptop_saves_a_new_document_while_two_machines_are_down() {
     ["fay", "gus"].into_iter().for_each(|name| cluster.power_off(name));
     cluster.pass(8_000);
     let doc = cluster.node("laptop").new_doc_id();
-    let content = NewDocument { title: "New".into(), text: "New.".into(), replicas: 3, access: Vec::new() };
+    let content =
+        NewDocument { title: "New".into(), text: "New.".into(), replicas: 3, access: Vec::new(), ..Default::default() };
     let change = cluster.written("laptop", Need::Create { doc, content, writer: writer("lou"), key: None }, 0).unwrap();
     assert!(cluster.is_saved("laptop", doc, change));
 }

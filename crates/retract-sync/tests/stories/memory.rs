@@ -150,7 +150,13 @@ fn heal_a_large_document(memory_budget_bytes: usize) -> u64 {
     let tuning = Tuning { memory_budget_bytes, merge_operations: 10, ..Tuning::default() };
     let mut cluster = Cluster::tuned(&names, tuning);
     let doc = cluster.node("ada").new_doc_id();
-    let content = NewDocument { title: "Long".into(), text: "x".repeat(1 << 20), replicas: 7, access: Vec::new() };
+    let content = NewDocument {
+        title: "Long".into(),
+        text: "x".repeat(1 << 20),
+        replicas: 7,
+        access: Vec::new(),
+        ..Default::default()
+    };
     cluster.written("ada", Need::Create { doc, content, writer: writer("clerk"), key: None }, 1_000).unwrap();
     cluster.pass(5_000);
     for name in names {

@@ -75,7 +75,13 @@ fn outrun() -> (Cluster, Vec<DocId>) {
     let mut cluster = Cluster::of(&old);
     let docs = Vec::from_iter((0..30).map(|_| cluster.node("ada").new_doc_id()));
     for &doc in &docs {
-        let content = NewDocument { title: "Terms".into(), text: "Old".into(), replicas: 7, access: Vec::new() };
+        let content = NewDocument {
+            title: "Terms".into(),
+            text: "Old".into(),
+            replicas: 7,
+            access: Vec::new(),
+            ..Default::default()
+        };
         cluster.written("ada", Need::Create { doc, content, writer: writer("clerk"), key: None }, 0).unwrap();
     }
     cluster.pass(3_000);

@@ -251,7 +251,13 @@ fn creations_with_one_key_and_different_texts_are_refused_or_kept_apart() {
     let names = ["ada", "ben", "cyd", "dan", "eve"];
     let mut cluster = Cluster::of(&names);
     let create = |key: &str, text: &str| {
-        let content = NewDocument { title: "Terms".into(), text: text.into(), replicas: 3, access: Vec::new() };
+        let content = NewDocument {
+            title: "Terms".into(),
+            text: text.into(),
+            replicas: 3,
+            access: Vec::new(),
+            ..Default::default()
+        };
         let doc = DocId::for_key("clerk", key).with_content(&content, retract_text::AuthorKind::Person);
         let key = Some(Key::new("clerk", key, text.as_bytes()));
         (doc, Need::Create { doc, content, writer: writer("clerk"), key })

@@ -1,9 +1,11 @@
 //! The one canonical encoding of a change. docs/change-format.md gives the layout.
 
+mod attachment;
 mod label;
 mod opening;
 mod operation;
 
+pub(crate) use attachment::attachment_in;
 pub use label::Label;
 pub(crate) use opening::{Opening, RULES, Role, WORD_RULES};
 pub(crate) use operation::{Ref, RefSpan, WireEffect, WireOp, WireTarget};
@@ -182,12 +184,19 @@ impl Header {
 #[derive(Default)]
 pub(crate) struct Fields {
     pub key: Option<Key>,
+    /// The length of a file and of its map, each with how many bytes follow it.
+    pub attachment: [Option<[u32; 2]>; 2],
     /// Some are unknown here, and whether the change cannot be applied without one of those.
     pub unknown: bool,
     pub needs_upgrade: bool,
 }
 
 impl Fields {
+    /// Whether they hold more than the history keeps apart from a change's bytes.
+    pub fn are_opaque(&self) -> bool {
+        self.unknown || self.attachment != [None; 2]
+    }
+
     fn read(reader: &mut Reader, format: u8) -> Result<Self, Error> {
         let key = |from: &mut Reader| Ok::<_, Error>(Some(Key { name: from.array()?, content: from.array()? }));
         if format == 1 {
@@ -201,6 +210,9 @@ impl Fields {
             }
             match head {
                 KEY_FIELD => fields.key = key(&mut body)?,
+                _ if let Some(part) = attachment::HEADS.iter().position(|&known| known == head) => {
+                    fields.attachment[part] = Some([body.len() as u32, reader.len() as u32])
+                }
                 _ => (fields.unknown, fields.needs_upgrade) = (true, fields.needs_upgrade || head & 1 != 0),
             }
         }

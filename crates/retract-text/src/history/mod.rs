@@ -106,8 +106,8 @@ pub(crate) struct History {
     pub reverts_noted: usize,
     pub reconciling: crate::rules::Reconciling,
     /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
-    /// parts that a later release wrote.
-    pub verbatim: FxHashMap<Lv, Box<[u8]>>,
+    /// a file or parts that a later release wrote.
+    pub verbatim: FxHashMap<Lv, std::sync::Arc<[u8]>>,
 }
 
 impl History {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use retract_prose::{Clause, clause_at, outline};
+use retract_prose::{Clause, clause_at};
 use rustc_hash::FxHashSet;
 
 use crate::checkout::Watch;
@@ -58,6 +58,7 @@ impl<'a> Clauses<'a> {
             let (passage, at, shift) = (&passages[index], at.chars as usize, added.last().map_or(0, |last| last.1));
             let hidden = if passage.reverted { &passage.written } else { &passage.original };
             let is_gone = is_other_end || (passage.present.trim().is_empty() && !hidden.trim().is_empty());
+            let is_gone = is_gone && retract_prose::can_put_back(present, hidden);
             let words = if is_gone { hidden } else { &passage.present };
             let start = at + shift + words.chars().take_while(|c| c.is_whitespace()).count();
             let span = if words.trim().is_empty() {
@@ -75,7 +76,7 @@ impl<'a> Clauses<'a> {
                 done = at;
             }
         }
-        let full = (!added.is_empty()).then(|| outline(&(full + rest.as_str())));
+        let full = (!added.is_empty()).then(|| retract_prose::outline_with(present, &(full + rest.as_str()), &added));
         let present_names = full.iter().flat_map(|_| present).map(|it| &it.name[..]).collect();
         Self { present, present_names, full, added, spans }
     }

@@ -140,6 +140,7 @@ impl Scene<'_> {
         if let Some(moved) = &self.with_moves(revert) {
             judge_again(moved, &Since::new(self, moved, moved), |mark| mark.why == distance::Why::Numbering);
         }
+        marks.retain(|mark| mark.why != distance::Why::Markup || self.view.history.attachment().is_none());
         let repeated = since.repeated(&marks);
         marks.into_iter().chain(repeated).map(mark).collect()
     }

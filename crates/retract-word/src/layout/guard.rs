@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use super::{Kind, Layout};
+use rustc_hash::FxHashSet;
+
+use super::{Kind, Layout, Line};
 use crate::OBJECT;
 use crate::map::{FrameIx, FrameKind};
 
@@ -29,8 +31,8 @@ struct Class {
 
 type Stretch = (usize, Class);
 
-/// Follows the steps of one edit, each of which sees the text as those before it left it. Offsets are in characters, and
-/// those past the end count as the end.
+/// Follows the steps of one edit, each of which sees the text as those before it left it. Offsets
+/// past the end count as the end.
 pub struct Guard {
     /// Two stacks, whose tops meet at the offset `at`.
     before: Vec<Stretch>,
@@ -38,23 +40,61 @@ pub struct Guard {
     after: Vec<Stretch>,
     /// The flows below this are the body's.
     body_frames: FrameIx,
+    in_utf16: bool,
 }
 
 impl Layout<'_> {
-    pub fn guard(&self) -> Guard {
+    /// Whether it has every object and every row that another version has.
+    pub fn has_all_of(&self, other: &Self) -> bool {
+        let things = |layout: &Self| {
+            let frames = layout.lines.iter().flat_map(|line| line.path.iter().copied());
+            let rows = frames.filter(|&frame| matches!(self.map.frame(frame).kind, FrameKind::Row { .. }));
+            FxHashSet::from_iter(rows.map(Ok).chain(layout.objects.iter().map(|it| Err(it.object.atoms.start))))
+        };
+        things(self).is_superset(&things(other))
+    }
+
+    /// The characters among some tokens of a line that each locked control holds.
+    pub(super) fn locks(&self, line: &Line, tokens: Range<usize>) -> Vec<(Range<u32>, FrameIx)> {
+        let is_locked =
+            |&frame: &FrameIx| matches!(&self.map.frame(frame).kind, FrameKind::Control(it) if it.is_locked);
+        let (whole, mut locks) = (line.path.iter().copied().find(is_locked), Vec::<(Range<u32>, FrameIx)>::new());
+        for token in self.tokens[tokens].iter().take_while(|_| self.has_locks) {
+            let own = || {
+                self.map
+                    .inline_frames(token.atom)
+                    .find(is_locked)
+                    .filter(|_| token.kind != Kind::Beside && !token.is_mark())
+            };
+            match (whole.or_else(own), locks.last_mut()) {
+                (Some(frame), Some((chars, last))) if frame == *last && chars.end >= token.at => {
+                    chars.end = token.at + 1
+                }
+                (lock, _) => locks.extend(lock.map(|frame| (token.at..token.at + 1, frame))),
+            }
+        }
+        locks
+    }
+
+    /// Its offsets count characters, unless they are `in_utf16`.
+    pub fn guard(&self, in_utf16: bool) -> Guard {
         let (map, body_frames) = (self.map, self.map.frames.partition_point(|frame| frame.story == 0) as FrameIx);
-        let mut guard = Guard { before: Vec::new(), at: 0, after: Vec::new(), body_frames };
-        let is_locked = |&frame: &FrameIx| matches!(&map.frame(frame).kind, FrameKind::Control(it) if it.is_locked);
-        let has_locks = map.has_locks();
+        let mut guard = Guard { before: Vec::new(), at: 0, after: Vec::new(), body_frames, in_utf16 };
+        let mut done = 0;
         for line in &self.lines {
-            let (flow, line_lock) = (self.flow_of(line), line.path.iter().copied().find(is_locked));
+            let (flow, locks) = (self.flow_of(line), self.locks(line, line.tokens.clone()));
+            let is_line_locked =
+                locks.last().is_some_and(|(chars, _)| chars.contains(&self.tokens[line.tokens.end - 1].at));
+            let mut locks = locks.iter().peekable();
             for token in &self.tokens[line.tokens.clone()] {
-                let may_be_inside = has_locks && token.kind != Kind::Beside && !token.is_mark();
-                let lock = line_lock.or(may_be_inside.then(|| map.inline_frames(token.atom).find(is_locked)).flatten());
-                let len = ((token.at + 1).min(self.state.chars()) as usize).saturating_sub(guard.at);
+                while locks.next_if(|(chars, _)| chars.end <= token.at).is_some() {}
+                let lock = locks.peek().filter(|(chars, _)| chars.start <= token.at).map(|(_, frame)| *frame);
+                let chars = (token.at + 1).min(self.state.chars()) - done;
+                done += chars;
+                let len = chars as usize + usize::from(in_utf16 && chars > 0 && token.ch.len_utf16() > 1);
                 let object = (token.ch == OBJECT).then(|| map.object(token.atom)).flatten();
                 let is_reference = object.is_some_and(|it| it.kind.is_note());
-                let (is_line_locked, is_mark) = (line_lock.is_some(), token.is_mark());
+                let is_mark = token.is_mark();
                 guard.push((len, Class { flow, lock, is_line_locked, is_mark, is_reference }));
             }
         }
@@ -71,7 +111,10 @@ impl Guard {
         let flow = cut.first().map_or(self.flow(), |(_, class)| class.flow);
         for line in insert.split_inclusive('\n') {
             let marks = usize::from(line.ends_with('\n'));
-            self.push((line.chars().count() - marks, Class { flow, ..Class::default() }));
+            self.push((
+                if self.in_utf16 { line.encode_utf16().count() } else { line.chars().count() } - marks,
+                Class { flow, ..Class::default() },
+            ));
             self.push((marks, Class { flow, is_mark: true, ..Class::default() }));
         }
         self.check_seam()

@@ -75,6 +75,7 @@ pub struct Layout<'a> {
     pub(crate) flows: Vec<Flow>,
     /// The tokens that are an atom or took its place, by that atom.
     by_atom: OnceCell<Vec<(Atom, u32)>>,
+    has_locks: bool,
 }
 
 impl<'a> Layout<'a> {
@@ -98,7 +99,16 @@ impl<'a> Layout<'a> {
             let (tokens, objects) = tokens::of(map, state, results, left_out);
             let mut lines = tokens::lines(map, &tokens);
             placing::place(map, &tokens, &mut lines);
-            Self { map, state, tokens, lines, objects, flows: Vec::new(), by_atom: OnceCell::new() }
+            Self {
+                map,
+                state,
+                tokens,
+                lines,
+                objects,
+                flows: Vec::new(),
+                by_atom: OnceCell::new(),
+                has_locks: map.has_locks(),
+            }
         };
         let mut layout = without(&[]);
         // Word refuses a file with a note on a note or in a header.

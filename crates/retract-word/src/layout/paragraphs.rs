@@ -29,6 +29,8 @@ pub struct Paragraph {
     /// The stretches that are not plain.
     pub formats: Vec<Format>,
     pub objects: Vec<Object>,
+    /// One for each locked control. With the `\n` if that holds the whole line.
+    pub locked: Vec<Range<u32>>,
 }
 
 /// The innermost cell around a line. All count from 0, and tables in the order in which they begin.
@@ -96,6 +98,7 @@ impl Layout<'_> {
             first_line: look.first_line,
             align: look.align,
             objects: objects.map(object).collect(),
+            locked: self.locks(line, tokens.clone()).into_iter().map(|(chars, _)| chars).collect(),
             formats: self.formats(line, tokens),
         }
     }

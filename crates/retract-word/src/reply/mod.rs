@@ -2,6 +2,7 @@
 
 mod changes;
 mod pairing;
+mod result;
 mod side;
 mod words;
 

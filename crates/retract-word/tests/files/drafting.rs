@@ -91,7 +91,7 @@ impl Draft {
     pub fn edit(mut self, rng: &mut fastrand::Rng, count: usize, wild: bool) -> Self {
         for _ in 0..count {
             let (len, state) = (self.chars.len(), self.state());
-            let mut guard = Layout::new(&self.opened.map, &state).guard();
+            let mut guard = Layout::new(&self.opened.map, &state).guard(false);
             let line_start =
                 |at: usize| self.chars[..at].iter().rposition(|(c, ..)| *c == '\n').map_or(0, |end| end + 1);
             let (at, most) = (rng.usize(..=len), [0, 0, 3, 12, 40, 400][rng.usize(..6)]);

@@ -120,7 +120,7 @@ fn the_guard_refuses_joins_across_an_edge_and_locked_text() {
     let body = [p(&(run("1") + &locked + &noted(1))), p("2"), table(&[row(&["aa", "bb"])]), p("3")];
     let draft = Draft::of(&File::new(&body.concat()).part("header1", &p("head")));
     let state = draft.state();
-    let guard = || Layout::new(&draft.opened.map, &state).guard();
+    let guard = || Layout::new(&draft.opened.map, &state).guard(false);
     let replace = |old: &str, new| guard().splice(draft.find(old).start, draft.find(old).len(), new);
     for (old, new) in [("\n2", ""), ("aa\nbb\n", ""), ("aa\n", ""), ("a\nb", "\n"), ("1", "one"), ("\naa\nbb\n", "")] {
         assert_eq!(replace(old, new), Ok(()), "{old:?}");

@@ -35,7 +35,7 @@ impl Action for Comments {
 }
 
 fn comment(it: &api::Comment) {
-    let signed = render::signed(&render::author(&it.author, it.kind), it.created_ms, "");
+    let signed = render::signed(&render::author_or_outside(&it.author, it.kind, &it.outside), it.created_ms, "");
     let shared = if it.shared { paint(NOTICE, " (shared)") } else { String::new() };
     say!("  {}  {signed}{shared}", paint(FAINT, short(&it.comment)));
     terminal::block(&it.text).lines().for_each(|line| say!("      {line}"));

@@ -10,9 +10,9 @@ use anyhow::{Context as _, Result, bail, ensure};
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use retract_client::api;
-use retract_service::files::other_format;
+use retract_service::files::{names_word, other_format};
 
-use super::{Action, Context, DocName, render};
+use super::{Action, Context, DocName, render, word};
 use crate::connect::{all_docs, short};
 use crate::draft::write_whole;
 use crate::terminal::{self, brief, count, line, say};
@@ -36,7 +36,7 @@ pub fn read_file(path: &Path, encoding: Option<String>) -> Result<api::File> {
 
 #[derive(clap::Args)]
 pub struct Import {
-    /// A plain text or Markdown file, or - for standard input
+    /// A Word, Markdown or plain text file, or - for standard input
     file: PathBuf,
     /// The file's encoding, such as windows-1252, unless it starts with a byte-order mark [default: utf-8]
     #[arg(long)]
@@ -50,15 +50,52 @@ pub struct Import {
     /// Restrict it to you and these authors
     #[arg(long, value_name = "AUTHORS", value_delimiter = ',')]
     only: Option<Vec<String>>,
+    /// Who sent this Word file
+    #[arg(long, value_name = "NAME")]
+    from: Option<String>,
+    /// Take it in as their reply to this document, instead of making a new one
+    #[arg(long, value_name = "DOC", requires = "from", conflicts_with_all = ["encoding", "title", "replicas", "only"])]
+    into: Option<String>,
+    /// The version that their reply was made from [default: the one that was sent in this file]
+    #[arg(long, value_name = "VERSION", requires = "into")]
+    base: Option<String>,
+    /// Show what their reply changes, and write nothing
+    #[arg(long, requires = "into")]
+    dry_run: bool,
 }
 
 impl Action for Import {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let (file, title) = (Some(read_file(&self.file, self.encoding)?), self.title.unwrap_or_default());
-        let request = api::CreateDoc { title, file, replicas: self.replicas, authors: self.only, ..Default::default() };
+        let (file, title, from) = (read_file(&self.file, self.encoding)?, self.title.unwrap_or_default(), self.from);
+        if let Some(doc) = self.into {
+            let (doc, _) = context.find(&DocName { doc, stale: false }).await?;
+            let (docx, from, base, dry_run) = (file.data, from.unwrap_or_default(), self.base, self.dry_run);
+            return word::receive(
+                context,
+                &doc,
+                api::ImportRequest { docx, from, base, dry_run, ..Default::default() },
+            )
+            .await;
+        }
+        let request = api::CreateDoc {
+            title,
+            file: Some(file),
+            from,
+            replicas: self.replicas,
+            authors: self.only,
+            ..Default::default()
+        };
         let created = context.client.create(request).await;
         let (_, created) = created.with_context(|| format!("cannot import {}", self.file.display()))?;
-        context.receipt(&created, created.saved, |api::DocCreated { id, title, chars, .. }| {
+        word::warn(&created.warnings);
+        context.receipt(&created, created.saved, |api::DocCreated { id, title, chars, runs, .. }| {
+            for run in runs {
+                say!(
+                    "The changes tracked by {} are run {}",
+                    line(run.outside.as_deref().unwrap_or_default()),
+                    short(&run.run)
+                );
+            }
             say!("Imported “{}” ({}) as {}", line(title), count(*chars, "character"), short(id))
         })
     }
@@ -105,9 +142,9 @@ struct Source {
 }
 
 impl Source {
-    async fn read(self, context: &Context) -> Result<api::Doc> {
+    async fn read(self, context: &Context, view: Option<api::View>) -> Result<api::Doc> {
         let (doc, _) = context.find(&self.doc).await?;
-        let read = doc.read_with(&api::ReadDoc { at: self.at, ..Default::default() }).await?;
+        let read = doc.read_with(&api::ReadDoc { at: self.at, view, ..Default::default() }).await?;
         if read.lost_changes {
             super::render::warn("some of this document's edits were lost to a damaged disk; see `retract status`");
         }
@@ -120,17 +157,22 @@ pub struct Print {
     #[command(flatten)]
     source: Source,
     /// Only this clause, by its number or heading
-    #[arg(long, conflicts_with = "at")]
+    #[arg(long)]
     clause: Option<String>,
+    /// For a Word document, put in its automatic numbers, or also its headings, emphasis and tables
+    #[arg(long, value_parser = ["numbered", "markdown"])]
+    view: Option<String>,
 }
 
 impl Action for Print {
     async fn run(self, context: &Context) -> Result<ExitCode> {
+        let view = self.view.map(|view| if view == "markdown" { api::View::Markdown } else { api::View::Numbered });
         if let Some(clause) = &self.clause {
             let (doc, _) = context.find(&self.source.doc).await?;
-            return context.print(&doc.clause(clause).await?, |clause| say!("{}", terminal::block(&clause.text)));
+            let clause = doc.clause_with(clause, &api::ReadClause { at: self.source.at, view }).await?;
+            return context.print(&clause, |clause| say!("{}", terminal::block(&clause.text)));
         }
-        context.print(&self.source.read(context).await?, |doc| {
+        context.print(&self.source.read(context, view).await?, |doc| {
             let unfinished = std::io::stdout().is_terminal() && !doc.text.ends_with('\n');
             anstream::print!("{}{}", terminal::block(&doc.text), if unfinished { "\n" } else { "" });
         })
@@ -141,37 +183,59 @@ impl Action for Print {
 pub struct Export {
     #[command(flatten)]
     source: Source,
-    /// Where to write it, or - for standard output
+    /// Where to write it, or - for standard output. A name that ends in .docx gets a Word file
     file: PathBuf,
     /// Overwrite the file if it exists
     #[arg(long)]
     force: bool,
+    /// Make the Word file a redline against a version, name:NAME, original, sent or received
+    #[arg(long, value_name = "VERSION")]
+    since: Option<String>,
+    /// Whom the Word file goes to. This version is then named `sent`, and the file is known when it comes back
+    #[arg(long, value_name = "NAME")]
+    to: Option<String>,
+    /// Leave the shared comments out of the Word file too
+    #[arg(long)]
+    no_comments: bool,
 }
 
 impl Action for Export {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        if let Some(ending) = other_format(&self.file) {
-            bail!(
-                "cannot write a .{ending} file: an export is plain text or Markdown, so give it a name that ends in .txt or .md"
-            );
+        let name = self.file.display().to_string();
+        if names_word(&self.file) {
+            ensure!(self.force || !self.file.exists(), "{name} exists; pass --force to overwrite it");
+            let comments = if self.no_comments { api::ExportedComments::None } else { api::ExportedComments::Shared };
+            let request = api::ExportRequest {
+                at: self.source.at,
+                since: self.since,
+                to: self.to,
+                comments,
+                ..Default::default()
+            };
+            return word::send(context, &context.find(&self.source.doc).await?.0, request, (&self.file, self.force))
+                .await;
         }
-        let mut doc = self.source.read(context).await?;
+        let is_for_word = self.since.is_some() || self.to.is_some() || self.no_comments;
+        ensure!(!is_for_word, "--since, --to and --no-comments need a file whose name ends in .docx");
+        if let Some(ending) = other_format(&self.file) {
+            bail!("cannot write a .{ending} file: give it a name that ends in .txt, .md or .docx");
+        }
+        let mut doc = self.source.read(context, None).await?;
         let text = std::mem::take(&mut doc.text);
         if self.file == Path::new("-") {
             ensure!(!std::io::stdout().is_terminal(), "exact bytes could upset the terminal; use `retract print`");
             std::io::stdout().write_all(text.as_bytes())?;
             return Ok(ExitCode::SUCCESS);
         }
-        let name = self.file.display().to_string();
         ensure!(self.force || !self.file.exists(), "{name} exists; pass --force to overwrite it");
-        write_text(&self.file, &text, self.force).with_context(|| format!("cannot write {name}"))?;
+        write_file(&self.file, text.as_bytes(), self.force).with_context(|| format!("cannot write {name}"))?;
         context.print(&doc, |_| say!("Wrote {} to {}", count(text.len(), "byte"), line(&name)))
     }
 }
 
 /// A part of a contract must not pass for the whole, nor cost the file that it was to replace.
-fn write_text(path: &Path, text: &str, replace: bool) -> Result<()> {
-    let fill = |mut file: &File| Ok(file.write_all(text.as_bytes())?);
+pub fn write_file(path: &Path, bytes: &[u8], replace: bool) -> Result<()> {
+    let fill = |mut file: &File| Ok(file.write_all(bytes)?);
     let Ok(old) = path.metadata() else { return write_whole(path, Permissions::from_mode(0o666), replace, fill) };
     // This also refuses a file that is read-only, which a rename would not.
     let opened = File::options().write(true).open(path)?;

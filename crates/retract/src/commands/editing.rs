@@ -81,7 +81,15 @@ async fn write(context: &Context, name: &DocName, label: String, edit: api::Edit
     let (doc, _) = context.find(name).await?;
     // A refusal must not leave an empty run behind.
     let check = || async {
-        let checked = retract_service::check_edits(doc.read().await?.text, std::slice::from_ref(&edit));
+        let api::Doc { text, version, format, .. } = doc.read().await?;
+        let page = match format {
+            api::DocFormat::Text => text.into(),
+            api::DocFormat::Docx => {
+                let query = api::ReadParagraphs { at: Some(version), ..Default::default() };
+                retract_service::page_of(text, doc.paragraphs(&query).await?.paragraphs)
+            }
+        };
+        let checked = retract_service::check_edits(page, std::slice::from_ref(&edit));
         Ok(checked.map_err(|refusal| retract_client::Error::Peer(refusal.0))?)
     };
     found_anywhere(&doc, check).await?;

@@ -13,6 +13,7 @@ mod status;
 mod sweep;
 mod versions;
 mod when;
+mod word;
 
 use std::process::ExitCode;
 use std::time::Duration;

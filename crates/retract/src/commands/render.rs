@@ -16,6 +16,10 @@ pub fn warn(message: &str) {
 pub fn error(error: &api::Error, takes_stale: bool) {
     anstream::eprintln!("{} {}", paint(terminal::BAD, "error:"), terminal::block(&error.message));
     error.passages.iter().for_each(|passage| anstream::eprintln!("{}", excerpt(passage)));
+    for api::NamedVersion { name, version, created_ms, to, from, .. } in &error.candidates {
+        let party = to.iter().chain(from).map(|party| format!(" ({})", brief(party, 40))).collect::<String>();
+        anstream::eprintln!("  {}{party} at {}: --base {}", line(name), terminal::time(*created_ms), line(version));
+    }
     if takes_stale && error.code == api::Code::CatchingUp {
         anstream::eprintln!("To work on this peer's own copy, which may be old, pass --stale.");
     }
@@ -83,6 +87,11 @@ pub fn signed(author: &str, time_ms: u64, reason: &str) -> String {
 
 pub fn author(name: &str, kind: api::AuthorKind) -> String {
     format!("{}{}", brief(name, 40), if kind == api::AuthorKind::Agent { " (agent)" } else { "" })
+}
+
+/// The same for one who may have brought in another's work.
+pub fn author_or_outside(name: &str, kind: api::AuthorKind, outside: &Option<String>) -> String {
+    outside.as_ref().map_or_else(|| author(name, kind), |outside| format!("{} (outside)", brief(outside, 40)))
 }
 
 pub fn more(next: &Option<String>) {

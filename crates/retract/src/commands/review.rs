@@ -43,7 +43,8 @@ impl Action for Runs {
         context.print(&doc.runs(&self.listing.page()).await?, |list| {
             let row = |run: &api::Run| {
                 let size = format!("+{} -{}", grouped(run.inserted.into()), grouped(run.deleted.into()));
-                let (began, author) = (terminal::time(run.started_ms), render::author(&run.author, run.kind));
+                let (began, author) =
+                    (terminal::time(run.started_ms), render::author_or_outside(&run.author, run.kind, &run.outside));
                 [short(&run.run), began, author, grouped(run.edits.into()), size, standing(run), brief(&run.label, 60)]
             };
             let rows = list.runs.iter().filter(|run| run.open || run.edits > 0).map(row);
@@ -80,7 +81,11 @@ impl Action for Show {
         context.print(
             &doc.redline(&find_run(&doc, &self.run).await?).await?,
             |api::Redline { run, passages, .. }| {
-                let began = render::signed(&render::author(&run.author, run.kind), run.started_ms, &run.label);
+                let began = render::signed(
+                    &render::author_or_outside(&run.author, run.kind, &run.outside),
+                    run.started_ms,
+                    &run.label,
+                );
                 say!("Run {} by {began}", short(&run.run));
                 say!("{} in {}, {}", count(passages.len(), "change"), count(run.edits, "edit"), standing(run));
                 for by in &run.reverted_by {

@@ -62,8 +62,9 @@ impl Action for Diff {
         let (doc, _) = context.find(&self.doc).await?;
         let query = api::ReadChanges { since: self.since, until: self.until, ..Default::default() };
         let authors = |hunk: &api::Hunk| {
-            let all =
-                std::collections::BTreeSet::from_iter(hunk.by.iter().map(|by| render::author(&by.author, by.kind)));
+            let all = std::collections::BTreeSet::from_iter(
+                hunk.by.iter().map(|by| render::author_or_outside(&by.author, by.kind, &by.outside)),
+            );
             Vec::from_iter(all).join(", ")
         };
         context.print(&doc.changes_with(&query).await?, |changes| {
@@ -90,7 +91,7 @@ impl Action for Rollback {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (doc, _) = context.find(&self.doc).await?;
         let label = format!("Restore {:.200}", self.to.strip_prefix("name:").unwrap_or(&self.to));
-        let restore = doc.read_with(&api::ReadDoc { at: Some(self.to), brief: true }).await?.version;
+        let restore = doc.read_with(&api::ReadDoc { view: None, at: Some(self.to), brief: true }).await?.version;
         editing::write_in_run(context, &doc, label, api::Edit::Restore(api::Restore { restore })).await
     }
 }

@@ -47,7 +47,7 @@ impl Tools {
 }
 
 fn thread(thread: &api::Thread) -> Value {
-    let said = |it: &api::Comment| json!({ "by": it.author, "text": it.text });
+    let said = |it: &api::Comment| json!({ "by": it.author, "outside": it.outside, "text": it.text });
     json!({
         "comment": thread.comment,
         "quote": clipped(&thread.quote),

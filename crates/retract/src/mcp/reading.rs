@@ -45,20 +45,22 @@ impl Tools {
 
     /// Read one clause with its sub-clauses, or the whole document, up to 12,000 characters at a time.
     /// Its `version` also says how much you have read, so send that of the last page with a rewrite.
+    /// In a Word document, numbers at the start of lines may be automatic: keep them or leave them out, but add none.
     #[tool(annotations(read_only_hint = true))]
     async fn read(&self, Parameters(call): Parameters<arguments::Read>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, about| {
             let Start { skip, seen } = call.from.unwrap_or_default();
             let is_continued = seen.is_some();
             let (seen, before) = seen.as_deref().map(shown::split).unzip();
-            let Reading { clause, version, at, text } = text_at(&doc, call.clause.as_deref(), seen).await?;
+            let reading = shown_at(&doc, about.format, call.clause.as_deref(), seen).await?;
+            let (Reading { clause, version, .. }, text) = (&reading, reading.shown());
             let (part, length) = (text.chars().skip(skip).take(BUDGET).collect::<String>(), text.chars().count());
-            let note = (is_continued && version != about.version).then_some(
+            let note = (is_continued && *version != about.version).then_some(
                 "This page is from the same version as the first. The document has changed since; changes_since says how.",
             );
-            let [start, end] = [skip, skip + BUDGET].map(|offset| at + offset.min(length) as u32);
+            let [start, end] = [skip, skip + BUDGET].map(|offset| reading.offset(offset));
             let start = before.filter(|it| it.at.checked_add(it.len) == Some(start)).map_or(start, |it| it.at);
-            let version = shown::version_showing(&version, api::Extent { at: start, len: end - start });
+            let version = shown::version_showing(version, api::Extent { at: start, len: end - start });
             let next = (skip + BUDGET < length).then(|| next_from(skip + BUDGET, &version));
             Ok(json!({ "clause": clause, "version": version, "length": length, "text": part, "next_from": next, "note": note }))
         })
@@ -111,27 +113,52 @@ pub(super) struct Reading {
     /// Where it starts in the document.
     pub at: u32,
     pub text: String,
+    /// For a Word document, the same lines with their automatic numbers and what their objects show.
+    numbered: Option<String>,
+}
+
+impl Reading {
+    pub fn shown(&self) -> &str {
+        self.numbered.as_deref().unwrap_or(&self.text)
+    }
+
+    /// About where in the document an offset into what is shown lies. At the ends of a line that is exact.
+    fn offset(&self, mut shown: usize) -> u32 {
+        let lines = self.shown().split_inclusive('\n').zip(self.text.split_inclusive('\n'));
+        let passed = lines.map(|(seen, own)| {
+            let (seen, own) = (seen.chars().count(), own.chars().count());
+            let taken = if shown >= seen { own } else { shown.min(own - 1) };
+            shown = shown.saturating_sub(seen);
+            taken as u32
+        });
+        self.at + passed.sum::<u32>()
+    }
 }
 
 /// A clause or the whole text, at a version or now.
 pub(super) async fn text_at(doc: &Doc, clause: Option<&str>, at: Option<String>) -> Result<Reading> {
-    if let (Some(name), None) = (clause, &at) {
-        let read = doc.clause(name).await?;
-        return Ok(Reading {
-            clause: Some(read.clause.name),
-            version: read.version,
-            at: read.clause.at,
-            text: read.text,
-        });
+    viewed(doc, clause, at, None).await
+}
+
+/// The same as an agent is shown it.
+pub(super) async fn shown_at(
+    doc: &Doc,
+    format: api::DocFormat,
+    clause: Option<&str>,
+    at: Option<String>,
+) -> Result<Reading> {
+    let mut plain = text_at(doc, clause, at).await?;
+    if format == api::DocFormat::Docx {
+        plain.numbered = Some(viewed(doc, clause, Some(plain.version.clone()), Some(api::View::Numbered)).await?.text);
     }
-    let api::Doc { version, text, .. } = doc.read_with(&api::ReadDoc { at, ..Default::default() }).await?;
-    let Some(name) = clause.map(str::to_owned) else { return Ok(Reading { clause: None, version, at: 0, text }) };
-    let find = move || {
-        let outline = retract_prose::outline(&text);
-        let found = retract_prose::find_clause(&outline, &name)?;
-        let (at, text) = (found.span.chars.start as u32, text[found.span.bytes.clone()].to_owned());
-        Ok(Reading { clause: Some(found.name.clone()), version, at, text })
+    Ok(plain)
+}
+
+async fn viewed(doc: &Doc, clause: Option<&str>, at: Option<String>, view: Option<api::View>) -> Result<Reading> {
+    let Some(name) = clause else {
+        let api::Doc { version, text, .. } = doc.read_with(&api::ReadDoc { at, view, brief: false }).await?;
+        return Ok(Reading { clause: None, version, at: 0, text, numbered: None });
     };
-    // At `/mcp` this is the peer's event loop.
-    tokio::task::spawn_blocking(find).await?
+    let api::ClauseText { version, clause, text, .. } = doc.clause_with(name, &api::ReadClause { at, view }).await?;
+    Ok(Reading { clause: Some(clause.name), version, at: clause.at, text, numbered: None })
 }

@@ -114,6 +114,8 @@ fn run(run: &api::Run) -> Value {
         "run": run.run,
         "author": run.author,
         "kind": run.kind,
+        "outside": run.outside,
+        "untracked": run.untracked.then_some(true),
         "label": run.label,
         "began": jiff::Timestamp::from_second((run.started_ms / 1000) as i64).ok().map(|time| time.to_string()),
         "edits": run.edits,

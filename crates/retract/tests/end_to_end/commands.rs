@@ -134,7 +134,7 @@ async fn files_come_back_byte_for_byte_or_are_refused_with_the_cause() {
     let kept = fail(&mut cluster.command(0, "Rosa", &["export", &id_beside(&listed, "Records"), output]), 1);
     assert_has(&kept, &["exists", "--force"]);
 
-    for name in ["out.docx", "OUT.DOC", "out.pdf", "out.rtf"] {
+    for name in ["out.docm", "OUT.DOC", "out.pdf", "out.rtf"] {
         let file = cluster.dir.path().join(name);
         let mut export = cluster.command(0, "Rosa", &["export", &id_beside(&listed, "Records"), "--force"]);
         assert_has(&fail(export.arg(&file), 1), &["cannot write a .", ".md"]);

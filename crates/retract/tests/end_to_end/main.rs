@@ -29,3 +29,4 @@ mod slow_links;
 mod startup;
 mod under_faults;
 mod upgrading;
+mod word;

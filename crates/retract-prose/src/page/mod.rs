@@ -1,0 +1,288 @@
+//! A document's text with what it takes to read it: nothing more for Markdown, and for a Word document its automatic
+//! numbers, its headings and what its objects show.
+//!
+//! There is one reader. A Word document is [spelt out](spelling) as the Markdown that says the same, and what is found there
+//! is led back to its own offsets.
+
+mod objects;
+mod restating;
+mod spelling;
+
+use std::ops::Range;
+
+use spelling::{Spelling, With, disguised, undisguised};
+
+use crate::span::Ruler;
+use crate::{Clause, Difference, Excerpt, Matches, QuoteError, RelocateError, RewriteError, Side, Span, Styles};
+
+/// Stands in a Word document's text for anything that is not words.
+const OBJECT: char = '\u{fffc}';
+
+/// What a character of a Word document stands for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Note {
+    /// It is an object that shows these words.
+    Object(String),
+    /// It ends a paragraph.
+    Mark(Mark),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Mark {
+    pub number: Option<String>,
+    pub heading: Option<u8>,
+    /// It is in a note, a header or a footer, and so in no clause.
+    pub is_aside: bool,
+    /// Equal for the paragraphs of one cell or part, and for those that look alike.
+    pub flow: u32,
+    pub look: u64,
+    /// How deep it is in its list, from 1.
+    pub level: Option<u8>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Page {
+    pub text: String,
+    /// For a Word document, by their offsets in characters. Lines that steps have added have none.
+    notes: Option<Vec<(usize, Note)>>,
+}
+
+impl<T: Into<String>> From<T> for Page {
+    fn from(text: T) -> Self {
+        Self { text: text.into(), notes: None }
+    }
+}
+
+impl Page {
+    pub fn of_word(text: String, notes: Vec<(usize, Note)>) -> Self {
+        Self { text, notes: Some(notes) }
+    }
+
+    pub fn is_word(&self) -> bool {
+        self.notes.is_some()
+    }
+
+    fn notes_in(&self, chars: Range<usize>) -> &[(usize, Note)] {
+        let notes = self.notes.as_deref().unwrap_or_default();
+        &notes[notes.partition_point(|it| it.0 < chars.start)..notes.partition_point(|it| it.0 < chars.end)]
+    }
+
+    /// That of the line which holds an offset. A new line is like the one that it was split from.
+    fn mark_at(&self, at: usize) -> Option<&Mark> {
+        self.notes_in(at..usize::MAX)
+            .iter()
+            .find_map(|(_, note)| if let Note::Mark(mark) = note { Some(mark) } else { None })
+    }
+
+    /// The page after some steps. Its paragraphs keep their numbers, so a name means one clause throughout a request.
+    pub fn after(&self, steps: &[Difference]) -> Self {
+        let mut notes = self.notes.clone();
+        if let Some(notes) = &mut notes {
+            let follow = |at: usize, step: &Difference| match *step {
+                Difference::Splice(ref it) | Difference::Restyle(ref it) if at >= it.at => {
+                    Some(at.checked_sub(it.delete).filter(|&rest| rest >= it.at)? + it.insert.chars().count())
+                }
+                Difference::Move { at: from, len, to } if (from..from + len).contains(&at) => {
+                    Some(at - from + if to > from { to - len } else { to })
+                }
+                Difference::Move { at: from, len, to } if (to..from).contains(&at) => Some(at + len),
+                Difference::Move { at: from, len, to } if (from..to).contains(&at) => Some(at - len),
+                _ => Some(at),
+            };
+            notes.retain_mut(|(at, _)| steps.iter().try_fold(*at, follow).map(|now| *at = now).is_some());
+            notes.sort_by_key(|(at, _)| *at);
+        }
+        Self { text: crate::apply(&self.text, steps), notes }
+    }
+
+    pub fn outline(&self) -> Vec<Clause> {
+        if !self.is_word() {
+            return crate::outline(&self.text);
+        }
+        let (spelling, mut ruler) = (Spelling::new(self, With::HEADINGS), Ruler::new(&self.text));
+        let own = |clause: Clause| {
+            let [name, title] = [clause.name, clause.title].map(|words| undisguised(&words));
+            Clause { name, title, span: ruler.span(spelling.own(&clause.span.bytes)), is_word: true, ..clause }
+        };
+        crate::outline(spelling.body()).into_iter().map(own).collect()
+    }
+
+    /// The spellings to try for some words: a number is no part of the text, unless the words are found only with it.
+    fn spellings(&self, words: &str) -> impl Iterator<Item = Spelling> {
+        let objects = !words.contains(OBJECT);
+        [false, true].into_iter().map(move |numbers| Spelling::new(self, With { objects, numbers, headings: false }))
+    }
+
+    /// As [`crate::find_quote`].
+    pub fn find_quote(&self, quote: &str, within: Option<&Span>) -> Result<Span, QuoteError> {
+        if !self.is_word() {
+            return crate::find_quote(&self.text, quote, within);
+        }
+        let mut first_miss = None;
+        for spelling in self.spellings(quote) {
+            let within = within.map(|clause| Ruler::new(&spelling.text).span(spelling.spelt(&clause.bytes)));
+            let own = |excerpts| spelling.excerpts(&self.text, excerpts);
+            match crate::find_quote(&spelling.text, &disguised(quote), within.as_ref()) {
+                Ok(found) if spelling.is_whole(&found.bytes) => {
+                    return Ok(Ruler::new(&self.text).span(spelling.own(&found.bytes)));
+                }
+                Err(QuoteError::NoMatch { nearest }) => _ = first_miss.get_or_insert_with(|| own(nearest)),
+                Err(QuoteError::Ambiguous { count, candidates }) => {
+                    return Err(QuoteError::Ambiguous { count, candidates: own(candidates) });
+                }
+                Err(other) => return Err(other),
+                Ok(_) => return Err(QuoteError::Computed),
+            }
+        }
+        Err(QuoteError::NoMatch { nearest: first_miss.unwrap_or_default() })
+    }
+
+    /// As [`crate::search`].
+    pub fn search(&self, phrase: &str, limit: usize) -> Matches {
+        if !self.is_word() {
+            return crate::search(&self.text, phrase, limit);
+        }
+        let mut found = self.spellings(phrase).map(|spelling| {
+            let Matches { total, first } = crate::search(&spelling.text, &disguised(phrase), limit);
+            Matches { total, first: spelling.excerpts(&self.text, first) }
+        });
+        found.find(|found| found.total > 0).unwrap_or(Matches { total: 0, first: Vec::new() })
+    }
+
+    /// As [`crate::replace_match`].
+    pub fn replace_match(&self, span: &Span, quote: &str, replacement: &str) -> Result<Vec<Difference>, QuoteError> {
+        if !self.is_word() {
+            return crate::replace_match(&self.text, span, quote, replacement);
+        }
+        let new = self.without_numbers(span, replacement).map_err(QuoteError::Numbered)?;
+        Ok(self.restate(span, &new, quote.contains(OBJECT)))
+    }
+
+    /// The steps to a whole new text, which takes the style of this one.
+    pub fn rewrite(&self, new: &str) -> Result<Vec<Difference>, RewriteError> {
+        if !self.is_word() {
+            return Ok(crate::compare(&self.text, new, Styles::Keep));
+        }
+        let all = Ruler::new(&self.text).span(0..self.text.len());
+        if new.contains(OBJECT) || !self.is_numbered(new) {
+            return Ok(self.restate(&all, new, true));
+        }
+        Ok(self.restate(&all, &self.without_numbers(&all, new).map_err(RewriteError::Numbered)?, false))
+    }
+
+    /// The steps to exactly another text.
+    pub fn restore(&self, old: &str) -> Vec<Difference> {
+        if !self.is_word() {
+            return crate::compare(&self.text, old, Styles::Take);
+        }
+        self.restate_in(&Ruler::new(&self.text).span(0..self.text.len()), old, true, Styles::Take)
+    }
+
+    /// Lets `look` have the page as Markdown, its outline, and in that the clause that is `clause` in `clauses`.
+    fn as_markdown<T>(
+        &self,
+        clauses: &[Clause],
+        clause: &Clause,
+        look: impl FnOnce(&Spelling, &[Clause], &Clause) -> T,
+    ) -> T {
+        let spelling = Spelling::new(self, With::HEADINGS);
+        let (spelt, index) = (crate::outline(spelling.body()), clauses.iter().position(|other| other == clause));
+        look(&spelling, &spelt, &spelt[index.expect("the clause is one of this page's")])
+    }
+
+    /// As [`crate::rewrite_clause`].
+    pub fn rewrite_clause(
+        &self,
+        clauses: &[Clause],
+        clause: &Clause,
+        new: &str,
+        read: Range<usize>,
+    ) -> Result<Vec<Difference>, RewriteError> {
+        if !self.is_word() {
+            return crate::rewrite_clause(&self.text, clauses, clause, new, read);
+        }
+        let whole = self.as_markdown(clauses, clause, |spelling, clauses, spelt| {
+            let new = spelling.with_headings(&spelt.span.bytes, &disguised(new));
+            let steps = crate::rewrite_clause(spelling.body(), clauses, spelt, &new, spelling.spelt(&read));
+            steps.map_err(|error| error.map(|passages| spelling.excerpts(&self.text, passages)))?;
+            Ok(undisguised(&crate::heading::with_heading(spelling.body(), clauses, spelt, &new).unwrap_or_default()))
+        })?;
+        let Range { start, end } = clause.span.bytes;
+        let line_end = self.text[end..].find('\n').map_or(self.text.len(), |by| end + by + 1);
+        let is_lines = whole.is_empty() && (start == 0 || self.text[..start].ends_with('\n'));
+        let span = Ruler::new(&self.text).span(start..if is_lines { line_end } else { end });
+        Ok(self.restate(
+            &span,
+            &self.without_numbers(&span, &whole).map_err(RewriteError::Numbered)?,
+            new.contains(OBJECT),
+        ))
+    }
+
+    /// As [`crate::doubtful_parts`].
+    pub fn doubtful_parts(&self, clauses: &[Clause], clause: &Clause) -> Vec<Excerpt> {
+        if !self.is_word() {
+            return crate::doubtful_parts(&self.text, clauses, clause);
+        }
+        self.as_markdown(clauses, clause, |spelling, clauses, clause| {
+            spelling.excerpts(&self.text, crate::doubtful_parts(spelling.body(), clauses, clause))
+        })
+    }
+
+    /// As [`crate::relocate`]. In a Word document each line takes its own end along, since that holds its format.
+    pub fn relocate(
+        &self,
+        clauses: &[Clause],
+        passage: &Span,
+        (side, target): (Side, &Span),
+    ) -> Result<Vec<Difference>, RelocateError> {
+        let text = &self.text;
+        if !self.is_word() {
+            return crate::relocate(text, clauses, passage, (side, target));
+        }
+        let lines_of = |Span { bytes, .. }: &Span| {
+            let end = bytes.end - usize::from(text[bytes.clone()].ends_with('\n'));
+            text[..bytes.start].rfind('\n').map_or(0, |at| at + 1)
+                ..text[end..].find('\n').map_or(text.len(), |by| end + by + 1)
+        };
+        let (lines, beside, mut ruler) = (lines_of(passage), lines_of(target), Ruler::new(text));
+        if text[lines.clone()].trim() != text[passage.bytes.clone()].trim() {
+            // Each of these signs is one byte, so the offsets stay.
+            let unmarked = text.replace(spelling::SIGNS, "\u{1}");
+            return crate::relocate(&unmarked, &[], passage, (side, target));
+        }
+        let (Range { start: at, mut end }, mut to) =
+            (ruler.span(lines).chars, ruler.chars_before(if side == Side::Before { beside.start } else { beside.end }));
+        if (at..=end).contains(&to) {
+            return if to == at || to == end { Ok(Vec::new()) } else { Err(RelocateError::IntoItself) };
+        }
+        let (last, mut steps) = (ruler.chars_before(text.len()), Vec::new());
+        if !text.ends_with('\n') && end.max(to) == last {
+            steps.push(Difference::Restyle(crate::Splice { at: last, delete: 0, insert: "\n".to_owned() }));
+            *(if end == last { &mut end } else { &mut to }) += 1;
+        }
+        steps.push(Difference::Move { at, len: end - at, to });
+        Ok(steps)
+    }
+}
+
+/// Whether hidden text can be put back for [`outline_with`]. In a Word document only whole lines can.
+pub fn can_put_back(present: &[Clause], hidden: &str) -> bool {
+    hidden.ends_with('\n') || present.first().is_none_or(|clause| !clause.is_word)
+}
+
+/// The outline of `full`, which is the text that has the outline `present` with hidden text put back. `added` has the
+/// present offset of each such text, and how many characters have been added up to its end. Hidden lines of a Word document
+/// have no numbers, so they are no clauses.
+pub fn outline_with(present: &[Clause], full: &str, added: &[(usize, usize)]) -> Vec<Clause> {
+    if present.first().is_none_or(|clause| !clause.is_word) {
+        return crate::outline(full);
+    }
+    let bytes = Vec::from_iter(full.char_indices().map(|(at, _)| at).chain([full.len()]));
+    let before = |at: usize| added[..added.partition_point(|it| it.0 < at)].last().map_or(0, |last| last.1);
+    let shifted = |clause: &Clause| {
+        let Range { start, end } = clause.span.chars;
+        let chars = start + before(start + 1)..end + before(end.max(start + 1));
+        Clause { span: Span { bytes: bytes[chars.start]..bytes[chars.end], chars }, ..clause.clone() }
+    };
+    present.iter().map(shifted).collect()
+}

@@ -1,0 +1,76 @@
+//! Finds a stretch's objects again in its new text, where each is U+FFFC or the words that it shows.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use super::OBJECT;
+use crate::has_whole_ends;
+use crate::outline::is_citing;
+
+/// How many characters on each side tell one place from another, and how many must agree for a bare number to be an object.
+const CONTEXT: usize = 40;
+const LEAST_AGREEMENT: usize = 4;
+/// How many places are weighed for all objects together.
+const PATIENCE: usize = 400_000;
+
+/// The last plane is for private use. Each object gets a character of it, so that a comparison can tell them apart.
+const NAMES: std::ops::Range<u32> = 0x10_0000..0x10_fffe;
+
+fn name(index: usize) -> char {
+    char::from_u32(NAMES.start + (index % NAMES.len()) as u32).expect("it is no surrogate")
+}
+
+/// Which of so many objects a character names.
+pub fn named(c: char, count: usize) -> Option<usize> {
+    (c as u32).checked_sub(NAMES.start).map(|index| index as usize).filter(|&index| index < count)
+}
+
+/// Both texts with a name in the place of each object. `shown` is what those of `old` show.
+pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
+    let (as_signs, sign) = (new.contains(OBJECT), OBJECT.to_string());
+    let forms = Vec::from_iter(shown.iter().map(|&shown| if as_signs { &sign } else { shown }));
+    // The old text as the writer had it, and where each object is in that.
+    let (mut seen, mut named_old, mut places) = (String::new(), String::new(), Vec::new());
+    for (index, words) in old.split(OBJECT).enumerate() {
+        seen.push_str(words);
+        places.push(seen.len());
+        seen.extend(forms.get(index).copied());
+        named_old.extend(words.chars().chain((index < shown.len()).then(|| name(index))));
+    }
+    let (mut found, mut candidates) = (BTreeMap::<&str, Vec<usize>>::new(), Vec::new());
+    for (index, &form) in forms.iter().enumerate().filter(|(_, form)| !form.trim().is_empty()) {
+        let is_whole = |at: &usize| as_signs || has_whole_ends(new, &(*at..at + form.len())) == [true; 2];
+        let all = found.entry(form).or_insert_with(|| new.match_indices(form).map(|(at, _)| at).collect());
+        let (reach, own) = ((PATIENCE / forms.len()).max(8), places[index]);
+        let likely = all.partition_point(|&at| at * seen.len() < own * new.len());
+        for at in all.iter().skip(likely.saturating_sub(reach / 2)).take(reach) {
+            let (before, after) = (&new[..*at], &new[at + form.len()..]);
+            let same = |(a, b): &(char, char)| a == b;
+            let left = seen[..own].chars().rev().zip(before.chars().rev()).take(CONTEXT).take_while(same).count();
+            let right = seen[own + form.len()..].chars().zip(after.chars()).take(CONTEXT).take_while(same).count();
+            let is_cited = before.split_whitespace().next_back().is_some_and(is_citing);
+            let is_in_place = left + right >= LEAST_AGREEMENT.min(seen.len() - form.len());
+            let is_as_it_was = (left > 0 || own + at == 0) && (right > 0 || after.is_empty());
+            if (is_in_place || is_cited || !form.chars().all(char::is_numeric))
+                && (is_as_it_was && is_in_place && !after.starts_with('.') || is_whole(at))
+            {
+                candidates.push((Reverse(left + right), index, *at));
+            }
+        }
+    }
+    candidates.sort_unstable();
+    let (mut taken, mut is_placed) = (BTreeMap::<usize, usize>::new(), vec![false; shown.len()]);
+    for (_, index, at) in candidates {
+        let last = taken.range(..at + forms[index].len()).next_back();
+        if !is_placed[index] && last.is_none_or(|(start, &other)| start + forms[other].len() <= at) {
+            taken.insert(at, index);
+            is_placed[index] = true;
+        }
+    }
+    let (mut named_new, mut done) = (String::new(), 0);
+    for (at, index) in taken {
+        named_new.push_str(&new[std::mem::replace(&mut done, at + forms[index].len())..at]);
+        named_new.push(name(index));
+    }
+    [named_old, named_new + &new[done..]]
+}

@@ -1,0 +1,202 @@
+//! The steps that give a stretch of a Word document a new text, and keep its numbers, objects and paragraphs' formats.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::objects::{named, with_names};
+use super::{Note, OBJECT, Page};
+use crate::outline::lines;
+use crate::{Difference, Span, Splice, Styles, apply, compare_in, diff};
+
+/// What could be a number at the start of a line.
+fn number_of(line: &str) -> Option<&str> {
+    let marker = lines(line).next()?.marker?;
+    let is_number = crate::around_number(line).1.is_some() || !marker.has_word() && marker.label.contains('.');
+    is_number.then(|| line.split_whitespace().next()).flatten()
+}
+
+impl Page {
+    /// The automatic numbers of the lines that begin in a stretch, each with how many have it.
+    fn numbers(&self, span: &Span) -> FxHashMap<&str, usize> {
+        let (before, own) = (&self.text[..span.bytes.start], &self.text[span.bytes.clone()]);
+        let rest = if own.ends_with('\n') {
+            0
+        } else {
+            1 + self.text[span.bytes.end..].chars().take_while(|&c| c != '\n').count()
+        };
+        let first = if before.is_empty() || before.ends_with('\n') {
+            0
+        } else {
+            own.chars().position(|c| c == '\n').map_or(usize::MAX, |at| at + 1)
+        };
+        let (end, mut numbers) = (span.chars.end + rest, FxHashMap::default());
+        for (_, note) in self.notes_in(span.chars.start.saturating_add(first).min(end)..end) {
+            if let Note::Mark(super::Mark { number: Some(number), .. }) = note {
+                *numbers.entry(&number[..]).or_default() += 1;
+            }
+        }
+        numbers
+    }
+
+    /// Whether a whole text was made from the numbered view.
+    pub(super) fn is_numbered(&self, new: &str) -> bool {
+        let mut numbers = self.numbers(&crate::span::Ruler::new(&self.text).span(0..self.text.len()));
+        let all: usize = numbers.values().sum();
+        2 * new.lines().filter(|line| unnumbered(line, &mut numbers).is_some()).count() > all
+    }
+
+    /// New lines for a stretch, without the numbers that its lines have now. The error is any other number.
+    pub(super) fn without_numbers(&self, span: &Span, new: &str) -> Result<String, String> {
+        let (mut numbers, old) = (self.numbers(span), &self.text[span.bytes.clone()]);
+        let is_automatic =
+            !numbers.is_empty() || self.mark_at(span.chars.end).is_some_and(|mark| mark.number.is_some());
+        let (kept, typed) =
+            (FxHashSet::from_iter(old.lines()), FxHashSet::from_iter(old.lines().filter_map(number_of)));
+        let starts_line = span.bytes.start == 0 || self.text[..span.bytes.start].ends_with('\n');
+        let line = |(index, line): (usize, &str)| match line.strip_suffix('\r').unwrap_or(line) {
+            line if index == 0 && !starts_line || kept.contains(line) => Ok(line.to_owned()),
+            line if let Some(rest) = unnumbered(line, &mut numbers) => Ok(rest.to_owned()),
+            line => match number_of(line).filter(|number| is_automatic && !typed.contains(number)) {
+                Some(number) => Err(number.to_owned()),
+                None => Ok(line.to_owned()),
+            },
+        };
+        Ok(new.split('\n').enumerate().map(line).collect::<Result<Vec<_>, _>>()?.join("\n"))
+    }
+
+    /// A writer who has not `seen_objects` as U+FFFC knows nothing of those that show nothing, so they stay.
+    pub(super) fn restate(&self, span: &Span, new: &str, seen_objects: bool) -> Vec<Difference> {
+        self.restate_in(span, new, seen_objects, Styles::Keep)
+    }
+
+    pub(super) fn restate_in(&self, span: &Span, new: &str, seen_objects: bool, styles: Styles) -> Vec<Difference> {
+        let old = &self.text[span.bytes.clone()];
+        let shown = |(_, at): (char, usize)| {
+            if let [(_, Note::Object(shown))] = self.notes_in(at..at + 1) { &shown[..] } else { "" }
+        };
+        let shown = Vec::from_iter(old.chars().zip(span.chars.start..).filter(|(c, _)| *c == OBJECT).map(shown));
+        let ([old, new], count) = (with_names(old, &shown, new), shown.len());
+        let text = [&self.text[..span.bytes.start], &old, &self.text[span.bytes.end..]].concat();
+        let own = Span { bytes: span.bytes.start..span.bytes.start + old.len(), chars: span.chars.clone() };
+        let mut steps = compare_in(&text, &own, &new, styles);
+        // The splices are those after the last move.
+        let first = steps.iter().rposition(|step| matches!(step, Difference::Move { .. })).map_or(0, |last| last + 1);
+        let splice = |step| {
+            if let Difference::Splice(splice) | Difference::Restyle(splice) = step { Some(splice) } else { None }
+        };
+        let mut splices = Vec::from_iter(steps.drain(first..).filter_map(splice));
+        let mut chars = Vec::from_iter(apply(&text, &steps).chars());
+        if splices.iter().any(|splice| splice.insert.contains(|c| named(c, count).is_some())) {
+            let wanted = apply(&String::from_iter(&chars), &splices);
+            splices = around_objects(&mut chars, &wanted, count, &mut steps);
+        }
+        let is_unseen = |c: char| !seen_objects && named(c, count).is_some_and(|index| shown[index].trim().is_empty());
+        let arranged = (!steps.is_empty()).then(|| self.after(&steps));
+        let tidy = Tidy { page: arranged.as_ref().unwrap_or(self), chars: &chars, start: span.chars.start };
+        steps.extend(tidy.splices(splices, is_unseen).into_iter().map(Difference::Splice));
+        steps
+    }
+}
+
+/// A line without one of the numbers, which is then used up.
+fn unnumbered<'a>(line: &'a str, numbers: &mut FxHashMap<&str, usize>) -> Option<&'a str> {
+    let line = line.trim_start_matches(' ');
+    let ends = line.match_indices(char::is_whitespace).map(|(at, _)| at).chain([line.len()]).take(4);
+    Vec::from_iter(ends).into_iter().rev().find_map(|end| {
+        let (bare, mut rest) = (line[..end].trim_end_matches('.'), line[end..].chars());
+        let known = [bare.to_owned(), format!("{bare}.")].into_iter().find(|it| numbers.get(&it[..]) > Some(&0))?;
+        // A bullet stands before any number of lines.
+        *numbers.get_mut(&known[..])? -= usize::from(known.chars().count() > 1 || known.contains(char::is_numeric));
+        rest.next();
+        Some(rest.as_str())
+    })
+}
+
+/// Splices that lead to `wanted` and insert no object. Those that stand in another order there are first moved.
+fn around_objects(chars: &mut Vec<char>, wanted: &str, count: usize, steps: &mut Vec<Difference>) -> Vec<Splice> {
+    let order = Vec::from_iter(wanted.chars().filter(|&c| named(c, count).is_some()));
+    let rank = FxHashMap::from_iter(order.iter().copied().zip(0usize..));
+    let mut now = Vec::from_iter(chars.iter().copied().filter(|c| rank.contains_key(c)));
+    while let Some(index) =
+        (0..now.len()).find(|&index| now[index] != order[index]).filter(|_| steps.len() < 2 * count + 1_000)
+    {
+        let place = |c: char| chars.iter().position(|&other| other == c).unwrap_or(0);
+        // If it alone is in the way it goes forward, and otherwise the one that belongs here comes back.
+        let (at, to) = match now.get(index + 1) == Some(&order[index]) {
+            true => (place(now[index]), place(order[rank[&now[index]] - 1]) + 1),
+            false => (place(order[index]), place(now[index])),
+        };
+        let moved = chars.remove(at);
+        chars.insert(to - usize::from(to > at), moved);
+        steps.push(Difference::Move { at, len: 1, to });
+        now = chars.iter().copied().filter(|c| named(*c, count).is_some() && rank.contains_key(c)).collect();
+    }
+    let (old, is_kept, mut at, mut splices) =
+        (String::from_iter(&*chars), |c: char| rank.contains_key(&c), 0, Vec::new());
+    for (old, new) in old.split(is_kept).zip(wanted.split(is_kept)) {
+        splices.extend(diff(old, new).into_iter().map(|splice| Splice { at: at + splice.at, ..splice }));
+        at += new.chars().count() + 1;
+    }
+    splices
+}
+
+struct Tidy<'a> {
+    page: &'a Page,
+    chars: &'a [char],
+    /// Where the stretch that was named begins.
+    start: usize,
+}
+
+impl Tidy<'_> {
+    /// The same splices in the form that leaves each paragraph its own mark, and without deleting what `stays` in a line that does.
+    fn splices(&self, splices: Vec<Splice>, stays: impl Fn(char) -> bool) -> Vec<Splice> {
+        let (mut growth, chars) = (0usize, self.chars);
+        let hunks = Vec::from_iter(splices.into_iter().map(|Splice { at, delete, insert }| {
+            let start = at.wrapping_sub(growth);
+            growth = growth.wrapping_add(insert.chars().count()).wrapping_sub(delete);
+            (start..start + delete, insert)
+        }));
+        let (mut tidied, mut growth, mut done) = (Vec::new(), 0usize, 0);
+        for (index, (mut gone, mut insert)) in hunks.iter().cloned().enumerate() {
+            let starts_line = |at: usize| at == 0 || chars[at - 1] == '\n';
+            let has_room = hunks.get(index + 1).is_none_or(|(next, _)| next.start > gone.end);
+            if insert.is_empty() && has_room && chars[gone.start] == '\n' && chars.get(gone.end) == Some(&'\n') {
+                gone = gone.start + 1..gone.end + 1;
+            } else if gone.is_empty()
+                && gone.start > done
+                && starts_line(gone.start)
+                && self.goes_with_line_above(gone.start)
+                && let Some(lines) = insert.strip_suffix('\n')
+            {
+                (gone, insert) = (gone.start - 1..gone.start - 1, format!("\n{lines}"));
+            }
+            let marks = || gone.clone().filter(|&at| chars[at] == '\n');
+            let first = if starts_line(gone.start) { Some(gone.start) } else { marks().next() };
+            let whole_lines = first.zip(marks().next_back()).map_or(0..0, |(start, end)| start..end);
+            let mut start = gone.start;
+            for end in gone.clone().filter(|at| stays(chars[*at]) && !whole_lines.contains(at)).chain([gone.end]) {
+                let splice =
+                    Splice { at: start.wrapping_add(growth), delete: end - start, insert: std::mem::take(&mut insert) };
+                (start, growth) =
+                    (end + 1, growth.wrapping_add(splice.insert.chars().count()).wrapping_sub(splice.delete));
+                tidied.extend(Some(splice).filter(|it| it.delete > 0 || !it.insert.is_empty()));
+            }
+            done = gone.end;
+        }
+        tidied
+    }
+
+    /// Whether new lines between two others are to be like the one above. They are like the one below if that was named, or
+    /// is the first under a heading or of a list.
+    fn goes_with_line_above(&self, at: usize) -> bool {
+        let Some(above) = self.page.mark_at(at - 1).filter(|_| at != self.start) else { return false };
+        self.page.mark_at(at).is_some_and(|below| match below.flow == above.flow {
+            true => {
+                below.look != above.look
+                    && below.level <= above.level
+                    && (above.heading.is_none() || above.number.is_some())
+            }
+            // After a table, they stand below it.
+            false => below.flow > above.flow,
+        })
+    }
+}

@@ -1,0 +1,91 @@
+//! A new document from a Word file.
+
+use std::sync::Arc;
+
+use retract_api::{CreateDoc, FileWarning};
+use retract_sync::{DocId, NewDocument, Writer};
+use retract_text::{Change, Document, Key, Signature};
+use retract_word::{Opened, Source};
+
+use super::outside::{Hand, Scribe, Stretch};
+use crate::attributes::to_value;
+use crate::docs::check_wide_rows;
+use crate::failure::{Failure, Result};
+use crate::files;
+use crate::versions::{Named, RECEIVED};
+
+/// A file that has been read.
+pub struct Incoming {
+    file: Vec<u8>,
+    opened: Opened,
+    from: Option<String>,
+    /// Tells it from any other file, and from any text.
+    pub digest: String,
+}
+
+impl Incoming {
+    /// Takes the Word file out of a request, if it has one, and gives the work of reading that.
+    pub fn take(request: &mut CreateDoc) -> Result<Option<impl FnOnce() -> Result<Self> + use<>>> {
+        let given = [!request.text.is_empty(), request.file.is_some(), request.docx.is_some()];
+        if given.into_iter().filter(|&is_given| is_given).count() > 1 {
+            return Err(Failure::bad("send one of `text`, `file` and `docx`, not both"));
+        }
+        if let Some(file) = request.file.take_if(|file| files::is_word(file)) {
+            if request.title.is_empty() {
+                request.title = files::title_of("", &file.name);
+            }
+            request.docx = Some(file.data);
+        }
+        let from = request.from.take();
+        from.iter().try_for_each(|from| super::check_party("from", from))?;
+        let Some(docx) = request.docx.take() else {
+            return from.map_or(Ok(None), |_| Err(Failure::bad("`from` says who sent a Word file, and this is none")));
+        };
+        Ok(Some(move || {
+            let file = super::decode(&docx)?;
+            let opened = retract_word::open(&file)?;
+            check_wide_rows(opened.pieces.iter().map(|piece| &piece.text[..]))?;
+            Ok(Self { digest: format!("\0{} {from:?}", blake3::hash(&file)), file, opened, from })
+        }))
+    }
+
+    /// The characters of its text with every change accepted, and what to warn of.
+    pub fn summary(&self) -> (usize, Vec<FileWarning>) {
+        let shown = self.opened.pieces.iter().filter(|piece| piece.track.deleted.is_none());
+        (shown.map(|piece| piece.atoms.len()).sum(), super::warnings(self.opened.warnings.clone(), Some))
+    }
+
+    /// The import, and the runs and comments on top of it. Like the import, they are the same on every peer and every try.
+    pub fn changes(
+        &self,
+        content: &NewDocument,
+        doc: DocId,
+        writer: &Writer,
+        key: Option<Key>,
+    ) -> Result<Arc<[Change]>> {
+        let (Opened { pieces, authors, threads, .. }, mut document) = (&self.opened, Document::new());
+        let (original, map) = (self.opened.original(), self.opened.map.encode());
+        let (import, signature) = content.begin(doc, writer, |signature, attributes| {
+            let import = document.create_attached(signature, (original.text(), [&self.file, &map]), attributes, key);
+            import.map(|import| (import, Signature { time_ms: crate::views::WITH_IMPORT_MS, ..signature.clone() }))
+        })?;
+        let mut scribe = Scribe { document: &mut document, signature, changes: Vec::from_iter(import.change) };
+        let hand = |author: u32| Hand::Tracked(&authors[author as usize]);
+        let stretches = pieces.iter().map(|piece| Stretch {
+            text: &piece.text,
+            inserted: piece
+                .track
+                .inserted
+                .map(|by| (hand(by), vec![(piece.atoms.len() as u32, Source::Own(piece.atoms.start))])),
+            deleted: piece.track.deleted.map(hand),
+        });
+        let (_, version) = scribe.runs(&import.id.into(), &Vec::from_iter(stretches))?;
+        scribe.comments((&version, scribe.document.size().chars), threads, self.from.is_some())?;
+        if self.from.is_some() {
+            let named = Named { version: version.to_string(), to: None, from: self.from.clone() };
+            scribe.record(&[(RECEIVED, &to_value(&named))], None)?;
+        }
+        super::imports::check_bulk(&scribe.changes)?;
+        Ok(scribe.changes.into())
+    }
+}

@@ -1,0 +1,210 @@
+//! A document as a Word file, clean or as a redline.
+//!
+//! Sending one is a write of `version/sent`, whose run is the file's stamp. The same change has the redline's base as
+//! `sent/since`, so that a retry gives the same file.
+
+use base64::Engine as _;
+use base64::prelude::BASE64_STANDARD;
+use retract_api::{ExportRequest, Exported, ExportedComments, FileWarning, WarningKind};
+use retract_text::{AuthorKind, Document, Review, RunId, Unit, Version};
+use retract_word::{Author, Comment, Export, Layout, Thread};
+use rustc_hash::FxHashMap;
+
+use super::Outside;
+use super::source::Stored;
+use crate::attributes::to_value;
+use crate::extract::{Body, Reply};
+use crate::failure::Result;
+use crate::handle::Handle;
+use crate::message::{IntoResponse, Response};
+use crate::versions::{self, Named, RECEIVED, SENT};
+use crate::views::{self, Text};
+use crate::{comments, rights};
+
+const SINCE: &str = "sent/since";
+/// Stands for an agent that exports, and for those whose changes it sends.
+const NOBODY: &str = "Author";
+/// Of one kind. More would not be read.
+const MOST_WARNINGS: usize = 100;
+/// A text document with more characters may be too large for a file, which must be known before it is recorded as sent.
+const SURELY_FITS: u32 = 300_000;
+
+#[derive(Clone)]
+struct Job {
+    at: Version,
+    since: Option<Version>,
+    comments: ExportedComments,
+    /// The name that agents' changes and comments bear.
+    sender: String,
+    stamp: Option<RunId>,
+    is_dry: bool,
+    unit: Unit,
+    warnings: Vec<FileWarning>,
+    saved: bool,
+}
+
+pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Result<Response> {
+    let ExportRequest { at, since, to, comments, dry_run, key, wait_ms } = request;
+    if let Some(to) = &to {
+        super::check_party("to", to)?;
+        handle.caller.require_writer()?;
+        rights::require_person(&handle.caller, "send a document")?;
+    }
+    let key = handle.caller.key(key.as_deref(), &("export", &at, &since, &to, comments))?;
+    let writer = handle.caller.writer();
+    let replicas = handle.with(|node, now| Ok(views::replicas(node, now, handle.doc))).await?;
+    let away = Vec::from_iter(replicas.into_iter().filter(|it| !it.in_touch).map(|it| it.peer)).join(", ");
+    let out_of_touch = format!("This peer is out of touch with {away}, so it may lack edits that were saved there.");
+    let mut job = Job {
+        at: Version::default(),
+        since: None,
+        comments,
+        sender: if writer.kind == AuthorKind::Agent { NOBODY.to_owned() } else { writer.author },
+        stamp: None,
+        is_dry: dry_run,
+        unit: handle.unit,
+        warnings: Vec::from_iter((!away.is_empty()).then(|| warning(WarningKind::OutOfTouch, out_of_touch))),
+        saved: true,
+    };
+    let resolve = async {
+        let at = handle.version_at(at.as_deref()).await?;
+        let Some(since) = &since else { return Ok((at, None)) };
+        Ok::<_, crate::Failure>((at, Some(versions::resolve(&handle, "since", since).await?)))
+    };
+    if to.is_none() || dry_run {
+        (job.at, job.since) = resolve.await?;
+    } else {
+        let prepare = async {
+            let (at, since) = resolve.await?;
+            if handle.read(|it| Ok(it.attachment().is_none() && it.size().chars > SURELY_FITS)).await? {
+                let trial = Job { at: at.clone(), since: since.clone(), ..job.clone() };
+                handle.study(move |copy| trial.run(copy).map(drop)).await?;
+            }
+            Ok((Named { version: at.to_string(), to, from: None }, since.map(|it| it.to_string()).unwrap_or_default()))
+        };
+        let write = |document: &mut Document, (named, since): (Named, String), signature: &_| {
+            document.set_attributes(&[(SENT, &to_value(&named)), (SINCE, &since)], signature, key)
+        };
+        let (change, saved) = handle.record((key, wait_ms), prepare, write).await?;
+        let recorded = |document: &mut Document| {
+            let at = versions::named_by(document, change.run, SENT).ok_or(retract_text::Error::KeyReused)?;
+            Ok((at, document.attribute_of(change.run, SINCE).and_then(|since| since.parse().ok())))
+        };
+        (job.at, job.since) = handle.read(recorded).await?;
+        (job.stamp, job.saved) = (Some(change.run), saved);
+    }
+    handle.study(move |copy| job.run(copy).map(|it| Reply::written(it.saved, it).into_response())).await
+}
+
+fn warning(kind: WarningKind, message: impl Into<String>) -> FileWarning {
+    FileWarning { kind, message: message.into(), at: None, run: None }
+}
+
+impl Job {
+    fn run(mut self, document: &mut Document) -> Result<Exported> {
+        let all_threads = comments::threads_at(document, &self.at)?;
+        self.warn_of_review(document);
+        let goes_out = |thread: &&retract_api::Thread| {
+            self.comments == ExportedComments::Shared && thread.shared && !thread.detached
+        };
+        let threads = Vec::from_iter(all_threads.iter().filter(goes_out).map(|thread| self.thread(thread)));
+
+        let (stored, mut authors, mut indices) = (Stored::of(document), Vec::new(), FxHashMap::default());
+        let (now, base) = match &self.since {
+            Some(since) => {
+                document.traced_pair([since, &self.at], &stored.runs()).map(|[base, now]| (now, Some(base)))?
+            }
+            None => (document.traced(Some(&self.at), &stored.runs())?, None),
+        };
+        authors.push(Author { name: self.sender.clone(), time_ms: None });
+        let mut index = |run: RunId| {
+            Some(*indices.entry(run).or_insert_with(|| {
+                authors.push(self.author(document, run));
+                authors.len() as u32 - 1
+            }))
+        };
+        let map = stored.map()?;
+        let (state, base) =
+            (stored.state(&map, &now, &mut index), base.map(|base| stored.state(&map, &base, &mut index)));
+        let stamp = self.stamp.map(|stamp| stamp.to_string());
+        let export =
+            Export { now: &state, base: base.as_ref(), authors: &authors, threads: &threads, stamp: stamp.as_deref() };
+        let (file, of_file) = match (document.attachment(), self.is_dry) {
+            (Some(_), true) => (None, Layout::new(&map, &state).warnings()),
+            (None, true) => (None, Vec::new()),
+            (Some([file, _]), false) => {
+                retract_word::export(file, &map, &export).map(|it| (Some(it.file), it.warnings))?
+            }
+            (None, false) => retract_word::export_text(&export).map(|it| (Some(it.file), it.warnings))?,
+        };
+
+        let text = Text::new(now.text);
+        let offset = |chars: u32| Some(text.offset(chars as usize, self.unit));
+        let unapplied =
+            all_threads.into_iter().filter(|thread| !thread.resolved && comments::is_not_applied(document, thread));
+        let unapplied = unapplied
+            .map(|thread| FileWarning { at: offset(thread.at), ..warning(WarningKind::NotApplied, thread.text) });
+        Ok(Exported {
+            docx: file.map(|file| BASE64_STANDARD.encode(file)),
+            version: self.at.to_string(),
+            since: self.since.map(|since| since.to_string()),
+            warnings: self
+                .warnings
+                .into_iter()
+                .chain(unapplied.take(MOST_WARNINGS))
+                .chain(super::warnings(of_file, offset))
+                .collect(),
+            after: self.stamp.and_then(|stamp| document.version_of(stamp)).map(|version| version.to_string()),
+            saved: self.saved,
+        })
+    }
+
+    fn author(&self, document: &Document, run: RunId) -> Author {
+        let own = document.signature(run).filter(|by| by.kind != AuthorKind::Agent).map(|by| by.author.clone());
+        let name = Outside::of(document, run).map(|outside| outside.name).or(own).unwrap_or(self.sender.clone());
+        Author { name, time_ms: Some(views::started_ms(document, run)) }
+    }
+
+    fn thread(&self, thread: &retract_api::Thread) -> Thread {
+        let comment = |retract_api::Comment { author, kind, outside, text, created_ms, .. }| {
+            let own = if kind == retract_api::AuthorKind::Agent { self.sender.clone() } else { author };
+            Comment { author: Author { name: outside.unwrap_or(own), time_ms: Some(created_ms) }, text }
+        };
+        let shared = [thread.first()].into_iter().chain(thread.replies.iter().filter(|reply| reply.shared).cloned());
+        Thread {
+            range: thread.at..thread.at + thread.len,
+            resolved: thread.resolved,
+            comments: shared.map(comment).collect(),
+        }
+    }
+
+    fn warn_of_review(&mut self, document: &Document) {
+        let import = document.original().map(|import| import.heads()[0].run);
+        let unreviewed = document.runs().filter(|&(run, _)| Some(run) != import).filter_map(|(run, by)| {
+            let name = Outside::of(document, run)
+                .map(|it| it.name)
+                .or((by.kind == AuthorKind::Agent).then(|| by.author.clone()))?;
+            let first = document.run(run).filter(|_| document.review_of(run) == Review::Open)?.first?;
+            let own = warning(
+                WarningKind::UnreviewedRun,
+                format!("Nobody has accepted or taken back these changes by {name}."),
+            );
+            (document.includes(&self.at, &first.into()) == Ok(true))
+                .then(|| FileWarning { run: Some(run.to_string()), ..own })
+        });
+        self.warnings.extend(Vec::from_iter(unreviewed.take(MOST_WARNINGS)));
+        self.warnings.extend(document.places().spots.into_iter().take(MOST_WARNINGS).map(|spot| {
+            let message =
+                format!("A revert or a merge has left a place that nobody has settled: “{:.80}”.", spot.text.trim());
+            FileWarning { at: Some(spot.at.get(self.unit)), ..warning(WarningKind::UnsettledPlace, message) }
+        }));
+        let mut shared = [SENT, RECEIVED]
+            .into_iter()
+            .flat_map(|name| document.writes_of(name).into_iter().map(move |it| (it.run, name)));
+        if self.since.is_some() && !shared.any(|(run, name)| versions::named_by(document, run, name) == self.since) {
+            let message =
+                "The redline is against a version that was never sent or received, and shows that version's words.";
+            self.warnings.push(warning(WarningKind::UnsentBase, message));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The edits that a Word document refuses. That follows from a request and its base, so every peer refuses alike.
+
+use retract_api::Code;
+use retract_sync::EditRequest;
+use retract_text::{Document, Edit, RunId, Signature, Splice, Step, Unit, Version};
+use retract_word::{Layout, Map, OBJECT, can_be_typed};
+
+use super::Source;
+use crate::failure::{Failure, Result};
+use crate::handle::Handle;
+
+/// The run that an edit would go in, or the opening of that if it has yet to begin.
+pub type Destined = Result<RunId, Signature>;
+
+/// `run` is needed only if a step inserts U+FFFC. A keystroke that joins no lines costs no pass over the text, unless some of
+/// that is locked.
+pub fn check_steps(document: &mut Document, edit: &EditRequest, run: Option<Destined>) -> Result<()> {
+    let Some(has_locks) = document.attachment().map(|[_, map]| Map::encodes_locks(map)) else { return Ok(()) };
+    let EditRequest { base, steps, unit, .. } = *edit;
+    let refused =
+        || steps.iter().filter_map(Step::splice).flat_map(|it| it.insert.chars()).filter(|&c| !can_be_typed(c));
+    if let Some(c) = refused().find(|&c| c != OBJECT) {
+        return Err(Failure::bad(format!("a Word document cannot hold the character U+{:04X}", c as u32)));
+    }
+    if has_locks || document.may_join_lines(base, steps, unit)? {
+        document.check_edit(base, steps, unit)?;
+        let Some((map, state)) = Source::of(document, base)?.open()? else { return Ok(()) };
+        let mut guard = Layout::new(&map, &state).guard(unit == Unit::Utf16);
+        let checked = steps.iter().try_for_each(|step| match *step {
+            Step::Move { at, len, to } => guard.relocate(at, len, to),
+            Step::Typed(splice) | Step::Compared(splice) | Step::Pasted(splice, _) => {
+                let Splice { at, delete, insert } = splice;
+                guard.splice(at, delete, insert)
+            }
+        });
+        checked.map_err(|why| Failure::new(Code::ReadOnly, why.to_string()))?;
+    }
+    if refused().next().is_some() && !only_moves_objects(document, edit, run)? {
+        return Err(Failure::bad(
+            "U+FFFC stands for an image, a field or another object, which can be moved but not added",
+        ));
+    }
+    Ok(())
+}
+
+/// A paste can complete a move, which only trying it shows.
+fn only_moves_objects(document: &Document, edit: &EditRequest, run: Option<Destined>) -> Result<bool> {
+    let (Some(run), EditRequest { base, steps, unit, .. }) = (run, *edit) else { return Ok(false) };
+    let mut copy = document.clone();
+    let run = run.or_else(|opening| copy.open_run(&opening, None).map(|opened| opened.id.run))?;
+    let written = copy.edit(&Edit { run, base, steps, unit, key: None })?;
+    Ok(!written.patches.iter().any(|patch| patch.writer == Some(run) && patch.insert.contains(OBJECT)))
+}
+
+/// A restore writes the older text anew, which no object or row can be.
+pub async fn check_restore(handle: &Handle, base: &Version, older: &Version) -> Result<()> {
+    if handle.read(|document| Ok(document.attachment().is_none())).await? {
+        return Ok(());
+    }
+    let (base, older) = (handle.source_at(base).await?, handle.source_at(older).await?);
+    let work = base.work() + older.work();
+    let check = move || match base.open()?.zip(older.open()?) {
+        Some(((map, base), (_, older))) if !Layout::new(&map, &base).has_all_of(&Layout::new(&map, &older)) => {
+            let message =
+                "an object or a table's row has been deleted since that version; take back the run that deleted it";
+            Err(Failure::new(Code::ReadOnly, message))
+        }
+        _ => Ok(()),
+    };
+    handle.compute(work, check).await?
+}

@@ -1,0 +1,292 @@
+//! A file that has come back becomes runs on the version that it was made from.
+//!
+//! Its changes are one plan. The last carries the key, writes `version/received`, and has a [`Record`] as `received/file`.
+
+use std::sync::Arc;
+
+use retract_api::{Code, Element, ImportRequest, Imported, NamedVersion, NotApplied, limits};
+use retract_text::{Change, Document, Key, RunId, Signature, Unit, Version};
+use retract_word::{Opened, Reply as Differences, Unapplied};
+use serde::{Deserialize, Serialize};
+
+use super::outside::{Hand, Scribe, Stretch};
+use super::source::Stored;
+use crate::agreeing::Made;
+use crate::attributes::to_value;
+use crate::comments::Note;
+use crate::docs::{check_size, check_wide_rows};
+use crate::extract::{Body, Reply, wait_ms};
+use crate::failure::{Failure, Result};
+use crate::handle::Handle;
+use crate::versions::{self, Named, RECEIVED, SENT};
+use crate::views::{self, Side, Text};
+
+const RECORD: &str = "received/file";
+/// Further changes of format are only listed. A file that was restyled throughout would bury the other comments.
+const MOST_FORMAT_COMMENTS: usize = 50;
+/// The stamp may name a record that another replica has only just written.
+const STAMP_WAIT_MS: u64 = 1_000;
+
+/// What an import came to. Offsets are in characters.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    hash: String,
+    base: String,
+    version: String,
+    runs: Vec<RunId>,
+    comments: u32,
+    not_applied: Vec<NotApplied>,
+}
+
+struct Returned {
+    opened: Opened,
+    hash: String,
+    from: String,
+}
+
+pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Result<Reply<Imported>> {
+    let ImportRequest { docx, from, base, dry_run, key, wait_ms: wait } = request;
+    handle.caller.require_writer()?;
+    super::check_party("from", &from)?;
+    let read = move || {
+        let file = super::decode(&docx)?;
+        Ok::<_, Failure>(Arc::new(Returned {
+            opened: retract_word::open(&file)?,
+            hash: blake3::hash(&file).to_string(),
+            from,
+        }))
+    };
+    let (returned, wait, unit) = (handle.compute(usize::MAX, read).await??, wait_ms(wait), handle.unit);
+    let warnings = super::warnings(returned.opened.warnings.clone(), |_| None);
+    let given_key = handle.caller.key(key.as_deref(), &("import", &returned.hash, &base, &returned.from))?;
+
+    let _turn = handle.line_up(RECORD).await;
+    let (change, repeated) = match if dry_run { None } else { handle.earlier_try(given_key, wait).await? } {
+        Some(first) => (first, true),
+        None => {
+            let base = match &base {
+                Some(base) => versions::resolve(&handle, "base", base).await?,
+                None => stamped_base(&handle, &returned).await?,
+            };
+            let key =
+                given_key.unwrap_or(Key::new(handle.caller.author(), &format!("\0{} {base}", returned.hash), b""));
+            let earlier = |document: &mut Document| {
+                let same = records(document, &base).find(|(_, record)| record.hash == returned.hash);
+                Ok(same.and_then(|(run, _)| document.copies_of(run).pop()))
+            };
+            let (earlier, signature) = (
+                handle.read(earlier).await?,
+                handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), ""))).await?,
+            );
+            if dry_run {
+                let seen = handle.on_copy(move |copy| returned.preview(copy, &base, signature, unit)).await?;
+                return Reply::ok(Imported { repeated: earlier.is_some(), warnings, ..seen });
+            }
+            match earlier {
+                Some(first) => (first, true),
+                None => {
+                    let (_, plan) =
+                        handle.on_copy(move |copy| returned.write(copy, &base, signature, Some(key))).await?;
+                    let own = plan.last().map(Change::id);
+                    let change = handle.conclude(Made::Planned(key, plan), wait).await?;
+                    (change, Some(change) != own)
+                }
+            }
+        }
+    };
+    let saved = handle.saved(change, wait).await?;
+    let describe = |document: &mut Document| {
+        let record = document.attribute_of(change.run, RECORD).and_then(|it| serde_json::from_str::<Record>(it).ok());
+        record.ok_or(retract_text::Error::KeyReused)?.describe(document, unit)
+    };
+    Reply::created(
+        saved,
+        Imported {
+            repeated,
+            warnings,
+            saved,
+            after: Some(Version::from(change).to_string()),
+            ..handle.read(describe).await?
+        },
+    )
+}
+
+/// The imports that were made on a base.
+fn records(document: &Document, base: &Version) -> impl Iterator<Item = (RunId, Record)> {
+    let all =
+        document.writes_of(RECORD).into_iter().filter_map(|it| Some((it.run, serde_json::from_str(it.value).ok()?)));
+    let base = base.to_string();
+    all.filter(move |(_, record): &(_, Record)| record.base == base)
+}
+
+/// The version that a file's stamp names. It never guesses.
+async fn stamped_base(handle: &Handle, returned: &Returned) -> Result<Version> {
+    let stamp = returned.opened.stamp.as_deref().map(str::parse::<RunId>);
+    if let Some(Ok(stamp)) = stamp {
+        handle.await_run(stamp, STAMP_WAIT_MS).await.ok();
+    }
+    let find = |document: &mut Document| {
+        let why = match stamp.map(|stamp| versions::named_by(document, stamp.ok()?, SENT)) {
+            None => "the file does not say which version it was made from",
+            Some(None) => "the file was sent from another document, or from a replica that this one has not heard from",
+            Some(Some(base)) => {
+                let earlier = Vec::from_iter(records(document, &base).map(|(_, record)| record));
+                if earlier.iter().all(|it| it.runs.is_empty()) || earlier.iter().any(|it| it.hash == returned.hash) {
+                    return Ok(base);
+                }
+                "another file has already come back for the version that was sent, and this one may build on that"
+            }
+        };
+        let mut candidates = Vec::from_iter(
+            versions::all(document).into_iter().map(|(_, it)| it).filter(|it| it.to.is_some() || it.from.is_some()),
+        );
+        candidates.extend(document.original().and_then(|version| {
+            let run = version.heads()[0].run;
+            let (author, created_ms) = (document.signature(run)?.author.clone(), views::started_ms(document, run));
+            Some(NamedVersion {
+                name: "original".to_owned(),
+                version: version.to_string(),
+                author,
+                created_ms,
+                to: None,
+                from: None,
+            })
+        }));
+        Err(Failure::new(Code::UnknownBase, format!("{why}; name its `base`"))
+            .with(|error| error.candidates = candidates))
+    };
+    handle.read(find).await
+}
+
+/// All that a file brings travels between replicas in one message.
+pub fn check_bulk(changes: &[Change]) -> Result<()> {
+    if changes.iter().map(|change| change.bytes().len()).sum::<usize>() > limits::FILE_CHANGE_BYTES {
+        let message =
+            format!("a file may come to {} MiB with its text and its changes", limits::FILE_CHANGE_BYTES >> 20);
+        return Err(Failure::new(Code::TooLarge, message));
+    }
+    Ok(())
+}
+
+impl Returned {
+    fn preview(&self, copy: &mut Document, base: &Version, signature: Signature, unit: Unit) -> Result<Imported> {
+        let (record, _) = self.write(copy, base, signature, None)?;
+        let (found, text) = (copy.differences(base, &record.version.parse()?)?, Text::new(copy.text_at(base)?));
+        let (hunks, by): (Vec<_>, Vec<_>) = found.into_iter().map(|it| (it.hunk, it.by)).unzip();
+        let mut hunks = views::hunks(hunks, unit, Side::Older, &|chars| text.slice(chars));
+        for (hunk, by) in hunks.iter_mut().zip(by) {
+            hunk.by = by.into_iter().map(|run| crate::reading::writer(copy, run)).collect();
+        }
+        Ok(Imported { version: base.to_string(), hunks: Some(hunks), ..record.describe(copy, unit)? })
+    }
+
+    /// Writes the import on a copy of the document.
+    fn write(
+        &self,
+        copy: &mut Document,
+        base: &Version,
+        signature: Signature,
+        key: Option<Key>,
+    ) -> Result<(Record, Vec<Change>)> {
+        let (stored, size_before) = (Stored::of(copy), copy.size().chars as usize);
+        let map = stored.map()?;
+        let state = stored.state(&map, &copy.traced(Some(base), &stored.runs())?, |_| None);
+        let found = match copy.attachment() {
+            Some(_) => retract_word::compare(&map, &state, &self.opened),
+            None => retract_word::compare_text(&state, &self.opened)?,
+        };
+        check_wide_rows(found.changes.iter().map(|change| &change.insert[..]))?;
+        let mut scribe = Scribe { document: copy, signature, changes: Vec::new() };
+        let (runs, version) = scribe.runs(base, &self.stretches(state.text(), &found))?;
+        check_size(size_before, scribe.document.size().chars as usize)?;
+        for &run in &runs {
+            let closed = scribe.document.close_run(run, scribe.signature.time_ms)?;
+            scribe.keep(closed);
+        }
+
+        let result = Vec::from_iter(scribe.document.text_at(&version)?.chars());
+        let text = (&version, result.len() as u32);
+        let comments = scribe.comments(text, &found.threads_in(&result, &self.opened), true)?;
+        let (mut not_applied, mut formats) = (Vec::new(), 0);
+        for (retract_word::NotApplied { kind, text: words, at }, place) in
+            found.not_applied.iter().zip(found.places_in(&result))
+        {
+            formats += usize::from(*kind == Unapplied::Format);
+            if (*kind != Unapplied::Format || formats <= MOST_FORMAT_COMMENTS)
+                && not_applied.len() < limits::FILE_COMMENTS
+            {
+                let said =
+                    format!("Not applied from the file of {} ({}): “{words:.5000}”", self.from, element(*kind).noun());
+                scribe.thread(text, &place, Note { text: said, not_applied: true, ..Note::default() })?;
+            }
+            not_applied.push(NotApplied { kind: element(*kind), text: words.clone(), at: *at });
+        }
+        let record = Record {
+            hash: self.hash.clone(),
+            base: base.to_string(),
+            version: version.to_string(),
+            runs,
+            comments,
+            not_applied,
+        };
+        let named = Named { version: version.to_string(), to: None, from: Some(self.from.clone()) };
+        scribe.record(&[(RECEIVED, &to_value(&named)), (RECORD, &to_value(&record))], key)?;
+        check_bulk(&scribe.changes).map(|()| (record, scribe.changes))
+    }
+
+    fn stretches<'a>(&'a self, mut base: &'a str, found: &'a Differences) -> Vec<Stretch<'a>> {
+        let mut take = |chars: u32| {
+            let taken;
+            (taken, base) = base.split_at(base.char_indices().nth(chars as usize).map_or(base.len(), |(at, _)| at));
+            taken
+        };
+        let (mut stretches, mut done) = (Vec::new(), 0);
+        for retract_word::Change { at, delete, insert, sources, by } in &found.changes {
+            let hand = by.map_or(Hand::Untracked(&self.from), |by| Hand::Tracked(&self.opened.authors[by as usize]));
+            stretches.push(Stretch { text: take(at - done), inserted: None, deleted: None });
+            stretches.push(Stretch { text: take(*delete), inserted: None, deleted: Some(hand) });
+            stretches.push(Stretch { text: insert, inserted: Some((hand, sources.clone())), deleted: None });
+            done = at + delete;
+        }
+        stretches.push(Stretch { text: take(u32::MAX), inserted: None, deleted: None });
+        stretches.retain(|stretch| !stretch.text.is_empty());
+        stretches
+    }
+}
+
+impl Record {
+    fn describe(mut self, document: &mut Document, unit: Unit) -> Result<Imported> {
+        if unit != Unit::Scalar && !self.not_applied.is_empty() {
+            let text = Text::new(document.text_at(&self.base.parse()?)?);
+            self.not_applied.iter_mut().for_each(|entry| entry.at = text.offset(entry.at as usize, unit));
+        }
+        let Self { base, version, runs, comments, not_applied, .. } = self;
+        let runs = views::runs(document, runs)?;
+        Ok(Imported {
+            base,
+            version,
+            runs,
+            comments,
+            not_applied,
+            repeated: false,
+            warnings: Vec::new(),
+            hunks: None,
+            after: None,
+            saved: true,
+        })
+    }
+}
+
+fn element(kind: Unapplied) -> Element {
+    match kind {
+        Unapplied::Row => Element::Row,
+        Unapplied::Table => Element::Table,
+        Unapplied::Cell => Element::Cell,
+        Unapplied::Note => Element::Note,
+        Unapplied::Header => Element::Header,
+        Unapplied::Footer => Element::Footer,
+        Unapplied::Object(kind) => super::element(kind),
+        Unapplied::HiddenText => Element::HiddenText,
+        Unapplied::Format => Element::Format,
+    }
+}

@@ -1,0 +1,227 @@
+//! Those who wrote in a file. Anyone can type a name into one, so their runs and comments are the importer's, and only
+//! claim that name.
+//!
+//! | Attribute of a run's opening | Value |
+//! | --- | --- |
+//! | `outside` | An [`Outside`] |
+//! | `sources` | What its characters are to the document's file: [`Sources`] |
+
+use retract_api::{AuthorKind, Code, limits};
+use retract_text::{Change, Document, Key, Marked, RunId, Signature, Unit, Version, Written};
+use retract_word::{Author, Comment, Source, Thread};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::attributes::to_value;
+use crate::comments::{self, Note};
+use crate::failure::{Failure, Result};
+use crate::views;
+
+const OUTSIDE: &str = "outside";
+pub const SOURCES: &str = "sources";
+
+/// Word keeps a comment's time to the minute.
+const MINUTE_MS: u64 = 60_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outside {
+    pub name: String,
+    pub time_ms: Option<u64>,
+    /// The file named nobody, and `name` is who sent it.
+    pub untracked: bool,
+}
+
+impl Outside {
+    pub fn of(document: &Document, run: RunId) -> Option<Self> {
+        serde_json::from_str(document.attribute_of(run, OUTSIDE)?).ok()
+    }
+
+    fn claimed(Author { name, time_ms }: &Author) -> Self {
+        Self { name: name.clone(), time_ms: *time_ms, untracked: false }
+    }
+}
+
+/// The kind of author that the API shows for a run, and its outside name.
+pub fn kind_of(document: &Document, run: RunId, signature: &Signature) -> (AuthorKind, Option<String>) {
+    Outside::of(document, run)
+        .map_or((views::author_kind(signature.kind), None), |it| (AuthorKind::Outside, Some(it.name)))
+}
+
+/// Each source, with how many characters the run has written by the end of those that have it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sources(Vec<(u32, Source)>);
+
+impl Sources {
+    pub fn read(stored: &str) -> Self {
+        serde_json::from_str(stored).unwrap_or_default()
+    }
+
+    /// That of a character, and of how many from it on.
+    pub fn at(&self, n: u32) -> (Source, u32) {
+        let (earlier, later) = self.0.split_at(self.0.partition_point(|(end, _)| *end <= n));
+        let (start, last) = earlier.last().copied().unwrap_or((0, Source::Like(0)));
+        let own = later.first().filter(|(end, _)| (start..*end).contains(&n));
+        own.map_or((Source::Like(last.atom()), u32::MAX), |(end, source)| (source.after(n - start), end - n))
+    }
+}
+
+/// An author of a file's changes, or its sender for those that name none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Hand<'a> {
+    Tracked(&'a Author),
+    Untracked(&'a str),
+}
+
+/// A stretch of a text with what was done to it.
+pub struct Stretch<'a> {
+    pub text: &'a str,
+    pub inserted: Option<(Hand<'a>, Vec<(u32, Source)>)>,
+    pub deleted: Option<Hand<'a>>,
+}
+
+/// Writes all that one file brings into a copy of the document.
+pub struct Scribe<'a> {
+    pub document: &'a mut Document,
+    /// The importer's.
+    pub signature: Signature,
+    pub changes: Vec<Change>,
+}
+
+impl Scribe<'_> {
+    fn sign(&mut self, label: String) -> Signature {
+        self.signature.nonce = self.signature.nonce.wrapping_add(1);
+        Signature { label, ..self.signature.clone() }
+    }
+
+    pub fn keep(&mut self, written: Written) -> RunId {
+        self.changes.extend(written.change);
+        written.id.run
+    }
+
+    pub fn record(&mut self, attributes: &[(&str, &str)], key: Option<Key>) -> Result<RunId> {
+        let signature = self.sign(String::new());
+        let written = self.document.set_attributes(attributes, &signature, key)?;
+        Ok(self.keep(written))
+    }
+
+    /// Writes a run for each name on `base`, and gives those and the version with them.
+    pub fn runs(&mut self, base: &Version, stretches: &[Stretch]) -> Result<(Vec<RunId>, Version)> {
+        let (mut hands, mut by_name) = (Vec::<(Outside, Sources)>::new(), FxHashMap::default());
+        let mut index = |hand: Hand, sources: &[(u32, Source)]| {
+            let own = match hand {
+                Hand::Tracked(author) => Outside::claimed(author),
+                Hand::Untracked(from) => Outside { name: from.to_owned(), time_ms: None, untracked: true },
+            };
+            let (index, time_ms) =
+                (*by_name.entry((own.name.clone(), own.untracked)).or_insert(hands.len()), own.time_ms);
+            hands.extend((index == hands.len()).then(|| (own, Sources::default())));
+            let (first, Sources(all)) = &mut hands[index];
+            first.time_ms = first.time_ms.into_iter().chain(time_ms).min();
+            sources.iter().for_each(|&(len, source)| all.push((all.last().map_or(0, |last| last.0) + len, source)));
+            index
+        };
+        let indices = Vec::from_iter(stretches.iter().map(|Stretch { inserted, deleted, .. }| {
+            [inserted.as_ref().map(|(hand, sources)| index(*hand, sources)), deleted.map(|hand| index(hand, &[]))]
+        }));
+        check_count("authors of tracked changes", hands.len(), limits::FILE_AUTHORS)?;
+        let edits =
+            |it: &Stretch| it.inserted.as_ref().map_or(usize::from(it.deleted.is_some()), |_| it.text.lines().count());
+        check_count("changes", stretches.iter().map(edits).sum(), limits::EDITS_PER_REQUEST)?;
+        let mut runs = Vec::new();
+        for (outside, sources) in hands {
+            let signature =
+                self.sign(if outside.untracked { "Untracked changes" } else { "Tracked changes" }.to_owned());
+            let opened = self
+                .document
+                .open_run_with(&signature, &[(OUTSIDE, &to_value(&outside)), (SOURCES, &to_value(&sources))])?;
+            runs.push(self.keep(opened));
+        }
+        let marked = stretches.iter().zip(indices).map(|(stretch, indices)| {
+            let [inserted, deleted] = indices.map(|index| index.map(|index| runs[index]));
+            Marked { text: stretch.text, inserted, deleted }
+        });
+        let (changes, version) = self.document.write_marked(base, &Vec::from_iter(marked))?;
+        self.changes.extend(changes);
+        Ok((runs, version))
+    }
+
+    /// Opens a thread on some characters of the text at a version, which has `chars` of them.
+    pub fn thread(
+        &mut self,
+        (version, chars): (&Version, u32),
+        range: &std::ops::Range<u32>,
+        note: Note,
+    ) -> Result<RunId> {
+        let start = range.start.min(chars.saturating_sub(1));
+        let range = start as usize..range.end.max(start + 1).min(chars) as usize;
+        let anchors = self.document.anchor_range_at(version, range, Unit::Scalar)?;
+        let anchors = Some([anchors.start, anchors.end].map(|anchor| anchor.to_string()));
+        self.record(&[(comments::THREADS, &to_value(&Note { anchors, ..note }))], None)
+    }
+
+    /// Adds the comments that the document lacks, and returns how many those are.
+    pub fn comments(&mut self, text: (&Version, u32), threads: &[Thread], shared: bool) -> Result<u32> {
+        check_count("comments", threads.iter().map(|thread| thread.comments.len()).sum(), limits::FILE_COMMENTS)?;
+        let (mut known_threads, before) = (Known::of(self.document, comments::THREADS), self.changes.len());
+        let note = |Comment { author, text }: &Comment| Note {
+            text: text.clone(),
+            shared,
+            outside: Some(Outside::claimed(author)),
+            ..Note::default()
+        };
+        for Thread { range, resolved, comments } in threads {
+            let known = known_threads.take(&comments[0]);
+            let thread = known.map_or_else(|| self.thread(text, range, note(&comments[0])), Ok)?;
+            let replies = comments::attribute(thread, comments::REPLY);
+            let mut known_replies = Known::of(self.document, &replies);
+            // An editor that knows no replies saves each as a thread.
+            known_threads.0.extend(
+                Known::of(self.document, &replies)
+                    .0
+                    .into_iter()
+                    .map(|(words, all)| (words, all.into_iter().map(|(time, _)| (time, thread)).collect())),
+            );
+            for reply in comments[1..].iter().filter(|reply| known_replies.take(reply).is_none()) {
+                self.record(&[(&replies, &to_value(&note(reply)))], None)?;
+            }
+            if *resolved && known.is_none() {
+                self.record(&[(&comments::attribute(thread, comments::RESOLVED), comments::YES)], None)?;
+            }
+        }
+        Ok((self.changes.len() - before) as u32)
+    }
+}
+
+fn check_count(things: &str, count: usize, most: usize) -> Result<()> {
+    if count > most { Err(Failure::new(Code::TooLarge, format!("a file may have {most} {things}"))) } else { Ok(()) }
+}
+
+/// The times and names of the comments that are writes of one attribute, by their words.
+struct Known(FxHashMap<String, Vec<(u64, RunId)>>);
+
+impl Known {
+    fn of(document: &Document, attribute: &str) -> Self {
+        let mut known = FxHashMap::<_, Vec<_>>::default();
+        for write in document.writes_of(attribute) {
+            if let Ok(note) = serde_json::from_str::<Note>(write.value) {
+                known
+                    .entry(Self::words(&note.text))
+                    .or_default()
+                    .push((note.created_ms(document, write.run), write.run));
+            }
+        }
+        Self(known)
+    }
+
+    fn words(text: &str) -> String {
+        text.chars().filter(|&c| !c.is_whitespace() && !c.is_control() && c != char::REPLACEMENT_CHARACTER).collect()
+    }
+
+    /// The one that a comment of a file is, which no other can then be.
+    fn take(&mut self, Comment { author, text }: &Comment) -> Option<RunId> {
+        let alike = self.0.get_mut(&Self::words(text))?;
+        let index =
+            alike.iter().position(|(own, _)| author.time_ms.is_none_or(|time| time.abs_diff(*own) < MINUTE_MS))?;
+        Some(alike.remove(index).1)
+    }
+}

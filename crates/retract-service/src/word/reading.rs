@@ -1,0 +1,140 @@
+//! A document as its file shows it.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use retract_api::{Align, Cell, Embedded, Extent, Format, Paragraph, Paragraphs, Part, ReadParagraphs, View};
+use retract_prose::{Mark, Note, Page};
+use retract_text::Version;
+use retract_word::Layout;
+
+use super::{Source, element};
+use crate::extract::{Params, Reply};
+use crate::failure::{Failure, Result};
+use crate::handle::Handle;
+use crate::message::{IntoResponse, Response};
+use crate::views::Text;
+
+pub async fn paragraphs(handle: Handle, Params(query): Params<ReadParagraphs>) -> Result<Response> {
+    let (unit, start, end) = (handle.unit, query.start.unwrap_or(0), query.end.unwrap_or(u32::MAX));
+    if start > end {
+        return Err(Failure::bad("`start` is after `end`"));
+    }
+    let version = handle.version_at(query.at.as_deref()).await?;
+    let source = handle.source_at(&version).await?;
+    let work = source.work();
+    let describe = move || {
+        let text = Text::new(source.text().to_owned());
+        let [start, end] = [start, end].map(|offset| text.scalar(offset, unit));
+        let paragraphs = source.paragraphs(start..end, |chars| text.offset(chars as usize, unit))?;
+        Ok(Reply::ok(Paragraphs { version: version.to_string(), paragraphs }).into_response())
+    };
+    handle.compute(work, describe).await?
+}
+
+impl Handle {
+    /// The whole text at a version, as a view shows it.
+    pub async fn view_at(&self, version: &Version, view: Option<View>) -> Result<String> {
+        if view.is_none() {
+            return self.text_at(version).await;
+        }
+        let source = self.source_at(version).await?;
+        let (work, all) = (source.work(), 0..source.text().len());
+        self.compute(work, move || Ok(source.view(view, all)?.unwrap_or_else(|| source.text().to_owned()))).await?
+    }
+}
+
+impl Source {
+    /// `offset` turns characters into the unit that was asked for.
+    fn paragraphs(&self, chars: Range<u32>, offset: impl Fn(u32) -> u32) -> Result<Vec<Paragraph>> {
+        let extent = |at: u32, len: u32| (offset(at), offset(at + len) - offset(at));
+        if let Some((map, state)) = self.open()? {
+            return Ok(Layout::new(&map, &state).paragraphs(chars).map(|one| describe(one, extent)).collect());
+        }
+        let mut next = 0;
+        let lines = self.text().split_terminator('\n').map(|line| {
+            let at = next;
+            next += line.chars().count() as u32 + 1;
+            (at, next - 1 - at)
+        });
+        let wanted = lines.filter(|&(at, len)| at + len >= chars.start && (at < chars.end || at <= chars.start));
+        Ok(wanted
+            .map(|(at, len)| extent(at, len))
+            .map(|(at, len)| Paragraph { at, len, ..Paragraph::default() })
+            .collect())
+    }
+
+    pub fn page(&self) -> Result<Page> {
+        match self {
+            Self::Text(text) => Ok(text.into()),
+            word => Ok(page_of(word.text().to_owned(), word.paragraphs(0..u32::MAX, |chars| chars)?)),
+        }
+    }
+
+    /// Some characters as a view shows them. `None` if that is as they stand.
+    pub fn view(&self, view: Option<View>, chars: Range<usize>) -> Result<Option<String>> {
+        let view = match view {
+            Some(View::Numbered) => retract_word::View::Numbered,
+            Some(View::Markdown) => retract_word::View::Markdown,
+            None => return Ok(None),
+        };
+        Ok(self.open()?.map(|(map, state)| Layout::new(&map, &state).view(view, chars.start as u32..chars.end as u32)))
+    }
+}
+
+/// A Word document's page, from its text and all its paragraphs with offsets in characters.
+pub fn page_of(text: String, paragraphs: Vec<Paragraph>) -> Page {
+    let notes = paragraphs.into_iter().flat_map(|line| {
+        let Paragraph { at, len, number, style, level, heading, part, flow, indent, align, objects, .. } = line;
+        let look = rustc_hash::FxBuildHasher.hash_one((style, level, indent, align));
+        let mark = Note::Mark(Mark { number, heading, is_aside: part != Part::Body, flow, look, level });
+        objects.into_iter().map(|it| (it.at as usize, Note::Object(it.shown))).chain([((at + len) as usize, mark)])
+    });
+    Page::of_word(text, notes.collect())
+}
+
+fn describe(line: retract_word::Paragraph, extent: impl Fn(u32, u32) -> (u32, u32)) -> Paragraph {
+    let retract_word::Paragraph { number, style, level, heading, flow, indent, first_line, .. } = line;
+    let part = match line.part {
+        retract_word::Part::Body => Part::Body,
+        retract_word::Part::Footnote => Part::Footnote,
+        retract_word::Part::Endnote => Part::Endnote,
+        retract_word::Part::Header => Part::Header,
+        retract_word::Part::Footer => Part::Footer,
+    };
+    let align = match line.align {
+        retract_word::Align::Left => Align::Left,
+        retract_word::Align::Center => Align::Center,
+        retract_word::Align::Right => Align::Right,
+        retract_word::Align::Justify => Align::Justify,
+    };
+    let format = |retract_word::Format { at, len, bold, italic, underline, hidden, struck }| {
+        let (at, len) = extent(at, len);
+        Format { at, len, bold, italic, underline, hidden, struck }
+    };
+    let object =
+        |retract_word::Object { at, kind, shown }| Embedded { at: extent(at, 0).0, kind: element(kind), shown };
+    let (formats, objects) =
+        (line.formats.into_iter().map(format).collect(), line.objects.into_iter().map(object).collect());
+    let cell = line.cell.map(|retract_word::Cell { table, row, column, span }| Cell { table, row, column, span });
+    let locked =
+        line.locked.iter().map(|it| extent(it.start, it.len() as u32)).map(|(at, len)| Extent { at, len }).collect();
+    let (at, len) = extent(line.at, line.len);
+    Paragraph {
+        at,
+        len,
+        number,
+        style,
+        level,
+        heading,
+        part,
+        cell,
+        flow,
+        indent,
+        first_line,
+        align,
+        formats,
+        objects,
+        locked,
+    }
+}

@@ -1,0 +1,142 @@
+//! What is taken from a document to read one version of it. The work on that is done off the event loop.
+
+use retract_api::Code;
+use retract_text::{Document, Kinship, RunId, Trace, Traced, Version};
+use retract_word::{Map, State};
+use rustc_hash::FxHashMap;
+
+use super::outside::{SOURCES, Sources};
+use crate::failure::{Failure, Result};
+use crate::handle::Handle;
+
+/// Tracing a longer history may hold up typing.
+const FEW_OPERATIONS: u64 = 20_000;
+
+pub enum Source {
+    Text(String),
+    Word(Stored, Traced),
+}
+
+/// A document's source map, and the sources of what its outside runs wrote, as they are stored.
+#[derive(Default)]
+pub struct Stored {
+    map: Vec<u8>,
+    outside: Vec<(RunId, String)>,
+}
+
+impl Source {
+    /// The text now or at a version.
+    pub fn of(document: &mut Document, version: Option<&Version>) -> Result<Self> {
+        if document.attachment().is_none() {
+            return Ok(Self::Text(if let Some(version) = version {
+                document.text_at(version)?
+            } else {
+                document.text()
+            }));
+        }
+        let stored = Stored::of(document);
+        let traced = document.traced(version, &stored.runs())?;
+        Ok(Self::Word(stored, traced))
+    }
+
+    pub fn text(&self) -> &str {
+        let (Self::Text(text) | Self::Word(_, Traced { text, .. })) = self;
+        text
+    }
+
+    /// About how many bytes reading it passes over.
+    pub fn work(&self) -> usize {
+        self.text().len() + if let Self::Word(stored, _) = self { stored.map.len() } else { 0 }
+    }
+
+    /// `None` unless it is a Word document.
+    pub fn open(&self) -> Result<Option<(Map, State)>> {
+        let Self::Word(stored, traced) = self else { return Ok(None) };
+        let map = stored.map()?;
+        let state = stored.state(&map, traced, |_| None);
+        Ok(Some((map, state)))
+    }
+}
+
+impl Stored {
+    pub fn of(document: &Document) -> Self {
+        let outside = document.writes_of(SOURCES).into_iter().map(|write| (write.run, write.value.to_owned()));
+        Self { map: document.attachment().map(|[_, map]| map.to_vec()).unwrap_or_default(), outside: outside.collect() }
+    }
+
+    pub fn runs(&self) -> Vec<RunId> {
+        self.outside.iter().map(|(run, _)| *run).collect()
+    }
+
+    /// A text document's is empty.
+    pub fn map(&self) -> Result<Map> {
+        if self.map.is_empty() {
+            return Ok(Map::default());
+        }
+        Map::decode(&self.map).map_err(|error| Failure::new(Code::Unavailable, error.to_string()))
+    }
+
+    /// `author` numbers the runs and reverts that a redline names.
+    pub fn state(&self, map: &Map, traced: &Traced, mut author: impl FnMut(RunId) -> Option<u32>) -> State {
+        use retract_word::Source::{Like, Own, Replacing};
+        let outside = FxHashMap::from_iter(self.outside.iter().map(|(run, stored)| (*run, Sources::read(stored))));
+        let mut state = State::default();
+        for Trace { bytes, slot, source, by } in &traced.traces {
+            let (mut text, mut slot, by) = (&traced.text[bytes.clone()], *slot, by.and_then(&mut author));
+            let Some((kinship, run, mut n)) = *source else {
+                state.push(text, slot, Like(0), by);
+                continue;
+            };
+            while !text.is_empty() {
+                // With for how many characters it holds.
+                let (source, len) = match outside.get(&run) {
+                    Some(sources) => sources.at(n),
+                    None => map
+                        .atoms_of(n..u32::MAX / 2)
+                        .next()
+                        .map_or((Like(0), u32::MAX), |it| (Own(it.start), it.len() as u32)),
+                };
+                let (source, len) = match (kinship, source) {
+                    (Kinship::Own, _) => (source, len),
+                    (Kinship::Replacing, Own(atom) | Replacing(atom)) => (Replacing(atom), u32::MAX),
+                    _ => (Like(source.atom()), u32::MAX),
+                };
+                let end = ((len as usize) < text.len()).then(|| text.char_indices().nth(len as usize)).flatten();
+                let own;
+                (own, text) = text.split_at(end.map_or(text.len(), |(at, _)| at));
+                state.push(own, slot, source, by);
+                (n, slot) = (n.saturating_add(len), slot.map(|slot| slot.saturating_add(len)));
+            }
+        }
+        state
+    }
+}
+
+impl Handle {
+    /// The present text. `document` must be this handle's.
+    pub fn source(&self, document: &mut Document) -> Result<Source> {
+        if document.attachment().is_none() {
+            return self.text(document).map(Source::Text);
+        }
+        self.hold_text(document).and_then(|()| Source::of(document, None))
+    }
+
+    pub async fn source_at(&self, version: &Version) -> Result<Source> {
+        let (is_word, operations) = self.read(|it| Ok((it.attachment().is_some(), it.operations()))).await?;
+        if !is_word {
+            return self.text_at(version).await.map(Source::Text);
+        }
+        self.read(|document| self.hold_text(document)).await?;
+        let at = version.clone();
+        let take = move |document: &mut Document| Source::of(document, Some(&at));
+        if operations > FEW_OPERATIONS { self.on_copy(take).await } else { self.look_back(version, take).await }
+    }
+
+    /// The past version that a request names, or else the present one.
+    pub async fn version_at(&self, at: Option<&str>) -> Result<Version> {
+        match at {
+            Some(at) => crate::versions::resolve(self, "at", at).await,
+            None => self.read(|document| Ok(document.version())).await,
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! What `import` and `export` do with Word files.
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context as _, Result};
+use base64::Engine as _;
+use base64::prelude::BASE64_STANDARD;
+use retract_client::{Doc, api};
+
+use super::documents::write_file;
+use super::{Context, render};
+use crate::connect::short;
+use crate::terminal::{NOTICE, brief, count, line, paint, say};
+
+pub fn warn(warnings: &[api::FileWarning]) {
+    for api::FileWarning { message, run, .. } in warnings {
+        render::warn(&format!(
+            "{message}{}",
+            run.as_deref().map(|run| format!(" (run {})", short(run))).unwrap_or_default()
+        ));
+    }
+}
+
+pub async fn send(
+    context: &Context,
+    doc: &Doc,
+    request: api::ExportRequest,
+    (path, force): (&Path, bool),
+) -> Result<ExitCode> {
+    let (name, to) = (path.display().to_string(), request.to.clone());
+    // A version must not be named `sent` for a file that has nowhere to go.
+    let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
+    tempfile::tempfile_in(folder).with_context(|| format!("cannot write {name}"))?;
+    let mut exported = doc.export(request).await?;
+    let file = BASE64_STANDARD.decode(exported.docx.take().unwrap_or_default())?;
+    write_file(path, &file, force).with_context(|| format!("cannot write {name}"))?;
+    warn(&exported.warnings);
+    context.receipt(&exported, exported.saved, |exported| {
+        say!("Wrote a {} to {}", if exported.since.is_some() { "redline" } else { "clean copy" }, line(&name));
+        to.inspect(|to| say!("This version is now `sent`, to {}.", line(to)));
+    })
+}
+
+pub async fn receive(context: &Context, doc: &Doc, request: api::ImportRequest) -> Result<ExitCode> {
+    let imported = doc.import(request).await?;
+    warn(&imported.warnings);
+    context.receipt(
+        &imported,
+        imported.saved,
+        |api::Imported { runs, comments, not_applied, repeated, hunks, .. }| {
+            if *repeated {
+                say!("This file has come back before, and nothing was written again.");
+            }
+            hunks.iter().for_each(|hunks| _ = render::hunks(hunks));
+            for run in runs {
+                let (name, edits) = (brief(run.outside.as_deref().unwrap_or_default(), 60), count(run.edits, "change"));
+                let place = if hunks.is_some() { String::new() } else { format!(", in run {}", short(&run.run)) };
+                match run.untracked {
+                    true => say!("{}", paint(NOTICE, format!("{edits} that {name} did not track{place}"))),
+                    false => say!("{edits} tracked by {name}{place}"),
+                }
+            }
+            for api::NotApplied { kind, text, .. } in not_applied {
+                say!("{} {}", paint(NOTICE, format!("Not applied ({}):", kind.noun())), brief(text, 200));
+            }
+            match *comments {
+                0 if runs.is_empty() && not_applied.is_empty() => say!("They changed nothing."),
+                0 => {}
+                comments => say!("{}", count(comments, "new comment")),
+            }
+            hunks.as_ref().inspect(|_| say!("This was a dry run, and nothing was written."));
+        },
+    )
+}
