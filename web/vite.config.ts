@@ -8,7 +8,7 @@ export default defineConfig({
     // Names without hashes keep the committed build's history small, and give the service worker a fixed list.
     rolldownOptions: { output: { entryFileNames: "assets/editor.js", assetFileNames: "assets/editor[extname]" } },
     modulePreload: false,
-    chunkSizeWarningLimit: 600,
+    chunkSizeWarningLimit: 700,
   },
   test: {
     include: ["src/**/*.test.ts", "tests/**/*.test.ts"],

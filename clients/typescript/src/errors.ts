@@ -1,4 +1,4 @@
-import type { Excerpt, Failure, Receipt, Signed } from "./replies.js";
+import type { Excerpt, Failure, Receipt, NamedVersion, Signed } from "./replies.js";
 
 export class RetractError extends Error {
   constructor(
@@ -26,6 +26,8 @@ export class Refused extends RetractError {
   /** The version that `passages` are from. */
   readonly version?: string;
   readonly reverted_by?: Signed;
+  /** For `unknown_base`, the versions that a returned file may have been made from. */
+  readonly candidates: NamedVersion[];
 
   constructor(failure: Failure, uncertain: boolean) {
     super(failure.message, uncertain);
@@ -34,6 +36,7 @@ export class Refused extends RetractError {
     this.passages = failure.passages ?? [];
     this.selected = failure.selected ?? [];
     this.related = failure.related ?? [];
+    this.candidates = failure.candidates ?? [];
     this.version = failure.version;
     this.reverted_by = failure.reverted_by;
   }

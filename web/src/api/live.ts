@@ -48,6 +48,7 @@ export interface Welcome extends Attributes {
   replicas: Replica[];
   peer: string;
   read_only: boolean;
+  format?: "text" | "docx";
   /** How long the oldest unsaved change on that peer has waited, or 0. Older peers do not say. */
   unsaved_ms?: number;
 }

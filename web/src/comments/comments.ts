@@ -8,7 +8,7 @@ import type { PeerMessage } from "../api/live";
 import type { Commented, CommentList, Thread } from "../api/types";
 import { Marks, markSet } from "../editor/marks";
 import type { LiveDocument } from "../sync/document";
-import { notify, notifyUnsaved } from "../ui/notices";
+import { notify, warnIfUnsaved } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
 
 /** Stands for the thread that is being begun. */
@@ -109,8 +109,8 @@ export class Comments {
     this.note(await this.doc.client.write(this.doc.route + path`/comments/${comment}/${call}`, body));
   }
 
-  private note({ saved }: { saved: boolean }): void {
-    if (!saved) notifyUnsaved();
+  private note(reply: { saved: boolean }): void {
+    warnIfUnsaved(reply);
     this.loading.poke(true);
   }
 

@@ -7,6 +7,7 @@ import type { Comment, Me, Thread } from "../api/types";
 import { count, when } from "../ui/format";
 import { attempt, notifyBusy } from "../ui/notices";
 import { Act, Avatar, Dialog, Icon, Menu, Problem } from "../ui/parts";
+import { nameOf } from "../word/authors";
 import { type Comments, NEW } from "./comments";
 
 const GAP_PX = 8;
@@ -24,9 +25,13 @@ function Said({ comments, me, said, thread }: Props & { said: Comment; thread: T
   return (
     <div class={shared ? "said shared" : "said"}>
       <div class="row">
-        <Avatar {...said} />
+        <Avatar author={nameOf(said)} kind={said.kind} />
         <span class="summary grow">
-          <strong>{author}</strong> <span class="muted">{when(said.created_ms)}</span>
+          <strong>{nameOf(said)}</strong>{" "}
+          <span class="muted">
+            {said.outside && "Outside · "}
+            {when(said.created_ms)}
+          </span>
         </span>
         {editable && isFirst && (
           <Act
@@ -40,7 +45,7 @@ function Said({ comments, me, said, thread }: Props & { said: Comment; thread: T
           </Act>
         )}
         {editable && me.kind !== "agent" && (
-          <Menu label={`Options for the comment by ${author}`} face={<Icon name="more" />}>
+          <Menu label={`Options for the comment by ${nameOf(said)}`} face={<Icon name="more" />}>
             <button onClick={() => attempt(comments.change(comment, "share", { shared: !shared }))}>
               {shared ? "Make internal" : "Mark as shared"}
             </button>

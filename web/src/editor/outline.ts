@@ -3,6 +3,7 @@
 import { type ChangeDesc, MapMode } from "@codemirror/state";
 import type { ViewUpdate } from "@codemirror/view";
 import type { Clause } from "../api/types";
+import { dialect } from "./dialect";
 
 /** For styling a line alone: `14.`, `**14.2**.` or `14.2 `. */
 export const CLAUSE_NUMBER = /^\s{0,12}\**(\d{1,4}(?:\.\d{1,3})+|\d{1,4}(?=\**\.))[.*]*\s/;
@@ -20,6 +21,7 @@ const TITLE_LENGTH = 60;
 const HEADING_REACH = 100;
 
 export function withoutMarkers(text: string): string {
+  if (!dialect.isMarkdown) return text.replaceAll("\uFFFC", "▫").replaceAll("\u2028", " ");
   return text.replace(/\*\*|(?<!\S)\*(?=\S)|(?<=\S)\*(?!\S)/g, "");
 }
 

@@ -1,5 +1,6 @@
 // Patterns that find words as a reader sees them, and their replacements.
 
+import { dialect } from "./dialect";
 import { readLine, type Stretch } from "./markup/read";
 import { isBound, VALUE_CONTEXT } from "./values";
 
@@ -50,6 +51,7 @@ export function readerPattern(words: string): string {
     const unseen = `(?:(?!${LINE}${isMark ? `|${patternOf(after)}` : ""})(?:${UNSEEN}))*`;
     return UNSPACED.test(before) && /\S/.test(after) ? `${unseen}(?:${WRAP})?` : unseen;
   };
+  if (!dialect.isMarkdown) return pieces.map((piece) => (piece.trim() ? patternOf(piece) : `${BLANK}+`)).join("\xAD?");
   const parts = pieces.map(
     (piece, at) => (at ? joint(pieces[at - 1]!, piece) + escapeOf(piece) : "") + patternOf(piece),
   );
@@ -58,6 +60,7 @@ export function readerPattern(words: string): string {
 
 /** What a line has that is not its words, in order. */
 function marksOf(line: string): Stretch[] {
+  if (!dialect.isMarkdown) return [];
   if (line !== marked.line) {
     const tags = [...line.matchAll(TAGS)].map(({ 0: tag, index }) => ({ from: index, to: index + tag.length }));
     marked = { line, marks: [...readLine(line).hidden, ...tags].sort((one, other) => one.from - other.from) };

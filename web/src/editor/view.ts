@@ -16,6 +16,11 @@ import { type Command, EditorView, keymap, placeholder, type ViewUpdate } from "
 import type { LiveDocument } from "../sync/document";
 import { type Follow, LEAST_CUT } from "../sync/moves";
 import { notify } from "../ui/notices";
+import { blocks } from "../word/blocks";
+import { copying, editing } from "../word/editing";
+import { inline } from "../word/inline";
+import { known } from "../word/paragraphs";
+import { WordView } from "../word/view";
 import { bookmarked, keepBookmark } from "./bookmark";
 import { carriedCaret, carrySelection, shieldDrag } from "./carry";
 import { FindPanel, UNDO_SCOPE } from "./find";
@@ -49,12 +54,10 @@ const STEADY_MS = 3000;
 const ALONE = ["input.paste", "input.drop", "input.replace", "delete.cut", "move", "format"];
 
 /** What the live page and a past version have in common. */
-function page(label: string): Extension {
+function page(label: string, isWord: boolean): Extension {
   return [
     // Filters of transactions run from the last to the first, and those of the clipboard from the first.
-    places,
-    lineEnds,
-    display,
+    isWord ? [known, blocks, inline, copying, lineEnds] : [places, lineEnds, display],
     search({
       createPanel: (view) => new FindPanel(view),
       scrollToMatch: (range) => EditorView.scrollIntoView(range, { y: "center" }),
@@ -138,28 +141,25 @@ function showChanges(view: EditorView, changes: ChangeSet, own: boolean, follow?
 
 export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
   const text = doc.session.text!;
-  const view = new EditorView({
+  const view = new (doc.isWord ? WordView : EditorView)({
     doc: text,
     ...bookmarked(doc.id, text),
     extensions: [
       keymap.of([
-        { key: "Enter", run: newLine, shift: newLine },
+        { key: "Enter", run: newLine, shift: doc.isWord ? undefined : newLine },
         // The stock command takes two spaces at once from the start of a line.
         { key: "Backspace", run: deleteCharBackwardStrict, shift: deleteCharBackwardStrict },
-        ...formatKeys,
+        ...(doc.isWord ? [] : formatKeys),
       ]),
       lastTyped,
       awaitingUndo,
       carriedCaret,
       keepBookmark(doc.id),
-      richPaste,
-      withinLimits,
-      pairing,
-      composing,
+      doc.isWord ? [withinLimits, editing] : [richPaste, withinLimits, pairing, composing],
       ownUndo(doc),
       shieldComposition(doc),
       shieldDrag(doc.session),
-      page("Document text"),
+      page("Document text", doc.isWord),
       placeholder("Start typing, or paste a contract. Markdown is styled as you go."),
       EditorView.updateListener.of((update) => sendTyping(doc, update)),
       mendRaces(
@@ -173,8 +173,12 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
   return view;
 }
 
-export function pastView(text: Text, parent: Element): EditorView {
-  return new EditorView({ doc: text, parent, extensions: [page("Earlier text"), EditorState.readOnly.of(true)] });
+export function pastView(text: Text, parent: Element, isWord: boolean): EditorView {
+  return new (isWord ? WordView : EditorView)({
+    doc: text,
+    parent,
+    extensions: [page("Earlier text", isWord), EditorState.readOnly.of(true)],
+  });
 }
 
 export function reveal(view: EditorView, at: number, y: "start" | "center"): void {

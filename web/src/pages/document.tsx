@@ -11,8 +11,11 @@ import { listPaste } from "../editor/paste";
 import { ReviewPanel } from "../review/panel";
 import { replace, route } from "../route";
 import type { LiveDocument } from "../sync/document";
+import { useDroppedFiles } from "../ui/drop";
 import { count, hueOf } from "../ui/format";
 import { attempt } from "../ui/notices";
+import { drawPast } from "../word/layout";
+import { ReplyDialog } from "../word/reply";
 import { useTitle } from "./frame";
 import { ListStart } from "./listPaste";
 import { Outline } from "./outline";
@@ -24,10 +27,11 @@ import { Workspace } from "./workspace";
 const BESIDE_PX = 1000;
 
 function Past({ space }: { space: Workspace }) {
-  const { text, moment } = space.past.value!;
+  const { text, moment, version } = space.past.value!;
   const [holder, back] = [useRef<HTMLDivElement>(null), useRef<HTMLButtonElement>(null)];
   useLayoutEffect(() => {
-    const view = pastView(text, holder.current!);
+    const view = pastView(text, holder.current!, space.doc.isWord);
+    if (space.doc.isWord) attempt(drawPast(space.doc, view, version));
     reveal(view, space.sections.peek()[space.reading.peek()]?.at ?? 0, "start");
     back.current!.focus();
     return () => view.destroy();
@@ -99,6 +103,7 @@ function Screen({ account, doc }: { account: Account; doc: LiveDocument }) {
   const [outline, panel] = [useSignal(innerWidth >= 1150), useSignal(innerWidth >= 850)];
   const { review } = space;
   useTitle(doc.title.value);
+  useDroppedFiles(([file]) => (space.reply.value = doc.readOnly.value ? undefined : file));
   useEffect(() => () => space.stop(), [space]);
   // The address names the run under review, so that it can be sent to a colleague.
   useEffect(() => review.select(route.value.run), [route.value.run]);
@@ -115,6 +120,14 @@ function Screen({ account, doc }: { account: Account; doc: LiveDocument }) {
         <Page account={account} space={space} />
         {panel.value && <ReviewPanel space={space} />}
       </div>
+      {space.reply.value && (
+        <ReplyDialog
+          key={space.reply.value}
+          space={space}
+          file={space.reply.value}
+          onClose={() => (space.reply.value = undefined)}
+        />
+      )}
     </>
   );
 }

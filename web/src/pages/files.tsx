@@ -2,12 +2,16 @@
 
 import { type Client, path } from "../api/client";
 import { list } from "../ui/format";
-import { notify, warn } from "../ui/notices";
+import { warn, warnIfUnsaved } from "../ui/notices";
 import { Dialog } from "../ui/parts";
 
 export function download(title: string, text: string): void {
   const name = /\.(md|markdown|txt)$/i.test(title) ? title : `${title || "Untitled"}.md`;
-  const url = URL.createObjectURL(new Blob([text], { type: "text/markdown;charset=utf-8" }));
+  saveFile(name, new Blob([text], { type: "text/markdown;charset=utf-8" }));
+}
+
+export function saveFile(name: string, content: Blob): void {
+  const url = URL.createObjectURL(content);
   Object.assign(document.createElement("a"), { href: url, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(url), 60_000);
 }
@@ -24,11 +28,6 @@ export function exportText(title: string, text: string, unheard: string[], lostC
 
 export function mayLack(unheard: string[]): string {
   return `It lacks any edits that were saved only on ${list(unheard)}, which are out of reach.`;
-}
-
-/** Says so when a write is on one machine only. */
-export function warnIfUnsaved({ saved }: { saved: boolean }): void {
-  if (!saved) notify("Done, but only on one machine so far. It is copied when another replica is reachable.");
 }
 
 export function TitleDialog(props: {

@@ -8,6 +8,8 @@ import { type Client, messageOf, path } from "../api/client";
 import type { Doc, DocList, DocSummary } from "../api/types";
 import { go, href } from "../route";
 import { unheard } from "../sync/currency";
+import { useDroppedFiles } from "../ui/drop";
+import { exportWord } from "../word/sending";
 import { count, shorten, when } from "../ui/format";
 import { attempt, notify, warn } from "../ui/notices";
 import { Icon, Menu, Problem } from "../ui/parts";
@@ -54,8 +56,9 @@ function Row({ account, doc, show }: { account: Account; doc: DocSummary; show: 
   const { client, me } = account;
   const common = { client, id: doc.id, title: doc.title, onClose: () => show() };
   const save = async () => {
-    const { title, text, replicas, lost_changes } = await client.get<Doc>(path`/docs/${doc.id}`);
-    exportText(title, text, unheard(replicas), lost_changes);
+    const { title, text, replicas, lost_changes, format } = await client.get<Doc>(path`/docs/${doc.id}`);
+    if (format === "docx") await exportWord(client, path`/docs/${doc.id}`, title);
+    else exportText(title, text, unheard(replicas), lost_changes);
   };
   return (
     <li>
@@ -78,8 +81,7 @@ function Start(props: { client: Client; show: (dialog?: VNode) => void; report: 
   const { client, show, report } = props;
   const picker = useRef<HTMLInputElement>(null);
   const name = importing.value?.client === client ? importing.value.name : "";
-  const importPicked = async () => {
-    const files = [...picker.current!.files!];
+  const importPicked = async (files: File[]) => {
     picker.current!.value = "";
     report([]);
     const { docs, failures } = await importFiles(client, files);
@@ -91,6 +93,7 @@ function Start(props: { client: Client; show: (dialog?: VNode) => void; report: 
     else failures.forEach(warn);
     if (files.length > 1 || docs.length) notify(`Imported ${docs.length} of ${count(files.length, "file")}.`);
   };
+  useDroppedFiles((files) => attempt(importPicked(files)));
   const blank = async (title: string) => {
     const form = document.querySelector<HTMLDialogElement>("dialog[open]")!;
     const doc = await create(client, title);
@@ -104,10 +107,10 @@ function Start(props: { client: Client; show: (dialog?: VNode) => void; report: 
       <input
         ref={picker}
         type="file"
-        accept=".md,.markdown,.txt,text/*"
+        accept=".docx,.md,.markdown,.txt,text/*"
         multiple
         hidden
-        onChange={() => attempt(importPicked())}
+        onChange={() => attempt(importPicked([...picker.current!.files!]))}
       />
       <span class="muted" role="status">
         {name && `Importing “${shorten(name, 40)}”…`}
@@ -166,7 +169,7 @@ export function HomePage({ account }: { account: Account }) {
         <p class="empty">
           {words
             ? "No title holds those words."
-            : "No documents yet. Start a new one, or import a Markdown or text file."}
+            : "No documents yet. Start a new one, or drop in a Word, Markdown or text file."}
         </p>
       )}
       <ul class="documents">

@@ -3,16 +3,18 @@
 import { signal } from "@preact/signals";
 import { type Client, messageOf } from "../api/client";
 import type { DocCreated } from "../api/types";
-import { warnIfUnsaved } from "./files";
+import { warn, warnIfUnsaved } from "../ui/notices";
 
 /** The file that is on its way. */
 export const importing = signal<{ client: Client; name: string } | undefined>(undefined);
 
 /** As in docs/limits.md. */
 const FILE_MIB = 23;
+/** Send lists them all. */
+const MOST_WARNINGS = 3;
 
 /** A file's bytes as the peer takes them. It alone decides what they say, for the commands too. */
-async function packed(file: File): Promise<{ name: string; data: string }> {
+export async function packed(file: File): Promise<{ name: string; data: string }> {
   if (file.size > FILE_MIB << 20) throw new Error(`It is over ${FILE_MIB} MiB.`);
   const url = await new Promise<string>((resolve, reject) => {
     const reader = new FileReader();
@@ -26,6 +28,8 @@ async function packed(file: File): Promise<{ name: string; data: string }> {
 export async function create(client: Client, title: string, file?: File): Promise<string> {
   const created = await client.write<DocCreated>("/docs", { title, file: file && (await packed(file)) });
   warnIfUnsaved(created);
+  if (created.warnings.length)
+    warn(`“${created.title}”: ${created.warnings.slice(0, MOST_WARNINGS).map(messageOf).join(" ")}`);
   return created.id;
 }
 
@@ -35,7 +39,7 @@ export async function importFiles(client: Client, files: File[]): Promise<{ docs
     if (client.isClosed) break;
     importing.value = { client, name: file.name };
     try {
-      docs.push(await create(client, file.name.replace(/\.(md|markdown)$/i, ""), file));
+      docs.push(await create(client, file.name.replace(/\.(md|markdown|docx)$/i, ""), file));
     } catch (error) {
       failures.push(`“${file.name}” was not imported. ${messageOf(error)}`);
     }

@@ -10,7 +10,8 @@ import { href } from "../route";
 import { list, when } from "../ui/format";
 import { attempt } from "../ui/notices";
 import { Dialog, Problem } from "../ui/parts";
-import { type DocDialog, warnIfUnsaved } from "./files";
+import { warnIfUnsaved } from "../ui/notices";
+import type { DocDialog } from "./files";
 
 const LATEST_CHANGES = 5;
 

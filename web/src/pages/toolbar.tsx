@@ -6,6 +6,7 @@ import type { Account } from "../account";
 import { reveal } from "../editor/view";
 import { count } from "../ui/format";
 import { Avatar, Dialog, Icon, IconButton, Menu } from "../ui/parts";
+import { SendDialog } from "../word/sending";
 import { download, exportText, RenameDialog } from "./files";
 import { AccountMenu } from "./frame";
 import { SaveStatus } from "./saving";
@@ -77,7 +78,7 @@ export function Toolbar(props: {
   const { doc, view, authors, comments } = space;
   const resolved = comments.threads.value.filter((thread) => thread.resolved).length;
   const open = comments.threads.value.length - resolved;
-  const dialog = useSignal<"rename" | "share" | "keys" | undefined>(undefined);
+  const dialog = useSignal<"rename" | "share" | "send" | "keys" | undefined>(undefined);
   const common = { client: doc.client, id: doc.id, title: doc.title.value, onClose: () => (dialog.value = undefined) };
   const [title, editable] = [doc.title.value || "Untitled", !doc.readOnly.value];
   const find = () => openSearchPanel(view);
@@ -85,6 +86,12 @@ export function Toolbar(props: {
     const [past, { unheard, lostChanges }] = [space.past.value, doc.currency];
     if (past) download(title, past.text.toString());
     else exportText(title, view.state.doc.toString(), unheard.value, lostChanges.value);
+  };
+  const send = () => (dialog.value = "send");
+  const pickReply = () => {
+    const picker = Object.assign(document.createElement("input"), { type: "file", accept: ".docx" });
+    picker.onchange = () => (space.reply.value = picker.files![0]);
+    picker.click();
   };
   const share = () => (dialog.value = "share");
   return (
@@ -116,6 +123,7 @@ export function Toolbar(props: {
       <div class="row wide-only">
         <IconButton icon="search" label="Find" onClick={find} />
         {editable && <IconButton icon="comment" label="Add a comment" onClick={() => comments.begin()} />}
+        <button onClick={send}>Send</button>
         {editable && <button onClick={share}>Share</button>}
       </div>
       <Menu label="More" face={<Icon name="more" />}>
@@ -142,7 +150,11 @@ export function Toolbar(props: {
           </button>
         )}
         {editable && <button onClick={() => (dialog.value = "rename")}>Rename</button>}
-        <button onClick={exportShown}>Export</button>
+        <button class="narrow-only" onClick={send}>
+          Send
+        </button>
+        {editable && <button onClick={pickReply}>Bring back their reply…</button>}
+        {!doc.isWord && <button onClick={exportShown}>Export</button>}
         <button onClick={() => (dialog.value = "keys")}>Keyboard shortcuts</button>
       </Menu>
       <IconButton
@@ -154,6 +166,7 @@ export function Toolbar(props: {
       <AccountMenu account={account} />
       {dialog.value === "rename" && <RenameDialog {...common} />}
       {dialog.value === "share" && <ShareDialog {...common} />}
+      {dialog.value === "send" && <SendDialog space={space} onClose={common.onClose} />}
       {dialog.value === "keys" && <Shortcuts onClose={common.onClose} />}
     </header>
   );

@@ -7,6 +7,7 @@ import type { Doc, Writer } from "../api/types";
 import { Comments } from "../comments/comments";
 import { Authors } from "../editor/authors";
 import { Company } from "../editor/company";
+import { dialect } from "../editor/dialect";
 import { type Section, sectionIndex } from "../editor/outline";
 import { Outliner } from "../editor/outliner";
 import { liveView } from "../editor/view";
@@ -18,6 +19,7 @@ import { textOf } from "../sync/changes";
 import type { LiveDocument } from "../sync/document";
 import { shorten } from "../ui/format";
 import { attempt, notify } from "../ui/notices";
+import { Layout } from "../word/layout";
 
 export class Workspace {
   readonly view: EditorView;
@@ -29,7 +31,10 @@ export class Workspace {
   readonly sections: Signal<Section[]>;
   /** The index of the section at the top of the window. */
   readonly reading = signal(-1);
-  readonly past = signal<{ text: Text; moment: string } | undefined>(undefined);
+  readonly past = signal<{ text: Text; moment: string; version: string } | undefined>(undefined);
+  /** A file from the other side that the user is looking at. */
+  readonly reply = signal<File | undefined>(undefined);
+  private readonly layout: Layout[];
   private readonly outliner: Outliner;
 
   constructor(
@@ -46,7 +51,9 @@ export class Workspace {
     });
     this.outliner = new Outliner(doc);
     this.sections = this.outliner.sections;
-    const parts = [this.review, this.comments, this.company, this.authors, this.outliner];
+    this.layout = doc.isWord ? [new Layout(doc)] : [];
+    dialect.isMarkdown = !doc.isWord;
+    const parts = [this.review, this.comments, this.company, this.authors, this.outliner, ...this.layout];
     const scrolling = EditorView.domEventObservers({ scroll: () => this.noteReading() });
 
     this.view = liveView(doc, [parts.map((part) => part.extension), scrolling]);
@@ -58,7 +65,17 @@ export class Workspace {
   }
 
   stop(): void {
-    for (const part of [this.runs, this.review, this.comments, this.company, this.authors, this.outliner]) part.stop();
+    for (const part of [
+      this.runs,
+      this.review,
+      this.comments,
+      this.company,
+      this.authors,
+      this.outliner,
+      ...this.layout,
+    ])
+      part.stop();
+    dialect.isMarkdown = true;
     this.doc.onChange.clear();
     this.doc.onMessage.clear();
     this.view.destroy();
@@ -76,10 +93,11 @@ export class Workspace {
   }
 
   /** A button over every click would be in a typist's way, so people's text gets one only while it is coloured. */
-  private offer({ run, author, kind }: Writer): string | undefined {
-    if (run === this.review.selected.value || (kind !== "agent" && !this.authors.coloured.value)) return undefined;
+  private offer({ run, author, outside, kind }: Writer): string | undefined {
+    if (run === this.review.selected.value || (kind !== "agent" && !outside && !this.authors.coloured.value))
+      return undefined;
     const known = this.runs.find(run);
-    return `Review ${known ? `“${shorten(labelOf(known), 50)}”` : "the run"} by ${author}`;
+    return `Review ${known ? `“${shorten(labelOf(known), 50)}”` : "the run"} by ${outside ?? author}`;
   }
 
   /** Goes back to the list, with the focus on the card that was open. */
@@ -92,6 +110,10 @@ export class Workspace {
 
   showPast(at: string, moment: string): void {
     const { client, route } = this.doc;
-    attempt(client.get<Doc>(route, { at }).then(({ text }) => (this.past.value = { text: textOf(text), moment })));
+    attempt(
+      client
+        .get<Doc>(route, { at })
+        .then(({ text, version }) => (this.past.value = { text: textOf(text), moment, version })),
+    );
   }
 }

@@ -5,6 +5,7 @@ import type { Passage, Run } from "../api/types";
 import { withoutMarkers } from "../editor/outline";
 import { count, shorten, when } from "../ui/format";
 import { Avatar } from "../ui/parts";
+import { nameOf } from "../word/authors";
 import type { Review } from "./review";
 import type { Runs } from "./runs";
 import { type Card, isAboutText, quoted, reasonsOf } from "./spots";
@@ -29,10 +30,11 @@ export function RunSummary({ run, runs }: { run: Run; runs: Runs }) {
   }[run.review];
   return (
     <>
-      <Avatar {...run} />
+      <Avatar author={nameOf(run)} kind={run.kind} />
       <span class="summary">
         <span class="who">
-          <strong>{run.author}</strong> {run.kind === "agent" && <span class="badge">Agent</span>}{" "}
+          <strong>{nameOf(run)}</strong> {run.outside && <span class="badge blue">Outside</span>}{" "}
+          {run.kind === "agent" && <span class="badge">Agent</span>}{" "}
           {state ? (
             <span class={run.review === "accepted" ? "badge good" : "badge bad"}>{state}</span>
           ) : (
@@ -41,6 +43,8 @@ export function RunSummary({ run, runs }: { run: Run; runs: Runs }) {
           )}
         </span>{" "}
         <span class="what">{labelOf(run)}</span>{" "}
+        {run.untracked && <span class="caution untracked">Their file did not show these as tracked changes.</span>}
+        {run.outside && <span class="muted">From a file that {run.author} brought in</span>}
         <span class="muted">
           {when(run.started_ms)}
           {clauses.length > 0 && ` · ${clausesOf(clauses)}`}

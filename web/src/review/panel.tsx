@@ -36,13 +36,14 @@ function RunCards({ space, feed, name }: { space: Workspace; feed: Feed<Run>; na
 }
 
 function RunsTab({ space }: { space: Workspace }) {
-  const { agents, people } = space.runs;
+  const { agents, outsiders, people } = space.runs;
   return (
     <>
       <PlaceList space={space} />
       {[agents, people].every((feed) => feed.entries.value?.length === 0) && (
         <p class="empty">Each stretch of someone's work appears here, to review or take back.</p>
       )}
+      <RunCards space={space} feed={outsiders} name="From the other side" />
       <RunCards space={space} feed={agents} name="Agents' runs" />
       <RunCards space={space} feed={people} name="People's runs" />
     </>

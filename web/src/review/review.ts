@@ -20,8 +20,9 @@ import type {
 import { Marks } from "../editor/marks";
 import { reveal } from "../editor/view";
 import type { LiveDocument } from "../sync/document";
-import { notifyUnsaved } from "../ui/notices";
+import { warnIfUnsaved } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
+import { nameOf } from "../word/authors";
 import { Actions, factsOf } from "./actions";
 import { Choices, type Contested } from "./choices";
 import { Places } from "./places";
@@ -241,7 +242,7 @@ export class Review {
         passages,
         accepted,
       });
-      if (!reply.saved) notifyUnsaved();
+      warnIfUnsaved(reply);
       if (!passages && reply.review === "accepted" && this.selected.value === run.run) this.select(undefined);
       else this.studying.poke(true);
     });
@@ -268,7 +269,7 @@ export class Review {
         // The reviewer may have gone on to another run, or to another reason, meanwhile.
         if (this.selected.value === run.run && this.reason.value === body.reason) this.reason.value = "";
         if (this.selected.value === run.run && !body.passages) this.select(undefined);
-        const whose = `by ${run.author}${clause ? ` in “${clause}”` : ""}`;
+        const whose = `by ${nameOf(run)}${clause ? ` in “${clause}”` : ""}`;
         const subject = body.passages
           ? `the ${body.passages.length > 1 ? "changes" : "change"} ${whose}`
           : `the run ${whose}`;

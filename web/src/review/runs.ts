@@ -60,6 +60,7 @@ export class Feed<Entry> {
 export class Runs {
   /** Apart, because people's typing makes a run a minute, and would soon bury those that a reviewer comes for. */
   readonly agents: Feed<Run>;
+  readonly outsiders: Feed<Run>;
   readonly people: Feed<Run>;
   readonly reverts: Feed<Revert>;
   /** The clauses that each run touches, for its card. */
@@ -80,20 +81,21 @@ export class Runs {
     private readonly me: string,
   ) {
     this.agents = new Feed<Run>(doc, "runs", { kind: "agent", keep: (run) => run.edits > 0 });
-    this.people = new Feed<Run>(doc, "runs", { keep: (run) => run.edits > 0 && run.kind !== "agent" });
+    this.outsiders = new Feed<Run>(doc, "runs", { kind: "outside" });
+    this.people = new Feed<Run>(doc, "runs", { keep: (run) => run.edits > 0 && run.kind !== "agent" && !run.outside });
     this.reverts = new Feed(doc, "reverts");
-    for (const feed of [this.agents, this.people])
+    for (const feed of [this.agents, this.outsiders, this.people])
       feed.entries.subscribe((runs) => runs && (this.naming.poke(), this.noteWorking()));
     doc.onMessage.add((message) => this.hear(message));
     this.reload();
   }
 
   private get feeds() {
-    return [this.agents, this.people, this.reverts];
+    return [this.agents, this.outsiders, this.people, this.reverts];
   }
 
   private get all(): Run[] {
-    return [...(this.agents.entries.value ?? []), ...(this.people.entries.value ?? [])];
+    return [this.agents, this.outsiders, this.people].flatMap(({ entries }) => entries.value ?? []);
   }
 
   private reload(): void {
@@ -132,7 +134,13 @@ export class Runs {
     if (run.open) this.kinds.set(run.run, run.kind);
     else this.kinds.delete(run.run);
     const reviewer = run.reverted_by.at(-1)?.author;
-    if (run.author === this.me && run.reverted && reviewer !== this.me && !this.find(run.run)?.reverted) {
+    if (
+      run.author === this.me &&
+      !run.outside &&
+      run.reverted &&
+      reviewer !== this.me &&
+      !this.find(run.run)?.reverted
+    ) {
       notify(`${reviewer} took back some of your typing. History has the details, and Undo.`);
     }
   }

@@ -5,6 +5,7 @@ import { batch, signal } from "@preact/signals";
 import { type Client, messageOf, path } from "../api/client";
 import { digestOf, type PeerMessage } from "../api/live";
 import { perTab } from "../storage";
+import { warn } from "../ui/notices";
 import { Ahead, type OwnVersion } from "./ahead";
 import type { Courier } from "./courier";
 import { Barrier } from "./barrier";
@@ -36,6 +37,8 @@ export class LiveDocument {
   readonly elsewhere = signal(0);
   readonly obstacle = signal<Obstacle | undefined>(undefined);
   readonly storageFailed = signal(false);
+  /** It was made from a Word file. That is known once it is `ready`. */
+  isWord: boolean;
   readonly client: Client;
   readonly route: string;
   readonly session: Session;
@@ -61,6 +64,7 @@ export class LiveDocument {
     const client = (this.client = courier.client);
     this.route = path`/docs/${id}`;
     this.title.value = shelf.copy?.title ?? "";
+    this.isWord = shelf.copy?.isWord ?? false;
     shelf.outbox.cut ??= perTab.read<Cut>(CUT + id) ?? undefined;
     this.safety = new Safety(client, id, courier.author, () => this.refresh());
     this.ahead = new Ahead(client, id, courier.author, () => this.refresh());
@@ -83,6 +87,7 @@ export class LiveDocument {
         store: (stored) => void shelf.flush().then(stored),
         losing: (text, version) => void this.ahead.keep({ title: this.title.peek(), text, version }),
         unknown: () => void this.ahead.check(),
+        withdrawn: (why) => warn(`That was undone. ${messageOf(why)} Ctrl-Z twice brings back what you cut.`),
         shutOut: (obstacle) => this.shutOut(obstacle),
       },
     );
@@ -118,6 +123,7 @@ export class LiveDocument {
     const attributes = welcome ?? message.attributes;
     if (attributes) this.title.value = attributes.title;
     if (welcome) {
+      this.isWord = welcome.format === "docx";
       this.readOnly.value = welcome.read_only;
       this.client.acceptStale(this.id, this.session.acceptsStale);
       void this.ahead.check();
@@ -134,7 +140,7 @@ export class LiveDocument {
   private copy(going: boolean) {
     const { online, outbox, sent: text } = this.session;
     const wanted = outbox.isEmpty ? this.isCutOff : !online || going;
-    return wanted && text ? { title: this.title.peek(), text } : undefined;
+    return wanted && text ? { title: this.title.peek(), isWord: this.isWord, text } : undefined;
   }
 
   private readonly part = (): void => {
@@ -212,7 +218,7 @@ export class LiveDocument {
   }
 
   /** Gives `use` the version that the screen shows, at a moment when a peer has all the typing. */
-  async onceSent<T>(use: (version: string) => T): Promise<T> {
+  async onceSent<T>(use: (version: string) => T | Promise<T>): Promise<T> {
     for (const deadline = Date.now() + SENDING_PATIENCE_MS; Date.now() < deadline;) {
       const { version } = this.session;
       if (version && this.session.since(digestOf(version))?.empty) return use(version);

@@ -26,6 +26,8 @@ const LULLS = 4;
 const LULL_MS = 250;
 /** A key goes at the version on screen, which costs the peer a step back over each edit since. This bounds that. */
 const MOST_UNSEEN = 50;
+/** Only the peer knows whether a Word file can say an edit. */
+const UNSAYABLE = new Set(["read_only", "bad_request"]);
 const PASSING = new Set(["catching_up", "unavailable", "internal", "rate_limited"]);
 
 export interface SessionEvents {
@@ -45,6 +47,8 @@ export interface SessionEvents {
   unknown(): void;
   /** This author may no longer read the document. */
   shutOut(obstacle: Obstacle): void;
+  /** The peer refused a paste or a drag, which is now off the screen. */
+  withdrawn?(why: string): void;
 }
 
 /** Why typing cannot go on by itself. `lacking`: the replicas in reach lack changes that it builds on. */
@@ -365,6 +369,8 @@ export class Session implements LinkEvents {
       const inDoubt = code === "run_closed" && request.holders.some((peer) => peer !== this.peer.name);
       if (ended && !inDoubt) return this.openRun();
       if (!ended && "redo" in request.body) return void this.outbox.requests.pop();
+      if (UNSAYABLE.has(code) && request.step?.alone && request.inverse && this.showing)
+        return this.withdraw(request, message);
     }
     if (request) {
       Object.assign(request, { refused: true, sentTo: undefined });
@@ -375,6 +381,21 @@ export class Session implements LinkEvents {
     this.obstacle = { code, message, lacking: request !== undefined && (missing || ended) };
     if (code === "unauthorized" || (code === "forbidden" && n === null)) this.events.shutOut(this.obstacle);
     this.wire.drop();
+  }
+
+  /** Takes a paste or a drag off the screen again. An empty edit stands in for it, so that later typing can go on. */
+  private withdraw(request: Request, why: string): void {
+    const [{ outbox, sent }, inverse] = [this, request.inverse!];
+    const changes = outbox.rebase(inverse, request.base, sent);
+    Object.assign(request, {
+      body: { splices: [{ at: 0 }] },
+      inverse: ChangeSet.empty(inverse.newLength),
+      later: undefined,
+    });
+    this.mirror!.predict(inverse);
+    this.showChanges(changes, false);
+    this.events.withdrawn?.(why);
+    this.sendFirst(request);
   }
 
   private openRun(): void {

@@ -36,13 +36,14 @@ export interface Head {
 export interface Copy<Content = string> {
   epoch: number;
   title: string;
+  isWord?: boolean;
   text: Content;
   /** What the requests deleted. It is part of the document, so the stored outbox has none of it. */
   inverses?: unknown[];
 }
 
-function copyOf(outbox: Outbox, { title, text }: Omit<Copy<Text>, "epoch">): Copy {
-  return { epoch: outbox.epoch, title, text: text.toString(), inverses: outbox.inverses };
+function copyOf(outbox: Outbox, { title, isWord, text }: Omit<Copy<Text>, "epoch">): Copy {
+  return { epoch: outbox.epoch, title, isWord, text: text.toString(), inverses: outbox.inverses };
 }
 
 interface Parting {

@@ -26,8 +26,9 @@ export function warn(text: string): void {
 }
 
 /** They can name documents, so they go with the account. */
-export function notifyUnsaved(): void {
-  notify("That is on one machine only so far. It spreads when another can be reached.");
+/** Says so when a write is on one machine only. */
+export function warnIfUnsaved({ saved }: { saved: boolean }): void {
+  if (!saved) notify("Done, but only on one machine so far. It is copied when another replica is reachable.");
 }
 
 export function clearNotices(): void {

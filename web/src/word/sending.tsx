@@ -1,0 +1,112 @@
+// Sends a document out as a Word file, clean or as a redline, after showing what would go with it.
+
+import { useSignal } from "@preact/signals";
+import { useEffect } from "preact/hooks";
+import { type Client, messageOf } from "../api/client";
+import type { Exported, FileWarning, NamedVersion, VersionList } from "../api/types";
+import { saveFile } from "../pages/files";
+import type { Workspace } from "../pages/workspace";
+import { count, when } from "../ui/format";
+import { warnIfUnsaved } from "../ui/notices";
+import { Dialog, Problem } from "../ui/parts";
+import { nameOf } from "./authors";
+
+const WORD_TYPE = "application/vnd.openxmlformats-officedocument.wordprocessingml.document";
+
+export async function exportWord(client: Client, route: string, title: string, body: object = {}): Promise<void> {
+  const exported = await client.write<Exported>(`${route}/exports`, body);
+  const bytes = Uint8Array.from(atob(exported.docx!), (byte) => byte.charCodeAt(0));
+  saveFile(
+    `${title.replace(/\.(docx|md|markdown|txt)$/i, "") || "Untitled"}.docx`,
+    new Blob([bytes], { type: WORD_TYPE }),
+  );
+  warnIfUnsaved(exported);
+}
+
+export function versionName({ name, to, from, created_ms }: NamedVersion): string {
+  if (to ?? from) return `the version ${to ? `sent to ${to}` : `received from ${from}`}, ${when(created_ms)}`;
+  return name === "original" ? "the original" : `“${name}”`;
+}
+
+export function Warnings({ warnings }: { warnings: FileWarning[] }) {
+  return (
+    <ul class="warnings" aria-label="Warnings">
+      {warnings.map(({ message }, index) => (
+        <li key={index}>{messageOf(message)}</li>
+      ))}
+    </ul>
+  );
+}
+
+export function SendDialog({ space: { doc, comments }, onClose }: { space: Workspace; onClose: () => void }) {
+  const { client, route } = doc;
+  const [versions, since] = [useSignal<NamedVersion[]>([]), useSignal<string | undefined>(undefined)];
+  const [trial, problem] = [useSignal<Exported | undefined>(undefined), useSignal("")];
+  const fail = (error: unknown) => (problem.value = messageOf(error));
+  useEffect(() => {
+    client.get<VersionList>(`${route}/versions`, { limit: 1000 }).then((list) => {
+      versions.value = list.versions;
+      since.value ??= list.versions.find(({ to, from }) => to ?? from)?.version ?? "";
+    }, fail);
+  }, []);
+  useEffect(() => {
+    const asked = since.value;
+    [trial.value, problem.value] = [undefined, ""];
+    if (asked === undefined) return;
+    doc
+      .onceSent((at) => client.post<Exported>(`${route}/exports`, { at, since: asked || undefined, dry_run: true }))
+      .then((reply) => asked === since.value && (trial.value = reply), fail);
+  }, [since.value]);
+  const going = comments.threads.value.filter(({ shared, detached }) => shared && !detached);
+  const shared = going.flatMap((thread) => [thread, ...thread.replies.filter(({ shared }) => shared)]);
+  const send = async (form: FormData) => {
+    if (!trial.value) throw new Error("The file has not been checked yet.");
+    const [{ version: at, since }, to] = [trial.value, (form.get("to") as string | null)?.trim() || undefined];
+    await exportWord(client, route, doc.title.peek(), {
+      at,
+      since,
+      to,
+      comments: form.has("comments") ? "shared" : "none",
+    });
+  };
+  return (
+    <Dialog title="Send as a Word file" action="Download" submit={send} onClose={onClose}>
+      <label>
+        Form
+        <select value={since.value} onChange={({ currentTarget }) => (since.value = currentTarget.value)}>
+          <option value="">Clean</option>
+          {versions.value.map((it) => (
+            <option key={it.name + it.created_ms} value={it.version}>
+              Redline against {versionName(it)}
+            </option>
+          ))}
+          <option value="original">Redline against the original</option>
+        </select>
+      </label>
+      {!doc.readOnly.value && (
+        <label>
+          To
+          <input name="to" maxLength={1000} autocomplete="off" placeholder="Leave empty for a copy of your own" />
+          <span class="muted">
+            With a recipient, this version is recorded as sent, and their reply can be matched to it.
+          </span>
+        </label>
+      )}
+      <div class="offers stack" tabIndex={0}>
+        {trial.value ? <Warnings warnings={trial.value.warnings} /> : !problem.value && <p class="muted">Checking…</p>}
+        <Problem text={problem.value} />
+        {shared.length > 0 && (
+          <label class="choice">
+            <input type="checkbox" name="comments" defaultChecked /> Include {count(shared.length, "shared comment")}
+          </label>
+        )}
+        {shared.map((it) => (
+          <p key={it.comment} class="muted">
+            <strong>{nameOf(it)}:</strong> {it.text}
+          </p>
+        ))}
+        <p class="muted">Internal comments, text that was taken back and agents' names are left out.</p>
+      </div>
+    </Dialog>
+  );
+}

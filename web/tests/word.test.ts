@@ -1,0 +1,206 @@
+// A Word file comes in, is drawn and edited as a contract, goes out as a redline, and comes back.
+
+import { readFile } from "node:fs/promises";
+import { expect, test } from "vitest";
+import { type Content, type Tab, World } from "./browser";
+import { HIRE, partsOf, zipped } from "./docx";
+import { inspect } from "./inspect";
+import { generator, pick, SEED } from "./seeded";
+
+const world = World.forEachTest();
+
+async function drop({ page }: Tab, name: string, file: Buffer): Promise<void> {
+  const dataTransfer = await page.evaluateHandle(
+    ([name, bytes]) => {
+      const transfer = new DataTransfer();
+      transfer.items.add(new File([new Uint8Array(bytes)], name));
+      return transfer;
+    },
+    [name, [...file]] as const,
+  );
+  await page.locator("main").dispatchEvent("drop", { dataTransfer });
+}
+
+async function opened(file = HIRE) {
+  const [ana] = await world.openAfar("Ana", { roundTripMs: 100 });
+  await ana.shows("No documents yet");
+  await drop(ana, "Hire.docx", file);
+  await ana.page.locator(".word-line, .word-row").first().waitFor();
+  const doc = /doc=(\w+)/.exec(ana.page.url())![1]!;
+  return { doc, ana, ben: await world.open("Ben", 1, { doc }), text: await ana.text() };
+}
+
+const numbers = ({ page }: Tab) =>
+  expect.poll(() =>
+    page.locator("[data-number]").evaluateAll((all) => all.map(({ dataset }) => dataset.number).join(" ")),
+  );
+
+test("numbers and references follow a new clause and a moved one, and stars are text", async () => {
+  const { doc, ana, ben, text } = await opened();
+  await numbers(ben).toBe("1. 2. 2.1 3. 4.");
+  await inspect(ben, "word");
+  await ana.place("crane.");
+  await ana.type("\nDelivery. By noon.");
+  await numbers(ben).toBe("1. 2. 3. 3.1 4. 5.");
+  await ben.shows(/a \*\*large\*\* crane[^]*Clause 3 outlasts/, ".cm-content");
+  await ana.shows("Clause 3 outlasts", ".cm-content");
+  const term = "Term. Clause \uFFFC outlasts the hire.\n";
+  await ana.place(term, "select");
+  await ana.press("Control+x");
+  await ana.press("Control+Home");
+  await ana.press("Control+v");
+  await ben.shows(/^Term. Clause 4 outlasts/, ".cm-content");
+  await ana.press("Control+v");
+  const rest = text.replace(term, "").replace("crane.", "crane.\nDelivery. By noon.");
+  await world.agreeOn(term + term.replace("\uFFFC", "3") + rest, doc, [ana, ben]);
+});
+
+test("an edit that no Word file can say is left out, and typing goes on", async () => {
+  const { doc, ana, ben, text } = await opened();
+  await ana.place("Eng");
+  await ana.type("x");
+  await ana.shows("locked in the Word file", ".notices");
+  await ana.place("Clause \uFFFC ", "select");
+  await ana.press("Control+x");
+  await ana.place("Signed by both.");
+  await ana.press("Control+v");
+  await ana.type(" Today.");
+  await ana.shows("That was undone");
+  await world.agreeOn(text.replace("Clause \uFFFC ", "").replace("both.", "both. Today."), doc, [ana, ben]);
+  await ana.saved();
+});
+
+test("a click, an arrow and Tab find their place in a table, and no key joins two cells", async () => {
+  const { doc, ana, ben, text } = await opened();
+  const click = async (after: string) => {
+    const box = await ana.content.evaluate(
+      ({ cmTile: { view } }: Content, at) => ({ ...view.coordsAtPos(at, -1)! }),
+      (await ana.text()).indexOf(after) + after.length,
+    );
+    await ana.page.mouse.click(box.left, (box.top + box.bottom) / 2);
+  };
+  const keys = async (...all: string[]) => {
+    for (const key of all) await ana.press(key);
+  };
+  await click("the works");
+  await keys(
+    "1",
+    "ArrowDown",
+    "End",
+    "2",
+    "Tab",
+    "Home",
+    "Backspace",
+    "$",
+    "End",
+    "Delete",
+    "Tab",
+    "n",
+    "o",
+    "ArrowUp",
+    "End",
+    "s",
+    "Shift+Tab",
+    "3",
+  );
+  await click("$900");
+  await keys("Enter", "4", "ArrowDown", "Home", "Backspace", "5");
+  const typed = text
+    .replace("works\nSlings are extra\n900\n\n", "works1\nSlings are extra2\n$900\n4\nno\n5")
+    .replace("Rate\nNote", "Rate3\nNotes");
+  await world.agreeOn(typed, doc, [ana, ben]);
+  await ana.place("em\nRate3\nNo", "select");
+  await keys("6");
+  await world.agreeOn(typed.replace("em\nRate3\nNo", "6\n\n"), doc, [ana, ben]);
+  expect(await ben.page.locator(".word-cell").count()).toBe(6);
+});
+
+test("any clicks and keys leave the table its cells, and each letter lands at the caret", async () => {
+  const [{ doc, ana, ben }, random] = [await opened(), generator(SEED)];
+  const keys = [
+    "x",
+    "x",
+    "Enter",
+    "Shift+Enter",
+    "Backspace",
+    "Backspace",
+    "Delete",
+    "Control+Backspace",
+    "Home",
+    "End",
+    "ArrowUp",
+    "ArrowDown",
+    "ArrowLeft",
+    "ArrowRight",
+    "Shift+ArrowRight",
+  ];
+  const selection = () =>
+    ben.content.evaluate(({ cmTile: { view } }: Content) => [
+      view.state.selection.main.from,
+      view.state.selection.main.to,
+    ]);
+  for (let step = 0; step < Number(process.env.STEPS ?? 150); step++) {
+    const box = (await ben.page.locator(".word-cell").nth(random(6)).boundingBox())!;
+    if (step % 5 === 0)
+      await ben.page.mouse.click(box.x + random(box.width), Math.min(box.y + random(box.height), 880));
+    const [key, before, [from, to]] = [pick(random, keys), await ben.text(), await selection()];
+    await ben.press(key);
+    const isLocked = before.indexOf("England") < to! && from! < before.indexOf("England") + 7;
+    if (key === "x" && from === to && !isLocked)
+      expect(await ben.text(), `step ${step}`).toBe(before.slice(0, from) + key + before.slice(to));
+    expect(await ben.page.locator(".word-cell").count(), `step ${step}`).toBe(6);
+  }
+  await ben.saved();
+  await world.agreeOn(await ben.text(), doc, [ana, ben]);
+  await expect
+    .poll(() => ana.page.locator(".word-cell").allInnerTexts())
+    .toEqual(await ben.page.locator(".word-cell").allInnerTexts());
+});
+
+test("a redline goes out without an internal comment, and their silent edit comes back as a run that can be taken back", async () => {
+  const { doc, ana, ben, text } = await opened();
+  await world.cluster.author("drafter", "agent").rewrite(doc, "Lengthen", [["30", "60"]]);
+  await ana.shows("60 days", ".cm-content");
+  await ana.place("60", "select");
+  await ana.press("Control+Alt+m");
+  await ana.page.getByRole("textbox", { name: "Comment", exact: true }).fill("We would settle for less.");
+  await ana.press("Control+Enter");
+  await ben.shows("settle for less", ".thread");
+  await ana.button("Send").click();
+  await ana.page.getByLabel("Form").selectOption("original");
+  await ana.page.getByRole("textbox", { name: /^To/ }).fill("Tern Ltd");
+  await ana.page.locator(".warnings li").first().waitFor();
+  await inspect(ana, "sending");
+  const [download] = await Promise.all([ana.page.waitForEvent("download"), ana.button("Download").click()]);
+  const parts = partsOf(await readFile(await download.path()));
+  expect(parts["word/document.xml"]).toMatch(/<w:ins [^]*60/);
+  expect(JSON.stringify(parts)).not.toMatch(/settle for less|drafter/);
+
+  await ben.place("Signed by both");
+  await ben.type(" parties");
+  await drop(
+    ana,
+    "Reply.docx",
+    zipped({ ...parts, "word/document.xml": parts["word/document.xml"]!.replace(">900<", ">700<") }),
+  );
+  await ana.shows(/1 change, 0 new/i, "dialog");
+  await ana.page.getByLabel("From").fill("Tern Ltd");
+  await inspect(ana, "reply");
+  await ana.button("Bring it back").click();
+  const ours = text.replace("30", "60").replace("both", "both parties");
+  await world.agreeOn(ours.replace("900", "700"), doc, [ana, ben]);
+  await ben.button(/^Tern Ltd Outside.*did not show these/).click();
+  await ben.button("Take back 1 change").waitFor();
+  await inspect(ben, "their-run");
+  await ben.button("Take back 1 change").click();
+  await world.agreeOn(ours, doc, [ana, ben]);
+});
+
+test.runIf(process.env.DOCX)("a file of your own is drawn", async () => {
+  for (const [index, path] of process.env.DOCX!.split(",").entries()) {
+    const ana = await world.open("Ana", 0);
+    await ana.upload([`${index}.docx`, await readFile(path)]);
+    await ana.page.locator(".word-line, .word-row").first().waitFor();
+    await inspect(ana, `own-${index}`);
+  }
+});
