@@ -54,7 +54,8 @@ test("while every peer is restarted in turn, a typist is never without a socket"
     doc,
     tabs,
   );
-  expect(sockets.join(" ")).toMatch(/^welcomed( welcomed closed){2,3}$/);
+  expect(sockets.join(" ")).toMatch(/^welcomed( welcomed closed){2,}$/);
+  await expect.poll(() => ana.page.locator(".save-state").getAttribute("title")).toBe("Connected to machine0.");
 });
 
 test("typing on a train survives a reload and merges with what the office did", async () => {

@@ -43,7 +43,7 @@ pub enum ClientMessage {
 pub enum PeerMessage {
     Welcome(Box<Welcome>),
     Elsewhere(Elsewhere),
-    /// This peer will close the connection in a second. Connect to one of these, and keep this one until its welcome.
+    /// Connect to one of these, and keep this connection until its welcome. The peer may close it after a second.
     Leaving(Elsewhere),
     Opened(Opened),
     Change(Change),
@@ -108,6 +108,9 @@ pub struct Hello {
     /// A peer that is catching up or leaving may answer `elsewhere`, if it knows a fitter replica.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub movable: bool,
+    /// The URL of the peer that the client would rather use. If that is away, `leaving` names it once it is back and fit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub home: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -1,8 +1,12 @@
 //! A server that is catching up or leaving hands its clients on to fitter ones. If it knows none, it keeps them.
 
+use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_channel::oneshot;
+use futures_util::future::select;
 use http::HeaderValue;
 use http::request::Parts;
 use retract_api::live::{Elsewhere, Hello, PeerMessage};
@@ -19,6 +23,10 @@ const ROUND_TRIPS: u64 = 4;
 /// A stopping peer asks a few clients after each gap, so that their welcomes do not hold up the others' typing.
 const GAP: Duration = Duration::from_millis(4);
 const MOST_GAPS: usize = 500;
+/// A client goes back when its peer has been fit for a random time within these, so that a crowd spreads out, and none goes
+/// to a peer that keeps crashing.
+const RETURN_AFTER_MS: Range<u64> = 3_000..10_000;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Counts the calls that are being answered.
 #[derive(Default)]
@@ -120,6 +128,34 @@ pub(crate) fn follow_move(core: &Core, node: &Node, doc: DocId) {
             later.clock().sleep(grace).await;
             later.peek(|node| clients.iter().filter_map(|it| it.upgrade()).for_each(|it| send_away(node, doc, &it)));
         }));
+    }
+}
+
+/// Runs [`send_home`] until the result is dropped.
+pub(crate) fn watch_home(core: &Core, doc: DocId, url: String, client: Arc<Outbox>) -> oneshot::Sender<()> {
+    let ((staying, left), own) = (oneshot::channel(), core.clone());
+    drop(core.spawn(async move { _ = select(left, pin!(send_home(&own, doc, &url, &client))).await }));
+    staying
+}
+
+/// Asks a client to go back to the peer at `url`, once that has returned. It is not asked if that peer never seemed away, since
+/// the client then knows something that this peer does not.
+async fn send_home(core: &Core, doc: DocId, url: &str, client: &Arc<Outbox>) {
+    let fit_home = |node: &Node| {
+        let is_it = |peer: &PeerId| node.url_for_clients(*peer) == Some(url) && node.is_fit_and_current(*peer);
+        node.route(doc).peers.into_iter().find(is_it).and_then(|peer| Some((peer, node.member(peer)?.life)))
+    };
+    let at_first = core.peek(fit_home);
+    loop {
+        core.clock().sleep(LOOK_EVERY).await;
+        let Some(back) = core.peek(fit_home).filter(|back| Some(*back) != at_first) else { continue };
+        let Range { start, end } = RETURN_AFTER_MS;
+        core.clock()
+            .sleep(Duration::from_millis(start + u128::from_le_bytes(core.random()) as u64 % (end - start)))
+            .await;
+        if let Some(home) = core.peek(|node| named(node, &[back.0]).filter(|_| fit_home(node) == Some(back))) {
+            return client.send(&PeerMessage::Leaving(home));
+        }
     }
 }
 

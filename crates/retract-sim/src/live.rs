@@ -25,6 +25,7 @@ pub(crate) struct Editor {
     doc: DocId,
     socket: Option<Socket>,
     moves: usize,
+    home: String,
     /// The peer that the last one has named.
     advice: Option<usize>,
     pub mirror: Vec<char>,
@@ -67,11 +68,13 @@ impl Editor {
     pub async fn connect(client: &Client, doc: DocId, entry: usize) -> Option<Self> {
         let (mirror, version, unsaved, ended) = Default::default();
         let (client, socket, run, saved) = (client.clone(), None, None, None);
+        let home = client.sim.world().peers[entry].config.me.url.clone();
         let mut editor = Self {
             client,
             doc,
             socket,
             moves: 0,
+            home,
             advice: None,
             mirror,
             version,
@@ -119,7 +122,7 @@ impl Editor {
         let (since, stale) = (Some(&self.version).filter(|it| !it.is_empty()), sim.world().peers[entry].is_laptop());
         let (token, sparse) = (&*self.client.token, sim.chance(0.5));
         self.say(
-            json!({"hello": {"token": token, "since": since, "stale": stale, "sparse": sparse, "movable": movable}}),
+            json!({"hello": {"token": token, "since": since, "stale": stale, "sparse": sparse, "movable": movable, "home": self.home}}),
         );
         self.listen_for(2 * SECOND, |editor| editor.socket.as_ref().is_some_and(|socket| socket.is_welcome)).await
     }

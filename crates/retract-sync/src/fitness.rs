@@ -77,16 +77,22 @@ impl Node {
         self.fit_among(servers)
     }
 
+    /// It says so, and that it has all that this peer has had for a while.
+    pub fn is_fit_and_current(&self, peer: PeerId) -> bool {
+        self.is_fit(peer) && !self.links.open[&peer].last_beat.is_behind
+    }
+
     /// Some change that was written here is on this machine alone.
     pub fn is_saving(&self) -> bool {
         self.unsaved().next().is_some()
     }
 
     fn fit_among(&self, peers: Vec<PeerId>) -> Vec<PeerId> {
-        let is_fit = |peer: &PeerId| {
-            self.fitness_of(*peer) == Fitness::Fit && self.is_healthy(*peer) && self.url_for_clients(*peer).is_some()
-        };
-        peers.into_iter().filter(is_fit).take(MOST_NAMED).collect()
+        peers.into_iter().filter(|peer| self.is_fit(*peer)).take(MOST_NAMED).collect()
+    }
+
+    fn is_fit(&self, peer: PeerId) -> bool {
+        self.fitness_of(peer) == Fitness::Fit && self.is_healthy(peer) && self.url_for_clients(peer).is_some()
     }
 
     fn fitness_of(&self, peer: PeerId) -> Fitness {

@@ -71,6 +71,8 @@ interface Hooks {
 }
 
 export class Client {
+  /** The peer that it began with. Sockets go back to that after its restart. */
+  readonly home: string | undefined;
   private readonly transport: Transport;
   /** Documents whose peer could reach no other replica, with that peer. */
   private readonly stale = new Map<string, string>();
@@ -85,6 +87,7 @@ export class Client {
     peers: string[],
     readonly hooks: Hooks = {},
   ) {
+    this.home = peers[0];
     const onPeers = () => hooks.peersChanged?.(this.peers);
     this.transport = new Transport(peers, token, { ...this.options, patienceMs: PATIENCE_MS, onPeers }, line);
   }

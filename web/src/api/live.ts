@@ -29,7 +29,7 @@ export type Patch = Splice & Partial<Move>;
 export const DIALECT = { unit: "utf16", sparse: true, moves: true, pieces: true, exact: true } as const;
 
 export type ClientMessage =
-  | { hello: { token: string; since?: string; stale: boolean; movable?: boolean } & typeof DIALECT }
+  | { hello: { token: string; since?: string; stale: boolean; movable?: boolean; home?: string } & typeof DIALECT }
   | { open: { n: number; automatic: true } }
   | { edit: { n: number; run: string; base: string; splices: Edit[]; cut?: string; more?: true } }
   | { undo: Span & { n: number; run: string; base: string; redo: boolean; more?: true } }

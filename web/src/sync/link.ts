@@ -228,7 +228,7 @@ export class Link implements Wire {
   send(message: ClientMessage): void {
     if (this.socket?.readyState !== WebSocket.OPEN) return;
     if ("hello" in message) {
-      const hello = { ...message.hello, movable: !this.successor && !this.wasSentOn };
+      const hello = { ...message.hello, movable: !this.successor && !this.wasSentOn, home: this.client.home };
       return (this.successor?.socket ?? this.socket).send(JSON.stringify({ hello }));
     }
     const frame = JSON.stringify(message);

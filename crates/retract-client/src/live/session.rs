@@ -64,6 +64,7 @@ impl Session {
     /// For a client that keeps a mirror of the text. It must read all that [`Self::next`] gives, which begins with the
     /// welcome. To write, it [opens](Self::open) a run. The client fills in `hello.token`.
     pub async fn follow(doc: &Doc, hello: Hello) -> Result<Self> {
+        let hello = Hello { home: hello.home.or_else(|| Some(doc.transport.urls()[0].clone())), ..hello };
         let (welcome, sender, receiver) = doc.live(hello.clone()).await?;
         let mut patience = Patience::new(Instant::now());
         patience.connected(receiver.round_trip());

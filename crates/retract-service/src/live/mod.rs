@@ -71,7 +71,10 @@ async fn serve(api: Api, doc: Result<DocId>, is_relayed: bool, socket: Task<Opti
             outbox.close(&elsewhere);
             return Ok(());
         }
-        enter(&api, doc, caller, hello, outbox.clone()).await?.run(rest, &mut frames).await
+        let home = hello.home.clone().filter(|home| *home != api.core.profile().url && !is_relayed);
+        let session = enter(&api, doc, caller, hello, outbox.clone()).await?;
+        let _until_it_leaves = home.map(|home| steering::watch_home(&api.core, doc, home, outbox.clone()));
+        session.run(rest, &mut frames).await
     };
     match select(pin!(outbox.attend()), pin!(with_pulse(&api.core, &outbox, HEARTBEAT_MS, pin!(read)))).await {
         Either::Left((Err(_), _)) => return,

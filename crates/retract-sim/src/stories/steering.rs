@@ -59,6 +59,29 @@ fn a_stopping_peer_ends_as_soon_as_its_typist_has_moved() {
 }
 
 #[test]
+fn a_client_is_asked_back_only_when_its_peer_has_returned_and_stays() {
+    play(async |sim, ada| {
+        let mut editor = Editor::connect(ada, terms(ada).await.0, 0).await.unwrap();
+        let is_asked_within = async |editor: &mut Editor, seconds: u64| {
+            let until = sim.now() + seconds * SECOND;
+            while !editor.is_asked_to_move() && editor.hear(until).await {}
+            editor.is_asked_to_move()
+        };
+        sim.world().stop(0, false);
+        editor.follow(sim.now() + MS).await;
+        for _ in 0..8 {
+            sim.world().start(0);
+            assert!(!is_asked_within(&mut editor, 3).await);
+            sim.world().stop(0, false);
+        }
+        sim.world().start(0);
+        assert!(is_asked_within(&mut editor, 15).await);
+        editor.follow(sim.now()).await;
+        assert_eq!(editor.peer(), Some(0));
+    });
+}
+
+#[test]
 fn a_draining_peer_serves_its_typist_until_she_has_moved() {
     play_on(4, setup(Default::default(), Default::default()), async |sim, ada| {
         let (doc, _) = terms(ada).await;
