@@ -8,7 +8,7 @@ use retract_text::{Change, Head, KeyName, Version};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
-use crate::agreement::KeyMessage;
+use crate::agreement::{KeyMessage, List};
 use crate::fitness::Shape;
 use crate::holders::Rest;
 use crate::knowledge::{Lack, Notices};
@@ -187,6 +187,10 @@ pub(crate) enum DocMessage<'a> {
     },
     /// A step in agreeing on the change that a key stands for.
     Key(KeyName, Box<KeyMessage>),
+    /// Between seated holders. Answered by `Accord`, unless the receiver has a plan open.
+    AskAccord,
+    /// The sender has that list and version on disk.
+    Accord(List),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

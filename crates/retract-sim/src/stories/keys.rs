@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::claims::{cut_off, replace_disk};
 use super::holders::{come_to_rest, join_through, with_grace};
-use super::{TERMS, add_machine, create, pass, play, play_on, terms, texts};
+use super::{TERMS, add_machine, create, pass, play, play_on, seeds, terms, texts};
 use crate::calls::{Answer, Client, Request};
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND};
@@ -68,6 +68,59 @@ fn a_keyed_revert_and_its_undo_are_saved_after_one_round_trip_also_with_a_holder
             }
         });
     }
+}
+
+/// It takes half as long again while the first voter is silent.
+#[test]
+fn a_keyed_revert_is_saved_after_one_round_trip_on_any_of_up_to_seven_holders() {
+    const MESSAGE: u64 = 50 * MS;
+    for replicas in [4, 5, 7] {
+        play_on(replicas, with_grace(300_000), async move |sim, ada| {
+            let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "replicas": replicas})).await;
+            sim.world().network.latency = MESSAGE..MESSAGE + 1;
+            let mut peers = Vec::from_iter(0..replicas);
+            peers.sort_by_key(|peer| sim.world().peers[*peer].id());
+            let calm = peers.iter().map(|peer| (*peer, None, 2));
+            for (peer, paused, messages) in calm.chain([(peers[1], Some(peers[2]), 2), (peers[1], Some(peers[0]), 3)]) {
+                let run = edited(sim, doc).await.run;
+                pass(sim, 2).await;
+                paused.into_iter().for_each(|paused| sim.world().set_paused(paused, true));
+                let (began, revert) = (sim.now(), keyed(doc, "/reverts", &run, json!({"run": run})));
+                let reply: RevertReply = ada.require(peer, &revert).await.unwrap();
+                assert_eq!((reply.saved, reply.changed, (sim.now() - began) / MESSAGE), (true, true, messages));
+                paused.into_iter().for_each(|paused| sim.world().set_paused(paused, false));
+                pass(sim, 1).await;
+            }
+        });
+    }
+}
+
+/// The first voter misses a key's change, and so does a new holder that then meets it. The two must not choose another.
+#[test]
+fn a_new_holder_makes_no_pair_until_it_has_all_that_the_others_held() {
+    play_on(4, with_grace(300_000), async |sim, ada| {
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "replicas": 5})).await;
+        pass(sim, 3).await;
+        let mut peers = Vec::from_iter(0..4);
+        peers.sort_by_key(|peer| sim.world().peers[*peer].id());
+        let [first, learner, one, other] = peers[..] else { unreachable!() };
+        let request = keyed(doc, "/edits", "k", quote("days", "working days"));
+        // Three vote, and only the learner hears all three.
+        let between = |a, b| [(a, b), (b, a)];
+        let cuts = [between(first, learner), between(first, one), between(first, other), between(one, other)].concat();
+        sim.world().block(&cuts, 1);
+        sim.world().peers[learner].disk_latency = 50 * MS..51 * MS;
+        ada.ask::<Value>(learner, &request, Some(80 * MS)).await;
+        cut_off(sim, &[learner], 1);
+        let new = join_through(sim, &with_grace(300_000), one);
+        pass(sim, 8).await;
+        assert_eq!(sim.world().peers[new].peek(|node| node.is_seated(doc)), Some(true));
+        ask(ada, new, &request, "").await;
+        sim.world().block(&cuts, -1);
+        cut_off(sim, &[learner], -1);
+        pass(sim, 8).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 working days."; 3]);
+    });
 }
 
 /// Only the reviewer's peer is far from the others. They hear each other's votes, and say so without being asked again.
@@ -438,12 +491,11 @@ fn a_create_that_is_retried_with_another_kind_of_token_finds_its_document() {
 
 /// Keys are tried on any server, again and again, while links fail one way, servers restart, join and are drained, and one
 /// loses its disk. In the end a calm retry of each must succeed, and its word must show once.
-fn try_at_random(seed: u64) {
+fn try_at_random(seed: u64, has_many_holders: bool) {
     let mut rng = Rng::with_seed(seed);
     let setup = with_grace(if rng.bool() { 3_000 } else { 300_000 });
-    play_on(rng.usize(3..6), setup.clone(), async move |sim, ada| {
-        println!("seed {seed}");
-        let replicas = if rng.u8(..4) == 0 { sim.world().machines() } else { 3 };
+    play_on(rng.usize(3..6) + usize::from(has_many_holders), setup.clone(), async move |sim, ada| {
+        let replicas = if rng.u8(..4) == 0 || has_many_holders { sim.world().machines() } else { 3 };
         let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "replicas": replicas})).await;
         let request = |key: usize| keyed(doc, "/edits", &key.to_string(), quote("days", &format!("w{key}x days")));
         let author = |key: usize| Client::new(sim, &format!("author{key}"), Kind::Person);
@@ -490,10 +542,66 @@ fn try_at_random(seed: u64) {
     });
 }
 
-/// `KEY_SEEDS=100..300` plays others.
 #[test]
 fn keys_that_are_tried_at_random_while_holders_move_get_one_change_each() {
-    let seeds = std::env::var("KEY_SEEDS").unwrap_or("7..11".into());
-    let (from, to) = seeds.split_once("..").expect("a range");
-    (from.parse().unwrap()..to.parse().unwrap()).for_each(try_at_random);
+    seeds(7..11).for_each(|seed| try_at_random(seed, false));
+}
+
+#[test]
+fn so_do_keys_among_more_than_three_holders() {
+    seeds(0..4).for_each(|seed| try_at_random(seed, true));
+}
+
+/// Five servers that run only in bursts, on disks that take up to a second, also once the other faults have ended.
+#[test]
+fn a_starved_cluster_says_safe_once_its_faults_have_ended() {
+    for mut rng in seeds(0..2).map(Rng::with_seed) {
+        play_on(5, with_grace(if rng.bool() { 6_000 } else { 300_000 }), async move |sim, ada| {
+            sim.world().rng.seed(rng.u64(..));
+            let (mut docs, admin) = (Vec::new(), Client::new(sim, "operator", Kind::Admin));
+            for replicas in [3, 3, 4, 5] {
+                docs.push(create(ada, json!({"title": "Terms", "text": TERMS, "replicas": replicas})).await.0);
+            }
+            let (is_over, [stall, commit]) = (&std::cell::Cell::new(false), [(); 2].map(|()| rng.u64(10 * MS..SECOND)));
+            let starve = async |peer: usize| {
+                sim.world().peers[peer].disk_latency = MS..commit;
+                while !is_over.get() {
+                    sim.world().set_paused(peer, true);
+                    sim.sleep(0..stall).await;
+                    sim.world().set_paused(peer, false);
+                    sim.sleep(MS..stall / 4).await;
+                }
+            };
+            let story = async {
+                let loss_step = rng.usize(..12);
+                for step in 0..12 {
+                    let (some, is_cut) = (rng.choose_multiple(0..5, 1 + step % 2), i32::from(rng.bool()));
+                    cut_off(sim, &some, is_cut);
+                    some.iter().filter(|_| is_cut == 0).for_each(|peer| restart(sim, *peer));
+                    (step == loss_step).then(|| replace_disk(sim, some[0]));
+                    for attempt in 0..rng.usize(..24) {
+                        let (key, peer) = (10 * step + attempt / 3, rng.usize(..5));
+                        let request = keyed(docs[key % 4], "/edits", "k", quote("days", "more days"));
+                        let author = Client::new(sim, &format!("author{key}"), Kind::Person);
+                        sim.spawn(async move { drop(author.ask::<Value>(peer, &request, Some(5 * SECOND)).await) });
+                        sim.sleep(0..600 * MS).await;
+                    }
+                    cut_off(sim, &some, -is_cut);
+                }
+                let healed = sim.now();
+                for peer in 0..5 {
+                    let says_safe = async || {
+                        let status = admin.ask::<Value>(peer, &Request::get("/v1/cluster"), None).await.result;
+                        assert!(sim.now() < healed + 60 * SECOND, "stall {stall}, commit {commit}: {status:?}");
+                        status.is_ok_and(|status| status["safe"] == true)
+                    };
+                    while !says_safe().await {
+                        sim.sleep(0..200 * MS).await;
+                    }
+                }
+                is_over.set(true);
+            };
+            futures_util::future::join(join_all((0..5).map(starve)), story).await;
+        });
+    }
 }

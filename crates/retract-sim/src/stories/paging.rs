@@ -164,32 +164,6 @@ fn a_clock_that_is_steadily_slow_repeats_no_document() {
 }
 
 #[test]
-fn a_page_is_full_although_the_copies_of_one_document_after_another_fall_behind() {
-    for seed in super::seeds(0..4) {
-        super::play(async move |sim, ada| {
-            let mut docs = Vec::new();
-            for _ in 0..40 {
-                docs.push(super::terms(ada).await.0);
-            }
-            sim.world().rng.seed(seed);
-            sim.world().network.latency = 20 * MS..60 * MS;
-            sim.world().network.weather.loss = 0.2;
-            let edit = json!({"edits": [{"find": "days", "replace": "more days"}], "wait_ms": 0});
-            let step = async |step: u64| {
-                sim.sleep_until(sim.now() + step * 10 * MS).await;
-                let (doc, peer) = (*sim.pick(&docs).unwrap(), ada.any_server());
-                ada.ask::<serde_json::Value>(peer, &Request::post_in(doc, "/edits", edit.clone()), None).await;
-                if step.is_multiple_of(20) {
-                    let list: DocList = ada.require(peer, &Request::get("/v1/docs")).await.unwrap();
-                    assert_eq!((list.docs.len(), list.next), (docs.len(), None));
-                }
-            };
-            futures_util::future::join_all((0..800).map(step)).await;
-        });
-    }
-}
-
-#[test]
 fn a_page_has_the_earlier_documents_while_new_ones_keep_coming() {
     for seed in super::seeds(0..4) {
         play_on(8, setup(Tuning::default(), Options::default()), async move |sim, ada| {

@@ -8,6 +8,8 @@ use serde_bytes::ByteBuf;
 
 use crate::placement::Peers;
 use crate::provenance::Evidence;
+use crate::replica::Replica;
+use crate::roster::Roster;
 use crate::wire::{self, DocMessage};
 use crate::{DocId, Node, PeerId, Stage, Tenure};
 
@@ -50,9 +52,18 @@ pub(crate) struct Vote {
     pub ballot: Ballot,
     /// How many such votes choose the plan.
     pub quorum: usize,
+    /// So do any two that include these, which may be one holder.
+    pub pair: Option<[PeerId; 2]>,
     /// No other holder is sent it.
     pub asked: Vec<PeerId>,
     pub plan: Plan,
+}
+
+impl Vote {
+    pub fn is_chosen_by(&self, has_voted: impl Fn(&PeerId) -> bool) -> bool {
+        let votes = self.asked.iter().filter(|peer| has_voted(peer)).count();
+        votes >= self.quorum || (votes >= 2 && self.pair.is_some_and(|pair| pair.iter().all(has_voted)))
+    }
 }
 
 /// The proposer's list of holders, and a version that has it.
@@ -91,6 +102,7 @@ impl KeyMessage {
 }
 
 /// Those who vote on a document's keys, by this peer's copy.
+#[derive(Default)]
 pub(super) struct Electorate {
     pub digest: u64,
     /// The tenures that the list does not call lost.
@@ -102,14 +114,20 @@ pub(super) struct Electorate {
 
 impl Node {
     pub(super) fn electorate(&self, doc: DocId) -> Electorate {
-        let (tenures, mut hasher) = (self.tenures(doc), blake3::Hasher::new());
+        self.docs.get(&doc).map(|replica| replica.electorate(&self.roster)).unwrap_or_default()
+    }
+}
+
+impl Replica {
+    pub(super) fn electorate(&self, roster: &Roster) -> Electorate {
+        let (tenures, mut hasher) = (Vec::from_iter(self.tenures(roster)), blake3::Hasher::new());
         for Tenure { peer, disk, number, stage, .. } in &tenures {
             postcard::to_io(&(peer, disk, number, *stage == Stage::Lost), &mut hasher)
                 .expect("a hash takes any length");
         }
         let digest = u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"));
         let seats = tenures.iter().filter(|it| it.stage != Stage::Lost).count();
-        let mut voters: Peers = tenures.iter().filter(|it| !it.is_lost(&self.roster)).map(|it| it.peer).collect();
+        let mut voters: Peers = tenures.iter().filter(|it| !it.is_lost(roster)).map(|it| it.peer).collect();
         voters.dedup();
         // Lost tenures are struck only once no plan is open, so after two losses all that are left must do.
         Electorate { digest, seats, quorum: tenures.len().saturating_sub(1).max(2).min(seats), voters }
@@ -120,17 +138,18 @@ impl Node {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Tie;
 
-/// The plan that a ballot must carry, by the last `votes` of a quorum. The other holders are `unheard`.
-pub(super) fn binding_plan<'a>(votes: &[&'a Vote], unheard: &[PeerId]) -> Result<Option<&'a Plan>, Tie> {
-    if let Some(latest) = votes.iter().filter(|it| it.ballot.round > 0).max_by_key(|it| it.ballot) {
+/// The plan that a ballot must carry, by the last votes that a quorum has `cast`. The other holders are `unheard`.
+pub(super) fn binding_plan<'a>(cast: &[(PeerId, &'a Vote)], unheard: &[PeerId]) -> Result<Option<&'a Plan>, Tie> {
+    let votes = || cast.iter().map(|(_, vote)| *vote);
+    if let Some(latest) = votes().filter(|it| it.ballot.round > 0).max_by_key(|it| it.ballot) {
         return Ok(Some(&latest.plan));
     }
-    let may_be_chosen = |vote: &&&Vote| {
-        let known = votes.iter().filter(|it| it.ballot == vote.ballot).count();
-        known + vote.asked.iter().filter(|peer| unheard.contains(peer)).count() >= vote.quorum
+    let may_be_chosen = |vote: &&Vote| {
+        let has_cast = |peer: &PeerId| cast.iter().any(|(voter, it)| voter == peer && it.ballot == vote.ballot);
+        vote.is_chosen_by(|peer| has_cast(peer) || unheard.contains(peer))
     };
-    let mut candidates = votes.iter().filter(may_be_chosen);
-    let Some(first) = candidates.next().or(votes.first()) else { return Ok(None) };
+    let mut candidates = votes().filter(may_be_chosen);
+    let Some(first) = candidates.next().or(votes().next()) else { return Ok(None) };
     if candidates.any(|other| other.plan != first.plan) { Err(Tie) } else { Ok(Some(&first.plan)) }
 }
 
@@ -141,23 +160,28 @@ mod tests {
     fn vote(nonce: u64, holders: u64) -> Vote {
         let plan = Plan { row: vec![nonce as u8].into(), parents: Version::default() };
         let (quorum, asked) = ((holders as usize - 1).max(2), (0..holders).map(PeerId).collect());
-        Vote { ballot: Ballot { round: 0, nonce }, quorum, asked, plan }
+        Vote { ballot: Ballot { round: 0, nonce }, quorum, pair: None, asked, plan }
     }
 
     /// Every way in which up to seven holders can have split their first votes, with any one of them silent or none.
     #[test]
     fn a_plan_that_was_chosen_in_round_0_binds_every_later_ballot() {
-        for holders in 2..=7 {
-            let choices = [None, Some(vote(1, holders)), Some(vote(2, holders)), Some(vote(3, holders))];
+        for (holders, has_pairs) in (2..=7).flat_map(|holders| [(holders, false), (holders, true)]) {
+            let tried_on = |peer: u64| {
+                Some(Vote { pair: has_pairs.then_some([PeerId(peer % holders), PeerId(0)]), ..vote(peer, holders) })
+            };
+            let choices = [None, tried_on(0), tried_on(1), tried_on(2)];
             for split in 0..4usize.pow(holders as u32) {
                 let cast = |holder: u64| choices[split >> (2 * holder) & 3].as_ref();
-                let count = |vote: &Vote| (0..holders).filter(|&it| cast(it) == Some(vote)).count();
-                let chosen = choices.iter().flatten().find(|it| count(it) >= it.quorum);
+                let is_chosen = |vote: &&Vote| vote.is_chosen_by(|peer| cast(peer.0) == Some(*vote));
+                let chosen = Vec::from_iter(choices.iter().flatten().filter(is_chosen));
+                assert!(chosen.len() <= 1, "{chosen:?}");
                 for silent in (0..=holders).filter(|&silent| silent == holders || holders > 2) {
-                    let heard = Vec::from_iter((0..holders).filter(|&it| it != silent).filter_map(cast));
+                    let heard = (0..holders).filter(|&it| it != silent);
+                    let heard = Vec::from_iter(heard.filter_map(|it| Some((PeerId(it), cast(it)?))));
                     match binding_plan(&heard, &[PeerId(silent)]) {
-                        Ok(plan) => assert!(chosen.is_none_or(|it| plan == Some(&it.plan)), "{heard:?}"),
-                        Err(Tie) => assert!(holders == 3 && silent < holders, "{heard:?} waits without cause"),
+                        Ok(plan) => assert!(chosen.iter().all(|it| plan == Some(&it.plan)), "{heard:?}"),
+                        Err(Tie) => assert!((holders == 3 || has_pairs) && silent < holders, "{heard:?} waits in vain"),
                     }
                 }
             }
@@ -166,7 +190,7 @@ mod tests {
 
     #[test]
     fn nobody_waits_for_a_holder_that_was_not_asked() {
-        let votes = [&vote(1, 2), &vote(2, 2)];
-        assert_eq!(binding_plan(&votes, &[PeerId(2)]), Ok(Some(&votes[0].plan)));
+        let votes = [(PeerId(0), &vote(1, 2)), (PeerId(1), &vote(2, 2))];
+        assert_eq!(binding_plan(&votes, &[PeerId(2)]), Ok(Some(&votes[0].1.plan)));
     }
 }

@@ -9,11 +9,13 @@
 //! | Part | Job |
 //! | --- | --- |
 //! | `ballots` | The messages, who votes, and which plan a new ballot has to carry |
+//! | `accord` | When two votes are enough among more than three holders |
 //! | `proposing` | A request's side, and a holder's that finishes an abandoned plan |
 //! | `voting` | A holder's side, and writing the plan that is chosen |
 //!
 //! journal/one-key-one-change.md has the argument.
 
+mod accord;
 mod ballots;
 mod proposing;
 mod voting;
@@ -24,8 +26,9 @@ use retract_store::Request;
 use retract_text::{Key, KeyName};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::ballots::KeyMessage;
+pub(crate) use self::accord::Accord;
 use self::ballots::{Ballot, Vote};
+pub(crate) use self::ballots::{KeyMessage, List};
 use self::proposing::Attempt;
 use crate::{Action, DocId, Node, PeerId};
 
@@ -123,11 +126,13 @@ impl Node {
         voted.map(|((doc, _), _)| *doc).filter(|doc| self.is_seated(*doc))
     }
 
-    /// How many documents have such a plan that too few of their holders are in reach to finish. This peer cannot leave those.
+    /// How many documents have such a plan that waits for a holder which is out of reach. This peer cannot leave those.
     pub(crate) fn stuck_plans(&self) -> u64 {
         let is_stuck = |doc: &DocId| {
             let electorate = self.electorate(*doc);
             electorate.voters.iter().filter(|peer| self.is_healthy(**peer)).count() < electorate.quorum
+                || cases_in(&self.agenda.agreements.cases, *doc)
+                    .any(|(_, case)| case.attempt.as_ref().is_some_and(|it| it.is_tied(electorate.quorum)))
         };
         BTreeSet::from_iter(self.open_plans()).into_iter().filter(is_stuck).count() as u64
     }

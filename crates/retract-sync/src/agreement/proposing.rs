@@ -21,6 +21,7 @@ pub(super) struct Attempt {
     pub ballot: Ballot,
     /// Of the list that it is held under.
     digest: u64,
+    pair: Option<[PeerId; 2]>,
     asked: Vec<PeerId>,
     plan: Plan,
     /// The promises so far. `None` once the plan is out for votes.
@@ -28,6 +29,13 @@ pub(super) struct Attempt {
     repeat_ms: u64,
     /// When somebody last wanted it to go on.
     pub driven_ms: u64,
+}
+
+impl Attempt {
+    /// A quorum has promised, and only another holder knows which of two first tries was chosen.
+    pub fn is_tied(&self, quorum: usize) -> bool {
+        self.promises.as_ref().is_some_and(|promises| promises.len() >= quorum)
+    }
 }
 
 impl Node {
@@ -63,7 +71,8 @@ impl Node {
         let plan = self.plan_for(id, own);
         if self.case(id).record.plan().is_none() {
             let ballot = Ballot { round: 0, nonce: self.random() };
-            self.case(id).record.offer = Some(Vote { ballot, quorum: 1, asked: Vec::new(), plan: plan.clone() });
+            self.case(id).record.offer =
+                Some(Vote { ballot, quorum: 1, pair: None, asked: Vec::new(), plan: plan.clone() });
             self.store_record(id);
         }
         (Some(self.disk.durable) >= self.case(id).logged).then(|| self.write_plan(id, &plan, true))
@@ -117,14 +126,17 @@ impl Node {
         if case.attempt.is_none() && now_ms >= case.next_ms && electorate.seats > 0 {
             let may_hurry = which == Try::First && healthy.len() >= electorate.quorum;
             let (plan, nonce) = (self.plan_for(id, own), self.random());
+            let pair = self.with(id.0, |replica, cx| replica.pair(cx, electorate)).flatten();
             let case = self.case(id);
             let known = case.record.promised.max(case.record.plan().map(|it| it.ballot)).map(|it| it.round);
             let round = known.max(case.round).map_or(u64::from(!may_hurry), |known| known.saturating_add(1));
             let (ballot, promises) = (Ballot { round, nonce }, (round > 0).then(BTreeMap::new));
+            let pair = pair.filter(|pair| round == 0 && pair.iter().all(|peer| healthy.contains(peer)));
             // If two first tries split the votes, a later ballot has to hear every holder that they went to.
             let asked = if round == 0 { healthy } else { electorate.voters.to_vec() };
             case.round = Some(round);
-            case.attempt = Some(Attempt { ballot, digest, asked, plan, promises, repeat_ms: 0, driven_ms: now_ms });
+            case.attempt =
+                Some(Attempt { ballot, digest, pair, asked, plan, promises, repeat_ms: 0, driven_ms: now_ms });
         }
         self.canvass_votes(id, electorate);
         self.write_if_chosen(id);
@@ -140,7 +152,7 @@ impl Node {
         let Some(version) = self.loaded(doc).map(|it| it.document.version()) else { return };
         let (list, pause_ms) = (List { digest: electorate.digest, version }, REPEAT_MS + self.slowest_round_trip_ms());
         let (me, case) = (self.me, self.case(id));
-        let Some(Attempt { ballot, asked, plan, promises, repeat_ms, .. }) = &mut case.attempt else { return };
+        let Some(Attempt { ballot, pair, asked, plan, promises, repeat_ms, .. }) = &mut case.attempt else { return };
         *repeat_ms = now_ms + pause_ms;
         let mut silent = asked.clone();
         silent.retain(|peer| match promises {
@@ -153,6 +165,7 @@ impl Node {
         let vote = promises.is_none().then(|| Vote {
             ballot,
             quorum: electorate.quorum,
+            pair: *pair,
             asked: asked.clone(),
             plan: plan.clone(),
         });
@@ -177,7 +190,7 @@ impl Node {
         let Some(attempt) = attempt.filter(|it| (it.ballot, it.digest) == (ballot, electorate.digest)) else { return };
         let Some(promises) = &mut attempt.promises else { return };
         promises.insert(from, vote);
-        let votes = Vec::from_iter(promises.values().flatten());
+        let votes = Vec::from_iter(promises.iter().filter_map(|(peer, vote)| Some((*peer, vote.as_ref()?))));
         let unheard = Vec::from_iter(electorate.voters.iter().copied().filter(|it| !promises.contains_key(it)));
         if promises.len() >= electorate.quorum
             && let Ok(earlier) = binding_plan(&votes, &unheard)

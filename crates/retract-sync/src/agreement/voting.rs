@@ -122,7 +122,7 @@ impl Node {
         let is_chosen = |vote: &&Vote| {
             // A later ballot cannot ask a holder whose disk is lost, so it must be able to rely on this one's promise.
             case.record.promised <= Some(vote.ballot)
-                && case.tally.iter().filter(|(ballot, _)| *ballot == vote.ballot).count() >= vote.quorum
+                && vote.is_chosen_by(|peer| case.tally.contains(&(vote.ballot, *peer)))
         };
         let Some(vote) = case.record.vote.iter().chain(&case.record.offer).find(is_chosen) else { return };
         if self.can_write(id.0, &vote.plan) {

@@ -205,6 +205,9 @@ impl Replica {
     pub fn review_memory(&mut self, cx: &mut Context, pressed: bool) -> Option<Eviction> {
         self.mark_lapses(cx);
         self.share_loss(cx);
+        if self.loaded()?.used_ms.is_some() {
+            self.seek_accord(cx);
+        }
         // A copy that is being mended would forget its replicas' answers.
         let (now_ms, is_settled) = (cx.now.steady_ms, self.is_sound());
         let (is_watched, is_guest) = (self.is_watched(), self.role == CopyRole::Guest);

@@ -72,6 +72,7 @@ pub(crate) struct Loaded {
     orphans: orphans::Orphans,
     pub activity: runs::Activity,
     pub vigil: lapses::Vigil,
+    pub accord: crate::agreement::Accord,
     /// The latest answer of each peer that was asked for the document.
     pub answers: BTreeMap<PeerId, Answer>,
     /// The peer's return, if any, since which the other holders have been heard.
