@@ -162,9 +162,10 @@ impl Handle {
                 if copy.needs_handover(id, signature.token) { copy.hand_over(id, &signature)?.change } else { None };
             Ok((Some(id), Made::Planned(key, opening.into_iter().chain([change]).chain(handover).collect())))
         };
-        let (own, made) = self.study(draft).await?;
+        let ((own, made), copy) = self.study_on_spare(draft).await?;
         let change = self.conclude(made, wait).await?;
         self.api.core.with(|node, now| {
+            node.keep_spare(now, doc, *copy);
             if run.is_none() {
                 node.note_agreed_edit(now, doc, &writer, change);
             }

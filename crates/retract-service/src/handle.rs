@@ -282,16 +282,22 @@ impl Handle {
         &self,
         look: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        struct Caller(Arc<AtomicBool>);
-        impl Drop for Caller {
-            fn drop(&mut self) {
-                self.0.store(true, Ordering::Relaxed);
-            }
-        }
-        let caller = Caller(Arc::default());
-        let patience = Patience::Until(caller.0.clone());
-        let seen = self.on_copy(move |copy| patience.review(|| look(copy)).transpose()).await?;
-        Ok(seen.expect("its caller is still here"))
+        let (_presence, look) = while_present(look);
+        self.on_copy(look).await
+    }
+
+    /// The same for a draft that is to be written. Also gives its copy, which the node can keep for the next.
+    pub async fn study_on_spare<T: Send + 'static>(
+        &self,
+        draft: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
+    ) -> Result<(T, Box<Document>)> {
+        let (worker, (_presence, draft)) = (self.worker().await?, while_present(draft));
+        let spare = self.with(|node, now| Ok(Box::new(node.take_spare(now, self.doc)?))).await?;
+        let work = move || {
+            let mut copy = Box::new(spare.into_copy()?);
+            Ok((draft(&mut copy)?, copy))
+        };
+        self.api.off_loop(worker, work).await?
     }
 
     /// Runs such a look at some runs or reverts wherever that does not hold up typing.
@@ -361,4 +367,22 @@ impl FromRequestParts for Handle {
         let admission = Admission::from_request_parts(parts, api).await?;
         Ok(Self { sender, admission, ..Self::open(api.clone(), caller, doc, &read).await? })
     }
+}
+
+struct Presence(Arc<AtomicBool>);
+
+impl Drop for Presence {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// A look that ends early once the [`Presence`] is dropped.
+fn while_present<T>(
+    look: impl FnOnce(&mut Document) -> Result<T>,
+) -> (Presence, impl FnOnce(&mut Document) -> Result<T>) {
+    let presence = Presence(Arc::default());
+    let patience = Patience::Until(presence.0.clone());
+    let gone = || Err(Failure::new(Code::Unavailable, "its caller has gone"));
+    (presence, move |copy: &mut Document| patience.review(|| look(copy)).unwrap_or_else(gone))
 }

@@ -347,6 +347,7 @@ impl World {
         self.count("snapshots", counters.snapshots);
         self.count("evictions", counters.evictions);
         self.count("documents moved as snapshots", counters.transfers);
+        self.count("edits planned on a kept copy", counters.spares_reused);
         self.count("handoffs", counters.handoffs);
         self.count("frames", counters.frames_sent);
         if counters.bad_frames > 0 {

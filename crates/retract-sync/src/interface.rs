@@ -397,6 +397,8 @@ pub struct Counters {
     pub evictions: u64,
     pub snapshots: u64,
     pub handoffs: u64,
+    /// Edits that were planned without copying their document.
+    pub spares_reused: u64,
     /// Documents received as a snapshot.
     pub transfers: u64,
 }

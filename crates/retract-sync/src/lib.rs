@@ -12,7 +12,7 @@
 //! | --- | --- | --- |
 //! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
 //! | Which servers hold it | | `holders` |
-//! | Which change a key stands for | | `agreement` |
+//! | Which change a key stands for | | `agreement`, `spare` |
 //! | Which formats are written | | `level` |
 //! | Whether clients would fare better elsewhere | | `fitness`, `vitals` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
@@ -76,6 +76,7 @@ mod revocations;
 mod roster;
 mod runs;
 mod saving;
+mod spare;
 mod status;
 mod summary;
 mod survey;
@@ -103,6 +104,7 @@ pub use names::{Names, fold_name};
 pub use node::Node;
 pub use placement::Ring;
 pub use provenance::{Grant, Notary};
+pub use spare::Spare;
 pub use summary::{MAX_REPLICAS, MIN_REPLICAS, Summary, attribute};
 pub use survey::SURVEY_PAGE;
 pub use vitals::Ailment;

@@ -376,6 +376,22 @@ fn an_authors_bare_edits_on_one_peer_see_each_other_and_share_a_run() {
 }
 
 #[test]
+fn bare_edits_copy_a_large_document_once_and_see_what_others_write_between_them() {
+    play(async |sim, ada| {
+        let (filler, ben) = ("\nWords.".repeat(100_000), Client::new(sim, "ben", Kind::Person));
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": format!("{TERMS}{filler}")})).await;
+        for n in 30..45 {
+            let (client, peer) = if n % 3 == 2 { (&ben, 1) } else { (ada, 0) };
+            let step = keyed(doc, "/edits", &n.to_string(), quote(&n.to_string(), &(n + 1).to_string()));
+            client.require::<EditReply>(peer, &step).await;
+        }
+        pass(sim, 1).await;
+        assert!(texts(ada, doc).await == [&format!("{EDITED}{filler}")[..]; 3]);
+        assert_eq!(sim.world().peers[0].peek(|node| node.counters().spares_reused), Some(9));
+    });
+}
+
+#[test]
 fn a_relay_that_leaves_a_paused_holder_for_another_makes_one_revert() {
     for paused in 0..3 {
         play_on(4, with_grace(300_000), async move |sim, ada| {

@@ -205,6 +205,7 @@ impl Replica {
     pub fn review_memory(&mut self, cx: &mut Context, pressed: bool) -> Option<Eviction> {
         self.mark_lapses(cx);
         self.share_loss(cx);
+        self.review_spare(cx);
         if self.loaded()?.used_ms.is_some() {
             self.seek_accord(cx);
         }
