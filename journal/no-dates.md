@@ -95,3 +95,21 @@ The cost: if all of a document's holders change between a revocation and the new
 of an unoptimised build at a load of 86. A backup still judges nothing: if it is made before its server has looked at the document, and is then the only copy, the run's date alone marks.
 
 At first a copy waited for the cluster's time before it was judged and dropped. Seed 5100030299 failed: after a blackout with one machine dead, no server learnt that time, and no copy was ever handed on. Such a copy is now judged without it.
+
+## A backup carries the record
+
+A restored copy had no record of growth, so it trusted all that it came with. An edit escaped its mark if its server had not loaded the document since it heard, or had not heard at all.
+
+| Option | Why not |
+| --- | --- |
+| The backup writes the marks | It covers only revocations that its server has heard of |
+| A restored copy marks all that it came with | Every leaver's honest work, after every restore |
+| Merge the records of all backups, by replaying the changes in the order of their times | It replays each history once for each backup |
+| **The backup holds the record, and a restore keeps that of the copy which has most** | Chosen |
+
+The record counts operations in one copy's order, so a backup that has all of the folder's and more brings its order too. If each has something that the other lacks, the rest counts as late, which errs towards marking.
+
+Three things followed that the plan lacked. A busy document's record is on disk only as of its last pause, so honest work would have been marked: a server now stores it on hearing of a revocation.
+A restored copy must note its size at its first load, or a revocation made afterwards marks its tail. And a backup disowns what its copy came with for every revocation after the last that it knew, as its server would have.
+
+What is left: an unheard revocation that is older than a heard one, in a copy that moved after it, on a cluster that is then lost. The run's date still marks there. `stories/backups.rs` draws the rest, and fails without the record.

@@ -72,3 +72,41 @@ The simulator holds every logged change against all earlier ones with its key. O
 between an `alone` write and its retry, which nothing can prevent, and which the judge now excuses. 256 random stories of keys among moving holders passed. Nine planted bugs are each caught by a story.
 The first stories missed two of them, since a holder with a quick disk has written one plan before it hears of the second.
 The promise checker passes seeds 82002 and 82417. Its laptop says `alone` from an edit's first try, since the judge counts one `cut_off` as a refusal.
+
+## Back to one round trip
+
+Under load a revert's median had risen, and with more than three holders or from a laptop it took more than one round trip. Six one-core peers took 5,000 edits/s, with about 110 keyed reverts of 200 edits in a run.
+These are single runs at a load of 40, so compare each revert with the keystroke beside it. Medians are in ms.
+
+| | Before agreed keys: revert, keystroke | With them |
+| --- | --- | --- |
+| Mostly three holders | 16.9, 13.6 | 20.6, 13.8 |
+| Seven holders | 14.2, 10.9 | 24.6, 15.7 |
+
+Profiles of the first row had 23,500 and 23,400 samples, and nothing of the agreement among the first twenty functions. So keystrokes pay nothing, and a revert pays for its second commit, which takes 3 to 4 ms on that disk.
+
+| Option | Gain | Verdict |
+| --- | --- | --- |
+| Call a change saved once its plan is chosen | The second commit, and one round trip from anywhere | Not built. A saved change could then be in no document. Catching up, `in_touch`, sweeps, backups and giving a machine up would all have to read votes, and a holder votes only after it has caught up. |
+| The key names the peer that owns its first ballot | Two votes | Needs every client, and is unsafe among new holders |
+| A pair with the oldest holder of the list | Two votes | A new holder and that one can both have missed a plan. With founders alone it is safe, but fades as documents move. |
+| **A pair with any fixed holder, under a list that all have stored** | Two votes | Built (`agreement/accord.rs`) |
+| **A laptop takes a holder's sealed `Written`** | Half a round trip | Built. It had waited for the answer to its own push. |
+
+| Messages in a row until saved | Before | Now |
+| --- | --- | --- |
+| On one of three holders | 2 | 2 |
+| On one of four to seven | 3 | 2. It is 3 if the first voter is silent, or a holder has not answered since the document was opened. |
+| From a laptop | 4, all on its own link | 3, of which 2 on its own link |
+
+Three is the least for a laptop while "saved" means that a holder has the change: two holders must hear it, one must hear the other, and answer.
+
+The accord costs two small messages for each other holder when such a document is opened. Pairs also bring larger lists the tie that three holders always had: two first tries, and then a silent holder. `status` counts those as `undecided`.
+The test of every split covers pairs. 300 random stories of keys among four to six holders passed. Without the accord, `a_new_holder_makes_no_pair_…` gives a key two changes.
+
+**The copy for an edit.** A bare keyed edit took 4.6 ms in a new document and 11.2 ms after 300,000 keystrokes, against 0.7 and 1.5 without a key. The difference is the copy, which holds the event loop.
+A draft cannot be taken out of a document, and a plan that names steps in place of bytes would let one holder refuse what another has written. So the copy is kept for a minute, and the next edit brings it up to date (`spare.rs`). The first still pays.
+
+**Two first lists.** Seeds 6100003947 and 6100005233 each gave a key two changes, where a keyed create had been taken twice while machines joined. The lists shared two holders, and each side went on without the one that the other had.
+Each side must be able to do without one holder, and holds nothing that shows the other. Waiting until all have stored a first list would stop keyed writes in every document that is created while a home is down.
+So that is a stated limit, and the judge excuses a key only while one of its writers lacks such a list.

@@ -161,3 +161,21 @@ Five of the six were caught at the first try. The revert that goes ahead without
 seeds: the peer asks for the change anyway, and has it before any client can look. The simulator now checks, as the
 revert is written, that it descends from the change. Counting a replica on the same machine is caught by very few
 seeds, because homes are on different machines, so it only arises when a peer that is no home takes a write.
+
+## Later runs
+
+| Commit | New seeds | Failed |
+| --- | --- | --- |
+| `fa1e3b8` | 10,000 | 6: a pull that never ended, a removal that a guest missed, two false alarms of a lost disk, and two errors of the judges |
+| `f697a0f` | 3,200 | None |
+| `e8d46a3` | 10,000 | 4: a damaged copy that waited for a pause before it reported a loss, a snapshot dropped on a broken disk, an operator without `--accept-loss`, and a status asked for before a scrub |
+| `35c72a6` to `7463270` | 10,500 | 2: a false Safe after reordered frames, and an error of a judge |
+| `be44761` | 8,000 | 1: a laptop kept a link under a server's guessed ID |
+
+## Can a seed be several times cheaper?
+
+No, or not in the simulator. We expected the audit to be half of a run, as it once was. A profile of 20 seeds gave it a tenth. The rest is flat: no function has over 4%, the engine's reports have at least a sixth,
+the allocator nearly as much, and the rest is the product's messages, loads and snapshots. So only a smaller workload would do it, and that finds less.
+
+Two things were cheap. A disk is read again only after a sync or damage, and the program has another allocator. Together they took 40 seeds from 32.1 and 29.3 s to 24.6 and 22.0 s of processor time, in turn.
+They were not timed apart. The profile gave 8% to the reading.

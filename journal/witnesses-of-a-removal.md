@@ -22,4 +22,15 @@ That covers revocations and confirmations too.
 | Four bytes as a varint | A test of the bytes on a long link failed by 16 bytes in 18,750 |
 
 A server that has really moved is heard one failed dial later: at once if the old address refuses, and after a second if it is silent. If the old address leads to the same process, that settles it too.
-A server whose stored roster already has the twin's address still believes the twin, and has no address at which to ask the original.
+
+That left a server whose stored roster already had the twin's address, and so no address at which to ask the original.
+
+| Option | Verdict |
+| --- | --- |
+| Store the old addresses that this peer has seen | Misses a peer that joins or gets a new disk while the twin has the entry |
+| **The entry itself names its former addresses** | Built. The twin knows them from its folder. |
+
+Our first try took only the folder's address. The seeded story failed at once: the copy was older than a real move of the original, and the twin's entry won without ever being outbid. Now a process adds the address of any earlier life that it hears of.
+The rule is also even now: while two addresses answer, neither is believed.
+
+The cost: for a day after a move, a starting neighbour hears that server one failed dial later, which is a second if the old address is silent.

@@ -16,3 +16,16 @@ Both failures went to the agreement's author.
 
 The first two of six such runs under faults ended because `status` did not say Safe in time, at the peak of that load. The script did not record whether that was in its set-up or after the faults, and kept no logs.
 The same two seeds then passed twice each, with logging added. So that is not traced.
+
+## The two runs that were not Safe, tried again
+
+It is still not reproduced, but a lack of processor time is not the cause.
+
+| Try | Result |
+| --- | --- |
+| The same two seeds, with all five peers, the relays and the clients on a quarter of one core | Safe, and 5,680 keys right |
+| Again at nice 14 beside two busy loops | Safe, and 645 keys right |
+| The set-up and a new disk alone, beside twelve busy loops, in case the threads of low priority starve | Safe in 0.5 and 2.1 s |
+| The story in the simulator, with stalls and commits of up to a second that never end, 42 seeds | Safe in each. It is now `a_starved_cluster_says_safe_…`. |
+
+Both failures came together, on a machine whose disk was nearly full. A full disk keeps a peer from confirming until it is restarted, as it should. That would fit, but is only a guess.
