@@ -100,3 +100,18 @@ It is not less code. `settling.rs`, `doubts.rs`, the ring's `homes_since` and it
 
 The independent check found that a replaced disk takes longer to be Safe again: 0.2 to 0.6 s on a calm cluster of 100 documents, against 0.1 s for ff5ea87e, in
 eight alternating runs each. At a load of over 100, one recorder run missed its 5 s by 0.2 s for that reason.
+
+## Drains, made quick again
+
+Seats doubled a drain's time, but they were not where it went. Each copy that left became a `moved-` file of its own, at two syncs each, on the thread that also
+loads documents. One file now holds a batch, and offers follow each other sooner. The two were not timed apart.
+
+3,000 documents on four peers, release builds, three alternating runs at a load of 100 to 118:
+
+| Build | Seconds | CPU seconds |
+|---|---|---|
+| ff5ea87e, before seats | 36.9, 42.3, 48.0 | 5.7 to 6.3 |
+| With seats | 55.5, 51.8, 53.0 | 20 to 23 |
+| Now | 12.9, 9.9, 15.7 | 8.7 to 10.7 |
+
+So a drain still takes more CPU than before seats, and on an idle disk the gain over ff5ea87e will be smaller.

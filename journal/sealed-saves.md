@@ -52,3 +52,9 @@ A holder that was no home any more excused a refused laptop whatever it lacked, 
 ## What is left
 
 Work from before the upgrade has no seal, and neither has work whose key was replaced. It is awaited as before. So is a stranded backlog of over 64 MiB under one seal, since a home buffers changes until their seal comes.
+
+## Why a pin or a create in a cut stays 202
+
+Such work is on the laptop's disk and on one server's, and is saved at the heal. But "saved" also means that the others notice if it goes missing. They have never
+heard of the document, or of the pin. To them, a server that restarted while a laptop went off looks the same as one that saved something with that laptop and was
+then put back to an old disk. They would have to answer 503 for every unknown ID, and name the laptop in every list and read, until it came back. We did not build that.

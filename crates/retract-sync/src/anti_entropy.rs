@@ -177,10 +177,17 @@ impl Node {
         }
         if own == beat.docs {
             self.note_compared(from, stamp);
+            self.forget_refused_work(from);
         }
         if let Some(sent_ms) = beat.echo_ms {
             self.renew_word(from, beat.vouch, sent_ms);
         }
+    }
+
+    /// This peer has all that the laptop has, so another server has taken whatever was refused here.
+    fn forget_refused_work(&mut self, peer: PeerId) {
+        let Some(link) = self.links.open.get_mut(&peer) else { return };
+        link.refused.retain(|doc, _| !self.docs.get(doc).is_some_and(|replica| replica.is_digested_for(peer)));
     }
 
     pub(crate) fn ask_to_compare(&mut self, peer: PeerId) {

@@ -98,7 +98,7 @@ impl Visit<'_> {
         // One of the other replicas may have done this step already.
         let heard_all = self.catch_up().await?;
         let may_go_on = action == SweepAction::Undo && !self.call_off().await?;
-        let mut swept = self.on_this_copy((action, key)).await?;
+        let mut swept = self.on_this_copy((action, key), heard_all).await?;
         let why = match action {
             SweepAction::Undo if may_go_on => {
                 "a replica on which the sweep may still be at work is out of reach; undo it again"
@@ -195,10 +195,10 @@ impl Visit<'_> {
         }
     }
 
-    async fn on_this_copy(&self, (action, key): Deed<'_>) -> Result<SweptDoc> {
+    async fn on_this_copy(&self, (action, key): Deed<'_>, heard_all: bool) -> Result<SweptDoc> {
         let &Self { handle, plan, wait, .. } = self;
         rights::require_good_token(&handle.api, &handle.caller)?;
-        let (done, Left { take, unsure, .. }) = match action {
+        let (done, Left { take, unsure, is_behind }) = match action {
             SweepAction::Revert => self.take_back().await?,
             _ => handle.with(|node, now| self.progress(node, now)).await?,
         };
@@ -231,7 +231,8 @@ impl Visit<'_> {
                 handle.read(check).await?
             }
         };
-        let unsure = if action == SweepAction::Undo { &[] } else { &unsure[..] };
+        // A copy that has yet to get what the sweep saw would ask about work that a fuller one knows to be selected.
+        let unsure = if action == SweepAction::Undo || (is_behind && !heard_all) { &[] } else { &unsure[..] };
         let unsure =
             handle.read(|document| Ok(unsure.iter().filter_map(|&it| describe_unsure(document, it)).collect()));
         Ok(SweptDoc { unsure: unsure.await?, ..swept })

@@ -163,6 +163,27 @@ fn a_long_backlog_is_taken_after_a_change_that_needs_a_proof_or_a_seal() {
 }
 
 #[test]
+fn a_backlog_that_one_server_refused_midway_is_no_worry_once_another_has_taken_it() {
+    let mut cluster = Cluster::tuned(&SERVERS, Tuning { slice_bytes: 500, unsynced_bytes: 4_000, ..Tuning::default() });
+    cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
+    cluster.pass(1_000);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap();
+    cluster.pass(1_000);
+    cluster.isolate("laptop");
+    for _ in 0..100 {
+        cluster.append("laptop", doc, "agent", None, &" Drafted.".repeat(20));
+        cluster.pass(10);
+    }
+    cluster.heal();
+    cluster.pass(8_000);
+    assert!(!cluster.survey("ada", Query::Status).is_safe());
+    cluster.node("laptop").keep_proof("agent".into(), "token of agent".into());
+    cluster.pass(30_000);
+    assert!(cluster.survey("ada", Query::Status).is_safe());
+}
+
+#[test]
 fn changes_that_wait_for_their_seals_do_not_compete_with_orphans_for_room() {
     let mut cluster = Cluster::tuned(&SERVERS, Tuning { orphan_bytes: 0, ..Tuning::default() });
     cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
