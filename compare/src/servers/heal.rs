@@ -104,7 +104,7 @@ async fn measure(options: &Options, [many, few]: &[Side; 2], text: &str, samples
     // The last peer starts alone, and is frozen while the others start.
     for (peer, side) in [(2, few), (0, many), (1, many)] {
         trio.store(peer, [([0; 16], side.saved.clone())])?;
-        trio.start(peer).await?;
+        trio.spawn(peer)?;
         for number in 0..TYPISTS {
             let typist = Typist::join(doc(&trio.client(peer, &format!("typist {peer}.{number}"))?, None)).await?;
             let delay = KEY_EVERY * number as u32 / TYPISTS as u32;

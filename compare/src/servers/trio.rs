@@ -62,6 +62,15 @@ impl<'a> Trio<'a> {
     /// How long the peer took from its process's start until it said that it is ready.
     pub async fn start(&mut self, peer: usize) -> Result<Duration> {
         let (client, began) = (self.client(peer, "operator")?, Instant::now());
+        self.spawn(peer)?;
+        while !client.health().await?.ready {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        Ok(began.elapsed())
+    }
+
+    /// Waits only until it listens. A peer that is alone never says that it is ready.
+    pub fn spawn(&mut self, peer: usize) -> Result<()> {
         let mut command = Command::new("taskset");
         command.args(["-c", &(self.options.core + peer).to_string()]).arg(self.options.retract.canonicalize()?);
         command.args(["peer", "--supervised", "--log", "warn", "--key", "key", "--dir", &peer.to_string()]);
@@ -71,16 +80,13 @@ impl<'a> Trio<'a> {
         let listening = BufReader::new(child.stdout.take().context("it is piped")?).lines().next().is_some();
         self.children[peer] = Some(child);
         ensure!(listening, "peer {peer} did not start");
-        while !client.health().await?.ready {
-            tokio::time::sleep(Duration::from_millis(2)).await;
-        }
-        Ok(began.elapsed())
+        Ok(())
     }
 
     /// Also waits until each peer knows the others and has nothing left to repair.
     pub async fn start_all(&mut self) -> Result<()> {
         for peer in 0..PEERS {
-            self.start(peer).await?;
+            self.spawn(peer)?;
         }
         let client = self.client(0, "operator")?;
         while !client.status().await.is_ok_and(|status| status.safe && status.peers.len() == PEERS) {

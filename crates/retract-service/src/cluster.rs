@@ -166,9 +166,9 @@ fn at_risk(node: &Node, caller: &Caller, answered: &HashMap<PeerId, &Status>) ->
 pub(super) async fn pins(api: Api, caller: Caller) -> Result<Reply<Pins>> {
     Reply::ok(api.core.peek(|node| {
         let pinned = node
-            .summaries()
+            .pinned_summaries()
             .filter(|(doc, summary)| summary.pins.contains(&node.id()) && caller.may_read(*doc, summary));
-        Pins { docs: pinned.map(|(doc, _)| doc.to_string()).collect() }
+        Pins { docs: BTreeSet::from_iter(pinned.map(|(doc, _)| doc.to_string())).into_iter().collect() }
     }))
 }
 

@@ -164,6 +164,7 @@ impl Core {
                 Action::Reloaded { doc } => rooms.dismiss(doc),
                 Action::Presence { doc, bytes, .. } => rooms.presence(doc, &bytes),
                 Action::Work(job) => host.spawn(Box::pin(self.clone().work(job))),
+                Action::Resume => host.spawn(Box::pin(self.clone().resume())),
                 Action::Revoked => {
                     self.gate().follow(node.revocations());
                     rooms.revoked(self.gate(), now);
@@ -182,6 +183,12 @@ impl Core {
         if !requests.is_empty() {
             host.submit(requests);
         }
+    }
+
+    async fn resume(self) {
+        self.host().yield_now().await;
+        let party = Party { rank: Rank::CatchUp, author: Party::PEER };
+        self.schedule().run(party, pin!(async { self.with(Node::handle_resume) })).await;
     }
 
     async fn work(self, job: Job) {

@@ -90,8 +90,9 @@ impl Scenario {
         let share = one_of(rng, &[0.15, 0.4, 1.0]);
         let matters = one_of(rng, &[0, 0, 1, 2]);
         let faults_until = rng.u64(5 * SECOND..20 * SECOND);
+        let walk_documents = [1, 3, tuning.walk_documents][faults_until as usize % 3];
         let small_cluster = if faults_until.is_multiple_of(4) { 2 } else { tuning.small_cluster };
-        let tuning = Tuning { small_cluster, ..tuning };
+        let tuning = Tuning { small_cluster, walk_documents, ..tuning };
         let mut scenario = Scenario {
             setup: Setup { tuning, store, disk_latency: 100..one_of(rng, &[300, 3 * MS, 20 * MS]) },
             machines: rng.usize(3..7),

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use crate::agreement::Agreements;
 use crate::catalog::Changes;
 use crate::catch_up::Turns;
+use crate::census::Census;
 use crate::handoff::Handoffs;
 use crate::holders::Seating;
 use crate::lags::Lags;
@@ -18,6 +19,7 @@ use crate::{DocId, Node, PeerId, Ticket, Tuning};
 #[derive(Default)]
 pub(crate) struct Agenda {
     pub index: Index,
+    pub census: Census,
     /// For changes that wait for parents, and messages that wait for a load.
     pub queued: Budget,
     pub changes: Changes,
@@ -123,6 +125,7 @@ impl Node {
             queued_bytes += replica.queued_bytes();
             save_waits += replica.save_waits();
         }
+        self.agenda.census.assert_invariants(self.docs.iter());
         self.agenda.lags.assert_invariants();
         assert_eq!(index, self.agenda.index);
         assert_eq!(queued_bytes, self.agenda.queued.used);

@@ -2,11 +2,13 @@
 //!
 //! A heartbeat carries one digest of all that two peers share. If the digests differ, the peer sends its digest in
 //! 64 parts and gets back the versions in the parts that differ. Each end does this for itself, and only ever pulls.
+//! A long answer comes in stretches of IDs, each of which says what the whole would have said at that moment.
 //!
 //! From such a comparison on, a neighbour announces every change, and does so before each heartbeat. So as long as no
 //! frame is lost and both stay on one ring, each heartbeat renews the neighbour's word. See `knowledge`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use retract_text::Version;
 
@@ -95,6 +97,44 @@ pub(crate) struct Comparison {
     own_digest_at_last_beat: u64,
     /// When the last heartbeat was sent by the far end's clock, and when it arrived by this one's.
     last_beat_ms: Option<(u64, u64)>,
+    /// The far end's question that is being answered, and its latest since.
+    answering: VecDeque<Answering>,
+    arriving: Arriving,
+}
+
+struct Answering {
+    stamp: Stamp,
+    asked_ms: u64,
+    theirs: Vec<u64>,
+    after: Option<DocId>,
+    /// That of every stretch so far.
+    is_word: bool,
+}
+
+/// The stretches of the latest long answer that have come.
+#[derive(Default)]
+struct Arriving {
+    stamp: Stamp,
+    /// Where each begins and ends. A repeated question is answered twice, and perhaps cut in other places.
+    stretches: BTreeMap<Option<DocId>, Option<DocId>>,
+}
+
+impl Arriving {
+    /// Says whether the answer is whole with this stretch.
+    fn add(&mut self, stamp: Stamp, after: Option<DocId>, through: Option<DocId>) -> bool {
+        if after.or(through).is_none() || stamp < self.stamp {
+            return after.or(through).is_none();
+        } else if stamp > self.stamp {
+            *self = Self { stamp, ..Self::default() };
+        }
+        self.stretches.entry(after).or_insert(through);
+        while let Some(&Some(end)) = self.stretches.get(&None)
+            && let Some(further) = self.stretches.remove(&Some(end))
+        {
+            self.stretches.insert(None, further);
+        }
+        self.stretches.get(&None) == Some(&None)
+    }
 }
 
 impl Comparison {
@@ -198,31 +238,67 @@ impl Node {
         }
     }
 
-    pub(crate) fn on_compare(&mut self, from: PeerId, stamp: Stamp, asked_ms: u64, theirs: &[u64]) {
+    pub(crate) fn on_compare(&mut self, from: PeerId, stamp: Stamp, asked_ms: u64, theirs: Vec<u64>) {
+        let Some(answering) = self.links.open.get_mut(&from).map(|link| &mut link.comparison.answering) else { return };
+        answering.truncate(1);
+        answering.push_back(Answering { stamp, asked_ms, theirs, after: None, is_word: true });
+        self.list_stretch(from);
+    }
+
+    pub(crate) fn go_on_listing(&mut self) {
+        let asking =
+            self.links.open.iter().filter_map(|(peer, it)| Some((it.comparison.answering.front()?.after, *peer)));
+        if let Some((_, furthest)) = asking.max() {
+            self.list_stretch(furthest);
+            self.resume_soon();
+        }
+    }
+
+    fn list_stretch(&mut self, to: PeerId) {
+        let Some(asked) = self.links.open.get_mut(&to).and_then(|it| it.comparison.answering.pop_front()) else {
+            return;
+        };
         self.refresh_summaries();
-        let mine = self.digests.buckets(from);
+        let (Answering { stamp, asked_ms, theirs, after, is_word }, mine) = (asked, self.digests.buckets(to));
         let differing =
             (0..BUCKETS).filter(|at| theirs.get(*at) != Some(&mine[*at])).fold(0, |bits, at| bits | 1 << at);
         let is_listed = |doc: DocId, replica: &Replica| {
-            (differing >> bucket(doc) & 1 == 1 && replica.is_digested_for(from))
-                || (replica.part == Part::Extra && replica.homes().contains(&from))
+            (differing >> bucket(doc) & 1 == 1 && replica.is_digested_for(to))
+                || (replica.part == Part::Extra && replica.homes().contains(&to))
         };
-        let mut docs = Vec::new();
-        if differing != 0 || self.digests.has_extras_for(from) {
-            docs.extend(self.docs.iter().filter(|(doc, it)| is_listed(**doc, it)).map(|(doc, it)| (*doc, it.held())));
+        let (mut docs, mut through) = (Vec::new(), None);
+        if differing != 0 || self.digests.has_extras_for(to) {
+            let mut rest = self.docs.range((after.map_or(Unbounded, Excluded), Unbounded));
+            let stretch = rest.by_ref().take(self.tuning.walk_documents).inspect(|(doc, _)| through = Some(**doc));
+            docs.extend(stretch.filter(|(doc, it)| is_listed(**doc, it)).map(|(doc, it)| (*doc, it.held())));
+            through = rest.next().and(through);
         }
-        let vouch = self.vouch();
-        self.links.send(from, &Message::Listing(Listed { stamp, asked_ms, vouch, differing, docs }));
+        let mut vouch = self.vouch();
+        vouch.is_word &= is_word;
+        self.links.send(to, &Message::Listing(Listed { stamp, asked_ms, vouch, after, through, differing, docs }));
+        if let Some(link) = self.links.open.get_mut(&to).filter(|_| through.is_some()) {
+            link.comparison.answering.push_front(Answering {
+                stamp,
+                asked_ms,
+                theirs,
+                after: through,
+                is_word: vouch.is_word,
+            });
+            self.resume_soon();
+        }
     }
 
     pub(crate) fn on_listing(&mut self, from: PeerId, listed: Listed) {
-        let Listed { stamp, asked_ms, vouch, differing, docs } = listed;
+        let Listed { stamp, asked_ms, vouch, after, through, differing, docs } = listed;
+        if through.is_some() && through <= after {
+            return;
+        }
         // A holder that has no copy may have left, or a laptop may have lost its own unpinning after a home had it.
         let mut left_out = Vec::new();
         if differing != 0 && self.links.is_server(from) {
             let is_left_out = |doc: &DocId| docs.binary_search_by_key(doc, |(doc, _)| *doc).is_err();
-            let shared =
-                self.docs.iter().filter(|(doc, it)| differing >> bucket(**doc) & 1 == 1 && it.is_digested_for(from));
+            let stretch = self.docs.range((after.map_or(Unbounded, Excluded), through.map_or(Unbounded, Included)));
+            let shared = stretch.filter(|(doc, it)| differing >> bucket(**doc) & 1 == 1 && it.is_digested_for(from));
             left_out.extend(shared.map(|(doc, _)| *doc).filter(is_left_out));
         }
         left_out.extend(docs.iter().filter(|(_, held)| held.has_left).map(|(doc, _)| *doc));
@@ -231,9 +307,9 @@ impl Node {
                 self.on_have(from, doc, held, Order::Unknown);
             }
         }
-        self.note_compared(from, stamp);
         for doc in left_out {
-            self.knowledge.unshared.entry((doc, from)).or_insert(stamp);
+            let since = self.knowledge.unshared.entry((doc, from)).or_default();
+            *since = stamp.max(*since);
             // No home would send it anything again.
             if self.own_entry().is_laptop() {
                 let asked = self.stamp();
@@ -242,7 +318,12 @@ impl Node {
         }
         let Some(comparison) = self.links.open.get_mut(&from).map(|link| &mut link.comparison) else { return };
         comparison.trusted &= vouch.epoch == self.ring.epoch();
-        if comparison.trusted && stamp >= comparison.unbroken_since && self.clock.has_made(stamp) {
+        let is_unbroken = comparison.trusted && stamp >= comparison.unbroken_since;
+        if !self.clock.has_made(stamp) || !comparison.arriving.add(stamp, after, through) {
+            return;
+        }
+        self.note_compared(from, stamp);
+        if is_unbroken {
             self.end_comparison(from, stamp, vouch);
             self.renew_word(from, vouch, asked_ms);
         }

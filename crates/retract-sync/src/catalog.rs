@@ -48,7 +48,7 @@ struct Postscript {
     earlier: Option<Box<Earlier>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum CopyRole {
     Home,
     /// The document lists it, and the ring has other homes. Until it has left, it follows the document as they do.
@@ -161,6 +161,7 @@ impl Replica {
     }
 
     pub fn set_part(&mut self, cx: &mut Context, part: Part) {
+        self.filed_as = None;
         cx.digests.replace(cx.doc, &self.others, std::mem::replace(&mut self.part, part), part);
     }
 
@@ -285,6 +286,11 @@ impl Node {
     /// This peer's documents, in ID order.
     pub fn summaries(&self) -> impl Iterator<Item = (DocId, &Summary)> {
         self.docs.iter().filter(|(_, entry)| entry.is_created()).map(|(doc, entry)| (*doc, &entry.summary))
+    }
+
+    /// Those that some laptop pins, in no order.
+    pub fn pinned_summaries(&self) -> impl Iterator<Item = (DocId, &Summary)> {
+        self.agenda.census.documents(|kind| kind.has_pins).map(|doc| (doc, &self.docs[&doc].summary))
     }
 
     pub fn route(&self, doc: DocId) -> Route {

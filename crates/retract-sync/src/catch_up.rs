@@ -71,8 +71,8 @@ impl Turns {
     }
 
     pub fn next_turn(&mut self) -> Vec<DocId> {
-        let (done, rest): (Vec<DocId>, Vec<DocId>) = self.docs.iter().partition(|doc| Some(**doc) <= self.last);
-        let turn: Vec<DocId> = rest.into_iter().chain(done).take(DOCUMENTS_PER_TURN).collect();
+        let rest = self.docs.range((self.last.map_or(Unbounded, Excluded), Unbounded));
+        let turn = Vec::from_iter(rest.chain(&self.docs).copied().take(DOCUMENTS_PER_TURN.min(self.docs.len())));
         self.last = turn.last().copied();
         turn
     }
@@ -214,8 +214,9 @@ impl Node {
             && self.has_found_its_cluster()
             && std::mem::take(&mut self.knowledge.has_news)
         {
-            let unchecked = self.docs.iter().filter(|(_, replica)| replica.state.condition() == Condition::Unchecked);
-            self.knowledge.unchecked.extend(unchecked.map(|(doc, _)| *doc));
+            self.knowledge
+                .unchecked
+                .extend(self.agenda.census.documents(|kind| kind.condition == Condition::Unchecked));
         }
     }
 
@@ -231,7 +232,7 @@ impl Node {
             if !self.docs[&doc].is_sound() || missing.iter().any(is_pending) {
                 self.knowledge.has_news = true;
             } else if self.can_do_without(doc, &holders, &missing) {
-                self.docs.entry(doc).and_modify(|replica| replica.state.catch_up());
+                self.with(doc, |replica, _| replica.state.catch_up());
             }
         }
     }

@@ -51,6 +51,8 @@ pub struct Tuning {
     /// A replica that lacks this much gets a snapshot too, and merges it. That is quicker, but its watchers then get
     /// the backlog as one change.
     pub merge_operations: u64,
+    /// A search or a comparison looks at this many documents, and then lets others have the event loop. About 1 ms.
+    pub walk_documents: usize,
     /// How many documents catch up in the background at once.
     pub background_pulls: usize,
     /// Changes that wait for their parents, over all documents. Past this they are dropped and fetched again.
@@ -85,6 +87,7 @@ impl Default for Tuning {
             transfer_operations: 5_000,
             transfer_bytes: 256 << 20,
             merge_operations: 50_000,
+            walk_documents: 1_000,
             background_pulls: 16,
             orphan_bytes: 16 << 20,
             unsynced_bytes: 64 << 20,

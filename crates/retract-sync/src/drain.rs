@@ -185,7 +185,7 @@ impl Node {
     }
 
     pub(crate) fn has_pins_of(&self, laptop: PeerId) -> bool {
-        self.summaries().any(|(_, doc)| doc.pins.contains(&laptop))
+        self.pinned_summaries().any(|(_, doc)| doc.pins.contains(&laptop))
     }
 
     /// Only a server voids an order, and never its own.

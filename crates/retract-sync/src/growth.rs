@@ -92,6 +92,11 @@ impl Growth {
         }
     }
 
+    /// No entry is later. One that has no date yet may be as late as any.
+    pub fn latest_ms(&self) -> u64 {
+        self.0.iter().map(|entry| if entry.process == 0 { entry.ms } else { u64::MAX }).max().unwrap_or(0)
+    }
+
     /// The last time of the cluster's that it has.
     pub fn last_ms(&self) -> Option<u64> {
         self.0.iter().rfind(|entry| entry.process == 0).map(|entry| entry.ms)

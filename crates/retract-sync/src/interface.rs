@@ -20,6 +20,8 @@ pub enum Action {
     Disk(retract_store::Request),
     /// Run this off the event loop, and give the result to `handle_job`.
     Work(Job),
+    /// Call `handle_resume` once others have had the event loop.
+    Resume,
     /// A request has ended. Each ticket ends exactly once.
     Done { ticket: Ticket, result: Result<Outcome, Error> },
     /// A watched document applied a change, from here or elsewhere. These come in the order of application.

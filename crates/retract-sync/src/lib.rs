@@ -10,7 +10,7 @@
 //!
 //! | Concern | In `replica/` | Around it |
 //! | --- | --- | --- |
-//! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
+//! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog`, `census` |
 //! | Which servers hold it | | `holders` |
 //! | Which change a key stands for | | `agreement`, `spare` |
 //! | Which formats are written | | `level` |
@@ -37,6 +37,7 @@ mod backups;
 mod bulk;
 mod catalog;
 mod catch_up;
+mod census;
 mod clocks;
 mod companions;
 mod config;

@@ -37,11 +37,12 @@ impl Node {
         self.bearers.contains_key(author)
     }
 
-    /// The known spellings of these names. Costs in proportion to this peer's documents.
+    /// The known spellings of these names.
     pub(crate) fn spellings(&self, asked: &[String]) -> Names {
         let asked: BTreeSet<String> = asked.iter().map(|name| fold_name(name)).collect();
         let mut known: BTreeMap<&str, u64> = self.bearers.iter().map(|(name, ms)| (name.as_str(), *ms)).collect();
-        let writers = self.summaries().flat_map(|(_, summary)| &summary.authors).map(|(name, _)| name);
+        let writers =
+            self.agenda.census.authors.iter().filter(|(_, folded)| asked.contains(*folded)).map(|(name, _)| name);
         for name in writers.chain(self.members().filter_map(|member| member.profile.owner.as_ref())) {
             known.entry(name).or_default();
         }

@@ -46,6 +46,7 @@ pub struct Node {
     ticked_ms: u64,
     offered_ms: u64,
     chores_ms: u64,
+    is_to_resume: bool,
     pub(crate) actions: Actions,
     pub(crate) counters: Counters,
     pub(crate) disk: DiskState,
@@ -94,6 +95,7 @@ impl Node {
             ticked_ms: now.steady_ms,
             offered_ms: now.steady_ms,
             chores_ms: now.steady_ms,
+            is_to_resume: false,
             actions: Actions::default(),
             counters: Counters::default(),
             disk: DiskState::default(),
@@ -169,6 +171,7 @@ impl Node {
         let was = replica.doing();
         let result = step(replica, &mut cx);
         cx.agenda.index.update(doc, was, replica.rest());
+        cx.agenda.census.follow(doc, replica);
         Some(result)
     }
 
@@ -332,6 +335,20 @@ impl Node {
         self.advance_all_requests();
     }
 
+    /// Takes the next slice of each walk over all documents.
+    pub fn handle_resume(&mut self, now: Time) {
+        self.enter(now);
+        self.is_to_resume = false;
+        self.go_on_listing();
+        self.go_on_searching();
+    }
+
+    pub(crate) fn resume_soon(&mut self) {
+        if !std::mem::replace(&mut self.is_to_resume, true) {
+            self.actions.push_back(Action::Resume);
+        }
+    }
+
     pub fn handle_disk(&mut self, now: Time, completion: Completion) {
         self.enter(now);
         let is_sync = matches!(completion, Completion::Durable { .. });
@@ -401,7 +418,7 @@ impl Node {
                 Message::Doc(doc, message) => self.dispatch_doc(from, doc, message, encoded),
                 Message::Beat(beat) => self.on_beat(from, beat),
                 Message::Shape(shape) => _ = self.links.open.entry(from).and_modify(|link| link.shape = shape),
-                Message::Compare { stamp, sent_ms, buckets } => self.on_compare(from, stamp, sent_ms, &buckets),
+                Message::Compare { stamp, sent_ms, buckets } => self.on_compare(from, stamp, sent_ms, buckets),
                 Message::Listing(listed) => self.on_listing(from, listed),
                 Message::RollCall { stamp, epoch } => self.on_roll_call(from, stamp, epoch),
                 Message::Receipt { stamp, lacking } => self.on_receipt(from, stamp, lacking),

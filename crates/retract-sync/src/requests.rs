@@ -371,7 +371,7 @@ impl Node {
             });
         }
         // It caught up for this very request, and may go offline before any other.
-        self.docs.entry(doc).and_modify(|entry| entry.state.catch_up());
+        self.with(doc, |replica, _| replica.state.catch_up());
         Ok(Outcome::Written(change))
     }
 }

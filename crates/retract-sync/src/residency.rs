@@ -20,6 +20,8 @@ const SNAPSHOTS_AT_ONCE: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Residency {
+    /// Documents that left memory before the append with this ticket was durable.
+    pub left_unsynced: BTreeMap<DocId, u64>,
     /// Documents that changed after their last stored summary, or were left with automatic runs open.
     pub to_examine: VecDeque<DocId>,
     pub memory_bytes: usize,
@@ -62,6 +64,7 @@ impl Node {
     pub(crate) fn drop_copy(&mut self, doc: DocId) {
         self.with(doc, Replica::erase);
         self.docs.remove(&doc);
+        self.agenda.census.remove(doc);
         self.agenda.residency.room.note_weight(doc, 0);
         self.twins.remove(doc);
         self.keeping.forget(doc);

@@ -124,7 +124,8 @@ impl Node {
         let earliest_ms = revoked.iter().filter_map(|entry| self.endings.hear(entry, heard_ms)).min();
         // A folder that has lost its roster hears of all a second time.
         if let Some(at_ms) = earliest_ms.filter(|_| self.gossip.joined && !self.own_entry().is_laptop()) {
-            for doc in Vec::from_iter(self.docs.keys().copied()) {
+            let loaded = self.agenda.index.loaded.iter().copied();
+            for doc in BTreeSet::from_iter(self.agenda.census.grown_after(at_ms).chain(loaded)) {
                 self.with(doc, |replica, cx| replica.note_revocation(cx, Ending { at_ms, heard_ms }));
             }
         }

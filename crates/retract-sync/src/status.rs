@@ -1,10 +1,13 @@
 //! One peer's answer to "is everything safe?", and the cluster's.
 
+use std::collections::BTreeSet;
+
 use retract_text::Version;
 
 use crate::catalog::CopyRole;
+use crate::census::Kind;
 use crate::knowledge::{Condition, Lack};
-use crate::replica::Replica;
+use crate::roster::Roster;
 use crate::wire::Stamp;
 use crate::{Counters, DocId, Node, PeerId, Status, Survey};
 
@@ -31,16 +34,49 @@ impl Survey {
 }
 
 /// The counts of [`Status`] that depend on the other homes.
-#[derive(Default)]
 struct Tally {
+    me: PeerId,
     first_home_of: u64,
     short_of_copies: u64,
     seen_short: u64,
-    examples: Vec<(DocId, u8)>,
+    examples: BTreeSet<(DocId, u8)>,
+}
+
+impl Tally {
+    /// Of the homes that qualify, the one with the lowest ID counts a document, so that the peers' counts add up.
+    fn add<'a>(
+        &mut self,
+        kind: &Kind,
+        lack: impl Fn(PeerId) -> Option<Lack>,
+        roster: &Roster,
+        count: u64,
+        docs: impl Iterator<Item = &'a DocId>,
+    ) {
+        let is_home = kind.role == CopyRole::Home;
+        // A home that cannot confirm is no stand-in for a machine that dies.
+        let counts = is_home && kind.can_confirm;
+        let (mut copies, mut is_first, mut is_first_whole) = (u8::from(counts), is_home, is_home);
+        for &home in &kind.homes {
+            let lack = lack(home).or((!kind.seats(roster, home)).then_some(Lack::Changes));
+            copies += u8::from(lack.is_none());
+            is_first &= home > self.me || lack == Some(Lack::Copy);
+            is_first_whole &= home > self.me || lack.is_some();
+        }
+        self.first_home_of += count * u64::from(is_first);
+        if copies < kind.replicas {
+            self.seen_short += count;
+            self.short_of_copies += count * u64::from(is_first_whole);
+            for doc in docs.take(EXAMPLES) {
+                if self.examples.insert((*doc, copies + u8::from(!counts))) && self.examples.len() > EXAMPLES {
+                    self.examples.pop_last();
+                }
+            }
+        }
+    }
 }
 
 impl Node {
-    /// Looks at every summary. It goes by the homes' heartbeats, where a survey has their receipts.
+    /// It goes by the homes' heartbeats, where a survey has their receipts.
     pub fn status(&self) -> Status {
         self.status_as_of(None)
     }
@@ -49,12 +85,13 @@ impl Node {
         let now_ms = self.now.steady_ms;
         let mut unsaved: Vec<_> = self.unsaved().collect();
         unsaved.sort_unstable();
-        let held = || self.docs.iter().filter(|(_, replica)| replica.is_created());
-        let that_are = |condition| self.docs.iter().filter(move |(_, it)| it.state.condition() == condition);
+        let census = &self.agenda.census;
+        let that_are = |condition| census.documents(move |kind| kind.condition == condition);
         let lost = self.documents_with_lost_changes();
         let mut damaged = lost.clone();
-        damaged.extend(that_are(Condition::Damaged).map(|(doc, _)| doc).chain(self.knowledge.damage.keys()));
-        let filling = held().filter(|(doc, replica)| !replica.state.is_whole() && !self.is_known_to_lag(**doc));
+        damaged.extend(that_are(Condition::Damaged).chain(self.knowledge.damage.keys().copied()));
+        let partial = census.documents(|kind| kind.is_created() && !kind.condition.is_whole());
+        let filling = partial.filter(|doc| !self.is_known_to_lag(*doc));
         let (tally, (lagging, lag_ms)) = (self.tally(roll_call), self.known_lag());
         let failing = |peer: &PeerId| !self.is_healthy(*peer) && self.member(*peer).is_some_and(|it| !it.is_laptop());
         Status {
@@ -62,7 +99,7 @@ impl Node {
             ready: self.can_serve(),
             disk_failure: self.disk.failure.clone(),
             ailment: self.ailment(),
-            documents: held().count() as u64,
+            documents: census.count(Kind::is_created),
             first_home_of: tally.first_home_of,
             loaded: self.agenda.index.loaded.len() as u64,
             memory_bytes: self.memory_bytes() as u64,
@@ -77,14 +114,13 @@ impl Node {
             lag_ms,
             short_of_copies: tally.short_of_copies,
             seen_short: tally.seen_short,
-            short_examples: tally.examples,
-            handing_off: held()
-                .filter(|(_, replica)| matches!(replica.role, CopyRole::Guest | CopyRole::Leaving))
-                .count() as u64,
+            short_examples: tally.examples.into_iter().collect(),
+            handing_off: census
+                .count(|kind| kind.is_created() && matches!(kind.role, CopyRole::Guest | CopyRole::Leaving)),
             damaged: damaged.len() as u64,
             lost: lost.into_iter().take(EXAMPLES).collect(),
             unreadable: that_are(Condition::Unreadable).count() as u64,
-            unreadable_examples: that_are(Condition::Unreadable).map(|(doc, _)| *doc).take(EXAMPLES).collect(),
+            unreadable_examples: that_are(Condition::Unreadable).take(EXAMPLES).collect(),
             links: self.links.open.len() as u64,
             unreachable: self.neighbours().into_iter().filter(failing).collect(),
             twins: self.linked_twins(),
@@ -125,43 +161,32 @@ impl Node {
     }
 
     /// What a home lacks of the copy here. It counts as a copy only on its own word, so the number of short documents
-    /// falls as a new machine fills, not as it joins.
-    fn lack(&self, doc: DocId, home: PeerId, roll_call: Option<Stamp>) -> Option<Lack> {
+    /// falls as a new machine fills, not as it joins. `None` stands for any document that no receipt names.
+    fn lack(&self, doc: Option<DocId>, home: PeerId, roll_call: Option<Stamp>) -> Option<Lack> {
         match roll_call {
             _ if !self.is_healthy(home) => Some(Lack::Copy),
             Some(asked) => {
-                self.receipt_since(home, asked).map_or(Some(Lack::Copy), |lacking| lacking.get(&doc).copied())
+                self.receipt_since(home, asked).map_or(Some(Lack::Copy), |lacking| lacking.get(&doc?).copied())
             }
             None => self.links.open[&home].last_beat.is_behind.then_some(Lack::Changes),
         }
     }
 
-    /// Of the homes that qualify, the one with the lowest ID counts a document, so that the peers' counts add up.
     fn tally(&self, roll_call: Option<Stamp>) -> Tally {
-        let mut tally = Tally::default();
+        let mut tally =
+            Tally { me: self.me, first_home_of: 0, short_of_copies: 0, seen_short: 0, examples: BTreeSet::new() };
         if self.own_entry().is_laptop() || !self.is_healthy(self.me) {
             return tally;
         }
-        for (&doc, replica) in self.docs.iter().filter(|(_, replica)| Replica::is_created(replica)) {
-            let is_home = replica.role == CopyRole::Home;
-            // A home that cannot confirm is no stand-in for a machine that dies.
-            let counts = is_home && replica.standing.is_seated && !replica.standing.has_gap;
-            let (mut copies, mut is_first, mut is_first_whole) = (u8::from(counts), is_home, is_home);
-            for &home in replica.homes() {
-                let lack =
-                    self.lack(doc, home, roll_call).or((!replica.seats(&self.roster, home)).then_some(Lack::Changes));
-                copies += u8::from(lack.is_none());
-                is_first &= home > self.me || lack == Some(Lack::Copy);
-                is_first_whole &= home > self.me || lack.is_some();
+        let receipts = self.links.open.keys().filter_map(|home| self.receipt_since(*home, roll_call?));
+        let named: BTreeSet<DocId> = receipts.flat_map(|lacking| lacking.keys()).copied().collect();
+        for (kind, docs) in self.agenda.census.kinds().filter(|(kind, _)| kind.is_created()) {
+            let mut unnamed = docs.len() as u64;
+            for doc in docs.intersection(&named) {
+                tally.add(kind, |home| self.lack(Some(*doc), home, roll_call), &self.roster, 1, [doc].into_iter());
+                unnamed -= 1;
             }
-            tally.first_home_of += u64::from(is_first);
-            if copies < replica.summary.replicas {
-                tally.seen_short += 1;
-                tally.short_of_copies += u64::from(is_first_whole);
-                if tally.examples.len() < EXAMPLES {
-                    tally.examples.push((doc, copies + u8::from(!counts)));
-                }
-            }
+            tally.add(kind, |home| self.lack(None, home, roll_call), &self.roster, unnamed, docs.difference(&named));
         }
         tally
     }

@@ -205,12 +205,15 @@ pub(crate) struct Held {
     pub former_homes: Vec<PeerId>,
 }
 
-/// The answer to `Compare`, whose two times it echoes.
+/// The answer to `Compare`, whose two times it echoes, for the documents of one stretch of IDs.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Listed {
     pub stamp: Stamp,
     pub asked_ms: u64,
     pub vouch: Vouch,
+    /// The first stretch has no `after`, and the last no `through`.
+    pub after: Option<DocId>,
+    pub through: Option<DocId>,
     pub differing: u64,
     /// The sender's shared documents in the buckets that differ, which are the bits of `differing`, and its extras.
     pub docs: Vec<(DocId, Held)>,

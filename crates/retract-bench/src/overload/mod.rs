@@ -30,6 +30,8 @@ const TRY_TIMEOUT: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Each needs a connection, and a process has only so many descriptors.
 const MOST_OPEN: usize = 24;
+/// How often the base for offsets is read again. An edit costs more the older that is.
+const READ_EVERY_US: u64 = 500_000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -74,15 +76,18 @@ pub enum Manners {
     Shipped,
 }
 
+struct Document {
+    id: String,
+    /// As it was last read.
+    version: Mutex<String>,
+}
+
 struct Agent {
     name: String,
     http: Http,
     client: Client,
-    doc: String,
-    /// Where its clause begins in the text at `base`, which has only the agent's own edits.
-    at: usize,
+    doc: Arc<Document>,
     run: String,
-    base: Mutex<String>,
     open: Semaphore,
 }
 
@@ -98,17 +103,26 @@ pub async fn run(options: Options) -> Result<()> {
     let (docs, agents) = prepare(&options, &clerk).await?;
     let seconds: usize = phases.iter().map(|(_, seconds)| seconds).sum();
     let runs = people::write_runs(target, &clerk, seconds).await?;
-    let typists = try_join_all((0..options.people).map(|it| people::seat(target, it, &docs[it % docs.len()]))).await?;
+    // People have a thread of their own, so that their waits are the peers' and not the flood's.
+    let desks = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let (desks, reviewer) =
+        (&*Box::leak(Box::new(desks)), target.http("clerk", AuthorKind::Person, Duration::from_secs(60))?);
+    let seats =
+        (0..options.people).map(|it| desks.spawn(people::seat(target.clone(), it, docs[it % docs.len()].id.clone())));
+    let typists: Vec<_> = try_join_all(seats).await?.into_iter().collect::<Result<_>>()?;
     sleep_ms(1_000).await;
 
     let began_us = now_us();
     let tally = Mutex::new(Tally::new(began_us, seconds));
     let trial = Arc::new(Trial { options: options.clone(), tally, ends_us: began_us + seconds as u64 * SECOND_US });
     let people = try_join(
-        try_join_all(typists.into_iter().map(|typist| tokio::spawn(people::type_keys(trial.clone(), typist)))),
-        tokio::spawn(people::revert_runs(trial.clone(), clerk.clone(), runs)),
+        try_join_all(typists.into_iter().map(|typist| desks.spawn(people::type_keys(trial.clone(), typist)))),
+        desks.spawn(people::revert_runs(trial.clone(), reviewer, runs)),
     );
     let (mut requests, mut phase_us, mut word) = (JoinSet::new(), began_us, 0);
+    for doc in docs.iter().filter(|_| matches!(options.form, Form::Offsets)) {
+        requests.spawn(read_versions(trial.clone(), clerk.clone(), doc.clone()));
+    }
     for &(rate, seconds) in phases {
         let mut due_us = phase_us;
         phase_us += seconds as u64 * SECOND_US;
@@ -136,52 +150,51 @@ impl Trial {
 }
 
 /// Makes the documents, with a clause and a run for each agent. A tenth of the documents get a third of the agents.
-async fn prepare(options: &Options, clerk: &Http) -> Result<(Vec<String>, Vec<Arc<Agent>>)> {
+async fn prepare(options: &Options, clerk: &Http) -> Result<(Vec<Arc<Document>>, Vec<Arc<Agent>>)> {
     let (target, mut texts) = (&options.target, vec![String::new(); options.documents as usize]);
     let seats = Vec::from_iter((0..options.agents).map(|number| {
         let (name, doc) = (format!("agent{number}x"), (fastrand::f64().powi(2) * texts.len() as f64) as usize);
-        texts[doc] += CLAUSE;
-        let at = texts[doc].len();
-        texts[doc] += &format!("Drafted by {name} alone.\n\n");
-        (name, doc, at)
+        texts[doc] += &format!("{CLAUSE}Drafted by {name} alone.\n\n");
+        (name, doc)
     }));
     let create = async |text: String| {
         let text = text + &CLAUSE.repeat((options.kilobytes << 10) / CLAUSE.len());
         clerk.post::<DocCreated>(target.any_url(), "docs", &json!({"title": "Overload", "text": text})).await
     };
     let docs: Vec<DocCreated> = stream::iter(texts).map(create).buffered(4).try_collect().await?;
+    let docs = Vec::from_iter(docs.into_iter().map(|it| Arc::new(Document { id: it.id, version: it.version.into() })));
     let mut agents = Vec::new();
-    for (name, doc, at) in seats {
+    for (name, doc) in seats {
         let token = target.token_for(&name, AuthorKind::Agent)?;
-        let (http, DocCreated { id, version, .. }) = (clerk.with_token(token.clone()), docs[doc].clone());
+        let (http, id, doc) = (clerk.with_token(token.clone()), &docs[doc].id, docs[doc].clone());
         let opened: RunOpened =
             http.post(target.any_url(), &format!("docs/{id}/runs"), &json!({"label": name})).await?;
         let urls = target.url.iter().cycle().skip(agents.len()).take(target.url.len());
         let client = Client::new(urls, &token)?.patience(PATIENCE);
         let http = Http::new(target.tls()?, token, TRY_TIMEOUT)?;
-        agents.push(Arc::new(Agent {
-            name,
-            http,
-            client,
-            doc: id,
-            at,
-            run: opened.run,
-            base: version.into(),
-            open: Semaphore::new(MOST_OPEN),
-        }));
+        agents.push(Arc::new(Agent { name, http, client, doc, run: opened.run, open: Semaphore::new(MOST_OPEN) }));
     }
-    Ok((docs.into_iter().map(|doc| doc.id).collect(), agents))
+    Ok((docs, agents))
+}
+
+async fn read_versions(trial: Arc<Trial>, clerk: Http, doc: Arc<Document>) -> Result<()> {
+    while now_us() < trial.ends_us {
+        sleep_until(now_us() + fastrand::u64(..2 * READ_EVERY_US)).await;
+        let read: Doc = clerk.get(trial.options.target.any_url(), &format!("docs/{}?brief=true", doc.id)).await?;
+        *doc.version.lock().expect("no holder of the lock panics") = read.version;
+    }
+    Ok(())
 }
 
 async fn request(trial: Arc<Trial>, agent: Arc<Agent>, word: u32) -> Result<()> {
     let Ok(_open) = agent.open.try_acquire() else { return Ok(()) };
-    let (Options { target, form, manners, .. }, Agent { name, doc, at, run, .. }) = (&trial.options, &*agent);
-    let base = || agent.base.lock().expect("no holder of the lock panics");
+    let (Options { target, form, manners, .. }, Agent { name, doc, run, .. }) = (&trial.options, &*agent);
+    let (base, doc) = (doc.version.lock().expect("no holder of the lock panics").clone(), &doc.id);
     let request: EditRequest = serde_json::from_value(match form {
         Form::Quotes => {
             json!({"run": run, "key": word.to_string(), "edits": [{"find": name, "replace": format!("w{word} {name}")}]})
         }
-        Form::Offsets => json!({"run": run, "base": *base(), "edits": [{"at": at, "insert": format!("w{word} ")}]}),
+        Form::Offsets => json!({"run": run, "base": base, "edits": [{"at": 0, "insert": format!(" w{word} ")}]}),
     })?;
     let (due_us, mut peer, mut fate) = (now_us(), fastrand::usize(..target.url.len()), Fate::Refused);
     while fate != Fate::Saved && now_us() < due_us + PATIENCE.as_micros() as u64 {
@@ -197,10 +210,7 @@ async fn request(trial: Arc<Trial>, agent: Arc<Agent>, word: u32) -> Result<()> 
             }),
         };
         let answer = match reply {
-            Ok(reply) if reply.saved => {
-                *base() = reply.version;
-                Fate::Saved
-            }
+            Ok(reply) if reply.saved => Fate::Saved,
             Err(Failure::Refused(error)) => {
                 ensure!(error.code == Code::RateLimited || error.code == Code::MissingChanges, "{name}: {error}");
                 Fate::Refused
@@ -217,12 +227,12 @@ async fn request(trial: Arc<Trial>, agent: Arc<Agent>, word: u32) -> Result<()> 
     Ok(())
 }
 
-async fn check_texts(trial: &Trial, clerk: &Http, docs: &[String]) -> Result<()> {
+async fn check_texts(trial: &Trial, clerk: &Http, docs: &[Arc<Document>]) -> Result<()> {
     sleep_ms(1_000).await;
     for url in &trial.options.target.url {
         let mut shown = HashMap::<u32, usize>::new();
         for doc in docs {
-            let text = clerk.get::<Doc>(url, &format!("docs/{doc}")).await?.text;
+            let text = clerk.get::<Doc>(url, &format!("docs/{}", doc.id)).await?.text;
             let words = text.split_whitespace().filter_map(|word| word.strip_prefix('w')?.parse().ok());
             words.for_each(|word| *shown.entry(word).or_default() += 1);
         }

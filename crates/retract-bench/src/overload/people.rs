@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -27,9 +26,9 @@ pub struct Typist {
     version: String,
 }
 
-pub async fn seat(target: &Target, number: usize, doc: &str) -> Result<Typist> {
+pub async fn seat(target: Target, number: usize, doc: String) -> Result<Typist> {
     let token = target.token_for(&format!("lawyer{number}"), AuthorKind::Person)?;
-    let client = Client::new([&target.url[number % target.url.len()]], &token)?;
+    let client = Client::new([&target.url[number % target.url.len()]], &token)?.fixed();
     let (welcome, mut sender, receiver) = client.doc(doc).live(Hello::default()).await?;
     sender.send([&ClientMessage::Open(Open { automatic: true, ..Open::default() })]).await?;
     Ok(Typist { sender, receiver, version: welcome.version })
@@ -80,8 +79,7 @@ pub async fn write_runs(target: &Target, clerk: &Http, seconds: usize) -> Result
 
 /// Each revert is sent when it is due, and timed until it is saved and reported.
 pub async fn revert_runs(trial: Arc<Trial>, reviewer: Http, runs: Vec<(String, String)>) -> Result<()> {
-    let (reviewer, mut due_us, mut reverts) =
-        (reviewer.with_timeout(Duration::from_secs(60)), now_us(), JoinSet::new());
+    let (mut due_us, mut reverts) = (now_us(), JoinSet::new());
     for (doc, run) in runs {
         sleep_until(due_us).await;
         let (trial, reviewer) = (trial.clone(), reviewer.clone());

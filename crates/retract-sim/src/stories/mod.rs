@@ -15,6 +15,7 @@ mod service;
 mod steering;
 mod sweeps;
 mod twins;
+mod walks;
 
 use std::ops::Range;
 

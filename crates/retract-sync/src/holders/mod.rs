@@ -88,6 +88,7 @@ impl Replica {
 
     /// Reads the list again, and puts any chore on the agenda. The role and the homes are up to date.
     pub fn review_standing(&mut self, cx: &mut Context) {
+        self.filed_as = None;
         let has_left = self.tenures(cx.roster).any(|it| it.stage < Stage::Lost && cx.has_forsaken(it));
         self.standing = Standing {
             is_seated: self.own_tenure(cx).is_some_and(|own| own.stage == Stage::Seated),

@@ -2,7 +2,7 @@
 
 use crate::wire::{Quality, Stamp};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Condition {
     /// It is being fetched for the first time.
     Arriving,
@@ -13,6 +13,12 @@ pub(crate) enum Condition {
     Unchecked,
     /// Since this peer's start, it has had all that the others who could hold the document had.
     CaughtUp,
+}
+
+impl Condition {
+    pub fn is_whole(self) -> bool {
+        matches!(self, Self::Unchecked | Self::CaughtUp)
+    }
 }
 
 /// Only whether the copy is whole is stored. After a start no copy is more than `Unchecked`.
@@ -35,7 +41,7 @@ impl CopyState {
 
     /// Otherwise it may lack any change, also the one that restricted the document.
     pub fn is_whole(&self) -> bool {
-        matches!(self.condition, Condition::Unchecked | Condition::CaughtUp)
+        self.condition.is_whole()
     }
 
     pub fn is_caught_up(&self) -> bool {

@@ -247,9 +247,8 @@ impl Node {
     /// The laptops that may have saved a change of one of these documents with a server that has lost it.
     pub(crate) fn awaited_laptops(&self, counts: impl Fn(DocId, &Summary) -> bool) -> Vec<PeerId> {
         let mut awaited = BTreeSet::new();
-        for (&doc, replica) in
-            self.docs.iter().filter(|(_, it)| it.role != CopyRole::Pinned && !it.summary.pins.is_empty())
-        {
+        for doc in self.agenda.census.documents(|kind| kind.role != CopyRole::Pinned && kind.has_pins) {
+            let replica = &self.docs[&doc];
             let pins = pins_of(&self.roster, &replica.summary).chain(self.unreleased_pins(doc));
             awaited.extend(pins.filter(|laptop| self.is_awaited(*laptop) && counts(doc, &replica.summary)));
         }

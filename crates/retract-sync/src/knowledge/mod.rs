@@ -300,6 +300,11 @@ impl Node {
             || self.unmet_dues().any(|(doc, ..)| self.summary(doc).is_none() && self.is_owed(doc))
     }
 
+    /// All that may be known to lag, some of them twice.
+    pub(crate) fn documents_with_dues(&self) -> impl Iterator<Item = DocId> {
+        self.knowledge.dues.keys().map(|(doc, _)| doc)
+    }
+
     pub(crate) fn is_known_to_lag(&self, doc: DocId) -> bool {
         self.knowledge.dues.servers_of(doc).any(|peer| self.unmet_due(doc, peer).is_some() && !self.is_down(peer))
     }

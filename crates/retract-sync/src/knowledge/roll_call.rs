@@ -136,7 +136,8 @@ impl Node {
         if self.now.steady_ms < since_ms + RECEIPT_MS {
             return None;
         }
-        for (doc, _) in self.docs.iter().filter(|(_, replica)| replica.appended > self.disk.durable) {
+        let busy = self.agenda.index.loaded.iter().chain(self.agenda.residency.left_unsynced.keys());
+        for doc in busy.filter(|doc| self.docs.get(doc).is_some_and(|it| it.appended > self.disk.durable)) {
             lacking.entry(*doc).or_insert(Lack::Changes);
         }
         Some(lacking.into_iter().collect())

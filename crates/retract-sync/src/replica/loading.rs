@@ -288,6 +288,9 @@ impl Replica {
         self.refresh_summary(cx);
         self.ongoing().pulls.clear();
         self.ongoing().cursors.clear();
+        self.filed_as = None;
+        cx.agenda.residency.left_unsynced.insert(cx.doc, self.appended);
+        cx.agenda.residency.left_unsynced.retain(|_, appended| *appended > cx.disk.durable);
         if let Some(mut loaded) = self.loaded.take() {
             loaded.orphans.take_all(&mut cx.agenda.queued);
             cx.agenda.residency.room.note_weight(cx.doc, loaded.document.memory_bytes());

@@ -482,8 +482,8 @@ impl Node {
     }
 
     pub(crate) fn documents_with_lost_changes(&self) -> BTreeSet<DocId> {
-        let written = self.docs.iter().filter(|(_, replica)| replica.summary.has_loss).map(|(doc, _)| doc);
-        let troubled = written.chain(self.knowledge.damage.keys()).copied().chain(self.knowledge.alarms.documents());
+        let written = self.agenda.census.documents(|kind| kind.has_loss);
+        let troubled = written.chain(self.knowledge.damage.keys().copied()).chain(self.knowledge.alarms.documents());
         troubled.filter(|doc| self.has_lost_changes(*doc)).collect()
     }
 

@@ -56,6 +56,8 @@ pub(crate) struct Replica {
     pub other_homes: u8,
     pub other_servers: u16,
     pub part: Part,
+    /// Its condition in the census. `None` has it filed again at the end of the step, since something else has changed.
+    pub filed_as: Option<Condition>,
     /// The ticket of the last append, and the logical time of the last change to the copy or its placement.
     pub appended: u64,
     pub altered: Stamp,
@@ -141,6 +143,7 @@ impl Replica {
             other_servers: 0,
             standing: Standing::default(),
             part: Part::Nothing,
+            filed_as: None,
             appended: 0,
             altered: 0,
             watchers: 0,

@@ -6,6 +6,7 @@
 
 mod page;
 mod report;
+mod search;
 
 use std::collections::{BTreeMap, BTreeSet};
 

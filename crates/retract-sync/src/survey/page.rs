@@ -38,11 +38,11 @@ impl FirstPages {
 }
 
 /// The question for a page.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Wanted {
     pub filter: Filter,
     /// Only old copies have listed these. Whoever has one that does not match is to object.
-    doubted: BTreeSet<DocId>,
+    pub(super) doubted: BTreeSet<DocId>,
     /// A newer copy has objected.
     barred: BTreeSet<DocId>,
     /// The peers that have overruled a replica which lags. Either may lack the other's share or title, so a page may be short.
@@ -53,7 +53,7 @@ pub(crate) struct Wanted {
 }
 
 /// What one round of a page's questions has found.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Round {
     answers: Answers,
     docs: BTreeSet<DocId>,
@@ -62,7 +62,7 @@ struct Round {
 }
 
 /// Who did not vouch for an answer in a round, and the time as of which later pages are to be ordered.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Answers {
     pub silent: BTreeSet<PeerId>,
     pub as_of_ms: u64,
@@ -90,14 +90,22 @@ fn overrules(objection: Recency, listed: Recency) -> bool {
 }
 
 /// One peer's answer.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Offer {
     listed: Vec<(DocId, Listing, Standing)>,
     objections: Vec<(DocId, Recency, PeerId)>,
 }
 
 /// A document's place in a list. The greatest come first.
-type Place = (u64, DocId);
+pub(super) type Place = (u64, DocId);
+
+impl Offer {
+    /// Whether it would be the same with any number of documents that come after this place.
+    pub(super) fn ends_before(&self, floor: Place, filter: &Filter) -> bool {
+        self.listed.len() == filter.page_size()
+            && self.listed.last().is_none_or(|(doc, it, _)| (it.rank_ms, *doc) >= floor)
+    }
+}
 
 fn union(one: &Version, other: &Version) -> Version {
     one.heads().iter().chain(other.heads()).copied().collect()
@@ -125,7 +133,7 @@ impl Filter {
         1 << (peer.0 % 64)
     }
 
-    fn page_size(&self) -> usize {
+    pub(super) fn page_size(&self) -> usize {
         (self.limit as usize).min(SURVEY_PAGE)
     }
 
@@ -209,6 +217,28 @@ impl Wanted {
         Self { filter, doubted: BTreeSet::new(), barred: BTreeSet::new(), disputed_by: BTreeSet::new(), previous: None }
     }
 
+    /// Whether one lacks this peer's answer, and so may lack what that would have put there, and what it had learnt by the first.
+    fn earlier_pages(&self, me: PeerId, restarted_ms: Option<u64>) -> (bool, u64) {
+        let was_missed = self.filter.missed & Filter::bit_of(me) != 0;
+        (was_missed, restarted_ms.filter(|_| !was_missed).map_or(u64::MAX, |it| it.saturating_sub(1)))
+    }
+
+    /// Of the copies that [`Self::offer`] would list if none lagged and a page had no end.
+    pub(super) fn places<'a>(
+        &self,
+        me: PeerId,
+        restarted_ms: Option<u64>,
+        copies: impl Iterator<Item = (DocId, &'a Summary)>,
+    ) -> Vec<Place> {
+        let (title, (_, learnt_by_ms)) = (title_key(&self.filter.title), self.earlier_pages(me, restarted_ms));
+        let words: Vec<&str> = title.split_whitespace().collect();
+        let found = copies.filter(|(doc, it)| self.filter.matches(&words, *doc, it) && !self.barred.contains(doc));
+        found
+            .map(|(doc, it)| (self.filter.rank_ms(it, learnt_by_ms), doc))
+            .filter(|it| !self.filter.is_past(*it))
+            .collect()
+    }
+
     /// `restarted_ms` is from [`FirstPages::note`].
     pub fn offer<'a>(
         &self,
@@ -221,9 +251,7 @@ impl Wanted {
         let title = title_key(&self.filter.title);
         let words: Vec<&str> = title.split_whitespace().collect();
         let (mut found, mut objections) = (Vec::new(), Vec::new());
-        // An earlier page that lacks this peer's answer may lack what it would have put there.
-        let was_missed = self.filter.missed & Filter::bit_of(me) != 0;
-        let learnt_by_ms = restarted_ms.filter(|_| !was_missed).map_or(u64::MAX, |it| it.saturating_sub(1));
+        let (was_missed, learnt_by_ms) = self.earlier_pages(me, restarted_ms);
         for (doc, summary) in copies.filter(|(doc, _)| !self.barred.contains(doc)) {
             // The copies that have the author's work may be those that lack the reader's share.
             let may_lack_work = || self.filter.author.is_some() && lags(doc) && self.filter.may_miss(doc, summary);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Asker;
 use super::page::{FirstPages, Offer, Sieve, Standing, Wanted};
+use super::search::{Search, Shortlist};
 use crate::catalog::CopyRole;
 use crate::contacts::Reach;
 use crate::replica::Replica;
@@ -50,13 +51,20 @@ pub(super) enum Recipient {
     Relay(u64),
 }
 
-/// An answer that waits for this peer's disk to be read, or for a roll call.
+/// An answer that waits for this peer's disk to be read, for a search, or for a roll call.
 struct Delayed {
     to: Recipient,
     question: Question,
     asked: Stamp,
     since_ms: u64,
     is_announced: bool,
+    needs_search: bool,
+}
+
+impl Delayed {
+    fn sought(&self) -> Option<&Wanted> {
+        if let (Question::List(wanted), true) = (&self.question, self.needs_search) { Some(wanted) } else { None }
+    }
 }
 
 #[derive(Default)]
@@ -66,6 +74,8 @@ pub(crate) struct Answering {
     /// Copies that were dropped lately, and when. Their new homes may have answered a survey before they had them.
     handed_on: VecDeque<(u64, DocId, Summary)>,
     first_pages: FirstPages,
+    /// One goes on at a time, for all who have asked the same.
+    pub(super) search: Option<Search>,
 }
 
 impl Answering {
@@ -120,7 +130,14 @@ impl Node {
     }
 
     pub(super) fn answer_survey(&mut self, to: Recipient, question: Question) {
-        let delayed = Delayed { to, question, asked: self.stamp(), since_ms: self.now.steady_ms, is_announced: false };
+        let delayed = Delayed {
+            to,
+            question,
+            asked: self.stamp(),
+            since_ms: self.now.steady_ms,
+            is_announced: false,
+            needs_search: false,
+        };
         self.try_to_answer(delayed);
     }
 
@@ -132,9 +149,21 @@ impl Node {
 
     fn try_to_answer(&mut self, mut delayed: Delayed) {
         let waited_ms = self.now.steady_ms - delayed.since_ms;
-        let delay = self.reason_to_delay(&delayed, waited_ms);
-        if delay.is_none() || (waited_ms >= PROMPT_MS && !std::mem::replace(&mut delayed.is_announced, true)) {
-            let report = self.report(&delayed.question, delayed.asked, delay);
+        let (mut delay, mut offer) = (self.reason_to_delay(&delayed, waited_ms), None);
+        let is_to_announce = waited_ms >= PROMPT_MS && !delayed.is_announced;
+        if let Question::List(wanted) = &delayed.question
+            && (delay.is_none() || is_to_announce)
+        {
+            offer = if delayed.needs_search { None } else { self.try_to_offer(wanted) };
+            delayed.needs_search = offer.is_none() && delay.is_none();
+            delay = delay.or(delayed.needs_search.then_some(Doubt::ReadingDisk));
+        }
+        if delayed.needs_search {
+            self.resume_soon();
+        }
+        if delay.is_none() || is_to_announce {
+            delayed.is_announced = true;
+            let report = self.report(&delayed.question, delayed.asked, delay, offer);
             match delayed.to {
                 Recipient::Here(asker) => self.take_report(asker, report),
                 Recipient::Relay(id) => self.pass_back(id, report),
@@ -143,6 +172,31 @@ impl Node {
         if delay.is_some() && waited_ms < SURVEY_MS / 2 {
             self.surveys.answering.delayed.push(delayed);
         }
+    }
+
+    pub(crate) fn go_on_searching(&mut self) {
+        let Answering { search, delayed, .. } = &mut self.surveys.answering;
+        let (search, first) = (search.take(), delayed.iter().find_map(Delayed::sought));
+        let mut search = match (search, first) {
+            (Some(search), _) if delayed.iter().any(|it| it.sought() == Some(&search.wanted)) => search,
+            (_, Some(wanted)) => {
+                let wanted = wanted.clone();
+                let restarted_ms = self.note_page(&wanted);
+                self.begin_search(wanted, restarted_ms)
+            }
+            (_, None) => return self.agenda.census.refiled = None,
+        };
+        self.search_slice(&mut search);
+        let is_done = search.is_done;
+        for delayed in self.surveys.answering.delayed.iter_mut().filter(|_| is_done) {
+            delayed.needs_search &= delayed.sought() != Some(&search.wanted);
+        }
+        self.surveys.answering.search = Some(search);
+        if is_done {
+            self.send_due_reports();
+            self.surveys.answering.search = None;
+        }
+        self.resume_soon();
     }
 
     fn reason_to_delay(&mut self, delayed: &Delayed, waited_ms: u64) -> Option<Doubt> {
@@ -159,7 +213,7 @@ impl Node {
             .then_some(Doubt::CountingCopies)
     }
 
-    fn report(&mut self, question: &Question, asked: Stamp, delay: Option<Doubt>) -> Report {
+    fn report(&mut self, question: &Question, asked: Stamp, delay: Option<Doubt>, offer: Option<Offer>) -> Report {
         self.refresh_summaries();
         let doubt = match question {
             _ if !question.is_about_documents() => None,
@@ -170,13 +224,7 @@ impl Node {
             _ => delay,
         };
         let had_loss = matches!(question, Question::Client(Query::AcceptLoss(doc)) if self.accept_loss(*doc));
-        let Answering { handed_on, first_pages, .. } = &mut self.surveys.answering;
-        let started = Time { steady_ms: self.started_ms, unix_ms: self.clocks.started.unix_ms };
-        let restarted_ms = match question {
-            Question::List(wanted) => first_pages.note(&wanted.filter, started, self.now),
-            _ => None,
-        };
-        let has_handed_on = !handed_on.is_empty();
+        let has_handed_on = !self.surveys.answering.handed_on.is_empty();
         Report {
             from: self.me,
             epoch: self.ring.epoch(),
@@ -194,10 +242,7 @@ impl Node {
             } else {
                 Vec::new()
             },
-            offer: match question {
-                Question::List(wanted) if doubt != Some(Doubt::DiskFailed) => self.offer(wanted, restarted_ms),
-                _ => Offer::default(),
-            },
+            offer: offer.filter(|_| doubt != Some(Doubt::DiskFailed)).unwrap_or_default(),
             authors: match question {
                 Question::Client(Query::Authors(names)) => self.spellings(names),
                 Question::Client(Query::Bearer(id)) => {
@@ -249,7 +294,27 @@ impl Node {
         troubled.filter(|doc| self.summary(*doc).is_none() && self.has_lost_changes(*doc)).any(may_be_listed)
     }
 
-    fn offer(&self, wanted: &Wanted, restarted_ms: Option<u64>) -> Offer {
+    fn note_page(&mut self, wanted: &Wanted) -> Option<u64> {
+        let started = Time { steady_ms: self.started_ms, unix_ms: self.clocks.started.unix_ms };
+        self.surveys.answering.first_pages.note(&wanted.filter, started, self.now)
+    }
+
+    /// `None` if it takes a search.
+    fn try_to_offer(&mut self, wanted: &Wanted) -> Option<Offer> {
+        self.refresh_summaries();
+        let restarted_ms = self.note_page(wanted);
+        let offer = self.shortlists(wanted, restarted_ms).find_map(|Shortlist { mut docs, floor }| {
+            let lagging = wanted.filter.author.iter().flat_map(|_| self.documents_with_dues());
+            docs.extend(lagging.chain(wanted.doubted.iter().copied()));
+            let offer = self.offer(wanted, restarted_ms, docs.into_iter());
+            floor.is_none_or(|floor| offer.ends_before(floor, &wanted.filter)).then_some(offer)
+        })?;
+        debug_assert_eq!(offer, self.offer(wanted, restarted_ms, self.docs.keys().copied()));
+        Some(offer)
+    }
+
+    fn offer(&self, wanted: &Wanted, restarted_ms: Option<u64>, docs: impl Iterator<Item = DocId>) -> Offer {
+        let held = docs.filter_map(|doc| Some((doc, self.summary(doc)?)));
         let handed_on = self.surveys.answering.handed_on.iter().map(|(_, doc, summary)| (*doc, summary));
         let standing = |doc: DocId| match self.docs.get(&doc).filter(|it| it.role != CopyRole::Guest) {
             Some(replica) if replica.state.is_caught_up() && !self.is_known_to_lag(doc) => Standing::Current,
@@ -258,7 +323,7 @@ impl Node {
         };
         // A document that came twice would take two places on the page.
         let gone: BTreeMap<DocId, &Summary> = handed_on.filter(|(doc, _)| self.summary(*doc).is_none()).collect();
-        wanted.offer(self.me, restarted_ms, self.summaries().chain(gone), standing, |doc| self.is_known_to_lag(doc))
+        wanted.offer(self.me, restarted_ms, held.chain(gone), standing, |doc| self.is_known_to_lag(doc))
     }
 
     pub(crate) fn on_report(&mut self, from: PeerId, id: u64, number: Option<u32>, report: Report) {

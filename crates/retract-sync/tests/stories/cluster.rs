@@ -298,6 +298,7 @@ impl Cluster {
                 peer.jobs.push((now.steady_ms + peer.job_ms, job));
             }
             Action::Work(job) => self.node(name).handle_job(now, job.run()),
+            Action::Resume => self.node(name).handle_resume(now),
             Action::Done { ticket, result } => assert!(self.peer(name).done.insert(ticket, result).is_none()),
             Action::Changed(changed) => self.peer(name).changed.push(changed),
             Action::Reloaded { doc } => self.peer(name).dismissed.push(doc),

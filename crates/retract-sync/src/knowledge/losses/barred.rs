@@ -44,8 +44,8 @@ impl Node {
         if now_ms < self.knowledge.losses.barred.next_review_ms || !self.has_read_its_disk() {
             return;
         }
-        let homes = self.docs.iter().filter(|(_, replica)| replica.role == CopyRole::Home);
-        let barred = homes.flat_map(|(doc, it)| self.barred_pins(&it.summary).map(|laptop| (*doc, laptop)));
+        let pinned = self.agenda.census.documents(|kind| kind.role == CopyRole::Home && kind.has_pins);
+        let barred = pinned.flat_map(|doc| self.barred_pins(&self.docs[&doc].summary).map(move |laptop| (doc, laptop)));
         let (mut released, mut calm_since_ms) = (BTreeSet::new(), BTreeMap::new());
         for pin in Vec::from_iter(barred) {
             let since_ms = self.knowledge.losses.barred.calm_since_ms.get(&pin).copied().unwrap_or(now_ms);
