@@ -33,6 +33,8 @@ pub struct Handle {
     pub unit: Unit,
     pub(crate) stale: bool,
     pub(crate) sender: Sender,
+    /// It is that of a socket which has had its welcome.
+    pub(crate) is_seated: bool,
     admission: Admission,
     request: Arc<Request>,
 }
@@ -61,6 +63,7 @@ impl Handle {
             unit: views::unit(read.unit),
             stale: read.stale,
             sender: Sender::Client(Try::First),
+            is_seated: false,
             admission: Admission { party: account.party(), may_be_refused: false },
             request,
         };
@@ -118,7 +121,9 @@ impl Handle {
             work.take().expect("it runs once")(node, now)
         };
         // The first also tells the node the time, so that a pause which has just ended counts for the second.
-        let is_ready = |node: &mut Node, now| node.is_briefed(now) && node.is_open(self.doc);
+        let is_ready = |node: &mut Node, now| {
+            node.is_briefed(now) && if self.is_seated { node.stays_open(self.doc) } else { node.is_open(self.doc) }
+        };
         if let Some(result) = self.api.core.with(|node, now| is_ready(node, now).then(|| checked(node, now))) {
             return result;
         }

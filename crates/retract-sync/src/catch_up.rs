@@ -102,10 +102,13 @@ impl Replica {
 impl Node {
     /// Whether `Need::Open` would end at once, so that the caller can skip it.
     pub fn is_open(&self, doc: DocId) -> bool {
+        self.is_usable(doc) && self.unchecked_return_ms(doc).is_none()
+    }
+
+    pub(crate) fn is_usable(&self, doc: DocId) -> bool {
         self.docs.get(&doc).is_some_and(Replica::stays_caught_up)
             && self.disk.failure.is_none()
             && self.loaded(doc).is_some()
-            && self.unchecked_return_ms(doc).is_none()
     }
 
     pub(crate) fn poll_peers(&mut self, doc: DocId, peers: &[PeerId], after: Stamp) -> Poll {

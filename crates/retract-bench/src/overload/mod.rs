@@ -13,8 +13,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::future::{try_join, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use retract_api::{AuthorKind, Code, Doc, DocCreated, EditReply, EditRequest, RunOpened};
+use retract_api::{AuthorKind, Doc, DocCreated, Edit, EditReply, EditRequest, Quote, RunOpened};
 use retract_client::Client;
+use serde::de::IgnoredAny;
 use serde_json::json;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -30,8 +31,6 @@ const TRY_TIMEOUT: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Each needs a connection, and a process has only so many descriptors.
 const MOST_OPEN: usize = 24;
-/// How often the base for offsets is read again. An edit costs more the older that is.
-const READ_EVERY_US: u64 = 500_000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -64,8 +63,8 @@ fn phase(text: &str) -> Result<(u32, usize), &'static str> {
 pub enum Form {
     /// A quote with a key, which needs workers and the holders' agreement.
     Quotes,
-    /// An offset with its run and base, which needs only the event loop.
-    Offsets,
+    /// A read of the whole text, which needs only the event loop.
+    Reads,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -76,17 +75,11 @@ pub enum Manners {
     Shipped,
 }
 
-struct Document {
-    id: String,
-    /// As it was last read.
-    version: Mutex<String>,
-}
-
 struct Agent {
     name: String,
     http: Http,
     client: Client,
-    doc: Arc<Document>,
+    doc: String,
     run: String,
     open: Semaphore,
 }
@@ -108,7 +101,7 @@ pub async fn run(options: Options) -> Result<()> {
     let (desks, reviewer) =
         (&*Box::leak(Box::new(desks)), target.http("clerk", AuthorKind::Person, Duration::from_secs(60))?);
     let seats =
-        (0..options.people).map(|it| desks.spawn(people::seat(target.clone(), it, docs[it % docs.len()].id.clone())));
+        (0..options.people).map(|it| desks.spawn(people::seat(target.clone(), it, docs[it % docs.len()].clone())));
     let typists: Vec<_> = try_join_all(seats).await?.into_iter().collect::<Result<_>>()?;
     sleep_ms(1_000).await;
 
@@ -120,9 +113,6 @@ pub async fn run(options: Options) -> Result<()> {
         desks.spawn(people::revert_runs(trial.clone(), reviewer, runs)),
     );
     let (mut requests, mut phase_us, mut word) = (JoinSet::new(), began_us, 0);
-    for doc in docs.iter().filter(|_| matches!(options.form, Form::Offsets)) {
-        requests.spawn(read_versions(trial.clone(), clerk.clone(), doc.clone()));
-    }
     for &(rate, seconds) in phases {
         let mut due_us = phase_us;
         phase_us += seconds as u64 * SECOND_US;
@@ -150,7 +140,7 @@ impl Trial {
 }
 
 /// Makes the documents, with a clause and a run for each agent. A tenth of the documents get a third of the agents.
-async fn prepare(options: &Options, clerk: &Http) -> Result<(Vec<Arc<Document>>, Vec<Arc<Agent>>)> {
+async fn prepare(options: &Options, clerk: &Http) -> Result<(Vec<String>, Vec<Arc<Agent>>)> {
     let (target, mut texts) = (&options.target, vec![String::new(); options.documents as usize]);
     let seats = Vec::from_iter((0..options.agents).map(|number| {
         let (name, doc) = (format!("agent{number}x"), (fastrand::f64().powi(2) * texts.len() as f64) as usize);
@@ -162,13 +152,13 @@ async fn prepare(options: &Options, clerk: &Http) -> Result<(Vec<Arc<Document>>,
         clerk.post::<DocCreated>(target.any_url(), "docs", &json!({"title": "Overload", "text": text})).await
     };
     let docs: Vec<DocCreated> = stream::iter(texts).map(create).buffered(4).try_collect().await?;
-    let docs = Vec::from_iter(docs.into_iter().map(|it| Arc::new(Document { id: it.id, version: it.version.into() })));
+    let docs = Vec::from_iter(docs.into_iter().map(|it| it.id));
     let mut agents = Vec::new();
     for (name, doc) in seats {
         let token = target.token_for(&name, AuthorKind::Agent)?;
-        let (http, id, doc) = (clerk.with_token(token.clone()), &docs[doc].id, docs[doc].clone());
+        let (http, doc) = (clerk.with_token(token.clone()), docs[doc].clone());
         let opened: RunOpened =
-            http.post(target.any_url(), &format!("docs/{id}/runs"), &json!({"label": name})).await?;
+            http.post(target.any_url(), &format!("docs/{doc}/runs"), &json!({"label": name})).await?;
         let urls = target.url.iter().cycle().skip(agents.len()).take(target.url.len());
         let client = Client::new(urls, &token)?.patience(PATIENCE);
         let http = Http::new(target.tls()?, token, TRY_TIMEOUT)?;
@@ -177,62 +167,59 @@ async fn prepare(options: &Options, clerk: &Http) -> Result<(Vec<Arc<Document>>,
     Ok((docs, agents))
 }
 
-async fn read_versions(trial: Arc<Trial>, clerk: Http, doc: Arc<Document>) -> Result<()> {
-    while now_us() < trial.ends_us {
-        sleep_until(now_us() + fastrand::u64(..2 * READ_EVERY_US)).await;
-        let read: Doc = clerk.get(trial.options.target.any_url(), &format!("docs/{}?brief=true", doc.id)).await?;
-        *doc.version.lock().expect("no holder of the lock panics") = read.version;
-    }
-    Ok(())
-}
-
 async fn request(trial: Arc<Trial>, agent: Arc<Agent>, word: u32) -> Result<()> {
     let Ok(_open) = agent.open.try_acquire() else { return Ok(()) };
-    let (Options { target, form, manners, .. }, Agent { name, doc, run, .. }) = (&trial.options, &*agent);
-    let (base, doc) = (doc.version.lock().expect("no holder of the lock panics").clone(), &doc.id);
-    let request: EditRequest = serde_json::from_value(match form {
-        Form::Quotes => {
-            json!({"run": run, "key": word.to_string(), "edits": [{"find": name, "replace": format!("w{word} {name}")}]})
-        }
-        Form::Offsets => json!({"run": run, "base": base, "edits": [{"at": 0, "insert": format!(" w{word} ")}]}),
-    })?;
-    let (due_us, mut peer, mut fate) = (now_us(), fastrand::usize(..target.url.len()), Fate::Refused);
-    while fate != Fate::Saved && now_us() < due_us + PATIENCE.as_micros() as u64 {
-        let reply: Result<EditReply, Failure> = match manners {
-            Manners::Rude => {
-                let path = format!("docs/{doc}/edits{}", if fate == Fate::Unknown { "?resent=true" } else { "" });
-                peer = (peer + 1) % target.url.len();
-                agent.http.post(&target.url[peer], &path, &request).await
-            }
-            Manners::Shipped => agent.client.doc(doc).edit(request.clone()).await.map_err(|error| match error {
-                retract_client::Error::Peer(error) if error.code.status() < 500 => Failure::Refused(error),
-                error => Failure::Unknown(error.to_string()),
-            }),
-        };
-        let answer = match reply {
-            Ok(reply) if reply.saved => Fate::Saved,
+    let Options { target, form, manners, .. } = &trial.options;
+    let (due_us, mut fate) = (now_us(), Fate::Refused);
+    for url in target.url.iter().cycle().skip(fastrand::usize(..target.url.len())) {
+        let answer = match agent.try_once((*form, *manners), url, word, fate == Fate::Unknown).await {
+            Ok(true) => Fate::Saved,
             Err(Failure::Refused(error)) => {
-                ensure!(error.code == Code::RateLimited || error.code == Code::MissingChanges, "{name}: {error}");
+                ensure!(error.retry_after_ms.is_some(), "{}: {error}", agent.name);
                 Fate::Refused
             }
-            Ok(_) | Err(Failure::Unknown(_)) => Fate::Unknown,
+            Ok(false) | Err(Failure::Unknown(_)) => Fate::Unknown,
         };
         trial.tally().count_try(answer);
         fate = fate.max(answer);
-        if matches!(manners, Manners::Shipped) {
+        if fate == Fate::Saved || matches!(manners, Manners::Shipped) || now_us() > due_us + PATIENCE.as_micros() as u64
+        {
             break;
         }
     }
-    trial.tally().fates.insert(word, fate);
+    trial.tally().fates.extend(matches!(form, Form::Quotes).then_some((word, fate)));
     Ok(())
 }
 
-async fn check_texts(trial: &Trial, clerk: &Http, docs: &[Arc<Document>]) -> Result<()> {
+impl Agent {
+    /// False for a write that is not saved.
+    async fn try_once(&self, how: (Form, Manners), url: &str, word: u32, is_resent: bool) -> Result<bool, Failure> {
+        let Self { name, http, client, doc, run, .. } = self;
+        let quote = Edit::Quote(Quote { find: name.clone(), replace: format!("w{word} {name}"), clause: None });
+        let (run, key) = (Some(run.clone()), Some(word.to_string()));
+        let edit = EditRequest { edits: vec![quote], run, key, ..EditRequest::default() };
+        let failure = |error| match error {
+            retract_client::Error::Peer(error) if error.code.status() < 500 => Failure::Refused(error),
+            error => Failure::Unknown(error.to_string()),
+        };
+        match how {
+            (Form::Quotes, Manners::Rude) => {
+                let path = format!("docs/{doc}/edits?resent={is_resent}");
+                http.post(url, &path, &edit).await.map(|reply: EditReply| reply.saved)
+            }
+            (Form::Quotes, Manners::Shipped) => client.doc(doc).edit(edit).await.map(|it| it.saved).map_err(failure),
+            (Form::Reads, Manners::Rude) => http.get::<IgnoredAny>(url, &format!("docs/{doc}")).await.map(|_| true),
+            (Form::Reads, Manners::Shipped) => client.doc(doc).read().await.map(|_| true).map_err(failure),
+        }
+    }
+}
+
+async fn check_texts(trial: &Trial, clerk: &Http, docs: &[String]) -> Result<()> {
     sleep_ms(1_000).await;
     for url in &trial.options.target.url {
         let mut shown = HashMap::<u32, usize>::new();
         for doc in docs {
-            let text = clerk.get::<Doc>(url, &format!("docs/{}", doc.id)).await?.text;
+            let text = clerk.get::<Doc>(url, &format!("docs/{doc}")).await?.text;
             let words = text.split_whitespace().filter_map(|word| word.strip_prefix('w')?.parse().ok());
             words.for_each(|word| *shown.entry(word).or_default() += 1);
         }

@@ -54,7 +54,7 @@ pub struct Session {
 
 impl Session {
     /// Sends the welcome and enters the room in one step, so that no change falls between them.
-    pub async fn join(handle: Handle, hello: Hello, outbox: Arc<Outbox>) -> Result<Self> {
+    pub async fn join(mut handle: Handle, hello: Hello, outbox: Arc<Outbox>) -> Result<Self> {
         let since = hello.since.as_deref().map(|since| parse_version("since", since)).transpose()?;
         if let Some(since) = since.as_ref().filter(|_| !hello.write_only && !hello.stale) {
             // The client's last peer was probably only a moment ahead of this one. If not, it gets the whole text.
@@ -96,6 +96,7 @@ impl Session {
         // Changes that the node has yet to report will be in the welcome, so they must not follow it.
         handle.api.core.flush();
         handle.api.core.with(enter)?;
+        handle.is_seated = true;
         let (writer, name) =
             (handle.caller.writer(), format!("{:016x}", u128::from_le_bytes(handle.api.core.random()) as u64));
         Ok(Self {

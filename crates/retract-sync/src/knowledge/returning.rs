@@ -61,6 +61,11 @@ impl Node {
         (self.elapsed_ms() - at_ms < RETURNING_MS && is_unchecked()).then_some(at_ms)
     }
 
+    /// As [`Node::is_open`], for a client whose socket is open. It was served all through a partition, so the heal need not stop it.
+    pub fn stays_open(&self, doc: DocId) -> bool {
+        if self.knowledge.returned.is_some_and(|it| it.has_slept) { self.is_open(doc) } else { self.is_usable(doc) }
+    }
+
     /// Whether a request to open the document has to wait for the holders in reach. A backlog that takes longer than
     /// the peer's patience does not stop its typists.
     pub(crate) fn awaits_news(&mut self, doc: DocId, asked: Stamp, waited_ms: u64) -> bool {
