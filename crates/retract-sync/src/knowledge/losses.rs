@@ -12,6 +12,7 @@ mod verdict;
 mod visits;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use retract_store::{LOST_LOG, RESTORED, Request};
 
@@ -172,9 +173,11 @@ impl Node {
             Showing { loss, docs: self.docs.keys().map(|doc| (*doc, began)).collect(), last: None, due_ms: 0 }
         });
         if now_ms >= showing.due_ms {
-            showing.docs.retain(|doc, _| self.summary(*doc).is_some());
-            let (done, rest): (Vec<DocId>, Vec<_>) = showing.docs.keys().partition(|doc| Some(**doc) <= showing.last);
-            for doc in rest.into_iter().chain(done).take(BATCH) {
+            let rest = showing.docs.range((showing.last.map_or(Unbounded, Excluded), Unbounded)).chain(&showing.docs);
+            let turn = rest.map(|(doc, _)| *doc).take(showing.docs.len().min(BATCH + self.tuning.walk_documents));
+            let (held, gone): (Vec<DocId>, Vec<_>) = turn.partition(|doc| self.summary(*doc).is_some());
+            gone.iter().for_each(|doc| _ = showing.docs.remove(doc));
+            for doc in held.into_iter().take(BATCH) {
                 self.show_copy(doc, None);
                 showing.last = Some(doc);
             }

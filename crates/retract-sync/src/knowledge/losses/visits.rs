@@ -84,9 +84,11 @@ impl Node {
 
     /// Each copy here, as it was at this time, is on the disk of a home on another machine.
     pub(super) fn is_all_elsewhere(&self, after: Stamp) -> bool {
-        self.docs.iter().filter(|(_, replica)| replica.is_created()).all(|(doc, replica)| {
-            let has_it = |home| self.receipt_since(home, after).is_some_and(|lacking| !lacking.contains_key(doc));
-            replica.homes().iter().any(|home| has_it(*home) && self.is_second_machine(*home))
+        self.agenda.census.kinds().filter(|(kind, _)| kind.is_created()).all(|(kind, docs)| {
+            let homes = kind.homes.iter().filter(|home| self.is_second_machine(**home));
+            let receipts = Vec::from_iter(homes.filter_map(|home| self.receipt_since(*home, after)));
+            let is_nowhere = |doc| docs.contains(doc) && receipts.iter().all(|lacking| lacking.contains_key(doc));
+            receipts.iter().min_by_key(|lacking| lacking.len()).is_some_and(|least| !least.keys().any(is_nowhere))
         })
     }
 
