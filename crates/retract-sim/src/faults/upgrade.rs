@@ -34,13 +34,19 @@ impl Nemesis {
         loop {
             let is_early = self.sim.now() < self.scenario.faults_until;
             self.sim.sleep(MS..if is_early { gap } else { 50 * MS }).await;
-            let [old, new] = [OLD, NEW].map(|level| self.sim.world().machines_at(level));
+            let [mut old, new] = [OLD, NEW].map(|level| self.sim.world().machines_at(level));
             if old.is_empty() {
                 return self.sim.world().count("fault: upgrade to a higher level", 1);
             }
             // Any machine but a pillar may have been given up.
             let holdout = old.iter().copied().find(|it| self.pillars.borrow().contains(it) && !touched.contains(it));
             holdout.into_iter().for_each(|machine| self.sim.world().judge_level(machine));
+            // In half of the runs, the laptops stay behind until the level has had time to rise.
+            if self.scenario.faults_until.is_multiple_of(2) {
+                let is_server =
+                    |machine: &usize| self.sim.world().peers.iter().any(|it| it.machine == *machine && !it.is_laptop());
+                if old.iter().any(is_server) { old.retain(is_server) } else { self.sim.sleep(SECOND..4 * SECOND).await }
+            }
             let goes_back = holdout.is_some() && is_early && self.sim.chance(0.15);
             let (machines, level) = if goes_back { (new, OLD) } else { (old, NEW) };
             if let Some(machine) = self.sim.pick(machines.into_iter().filter(|it| !self.taken.borrow().contains(it))) {
