@@ -61,6 +61,8 @@ mod jobs;
 mod knowledge;
 mod lags;
 mod laptops;
+#[cfg(test)]
+mod layouts;
 mod level;
 mod links;
 mod member;

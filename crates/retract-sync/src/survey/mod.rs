@@ -11,6 +11,8 @@ mod search;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::page::SURVEY_PAGE;
+#[cfg(test)]
+pub(crate) use self::page::Standing;
 use self::page::{Answers, Gathered};
 pub(crate) use self::page::{Offer, Wanted};
 use self::report::{Answering, Recipient, SURVEY_MS};
