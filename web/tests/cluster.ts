@@ -23,6 +23,8 @@ interface Peer {
   advertise?: string;
   /** Where clients are told to go, if not to `url`. */
   front?: string;
+  /** The format level of the release that it plays. */
+  level?: string;
 }
 
 const QUIET = { stdio: "pipe" } as const;
@@ -187,6 +189,7 @@ export class Cluster {
       grace: this.grace,
       ...others,
       ...(advertise && { advertise }),
+      ...(peer.level && { "pretend-level": peer.level }),
       ...(peer.front && { url: peer.front }),
     };
     const list = Object.entries(flags).flatMap(([flag, value]) => [`--${flag}`, value]);

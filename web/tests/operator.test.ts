@@ -52,3 +52,29 @@ test("a peer that cannot read what a later release wrote is told to upgrade", as
   });
   await olga.shows(/1 peer needs an upgrade[^]*machine1[^]*Cannot read 2 documents that a later release wrote/);
 });
+
+test("a laptop that has missed an upgrade is named, says so to its owner, and syncs her typing after its own", async () => {
+  const { cluster } = world;
+  const doc = await cluster.author("Ines").create("Terms", "Pay in 30 days.");
+  const token = await cluster.addLaptop("Ana", doc);
+  const upgrade = async (peer: number) => {
+    await cluster.kill(peer, "SIGTERM");
+    cluster.peers[peer]!.level = "255";
+    await cluster.restart(peer);
+  };
+  const ana = await world.open("Ana", 3, { doc, token });
+  for (const server of [0, 1, 2]) await upgrade(server);
+  const operator = await world.open("Olu", 0, { page: "cluster" });
+  await operator.shows(/too old for the cluster[^]*The format level is 255/);
+  // With a server in reach, her editor would go there.
+  for (const server of [0, 1, 2]) await cluster.kill(server);
+  await ana.page.reload();
+  await ana.shows("Retract on laptop is too old for the cluster");
+  await ana.place("30");
+  await ana.type(" working");
+  await ana.shows("Only on one machine");
+  await ana.page.close();
+  for (const server of [0, 1, 2]) await cluster.restart(server);
+  await upgrade(3);
+  await world.agreeOn("Pay in 30 working days.", doc, []);
+});

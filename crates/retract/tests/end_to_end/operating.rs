@@ -167,3 +167,13 @@ async fn a_peer_without_descriptors_says_that_it_is_not_ready_and_recovers_by_it
     assert!(client.create(long()).await.unwrap().1.saved);
     cluster.status_where(0, |status| status.safe).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_and_the_metrics_name_a_sick_machine() {
+    let cluster = Cluster::start(3).await;
+    cluster.split(&[1]);
+    cluster.metric(1, r#"retract_sick{cause="cut_off"} 1"#).await;
+    cluster.metric(0, r#"retract_sick{cause="cut_off"} 0"#).await;
+    let shown = String::from_utf8(cluster.command(1, "admin", &["status"]).output().unwrap().stdout).unwrap();
+    assert!(shown.contains("m1 is sick (cut off)"), "{shown}");
+}
