@@ -558,3 +558,13 @@ async def test_an_agent_rewrites_a_word_clause_as_it_read_it(cluster: Cluster) -
         run, text = await agent.start(), read["text"].replace("now", "soon")
         await agent.call("rewrite_clause", run=run, clause="Fees", text=text, version=read["version"])
     assert doc.read().text == "Fees\nPay soon.\nAdd tax.\nLaw\nOurs.\n"
+
+
+async def test_an_agent_adds_a_clause_once_and_numbers_and_citations_follow(cluster: Cluster) -> None:
+    async with agent_on(cluster, "http", "1. Fees. See Section 2.\n2. Law. Section 2 of the Act.\n") as agent:
+        run = await agent.start()
+        first, again = [await agent.call("add_clause", run=run, text="Tax. Add it.", after=1) for _ in range(2)]
+        assert (len(first["warnings"]), again["repeated"]) == (1, True)
+        await agent.call("move_clause", run=run, clause="Tax", before="Fees", renumber=True)
+        text = "1. Tax. Add it.\n2. Fees. See Section 3.\n3. Law. Section 2 of the Act.\n"
+        assert (await agent.call("read"))["text"] == text

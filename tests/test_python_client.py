@@ -374,3 +374,11 @@ def test_a_word_file_comes_in_goes_out_and_comes_back(cluster: Cluster) -> None:
     assert doc.import_reply(doc.export_word(to="Acme")[0], "Acme").runs == []
     assert [run.outside for run in doc.import_reply(theirs, "Acme", base="sent").runs] == ["Acme"]
     assert "fax" in doc.clause("2", view="numbered").text
+
+
+def test_a_new_and_a_moved_clause_are_numbered(cluster: Cluster) -> None:
+    doc = Client(cluster.urls[0], cluster.token("ann")).create("Terms", "1. Fees.\n2. Law.\n")
+    with doc.run("Add tax") as run:
+        run.add_clause("Tax.", before="2")
+        run.move("3", before="1", renumber=True)
+    assert doc.read().text == "1. Law.\n2. Fees.\n3. Tax.\n"

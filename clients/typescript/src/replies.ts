@@ -685,6 +685,10 @@ export interface EditReply {
    * Names the text at `base` with these edits applied, so it can be the next `base`, unless it is `adjusted` or `restyled`.
    */
   version: string;
+  /**
+   * The citations that a renumbering has left as they were. Offsets are into the text at `version`.
+   */
+  warnings?: FileWarning[];
 }
 /**
  * What a revert or an undo removed and restored when it was made.

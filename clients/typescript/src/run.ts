@@ -15,6 +15,7 @@ export type Edit =
   | { find: string; replace: string; clause?: string }
   | { text: string; clause?: string; read?: Extent }
   | { restore: string }
+  | { add_clause: { text: string } & Placement<string> }
   | { move: { at: number; len: number; to: number } }
   | ({ move: Named } & Placement);
 
@@ -30,7 +31,7 @@ interface Doubts {
   restyled: boolean;
 }
 
-const isQuote = (edit: Edit) => "find" in edit || "before" in edit || "after" in edit;
+const isQuote = (edit: Edit) => "find" in edit || "before" in edit || "after" in edit || "add_clause" in edit;
 const isByOffset = (edit: Edit) => !isQuote(edit) && !("text" in edit);
 
 /** An open run. Its calls take effect in the order that they are made, also if they are not awaited one by one. */
@@ -74,17 +75,28 @@ export class Run {
     return this.edit([{ restore: version }], { base: seen.version, key: options.key });
   }
 
-  /** Moves a clause or a quote, which keeps its authors. A string is a clause's number or title. None is renumbered. */
-  move(what: string | Named, { before, after, key }: Placement<string | Named> & { key?: string }): Promise<EditReply> {
+  /** Moves a clause or a quote, which keeps its authors. A string is a clause's number or title. */
+  move(
+    what: string | Named,
+    { before, after, ...options }: Placement<string | Named> & { renumber?: boolean; key?: string },
+  ): Promise<EditReply> {
     const named = (it?: string | Named) => (typeof it === "string" ? { clause: it } : it);
-    return this.edit([{ move: named(what), before: named(before), after: named(after) } as Edit], { key });
+    return this.edit([{ move: named(what), before: named(before), after: named(after) } as Edit], options);
+  }
+
+  /** Adds a clause beside another. Later ones are renumbered, and citations follow or are listed in `warnings`. */
+  addClause(text: string, { key, ...place }: Placement<string> & { key?: string }): Promise<EditReply> {
+    return this.edit([{ add_clause: { text, ...place } }], { key });
   }
 
   /**
    * Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`. After an `adjusted` reply or a
    * `conflict` over a clause's name they need a `base` that was read, since the run's own has taken in others' changes.
    */
-  async edit(given: Edit[], { base, key }: { base?: string; key?: string } = {}): Promise<EditReply> {
+  async edit(
+    given: Edit[],
+    { base, renumber, key }: { base?: string; renumber?: boolean; key?: string } = {},
+  ): Promise<EditReply> {
     // The caller may reuse its objects while this call waits for its turn.
     const edits = JSON.parse(JSON.stringify(given)) as Edit[];
     return this.#inTurn(async () => {
@@ -106,7 +118,7 @@ export class Run {
       const jumps = base === undefined || byClause ? [...this.#jumps] : [];
       if (byClause && base !== undefined && base !== start) jumps.push([start, base]);
       try {
-        return await this.#send(edits, base ?? start, key, start, { unread, jumps, restyled });
+        return await this.#send({ edits, renumber }, base ?? start, key, start, { unread, jumps, restyled });
       } catch (error) {
         if (!(error instanceof Refused && error.version && !error.uncertain && onlyQuotes)) throw error;
         // The caller has now been told that clauses have other names, and uses those from here on.
@@ -115,7 +127,11 @@ export class Run {
         if (error.code !== "no_match" || error.edit !== undefined) throw error;
         // A repeat with the caller's key would be given another version, and make another change of it.
         const present = key ? undefined : error.version;
-        const reply = await this.#send(edits, present, key, start, { unread: true, jumps: [], restyled: false });
+        const reply = await this.#send({ edits, renumber }, present, key, start, {
+          unread: true,
+          jumps: [],
+          restyled: false,
+        });
         return { ...reply, adjusted: true };
       }
     });
@@ -140,7 +156,7 @@ export class Run {
   }
 
   async #send(
-    edits: Edit[],
+    request: { edits: Edit[]; renumber?: boolean },
     base: string | undefined,
     key: string | undefined,
     start: string,
@@ -157,7 +173,7 @@ export class Run {
     const isNew = !this.#keyed.has(key);
     if (key) this.#keyed.set(key, start);
     try {
-      const reply = await this.#write<EditReply>(["edits"], { edits, run: this.id, base, key, unit: "utf16" });
+      const reply = await this.#write<EditReply>(["edits"], { ...request, run: this.id, base, key, unit: "utf16" });
       advance(reply);
       return reply;
     } catch (error) {

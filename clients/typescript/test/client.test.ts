@@ -344,3 +344,12 @@ test("a Word file comes in, goes out and comes back", async () => {
   expect(runs).toMatchObject([{ outside: "Acme", untracked: true }]);
   expect((await doc.read()).text).toBe(TEXT.replace("post", "fax"));
 });
+
+test("a new and a moved clause are numbered", async () => {
+  const { doc } = await start();
+  await doc.withRun("Add tax", async (run) => {
+    await run.addClause("Tax.", { before: "2" });
+    await run.move("2", { after: "3", renumber: true });
+  });
+  expect((await doc.read()).text).toBe(TEXT + "3. Tax.\n");
+});

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::common::is_default;
-use crate::{Extent, Signed, Unit};
+use crate::{Extent, FileWarning, Signed, Unit};
 
 /// Replaces `delete` units at `at` with `insert`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -45,7 +45,7 @@ pub struct Named {
 }
 
 /// A move without offsets, to either `before` or `after` some text. The blank space that sets the moved text apart
-/// goes with it. No clause is renumbered. Like a quote, it needs no `base`.
+/// goes with it. No clause is renumbered without `renumber`. Like a quote, it needs no `base`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Relocate {
@@ -91,11 +91,32 @@ pub struct Restore {
     pub restore: String,
 }
 
+/// A sibling of the clause that it goes either `before` or `after`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewClause {
+    /// Without a number. It cites other clauses by the numbers that they have before it is added.
+    #[schema(min_length = 1)]
+    pub text: String,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub before: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub after: Option<String>,
+}
+
+/// Adds a clause and renumbers at once, which implies the request's `renumber`. Like a quote, it needs no `base`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AddClause {
+    pub add_clause: NewClause,
+}
+
 /// One edit. It sees the text as the edits before it in the request left it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(
     untagged,
     expecting = "an edit is {at, delete, insert}, {find, replace, clause?}, {text, clause?, read?}, {restore}, \
+                 {add_clause: {text, before or after}}, \
                  {move: {at, len, to}} or {move: {clause?, find?}, before or after: {clause?, find?}}"
 )]
 pub enum Edit {
@@ -105,6 +126,14 @@ pub enum Edit {
     Move(MoveEdit),
     Relocate(Relocate),
     Restore(Restore),
+    AddClause(AddClause),
+}
+
+impl Edit {
+    /// Whether it names its place by words alone, and so means the same at any base.
+    pub fn is_quoted(&self) -> bool {
+        matches!(self, Self::Quote(_) | Self::Relocate(_) | Self::AddClause(_))
+    }
 }
 
 /// Edits that become one change, all or nothing. With `run` and `base`, it is safe to send again to any peer.
@@ -119,6 +148,9 @@ pub struct EditRequest {
     pub run: Option<String>,
     #[serde(default)]
     pub unit: Unit,
+    /// Numbers in sequence each typed list that the edits change, and makes citations follow.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub renumber: bool,
     pub key: Option<String>,
     pub wait_ms: Option<u64>,
 }
@@ -152,6 +184,9 @@ pub struct EditReply {
     /// The reverts that hold some or all of this run now, so that its writer learns of them.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reverted_by: Vec<Signed>,
+    /// The citations that a renumbering has left as they were. Offsets are into the text at `version`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub warnings: Vec<FileWarning>,
 }
 
 /// Ctrl-Z or redo: takes back, or brings back, the caller's own changes `first` to `last`, which are in one run.

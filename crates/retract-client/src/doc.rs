@@ -294,7 +294,7 @@ impl Run {
     /// [`Self::read`] or another `base`. After a `restyled` reply, offsets are.
     pub async fn edit(&mut self, edits: Vec<api::Edit>) -> Result<api::EditReply> {
         let is_unread = self.adjusted.as_ref() == Some(&self.base);
-        let only_quotes = edits.iter().all(|edit| matches!(edit, api::Edit::Quote(_) | api::Edit::Relocate(_)));
+        let only_quotes = edits.iter().all(api::Edit::is_quoted);
         if is_unread && !only_quotes {
             return Err(Error::adjusted());
         }

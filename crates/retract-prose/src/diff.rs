@@ -24,6 +24,23 @@ pub enum Difference {
     Move { at: usize, len: usize, to: usize },
 }
 
+impl Difference {
+    /// Where the character at an offset is after this step, unless it was deleted.
+    pub fn follow(&self, at: usize) -> Option<usize> {
+        match *self {
+            Difference::Splice(ref it) | Difference::Restyle(ref it) if at >= it.at => {
+                Some(at.checked_sub(it.delete).filter(|&rest| rest >= it.at)? + it.insert.chars().count())
+            }
+            Difference::Move { at: from, len, to } if (from..from + len).contains(&at) => {
+                Some(at - from + if to > from { to - len } else { to })
+            }
+            Difference::Move { at: from, len, to } if (to..from).contains(&at) => Some(at + len),
+            Difference::Move { at: from, len, to } if (from..to).contains(&at) => Some(at - len),
+            _ => Some(at),
+        }
+    }
+}
+
 /// What [`apply`] takes: a [`Splice`] or a [`Difference`].
 pub trait Step {
     #[doc(hidden)]

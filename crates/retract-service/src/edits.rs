@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use retract_api::{Code, Edit, EditReply, EditRequest, MoveEdit, UndoOwn, limits};
+use retract_api::{Code, Edit, EditReply, EditRequest, FileWarning, MoveEdit, UndoOwn, limits};
 use retract_sync::{DocId, Node, Time, Writer};
 use retract_text::{ChangeId, Document, Key, OwnUndo, RunId, Splice, Step, Unit, Version, Written};
 
@@ -20,11 +20,12 @@ pub struct Outcome {
     /// It is known to have made its text longer or shorter, which saves working out whether it changed it.
     pub resized: bool,
     pub restyled: bool,
+    pub warnings: Vec<FileWarning>,
 }
 
 impl Outcome {
     pub fn repeat(change: ChangeId) -> Self {
-        Self { change, repeated: true, resized: false, restyled: false }
+        Self { change, repeated: true, resized: false, restyled: false, warnings: Vec::new() }
     }
 
     fn agreed((change, is_new): (ChangeId, bool)) -> Self {
@@ -34,17 +35,19 @@ impl Outcome {
 
 pub async fn edit(handle: Handle, Body(mut request): Body<EditRequest>) -> Result<Reply<EditReply>> {
     handle.caller.require_writer()?;
-    let moves = request.edits.iter().filter(|edit| matches!(edit, Edit::Move(_) | Edit::Relocate(_)));
+    let moves =
+        request.edits.iter().filter(|edit| matches!(edit, Edit::Move(_) | Edit::Relocate(_) | Edit::AddClause(_)));
     check_count(request.edits.len(), moves.count())?;
     wording::check_quotes(&request.edits)?;
     let run = request.run.as_deref().map(parse_run).transpose()?;
     let base = request.base.as_deref().map(|base| parse_version("base", base)).transpose()?;
     versions::spell_out(&handle, &mut request.edits, base.as_ref(), wait_ms(request.wait_ms)).await?;
-    let content = ("edit", &request.edits, &base, run, request.unit);
+    let (renumber, call) = (request.renumber, if request.renumber { "edit and renumber" } else { "edit" });
+    let content = (call, &request.edits, &base, run, request.unit);
     // Quotes mean the same at any base, so a retry may bring a newer one.
     let only_quotes = only_quotes(&request.edits);
     let keyed_base = base.as_ref().filter(|_| !only_quotes);
-    let key = handle.caller.key(request.key.as_deref(), &("edit", &request.edits, keyed_base, run, request.unit))?;
+    let key = handle.caller.key(request.key.as_deref(), &(call, &request.edits, keyed_base, run, request.unit))?;
     let (unit, wait) = (views::unit(request.unit), wait_ms(request.wait_ms));
     if base.is_none() && !only_quotes {
         return Err(Failure::bad(
@@ -63,7 +66,7 @@ pub async fn edit(handle: Handle, Body(mut request): Body<EditRequest>) -> Resul
     if let Some(first) = handle.earlier_try(key, wait).await? {
         drop(turn);
         let undone = wording::is_worded(&request.edits) && wording::is_undone(&handle, first).await?;
-        let wording = Wording { handle: &handle, edits: Arc::new(request.edits), run, unit, key, wait };
+        let wording = Wording { handle: &handle, edits: Arc::new(request.edits), run, renumber, unit, key, wait };
         let outcome = wording.repeat(first, base.as_ref()).await;
         let Reply(status, receipt) = reply(&handle, outcome, asked.as_ref(), wait).await?;
         return Ok(Reply(status, EditReply { undone, ..receipt }));
@@ -71,18 +74,20 @@ pub async fn edit(handle: Handle, Body(mut request): Body<EditRequest>) -> Resul
     let splices = request.edits.iter().map(|edit| match edit {
         Edit::Splice(each) => Some(splice(each)),
         Edit::Move(each) => Some(moved(each)),
-        Edit::Quote(_) | Edit::Rewrite(_) | Edit::Relocate(_) | Edit::Restore(_) => None,
+        Edit::Quote(_) | Edit::Rewrite(_) | Edit::Relocate(_) | Edit::Restore(_) | Edit::AddClause(_) => None,
     });
     let outcome = match splices.collect::<Option<Vec<_>>>() {
         Some(splices) => {
             let edit = retract_sync::EditRequest { run, base: base.as_ref(), steps: &splices, unit, key };
-            write(&handle, &edit, is_fixed, wait).await?
+            write(&handle, (&edit, &[]), is_fixed, wait).await?
         }
         None => {
             // The first copy changes the very passage that a retry quotes, so only a key can tell it from a stale one.
             let content_key = || Key::new("", &blake3::hash(&to_json(&content)).to_hex(), b"");
             let key = key.or_else(|| (run.is_some() && base.is_some()).then(content_key));
-            Wording { handle: &handle, edits: Arc::new(request.edits), run, unit, key, wait }.write(base).await?
+            Wording { handle: &handle, edits: Arc::new(request.edits), run, renumber, unit, key, wait }
+                .write(base)
+                .await?
         }
     };
     drop(turn);
@@ -103,14 +108,17 @@ async fn take_turn(
     Ok(Some(handle.line_up(handle.caller.author()).await))
 }
 
-/// A move by clause or quote counts as one.
+/// A new clause, and a move by clause or quote, count as quotes.
 pub fn only_quotes(edits: &[Edit]) -> bool {
-    edits.iter().all(|edit| matches!(edit, Edit::Quote(_) | Edit::Relocate(_)))
+    edits.iter().all(Edit::is_quoted)
 }
 
 pub fn check_count(edits: usize, moves: usize) -> Result<()> {
     if moves > limits::MOVES_PER_REQUEST {
-        return Err(Failure::new(Code::TooLarge, format!("a request may hold {} moves", limits::MOVES_PER_REQUEST)));
+        return Err(Failure::new(
+            Code::TooLarge,
+            format!("a request may hold {} moves and new clauses", limits::MOVES_PER_REQUEST),
+        ));
     }
     match edits {
         0 => Err(Failure::bad("the request has no edits")),
@@ -150,7 +158,7 @@ pub fn apply_undo(
 /// `is_fixed` if every peer would make the same change of the request.
 pub async fn write(
     handle: &Handle,
-    edit: &retract_sync::EditRequest<'_>,
+    (edit, modelled): (&retract_sync::EditRequest<'_>, &[retract_prose::Modelled]),
     is_fixed: bool,
     wait: u64,
 ) -> Result<Outcome> {
@@ -161,9 +169,12 @@ pub async fn write(
     }
     let attempt = || async {
         if let Some(key) = edit.key.filter(|_| !is_fixed) {
-            return Box::pin(write::agree(handle, edit, key, wait)).await.map(Outcome::agreed);
+            return Box::pin(write::agree(handle, (edit, modelled), key, wait)).await.map(Outcome::agreed);
         }
-        let draft = write::draft(handle, edit).await?;
+        let draft = match modelled {
+            [] => write::draft(handle, edit).await?,
+            _ => Box::pin(write::draft_on_copy(handle, edit, modelled)).await?,
+        };
         let commit = |node: &mut Node, now| {
             observe(node, now, doc, |node| write::commit(node, now, doc, &writer, edit, draft.as_deref()))
         };
@@ -191,16 +202,14 @@ fn observe(
     let before = node.read(now, doc, |document| document.operations())?;
     let change = make(node)?;
     Ok(Outcome {
-        change,
         repeated: node.read(now, doc, |document| document.operations())? == before,
-        resized: false,
-        restyled: false,
+        ..Outcome::repeat(change)
     })
 }
 
 /// `asked` is the base of a request that may have been placed in a later text instead.
 async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, wait: u64) -> Result<Reply<EditReply>> {
-    let Outcome { change, repeated, resized, restyled } = outcome;
+    let Outcome { change, repeated, resized, restyled, warnings } = outcome;
     handle.note_written();
     // Before the wait, while a checkout is still near.
     let changed = resized || {
@@ -229,6 +238,7 @@ async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, wait:
             restyled,
             kept: Vec::new(),
             reverted_by,
+            warnings,
         },
     )
 }

@@ -30,6 +30,7 @@ mod places;
 mod reading;
 mod relay;
 mod relocate;
+mod renumbering;
 mod resolve;
 mod reverts;
 mod rights;

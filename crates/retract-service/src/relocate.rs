@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use retract_api::{Code, Named, Relocate};
-use retract_prose::{Difference, Page, RelocateError, Side, Span};
+use retract_prose::{Clause, Difference, Page, RelocateError, Side, Span};
 use retract_text::Unit;
 
 use super::failure::{Failure, Result};
@@ -17,24 +17,7 @@ pub fn place(page: &Page, edit: &Relocate, unit: Unit) -> Result<Placed> {
         _ => return Err(Failure::bad("a move needs either `before` or `after`")),
     };
     let (text, outline) = (&page.text, page.outline());
-    let span = |Named { clause, find }: &Named, needs_end: bool| -> Result<Span> {
-        let clause = clause.as_deref().map(|name| find_clause_to_write(text, &outline, name, unit)).transpose()?;
-        let within = clause.map(|clause| &clause.span);
-        match find {
-            Some(find) => page.find_quote(find, within).map_err(|error| quote_failure(page, error, unit)),
-            None => {
-                let clause =
-                    clause.ok_or_else(|| Failure::bad("name what moves, and its place, by `clause` or `find`"))?;
-                let doubtful = if needs_end { page.doubtful_parts(&outline, clause) } else { Vec::new() };
-                if doubtful.is_empty() {
-                    return Ok(clause.span.clone());
-                }
-                let message =
-                    "these passages may not be part of that clause; name what moves, or its place, by a quote";
-                Err(with_passages(Failure::new(Code::Ambiguous, message), page, &doubtful, unit))
-            }
-        }
-    };
+    let span = |named, needs_end| span_of(page, &outline, named, needs_end, unit);
     let (passage, place) = (span(&edit.moved, true)?, span(target, side == Side::After)?);
     let moves = page.relocate(&outline, &passage, (side, &place)).map_err(|error| {
         let is_unclear = !matches!(error, RelocateError::IntoItself | RelocateError::BeforeHeading);
@@ -46,6 +29,30 @@ pub fn place(page: &Page, edit: &Relocate, unit: Unit) -> Result<Placed> {
     };
     let gaps = gaps_at(text, seams(&moves).into_iter().chain([passage.chars.start, passage.chars.end]));
     Ok((moves, [relied_on(&edit.moved, &passage), relied_on(target, &place), gaps].concat()))
+}
+
+/// A clause whose end is in doubt is refused if the caller `needs_end`.
+pub fn span_of(
+    page: &Page,
+    outline: &[Clause],
+    Named { clause, find }: &Named,
+    needs_end: bool,
+    unit: Unit,
+) -> Result<Span> {
+    let clause = clause.as_deref().map(|name| find_clause_to_write(&page.text, outline, name, unit)).transpose()?;
+    let within = clause.map(|clause| &clause.span);
+    match find {
+        Some(find) => page.find_quote(find, within).map_err(|error| quote_failure(page, error, unit)),
+        None => {
+            let clause = clause.ok_or_else(|| Failure::bad("name what moves, and its place, by `clause` or `find`"))?;
+            let doubtful = if needs_end { page.doubtful_parts(outline, clause) } else { Vec::new() };
+            if doubtful.is_empty() {
+                return Ok(clause.span.clone());
+            }
+            let message = "these passages may not be part of that clause; name what moves, or its place, by a quote";
+            Err(with_passages(Failure::new(Code::Ambiguous, message), page, &doubtful, unit))
+        }
+    }
 }
 
 /// Where the moves among these steps part the text, as it was before the first step.
@@ -61,7 +68,7 @@ fn seams(steps: &[Difference]) -> Vec<usize> {
 }
 
 /// All the blank space around each offset.
-fn gaps_at(text: &str, offsets: impl Iterator<Item = usize>) -> Vec<(Naming, Range<usize>)> {
+pub fn gaps_at(text: &str, offsets: impl Iterator<Item = usize>) -> Vec<(Naming, Range<usize>)> {
     let gap = |at: usize| {
         let (above, below) = text.split_at(text.char_indices().nth(at).map_or(text.len(), |(byte, _)| byte));
         let is_blank = |c: &char| c.is_whitespace();

@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 
-use retract_api::{Code, Edit, Extent, Move, Quote, Rewrite};
-use retract_prose::{Difference, Excerpt, Page, QuoteError, RewriteError, Span, Splice};
+use retract_api::{AddClause, Code, Edit, Extent, FileWarning, Move, Quote, Rewrite};
+use retract_prose::{Difference, Excerpt, Modelled, Page, QuoteError, RewriteError, Span, Splice};
 use retract_text::{Step, Unit};
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
+use super::renumbering::{Renumbering, add_clause};
 use super::spelling;
 use super::views::Text;
 
@@ -22,6 +23,8 @@ pub struct Resolved {
     pub relied_on: Vec<Reliance>,
     /// Offsets into the text as its writer spelt it out do not fit the text that these steps leave.
     pub is_restyled: bool,
+    pub modelled: Vec<Modelled>,
+    pub warnings: Vec<FileWarning>,
 }
 
 /// What a writer named, and so what must still hold of it.
@@ -57,6 +60,14 @@ impl Resolved {
             Difference::Move { at, len, to } => Step::Move { at, len, to },
         });
         steps.collect()
+    }
+
+    fn add(&mut self, edit: usize, (differences, named): Placed, is_typed: bool) {
+        named.into_iter().for_each(|(naming, stretch)| self.rely_on(edit, &naming, stretch));
+        for step in &differences {
+            self.modelled = self.modelled.iter().filter_map(|it| it.after(step)).collect();
+        }
+        self.differences.extend(differences.into_iter().map(|difference| (difference, is_typed)));
     }
 
     /// Notes a stretch of the text as the steps so far have left it.
@@ -97,7 +108,7 @@ pub fn before(Range { start, end }: Range<usize>, difference: &Difference) -> Ve
 
 /// The refusal that these edits would get in this text, for a client that would otherwise open a run for nothing.
 pub fn check_edits(text: impl Into<Page>, edits: &[Edit]) -> Result<()> {
-    Resolver::new(text, Unit::Scalar).go_on(edits, usize::MAX).map(drop)
+    Resolver::new(text, Unit::Scalar).renumbering(false, edits).go_on(edits, usize::MAX).map(drop)
 }
 
 /// Resolves a request's edits a few at a time, so that others get their turn, and nothing is done for a caller who has gone.
@@ -105,13 +116,31 @@ pub struct Resolver {
     /// As the edits so far have left it.
     page: Page,
     unit: Unit,
+    renumbering: Option<Renumbering>,
     pub done: usize,
     pub resolved: Resolved,
 }
 
 impl Resolver {
     pub fn new(page: impl Into<Page>, unit: Unit) -> Self {
-        Self { page: page.into(), unit, done: 0, resolved: Resolved::default() }
+        Self { page: page.into(), unit, renumbering: None, done: 0, resolved: Resolved::default() }
+    }
+
+    /// If `is_asked`, or if an edit adds a clause, it renumbers after each new clause and after the last edit.
+    pub fn renumbering(self, is_asked: bool, edits: &[Edit]) -> Self {
+        let is_needed = is_asked || edits.iter().any(|edit| matches!(edit, Edit::AddClause(_)));
+        Self { renumbering: is_needed.then(|| Renumbering::new(self.page.clone())), ..self }
+    }
+
+    fn renumber(&mut self, is_last: bool) -> Result<()> {
+        let Some(renumbering) = &mut self.renumbering else { return Ok(()) };
+        let placed = renumbering.apply(&mut self.page, self.unit)?;
+        self.resolved.is_restyled |= !placed.0.is_empty();
+        self.resolved.add(self.done - 1, placed, false);
+        self.resolved
+            .warnings
+            .extend(self.renumbering.take_if(|_| is_last).into_iter().flat_map(|it| it.warnings(self.unit)));
+        Ok(())
     }
 
     /// Resolves the next edit, and more until it has searched `bytes` of text.
@@ -119,11 +148,16 @@ impl Resolver {
         while let Some(edit) = edits.get(self.done).filter(|_| bytes > 0) {
             let (page, text, unit, index) = (&self.page, &self.page.text, self.unit, self.done);
             bytes = bytes.saturating_sub(text.len() + own_bytes(edit));
+            let mut modelled = Vec::new();
             let placed = match edit {
                 Edit::Splice(_) | Edit::Move(_) if self.resolved.is_restyled => Err(offsets_would_miss()),
                 Edit::Splice(splice) => scalar_splice(text, splice, unit, index).map(|splice| (vec![splice], vec![])),
                 Edit::Move(edit) => scalar_move(text, edit.moved, unit, index).map(|moved| (vec![moved], vec![])),
                 Edit::Relocate(edit) => super::relocate::place(page, edit, unit),
+                Edit::AddClause(edit) => add_clause(page, &edit.add_clause, unit).map(|(placed, own)| {
+                    modelled = own;
+                    placed
+                }),
                 Edit::Quote(quote) => replace_quote(page, quote, unit),
                 Edit::Rewrite(rewrite) => replace_whole(page, rewrite, unit),
                 // By now it holds the text, whose spaces and quotation marks return too.
@@ -137,16 +171,20 @@ impl Resolver {
             self.resolved.is_restyled = match (edit, named_part) {
                 (Edit::Rewrite(rewrite), None) => !spelling::is_whole(after, &rewrite.text),
                 (Edit::Restore(_), _) => false,
+                (Edit::AddClause(_), _) => true,
                 _ if self.resolved.is_restyled => true,
                 (Edit::Rewrite(rewrite), Some(clause)) => !spelling::ends_clause(text, after, clause, &rewrite.text),
                 (Edit::Quote(quote), Some(found)) => !spelling::replaces(text, after, found, &quote.replace),
                 _ => false,
             };
-            named.into_iter().for_each(|(naming, stretch)| self.resolved.rely_on(index, &naming, stretch));
-            self.done += 1;
-            self.page = next;
-            let is_typed = matches!(edit, Edit::Splice(_));
-            self.resolved.differences.extend(differences.into_iter().map(|difference| (difference, is_typed)));
+            self.renumbering.iter_mut().for_each(|renumbering| renumbering.note(&differences));
+            self.resolved.add(index, (differences, named), matches!(edit, Edit::Splice(_)));
+            self.resolved.modelled.extend(modelled);
+            (self.done, self.page) = (index + 1, next);
+            if self.done == edits.len() || matches!(edit, Edit::AddClause(_)) {
+                self.renumber(self.done == edits.len())
+                    .map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
+            }
         }
         Ok(self)
     }
@@ -163,6 +201,7 @@ pub fn named_by(edit: &Edit) -> Vec<(Option<&str>, Option<&str>)> {
     match edit {
         Edit::Quote(quote) => vec![(quote.clause.as_deref(), Some(&quote.find))],
         Edit::Rewrite(rewrite) => vec![(rewrite.clause.as_deref(), None)],
+        Edit::AddClause(AddClause { add_clause: new }) => vec![(new.before.as_deref().or(new.after.as_deref()), None)],
         Edit::Relocate(edit) => {
             let all = [&edit.moved].into_iter().chain(&edit.before).chain(&edit.after);
             all.map(|named| (named.clause.as_deref(), named.find.as_deref())).collect()
@@ -183,6 +222,7 @@ pub fn new_bytes(edit: &Edit) -> usize {
         Edit::Quote(quote) => quote.replace.len(),
         Edit::Rewrite(rewrite) => rewrite.text.len(),
         Edit::Restore(old) => old.restore.len(),
+        Edit::AddClause(edit) => edit.add_clause.text.len(),
         Edit::Move(_) | Edit::Relocate(_) => 0,
     }
 }

@@ -63,7 +63,7 @@ fn word_files(table: &mut Table) {
         .about("Write a Word file, clean or as a redline").query::<Tries>().body::<ExportRequest>().saves::<Exported>(200);
     table.call("POST /v1/docs/{doc}/imports", "importReply", super::word::imports::import)
         .about("Take in a Word file that has come back, or preview that").query::<Tries>().body::<ImportRequest>()
-        .saves::<Imported>(201);
+        .reply::<Imported>().saves::<Imported>(201);
 }
 
 #[rustfmt::skip]

@@ -22,6 +22,7 @@ pub struct Wording<'a> {
     pub handle: &'a Handle,
     pub edits: Arc<Vec<Edit>>,
     pub run: Option<RunId>,
+    pub renumber: bool,
     pub unit: Unit,
     pub key: Option<Key>,
     pub wait: u64,
@@ -49,7 +50,8 @@ impl Wording<'_> {
         let (run, key, steps) = (self.run, self.key, resolved.steps());
         let edit = retract_sync::EditRequest { run, base: Some(&version), steps: &steps, unit: Unit::Scalar, key };
         let is_fixed = run.is_some() && base.as_ref() == Some(&version);
-        Ok(Outcome { restyled: resolved.is_restyled, ..write(self.handle, &edit, is_fixed, self.wait).await? })
+        let outcome = write(self.handle, (&edit, &resolved.modelled), is_fixed, self.wait).await?;
+        Ok(Outcome { restyled: resolved.is_restyled, warnings: resolved.warnings, ..outcome })
     }
 
     async fn earlier_copy(&self, base: Option<&Version>) -> Result<Option<Outcome>> {
@@ -62,8 +64,9 @@ impl Wording<'_> {
     pub async fn repeat(&self, first: ChangeId, base: Option<&Version>) -> Outcome {
         let Some(base) = base.filter(|_| is_worded(&self.edits)) else { return Outcome::repeat(first) };
         let placed = async { self.place(self.page_at(base).await?, base.clone()).await }.await;
-        let is_unknown = |failure: Failure| !may_be_new(&failure);
-        Outcome { restyled: placed.map_or_else(is_unknown, |(_, it)| it.is_restyled), ..Outcome::repeat(first) }
+        let is_unknown = |failure: Failure| (!may_be_new(&failure), Vec::new());
+        let (restyled, warnings) = placed.map_or_else(is_unknown, |(_, it)| (it.is_restyled, it.warnings));
+        Outcome { restyled, warnings, ..Outcome::repeat(first) }
     }
 
     /// The words may be missing because the first copy has arrived meanwhile, or because they were taken back.
@@ -111,7 +114,7 @@ impl Wording<'_> {
             return Err(too_many_quotes());
         }
         let work = searched + self.edits.iter().map(own_bytes).sum::<usize>();
-        let mut resolver = Resolver::new(text, self.unit);
+        let mut resolver = Resolver::new(text, self.unit).renumbering(self.renumber, &self.edits);
         while resolver.done < self.edits.len() {
             let edits = self.edits.clone();
             let turn = self.handle.compute(work, move || resolver.go_on(&edits, TURN_BYTES)).await?;

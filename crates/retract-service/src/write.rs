@@ -4,6 +4,7 @@
 //! client that hangs up, unless its plan is [being agreed](super::agreeing). The receipt is read from the change afterwards, which makes a retry's the same as the first.
 
 use retract_api::{Code, limits};
+use retract_prose::Modelled;
 use retract_sync::{DocId, EditRequest, Need, Node, Time, Writer};
 use retract_text::{
     Change, ChangeId, Document, Edit, Error, Key, OwnUndo, RunId, Signature, Step, Unit, Version, Written,
@@ -108,12 +109,16 @@ pub async fn draft(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box
     };
     let is_keystroke = steps == 1 && moves == 0;
     if !is_keystroke && (replaced > LONG_REPLACEMENT || handle.read(is_heavy).await?) {
-        return Box::pin(draft_on_copy(handle, edit)).await;
+        return Box::pin(draft_on_copy(handle, edit, &[])).await;
     }
     Ok(None)
 }
 
-async fn draft_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box<Draft>>> {
+pub async fn draft_on_copy(
+    handle: &Handle,
+    edit: &EditRequest<'_>,
+    modelled: &[Modelled],
+) -> Result<Option<Box<Draft>>> {
     handle.caller.require_writer()?;
     handle.await_named((edit.run, edit.base), wait_ms(None)).await?;
     let (doc, writer) = (handle.doc, handle.caller.writer());
@@ -123,7 +128,7 @@ async fn draft_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option
         Ok(is_new.then(|| run.ok_or_else(|| node.sign_automatic(now, &writer))))
     };
     let Some(run) = handle.with(choose_run).await? else { return Ok(None) };
-    let (is_automatic, edit) = (edit.run.is_none(), for_copy(edit));
+    let (is_automatic, edit) = (edit.run.is_none(), for_copy(edit, modelled));
     let make = move |copy: &mut Document| {
         let (run, opening) = match run {
             Ok(run) => (run, None),
@@ -140,27 +145,35 @@ async fn draft_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option
 }
 
 /// Makes an edit on a copy of the document. The inner error is the document's, and the outer one a limit.
-fn for_copy(edit: &EditRequest) -> impl FnOnce(&mut Document, RunId) -> Result<Result<Written, Error>> + Send + use<> {
+fn for_copy(
+    edit: &EditRequest,
+    modelled: &[Modelled],
+) -> impl FnOnce(&mut Document, RunId) -> Result<Result<Written, Error>> + Send + use<> {
     let text = |step: &Step| step.splice().map_or("", |splice| splice.insert).to_owned();
     let owned: Vec<_> = edit.steps.iter().map(|step| (step.inserting(""), text(step))).collect();
-    let (base, unit, key) = (edit.base.cloned(), edit.unit, edit.key);
+    let (base, unit, key, modelled) = (edit.base.cloned(), edit.unit, edit.key, modelled.to_vec());
     move |copy, run| {
         let steps: Vec<_> = owned.iter().map(|(step, insert)| step.inserting(insert)).collect();
         let (edit, markers) = (Edit { run, base: base.as_ref(), steps: &steps, unit, key }, copy.markers());
         try_moves(copy, &edit)?;
-        let written = copy.edit(&edit);
+        let written = copy.edit_modelled(&edit, &modelled);
         check_markers(markers, copy).map(|()| written)
     }
 }
 
 /// For a keyed edit that another peer would make differently. Gives its change, and whether that is new.
-pub async fn agree(handle: &Handle, edit: &EditRequest<'_>, key: Key, wait: u64) -> Result<(ChangeId, bool)> {
+pub async fn agree(
+    handle: &Handle,
+    (edit, modelled): (&EditRequest<'_>, &[Modelled]),
+    key: Key,
+    wait: u64,
+) -> Result<(ChangeId, bool)> {
     let writer = handle.caller.writer();
     let old_run = handle.await_old_run(edit.run, wait).await?;
     match (handle.with(|node, now| check(node, now, handle.doc, &writer, edit)).await?, old_run) {
         (Some(first), _) => Ok((first, false)),
         (None, Some(run)) => Err(Error::RunClosed(run).into()),
-        (None, None) => handle.agree_in_run((edit.run, key), wait, for_copy(edit)).await,
+        (None, None) => handle.agree_in_run((edit.run, key), wait, for_copy(edit, modelled)).await,
     }
 }
 

@@ -46,13 +46,7 @@ impl Document {
 
     /// Where an anchor is now, also if its character is hidden. `None` if this replica lacks that character.
     pub fn offset_of(&self, anchor: &Anchor) -> Option<Size> {
-        let (view, history) = (self.view(), &self.history);
-        let Some((run, n, tag)) = anchor.slot else {
-            return Some(if anchor.side == Side::Before { self.size() } else { Size::default() });
-        };
-        let mut claims = history.claimants::<false>(history.find_run(run).ok()?, n).map(|chain| Slot { chain, n });
-        let slot = claims.find(|&slot| history.tag(history.writer(slot)) == tag)?;
-        Some(view.offset_of(if anchor.side == Side::Before { view.point_before(slot) } else { view.point_after(slot) }))
+        self.view().offset_of_anchor(anchor)
     }
 
     pub fn anchor_range(&self, range: Range<usize>) -> AnchorRange {
@@ -86,6 +80,16 @@ impl Document {
 }
 
 impl View<'_> {
+    pub(crate) fn offset_of_anchor(self, anchor: &Anchor) -> Option<Size> {
+        let history = self.history;
+        let Some((run, n, tag)) = anchor.slot else {
+            return Some(if anchor.side == Side::Before { self.size() } else { Size::default() });
+        };
+        let mut claims = history.claimants::<false>(history.find_run(run).ok()?, n).map(|chain| Slot { chain, n });
+        let slot = claims.find(|&slot| history.tag(history.writer(slot)) == tag)?;
+        Some(self.offset_of(if anchor.side == Side::Before { self.point_before(slot) } else { self.point_after(slot) }))
+    }
+
     pub(crate) fn anchor_at(&self, offset: u32, side: Side) -> Anchor {
         let beside = if side == Side::Before { Some(offset) } else { offset.checked_sub(1) };
         match beside.filter(|&offset| offset < self.size().chars) {
@@ -102,6 +106,12 @@ impl View<'_> {
 impl History {
     pub fn anchor(&self, slot: Slot, side: Side) -> Anchor {
         Anchor { slot: Some((self.chain(slot.chain).name, slot.n, self.tag(self.writer(slot)))), side }
+    }
+
+    pub fn slot_of(&self, anchor: &Anchor) -> Option<Slot> {
+        let (run, n, tag) = anchor.slot?;
+        let mut claims = self.claimants::<false>(self.find_run(run).ok()?, n).map(|chain| Slot { chain, n });
+        claims.find(|&slot| self.tag(self.writer(slot)) == tag)
     }
 
     fn claimants<const OF_OPS: bool>(&self, run: RunIx, n: u32) -> impl Iterator<Item = ChainIx> {

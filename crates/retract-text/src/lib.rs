@@ -45,6 +45,7 @@ mod history;
 mod ids;
 mod keyed;
 mod local;
+mod models;
 mod outside;
 mod own_edits;
 mod own_undo;

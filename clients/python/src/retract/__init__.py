@@ -4,9 +4,10 @@ from . import replies
 from .client import Client
 from .document import Document
 from .errors import ClusterBehind, Incomplete, Overloaded, Refused, RetractError, Unreachable, Unsaved
-from .run import Move, Named, Quote, Relocate, Rewrite, Run, Splice
+from .run import AddClause, Move, Named, Quote, Relocate, Rewrite, Run, Splice
 
 __all__ = [
+    "AddClause",
     "Client",
     "ClusterBehind",
     "Document",

@@ -3,7 +3,7 @@
 from typing import Any
 
 from .decoding import decode
-from .replies import Excerpt, Signed
+from .replies import Excerpt, NamedVersion, Signed
 
 
 class RetractError(Exception):
@@ -19,6 +19,8 @@ class Refused(RetractError):
         self.code: str = error.get("code", "internal")
         self.edit: int | None = error.get("edit")
         """Which of the request's edits failed."""
+        self.candidates = decode(list[NamedVersion], error.get("candidates"))
+        """For `unknown_base`, the versions that the file may have been made from."""
         self.passages = decode(list[Excerpt], error.get("passages"))
         """The candidates for an ambiguous quote, or the nearest passages to a missing one."""
         self.selected: list[str] = error.get("selected", [])

@@ -429,6 +429,7 @@ class EditReply:
     restyled: bool
     reverted_by: list[Signed]
     undone: bool
+    warnings: list[FileWarning]
 
 
 @dataclass(frozen=True)

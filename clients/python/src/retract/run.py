@@ -57,7 +57,7 @@ class Named:
 
 @dataclass(frozen=True)
 class Relocate:
-    """A move without offsets, to either `before` or `after` some text. No clause is renumbered."""
+    """A move without offsets, to either `before` or `after` some text."""
 
     move: Named
     before: Named | None = None
@@ -71,7 +71,22 @@ class Restore:
     restore: str
 
 
-Edit = Quote | Rewrite | Splice | Move | Relocate | Restore
+@dataclass(frozen=True)
+class AddClause:
+    """A sibling of the clause that it goes either `before` or `after`. The text has no number."""
+
+    text: str
+    before: str | None = None
+    after: str | None = None
+
+
+Edit = Quote | Rewrite | Splice | Move | Relocate | Restore | AddClause
+
+
+def _form(edit: Edit) -> Json:
+    if isinstance(edit, Move | AddClause):
+        return {"move" if isinstance(edit, Move) else "add_clause": asdict(edit)}
+    return asdict(edit)
 
 
 class Run:
@@ -123,6 +138,7 @@ class Run:
         *,
         before: str | Named | None = None,
         after: str | Named | None = None,
+        renumber: bool = False,
         key: str | None = None,
     ) -> EditReply:
         """Moves a clause or a quote. A string is a clause's number or title."""
@@ -131,15 +147,23 @@ class Run:
             return Named(clause=it) if isinstance(it, str) else it
 
         before, after = (None if it is None else named(it) for it in (before, after))
-        return self.edit([Relocate(named(what), before, after)], key=key)
+        return self.edit([Relocate(named(what), before, after)], renumber=renumber, key=key)
 
-    def edit(self, edits: Sequence[Edit], *, base: str | None = None, key: str | None = None) -> EditReply:
+    def add_clause(
+        self, text: str, *, before: str | None = None, after: str | None = None, key: str | None = None
+    ) -> EditReply:
+        """Adds a clause beside another. Later ones are renumbered, and citations follow or are listed in `warnings`."""
+        return self.edit([AddClause(text, before, after)], key=key)
+
+    def edit(
+        self, edits: Sequence[Edit], *, base: str | None = None, renumber: bool = False, key: str | None = None
+    ) -> EditReply:
         """Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`.
 
         After an `adjusted` reply or a `conflict` over a clause's name they need a `base` that was read, since the run's
         own has then taken in others' changes. After a `restyled` reply, offsets do.
         """
-        only_quotes = all(isinstance(edit, Quote | Relocate) for edit in edits)
+        only_quotes = all(isinstance(edit, Quote | Relocate | AddClause) for edit in edits)
         start = self._keyed.get(key or "", self.version)
         if base is None and not only_quotes and start == self.version:
             if any(self._read(left).text != self._read(taken).text for left, taken in self._jumps):
@@ -158,8 +182,9 @@ class Run:
         jumps = self._jumps if base is None or by_clause else []
         if by_clause and base and base != start:
             jumps = [*jumps, (start, base)]
+        request: Json = {"edits": [_form(edit) for edit in edits], "renumber": renumber or None}
         try:
-            return self._send(edits, base or start, key, start, unread, jumps, restyled)
+            return self._send(request, base or start, key, start, unread, jumps, restyled)
         except Refused as error:
             if error.uncertain or not (error.version and only_quotes):
                 raise
@@ -171,7 +196,7 @@ class Run:
                 raise
             # A repeat with the caller's key would be given another version, and make another change of it.
             return self._send(
-                edits,
+                request,
                 None if key else error.version,
                 key,
                 start,
@@ -183,7 +208,7 @@ class Run:
 
     def _send(
         self,
-        edits: Sequence[Edit],
+        request: Json,
         base: str | None,
         key: str | None,
         start: str,
@@ -199,12 +224,11 @@ class Run:
                 self._adjusted = self.version if unread or reply.get("adjusted") else None
                 self._restyled = self.version if restyled or reply.get("restyled") else None
 
-        forms = [{"move": asdict(edit)} if isinstance(edit, Move) else asdict(edit) for edit in edits]
         is_new = key not in self._keyed
         if key:
             self._keyed[key] = start
         try:
-            reply = self._write("edits", edits=forms, run=self.id, base=base, key=key)
+            reply = self._write("edits", run=self.id, base=base, key=key, **request)
         except Unsaved as error:
             advance(error.reply)
             raise

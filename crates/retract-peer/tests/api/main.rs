@@ -2,6 +2,7 @@
 
 mod access;
 mod bad_input;
+mod clauses;
 mod defaults;
 mod documents;
 mod edits;

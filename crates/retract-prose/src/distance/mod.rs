@@ -30,7 +30,7 @@
 mod copies;
 mod markup;
 mod numbering;
-mod references;
+pub(crate) mod references;
 mod terms;
 
 use std::cell::OnceCell;

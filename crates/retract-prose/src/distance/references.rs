@@ -13,7 +13,7 @@ use crate::sentences::trim_start;
 use crate::words::{is_blank, is_letter};
 
 /// What joins the numbers of one citation.
-const LINKS: [&str; 7] = [",", "-", "–", "and", "or", "to", "through"];
+pub const LINKS: [&str; 7] = [",", "-", "–", "and", "or", "to", "through"];
 
 /// One number of a citation, such as `Section 3.1(b)`, or the `4` of `Sections 3 and 4`.
 struct Citation {
@@ -113,7 +113,7 @@ fn citations(text: &[char]) -> Vec<Citation> {
 }
 
 /// The clause and the items that a text starts with, and their length.
-fn cited(text: &[char]) -> Option<(String, Vec<String>, usize)> {
+pub fn cited(text: &[char]) -> Option<(String, Vec<String>, usize)> {
     let letters = |from: usize| text.len() - trim_start(&text[from..], is_letter).len();
     let mut end = Some(letters(0)).filter(|&end| is_numeral(&text[..end]) && !text[0].is_lowercase()).unwrap_or(0);
     while end > 0 && matches!(text[end..], ['.', '0'..='9', ..]) {

@@ -46,3 +46,8 @@ pub(crate) fn level_word(letters: &[char]) -> Option<&'static str> {
 pub(crate) fn names_attachment(word: &str) -> bool {
     RANKS.get(word) == Some(&0)
 }
+
+/// Whether a [`level_word`] names a part that gathers clauses.
+pub(crate) fn names_division(word: &str) -> bool {
+    RANKS.get(word).is_some_and(|&rank| rank < FIRST_CLAUSE_RANK)
+}

@@ -33,6 +33,31 @@ pub(super) struct Style<'a> {
     pub counting: Counting,
 }
 
+/// What lists of one style have in common wherever they stand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Kind {
+    pub form: &'static str,
+    /// How many numbers its stem has.
+    pub levels: usize,
+    counting: Counting,
+}
+
+impl Style<'_> {
+    pub fn kind(self) -> Kind {
+        Kind { form: self.form, levels: self.stem.split_terminator(['.', '-']).count(), counting: self.counting }
+    }
+}
+
+impl Kind {
+    pub fn numeral(self, place: u32) -> Option<String> {
+        self.counting.numeral(place)
+    }
+
+    pub fn is_roman(self) -> bool {
+        self.counting == Counting::CapitalRoman
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Marker<'a> {
     pub(super) rank: usize,
@@ -62,6 +87,11 @@ impl<'a> Marker<'a> {
             .or_else(|| bare(line, loose))
             .or_else(|| fused(line))
             .or_else(|| ordinal(line))
+    }
+
+    /// The kinds of list that it may belong to and its place in each, lowest first.
+    pub fn counts(&self) -> impl Iterator<Item = (Kind, u32)> {
+        self.readings.iter().map(|(style, place)| (style.kind(), *place))
     }
 
     pub fn is_division(&self) -> bool {

@@ -16,9 +16,9 @@ mod shown;
 
 pub(crate) use asides::defined_label;
 pub(crate) use inline::with_first_items;
-pub(crate) use levels::{level_word, names_attachment};
+pub(crate) use levels::{level_word, names_attachment, names_division};
 pub(crate) use line::{LONGEST_PLAIN_CAPTION, Line, is_caption, is_citing, lines};
-pub(crate) use marker::Marker;
+pub(crate) use marker::{Kind, Marker};
 use nesting::{Candidate, LONGEST_GAP, Open, Taken};
 pub(crate) use numerals::is_digit;
 use sequence::Reading;
@@ -47,6 +47,8 @@ pub struct Clause {
     /// From the start of its first line to the end of its last sub-clause, without the blank space after that.
     pub span: Span,
     pub(crate) next: Next,
+    /// The kind of its list, and its place there.
+    pub(crate) count: Option<(Kind, u32)>,
     /// It is a Word document's, so its number may not be in the text.
     pub(crate) is_word: bool,
 }
@@ -179,6 +181,7 @@ impl<'a, 'b> Builder<'a, 'b> {
             gathers,
             span,
             next: Next::None,
+            count: reading.map(|reading| (reading.style.kind(), reading.place)),
             is_word: false,
         });
         (self.end, self.prose_end) = (line.bytes.end, line.bytes.end);

@@ -4,6 +4,8 @@ use crate::title_key;
 
 /// The zero of each script's digits: wide, Arabic, Persian, Devanagari, Bengali, Thai and Burmese.
 const ZEROS: [char; 7] = ['０', '٠', '۰', '०', '০', '๐', '၀'];
+const ROMAN_TENS: [&str; 10] = ["", "x", "xx", "xxx", "xl", "l", "lx", "lxx", "lxxx", "xc"];
+const ROMAN_UNITS: [&str; 10] = ["", "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix"];
 const IDEOGRAPHS: &str = "〇一二三四五六七八九";
 /// The orders in which lists use other letters than Latin ones.
 const ALPHABETS: [&str; 9] = [
@@ -65,6 +67,25 @@ pub(super) enum Counting {
 }
 
 impl Counting {
+    pub fn numeral(self, place: u32) -> Option<String> {
+        let index = (place as usize).checked_sub(1);
+        match self {
+            Self::Digits => Some(place.to_string()),
+            Self::Letters => index
+                .filter(|index| *index < 3 * 26)
+                .map(|it| char::from(b'a' + (it % 26) as u8).to_string().repeat(it / 26 + 1)),
+            Self::Roman => Some([ROMAN_TENS.get(place as usize / 10)?, ROMAN_UNITS[place as usize % 10]].concat()),
+            Self::Capitals => Some(Self::Letters.numeral(place)?.to_uppercase()),
+            Self::CapitalRoman => Some(Self::Roman.numeral(place)?.to_uppercase()),
+            Self::Alphabet(alphabet) => ALPHABETS[usize::from(alphabet)].chars().nth(index?).map(String::from),
+            Self::Ideographs => {
+                let figure = |value: u32, least: u32| IDEOGRAPHS.chars().nth(value as usize).filter(|_| value >= least);
+                let signs = [figure(place / 10, 2), (place >= 10).then_some('十'), figure(place % 10, 1)];
+                (place < 100).then(|| signs.into_iter().flatten().collect())
+            }
+        }
+    }
+
     pub fn is_numeric(self) -> bool {
         matches!(self, Self::Digits | Self::Ideographs)
     }
@@ -103,12 +124,10 @@ fn number(label: &str) -> Option<u32> {
 }
 
 fn roman(label: &str) -> Option<u32> {
-    let tens = ["", "x", "xx", "xxx", "xl", "l", "lx", "lxx", "lxxx", "xc"];
-    let units = ["", "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix"];
     let with = |(ten, start): (usize, &&str)| {
-        Some(10 * ten + units.iter().position(|unit| Some(*unit) == label.strip_prefix(start))?)
+        Some(10 * ten + ROMAN_UNITS.iter().position(|unit| Some(*unit) == label.strip_prefix(start))?)
     };
-    tens.iter().enumerate().find_map(with).map(|place| place as u32)
+    ROMAN_TENS.iter().enumerate().find_map(with).map(|place| place as u32)
 }
 
 /// `ten`, `TWENTY-ONE`, `Décima Primera` or `DECIMOTERCERO`.

@@ -4,12 +4,14 @@
 //! There is one reader. A Word document is [spelt out](spelling) as the Markdown that says the same, and what is found there
 //! is led back to its own offsets.
 
+mod adding;
 mod objects;
 mod restating;
 mod spelling;
 
 use std::ops::Range;
 
+pub use adding::{AddError, Modelled};
 use spelling::{Spelling, With, disguised, undisguised};
 
 use crate::span::Ruler;
@@ -78,18 +80,9 @@ impl Page {
     pub fn after(&self, steps: &[Difference]) -> Self {
         let mut notes = self.notes.clone();
         if let Some(notes) = &mut notes {
-            let follow = |at: usize, step: &Difference| match *step {
-                Difference::Splice(ref it) | Difference::Restyle(ref it) if at >= it.at => {
-                    Some(at.checked_sub(it.delete).filter(|&rest| rest >= it.at)? + it.insert.chars().count())
-                }
-                Difference::Move { at: from, len, to } if (from..from + len).contains(&at) => {
-                    Some(at - from + if to > from { to - len } else { to })
-                }
-                Difference::Move { at: from, len, to } if (to..from).contains(&at) => Some(at + len),
-                Difference::Move { at: from, len, to } if (from..to).contains(&at) => Some(at - len),
-                _ => Some(at),
-            };
-            notes.retain_mut(|(at, _)| steps.iter().try_fold(*at, follow).map(|now| *at = now).is_some());
+            notes.retain_mut(|(at, _)| {
+                steps.iter().try_fold(*at, |at, step| step.follow(at)).map(|now| *at = now).is_some()
+            });
             notes.sort_by_key(|(at, _)| *at);
         }
         Self { text: crate::apply(&self.text, steps), notes }

@@ -37,6 +37,14 @@ impl Page {
         numbers
     }
 
+    /// What each object in a stretch shows.
+    fn shown_in(&self, span: &Span) -> Vec<&str> {
+        let shown = |(_, at): (char, usize)| {
+            if let [(_, Note::Object(shown))] = self.notes_in(at..at + 1) { &shown[..] } else { "" }
+        };
+        self.text[span.bytes.clone()].chars().zip(span.chars.start..).filter(|(c, _)| *c == OBJECT).map(shown).collect()
+    }
+
     /// Whether a whole text was made from the numbered view.
     pub(super) fn is_numbered(&self, new: &str) -> bool {
         let mut numbers = self.numbers(&crate::span::Ruler::new(&self.text).span(0..self.text.len()));
@@ -49,8 +57,10 @@ impl Page {
         let (mut numbers, old) = (self.numbers(span), &self.text[span.bytes.clone()]);
         let is_automatic =
             !numbers.is_empty() || self.mark_at(span.chars.end).is_some_and(|mark| mark.number.is_some());
-        let (kept, typed) =
-            (FxHashSet::from_iter(old.lines()), FxHashSet::from_iter(old.lines().filter_map(number_of)));
+        let shown = old.split(OBJECT).zip(self.shown_in(span).into_iter().chain([""]));
+        let seen = String::from_iter(shown.flat_map(|(words, shown)| [words, shown]));
+        let kept = FxHashSet::from_iter(old.lines().chain(seen.lines()));
+        let typed = FxHashSet::from_iter(kept.iter().copied().filter_map(number_of));
         let starts_line = span.bytes.start == 0 || self.text[..span.bytes.start].ends_with('\n');
         let line = |(index, line): (usize, &str)| match line.strip_suffix('\r').unwrap_or(line) {
             line if index == 0 && !starts_line || kept.contains(line) => Ok(line.to_owned()),
@@ -70,10 +80,7 @@ impl Page {
 
     pub(super) fn restate_in(&self, span: &Span, new: &str, seen_objects: bool, styles: Styles) -> Vec<Difference> {
         let old = &self.text[span.bytes.clone()];
-        let shown = |(_, at): (char, usize)| {
-            if let [(_, Note::Object(shown))] = self.notes_in(at..at + 1) { &shown[..] } else { "" }
-        };
-        let shown = Vec::from_iter(old.chars().zip(span.chars.start..).filter(|(c, _)| *c == OBJECT).map(shown));
+        let shown = self.shown_in(span);
         let ([old, new], count) = (with_names(old, &shown, new), shown.len());
         let text = [&self.text[..span.bytes.start], &old, &self.text[span.bytes.end..]].concat();
         let own = Span { bytes: span.bytes.start..span.bytes.start + old.len(), chars: span.chars.clone() };

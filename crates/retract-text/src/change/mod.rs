@@ -5,7 +5,7 @@ mod label;
 mod opening;
 mod operation;
 
-pub(crate) use attachment::attachment_in;
+pub(crate) use attachment::{attachment_in, models_in};
 pub use label::Label;
 pub(crate) use opening::{Opening, RULES, Role, WORD_RULES};
 pub(crate) use operation::{Ref, RefSpan, WireEffect, WireOp, WireTarget};
@@ -184,8 +184,8 @@ impl Header {
 #[derive(Default)]
 pub(crate) struct Fields {
     pub key: Option<Key>,
-    /// The length of a file and of its map, each with how many bytes follow it.
-    pub attachment: [Option<[u32; 2]>; 2],
+    /// The length of a file, of its map and of the models, each with how many bytes follow it.
+    pub attachment: [Option<[u32; 2]>; 3],
     /// Some are unknown here, and whether the change cannot be applied without one of those.
     pub unknown: bool,
     pub needs_upgrade: bool,
@@ -194,7 +194,7 @@ pub(crate) struct Fields {
 impl Fields {
     /// Whether they hold more than the history keeps apart from a change's bytes.
     pub fn are_opaque(&self) -> bool {
-        self.unknown || self.attachment != [None; 2]
+        self.unknown || self.attachment != [None; 3]
     }
 
     fn read(reader: &mut Reader, format: u8) -> Result<Self, Error> {

@@ -3,7 +3,7 @@
 //!
 //! Words look like what they replaced, or else like the character before them, or at a line's start the one after. A line
 //! end is like one that it replaced, or else like the one that ended its line. Neighbours are those that the writer had
-//! before her, as far as Lamport times tell.
+//! before her, as far as Lamport times tell. A change can name [models](crate::models) instead.
 
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,7 @@ pub(crate) struct Likeness<'a> {
     view: View<'a>,
     /// By chain.
     is_from_file: Vec<bool>,
+    models: Vec<(Slots, Slot)>,
     known: FxHashMap<Question, Source>,
 }
 
@@ -32,7 +33,7 @@ impl<'a> Likeness<'a> {
     pub fn new(view: View<'a>, outside: &[RunId]) -> Self {
         let runs = view.history.chains.iter().map(|chain| view.history.run(chain.run));
         let is_from_file = runs.map(|run| run.opening.role == Role::Import || outside.contains(&run.id)).collect();
-        Self { view, is_from_file, known: FxHashMap::default() }
+        Self { view, is_from_file, models: view.history.models(), known: FxHashMap::default() }
     }
 
     /// Cuts slots into stretches that have one source.
@@ -44,8 +45,13 @@ impl<'a> Likeness<'a> {
         while !slots.is_empty() {
             let (is_mark, stroke) = (chain.char(slots.start) == '\n', chain.stroke_start(slots.start));
             let is_one_stroke = chain.stroke_start(slots.end - 1) == stroke;
-            let differs =
-                |&n: &u32| is_mark || chain.char(n) == '\n' || !is_one_stroke && chain.stroke_start(n) != stroke;
+            let model = self.model_of(slots.first());
+            let differs = |&n: &u32| {
+                is_mark
+                    || self.model_of(Slot { n, ..slots.first() }) != model
+                    || chain.char(n) == '\n'
+                    || !is_one_stroke && chain.stroke_start(n) != stroke
+            };
             let own = Slots { end: (slots.start + 1..slots.end).find(differs).unwrap_or(slots.end), ..slots };
             visit(own, self.answer((own.first(), is_mark)));
             slots.start = own.end;
@@ -60,6 +66,11 @@ impl<'a> Likeness<'a> {
             if self.is_from_file[slot.chain as usize] {
                 break Some((Kinship::Replacing, slot));
             }
+            if let Some(model) = self.model_of(slot) {
+                next = Some(((model, is_mark), false));
+                way.push(((slot, is_mark), false));
+                continue;
+            }
             slot.n = if is_mark { slot.n } else { self.view.history.chain(slot.chain).stroke_start(slot.n) };
             if let Some(&known) = self.known.get(&(slot, is_mark)) {
                 break known;
@@ -72,6 +83,13 @@ impl<'a> Likeness<'a> {
             self.known.insert(question, source);
         }
         source
+    }
+
+    fn model_of(&self, slot: Slot) -> Option<Slot> {
+        let begun = self.models.partition_point(|(slots, _)| (slots.chain, slots.start) <= (slot.chain, slot.n));
+        let (&(slots, model), history) = (self.models[..begun].last()?, self.view.history);
+        let time = |slot| history.clock(history.writer(slot));
+        (slots.chain == slot.chain && slot.n < slots.end && time(model) < time(slot)).then_some(model)
     }
 
     fn is_mark(&self, slot: &Slot) -> bool {

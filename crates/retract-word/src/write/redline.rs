@@ -103,6 +103,13 @@ impl<'a> Versions<'a> {
         let mut hunks = between(&self.matches(&units), weigh, units.each_ref().map(Vec::len));
         hunks.iter_mut().for_each(|hunk| self.trim(&units, hunk));
         hunks.retain(|hunk| hunk.iter().any(|side| !side.is_empty()));
+        let mut ceiling = units[OLD].len();
+        for hunk in hunks.iter_mut().rev() {
+            if hunk[OLD].end < ceiling && self.is_one_early(&units, hunk) {
+                *hunk = hunk.clone().map(|side| side.start + 1..side.end + 1);
+            }
+            ceiling = hunk[OLD].start;
+        }
         let author = |side, unit| self.author(side, self.tokens(side, unit));
         interleave(&units, &widened(&chars, hunks), author, flows.by)
     }
@@ -155,6 +162,19 @@ impl<'a> Versions<'a> {
             new += len;
         }
         matches
+    }
+
+    /// Whether a hunk is whole paragraphs with the mark above them in place of their last. As it stands, it would show as
+    /// a change of format too, as a heading would that was typed at the end of a Markdown paragraph.
+    fn is_one_early(self, units: &[Vec<Unit>; 2], hunk: &Hunk) -> bool {
+        let look = |side: usize, at: usize| {
+            let mark = self.0[NEW].map.paragraph(self.token(side, units[side][at]).filter(|it| it.is_mark())?.atom);
+            mark.section.is_empty().then_some(mark.look)
+        };
+        let Some(side) = [OLD, NEW].into_iter().find(|&side| hunk[1 - side].is_empty()) else { return false };
+        let [first, last, kept] =
+            [look(side, hunk[side].start), look(side, hunk[side].end), look(1 - side, hunk[1 - side].end)];
+        first.is_some() && last.is_some() && first == kept && first != last
     }
 
     /// Leaves out of a hunk what was only typed again.

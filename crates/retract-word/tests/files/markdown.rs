@@ -2,7 +2,7 @@
 
 use retract_word::{Export, Source, State, View, compare_text, export_text, open};
 
-use crate::build::File;
+use crate::build::{File, MAIN};
 use crate::drafting::Draft;
 use crate::seeded::{applied, assert_sound, each_seed};
 use crate::writing::marked_up;
@@ -119,4 +119,13 @@ fn any_two_texts_give_a_sound_redline_that_comes_back_unchanged() {
         assert_eq!(compare_text(&now, &back).unwrap().changes, []);
         applied(base.text(), &compare_text(&base, &back).unwrap().changes);
     });
+}
+
+#[test]
+fn a_heading_typed_at_the_end_of_a_paragraph_is_no_change_of_format() {
+    let [short, long] = ["", "\n\n# Tax"].map(|new| state(&["Pay.", new, "\n\n# Law\n"]));
+    for (base, now) in [(&short, &long), (&long, &short)] {
+        let file = export_text(&Export { base: Some(base), ..Export::clean(now) }).unwrap().file;
+        assert!(!File::unpack(&file).text(MAIN).contains("pPrChange"));
+    }
 }

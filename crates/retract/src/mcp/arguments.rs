@@ -113,6 +113,9 @@ pub struct Edit {
     pub run: String,
     /// Applied in order, and all or none.
     pub edits: Vec<Replacement>,
+    /// Numbers in sequence each list that this changes, and makes citations follow. Do not change any of those yourself.
+    #[serde(default)]
+    pub renumber: bool,
     /// The `version` of the reply in which you read the names of these clauses. A name that has since passed to another clause is then refused.
     pub version: Option<String>,
     /// Needed only to apply an edit a second time on top of its own result. Any new text will do.
@@ -135,6 +138,9 @@ pub struct RewriteClause {
     pub clause: String,
     /// The whole new clause, with its sub-clauses. Its heading stays if you leave it out. Empty deletes the clause.
     pub text: String,
+    /// Numbers in sequence each list that this changes, and makes citations follow. Do not change any of those yourself.
+    #[serde(default)]
+    pub renumber: bool,
     /// The `version` of the reply in which you read this clause, or its last page. Nothing that you have not read is deleted.
     pub version: String,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
@@ -163,7 +169,35 @@ pub struct MoveClause {
     pub before_text: Option<String>,
     /// Put it after these words, which must match once in the document, or in the clause `after`.
     pub after_text: Option<String>,
+    /// Numbers in sequence each list that this changes, and makes citations follow. Do not change any of those yourself.
+    #[serde(default)]
+    pub renumber: bool,
     /// The `version` of the reply in which you read the names of these clauses. A name that has since passed to another clause is then refused.
+    pub version: Option<String>,
+    /// Any text of your choice. A repeat with the same key gives the first receipt.
+    pub key: Option<String>,
+    // Sets `Tries::alone`, which has its reasons.
+    /// Only after the error `cut_off`, which says when.
+    #[serde(default)]
+    pub alone: bool,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AddClause {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// From start_run.
+    pub run: String,
+    /// The new clause, without a number. Cite other clauses by the numbers that they have now.
+    pub text: String,
+    /// Put it before this clause, at the same level.
+    #[serde(default, deserialize_with = "optional_clause")]
+    pub before: Option<String>,
+    /// Put it after this clause and its sub-clauses, at the same level.
+    #[serde(default, deserialize_with = "optional_clause")]
+    pub after: Option<String>,
+    /// The `version` of the reply in which you read that clause's name. If the name has since passed to another clause, it is refused.
     pub version: Option<String>,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
     pub key: Option<String>,

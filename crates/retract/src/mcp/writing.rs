@@ -30,7 +30,7 @@ impl Tools {
             let doc = repeats::vouched(doc, call.alone);
             let quote = |arguments::Replacement { find, replace, clause }| api::Quote { find, replace, clause };
             let edits = call.edits.into_iter().map(quote).map(api::Edit::Quote).collect();
-            self.write(&doc, &call.run, edits, call.version, call.key).await
+            self.write(&doc, &call.run, (edits, call.renumber), call.version, call.key).await
         })
         .await
     }
@@ -42,13 +42,15 @@ impl Tools {
         let result = self.on_doc(&call.doc, async |doc, _| {
             let read = Some(shown::split(&call.version).1);
             let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause), read })];
-            self.write(&doc, &call.run, edits, Some(call.version), call.key).await.map_err(showing_clause)
+            self.write(&doc, &call.run, (edits, call.renumber), Some(call.version), call.key)
+                .await
+                .map_err(showing_clause)
         });
         with_advice(result.await, rewrite_advice)
     }
 
     /// Move a clause, or quoted words, keeping their authors and whatever others are typing in them.
-    /// No number changes. Renumber next with `edit`.
+    /// No typed number changes without `renumber`.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn move_clause(&self, Parameters(call): Parameters<arguments::MoveClause>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
@@ -59,7 +61,19 @@ impl Tools {
                 before: place(call.before, call.before_text),
                 after: place(call.after, call.after_text),
             };
-            self.write(&doc, &call.run, vec![api::Edit::Relocate(edit)], call.version, call.key).await
+            self.write(&doc, &call.run, (vec![api::Edit::Relocate(edit)], call.renumber), call.version, call.key).await
+        })
+        .await
+    }
+
+    /// Add a clause beside another. It gets the right number, later clauses are renumbered, and citations follow.
+    #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
+    async fn add_clause(&self, Parameters(call): Parameters<arguments::AddClause>) -> CallToolResult {
+        self.on_doc(&call.doc, async |doc, _| {
+            let doc = repeats::vouched(doc, call.alone);
+            let add_clause = api::NewClause { text: call.text, before: call.before, after: call.after };
+            let edits = vec![api::Edit::AddClause(api::AddClause { add_clause })];
+            self.write(&doc, &call.run, (edits, true), call.version, call.key).await
         })
         .await
     }
@@ -86,12 +100,12 @@ impl Tools {
         &self,
         doc: &Doc,
         run: &str,
-        edits: Vec<api::Edit>,
+        (edits, renumber): (Vec<api::Edit>, bool),
         base: Option<String>,
         key: Option<String>,
     ) -> Result<Value> {
         let (run, base) = (Some(find_run(doc, run).await?), base.map(shown::plain));
-        let request = api::EditRequest { edits, run, base, key, ..Default::default() };
+        let request = api::EditRequest { edits, run, base, renumber, key, ..Default::default() };
         let reply = if request.key.is_some() { doc.edit(request).await? } else { repeats::edit(doc, request).await? };
         let note = match reply {
             api::EditReply { repeated: true, .. } => Some(repeats::REPEATED),
@@ -111,6 +125,7 @@ impl Tools {
                  Text that you had deleted and now wrote again counts as moved. Read it again before you go on.",
             ),
             "note": note,
+            "warnings": Some(Vec::from_iter(reply.warnings.iter().map(|it| &it.message))).filter(|all| !all.is_empty()),
             "taken_back": self.taken_back(&reply.run, &reply.reverted_by),
         }))
     }

@@ -114,3 +114,44 @@ fn one_clause_of_a_run_is_taken_back_by_its_automatic_number() {
     assert!(ada.post("reverts", json!({"run": run, "clause": "2"})).code < 300);
     assert_eq!(ada.numbered(), NUMBERED.replace("30", "90"));
 }
+
+#[test]
+fn a_new_clause_has_the_paragraphs_and_the_title_of_its_sibling() {
+    let cluster = Cluster::start(3);
+    let titled = |title: &str, words: &str| item(1, 1, &(styled("<w:i/>", title) + &run(words)));
+    let heading = |title: &str| item(1, 0, &styled("<w:b/>", title));
+    let body =
+        [heading("Fees"), titled("Due.", " Pay it:"), item(1, 2, "now."), heading("Law"), titled("Ours.", " It is.")];
+    let file = File::new(&body.concat()).part("numbering", &clauses());
+    let (ada, _) = Desk::open(&cluster, &file, None);
+    let ben = ada.of(cluster.person(1, "Ben"));
+    for (side, sibling, text, wanted) in [
+        ("after", "1.1", "Tax. Add it.", "(a) now. 1.2 *Tax.* Add it. 2. **Law**"),
+        ("before", "1.1", "Add it.", "1. **Fees** 1.1 Add it. 1.2 *Due.*"),
+        ("before", "1", "Tax", "1. **Tax** 2. **Fees** 2.1 *Due.*"),
+        ("before", "2", "Tax\n\nAdd it.", "(a) now. 2. **Tax** 2.1 Add it. 3. **Law** 3.1"),
+        ("after", "2", "Tax\nAdd it.\nRate. Low.", "It is. 3. **Tax** 3.1 Add it. 3.2 *Rate.* Low."),
+    ] {
+        let run = ada.of(cluster.agent(0)).edit(json!({"add_clause": {"text": text, side: sibling}}));
+        cluster.settled_text(&ada.doc);
+        let shown = Vec::from_iter(string(&ben.get("?view=markdown")["text"]).split_whitespace()).join(" ");
+        assert!(shown.contains(wanted), "{side} {sibling}: {shown}");
+        assert_eq!(column(&ada.get(&format!("/runs/{run}/passages"))["passages"], "original"), json!([""]));
+        ada.revert(&run);
+        assert_eq!(ada.export(json!({})).text(MAIN), file.text(MAIN));
+    }
+    let edits =
+        [("Tax", "1"), ("Audit", "2")].map(|(text, after)| json!({"add_clause": {"text": text, "after": after}}));
+    ada.post("edits", json!({"edits": edits, "key": "once"})).ok();
+    ada.replace("Tax", "Duty\nTolls");
+    assert!(ada.numbered().ends_with("2. Duty\n3. Tolls\n4. Law\n4.1 Ours. It is.\n5. Audit\n"), "{}", ada.numbered());
+}
+
+#[test]
+fn a_number_that_a_field_shows_is_no_new_number() {
+    let cluster = Cluster::start(3);
+    let body = p(&(run("Part ") + &field("SEQ Part", "A") + &run(": Fees"))) + &item(1, 0, "Pay now.");
+    let (ada, _) = Desk::open(&cluster, &File::new(&body).part("numbering", &clauses()), None);
+    ada.edit(json!({"clause": "Part A", "text": "Part A: Sums\n1. Pay soon."}));
+    assert_eq!(ada.get("")["text"], "Part \u{fffc}: Sums\nPay soon.\n");
+}

@@ -1,0 +1,172 @@
+//! New clauses, and the numbers and citations that follow.
+
+use retract_prose::{AddError, Difference, Page, RenumberError, Side, find_clause};
+
+/// The text, and the citations that were left.
+type Outcome = Result<(String, Vec<String>), RenumberError>;
+
+fn renumbered(page: &Page, steps: &[Difference]) -> Outcome {
+    let edited = page.after(steps);
+    let (steps, doubts) = edited.renumber(page, steps)?;
+    Ok((edited.after(&steps).text, doubts.into_iter().map(|doubt| doubt.words).collect()))
+}
+
+fn add(text: &str, side: Side, name: &str, new: &str) -> Outcome {
+    let (page, clauses) = (Page::from(text), retract_prose::outline(text));
+    renumbered(&page, &[page.add_clause(&clauses, (side, find_clause(&clauses, name).unwrap()), new).unwrap().0])
+}
+
+fn relocate(text: &str, name: &str, side: Side, target: &str) -> Outcome {
+    let (page, clauses) = (Page::from(text), retract_prose::outline(text));
+    let [moved, target] = [name, target].map(|name| &find_clause(&clauses, name).unwrap().span);
+    renumbered(&page, &page.relocate(&clauses, moved, (side, target)).unwrap())
+}
+
+fn delete(text: &str, name: &str) -> Outcome {
+    let (page, clauses) = (Page::from(text), retract_prose::outline(text));
+    renumbered(&page, &page.rewrite_clause(&clauses, find_clause(&clauses, name).unwrap(), "", 0..text.len()).unwrap())
+}
+
+/// Both sides of a text in which `{old|new}` marks what changes.
+fn sides(marked: &str) -> [String; 2] {
+    [0, 1].map(|side| marked.split(['{', '}']).map(|part| part.split('|').nth(side).unwrap_or(part)).collect())
+}
+
+#[test]
+fn a_new_clause_is_written_like_its_sibling() {
+    use Side::{After, Before};
+    for (side, name, new, marked) in [
+        (After, "1", "New.", "1. Fees.\n1.1 Pay.\n{|2. New.\n}{2|3}. Law.\n{2|3}.1 Ours.\n{2|3}.1.1 All of it.\n"),
+        (Before, "1", "New.", "{|1. New.\r\n\r\n}{1|2}. Fees.\r\n\r\n{2|3}. Law.\r\n"),
+        (After, "2", "New.", "1) Fees.\n2) Law.{|\n3) New.}"),
+        (After, "1", "Tax\n\nAdd it.", "## 1. Fees\n\nPay.\n\n{|## 2. Tax\n\nAdd it.\n\n}## {2|3}. Law\n\nOurs.\n"),
+        (After, "Fees", "Tax\n\nAdd it.", "## Fees\n\nPay.\n\n{|## Tax\n\nAdd it.\n\n}## Law\n"),
+        (After, "1", "Tax", "**1. Fees**\n\nPay.\n\n{|**2. Tax**\n\n}**{2|3}. Law**\n"),
+        (After, "1", "**Tax.** Add it.", "**1. Fees.** Pay.\n{|**2. Tax.** Add it.\n}**{2|3}. Law.** Ours.\n"),
+        (After, "1", "Tax. Add it.", "1. **Fees.** Pay.\n{|2. Tax. Add it.\n}{2|3}. **Law.** Ours.\n"),
+        (After, "1", "Tax.\n9.1 Add it.\n(a) now", "1. Fees.\n{|2. Tax.\n2.1 Add it.\n(a) now\n}{2|3}. Law.\n"),
+        (Before, "1(a)(i)", "new;", "1. Fees.\n(a) Pay:\n{|(i) new;\n}({i|ii}) now;\n({ii|iii}) all.\n(b) Tax.\n"),
+        (After, "1(a)", "new;", "1. Fees. (a) Pay;\n{|(b) new;\n}({b|c}) Tax.\n2. Law.\n"),
+        (After, "1", "New.", "1. Fees.\n    1. Pay.\n{|2. New.\n}{2|3}. Law.\n    1. See Section {2|3}.1.\n"),
+        (After, "1", "New.", "1. Fees.\n{|1. New.\n}1. Law.\n1. See Section {2|3}.\n"),
+        (
+            After,
+            "Fees",
+            "New.",
+            "# Money\n\n1. Fees.\n\n{|2. New.\n\n}# Other\n\n{2|3}. Law.\n\n# Exhibit A\n\n1. Goods.\n\n2. Price.\n",
+        ),
+        (
+            Before,
+            "II",
+            "TAX",
+            "ARTICLE I FEES\n1.01 See Article {2|3}.\n{|ARTICLE II TAX\n}ARTICLE {II|III} LAW\n{2|3}.01 Ours.\n",
+        ),
+        (After, "1.01", "New.", "ARTICLE I FEES\nSection 1.01 Pay.\n{|Section 1.02 New.\n}Section {1.02|1.03} Tax.\n"),
+        (Before, "Exhibit A", "Plan", "1. See Exhibit {A|B}.\n\n{|# Exhibit A Plan\n\n}# Exhibit {A|B}\n\nGoods.\n"),
+    ] {
+        let [old, wanted] = sides(marked);
+        assert_eq!(add(&old, side, name, new), Ok((wanted, vec![])));
+    }
+}
+
+const TERMS: &str = "1. Fees.\n{|2. New.\n}{2|3}. Term.\n{2|3}.1 It ends:\n(a) on notice;\n(b) on breach.\n{2|3}.2 It renews.\n{3|4}. Law. ";
+
+#[test]
+fn citations_follow_unless_they_may_mean_another_text() {
+    for (marked, left) in [
+        ("Section {2|3}, clause {2|3}.1(b), § {3|4} and Subsection {2|3}.2.", &[][..]),
+        ("Sections 1 (Fees), {2|3} (Term) and/or {3|4} survive.", &[]),
+        ("SECTIONS {2|3} AND {3|4} SHALL APPLY, as does **Section\n{2|3}** of this Agreement.", &[]),
+        ("Section {2|3}.1 or {2|3}.2, Section 1 and 30 days, 2 days, and Section 9.", &[]),
+        ("Sections 2 and 3 of the Act, and Section 1 of the Act.", &["Sections 2", "Sections 2 and 3"]),
+        ("See 15 U.S.C. § 2 and also Article 3 GDPR.", &["§ 2", "Article 3"]),
+        ("Section 1 or 2.", &["Section 1 or 2"]),
+        ("See clause {2|3}.\n\nSchedule 1\n\n1. See clause 2 and clause {3|4}.\n2. Goods.\n", &["clause 2"]),
+    ] {
+        let [old, wanted] = sides(&format!("{TERMS}{marked}"));
+        let (text, doubts) = add(&old, Side::After, "Fees", "New.").unwrap();
+        assert_eq!((text, Vec::from_iter(doubts.iter().map(|it| &it[..]))), (wanted, left.to_vec()));
+    }
+    let [old, wanted] =
+        sides("1. Pay:\n{|(a) as in paragraph (b);\n}({a|b}) now;\n({b|c}) all.\n2. Clauses 1({a|b}) and ({b|c}).\n");
+    assert_eq!(add(&old, Side::Before, "1(a)", "as in paragraph (a);"), Ok((wanted, vec![])));
+}
+
+#[test]
+fn moves_and_deletions_renumber_both_lists() {
+    let text = "1. Fees.\n1.1 Pay.\n1.2 Tax.\n2. Term.\n2.1 Long.\n3. Law. Sections 1.1, 1.2 and 2.\n";
+    let moved = "1. Term.\n1.1 Long.\n2. Fees.\n2.1 Pay.\n2.2 Tax.\n3. Law. Sections 2.1, 2.2 and 1.\n";
+    assert_eq!(relocate(text, "2", Side::Before, "1"), Ok((moved.into(), vec![])));
+    let moved = "1. Fees.\n1.1 Tax.\n2. Term.\n2.1 Pay.\n2.2 Long.\n3. Law. Sections 2.1, 1.1 and 2.\n";
+    assert_eq!(relocate(text, "1.1", Side::Before, "2.1"), Ok((moved.into(), vec![])));
+    let (shorter, left) = delete(text, "2").unwrap();
+    assert!(shorter.ends_with("\n2. Law. Sections 1.1, 1.2 and 2.\n") && left.len() == 1, "{shorter}");
+}
+
+#[test]
+fn what_cannot_be_counted_is_refused() {
+    for text in ["1. Fees.\n2. Term.\n4. Law.\n", "1. Fees.\n2. Term.\n2A. Tax.\n3. Law.\n"] {
+        assert!(matches!(add(text, Side::After, "1", "New."), Err(RenumberError::OutOfSequence(_))), "{text}");
+    }
+    assert!(add("1. Fees.\n1.1 Pay.\n1.3 Tax.\n2. Law.\n", Side::Before, "1", "New.").unwrap().0.contains("2.3 Tax"));
+    let spelt = "ARTICLE ONE\n\nPay.\n\nARTICLE TWO\n\nStay.\n";
+    assert!(matches!(add(spelt, Side::After, "Article One", "Tax"), Err(RenumberError::Uncountable(_))));
+    let (page, clauses) = (Page::from(spelt), retract_prose::outline(spelt));
+    for (new, error) in [(" \n", AddError::Empty), ("2. Tax.", AddError::Numbered)] {
+        assert_eq!(page.add_clause(&clauses, (Side::After, &clauses[0]), new), Err(error));
+    }
+}
+
+/// Each clause is named by a word, has sub-clauses, and cites one of all those.
+fn written(clauses: &[(usize, Vec<usize>)], gap: &str) -> String {
+    let mut lines = Vec::new();
+    for (place, (name, parts)) in (1..).zip(clauses) {
+        lines.push((*name, format!("{place}")));
+        lines.extend((1..).zip(parts).map(|(part, name)| (*name, format!("{place}.{part}"))));
+    }
+    let line = |(name, number): &(usize, String)| {
+        let (cited, stop) =
+            (&lines.iter().find(|it| it.0 == name * 7 % 12).unwrap().1, if number.contains('.') { "" } else { "." });
+        let words = if *name < 12 { format!("It is subject to Section {cited}.") } else { "It is new.".to_owned() };
+        format!("{number}{stop} Topic{name}. {words}")
+    };
+    Vec::from_iter(lines.iter().map(line)).join(gap) + "\n"
+}
+
+#[test]
+fn seeded_additions_and_moves_give_what_a_word_processor_would() {
+    for seed in 0..100 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (mut clauses, gap) =
+            (Vec::from_iter((0..4).map(|it| (3 * it, vec![3 * it + 1, 3 * it + 2]))), ["\n", "\n\n"][rng.usize(..2)]);
+        for name in 12..32 {
+            let (old, after) = (written(&clauses, gap), rng.usize(..2));
+            let ([one, other], side) =
+                ([(); 2].map(|()| rng.usize(..clauses.len())), [Side::Before, Side::After][after]);
+            let [part, target] = [one, other].map(|it| rng.choice(0..clauses[it].1.len()));
+            let (new, number) =
+                (format!("Topic{name}. It is new."), |it: usize, part: usize| format!("{}.{}", it + 1, part + 1));
+            let outcome = match (rng.u8(..4), part, target) {
+                (0, Some(part), _) => {
+                    clauses[one].1.insert(part + after, name);
+                    add(&old, side, &number(one, part), &new)
+                }
+                (1, Some(part), Some(target)) if one != other => {
+                    let moved = clauses[one].1.remove(part);
+                    clauses[other].1.insert(target + after, moved);
+                    relocate(&old, &number(one, part), side, &number(other, target))
+                }
+                (2, ..) if one != other => {
+                    let moved = clauses.remove(one);
+                    clauses.insert(other + after - usize::from(one < other), moved);
+                    relocate(&old, &(one + 1).to_string(), side, &(other + 1).to_string())
+                }
+                _ => {
+                    clauses.insert(one + after, (name, Vec::new()));
+                    add(&old, side, &(one + 1).to_string(), &new)
+                }
+            };
+            assert_eq!(outcome, Ok((written(&clauses, gap), vec![])), "seed {seed}:\n{old}");
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! New text that is to look like other text than its neighbours, such as a heading after a sub-clause.
+//!
+//! Its change has a field that names, for some of the characters that it writes, an older one as their model.
+
+use retract_prose::Modelled;
+
+use crate::change::models_in;
+use crate::history::History;
+use crate::local::{Slot, Slots};
+use crate::{Document, Edit, Error, Side, Written};
+
+impl Document {
+    /// [`Self::edit`] with models. Any at all cost a copy of the document.
+    pub fn edit_modelled(&mut self, edit: &Edit, all: &[Modelled]) -> Result<Written, Error> {
+        if all.is_empty() {
+            return self.edit(edit);
+        }
+        let (mut trial, first_new) = (self.clone(), self.history.graph.len);
+        let written = trial.edit(edit)?;
+        let Some(plain) = &written.change else { return Ok(written) };
+        let field = trial.at(&written.id.into(), |view| {
+            let (history, mut field) = (view.history, String::new());
+            let slot = |at: usize| {
+                (at < view.size().chars as usize).then(|| view.slot_at(at as u32).0).filter(|it| !it.is_space())
+            };
+            for (new, model) in all.iter().filter_map(|it| Some((it.new.clone(), slot(it.model)?))) {
+                let own =
+                    Vec::from_iter(new.filter_map(slot).filter(|&it| history.lv(history.writer(it)) >= first_new));
+                for row in own.chunk_by(|one, next| one.n + 1 == next.n) {
+                    field += &format!("{} {} {}\n", row[0].n, row.len(), history.anchor(model, Side::Before));
+                }
+            }
+            field
+        })?;
+        self.take_over(plain.with_models(edit.key, field.as_bytes()), edit.key)
+    }
+}
+
+impl History {
+    /// All slots that have a model, in order.
+    pub(crate) fn models(&self) -> Vec<(Slots, Slot)> {
+        let fields =
+            self.verbatim.iter().filter_map(|(&lv, bytes)| Some((lv, str::from_utf8(models_in(bytes)?).ok()?)));
+        let lines = fields.flat_map(|(lv, field)| field.lines().map(move |line| (self.graph.op(lv), line)));
+        let mut models = Vec::from_iter(lines.filter_map(|(last, line)| {
+            let mut words = line.split(' ');
+            let (start, len) = (words.next()?.parse::<u32>().ok()?, words.next()?.parse().ok()?);
+            Some((
+                Slots { chain: last.chain, start, end: start.checked_add(len)? },
+                self.slot_of(&words.next()?.parse().ok()?)?,
+            ))
+        }));
+        models.sort_by_key(|(slots, model)| (slots.chain, slots.start, slots.end, model.n));
+        models
+    }
+}

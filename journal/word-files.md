@@ -1,0 +1,32 @@
+# Word files: keep the file, store the words, patch the XML
+
+## The problem
+
+Contracts are .docx files, and the other side expects a redline. A converter to Markdown and back loses whatever it does not know, and a tree of XML that merges would need a second engine with its own reverts.
+
+## Decisions
+
+| Question | Chosen | Instead of |
+| --- | --- | --- |
+| Where the file lives | Two fields of the import change: the package, and a map from characters to its bytes | A store of blobs, which would have to earn repair, backup and verification again |
+| What new text looks like | Worked out from its origins and Lamport times when the text is read | A slot named in every change, as first planned. That costs each keystroke bytes, and hooks in the rules of an engine that was being replaced. |
+| Quotes and the outline | The one reader, on Markdown that is spelt out from the paragraphs | A flag in each of its rules |
+| Outside authors' edits | Raw operations, with no search for moves | Ordinary edits, which could turn a tracked deletion and insertion into a move that the file never had |
+| Which tracked changes of a returned file are ours | Those whose acceptance brings the file closest to the base | Their names. Anyone can type one, and editors rewrite them. |
+
+A change does name models where neighbours cannot say it: see [new-clauses.md](new-clauses.md).
+
+## What the judges found
+
+- LibreOffice pairs footnotes with their references by order, not by ID. So notes are written in the order of their references, and a moved reference gets a deleted copy of its note.
+- It adds and drops blank lines, turns framed paragraphs into text boxes, and copies properties past a deleted mark. Each made false runs on a return until it was ignored.
+- Word cannot track the last mark of a cell or a part, so that change shifts to the mark before it.
+- A heading typed at the end of a Markdown paragraph showed as a change of format, and pandoc then rejected it wrongly. Such a hunk now slides by one mark.
+- pandoc puts a space where a mark was deleted, so its verdict ignores spaces. docx-scalpel's does not.
+
+Two checks still fail on some files, and were left:
+
+- LibreOffice loses some tracked deletions when it saves: of a whole note, in a cell's last paragraph, and before a deleted row. The words are then really in the returned file, so they rightly become an untracked run.
+- An author who only deleted what another had inserted is not in our redline. Those words are in neither the base nor the version, and the rule against leaks wins.
+
+The figures are in [docs/word.md](../docs/word.md#how-it-was-checked).
