@@ -3,12 +3,23 @@
 //! Woken for every packet, a peer spends most of its time on waking, on small commits and on packets of its own. So
 //! while changes come thick and fast, the loop sleeps between ticks. In each it reads all that has arrived, commits it
 //! and writes all that follows from it. A quiet peer never sleeps on work, and nor does one that has no time left.
+//!
+//! A loop that has too little rest is under *strain*: its ticks grow, and news for clients is held for longer. Left to fill
+//! up, it would batch as much by falling behind, but every step of a save would then queue, and its workers would starve.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 /// A save crosses two peers and comes back, so it takes three or four ticks. Shorter ones cost more packets.
 const TICK: Duration = Duration::from_micros(2_300);
+/// What full strain adds to a tick, and to the hold.
+const MOST_EXTRA_TICK: Duration = Duration::from_millis(6);
+const MOST_EXTRA_HOLD: Duration = Duration::from_millis(40);
+/// Strain grows while the loop works more than this share of its time, and falls while it works less.
+const WORK_SHARE: f64 = 0.7;
+/// Strain a second, for each whole share of difference. A loop with no rest is at full strain after a second or so, and one
+/// long request hardly moves it.
+const STRAIN_RATE: f64 = 3.0;
 /// How long a tick waits for its commit. The answers that a slower one holds up leave with a later tick.
 pub const COMMIT_WAIT: Duration = Duration::from_millis(1);
 /// Changes a second. With fewer, most ticks would have nothing to gather.
@@ -25,11 +36,23 @@ struct State {
     /// When the present window began, and the node's count of changes then.
     window: (Instant, u64),
     tick_began: Instant,
+    /// When the loop last ran out of work, and how long it has had none in this window.
+    parked: Instant,
+    rested: Duration,
+    /// From 0 to 1.
+    strain: f64,
 }
 
 impl Rhythm {
     pub fn new(now: Instant) -> Self {
-        Self(Mutex::new(State { busy: false, window: (now, 0), tick_began: now }))
+        Self(Mutex::new(State {
+            busy: false,
+            window: (now, 0),
+            tick_began: now,
+            parked: now,
+            rested: Duration::ZERO,
+            strain: 0.0,
+        }))
     }
 
     /// Takes the count of all changes applied so far, and says whether the peer is busy.
@@ -41,15 +64,24 @@ impl Rhythm {
             let rate = if state.busy { BUSY_RATE / 2.0 } else { BUSY_RATE };
             state.busy = (changes - before) as f64 >= rate * elapsed.as_secs_f64();
             state.window = (now, changes);
+            let excess = 1.0 - std::mem::take(&mut state.rested).div_duration_f64(elapsed) - WORK_SHARE;
+            state.strain = (state.strain + STRAIN_RATE * excess * elapsed.as_secs_f64()).clamp(0.0, 1.0);
         }
         state.busy
+    }
+
+    /// How much longer than usual news for clients should be held.
+    pub fn extra_hold(&self) -> Duration {
+        MOST_EXTRA_HOLD.mul_f64(self.state().strain)
     }
 
     /// For the loop's thread, when it has nothing left to do. It sleeps deaf to its sockets, which spares their
     /// senders the cost of waking it too.
     pub fn rest(&self) {
-        let state = self.state();
-        let left = (state.tick_began + TICK).saturating_duration_since(Instant::now());
+        let mut state = self.state();
+        state.parked = Instant::now();
+        let tick = TICK + MOST_EXTRA_TICK.mul_f64(state.strain);
+        let left = (state.tick_began + tick).saturating_duration_since(state.parked);
         let busy = state.busy;
         drop(state);
         if busy && !left.is_zero() {
@@ -58,7 +90,9 @@ impl Rhythm {
     }
 
     pub fn wake(&self) {
-        self.state().tick_began = Instant::now();
+        let state = &mut *self.state();
+        state.tick_began = Instant::now();
+        state.rested += state.tick_began - state.parked;
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -80,6 +114,26 @@ mod tests {
             busy_ms += u32::from(busy);
         }
         f64::from(busy_ms) / 1e3
+    }
+
+    #[test]
+    fn strain_settles_where_the_loop_has_its_rest_and_goes_with_the_load() {
+        let (start, mut ms) = (Instant::now(), 0);
+        let rhythm = Rhythm::new(start);
+        let mut hold_ms_after = |time_ms: u64, work: fn(f64) -> f64| {
+            for _ in 0..time_ms {
+                ms += 1;
+                let strain = rhythm.state().strain;
+                rhythm.state().rested += Duration::from_millis(1).mul_f64(1.0 - work(strain));
+                rhythm.review(start + Duration::from_millis(ms), 10 * ms);
+            }
+            (rhythm.extra_hold().as_secs_f64() * 1e3).round()
+        };
+        assert_eq!(hold_ms_after(5_000, |_| 0.6), 0.0);
+        assert!(hold_ms_after(30, |_| 1.0) <= 1.0, "one long request");
+        assert_eq!(hold_ms_after(5_000, |strain| 0.9 - 0.4 * strain), 20.0);
+        assert_eq!(hold_ms_after(1_000, |_| 1.0), 40.0);
+        assert_eq!(hold_ms_after(1_000, |_| 0.3), 0.0);
     }
 
     #[test]

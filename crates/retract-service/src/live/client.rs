@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use retract_api::live::Hello;
-use retract_sync::Ticket;
+use retract_sync::{Changed, Ticket};
 use retract_text::{ChangeId, Version};
 
+use super::feed::Feed;
 use super::lines::{self, Dialect, Own};
 use super::outbox::Outbox;
 use super::post::Urgency;
@@ -16,6 +17,8 @@ pub struct Client {
     pub outbox: Arc<Outbox>,
     pub caller: Caller,
     pub dialect: Dialect,
+    /// None if it only writes.
+    pub feed: Option<Arc<Feed>>,
     pub sparse: bool,
     pub write_only: bool,
     pub answers: VecDeque<Answer>,
@@ -44,6 +47,7 @@ impl Client {
             outbox,
             caller,
             dialect: Dialect::of(hello),
+            feed: None,
             sparse: hello.sparse,
             write_only: hello.write_only,
             answers: VecDeque::new(),
@@ -66,6 +70,17 @@ impl Client {
         if let Some(last) = self.answers.iter().rposition(is_due) {
             self.send_answers(last + 1, field);
         }
+    }
+
+    /// Takes out the answer that this change is, once those before it are sent. `field` is of the version before it.
+    pub fn take_own(&mut self, changed: &Changed, field: &str) -> Option<Own> {
+        // If the peer wrote more in the same step, the change goes as news, and its answer follows as a repeat.
+        let is_here =
+            |own: &Own| own.id == changed.id && own.exact.as_ref().is_none_or(|it| it.version == changed.version);
+        let index = self.answers.iter().position(|answer| matches!(answer, Answer::Change(own) if is_here(own)))?;
+        self.send_answers(index, field);
+        let Some(Answer::Change(own)) = self.answers.pop_front() else { unreachable!("it has just been found") };
+        Some(own)
     }
 
     /// Sends the first `count` answers, none of which has a change still to come.

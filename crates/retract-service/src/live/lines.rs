@@ -32,7 +32,7 @@ pub struct Exact {
 }
 
 /// How a client wants its patches.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Dialect {
     pub unit: Unit,
     pub moves: bool,
@@ -87,11 +87,12 @@ pub fn version_field(scratch: &mut String, version: &Version) -> Arc<str> {
 }
 
 /// Replaces what `out` held with the digest of a [`version_field`]'s version.
-pub fn digest_field(out: &mut String, field: &str) {
+pub fn digest_field<'o>(out: &'o mut String, field: &str) -> &'o str {
     let version = &field[VERSION_OPENS.len()..field.len() - VERSION_ENDS.len()];
     let digest = version.bytes().fold(0x811c_9dc5_u32, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
     out.clear();
     write!(out, r#""digest":{digest},"#).expect("a string takes any length");
+    out
 }
 
 /// The rest of a [`live::Change`], which is the same for every client of one dialect.

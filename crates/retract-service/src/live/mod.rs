@@ -1,9 +1,11 @@
 //! The live socket. `retract_api::live` defines its messages.
 //!
 //! Each connection has a task, in which its `session` turns requests into changes. `rooms` turns each change that
-//! the node applies into one line for every `outbox` on the document, and the `post` writes those when they are due.
+//! the node applies into a line of the document's `feed`, which each connection's `outbox` follows. The `post` writes those
+//! when they are due.
 
 mod client;
+mod feed;
 mod lines;
 mod outbox;
 mod pacer;

@@ -11,6 +11,7 @@ use std::task::{Context, Poll, Waker, ready};
 use retract_api::live::{self, PeerMessage};
 use retract_api::{Code, limits};
 
+use super::feed::Feed;
 use super::lines;
 use super::post::{Post, Urgency, Written};
 use super::socket::Writing;
@@ -29,6 +30,8 @@ pub struct Outbox {
 
 struct State {
     next: Frame,
+    /// Its document's changes, and how far it has copied them. They come before any line that is added after them.
+    feed: Option<(Arc<Feed>, u64)>,
     /// Whole control frames, which follow it.
     control: Vec<u8>,
     socket: Box<dyn Writing>,
@@ -50,10 +53,10 @@ struct State {
 /// The text of a frame that is still gathering.
 #[derive(Default)]
 struct Frame {
+    /// Each begins with a line end.
     lines: String,
-    /// If the last line is a change that lacks its version: where that belongs, unless another such change follows.
-    version_at: Option<usize>,
-    version: Option<Arc<str>>,
+    /// Some are from the feed, and so have to leave with its next round.
+    has_news: bool,
     /// Each `saved` covers those before it, so a row of changes needs only the last.
     saved: Option<u64>,
     /// The ends of large changes, and where in `lines` each belongs. Clients share them until they are written.
@@ -61,21 +64,9 @@ struct Frame {
 }
 
 impl Frame {
-    fn begin_line(&mut self) {
-        if !self.lines.is_empty() {
-            self.lines.push('\n');
-        }
-    }
-
     fn add(&mut self, pieces: &[&str]) {
-        self.begin_line();
+        self.lines.push('\n');
         pieces.iter().for_each(|piece| self.lines.push_str(piece));
-    }
-
-    fn end_row(&mut self) {
-        if let (Some(at), Some(version)) = (self.version_at.take(), self.version.take()) {
-            self.lines.insert_str(at, &version);
-        }
     }
 
     fn len(&self) -> usize {
@@ -84,9 +75,8 @@ impl Frame {
 
     /// Writes out what has been put off, except the shared texts.
     fn settle(&mut self) {
-        self.end_row();
         if let Some(n) = self.saved.take() {
-            self.begin_line();
+            self.lines.push('\n');
             write!(self.lines, r#"{{"saved":{{"n":{n}}}}}"#).expect("a string takes any length");
         }
     }
@@ -122,13 +112,30 @@ impl State {
         self.held.as_mut().map_or(Ok(()), |held| held.resize(if bytes > 2 * KEPT_BYTES { bytes } else { 0 }))
     }
 
+    fn copy_news(&mut self) {
+        let before = self.next.lines.len();
+        self.feed.iter_mut().for_each(|(feed, read)| feed.copy(read, &mut self.next.lines));
+        self.next.has_news |= self.next.lines.len() > before;
+    }
+
+    /// Writes what the socket takes, and leaves any rest to the connection's task.
+    fn write(&mut self, now_ms: u64) {
+        self.written.any_ms = now_ms;
+        if self.booked.is_some_and(|(urgency, _)| urgency >= Urgency::Answer) {
+            self.written.answer_ms = now_ms;
+        }
+        if !matches!(self.poll_write(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(()))) {
+            self.stuck = true;
+            self.wake();
+        }
+    }
+
     fn seal(&mut self) {
-        self.booked = None;
+        (self.booked, self.next.has_news) = (None, false);
         self.next.settle();
         let Frame { lines, shared, .. } = &mut self.next;
         shared.drain(..).rev().for_each(|(at, text)| lines.insert_str(at, &text));
-        if !lines.is_empty() {
-            let mut rest = lines.as_str();
+        if let Some(mut rest) = lines.strip_prefix('\n') {
             while self.pieces && rest.len() > PIECE_BYTES {
                 let piece;
                 (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
@@ -150,6 +157,7 @@ impl Outbox {
     pub(super) fn new(post: Arc<Post>, socket: impl Writing + 'static) -> Arc<Self> {
         let state = State {
             next: Frame::default(),
+            feed: None,
             control: Vec::new(),
             socket: Box::new(socket),
             sending: Vec::new(),
@@ -174,6 +182,12 @@ impl Outbox {
         self.state().pieces = true;
     }
 
+    /// Takes the changes that the feed gets from now on, and none that it has.
+    pub(super) fn follow(&self, feed: Option<&Arc<Feed>>) {
+        let mut state = self.state();
+        state.feed = feed.filter(|_| !state.closed).map(|feed| (feed.clone(), feed.end()));
+    }
+
     /// Adds a message. One of any size is taken unless the client is too far behind, or there is no memory for it.
     pub(super) fn push(self: &Arc<Self>, urgency: Urgency, line: &str) {
         self.add(urgency, &[line], |state| {
@@ -188,16 +202,12 @@ impl Outbox {
 
     /// Adds a change, given in pieces.
     pub(super) fn change(self: &Arc<Self>, urgency: Urgency, pieces: &[&str]) {
-        self.add(urgency, pieces, |state| {
-            state.next.end_row();
-            state.next.add(pieces);
-        });
+        self.add(urgency, pieces, |state| state.next.add(pieces));
     }
 
     /// Adds a change whose `end` is too large to copy for every client at once.
     pub(super) fn large_change(self: &Arc<Self>, urgency: Urgency, start: [&str; 3], end: &Arc<str>) {
         self.add(urgency, &[end], |State { next, .. }| {
-            next.end_row();
             next.add(&start);
             next.shared.push((next.lines.len(), end.clone()));
         });
@@ -208,17 +218,12 @@ impl Outbox {
         !self.state().next.shared.is_empty()
     }
 
-    /// Adds a change that gets its version only if it ends a row of them. `fields` follow [`lines::CHANGE`].
-    pub(super) fn sparse_change(self: &Arc<Self>, urgency: Urgency, fields: [&str; 2], version: &Arc<str>) {
-        self.add(urgency, &fields, |State { next, .. }| {
-            next.add(&[lines::CHANGE]);
-            (next.version_at, next.version) = (Some(next.lines.len()), Some(version.clone()));
-            next.lines.extend(fields);
-        });
-    }
-
     pub(super) fn saved(self: &Arc<Self>, n: u64) {
-        self.add(Urgency::Answer, &[], |state| state.next.saved = Some(n));
+        let mut state = self.state();
+        if !state.closed {
+            state.next.saved = Some(n);
+            self.book(&mut state, Urgency::Answer);
+        }
     }
 
     /// Sends a `pong` if nothing has been written for so long. Returns how long nothing had been.
@@ -242,19 +247,24 @@ impl Outbox {
     }
 
     fn add(self: &Arc<Self>, urgency: Urgency, pieces: &[&str], write: impl FnOnce(&mut State)) {
-        let mut state = self.state();
-        if state.closed {
-            return;
+        if let Some(mut state) = self.make_room(pieces.iter().map(|piece| piece.len()).sum()) {
+            write(&mut state);
+            self.book(&mut state, urgency);
         }
-        let bytes: usize = pieces.iter().map(|piece| piece.len()).sum();
+    }
+
+    /// Copies the news, and charges for so many bytes after it. Gives nothing if the connection ends.
+    fn make_room(self: &Arc<Self>, bytes: usize) -> Option<MutexGuard<'_, State>> {
+        let mut state = Some(self.state()).filter(|state| !state.closed)?;
         let is_behind = state.next.len() > limits::LIVE_BACKLOG_BYTES;
+        state.copy_news();
         if is_behind || state.hold(bytes).is_err() {
-            (state.next, state.held) = (Frame::default(), None);
+            (state.next, state.held, state.feed) = (Frame::default(), None, None);
             drop(state);
-            return self.fail(Failure::new(Code::Unavailable, "this client fell too far behind; connect again"));
+            self.fail(Failure::new(Code::Unavailable, "this client fell too far behind; connect again"));
+            return None;
         }
-        write(&mut state);
-        self.book(&mut state, urgency);
+        Some(state)
     }
 
     fn book(self: &Arc<Self>, state: &mut State, urgency: Urgency) {
@@ -267,18 +277,23 @@ impl Outbox {
     /// Writes one frame if one is due, and says whether it did.
     pub(super) fn write_due(&self, now_ms: u64) -> bool {
         let mut state = self.state();
-        let Some((urgency, _)) = state.booked.filter(|&(_, due_ms)| due_ms <= now_ms && !state.stuck) else {
-            return false;
-        };
-        state.written.any_ms = now_ms;
-        if urgency >= Urgency::Answer {
-            state.written.answer_ms = now_ms;
+        let is_due = !state.stuck && state.booked.is_some_and(|(_, due_ms)| due_ms <= now_ms);
+        if is_due {
+            state.copy_news();
+            state.write(now_ms);
         }
-        if !matches!(state.poll_write(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(()))) {
-            state.stuck = true;
-            state.wake();
+        is_due
+    }
+
+    /// Takes its part in a round of its feed, and says whether that was a frame.
+    pub(super) fn write_news(self: &Arc<Self>, now_ms: u64) -> bool {
+        let Some(mut state) = self.make_room(0) else { return false };
+        // A large change is booked already, and waits for a turn of its own.
+        let is_due = state.next.has_news && !state.stuck && state.next.shared.is_empty();
+        if is_due {
+            state.write(now_ms);
         }
-        true
+        is_due
     }
 
     /// Says why, and ends the connection.
@@ -290,7 +305,7 @@ impl Outbox {
     pub(crate) fn close(self: &Arc<Self>, last: &PeerMessage) {
         self.send(last);
         let mut state = self.state();
-        state.closed = true;
+        (state.closed, state.feed) = (true, None);
         state.wake();
     }
 
@@ -314,7 +329,8 @@ impl Outbox {
     pub(super) async fn finish(&self) -> io::Result<()> {
         poll_fn(|context| {
             let mut state = self.state();
-            (state.closed, state.stuck) = (true, true);
+            state.copy_news();
+            (state.closed, state.stuck, state.feed) = (true, true, None);
             state.poll_write(context)
         })
         .await
@@ -358,6 +374,12 @@ mod tests {
         (Outbox::new(Post::new(&test_clock()), socket.clone()), socket)
     }
 
+    fn sparse_feed(readers: &[&Arc<Outbox>]) -> Arc<Feed> {
+        let feed = Feed::new(lines::Dialect::of(&live::Hello::default()), true);
+        readers.iter().for_each(|outbox| feed.join(outbox));
+        feed
+    }
+
     /// Reads until the outbox has no more to write.
     fn frames(outbox: &Outbox, socket: &Narrow) -> Vec<String> {
         let mut bytes = Vec::new();
@@ -372,13 +394,14 @@ mod tests {
     #[test]
     fn what_gathers_behind_a_full_socket_follows_as_one_frame_with_one_saved() {
         let (outbox, socket) = connected();
-        let long = "x".repeat(1_000);
+        let (long, feed) = ("x".repeat(1_000), sparse_feed(&[&outbox]));
         outbox.push(Urgency::Now, &long);
         assert!(outbox.write_due(0) && outbox.state().stuck);
         for n in 1..=2 {
-            outbox.sparse_change(Urgency::News, ["a", "}}"], &format!("v{n},").into());
+            feed.add(&outbox.post, &format!("v{n},").into(), "a", "}}");
             outbox.saved(n);
         }
+        assert_eq!(feed.round(0), 0);
         let gathered = "{\"change\":{a}}\n{\"change\":{v2,a}}\n{\"saved\":{\"n\":2}}";
         assert_eq!(frames(&outbox, &socket), [&long, gathered]);
     }
@@ -386,15 +409,78 @@ mod tests {
     #[test]
     fn a_shared_end_takes_its_place_among_the_lines() {
         let (outbox, socket) = connected();
+        let feed = sparse_feed(&[&outbox]);
         for end in ["b}}", "c}}"] {
-            outbox.sparse_change(Urgency::Now, ["a", "}}"], &"v,".into());
+            feed.add(&outbox.post, &"v,".into(), "a", "}}");
             outbox.large_change(Urgency::Now, [lines::CHANGE, "w,", ""], &end.into());
         }
-        outbox.sparse_change(Urgency::Now, ["d", "}}"], &"x,".into());
+        feed.add(&outbox.post, &"x,".into(), "d", "}}");
         assert!(outbox.is_heavy());
         let changes = ["v,a", "w,b", "v,a", "w,c", "x,d"].map(|fields| [lines::CHANGE, fields, "}}"].concat());
         assert_eq!(frames(&outbox, &socket), [changes.join("\n")]);
         assert!(!outbox.is_heavy());
+    }
+
+    #[test]
+    fn each_reader_of_a_feed_gets_every_line_once_and_in_order_with_a_version_at_the_end_of_each_row() {
+        for seed in 0..200 {
+            let (mut rng, readers) = (fastrand::Rng::with_seed(seed), [(); 3].map(|()| connected()));
+            let feed = sparse_feed(&readers.each_ref().map(|(outbox, _)| outbox));
+            let (mut expected, mut got) = ([const { Vec::new() }; 3], [const { Vec::new() }; 3]);
+            for step in 0..100 {
+                let (one, name) = (rng.usize(..3), format!("#{step}"));
+                let (outbox, socket) = &readers[one];
+                match rng.u8(..8) {
+                    0 => _ = feed.round(0),
+                    1 => got[one].extend(frames(outbox, socket)),
+                    2 => {
+                        outbox.push(Urgency::Now, &name);
+                        expected[one].push(name);
+                    }
+                    kind => {
+                        (kind == 3).then(|| outbox.change(Urgency::Now, &[&name]));
+                        feed.add(&outbox.post, &format!("v{step}").into(), "", &name);
+                        (kind == 3).then(|| outbox.follow(Some(&feed)));
+                        expected.iter_mut().for_each(|lines| lines.push(name.clone()));
+                    }
+                }
+            }
+            feed.round(0);
+            for (((outbox, socket), mut got), expected) in readers.iter().zip(got).zip(expected) {
+                got.extend(frames(outbox, socket));
+                let names = got.iter().flat_map(|frame| frame.lines()).map(|line| &line[line.find('#').unwrap()..]);
+                assert_eq!(Vec::from_iter(names), expected, "seed {seed}");
+                for frame in got.iter().map(|frame| Vec::from_iter(frame.lines())) {
+                    for last in frame.split(|line| line.starts_with('#')).filter_map(<[_]>::last) {
+                        let step = last.split_once('#').unwrap().1;
+                        assert!(last.ends_with(&format!("v{step}#{step}")), "seed {seed}: {frame:?}");
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_client_that_is_shut_out_gets_no_later_news() {
+        let (outbox, socket) = connected();
+        let feed = sparse_feed(&[&outbox]);
+        outbox.fail(Failure::new(Code::Forbidden, "restricted"));
+        outbox.follow(Some(&feed));
+        feed.add(&outbox.post, &"v,".into(), "", "secret");
+        feed.round(0);
+        let all = frames(&outbox, &socket).concat();
+        assert!(all.contains("restricted") && !all.contains("secret"), "{all}");
+    }
+
+    #[test]
+    fn a_stalled_reader_of_a_feed_is_dropped_too() {
+        let (outbox, socket) = connected();
+        let (feed, fields) = (sparse_feed(&[&outbox]), "x".repeat(100_000));
+        for _ in 0..100 {
+            feed.add(&outbox.post, &"v,".into(), "", &fields);
+            feed.round(0);
+        }
+        assert!(matches!(&frames(&outbox, &socket)[..], [_, last] if last.contains("too far behind")));
     }
 
     #[test]

@@ -10,13 +10,12 @@ const WINDOW_MS: u64 = 100;
 const FREE_FRAMES: u64 = 100;
 /// A timer that fires this late shows a peer that is short of processor time.
 const LATE_MS: u64 = 10;
-/// Each late window adds this to the hold, and each punctual one takes off a [`Stretch`]'s own step.
-const STRETCH_UP_US: u64 = 2_000;
-/// A crowded room's frames are most of a hot replica's packets. Its hold is longer, and grows at the first late window.
+/// A crowded room's frames are most of a hot replica's packets, so its hold is longer.
 const CROWD_EXTRA_MS: u64 = 3;
-const CROWDS: Stretch = Stretch { us: 0, down_us: 40, most_us: 3_000 };
-/// A peer that is late in one window out of five makes everyone wait anyway, so it saves what it can on all sockets.
-const EVERYONE: Stretch = Stretch { us: 0, down_us: 500, most_us: 40_000 };
+/// Each late window adds to that, up to a limit, and each punctual one takes a little off.
+const STRETCH_UP_US: u64 = 2_000;
+const STRETCH_DOWN_US: u64 = 40;
+const MOST_STRETCH_US: u64 = 3_000;
 
 /// How long news may be held for a socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,33 +24,16 @@ pub struct Hold {
     pub crowded_ms: u64,
 }
 
-struct Stretch {
-    us: u64,
-    down_us: u64,
-    most_us: u64,
-}
-
-impl Stretch {
-    fn advance(&mut self, windows: u64, was_late: bool) {
-        let late = u64::from(was_late);
-        self.us = (self.us + late * STRETCH_UP_US).min(self.most_us).saturating_sub((windows - late) * self.down_us);
-    }
-}
-
+#[derive(Default)]
 pub struct Pacer {
     window_ms: u64,
     frames: u64,
     late: bool,
     /// Frames in a window, smoothed so that the hold and the frames that it saves do not swing against each other.
     usual_frames: u64,
-    crowds: Stretch,
-    everyone: Stretch,
-}
-
-impl Default for Pacer {
-    fn default() -> Self {
-        Self { window_ms: 0, frames: 0, late: false, usual_frames: 0, crowds: CROWDS, everyone: EVERYONE }
-    }
+    stretch_us: u64,
+    /// What the host asks for besides, when its loop is short of time.
+    pub extra_ms: u64,
 }
 
 impl Pacer {
@@ -60,8 +42,8 @@ impl Pacer {
         let Some(doublings) = (self.usual_frames / FREE_FRAMES).checked_ilog2() else {
             return Hold { usual_ms: 0, crowded_ms: 0 };
         };
-        let usual_ms = u64::from(doublings) + self.everyone.us / 1_000;
-        Hold { usual_ms, crowded_ms: usual_ms + CROWD_EXTRA_MS + self.crowds.us / 1_000 }
+        let usual_ms = u64::from(doublings) + self.extra_ms;
+        Hold { usual_ms, crowded_ms: usual_ms + CROWD_EXTRA_MS + self.stretch_us / 1_000 }
     }
 
     /// Counts frames, the oldest of which were written `late_ms` after they were due.
@@ -74,8 +56,9 @@ impl Pacer {
     fn advance(&mut self, now_ms: u64) {
         let windows = now_ms.saturating_sub(self.window_ms) / WINDOW_MS;
         if windows > 0 {
-            self.crowds.advance(windows, self.late);
-            self.everyone.advance(windows, self.late);
+            let late = u64::from(self.late);
+            let stretch_us = (self.stretch_us + late * STRETCH_UP_US).min(MOST_STRETCH_US);
+            self.stretch_us = stretch_us.saturating_sub((windows - late) * STRETCH_DOWN_US);
             self.usual_frames = (self.usual_frames + self.frames) >> windows.min(63);
             (self.window_ms, self.frames, self.late) = (self.window_ms + windows * WINDOW_MS, 0, false);
         }
@@ -87,7 +70,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn news_is_held_while_the_peer_is_busy_and_for_longer_while_it_is_late() {
+    fn news_is_held_while_the_peer_is_busy_and_in_a_crowd_for_longer_while_it_is_late() {
         let (mut pacer, mut now_ms) = (Pacer::default(), 0);
         let mut after_20_seconds_of = |frames_a_second: u64, late_windows_in_ten| {
             for window in 0..200 {
@@ -100,7 +83,7 @@ mod tests {
         assert_eq!(after_20_seconds_of(900, 0), (0, 0));
         assert_eq!(after_20_seconds_of(2_100, 0), (1, 4));
         assert_eq!(after_20_seconds_of(9_000, 1), (3, 8));
-        assert_eq!(after_20_seconds_of(9_000, 10), (43, 49));
+        assert_eq!(after_20_seconds_of(9_000, 10), (3, 9));
         assert_eq!(after_20_seconds_of(9_000, 0), (3, 6));
         assert_eq!(after_20_seconds_of(10, 10), (0, 0));
     }

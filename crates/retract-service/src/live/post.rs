@@ -8,14 +8,13 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+use super::feed::Feed;
 use super::outbox::Outbox;
-use super::pacer::{Hold, Pacer};
+use super::pacer::Pacer;
 use crate::{Clock, Task};
 
 /// Longer than a save usually takes, so that a change and the news that it is saved share a packet.
 const ECHO_WAIT_MS: u64 = 10;
-/// A beat lasts this long after its time, since a loop that works in ticks gets to it that much later.
-const BEAT_MS: u64 = 2;
 
 /// How soon a line has to leave. A frame leaves with its most urgent line.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,9 +23,7 @@ pub enum Urgency {
     Echo,
     /// Others' cursors, which usually find a change to ride with.
     Cursor,
-    /// News in a room with many clients.
-    Crowd,
-    /// Held if more is likely to follow soon.
+    /// What a feed does not carry. It leaves at once, unless the socket has had a frame within the hold.
     News,
     /// What the client is waiting for. It leaves at once, but not twice within one hold.
     Answer,
@@ -49,10 +46,25 @@ pub struct Post {
 #[derive(Default)]
 struct State {
     pacer: Pacer,
-    ready: Vec<Weak<Outbox>>,
+    ready: Vec<Due>,
     /// By when they are due. An outbox that was written sooner stays listed, and is skipped.
-    held: BTreeMap<u64, Vec<Weak<Outbox>>>,
+    held: BTreeMap<u64, Vec<Due>>,
     task: Option<Waker>,
+}
+
+enum Due {
+    Frame(Weak<Outbox>),
+    Round(Weak<Feed>),
+}
+
+impl State {
+    fn list(&mut self, due: Due, due_ms: u64, now_ms: u64) {
+        let is_first = due_ms <= now_ms || self.held.first_key_value().is_none_or(|(&first_ms, _)| due_ms < first_ms);
+        if due_ms <= now_ms { &mut self.ready } else { self.held.entry(due_ms).or_default() }.push(due);
+        if let Some(task) = self.task.take_if(|_| is_first) {
+            task.wake();
+        }
+    }
 }
 
 impl Post {
@@ -67,17 +79,24 @@ impl Post {
     /// Books a write for a line of this urgency, unless the one booked for `booked_ms` is soon enough. Returns its time.
     pub fn book(&self, outbox: &Arc<Outbox>, urgency: Urgency, written: Written, booked_ms: Option<u64>) -> u64 {
         let (now_ms, mut state) = (self.now_ms(), self.state());
-        let due_ms = due_ms(urgency, written, now_ms, state.pacer.hold(now_ms));
+        let due_ms = due_ms(urgency, written, now_ms, state.pacer.hold(now_ms).usual_ms);
         if let Some(booked_ms) = booked_ms.filter(|&booked_ms| booked_ms <= due_ms) {
             return booked_ms;
         }
-        let is_first = due_ms <= now_ms || state.held.first_key_value().is_none_or(|(&first_ms, _)| due_ms < first_ms);
-        let list = if due_ms <= now_ms { &mut state.ready } else { state.held.entry(due_ms).or_default() };
-        list.push(Arc::downgrade(outbox));
-        if let Some(task) = state.task.take_if(|_| is_first) {
-            task.wake();
-        }
+        state.list(Due::Frame(Arc::downgrade(outbox)), due_ms, now_ms);
         due_ms
+    }
+
+    /// Books a feed's round for one hold after its last, or without that for now.
+    pub fn book_round(&self, feed: &Arc<Feed>, last_ms: Option<u64>, is_crowded: bool) {
+        let (now_ms, mut state) = (self.now_ms(), self.state());
+        let hold = state.pacer.hold(now_ms);
+        let due_ms = last_ms.map_or(now_ms, |ms| ms + if is_crowded { hold.crowded_ms } else { hold.usual_ms });
+        state.list(Due::Round(Arc::downgrade(feed)), due_ms, now_ms);
+    }
+
+    pub fn set_extra_hold(&self, hold_ms: u64) {
+        self.state().pacer.extra_ms = hold_ms;
     }
 
     /// Never ends.
@@ -93,12 +112,16 @@ impl Post {
             let now_ms = self.now_ms();
             let late_ms = self.take_due(now_ms, &mut due);
             let (mut frames, mut was_heavy, mut put_off) = (0, false, Vec::new());
-            for outbox in due.drain(..).filter_map(|outbox| outbox.upgrade()) {
-                // One large change a turn, so that a crowd's copies of it do not hold the loop together.
-                if outbox.is_heavy() && std::mem::replace(&mut was_heavy, true) {
-                    put_off.push(Arc::downgrade(&outbox));
-                } else {
-                    frames += usize::from(outbox.write_due(now_ms));
+            for each in due.drain(..) {
+                match each {
+                    Due::Round(feed) => frames += feed.upgrade().map_or(0, |feed| feed.round(now_ms)),
+                    Due::Frame(listed) => match listed.upgrade() {
+                        // One large change a turn, so that a crowd's copies of it do not hold the loop together.
+                        Some(it) if it.is_heavy() && std::mem::replace(&mut was_heavy, true) => {
+                            put_off.push(Due::Frame(listed))
+                        }
+                        outbox => frames += usize::from(outbox.is_some_and(|outbox| outbox.write_due(now_ms))),
+                    },
                 }
             }
             let mut state = self.state();
@@ -121,7 +144,7 @@ impl Post {
     }
 
     /// Returns how long the oldest is overdue.
-    fn take_due(&self, now_ms: u64, due: &mut Vec<Weak<Outbox>>) -> u64 {
+    fn take_due(&self, now_ms: u64, due: &mut Vec<Due>) -> u64 {
         let (mut state, mut late_ms) = (self.state(), 0);
         due.append(&mut state.ready);
         while let Some(first) = state.held.first_entry().filter(|first| *first.key() <= now_ms) {
@@ -136,21 +159,14 @@ impl Post {
     }
 }
 
-/// Held frames leave on a beat that all sockets share, since a burst of packets costs less than as many apart.
-fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold: Hold) -> u64 {
-    let hold_ms = if urgency <= Urgency::Crowd { hold.crowded_ms } else { hold.usual_ms };
-    let beat_after = |wait_ms: u64| (now_ms + wait_ms).next_multiple_of(hold_ms.max(1));
-    let beat_since = |last_ms: u64| now_ms.saturating_sub(BEAT_MS).max(last_ms + 1).next_multiple_of(hold_ms);
+fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold_ms: u64) -> u64 {
     match urgency {
         // Most of these bookings are overtaken, so they share few alarms.
-        Urgency::Echo if hold_ms == 0 => (now_ms + ECHO_WAIT_MS).next_multiple_of(ECHO_WAIT_MS),
-        Urgency::Echo => beat_after(ECHO_WAIT_MS),
-        Urgency::Cursor if hold_ms > 0 => beat_after(2 * hold_ms),
-        Urgency::Crowd | Urgency::News if now_ms < written.any_ms + 2 * hold_ms => {
-            beat_since(written.any_ms).max(now_ms)
-        }
-        Urgency::Answer if now_ms < written.answer_ms + hold_ms => beat_since(written.answer_ms).max(now_ms),
-        _ => now_ms,
+        Urgency::Echo => (now_ms + ECHO_WAIT_MS + hold_ms).next_multiple_of(ECHO_WAIT_MS),
+        Urgency::Cursor => now_ms + 2 * hold_ms,
+        Urgency::News => now_ms.max(written.any_ms + hold_ms),
+        Urgency::Answer => now_ms.max(written.answer_ms + hold_ms),
+        Urgency::Now => now_ms,
     }
 }
 
@@ -160,15 +176,11 @@ mod tests {
 
     #[test]
     fn only_a_busy_socket_of_a_busy_peer_waits() {
-        let wait = |urgency, any_ms, answer_ms, hold_ms| {
-            due_ms(urgency, Written { any_ms, answer_ms }, 100, Hold { usual_ms: hold_ms, crowded_ms: 2 * hold_ms })
-                - 100
-        };
+        let wait =
+            |urgency, any_ms, answer_ms, hold_ms| due_ms(urgency, Written { any_ms, answer_ms }, 100, hold_ms) - 100;
         assert_eq!(wait(Urgency::News, 100, 100, 0), 0);
         assert_eq!(wait(Urgency::News, 99, 0, 9), 8);
-        assert_eq!(wait(Urgency::News, 91, 0, 9), 0, "the beat of 99 ms is still going on");
-        assert_eq!(wait(Urgency::Crowd, 99, 0, 8), 12);
-        assert_eq!(wait(Urgency::News, 50, 0, 9), 0);
+        assert_eq!(wait(Urgency::News, 91, 0, 9), 0);
         assert_eq!(wait(Urgency::Answer, 99, 50, 9), 0);
         assert_eq!(wait(Urgency::Answer, 99, 99, 9), 8);
         assert_eq!(wait(Urgency::Now, 100, 100, 9), 0);

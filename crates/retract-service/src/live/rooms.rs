@@ -4,14 +4,17 @@
 //! for its change to come by, and whatever is still waiting after a drain had no change of its own.
 
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
 
 use retract_api::live::{Attributes, PeerMessage};
 use retract_api::{Code, limits};
 use retract_sync::{Changed, DocId, Need, Node, Outcome, Ticket, Time};
 use retract_text::{Document, RunId, Version};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::client::{Answer, Client, Unsaved};
+use super::feed::Feed;
 use super::lines;
 use super::outbox::Outbox;
 use super::post::{Post, Urgency};
@@ -22,8 +25,6 @@ use crate::failure::Failure;
 use crate::handle::check_access;
 use crate::views;
 
-/// With so many clients on one document, each of its changes costs this peer more in packets than in anything else.
-const CROWD: usize = 12;
 /// A change of more bytes is not copied for each client until that client's turn.
 const SHARED_BYTES: usize = 256 << 10;
 /// Encoding a large change leaves no more than this behind.
@@ -52,11 +53,12 @@ struct State {
 struct Scratch {
     text: String,
     digest: String,
-    by_dialect: [Vec<u8>; 4],
+    fields: Vec<u8>,
 }
 
 struct Room {
     clients: Vec<Client>,
+    feeds: Vec<Arc<Feed>>,
     /// The version that every client's mirror has reached, and the same as a field of a change.
     reached: Version,
     version: Arc<str>,
@@ -83,6 +85,11 @@ impl Rooms {
         self.post.clone().deliver()
     }
 
+    /// Has news wait so much longer for more to share its frame, since the event loop is short of time.
+    pub fn set_extra_hold(&self, hold: Duration) {
+        self.post.set_extra_hold(hold.as_millis() as u64);
+    }
+
     /// Tells everyone on the document of a change.
     pub(crate) fn changed(&self, node: &mut Node, now: Time, changed: Changed) {
         let State { rooms, scratch, .. } = &mut *self.state();
@@ -91,14 +98,13 @@ impl Rooms {
         if changed.patches.is_empty() {
             check_all(node, changed.doc, &room.clients);
         }
-        if let Err(error) = node.read(now, changed.doc, |document| announce(document, &changed, room, scratch)) {
+        if let Err(error) =
+            node.read(now, changed.doc, |document| announce(document, &changed, room, scratch, &self.post))
+        {
             room.clients.iter().for_each(|client| client.outbox.fail(error.clone().into()));
         }
-        scratch
-            .by_dialect
-            .iter_mut()
-            .filter(|fields| fields.capacity() > SCRATCH_BYTES)
-            .for_each(|fields| *fields = Vec::new());
+        scratch.fields.clear();
+        scratch.fields.shrink_to(SCRATCH_BYTES);
     }
 
     /// Takes the node's word on whether a client's request is saved. That may take as long as a laptop is offline.
@@ -198,23 +204,32 @@ impl Rooms {
     }
 
     /// The node must have been drained, and `version` be its present one.
-    pub(super) fn join(&self, doc: DocId, version: &Version, client: Client) {
+    pub(super) fn join(&self, doc: DocId, version: &Version, mut client: Client) {
         let State { rooms, scratch, first_expiry_ms, .. } = &mut *self.state();
         *first_expiry_ms = client.caller.0.expires_ms.min(*first_expiry_ms);
         let new = || Room {
             clients: Vec::new(),
+            feeds: Vec::new(),
             reached: version.clone(),
             version: lines::version_field(&mut scratch.text, version),
         };
-        let Room { clients, .. } = rooms.entry(doc).or_insert_with(new);
+        let Room { clients, feeds, .. } = rooms.entry(doc).or_insert_with(new);
+        if !client.write_only {
+            let fitting =
+                feeds.iter().find(|feed| (feed.dialect, feed.sparse) == (client.dialect, client.sparse)).cloned();
+            let feed = fitting.unwrap_or_else(|| feeds.push_mut(Feed::new(client.dialect, client.sparse)).clone());
+            client.feed.insert(feed).join(&client.outbox);
+        }
         clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.tell(Urgency::Cursor, line));
         clients.push(client);
     }
 
     pub(super) fn leave(&self, doc: DocId, outbox: &Arc<Outbox>) {
         let mut state = self.state();
-        let Some(Room { clients, .. }) = state.rooms.get_mut(&doc) else { return };
-        clients.retain(|client| !Arc::ptr_eq(&client.outbox, outbox));
+        let Some(Room { clients, feeds, .. }) = state.rooms.get_mut(&doc) else { return };
+        let gone = clients.extract_if(.., |client| Arc::ptr_eq(&client.outbox, outbox));
+        gone.filter_map(|client| client.feed).for_each(|feed| feed.leave(outbox));
+        feeds.retain(|feed| feed.readers() > 0);
         if clients.is_empty() {
             state.rooms.remove(&doc);
         }
@@ -271,52 +286,44 @@ fn check_all(node: &Node, doc: DocId, clients: &[Client]) {
     }
 }
 
-fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &mut Scratch) {
-    let (Changed { id, patches, .. }, Scratch { text, digest, by_dialect }) = (changed, scratch);
+fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &mut Scratch, post: &Post) {
+    let (Changed { id, patches, .. }, Scratch { text, digest, fields }) = (changed, scratch);
     let version = lines::version_field(text, &changed.version);
     let author = document.signature(id.run).map_or("", |signature| &signature.author);
     let notices = notices(document, id.run, patches.is_empty());
-    let usual = if room.clients.len() >= CROWD { Urgency::Crowd } else { Urgency::News };
     // Only a revert has both, and somebody is watching for it.
-    let urgency = if patches.is_empty() || notices.is_empty() { usual } else { Urgency::Now };
-    let (mut buffers, mut encoded) = (by_dialect.each_mut().map(Some), [""; 4]);
-    let mut shared: [Option<Arc<str>>; 4] = Default::default();
-    let has_moves = patches.iter().any(|patch| patch.moved);
-    digest.clear();
-    for client in &mut room.clients {
-        let dialect = client.dialect.unit as usize + 2 * usize::from(has_moves && client.dialect.moves);
-        if let Some(buffer) = buffers[dialect].take() {
-            encoded[dialect] = lines::change_fields(buffer, id.run, author, patches, client.dialect);
-        }
-        let fields = encoded[dialect];
-        if client.sparse && digest.is_empty() {
-            lines::digest_field(digest, &version);
-        }
+    let urgency = if patches.is_empty() || notices.is_empty() { Urgency::News } else { Urgency::Now };
+    let mut writers = SmallVec::<[usize; 2]>::new();
+    for (place, client) in room.clients.iter_mut().enumerate().filter(|(_, client)| !client.answers.is_empty()) {
         client.send_answers_at(&room.reached, &room.version);
-        // If the peer wrote more in the same step, the change goes as news, and its answer follows as a repeat.
-        let is_here = |asked: &lines::Own| asked.exact.as_ref().is_none_or(|it| it.version == changed.version);
-        let own = client.answers.iter().enumerate().find_map(|(index, answer)| match answer {
-            Answer::Change(asked) if asked.id == *id && is_here(asked) => Some((index, asked.clone())),
-            _ => None,
-        });
-        match own {
-            Some((index, asked)) => {
-                client.send_answers(index, &room.version);
-                client.answers.pop_front();
-                lines::own_fields(text, asked, false);
-                let version = if client.write_only { "" } else { &version };
-                client.outbox.change(Urgency::Echo, &[lines::CHANGE, text, version, fields]);
-            }
-            None if client.write_only => {}
-            None if fields.len() > SHARED_BYTES => {
-                let start = [lines::CHANGE, &version, if client.sparse { digest } else { "" }];
-                client.outbox.large_change(urgency, start, shared[dialect].get_or_insert_with(|| fields.into()));
-            }
-            None if client.sparse => client.outbox.sparse_change(urgency, [digest, fields], &version),
-            None => client.outbox.change(urgency, &[lines::CHANGE, &version, fields]),
-        }
-        notices.iter().for_each(|notice| client.tell(urgency, notice));
+        let Some(own) = client.take_own(changed, &room.version) else { continue };
+        lines::own_fields(text, own, false);
+        let fields = lines::change_fields(fields, id.run, author, patches, client.dialect);
+        client
+            .outbox
+            .change(Urgency::Echo, &[lines::CHANGE, text, if client.write_only { "" } else { &version }, fields]);
+        writers.push(place);
     }
+    for feed in &room.feeds {
+        let follows = |client: &&Client| client.feed.as_ref().is_some_and(|its| Arc::ptr_eq(its, feed));
+        let answered = writers.iter().map(|&place| &room.clients[place]).filter(follows);
+        if !writers.is_empty() && answered.clone().count() == feed.readers() {
+            continue;
+        }
+        let fields = lines::change_fields(fields, id.run, author, patches, feed.dialect);
+        let digest = if feed.sparse { lines::digest_field(digest, &version) } else { "" };
+        if fields.len() <= SHARED_BYTES {
+            feed.add(post, &version, digest, fields);
+            answered.for_each(|writer| writer.outbox.follow(Some(feed)));
+            continue;
+        }
+        let (others, end) =
+            (room.clients.iter().enumerate().filter(|(place, _)| !writers.contains(place)), fields.into());
+        for client in others.map(|(_, client)| client).filter(follows) {
+            client.outbox.large_change(urgency, [lines::CHANGE, &version, digest], &end);
+        }
+    }
+    notices.iter().for_each(|notice| room.clients.iter().for_each(|client| client.tell(urgency, notice)));
     room.reached.clone_from(&changed.version);
     room.version = version;
 }
@@ -324,7 +331,7 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &m
 /// What a change means besides its patches.
 fn notices(document: &Document, run: RunId, without_patches: bool) -> Vec<String> {
     let run_notice = |run| views::run(document, run).ok().map(|run| PeerMessage::Run(Box::new(run)));
-    let messages = if let Ok(revert) = views::revert(document, run) {
+    let messages = if let Some(Ok(revert)) = document.revert_info(run).map(|_| views::revert(document, run)) {
         let runs = document.beneath(run).into_iter().filter(|&it| !document.is_step(it));
         let runs = views::runs(document, runs.take(limits::PAGE as usize)).into_iter().flatten();
         [PeerMessage::Revert(Box::new(revert))]
