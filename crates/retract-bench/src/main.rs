@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use retract_bench::{drill, load, overload, record};
 use clap::{Parser, Subcommand};
+use retract_bench::{drill, load, overload, record};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Puts a Retract cluster under load, and checks its answers.

@@ -44,6 +44,7 @@ pub async fn run(shell: Shell, rhythm: Arc<Rhythm>, mut completions: UnboundedRe
         if rhythm.review(Instant::now(), counters.changes_written + counters.changes_received) {
             commit_first(shell, &mut completions);
         }
+        shell.schedule().stretch_rounds(rhythm.extra_tick());
         shell.rooms().set_extra_hold(rhythm.extra_hold());
         shell.flush();
         // An early tick is harmless, so the timer is touched only when the deadline comes closer.

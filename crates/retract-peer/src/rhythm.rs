@@ -13,13 +13,13 @@ use std::time::{Duration, Instant};
 /// A save crosses two peers and comes back, so it takes three or four ticks. Shorter ones cost more packets.
 const TICK: Duration = Duration::from_micros(2_300);
 /// What full strain adds to a tick, and to the hold.
-const MOST_EXTRA_TICK: Duration = Duration::from_millis(6);
-const MOST_EXTRA_HOLD: Duration = Duration::from_millis(40);
+const MOST_EXTRA_TICK: Duration = Duration::from_millis(9);
+const MOST_EXTRA_HOLD: Duration = Duration::from_millis(60);
 /// Strain grows while the loop works more than this share of its time, and falls while it works less.
-const WORK_SHARE: f64 = 0.7;
+const WORK_SHARE: f64 = 0.8;
 /// Strain a second, for each whole share of difference. A loop with no rest is at full strain after a second or so, and one
 /// long request hardly moves it.
-const STRAIN_RATE: f64 = 3.0;
+const STRAIN_RATE: f64 = 4.0;
 /// How long a tick waits for its commit. The answers that a slower one holds up leave with a later tick.
 pub const COMMIT_WAIT: Duration = Duration::from_millis(1);
 /// Changes a second. With fewer, most ticks would have nothing to gather.
@@ -68,6 +68,10 @@ impl Rhythm {
             state.strain = (state.strain + STRAIN_RATE * excess * elapsed.as_secs_f64()).clamp(0.0, 1.0);
         }
         state.busy
+    }
+
+    pub fn extra_tick(&self) -> Duration {
+        MOST_EXTRA_TICK.mul_f64(self.state().strain)
     }
 
     /// How much longer than usual news for clients should be held.
@@ -130,9 +134,9 @@ mod tests {
             (rhythm.extra_hold().as_secs_f64() * 1e3).round()
         };
         assert_eq!(hold_ms_after(5_000, |_| 0.6), 0.0);
-        assert!(hold_ms_after(30, |_| 1.0) <= 1.0, "one long request");
-        assert_eq!(hold_ms_after(5_000, |strain| 0.9 - 0.4 * strain), 20.0);
-        assert_eq!(hold_ms_after(1_000, |_| 1.0), 40.0);
+        assert!(hold_ms_after(30, |_| 1.0) <= 2.0, "one long request");
+        assert_eq!(hold_ms_after(5_000, |strain| 1.0 - 0.4 * strain), 30.0);
+        assert_eq!(hold_ms_after(1_000, |_| 1.0), 60.0);
         assert_eq!(hold_ms_after(1_000, |_| 0.3), 0.0);
     }
 

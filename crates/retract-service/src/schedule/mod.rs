@@ -165,6 +165,11 @@ impl Schedule {
         self.state().rounds.end_if_all_are_served();
     }
 
+    /// Makes rounds so much longer, for a host that has made its ticks so.
+    pub fn stretch_rounds(&self, stretch: Duration) {
+        self.state().rounds.stretch = stretch;
+    }
+
     pub fn pressure(&self) -> Pressure {
         let state = self.state();
         let [waiting_for_loop, waiting_for_workers] = [&state.rounds.queues, &state.workers.queues]

@@ -18,6 +18,7 @@ const SPARE_CALLS: usize = 2;
 #[derive(Default)]
 pub(super) struct Rounds {
     pub queues: Queues,
+    pub stretch: Duration,
     spent: Duration,
     served: usize,
     /// In nanoseconds. A rank that has some may run although the round is spent.
@@ -27,6 +28,10 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
+    fn length(&self) -> Duration {
+        ROUND + self.stretch
+    }
+
     fn is_held(&self, rank: Rank, stage: Stage) -> bool {
         self.holds_agents && (rank, stage) == (Rank::Agent, Stage::New)
     }
@@ -40,13 +45,13 @@ impl Rounds {
     pub fn may_run(&self, rank: Rank, stage: Stage, is_called: bool) -> bool {
         match is_called {
             _ if self.is_held(rank, stage) => false,
-            true => self.spent < ROUND || self.credit[rank as usize] > 0,
-            false => self.spent < ROUND && self.first_waiting().is_none_or(|first| first > (rank, stage)),
+            true => self.spent < self.length() || self.credit[rank as usize] > 0,
+            false => self.spent < self.length() && self.first_waiting().is_none_or(|first| first > (rank, stage)),
         }
     }
 
     pub fn count_slice(&mut self, rank: Rank, took: Duration) {
-        if self.spent >= ROUND {
+        if self.spent >= self.length() {
             self.credit[rank as usize] -= took.as_nanos() as i64;
         }
         self.spent += took;
@@ -62,7 +67,7 @@ impl Rounds {
 
     /// Those who are called and find the round spent go back to the front.
     pub fn begin(&mut self) {
-        let growth = ROUND.div_duration_f32(self.spent.max(ROUND / 4));
+        let growth = self.length().div_duration_f32(self.spent.max(self.length() / 4));
         let mut calls = (std::mem::take(&mut self.served) as f32 * growth) as usize + SPARE_CALLS;
         let earned = (std::mem::take(&mut self.spent) / FLOOR).as_nanos() as i64;
         for rank in Rank::ALL {
