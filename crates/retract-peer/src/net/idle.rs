@@ -177,6 +177,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Attended<S> {
         context: &mut Context<'_>,
         parts: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        // TLS writes each record this way, and `send` is a shorter way through the kernel than `writev`.
+        if let [only] = parts {
+            return self.poll_write(context, only);
+        }
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, parts);
         self.note_write(written)
     }
