@@ -62,9 +62,19 @@ struct Room {
     /// The version that every client's mirror has reached, and the same as a field of a change.
     reached: Version,
     version: Arc<str>,
+    /// The last change's author, and its run if that has no notices to give. Most keys follow one of the same run.
+    writer: (Option<RunId>, String),
 }
 
 impl Room {
+    /// Notes the change's writer, and gives its notices.
+    fn look_up(&mut self, document: &Document, Changed { id, patches, .. }: &Changed) -> Vec<String> {
+        let notices = notices(document, id.run, patches.is_empty());
+        document.signature(id.run).map_or("", |signature| &signature.author).clone_into(&mut self.writer.1);
+        self.writer.0 = (notices.is_empty() && !patches.is_empty()).then_some(id.run);
+        notices
+    }
+
     fn client(&mut self, outbox: &Arc<Outbox>) -> Option<&mut Client> {
         self.clients.iter_mut().find(|client| Arc::ptr_eq(&client.outbox, outbox))
     }
@@ -98,10 +108,13 @@ impl Rooms {
         if changed.patches.is_empty() {
             check_all(node, changed.doc, &room.clients);
         }
-        if let Err(error) =
-            node.read(now, changed.doc, |document| announce(document, &changed, room, scratch, &self.post))
-        {
-            room.clients.iter().for_each(|client| client.outbox.fail(error.clone().into()));
+        let notices = match room.writer.0 == Some(changed.id.run) && !changed.patches.is_empty() {
+            true => Ok(Vec::new()),
+            false => node.read(now, changed.doc, |document| room.look_up(document, &changed)),
+        };
+        match notices {
+            Ok(notices) => announce(changed, &notices, room, scratch, &self.post),
+            Err(error) => room.clients.iter().for_each(|client| client.outbox.fail(error.clone().into())),
         }
         scratch.fields.clear();
         scratch.fields.shrink_to(SCRATCH_BYTES);
@@ -210,6 +223,7 @@ impl Rooms {
         let new = || Room {
             clients: Vec::new(),
             feeds: Vec::new(),
+            writer: Default::default(),
             reached: version.clone(),
             version: lines::version_field(&mut scratch.text, version),
         };
@@ -286,17 +300,16 @@ fn check_all(node: &Node, doc: DocId, clients: &[Client]) {
     }
 }
 
-fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &mut Scratch, post: &Post) {
-    let (Changed { id, patches, .. }, Scratch { text, digest, fields }) = (changed, scratch);
+fn announce(changed: Changed, notices: &[String], room: &mut Room, scratch: &mut Scratch, post: &Post) {
+    let (Changed { id, patches, .. }, Scratch { text, digest, fields }) = (&changed, scratch);
     let version = lines::version_field(text, &changed.version);
-    let author = document.signature(id.run).map_or("", |signature| &signature.author);
-    let notices = notices(document, id.run, patches.is_empty());
+    let author = &room.writer.1;
     // Only a revert has both, and somebody is watching for it.
     let urgency = if patches.is_empty() || notices.is_empty() { Urgency::News } else { Urgency::Now };
     let mut writers = SmallVec::<[usize; 2]>::new();
     for (place, client) in room.clients.iter_mut().enumerate().filter(|(_, client)| !client.answers.is_empty()) {
         client.send_answers_at(&room.reached, &room.version);
-        let Some(own) = client.take_own(changed, &room.version) else { continue };
+        let Some(own) = client.take_own(&changed, &room.version) else { continue };
         lines::own_fields(text, own, false);
         let fields = lines::change_fields(fields, id.run, author, patches, client.dialect);
         client
@@ -324,8 +337,7 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &m
         }
     }
     notices.iter().for_each(|notice| room.clients.iter().for_each(|client| client.tell(urgency, notice)));
-    room.reached.clone_from(&changed.version);
-    room.version = version;
+    (room.reached, room.version) = (changed.version, version);
 }
 
 /// What a change means besides its patches.
