@@ -18,7 +18,6 @@ mod shell;
 
 pub use clock::now_ms;
 pub use config::{Config, StartError, Transport};
-pub use memory::Allocator;
 pub use peer::{Peer, check_readable, found};
 pub use retract_service::openapi;
 pub use retract_sync::{DocId, Level, Membership, Node, Profile, Tuning};

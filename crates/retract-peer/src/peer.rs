@@ -46,7 +46,6 @@ impl Peer {
         config: Config,
         pages: impl FnOnce(&str, Router) -> Router + Send + 'static,
     ) -> Result<Self, StartError> {
-        crate::memory::allow_huge_pages(false);
         let (stop, stopped) = oneshot::channel();
         let (report, started) = std::sync::mpsc::channel();
         let thread = std::thread::Builder::new().name("peer".to_owned()).spawn(move || {

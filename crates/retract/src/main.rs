@@ -20,9 +20,6 @@ use retract_client::api;
 static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{} (format level {})", env!("CARGO_PKG_VERSION"), retract_peer::Level::NEWEST));
 
-#[global_allocator]
-static ALLOCATOR: retract_peer::Allocator = retract_peer::Allocator;
-
 /// A shared editor for people and agents in which any run of edits can be taken back.
 #[derive(Parser)]
 #[command(name = "retract", version = VERSION.as_str(), after_help = "To see it work, run `retract demo`.")]
