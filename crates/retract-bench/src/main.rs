@@ -2,27 +2,14 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use clap::{Parser, Subcommand};
+use clap::Parser;
 use retract_bench::{drill, load, overload, record};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Puts a Retract cluster under load, and checks its answers.
 #[derive(Parser)]
-struct Line {
-    #[command(subcommand)]
-    command: Command,
-    // A peer's write to a sleeping thread on its own machine pays for waking that, which a write to another machine does
-    // not. Off because it adds up to this much to each wait. Turn it on when the peers share this machine. See
-    // journal/honest-load.md.
-    /// Threads with nothing to do sleep so many microseconds, deaf to their sockets.
-    #[arg(long, global = true, default_value_t = 0)]
-    nap_us: u64,
-}
-
-#[derive(Subcommand)]
 enum Command {
     /// Creates a firm's documents, and lists them in a file.
     Create(load::CreateOptions),
@@ -47,18 +34,12 @@ enum Command {
     Drill(drill::Options),
 }
 
-fn main() -> Result<ExitCode> {
+#[tokio::main]
+async fn main() -> Result<ExitCode> {
     // The usual soft limit of 1,024 open files is fewer than a generator's connections.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum }).ok();
-    let Line { command, nap_us } = Line::parse();
-    let (nap, mut runtime) = (Duration::from_micros(nap_us), tokio::runtime::Builder::new_multi_thread());
-    runtime.enable_all().on_thread_park(move || std::thread::sleep(nap)).build()?.block_on(run(command, nap))
-}
-
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-async fn run(command: Command, nap: Duration) -> Result<ExitCode> {
-    let right = match command {
+    let right = match Command::parse() {
         Command::Create(options) => load::create(options).await.map(|()| true)?,
         Command::Load(options) => show(&load::run(options).await?),
         Command::Merge { results } => {
@@ -70,7 +51,7 @@ async fn run(command: Command, nap: Duration) -> Result<ExitCode> {
             show(&total)
         }
         #[cfg(target_os = "linux")]
-        Command::Floor(options) => retract_bench::floor::run(options, nap).map(|()| true)?,
+        Command::Floor(options) => retract_bench::floor::run(options).map(|()| true)?,
         Command::Sweep(options) => load::sweep(options).await.map(|()| true)?,
         Command::Agree(options) => load::agree(options).await.map(|()| true)?,
         Command::Overload(options) => overload::run(options).await.map(|()| true)?,

@@ -85,7 +85,6 @@ pub fn generate(
             unfinished += measured.contains(&due) as usize;
         }
         writer.flush(&mut conns);
-        std::thread::sleep(options.nap.saturating_sub(now.elapsed()));
         let until = next.peek().map_or(now, |next| next.0.0);
         reader.read(&mut conns, until.saturating_duration_since(Instant::now()), |index, frame| {
             let now = Instant::now();

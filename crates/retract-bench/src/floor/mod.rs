@@ -64,15 +64,12 @@ pub struct Options {
     /// Be this server. The other options then come on the first line of the input.
     #[arg(long, hide = true)]
     serve: Option<usize>,
-    #[arg(skip)]
-    nap: Duration,
 }
 
 /// What a server has used and done so far: microseconds of processor, [`server::COUNTS`], and fsyncs.
 type Counts = [u64; 4];
 
-/// The clients sleep for `nap` before each look at their sockets.
-pub fn run(options: Options, nap: Duration) -> Result<()> {
+pub fn run(options: Options) -> Result<()> {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
@@ -85,7 +82,7 @@ pub fn run(options: Options, nap: Duration) -> Result<()> {
     ensure!(options.rate >= 100.0 && options.seconds > 0 && options.authors > 1, "that is too little load to measure");
     ensure!(allowed_cores().len() > options.servers * options.threads, "the servers would leave the clients no core");
     let folder = tempfile::tempdir_in(&options.dir)?;
-    measure(&Options { dir: folder.path().into(), nap, ..options }, folder.path());
+    measure(&Options { dir: folder.path().into(), ..options }, folder.path());
     Ok(())
 }
 
