@@ -92,7 +92,8 @@ async def test_an_agent_edits_clause_14_and_recovers_from_each_mishap_in_one_cal
         assert any("immediate" in each["inserted"] for each in since)
         finished = await agent.call("finish_run", run=run)
         assert finished["saved"] and finished["changes"]["total"] == 3
-        assert finished["review_link"] == f"{cluster.urls[0]}/#doc={agent.doc}&run={run}"
+        # The link names the server in use, and the client leaves one that is slow to answer.
+        assert finished["review_link"] in [f"{url}/#doc={agent.doc}&run={run}" for url in cluster.urls]
 
     expected = CONTRACT.replace("records within 30", "records within 60").replace("to fraud", "to fraud or theft")
     assert cluster.command("Rosa", "print", agent.doc) == expected.replace("prompt written", "immediate email")

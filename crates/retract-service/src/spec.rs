@@ -114,7 +114,7 @@ impl Table {
         })
     }
 
-    fn status<R: ToSchema>(&mut self, status: u16, description: &str) -> &mut Self {
+    pub fn status<R: ToSchema>(&mut self, status: u16, description: &str) -> &mut Self {
         let response = self.response::<R>(description);
         self.last().operation["responses"][status.to_string()] = response;
         self
