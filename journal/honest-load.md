@@ -60,3 +60,27 @@ a late replica had rightly held two words of three. The lawyer now waits for the
 One review in 40 was still wrong: the first word of an original came back beside a replacement that was held. To tell whose mistake that was, we played plans straight on the engines,
 four runs in a row on one clause of 40 words. The product was wrong in 1 of 1,600 reverts, in the same way, where a run rewrote words that an earlier review had left. The model was right in all of
 2,084, that one included. So it is the known fault of runs that pile up, and a long realistic load on this engine will report it.
+
+## Clients that are the shipped one, and people who type as the editor does
+
+The generator had its own copy of the rules for leaving a peer, and its watchers never came back. Now every client is a `Session` of the Rust client, which
+learnt to keep a mirror for that. An error that it hands to its caller counts as a failed request. A client that has moved is still not timed any more,
+since a welcome does not say which edits it holds.
+
+People also sent each key at the newest version, which no editor does. They now ask for exact answers, and type on the version of their last answer.
+On three full peers that added about 13% of stepping to and from old bases.
+
+**That found a wrong text that no other test had.** In the hottest document, about once a run, one request's keys landed 4 to 30 characters from their
+place, on all replicas alike.
+
+- I blamed my new failover first, and then resends that two peers might plan differently. 11,419 forced moves gave no wrong text.
+- Authors who compared their clause after every answer caught it with no move at all: two keys on one peer, 6 ms apart, both 10 characters off. All three replicas
+  gave the text at their base as the client had it. So a checkout had been wrong at an old base, for a moment.
+- Replaying that history with steps to random old versions did not show it.
+
+It was in the word engine's kept readings, which compared with a page from before a step.
+
+| Also tried | Result |
+| --- | --- |
+| Generators that nap for 300 µs, so that a peer's write need not wake them (d97b5ac7) | 303 µs an edit with it and 297 without, one run each. Removed in 3bcb8ee5. |
+| Measuring straight after the import | Loads and snapshots took 17% of three peers, much of it for the log's last thousands of documents. The script now runs a minute of load before it keeps the folders. |
