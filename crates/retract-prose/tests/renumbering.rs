@@ -170,3 +170,17 @@ fn seeded_additions_and_moves_give_what_a_word_processor_would() {
         }
     }
 }
+
+#[test]
+fn beside_any_clause_of_any_outline_only_numbers_change() {
+    let lines = Vec::from_iter(include_str!("outlines.txt").lines());
+    let words = |text: &str| text.split(|c: char| !c.is_alphabetic()).filter(|word| word.chars().count() > 7).count();
+    for text in lines.chunks(12).map(|lines| lines.join("\n")) {
+        let (page, clauses) = (Page::from(&text), retract_prose::outline(&text));
+        for place in clauses.iter().flat_map(|clause| [(Side::Before, clause), (Side::After, clause)]) {
+            let Ok((step, _)) = page.add_clause(&clauses, place, "Newcomer") else { continue };
+            let Ok((new, _)) = renumbered(&page, &[step]) else { continue };
+            assert!(new.contains("Newcomer") && words(&new) > words(&text), "{text}\n\n{new}");
+        }
+    }
+}

@@ -130,7 +130,7 @@ impl Page {
         Err(QuoteError::NoMatch { nearest: first_miss.unwrap_or_default() })
     }
 
-    /// As [`crate::search`].
+    /// As [`crate::search()`].
     pub fn search(&self, phrase: &str, limit: usize) -> Matches {
         if !self.is_word() {
             return crate::search(&self.text, phrase, limit);
@@ -221,7 +221,7 @@ impl Page {
         })
     }
 
-    /// As [`crate::relocate`]. In a Word document each line takes its own end along, since that holds its format.
+    /// As [`crate::relocate()`]. In a Word document each line takes its own end along, since that holds its format.
     pub fn relocate(
         &self,
         clauses: &[Clause],
