@@ -19,7 +19,7 @@ second within the hour, so only large differences mean anything.
 | What is scheduled? | Each poll of a request, which stays in its connection's task. A caller who hangs up drops it, place and all. | An executor of our own. It would need owned futures and a second way to cancel (reasoned). |
 | When is the loop full? | When requests have had 2 ms since it last looked at its sockets. A calm peer sets no timer and queues nothing. | A limit on open requests, whose costs differ a thousandfold. |
 | Who is next in a rank? | Each author in turn | Virtual finishing times. A refused request would have to be refunded, or a flooding author drifts back for good (reasoned). |
-| Who is refused? | Whoever has waited 100 ms to begin, among eight or more | Any wait of 100 ms. One stall of the machine would then refuse ordinary use. |
+| Who is refused? | Whoever has waited 100 ms to begin, among eight authors or 64 requests | Any wait of 100 ms. One stall of the machine would then refuse ordinary use. |
 | What if the workers are full, and the loop is not? | No agent's request begins while eight agents wait for their first worker. | Refusing at the worker alone. See the third row of the next table. |
 | A long job? | It loses its worker after 10 ms, and its thread runs on beside the others. | Pausing between splices, which needs the engine's help and covers only drafts. |
 | A person's new socket? | Above agents, below those who are typing | Below agents, as first planned. A lawyer could then not have opened a document during a flood. |
@@ -75,6 +75,8 @@ Answering it before those layers is the next step.
   Plain connections are accepted without limit: in the kernel's queue a reviewer would wait behind the flood (reasoned).
 - **Agents that stream are slowed and never refused.** With 20,000 pipelined edits a second, the median keystroke took 200 ms against 635, and 24 connections were lost against 448. But agents' edits took 4.6 s against
   0.5, and the backlog outlasted the load by 12 s against 6 (one run each). That generator's reverts wait for their agent to finish, so they were as late.
+- A crowd was at first any eight requests. Two end-to-end tests then failed on a busy machine: one agent sent sixteen edits at a time, which waited for each other's worker. The figures here are
+  from before that change, which 300 agents do not feel (reasoned).
 - My first generator had no bound on open requests, ran out of descriptors, and spun. I took that for the peer's collapse.
 - The first rounds called twice as many as the last had served, so half were woken in vain. I did not measure that change alone.
 - A draft whose caller has left runs to its end, on no worker. It runs under `Patience::Until`, but the engine's loop over splices does not look at that.

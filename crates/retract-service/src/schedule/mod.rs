@@ -22,7 +22,7 @@ use futures_channel::oneshot;
 use futures_util::FutureExt;
 use retract_api::Code;
 
-use self::queues::{Stage, Ticket};
+use self::queues::{Queues, Stage, Ticket};
 use self::rounds::Rounds;
 use self::workers::Workers;
 use crate::failure::{Failure, Result};
@@ -32,8 +32,10 @@ use crate::{Clock, Task};
 pub const SLICE: Duration = Duration::from_millis(1);
 /// A job that has run for so long gives up its worker.
 const LONG_JOB: Duration = Duration::from_millis(10);
-/// With fewer waiting, a long wait comes of one large request or a stalled machine, and refusing would relieve nothing.
+/// With fewer authors waiting, and fewer requests, a long wait comes of one large request, one program's batch or a stalled
+/// machine, and refusing would relieve nobody.
 const CROWD: usize = 8;
+const FLOOD: usize = 64;
 /// Then too, a request gets its answer before the clients take it for lost.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// A refusal costs the peer too, and a client may try again at once. So refusals leave this far apart, and the only thing
@@ -190,7 +192,7 @@ impl Schedule {
     ) -> Result<T> {
         let mut place = None;
         let turn = poll_fn(move |context| self.poll_turn(context, party, Stage::New, &mut place));
-        self.or_refuse(party.rank, turn, |state| state.rounds.queues.waiting(party.rank)).await?;
+        self.or_refuse(party.rank, turn, |state| &state.rounds.queues).await?;
         self.run_from(None, party, work).await
     }
 
@@ -245,7 +247,7 @@ impl Schedule {
     /// The same for a request that has done nothing yet which a refusal would leave behind.
     pub(crate) async fn worker_or_refuse(&self, party: Party) -> Result<Worker> {
         let worker = self.worker_at(party, Stage::New);
-        self.or_refuse(party.rank, worker, |state| state.workers.queues.waiting(party.rank)).await
+        self.or_refuse(party.rank, worker, |state| &state.workers.queues).await
     }
 
     async fn worker_at(&self, party: Party, stage: Stage) -> Worker {
@@ -261,16 +263,16 @@ impl Schedule {
         worker
     }
 
-    /// `waiting` counts those in the same queue.
     async fn or_refuse<T>(
         &self,
         rank: Rank,
         turn: impl Future<Output = T>,
-        waiting: impl Fn(&State) -> usize,
+        queues: fn(&State) -> &Queues,
     ) -> Result<T> {
+        let is_crowded = |queues: &Queues| queues.authors(rank) >= CROWD || queues.waiting(rank) >= FLOOD;
         {
             let (mut turn, mut waited) = (pin!(turn), Duration::ZERO);
-            while waited.is_zero() || (waited < LONGEST_WAIT && waiting(&self.state()) < CROWD) {
+            while waited.is_zero() || (waited < LONGEST_WAIT && !is_crowded(queues(&self.state()))) {
                 if let Some(turn) = self.0.clock.within(rank.patience(), &mut turn).await {
                     return Ok(turn);
                 }

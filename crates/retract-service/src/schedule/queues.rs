@@ -38,6 +38,11 @@ impl Queues {
         &mut self.0[rank as usize][stage as usize]
     }
 
+    /// One who waits at both stages counts twice.
+    pub fn authors(&self, rank: Rank) -> usize {
+        self.0[rank as usize].iter().map(Queue::authors).sum()
+    }
+
     pub fn waiting(&self, rank: Rank) -> usize {
         self.0[rank as usize].iter().map(|queue| queue.len).sum()
     }

@@ -136,6 +136,13 @@ fn a_stall_with_few_waiting_refuses_nobody() {
 }
 
 #[test]
+fn one_agents_batch_on_a_slow_machine_is_not_refused() {
+    let mut peer = Loop::new();
+    (0..FLOOD).for_each(|_| peer.ask(Rank::Agent, 1, 50 * MS));
+    assert!(peer.finish().iter().all(|(.., retry_after)| retry_after.is_none()));
+}
+
+#[test]
 fn a_long_job_gives_up_its_worker_and_a_person_needs_none_of_the_agents() {
     let Loop { watch, schedule, .. } = Loop::new();
     let worker = |rank, author| Box::pin(schedule.worker(Party { rank, author }));
