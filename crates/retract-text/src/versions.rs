@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::change::Role;
 use crate::checkout::{OpSet, Standing, View, Watch};
 use crate::history::{Cuts, cut_of};
-use crate::local::{Lv, Op, Ops, RunIx, Target};
+use crate::local::{Lv, Op, Ops, RunIx, Slots, Target};
 use crate::{Document, Error, Hunk, RunId, Version};
 
 /// A difference between two versions, with the runs, reverts and undos that made it, oldest first.
@@ -52,16 +52,24 @@ impl Document {
             [at.chars..at.chars + gone, start..start + come]
         }));
         // Each side names the operations that bear on its words. Those that are in effect on just one side made the difference.
-        let mut bearing = vec![Vec::new(); hunks.len()];
-        let mut standings = Vec::new();
+        let (mut bearing, mut slots, mut moves) =
+            (vec![Vec::new(); hunks.len()], vec![Vec::new(); hunks.len()], Vec::new());
         for (side, cuts) in [&older, &newer].into_iter().enumerate() {
             present.look_at(history, cuts.clone(), &mut Watch::Nothing);
-            let (view, moves) = (present.view(history), between.moves(present.view(history)));
-            for (ops, stretch) in bearing.iter_mut().zip(&stretches) {
-                view.add_bearing(stretch[side].clone(), &moves, ops);
+            let view = present.view(history);
+            moves.extend(between.moves(view).into_iter().map(|(op, at)| (op, OpSet::of_slots(view.stored_in(at)))));
+            for ((ops, slots), stretch) in bearing.iter_mut().zip(&mut slots).zip(&stretches) {
+                let shown = view.stored_in(stretch[side].clone());
+                view.add_bearing(&shown, ops);
+                slots.extend(shown);
             }
-            standings = Vec::from_iter(bearing.iter().flatten().map(|&op| view.standing(op)));
         }
+        // A move has a place on one side only, and bears on its words on both.
+        for (ops, slots) in bearing.iter_mut().zip(&slots) {
+            let takes_some = |moved: &OpSet| slots.iter().any(|&it| !moved.others(it).eq([it]));
+            ops.extend(moves.iter().filter(|(_, moved)| takes_some(moved)).map(|(op, _)| op));
+        }
+        let standings = Vec::from_iter(bearing.iter().flatten().map(|&op| present.view(history).standing(op)));
         present.look_at(history, older, &mut Watch::Nothing);
         let (view, mut standings) = (present.view(history), standings.into_iter());
         let credit = |(hunk, ops): (Hunk, Vec<Op>)| {
@@ -123,16 +131,19 @@ impl Between {
 }
 
 impl View<'_> {
-    /// Adds the operations that wrote, deleted or moved any of a stretch.
-    fn add_bearing(self, stretch: Range<u32>, moves: &[(Op, Range<u32>)], ops: &mut Vec<Op>) {
-        let overlaps = |moved: &Range<u32>| moved.start.max(stretch.start) < moved.end.min(stretch.end);
-        ops.extend(moves.iter().filter(|(_, moved)| overlaps(moved)).map(|(op, _)| op));
+    /// The slots that show in a stretch, without derived spaces.
+    fn stored_in(self, stretch: Range<u32>) -> Vec<Slots> {
+        let mut all = Vec::new();
+        self.each_visible(stretch, |slots| all.extend((!slots.first().is_space()).then_some(slots)));
+        all
+    }
+
+    /// Adds the operations that wrote or deleted any of some slots.
+    fn add_bearing(self, slots: &[Slots], ops: &mut Vec<Op>) {
         let none = OpSet::EMPTY;
-        self.each_visible(stretch, |slots| {
-            for even in (!slots.first().is_space()).then(|| self.stretches_in(slots, &none)).into_iter().flatten() {
-                ops.push(self.history.writer(even.slots.first()));
-                ops.extend(self.marks().hiders(even.marks, even.slots.start).map(|(_, op)| op));
-            }
-        });
+        for even in slots.iter().flat_map(|&slots| self.stretches_in(slots, &none)) {
+            ops.push(self.history.writer(even.slots.first()));
+            ops.extend(self.marks().hiders(even.marks, even.slots.start).map(|(_, op)| op));
+        }
     }
 }

@@ -173,3 +173,22 @@ fn versions_are_named_compared_by_author_and_restored() {
     ada.revert(&doc, json!({"run": restoring})).ok();
     assert_eq!(cluster.settled_text(&doc), before);
 }
+
+#[test]
+fn a_comparison_names_a_mover_at_both_ends_of_the_move() {
+    let cluster = Cluster::start(3);
+    let doc = cluster
+        .document("1. Fees. Pay in 30 days.\n\n2. Liability. Seller is not liable.\n\n3. Law. English law governs.\n");
+    let edit = |author: &str, edit: Value| {
+        let caller = cluster.person(0, author);
+        caller.post(&format!("{doc}/edits"), json!({"base": caller.version(&doc), "edits": [edit]})).ok();
+    };
+    edit("ada", json!({"find": "English", "replace": "French"}));
+    edit("lee", json!({"move": {"clause": "3"}, "before": {"clause": "2"}}));
+    let reader = cluster.person(0, "kim");
+    for query in ["since=original".to_owned(), format!("since={}&until=original", reader.version(&doc))] {
+        let hunks = reader.get(&format!("{doc}/changes?{query}")).ok()["hunks"].clone();
+        let by = Value::from_iter(list(&hunks).iter().map(|hunk| column(&hunk["by"], "author")));
+        assert_eq!(by, json!([["ada", "lee"], ["ada", "lee"]]), "{hunks}");
+    }
+}
