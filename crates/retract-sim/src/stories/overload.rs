@@ -6,6 +6,7 @@ use futures_util::future::{join, join_all};
 use retract_api::{Code, EditReply, RevertReply};
 use retract_service::Pressure;
 use retract_service::access::Kind;
+use retract_sync::DocId;
 use serde_json::json;
 
 use super::{TERMS, pass, play, terms, texts};
@@ -27,15 +28,15 @@ fn pressure(sim: &Sim) -> Pressure {
 #[test]
 fn under_a_flood_people_go_first_and_each_agent_is_served_or_told_when_to_come_back() {
     play(async |sim, ada| {
-        let ((flooded, base), (own, _)) = (terms(ada).await, terms(ada).await);
+        let (flooded, (own, _)) = (join_all((0..AGENTS).map(|_| terms(ada))).await, terms(ada).await);
         sim.world().set_slice_cost(0, MS);
         let (until, words, saved) = (sim.now() + 4 * SECOND, Cell::new(0), RefCell::new(Vec::new()));
-        let flood = async |agent: &Client| {
+        let flood = async |(agent, (doc, base)): (&Client, &(DocId, String))| {
             while sim.now() < until {
                 let word = format!("w{}", words.replace(words.get() + 1));
                 let edit = json!({"base": base, "edits": [{"at": 0, "insert": format!("{word} ")}]});
-                match agent.ask::<EditReply>(0, &Request::post_in(flooded, "/edits", edit), Some(SECOND)).await.result {
-                    Ok(reply) if reply.saved => saved.borrow_mut().push(word),
+                match agent.ask::<EditReply>(0, &Request::post_in(*doc, "/edits", edit), Some(SECOND)).await.result {
+                    Ok(reply) if reply.saved => saved.borrow_mut().push((*doc, word)),
                     Err(Failed::Refused(error)) if error.code == Code::RateLimited => {
                         assert!(error.retry_after_ms.is_some_and(|ms| (200..2_000).contains(&ms)), "{error:?}");
                     }
@@ -55,17 +56,19 @@ fn under_a_flood_people_go_first_and_each_agent_is_served_or_told_when_to_come_b
             assert!(sim.now() - began < 100 * MS, "all of it takes less than an agent waits to be refused");
         };
         let agents = agents(sim);
-        join(join_all(agents.iter().map(flood)), review).await;
+        join(join_all(agents.iter().zip(&flooded).map(flood)), review).await;
 
         let (mut saved, Pressure { waiting_for_loop, refused, .. }) = (saved.take(), pressure(sim));
         assert_eq!((waiting_for_loop, saved.len() + refused as usize), (0, words.get()));
         assert!(refused > 0 && saved.len() > 1_000, "{} were saved, and {refused} refused", saved.len());
         pass(sim, 1).await;
         saved.sort();
-        for text in texts(ada, flooded).await {
-            let mut shown = Vec::from_iter(text.strip_suffix(TERMS).unwrap().split_whitespace());
-            shown.sort();
-            assert_eq!(shown, saved);
+        for (doc, _) in flooded {
+            for text in texts(ada, doc).await {
+                let mut shown = Vec::from_iter(text.strip_suffix(TERMS).unwrap().split_whitespace());
+                shown.sort();
+                assert_eq!(shown, Vec::from_iter(saved.iter().filter(|it| it.0 == doc).map(|it| &it.1)));
+            }
         }
     });
 }
