@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use retract_api::{Code, Element, ImportRequest, Imported, NamedVersion, NotApplied, limits};
+use retract_api::{Code, Element, FileWarning, ImportRequest, Imported, NamedVersion, NotApplied, WarningKind, limits};
 use retract_text::{Change, Document, Key, RunId, Signature, Unit, Version};
 use retract_word::{Opened, Reply as Differences, Unapplied};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ struct Record {
     runs: Vec<RunId>,
     comments: u32,
     not_applied: Vec<NotApplied>,
+    #[serde(default)]
+    warnings: Vec<FileWarning>,
 }
 
 struct Returned {
@@ -80,6 +82,7 @@ pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Resul
             );
             if dry_run {
                 let seen = handle.on_copy(move |copy| returned.preview(copy, &base, signature, unit)).await?;
+                let warnings = [&warnings[..], &seen.warnings].concat();
                 return Reply::ok(Imported { repeated: earlier.is_some(), warnings, ..seen });
             }
             match earlier {
@@ -99,15 +102,11 @@ pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Resul
         let record = document.attribute_of(change.run, RECORD).and_then(|it| serde_json::from_str::<Record>(it).ok());
         record.ok_or(retract_text::Error::KeyReused)?.describe(document, unit)
     };
+    let taken = handle.read(describe).await?;
+    let warnings = [&warnings[..], &taken.warnings].concat();
     Reply::created(
         saved,
-        Imported {
-            repeated,
-            warnings,
-            saved,
-            after: Some(Version::from(change).to_string()),
-            ..handle.read(describe).await?
-        },
+        Imported { repeated, warnings, saved, after: Some(Version::from(change).to_string()), ..taken },
     )
 }
 
@@ -221,7 +220,9 @@ impl Returned {
             }
             not_applied.push(NotApplied { kind: element(*kind), text: words.clone(), at: *at });
         }
+        let warnings = self.mark_crossings(&mut scribe, &runs, &version)?;
         let record = Record {
+            warnings,
             hash: self.hash.clone(),
             base: base.to_string(),
             version: version.to_string(),
@@ -234,6 +235,43 @@ impl Returned {
         check_bulk(&scribe.changes).map(|()| (record, scribe.changes))
     }
 
+    /// Opens a comment wherever they deleted words that we have edited since the base. What is left there, neither side wrote.
+    fn mark_crossings(&self, scribe: &mut Scribe, runs: &[RunId], theirs: &Version) -> Result<Vec<FileWarning>> {
+        let (now, chars, mut warnings) = (scribe.document.version(), scribe.document.size().chars, Vec::new());
+        let mut growth = 0u32;
+        let ours = Vec::from_iter(scribe.document.rewrites_since(theirs)?.into_iter().filter_map(|hunk| {
+            let (start, len) = (hunk.at.chars.wrapping_add(growth), hunk.inserted.chars().count() as u32);
+            growth = growth.wrapping_add(len).wrapping_sub(hunk.removed.chars().count() as u32);
+            (len > 0).then_some(start..start + len)
+        }));
+        let has_ours =
+            |at: u32, len: u32| ours.get(ours.partition_point(|it| it.end <= at)).is_some_and(|it| it.start < at + len);
+        for &run in runs.iter().filter(|_| !ours.is_empty()) {
+            let mut passages = scribe.document.redline(run).unwrap_or_default();
+            passages.retain(|it| {
+                it.contested && !it.written.contains(it.original.trim()) && has_ours(it.at.chars, it.len.chars)
+            });
+            for passage in passages.into_iter().take(limits::FILE_COMMENTS - warnings.len()) {
+                let (from, original, present) = (&self.from, passage.original.trim(), passage.present.trim());
+                let message =
+                    format!("Both you and {from} changed “{original:.200}”, which now reads “{present:.200}”.");
+                let place = passage.at.chars..passage.at.chars + passage.len.chars;
+                scribe.thread(
+                    (&now, chars),
+                    &place,
+                    Note { text: message.clone(), not_applied: true, ..Note::default() },
+                )?;
+                warnings.push(FileWarning {
+                    kind: WarningKind::UnsettledPlace,
+                    message,
+                    at: None,
+                    run: Some(run.to_string()),
+                });
+            }
+        }
+        Ok(warnings)
+    }
+
     fn stretches<'a>(&'a self, mut base: &'a str, found: &'a Differences) -> Vec<Stretch<'a>> {
         let mut take = |chars: u32| {
             let taken;
@@ -241,9 +279,14 @@ impl Returned {
             taken
         };
         let (mut stretches, mut done) = (Vec::new(), 0);
-        for retract_word::Change { at, delete, insert, sources, by } in &found.changes {
+        for retract_word::Change { at, delete, insert, sources, by, struck } in &found.changes {
             let hand = by.map_or(Hand::Untracked(&self.from), |by| Hand::Tracked(&self.opened.authors[by as usize]));
             stretches.push(Stretch { text: take(at - done), inserted: None, deleted: None });
+            stretches.extend(struck.iter().map(|(text, source)| Stretch {
+                text,
+                inserted: Some((Hand::Untracked(&self.from), vec![(text.chars().count() as u32, *source)])),
+                deleted: Some(hand),
+            }));
             stretches.push(Stretch { text: take(*delete), inserted: None, deleted: Some(hand) });
             stretches.push(Stretch { text: insert, inserted: Some((hand, sources.clone())), deleted: None });
             done = at + delete;
@@ -260,7 +303,7 @@ impl Record {
             let text = Text::new(document.text_at(&self.base.parse()?)?);
             self.not_applied.iter_mut().for_each(|entry| entry.at = text.offset(entry.at as usize, unit));
         }
-        let Self { base, version, runs, comments, not_applied, .. } = self;
+        let Self { base, version, runs, comments, not_applied, warnings, .. } = self;
         let runs = views::runs(document, runs)?;
         Ok(Imported {
             base,
@@ -269,7 +312,7 @@ impl Record {
             comments,
             not_applied,
             repeated: false,
-            warnings: Vec::new(),
+            warnings,
             hunks: None,
             after: None,
             saved: true,

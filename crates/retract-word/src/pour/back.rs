@@ -77,6 +77,7 @@ impl Poured<'_> {
         let mut all = Vec::<Change>::new();
         for change in changes {
             let (mut deleted, at, mut insert) = self.in_bytes(change);
+            let mut struck = change.struck.clone();
             if !insert.is_empty() && deleted.is_empty() {
                 deleted.push(at..at);
             }
@@ -84,7 +85,14 @@ impl Poured<'_> {
                 let floor = all.last().map_or(0, |last| last.at + last.delete);
                 let [at, end] = [bytes.start, bytes.end].map(|byte| chars_before(byte).max(floor));
                 let insert = std::mem::take(&mut insert);
-                all.push(Change { at, delete: end - at, insert, sources: Vec::new(), by: change.by });
+                all.push(Change {
+                    at,
+                    delete: end - at,
+                    insert,
+                    sources: Vec::new(),
+                    by: change.by,
+                    struck: struck.take(),
+                });
             }
         }
         all

@@ -52,6 +52,7 @@ impl Comparer<'_> {
         }
         let mut changes = Vec::from_iter(edits.iter().map(|edit| self.change(edit)));
         changes.retain(|change| change.delete > 0 || !change.insert.is_empty());
+        self.add_struck(&mut changes, names);
         self.list_differences();
 
         let (end, mut last) = (self.base.layout.state.chars(), 0..0);
@@ -99,6 +100,18 @@ impl Comparer<'_> {
             edit.come.extend(insertion);
         }
         edits
+    }
+
+    /// A tracked deletion that the base lacks is one of ours, unless its author has put other words there beside a silent change.
+    fn add_struck(&self, changes: &mut [Change], names: &[u32]) {
+        for (&(at, by), words) in self.struck.iter().filter(|(_, words)| !words.contains(['\n', OBJECT])) {
+            let (at, by) = (at as u32, Some(names[by as usize]));
+            let near = changes.partition_point(|it| it.at + it.delete < at)..changes.partition_point(|it| it.at <= at);
+            let near = changes.get_mut(near).filter(|near| near.iter().any(|it| it.by.is_none())).unwrap_or_default();
+            if let Some(own) = near.iter_mut().find(|it| (it.at, it.by) == (at, by)) {
+                own.struck = own.sources.first().map(|(_, source)| (words.clone(), *source));
+            }
+        }
     }
 
     /// Whether a difference is only another editor's way to write the same.
@@ -160,8 +173,14 @@ impl Comparer<'_> {
     fn change(&mut self, Edit { gone, come, by }: &Edit) -> Change {
         let (base, file, end) = (self.base, self.file, self.base.layout.state.chars());
         let at = (gone.start as u32).min(end);
-        let mut change =
-            Change { at, delete: (gone.end as u32).min(end) - at, insert: String::new(), sources: Vec::new(), by: *by };
+        let mut change = Change {
+            at,
+            delete: (gone.end as u32).min(end) - at,
+            insert: String::new(),
+            sources: Vec::new(),
+            by: *by,
+            struck: None,
+        };
         let mut add = |words: &str, source: Source| {
             change.insert.push_str(words);
             match change.sources.last_mut().filter(|last| last.1 == source) {

@@ -9,13 +9,13 @@ mod words;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use pairing::{Bag, Candidate, pair};
 use side::Side;
 use words::Fate;
 
-use crate::layout::{Flow, Row, Showing};
+use crate::layout::{Flow, Line, Row, Showing};
 use crate::map::{FrameIx, Leaf, ObjectKind, Part};
 use crate::{Map, Opened, Source, State, Thread};
 
@@ -29,6 +29,8 @@ pub struct Change {
     pub sources: Vec<(u32, Source)>,
     /// The first of the file's authors with that name. `None` if it was not tracked.
     pub by: Option<u32>,
+    /// Words that it deletes too, though the base lacks them: they were put at `at` silently, as by rejecting a change of ours.
+    pub struck: Option<(String, Source)>,
 }
 
 /// What they changed that no edit of the text can say.
@@ -75,6 +77,7 @@ struct Comparer<'a> {
     /// By offset of the base: who deleted it, and what they put before it.
     deleted: BTreeMap<usize, Option<u32>>,
     inserted: BTreeMap<usize, Vec<Insertion>>,
+    struck: BTreeMap<(usize, u32), String>,
     /// By offset of the file: the same character in the base, or else where it would stand there.
     places: Vec<Option<Result<usize, usize>>>,
     not_applied: Vec<NotApplied>,
@@ -88,10 +91,11 @@ pub fn compare(map: &Map, base: &State, returned: &Opened) -> Reply {
         tracks.extend(piece.atoms.clone().map(|_| piece.track));
     }
     let (ours, file) = (&Side::new(map, base, Vec::new()), &Side::new(&returned.map, &whole, tracks));
-    let (deleted, inserted, not_applied) = Default::default();
+    let (deleted, inserted, struck, not_applied) = Default::default();
     let mut comparer =
-        Comparer { base: ours, file, deleted, inserted, places: vec![None; file.chars.len()], not_applied };
+        Comparer { base: ours, file, deleted, inserted, struck, places: vec![None; file.chars.len()], not_applied };
     comparer.flows(&ours.layout.flows[0], &file.layout.flows[0]);
+    comparer.spare_moved();
     comparer.notes();
     comparer.margins(Part::Header, Unapplied::Header);
     comparer.margins(Part::Footer, Unapplied::Footer);
@@ -108,7 +112,7 @@ impl Comparer<'_> {
         let pairs = pair(&old_bags, &new_bags);
         let table_of = |row: &Row| self.file.layout.lines[row.lines.end - 1].cell.map(|cell| cell.table);
         let known = pairs.iter().filter_map(|&[old, new]| old.and(new)).map(|new| table_of(new_rows[new]));
-        let known = rustc_hash::FxHashSet::from_iter(known);
+        let known = FxHashSet::from_iter(known);
         let kinds = Vec::from_iter(
             new_rows.iter().map(|row| if known.contains(&table_of(row)) { Unapplied::Row } else { Unapplied::Table }),
         );
@@ -146,6 +150,32 @@ impl Comparer<'_> {
                 (Some(old), None) => self.empty(old),
                 (None, new) => {
                     new.into_iter().for_each(|new| self.refuse(Unapplied::Cell, self.file.chars_of(&new.lines)))
+                }
+            }
+        }
+    }
+
+    /// Leaves in place each row or paragraph that they moved into a row which cannot be added.
+    fn spare_moved(&mut self) {
+        let (base, mut first) = (self.base, 0);
+        let is_row = |it: &&NotApplied| matches!(it.kind, Unapplied::Row | Unapplied::Table);
+        let refused = || self.not_applied.iter().filter(is_row).map(|it| &it.text[..]);
+        let (rows, lines) =
+            (FxHashSet::from_iter(refused()), FxHashSet::from_iter(refused().flat_map(str::lines).map(str::trim)));
+        let row_of = |line: &Line| line.cell.map(|cell| (cell.table, cell.row));
+        for own in base.layout.lines.chunk_by(|a, b| a.cell.is_some() && row_of(a) == row_of(b)) {
+            first += own.len();
+            let chars = base.chars_of(&(first - own.len()..first));
+            // A note goes or stays with the pairing of its reference.
+            let is_gone = |at: usize| {
+                self.deleted.contains_key(&at) && base.object(at).is_none_or(|it| !it.object.kind.is_note())
+            };
+            let early = usize::from(chars.start > 0 && !is_gone(chars.end - 1));
+            let gone = chars.start - early..chars.end - early;
+            if gone.clone().all(is_gone) && !gone.clone().any(|at| self.inserted.contains_key(&(at + 1))) {
+                let words = base.shown(chars);
+                if !words.is_empty() && if own[0].cell.is_some() { &rows } else { &lines }.contains(&words[..]) {
+                    gone.for_each(|at| _ = self.deleted.remove(&at));
                 }
             }
         }
@@ -199,6 +229,7 @@ impl Comparer<'_> {
             match fate {
                 Fate::Kept(ours, theirs) => self.places[new[theirs]] = Some(Ok(old[ours])),
                 Fate::Deleted(ours, by) => _ = self.deleted.insert(old[ours], by),
+                Fate::Struck(theirs, by) => self.struck.entry((at, by)).or_default().push(file.chars[new[theirs]]),
                 Fate::Inserted(theirs, by) => {
                     self.places[new[theirs]] = Some(Err(at));
                     self.inserted.entry(at).or_default().push(Insertion { from: new[theirs], by, flow });

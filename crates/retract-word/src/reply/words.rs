@@ -21,6 +21,8 @@ pub enum Fate {
     Kept(usize, usize),
     Deleted(usize, Option<u32>),
     Inserted(usize, Option<u32>),
+    /// Its deletion was tracked, but the base lacks it.
+    Struck(usize, u32),
 }
 
 /// The stretches of the two texts that differ.
@@ -71,7 +73,7 @@ fn hunks_around(old: &[char], new: &[char], precious: &[Range<usize>]) -> Vec<[R
     fine
 }
 
-/// In the order of both texts. What the file has only as deleted, and the base lacks, is not listed.
+/// In the order of both texts.
 pub fn compare(base: &[char], file: &[(char, Track)]) -> Vec<Fate> {
     let shown = Vec::from_iter((0..file.len()).filter(|&index| file[index].1.deleted.is_none()));
     let differing = hunks(base, &Vec::from_iter(shown.iter().map(|&index| file[index].0)));
@@ -174,6 +176,8 @@ fn explain(base: &[char], file: &[(char, Track)], [base_start, file_start]: [usi
             old += 1;
         } else if deleted.is_none() {
             fates.push(Fate::Inserted(file_start + index, inserted.filter(|_| !is_old)));
+        } else if let Some(by) = deleted.filter(|_| inserted.is_none()) {
+            fates.push(Fate::Struck(file_start + index, by));
         }
         seen += usize::from(is_old);
     }

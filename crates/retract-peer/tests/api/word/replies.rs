@@ -85,3 +85,47 @@ fn markdown_goes_out_and_comes_back_with_its_marks() {
     ada.receive(&sent.replace(MAIN, "England", "France"), json!({})).status(201);
     assert_eq!(cluster.settled_text(&ada.doc), CONTRACT.replace("England", "France"));
 }
+
+#[test]
+fn a_counter_offer_on_a_rejected_change_of_ours_goes_back_to_their_old_words() {
+    let cluster = Cluster::start(3);
+    let file = |middle: &str| File::new(&p(&(run("Pay within ") + middle + &run(" days."))));
+    let (ada, _) = Desk::open(&cluster, &file(&run("45")), None);
+    let taken = ada.receive(&file(&(del("Kim", "30") + &ins("Kim", "20"))), json!({"base": "original"})).status(201);
+    assert_eq!((ada.numbered().as_str(), &taken["warnings"]), ("Pay within 20 days.\n", &json!([])));
+    assert_eq!(ada.post("reverts", json!({"run": taken["runs"][0]["run"], "dry_run": true})).ok()["hunks"], json!([]));
+    for (run, text) in [(1, "Pay within 30 days.\n"), (0, "Pay within 45 days.\n")] {
+        ada.revert(&string(&taken["runs"][run]["run"]));
+        assert_eq!(ada.numbered(), text);
+    }
+}
+
+#[test]
+fn what_they_move_into_a_new_row_stays_where_it_is() {
+    let cluster = Cluster::start(3);
+    let rows = |order: [usize; 3]| table(&order.map(|it| row(&[["Setup", "Support", "Hosting"][it], "Ten pounds"])));
+    let file = |middle: String| File::new(&(p("Fees") + &middle + &p("End.")));
+    let (ada, _) = Desk::open(&cluster, &file(rows([0, 1, 2]) + &p("So:") + &p("Pay now.")), None);
+    let ours = ada.numbered();
+    for theirs in
+        [rows([1, 0, 2]) + &p("So:") + &p("Pay now."), rows([0, 1, 2]) + &p("So:") + &table(&[row(&["Pay now."])])]
+    {
+        let taken = ada.receive(&file(theirs), json!({"base": "original"})).status(201);
+        assert_eq!((list(&taken["not_applied"]).len(), &ada.numbered()), (1, &ours));
+    }
+}
+
+#[test]
+fn our_later_edit_in_a_paragraph_that_they_deleted_is_warned_of() {
+    let cluster = Cluster::start(3);
+    let (ada, _) = Desk::open(&cluster, &contract(), None);
+    let theirs =
+        ada.export(json!({"to": "Acme"})).replace(MAIN, &item(1, 1, &marked(1, "Late sums bear *no* interest.")), "");
+    ada.replace("bear", "earn");
+    assert_eq!(
+        column(&ada.receive(&theirs, json!({})).status(201)["warnings"], "kind"),
+        json!(["broken_reference", "unsettled_place"])
+    );
+    assert_eq!(string(&ada.get("/comments")["comments"][0]["quote"]).trim(), "earn");
+    assert!(list(&ada.warnings(None)).contains(&json!("not_applied")));
+}
