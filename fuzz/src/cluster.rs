@@ -38,8 +38,13 @@ impl Pair {
     pub fn new() -> Self {
         let mut pair = Pair { nodes: [0, 1].map(start), now: Time::default(), frames: Vec::new() };
         pair.pass(1_000);
-        let content =
-            NewDocument { title: "Terms".into(), text: "Pay in 30 days.".into(), replicas: 3, access: vec![], ..Default::default() };
+        let content = NewDocument {
+            title: "Terms".into(),
+            text: "Pay in 30 days.".into(),
+            replicas: 3,
+            access: vec![],
+            ..Default::default()
+        };
         pair.ask(Need::Create { doc: DOC, content, writer: writer(), key: None });
         pair
     }

@@ -187,7 +187,8 @@ export class Link implements Wire {
         () => undefined,
       );
     if (messages.length && !this.successor?.held?.push(messages)) this.events.received(messages);
-    for (const { leaving } of messages) if (leaving) this.handOver(this.learn(leaving.replicas));
+    const homeFirst = (one: string, other: string) => +(other === this.client.home) - +(one === this.client.home);
+    for (const { leaving } of messages) if (leaving) this.handOver(this.learn(leaving.replicas).sort(homeFirst));
   }
 
   /** Returns those that the tab can use. */
