@@ -79,7 +79,8 @@ export type WarningKind =
   | "stale_contents"
   | "accepted_changes"
   | "not_applied"
-  | "unread_content";
+  | "unread_content"
+  | "comment_left_out";
 /**
  * Why a call failed. After a 4xx nothing was written. After a 5xx a write may have taken effect: retry by key.
  */

@@ -224,6 +224,7 @@ pub enum WarningKind {
     AcceptedChanges,
     NotApplied,
     UnreadContent,
+    CommentLeftOut,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

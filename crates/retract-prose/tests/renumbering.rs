@@ -80,6 +80,7 @@ fn citations_follow_unless_they_may_mean_another_text() {
         ("Section {2|3}.1 or {2|3}.2, Section 1 and 30 days, 2 days, and Section 9.", &[]),
         ("Sections 2 and 3 of the Act, and Section 1 of the Act.", &["Sections 2", "Sections 2 and 3"]),
         ("See 15 U.S.C. § 2 and also Article 3 GDPR.", &["§ 2", "Article 3"]),
+        ("This clause “{2|3}.1”.", &[]),
         ("Section 1 or 2.", &["Section 1 or 2"]),
         ("See clause {2|3}.\n\nSchedule 1\n\n1. See clause 2 and clause {3|4}.\n2. Goods.\n", &["clause 2"]),
     ] {

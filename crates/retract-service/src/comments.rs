@@ -42,6 +42,9 @@ pub struct Note {
     /// It came in a file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outside: Option<Outside>,
+    /// Who sent that file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
     /// It marks a change in a returned file that could not be applied.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub not_applied: bool,
@@ -75,6 +78,15 @@ pub fn threads_at(document: &mut Document, version: &Version) -> Result<Vec<Thre
 pub fn is_not_applied(document: &Document, thread: &Thread) -> bool {
     let stored = thread.comment.parse().ok().and_then(|run| document.attribute_of(run, THREADS));
     stored.and_then(|stored| serde_json::from_str::<Note>(stored).ok()).is_some_and(|note| note.not_applied)
+}
+
+/// Whether a comment of a thread is shared only because it came in the file of another party.
+pub fn is_anothers(document: &Document, thread: &str, comment: &str, party: &str) -> bool {
+    let (Ok(thread), Ok(run)) = (thread.parse(), comment.parse()) else { return false };
+    let stored = document.attribute_of(run, THREADS).or_else(|| document.attribute_of(run, &attribute(thread, REPLY)));
+    let from = stored.and_then(|stored| serde_json::from_str::<Note>(stored).ok()?.from);
+    from.is_some_and(|from| !crate::versions::is_same_party(&from, party))
+        && document.writes_of(&attribute(run, SHARED)).is_empty()
 }
 
 pub fn attribute(comment: RunId, part: &str) -> String {

@@ -23,6 +23,30 @@ pub struct Named {
     pub from: Option<String>,
 }
 
+pub fn is_same_party(one: &str, other: &str) -> bool {
+    one.trim().to_lowercase() == other.trim().to_lowercase()
+}
+
+/// Whom a version was sent to or received from.
+pub fn party_of(write: &AttributeWrite) -> Option<String> {
+    Named::read(write).and_then(|named| named.to.or(named.from))
+}
+
+/// As [`resolve`], but `sent` and `received` go by the party, if one is given. A party that has none gets the latest only
+/// if all are of one name, which may be another spelling of its own.
+pub async fn resolve_for(handle: &Handle, field: &str, text: &str, party: Option<&str>) -> Result<Version> {
+    let look = |document: &mut Document| {
+        let names = Vec::from_iter(document.writes_of(&format!("{ALL}{text}")).iter().filter_map(party_of));
+        let party = party.filter(|_| names.iter().any(|name| !is_same_party(name, &names[0])));
+        let counts =
+            |write: &AttributeWrite| party.zip(party_of(write)).is_none_or(|(party, own)| is_same_party(party, &own));
+        let whose = party.map(|party| format!(" for {party}"));
+        find(document, field, text, counts).map_err(|failure| failure.with(|error| error.message.extend(whose)))
+    };
+    let version = handle.read(look).await?;
+    handle.await_version(&version, wait_ms(None)).await.map(|()| version)
+}
+
 impl Named {
     fn read(write: &AttributeWrite) -> Option<Self> {
         serde_json::from_str(write.value).ok()
@@ -63,8 +87,7 @@ fn find(document: &Document, field: &str, text: &str, counts: impl Fn(&Attribute
 
 /// The past version that a request names, once this peer holds it.
 pub async fn resolve(handle: &Handle, field: &str, text: &str) -> Result<Version> {
-    let version = handle.read(|document| find(document, field, text, |_| true)).await?;
-    handle.await_version(&version, wait_ms(None)).await.map(|()| version)
+    resolve_for(handle, field, text, None).await
 }
 
 /// Puts in each `{restore}` the text of the version that it names. A retry on any peer must find the same one, so

@@ -62,6 +62,13 @@ export function SendDialog({ space: { doc, comments }, onClose }: { space: Works
   const send = async (form: FormData) => {
     if (!trial.value) throw new Error("The file has not been checked yet.");
     const [{ version: at, since }, to] = [trial.value, (form.get("to") as string | null)?.trim() || undefined];
+    if (to) {
+      const seen = new Set(trial.value.warnings.map(({ kind }) => kind));
+      const theirs = await client.post<Exported>(`${route}/exports`, { at, since, to, dry_run: true });
+      trial.value = theirs;
+      if (theirs.warnings.some(({ kind }) => !seen.has(kind)))
+        throw new Error(`There is a new warning for ${to}. Read it before you download the file.`);
+    }
     await exportWord(client, route, doc.title.peek(), {
       at,
       since,

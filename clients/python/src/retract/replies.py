@@ -87,6 +87,7 @@ WarningKind = (
         "accepted_changes",
         "not_applied",
         "unread_content",
+        "comment_left_out",
     ]
     | str
 )

@@ -191,7 +191,7 @@ fn is_page_break(text: &str, stands_alone: bool) -> bool {
 }
 
 /// How long the YAML or TOML is that a Markdown file begins with.
-fn front_matter(text: &str) -> usize {
+pub fn front_matter(text: &str) -> usize {
     let mut lines = split(text).map(|line| (line.len(), line.trim_start_matches('\u{feff}').trim_end()));
     let (Some((first, fence @ ("---" | "+++"))), Some((second, field))) = (lines.next(), lines.next()) else {
         return 0;

@@ -17,6 +17,7 @@ mod shown;
 pub(crate) use asides::defined_label;
 pub(crate) use inline::with_first_items;
 pub(crate) use levels::{level_word, names_attachment, names_division};
+pub use line::front_matter;
 pub(crate) use line::{LONGEST_PLAIN_CAPTION, Line, is_caption, is_citing, lines};
 pub(crate) use marker::{Kind, Marker};
 use nesting::{Candidate, LONGEST_GAP, Open, Taken};

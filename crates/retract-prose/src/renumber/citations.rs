@@ -34,7 +34,7 @@ struct Reader<'a>(&'a [char]);
 impl Reader<'_> {
     /// The word or the one sign that comes next.
     fn token(&self, at: usize) -> Range<usize> {
-        let start = at + self.0[at..].iter().take_while(|c| c.is_whitespace() || "*_".contains(**c)).count();
+        let start = at + self.0[at..].iter().take_while(|c| c.is_whitespace() || "*_\"“”".contains(**c)).count();
         start..(start + self.0[start..].iter().take_while(|&&c| is_letter(c)).count().max(1)).min(self.0.len())
     }
 

@@ -80,7 +80,7 @@ impl Incoming {
             deleted: piece.track.deleted.map(hand),
         });
         let (_, version) = scribe.runs(&import.id.into(), &Vec::from_iter(stretches))?;
-        scribe.comments((&version, scribe.document.size().chars), threads, self.from.is_some())?;
+        scribe.comments((&version, scribe.document.size().chars), threads, self.from.as_deref())?;
         if self.from.is_some() {
             let named = Named { version: version.to_string(), to: None, from: self.from.clone() };
             scribe.record(&[(RECEIVED, &to_value(&named))], None)?;

@@ -36,6 +36,7 @@ struct Job {
     comments: ExportedComments,
     /// The name that agents' changes and comments bear.
     sender: String,
+    to: Option<String>,
     stamp: Option<RunId>,
     is_dry: bool,
     unit: Unit,
@@ -60,6 +61,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
         since: None,
         comments,
         sender: if writer.kind == AuthorKind::Agent { NOBODY.to_owned() } else { writer.author },
+        to: to.clone(),
         stamp: None,
         is_dry: dry_run,
         unit: handle.unit,
@@ -69,7 +71,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
     let resolve = async {
         let at = handle.version_at(at.as_deref()).await?;
         let Some(since) = &since else { return Ok((at, None)) };
-        Ok::<_, crate::Failure>((at, Some(versions::resolve(&handle, "since", since).await?)))
+        Ok::<_, crate::Failure>((at, Some(versions::resolve_for(&handle, "since", since, to.as_deref()).await?)))
     };
     if to.is_none() || dry_run {
         (job.at, job.since) = resolve.await?;
@@ -80,7 +82,10 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
                 let trial = Job { at: at.clone(), since: since.clone(), ..job.clone() };
                 handle.study(move |copy| trial.run(copy).map(drop)).await?;
             }
-            Ok((Named { version: at.to_string(), to, from: None }, since.map(|it| it.to_string()).unwrap_or_default()))
+            Ok((
+                Named { version: at.to_string(), to: to.clone(), from: None },
+                since.map(|it| it.to_string()).unwrap_or_default(),
+            ))
         };
         let write = |document: &mut Document, (named, since): (Named, String), signature: &_| {
             document.set_attributes(&[(SENT, &to_value(&named)), (SINCE, &since)], signature, key)
@@ -104,10 +109,22 @@ impl Job {
     fn run(mut self, document: &mut Document) -> Result<Exported> {
         let all_threads = comments::threads_at(document, &self.at)?;
         self.warn_of_review(document);
-        let goes_out = |thread: &&retract_api::Thread| {
-            self.comments == ExportedComments::Shared && thread.shared && !thread.detached
-        };
-        let threads = Vec::from_iter(all_threads.iter().filter(goes_out).map(|thread| self.thread(thread)));
+        let shared = all_threads.iter().filter(|thread| self.comments == ExportedComments::Shared && thread.shared);
+        let mut threads = Vec::new();
+        for mut thread in shared.cloned() {
+            let is_anothers = |comment: &str| {
+                self.to.as_ref().is_some_and(|to| comments::is_anothers(document, &thread.comment, comment, to))
+            };
+            thread.replies.retain(|reply| !is_anothers(&reply.comment));
+            if thread.detached || is_anothers(&thread.comment) {
+                let why =
+                    if thread.detached { "its words are not in this version" } else { "it came from another party" };
+                let message = format!("The comment “{:.80}” is left out, since {why}.", thread.text);
+                self.warnings.push(warning(WarningKind::CommentLeftOut, message));
+            } else {
+                threads.push(self.thread(&thread));
+            }
+        }
 
         let (stored, mut authors, mut indices) = (Stored::of(document), Vec::new(), FxHashMap::default());
         let (now, base) = match &self.since {
@@ -198,12 +215,17 @@ impl Job {
                 format!("A revert or a merge has left a place that nobody has settled: “{:.80}”.", spot.text.trim());
             FileWarning { at: Some(spot.at.get(self.unit)), ..warning(WarningKind::UnsettledPlace, message) }
         }));
+        let is_theirs = |write: &retract_text::AttributeWrite| {
+            self.to.as_ref().zip(versions::party_of(write)).is_none_or(|(to, own)| versions::is_same_party(to, &own))
+        };
         let mut shared = [SENT, RECEIVED]
             .into_iter()
-            .flat_map(|name| document.writes_of(name).into_iter().map(move |it| (it.run, name)));
+            .flat_map(|name| document.writes_of(name).into_iter().filter(is_theirs).map(move |it| (it.run, name)));
         if self.since.is_some() && !shared.any(|(run, name)| versions::named_by(document, run, name) == self.since) {
-            let message =
-                "The redline is against a version that was never sent or received, and shows that version's words.";
+            let message = format!(
+                "The redline shows the words of a version that was never sent to or received from {}.",
+                self.to.as_deref().unwrap_or("anyone")
+            );
             self.warnings.push(warning(WarningKind::UnsentBase, message));
         }
     }

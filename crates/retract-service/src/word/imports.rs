@@ -205,7 +205,7 @@ impl Returned {
 
         let result = Vec::from_iter(scribe.document.text_at(&version)?.chars());
         let text = (&version, result.len() as u32);
-        let comments = scribe.comments(text, &found.threads_in(&result, &self.opened), true)?;
+        let comments = scribe.comments(text, &found.threads_in(&result, &self.opened), Some(&self.from))?;
         let (mut not_applied, mut formats) = (Vec::new(), 0);
         for (retract_word::NotApplied { kind, text: words, at }, place) in
             found.not_applied.iter().zip(found.places_in(&result))
@@ -235,22 +235,30 @@ impl Returned {
         check_bulk(&scribe.changes).map(|()| (record, scribe.changes))
     }
 
-    /// Opens a comment wherever they deleted words that we have edited since the base. What is left there, neither side wrote.
+    /// Opens a comment wherever they deleted words that we have edited since the base, or added what we added too.
     fn mark_crossings(&self, scribe: &mut Scribe, runs: &[RunId], theirs: &Version) -> Result<Vec<FileWarning>> {
         let (now, chars, mut warnings) = (scribe.document.version(), scribe.document.size().chars, Vec::new());
         let mut growth = 0u32;
         let ours = Vec::from_iter(scribe.document.rewrites_since(theirs)?.into_iter().filter_map(|hunk| {
             let (start, len) = (hunk.at.chars.wrapping_add(growth), hunk.inserted.chars().count() as u32);
             growth = growth.wrapping_add(len).wrapping_sub(hunk.removed.chars().count() as u32);
-            (len > 0).then_some(start..start + len)
+            (len > 0).then_some((start..start + len, hunk.inserted))
         }));
-        let has_ours =
-            |at: u32, len: u32| ours.get(ours.partition_point(|it| it.end <= at)).is_some_and(|it| it.start < at + len);
+        let is_crossed = |it: &retract_text::Passage| {
+            let (start, end, deletes) =
+                (it.at.chars, it.at.chars + it.len.chars, !it.written.contains(it.original.trim()));
+            let mut near = ours[ours.partition_point(|(own, _)| own.end + 1 < start)..]
+                .iter()
+                .take_while(|(own, _)| own.start <= end + 1);
+            near.any(|(own, words)| {
+                let words = words.trim_matches(|c: char| !c.is_alphanumeric());
+                deletes && own.start < end && start < own.end
+                    || it.written.contains(words) && !it.original.contains(words)
+            })
+        };
         for &run in runs.iter().filter(|_| !ours.is_empty()) {
             let mut passages = scribe.document.redline(run).unwrap_or_default();
-            passages.retain(|it| {
-                it.contested && !it.written.contains(it.original.trim()) && has_ours(it.at.chars, it.len.chars)
-            });
+            passages.retain(is_crossed);
             for passage in passages.into_iter().take(limits::FILE_COMMENTS - warnings.len()) {
                 let (from, original, present) = (&self.from, passage.original.trim(), passage.present.trim());
                 let message =

@@ -160,12 +160,13 @@ impl Scribe<'_> {
     }
 
     /// Adds the comments that the document lacks, and returns how many those are.
-    pub fn comments(&mut self, text: (&Version, u32), threads: &[Thread], shared: bool) -> Result<u32> {
+    pub fn comments(&mut self, text: (&Version, u32), threads: &[Thread], from: Option<&str>) -> Result<u32> {
         check_count("comments", threads.iter().map(|thread| thread.comments.len()).sum(), limits::FILE_COMMENTS)?;
         let (mut known_threads, before) = (Known::of(self.document, comments::THREADS), self.changes.len());
         let note = |Comment { author, text }: &Comment| Note {
             text: text.clone(),
-            shared,
+            shared: from.is_some(),
+            from: from.map(str::to_owned),
             outside: Some(Outside::claimed(author)),
             ..Note::default()
         };

@@ -72,7 +72,8 @@ fn is_made_of(line: &str, sign: char) -> bool {
 impl<'a> Poured<'a> {
     pub fn new(text: &'a str) -> Self {
         let (glyphs, blocks, marks, links) = Default::default();
-        let (mut poured, mut at, mut fence) = (Self { text, glyphs, blocks, marks, links }, 0, None);
+        let (mut poured, mut at, mut fence) =
+            (Self { text, glyphs, blocks, marks, links }, retract_prose::front_matter(text), None);
         let mut comment_ends = text.match_indices("-->").map(|(at, _)| at).peekable();
         while at < text.len() {
             let mut line = poured.line(at);

@@ -129,3 +129,8 @@ fn a_heading_typed_at_the_end_of_a_paragraph_is_no_change_of_format() {
         assert!(!File::unpack(&file).text(MAIN).contains("pPrChange"));
     }
 }
+
+#[test]
+fn front_matter_stays_at_home() {
+    assert_eq!(Draft::read(&clean(&state(&["---\nnote: walk away\n---\n# Terms\n"]))).text(), "Terms\n");
+}

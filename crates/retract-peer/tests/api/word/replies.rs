@@ -74,6 +74,15 @@ fn their_new_paragraph_keeps_its_level_and_their_comments_come_once() {
     assert_eq!(ada.numbered(), NUMBERED.replace("Item", "3. Law\nItem"));
     let threads = ada.get("/comments")["comments"].take();
     assert_eq!(["outside", "shared"].map(|it| column(&threads, it)), [json!([null, "Kim"]), json!([true, true])]);
+
+    let gets_it = |to: &str| ada.export(json!({"to": to})).text("word/comments.xml").contains("Ours.");
+    assert_eq!(["ACME", "Client"].map(gets_it), [true, false]);
+    assert_eq!(
+        ada.post("exports", json!({"to": "Client", "dry_run": true})).ok()["warnings"][1]["kind"],
+        "comment_left_out"
+    );
+    ada.post(&format!("comments/{}/share", string(&threads[1]["comment"])), json!({"shared": true})).ok();
+    assert!(gets_it("Client"));
 }
 
 #[test]
@@ -128,4 +137,36 @@ fn our_later_edit_in_a_paragraph_that_they_deleted_is_warned_of() {
     );
     assert_eq!(string(&ada.get("/comments")["comments"][0]["quote"]).trim(), "earn");
     assert!(list(&ada.warnings(None)).contains(&json!("not_applied")));
+}
+
+#[test]
+fn words_that_both_sides_added_are_warned_of() {
+    let cluster = Cluster::start(3);
+    let (ada, _) = Desk::open(&cluster, &contract(), None);
+    let mut theirs = ada.export(json!({"to": "Acme"}));
+    for (old, new) in [("may end", "may not end"), ("one year.", "one year. It renews.")] {
+        ada.replace(old, new);
+        theirs = theirs.replace(MAIN, old, new);
+    }
+    let warnings = ada.receive(&theirs, json!({})).status(201)["warnings"].take();
+    assert_eq!(
+        column(&warnings, "kind"),
+        json!(["unsettled_place", "unsettled_place"]),
+        "{warnings} {}",
+        ada.numbered()
+    );
+}
+
+#[test]
+fn a_redline_is_against_what_its_own_recipient_sent() {
+    let cluster = Cluster::start(3);
+    let (ada, _) = Desk::open(&cluster, &contract(), Some("Acme"));
+    let clients = ada.export(json!({"to": "Client"})).replace(MAIN, "Ten", "SECRET");
+    let taken = ada.post("imports", json!({"docx": encoded(&clients), "from": "Client"})).status(201);
+    ada.revert(&string(&taken["runs"][0]["run"]));
+    let shows_it = |to: &str| ada.export(json!({"since": "received", "to": to})).text(MAIN).contains("SECRET");
+    assert_eq!(["Acme", "Client"].map(shows_it), [false, true]);
+    ada.post("exports", json!({"since": "received", "to": "Bank"})).refused(404, "not_found");
+    let warned = ada.post("exports", json!({"since": taken["version"], "to": "Acme", "dry_run": true})).ok();
+    assert_eq!(column(&warned["warnings"], "kind"), json!(["unsent_base"]));
 }
