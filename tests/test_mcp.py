@@ -520,6 +520,10 @@ async def test_a_blank_optional_argument_counts_as_left_out(cluster: Cluster) ->
 @pytest.mark.parametrize("transport", ["stdio", "http"])
 async def test_an_agent_goes_on_writing_where_no_other_peer_is_in_reach(cluster: Cluster, transport: str) -> None:
     async with agent_on(cluster, transport, "Pay in 30 days.") as agent:
+        # A peer that has just started hands the agent on to another, unless it has caught up on the document.
+        rosa = {"Authorization": f"Bearer {cluster.token('Rosa')}"}
+        async with httpx2.AsyncClient(headers=rosa, timeout=60) as http:
+            (await http.get(f"{cluster.urls[0]}/v1/docs/{agent.doc}")).raise_for_status()
         run = await agent.start()
         for pid in cluster.pids[1:]:
             os.kill(pid, signal.SIGKILL)
