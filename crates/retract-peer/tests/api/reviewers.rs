@@ -300,3 +300,14 @@ fn undoing_an_author_leaves_the_earlier_revert_of_a_run_that_is_still_open() {
     undo(&ada, &doc, &ada.revert(&doc, json!({"author": "drafter"})).ok()).ok();
     assert_eq!(cluster.settled_text(&doc), CONTRACT);
 }
+
+#[test]
+fn an_author_can_be_taken_back_again_and_again_with_their_own_reverts() {
+    let cluster = Cluster::start(3);
+    let (doc, ada) = (cluster.document(CONTRACT), cluster.person(0, "ada"));
+    for _ in 0..40 {
+        rewrite(&ada, &doc, "England", "Wales");
+        ada.revert(&doc, json!({"author": "ada"})).ok();
+    }
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+}

@@ -230,23 +230,24 @@ impl Document {
     }
 
     /// The runs in which some operations decide about a cut that has scraps, or give one scraps.
-    fn runs_with_scraps(&self, Ops { chain, start, end }: Ops) -> Vec<RunIx> {
+    fn runs_with_scraps(&self, ops: Ops) -> Vec<RunIx> {
         let (history, mut runs) = (&self.history, Vec::new());
         let with_scraps = |target: &Target| (!possible_scraps_of(self.view(), target).is_empty()).then_some(target.run);
-        history.chain(chain).each_effect(start..end, |_, effect| match effect {
-            Effect::Level { target, .. } | Effect::Target(Link::Withdraw | Link::While, target) => {
-                let target = &history.targets[target as usize];
-                // An undo of a settlement names that, which names the edits.
-                match history.is_of_reviewer(history.opening(target.run)) && target.run < history.chain(chain).run {
-                    true => {
-                        runs.extend(history.target_ops(target).into_iter().flat_map(|it| self.runs_with_scraps(it)))
+        let (mut due, mut seen) = (vec![ops], rustc_hash::FxHashSet::default());
+        while let Some(Ops { chain, start, end }) = due.pop() {
+            history.chain(chain).each_effect(start..end, |_, effect| match effect {
+                Effect::Level { target, .. } | Effect::Target(Link::Withdraw | Link::While, target) => {
+                    let target = &history.targets[target as usize];
+                    // An undo of a settlement names that, which names the edits.
+                    match history.is_of_reviewer(history.opening(target.run)) && target.run < history.chain(chain).run {
+                        true => due.extend(history.target_ops(target).into_iter().filter(|&it| seen.insert(it))),
+                        false => runs.extend(with_scraps(target)),
                     }
-                    false => runs.extend(with_scraps(target)),
                 }
-            }
-            Effect::Op(Link::Unless, cut) => runs.extend(with_scraps(&history.own_target(cut.into()))),
-            _ => {}
-        });
+                Effect::Op(Link::Unless, cut) => runs.extend(with_scraps(&history.own_target(cut.into()))),
+                _ => {}
+            });
+        }
         runs
     }
 
