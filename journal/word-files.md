@@ -24,6 +24,15 @@ A change does name models where neighbours cannot say it: see [new-clauses.md](n
 - A heading typed at the end of a Markdown paragraph showed as a change of format, and pandoc then rejected it wrongly. Such a hunk now slides by one mark.
 - pandoc puts a space where a mark was deleted, so its verdict ignores spaces. docx-scalpel's does not.
 
+A user's trial then found four wrong answers on a return, which the seeded tests missed because their edits never touch each other:
+
+| What went wrong | Cause | Now |
+| --- | --- | --- |
+| They rejected 30 → 45 and tracked 30 → 20. Its revert left no number. | No reading of the file is the base then, and the closest was the one with no number. A change could not delete what the base lacks either. | An insertion that the base lacks is theirs, and so is what it replaces. The untracked run writes 30 and theirs deletes it. The base also says which words are an author's open insertion, since Word keeps no trace of retyping those. |
+| A swapped row left the contract. | Half of a move was applied. | A deletion is withheld if its words are in what is refused. Likeness in place of equality was rejected, since it would drop real deletions in silence. |
+| White text, another address and restarted numbers went unseen. | The map had no colours or addresses, and numbers were ignored. | It has both. Their numbers are compared with those that our copy gets from their changes. Only colours that hide count, as editors write the others anew. |
+| An untouched redline had a change of format. | Words before a deleted mark kept that mark's style. | They may have the style of either mark. |
+
 Two checks still fail on some files, and were left:
 
 - LibreOffice loses some tracked deletions when it saves: of a whole note, in a cell's last paragraph, and before a deleted row. The words are then really in the returned file, so they rightly become an untracked run.

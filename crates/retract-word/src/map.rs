@@ -4,6 +4,7 @@
 //! insertions and deletions have atoms alike, and so has each piece of a field. The map is stored with its document, so
 //! the layout of these types is a stored format.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,8 @@ pub struct Map {
     pub(crate) lists: Vec<List>,
     /// Digests of the headings, with the file's tracked changes rejected and accepted.
     pub(crate) headings: Vec<u64>,
+    /// Those of the links that lead out of the file, by their frames.
+    pub(crate) addresses: BTreeMap<FrameIx, String>,
 }
 
 /// From the character `at` on, a text's characters are consecutive atoms.
@@ -178,6 +181,11 @@ pub(crate) const ITALIC: u8 = 2;
 pub(crate) const UNDERLINE: u8 = 4;
 pub(crate) const HIDDEN: u8 = 8;
 pub(crate) const STRUCK: u8 = 16;
+/// Other ways to keep words from being seen: a colour near white, a size of a few points, and a ground near black.
+pub(crate) const WHITE: u8 = 32;
+pub(crate) const TINY: u8 = 64;
+pub(crate) const BLACKED: u8 = 128;
+pub(crate) const ILLEGIBLE: u8 = WHITE | TINY | BLACKED;
 
 /// What a run does to the format of its paragraph. A bit of `on` outside `set` is flipped, as by a character style.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -365,6 +373,11 @@ impl Map {
     /// A frame and those around it, from the inside out.
     pub(crate) fn around(&self, frame: FrameIx) -> impl Iterator<Item = FrameIx> {
         std::iter::successors(Some(frame), |&frame| self.frame(frame).parent)
+    }
+
+    /// That of the link around a frame, or else nothing.
+    pub(crate) fn address(&self, frame: FrameIx) -> &str {
+        self.around(frame).find_map(|frame| self.addresses.get(&frame)).map_or("", |address| address)
     }
 
     pub(crate) fn span(&self, atom: Atom) -> &Span {

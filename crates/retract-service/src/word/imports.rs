@@ -189,7 +189,7 @@ impl Returned {
     ) -> Result<(Record, Vec<Change>)> {
         let (stored, size_before) = (Stored::of(copy), copy.size().chars as usize);
         let map = stored.map()?;
-        let state = stored.state(&map, &copy.traced(Some(base), &stored.runs())?, |_| None);
+        let state = super::outside::with_open_changes(copy, &stored, &map, base, &self.opened.authors)?;
         let found = match copy.attachment() {
             Some(_) => retract_word::compare(&map, &state, &self.opened),
             None => retract_word::compare_text(&state, &self.opened)?,
@@ -290,11 +290,8 @@ impl Returned {
         for retract_word::Change { at, delete, insert, sources, by, struck } in &found.changes {
             let hand = by.map_or(Hand::Untracked(&self.from), |by| Hand::Tracked(&self.opened.authors[by as usize]));
             stretches.push(Stretch { text: take(at - done), inserted: None, deleted: None });
-            stretches.extend(struck.iter().map(|(text, source)| Stretch {
-                text,
-                inserted: Some((Hand::Untracked(&self.from), vec![(text.chars().count() as u32, *source)])),
-                deleted: Some(hand),
-            }));
+            let silently = Some((Hand::Untracked(&self.from), struck.1.clone()));
+            stretches.push(Stretch { text: &struck.0, inserted: silently, deleted: Some(hand) });
             stretches.push(Stretch { text: take(*delete), inserted: None, deleted: Some(hand) });
             stretches.push(Stretch { text: insert, inserted: Some((hand, sources.clone())), deleted: None });
             done = at + delete;

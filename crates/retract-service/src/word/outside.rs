@@ -7,11 +7,12 @@
 //! | `sources` | What its characters are to the document's file: [`Sources`] |
 
 use retract_api::{AuthorKind, Code, limits};
-use retract_text::{Change, Document, Key, Marked, RunId, Signature, Unit, Version, Written};
-use retract_word::{Author, Comment, Source, Thread};
+use retract_text::{Change, Document, Key, Kinship, Marked, Review, RunId, Signature, Unit, Version, Written};
+use retract_word::{Author, Comment, Map, Source, State, Thread};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::source::Stored;
 use crate::attributes::to_value;
 use crate::comments::{self, Note};
 use crate::failure::{Failure, Result};
@@ -45,6 +46,30 @@ impl Outside {
 pub fn kind_of(document: &Document, run: RunId, signature: &Signature) -> (AuthorKind, Option<String>) {
     Outside::of(document, run)
         .map_or((views::author_kind(signature.kind), None), |it| (AuthorKind::Outside, Some(it.name)))
+}
+
+/// A version, in which what one of `authors` has inserted in an unreviewed run bears the first of them with that name.
+pub fn with_open_changes(
+    document: &mut Document,
+    stored: &Stored,
+    map: &Map,
+    version: &Version,
+    authors: &[Author],
+) -> Result<State> {
+    let (runs, firsts) = (
+        stored.runs(),
+        FxHashMap::from_iter(authors.iter().enumerate().rev().map(|(index, it)| (&it.name, index as u32))),
+    );
+    let mut traced = document.traced(Some(version), &runs)?;
+    for trace in &mut traced.traces {
+        trace.by = trace.source.and_then(|(kinship, run, _)| matches!(kinship, Kinship::Own).then_some(run));
+    }
+    let open = runs
+        .into_iter()
+        .filter(|&run| document.review_of(run) == Review::Open)
+        .filter_map(|run| Some((run, *firsts.get(&Outside::of(document, run).filter(|it| !it.untracked)?.name)?)));
+    let open = FxHashMap::from_iter(open);
+    Ok(stored.state(map, &traced, |run| open.get(&run).copied()))
 }
 
 /// Each source, with how many characters the run has written by the end of those that have it.

@@ -77,22 +77,17 @@ impl Poured<'_> {
         let mut all = Vec::<Change>::new();
         for change in changes {
             let (mut deleted, at, mut insert) = self.in_bytes(change);
-            let mut struck = change.struck.clone();
-            if !insert.is_empty() && deleted.is_empty() {
+            let struck =
+                (!change.struck.0.is_empty()).then(|| Change { insert: change.struck.0.clone(), ..change.clone() });
+            let mut struck = struck.map(|struck| self.in_bytes(&struck).2).unwrap_or_default();
+            if !(insert.is_empty() && struck.is_empty()) && deleted.is_empty() {
                 deleted.push(at..at);
             }
             for bytes in deleted {
                 let floor = all.last().map_or(0, |last| last.at + last.delete);
                 let [at, end] = [bytes.start, bytes.end].map(|byte| chars_before(byte).max(floor));
-                let insert = std::mem::take(&mut insert);
-                all.push(Change {
-                    at,
-                    delete: end - at,
-                    insert,
-                    sources: Vec::new(),
-                    by: change.by,
-                    struck: struck.take(),
-                });
+                let (insert, struck) = (std::mem::take(&mut insert), (std::mem::take(&mut struck), Vec::new()));
+                all.push(Change { at, delete: end - at, insert, sources: Vec::new(), by: change.by, struck });
             }
         }
         all

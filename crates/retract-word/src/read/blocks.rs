@@ -44,6 +44,8 @@ pub struct Reader {
     pub comments: FxHashMap<String, [Option<Atom>; 3]>,
     /// The checksums of the story's pictures, by their relationships.
     pub pictures: FxHashMap<String, u32>,
+    /// The same for its addresses.
+    pub addresses: FxHashMap<String, String>,
     pub accepted: usize,
 }
 

@@ -114,6 +114,7 @@ impl Reader {
         }
         let frame = self.add_frame(FrameKind::LinkField(field.code.clone()), Some(parent), Default::default());
         self.map.frames[frame as usize].atoms = result.clone();
+        self.map.addresses.extend(super::inline::address_in(&field.code).map(|address| (frame, address)));
         self.map.spans[field.first_span..].iter_mut().for_each(|span| span.frame = frame);
         let inner = self.map.objects.split_off(field.first_object);
         self.map.objects.extend(inner.into_iter().filter(|object| result.contains(&object.atoms.start)));

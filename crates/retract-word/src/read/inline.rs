@@ -8,6 +8,28 @@ use crate::map::{Embedded, Leaf, ObjectKind, Site, Span};
 use crate::xml::{self, Bytes, R, child};
 use crate::{LINE_BREAK, OBJECT};
 
+/// The characters of an address that are kept. Many links can share one relationship.
+const LONGEST_ADDRESS: usize = 300;
+
+/// Where a link leads if that is outside the file, without what editors spell differently.
+fn address(target: &str, anchor: Option<&str>) -> Option<String> {
+    let bytes = Vec::from_iter(percent_encoding::percent_decode_str(target).take(LONGEST_ADDRESS));
+    let target = String::from_utf8_lossy(&bytes);
+    let (page, place) = target.split_once('#').unwrap_or((&target, anchor.unwrap_or_default()));
+    let page = page.trim().trim_end_matches('/');
+    (!page.is_empty()).then(|| if place.is_empty() { page.to_owned() } else { format!("{page}#{place}") })
+}
+
+/// The same for the code of a `HYPERLINK` field.
+pub fn address_in(code: &str) -> Option<String> {
+    let pieces = code.split('"').zip([false, true].into_iter().cycle());
+    let words = pieces.flat_map(|(piece, is_quoted)| piece.split(move |c: char| !is_quoted && c.is_whitespace()));
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+    let is_switch = |word: &str| word.len() == 2 && word.starts_with('\\');
+    let target = words.windows(2).find(|two| !matches!(two[0], "\\l" | "\\o" | "\\t") && !is_switch(two[1]))?[1];
+    address(target, words.windows(2).find(|two| two[0] == "\\l").map(|two| two[1]))
+}
+
 impl Reader {
     pub fn inline(&mut self, parent: Node, context: Context) {
         for node in xml::elements(parent) {
@@ -27,6 +49,10 @@ impl Reader {
                 }
                 "hyperlink" | "sdt" | "smartTag" | "customXml" | "dir" | "bdo" => {
                     let start = self.next_atom();
+                    if let Some(target) = node.attribute((R, "id")).and_then(|id| self.addresses.get(id)) {
+                        let frame = self.map.frames.len() as u32;
+                        self.map.addresses.extend(address(target, node.attribute("anchor")).map(|it| (frame, it)));
+                    }
                     self.wrapped(wrapper(node), node, context, Self::inline);
                     if xml::name(node) == "sdt" {
                         self.keep_if_empty(node, start, Site::Inside);

@@ -109,11 +109,13 @@ impl Parts<'_> {
     }
 
     fn story(&self, reader: &mut Reader, name: &str, part: Part, content: Node, is_printed: bool) -> Result<(), Error> {
-        let checksum = |link: Relationship| {
+        let checksum = |link: &Relationship| {
             let index = self.package.find(&link.target).filter(|_| link.kind == "image")?;
-            Some((link.id, self.package.zip.by_index_data(index).ok()?.crc32()))
+            Some((link.id.clone(), self.package.zip.by_index_data(index).ok()?.crc32()))
         };
-        reader.pictures = self.package.relationships(name)?.into_iter().filter_map(checksum).collect();
+        let links = self.package.relationships(name)?;
+        reader.pictures = links.iter().filter_map(checksum).collect();
+        reader.addresses = links.into_iter().filter(|link| link.is_external).map(|it| (it.id, it.target)).collect();
         reader.story(name, part, content, is_printed);
         if reader.chars.len() > MOST_ATOMS { Err(Error::TooLarge("10 million characters")) } else { Ok(()) }
     }

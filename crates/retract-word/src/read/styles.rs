@@ -1,9 +1,13 @@
 //! Styles and lists, and what they make of a paragraph or a run.
 
+use std::ops::RangeInclusive;
+
 use roxmltree::Node;
 use rustc_hash::FxHashMap;
 
-use crate::map::{Align, BOLD, HIDDEN, ITALIC, Level, List, Look, STRUCK, Switches, UNDERLINE};
+use crate::map::{
+    Align, BLACKED, BOLD, HIDDEN, ILLEGIBLE, ITALIC, Level, List, Look, STRUCK, Switches, TINY, UNDERLINE, WHITE,
+};
 use crate::xml::{self, child, children, number, value};
 
 /// A longer chain of styles, or of lists that name each other, is a cycle.
@@ -82,16 +86,26 @@ pub struct Styles {
 pub fn switches(run_props: Option<Node>) -> Switches {
     let mut switches = Switches::default();
     for node in run_props.into_iter().flat_map(|props| props.children()) {
-        let bit = match node.tag_name().name() {
-            "b" => BOLD,
-            "i" => ITALIC,
-            "u" if node.has_attribute("val") => UNDERLINE,
-            "vanish" => HIDDEN,
-            "strike" | "dstrike" => STRUCK,
+        let is_grey = |name, shades: RangeInclusive<u8>| {
+            let colour = node.attribute(name).and_then(|hex| u32::from_str_radix(hex, 16).ok());
+            colour.is_some_and(|colour| colour.to_be_bytes()[1..].iter().all(|part| shades.contains(part)))
+        };
+        let (bit, is_on) = match node.tag_name().name() {
+            "b" => (BOLD, xml::is_on(node)),
+            "i" => (ITALIC, xml::is_on(node)),
+            "u" if node.has_attribute("val") => (UNDERLINE, xml::is_on(node)),
+            "vanish" => (HIDDEN, xml::is_on(node)),
+            "strike" | "dstrike" => (STRUCK, xml::is_on(node)),
+            "color" => (WHITE, is_grey("val", 0xe0..=0xff)),
+            "sz" => {
+                (TINY, node.attribute("val").and_then(|it| it.parse::<f32>().ok()).is_some_and(|halves| halves < 8.0))
+            }
+            "shd" => (BLACKED, is_grey("fill", 0..=0x20)),
+            "highlight" => (BLACKED, node.attribute("val") == Some("black")),
             _ => continue,
         };
         switches.set |= bit;
-        switches.on |= if xml::is_on(node) { bit } else { 0 };
+        switches.on |= if is_on { bit } else { 0 };
     }
     switches
 }
@@ -219,7 +233,7 @@ impl Styles {
     pub fn run(&self, props: Option<Node>) -> Switches {
         let style = props.and_then(|props| self.by_id.get(value(props, "rStyle")?));
         let (own, style) = (switches(props), style.map(|&it| self.styles[it as usize].switches).unwrap_or_default());
-        // A character style flips what the paragraph's style says, but for underlining.
-        Switches { set: own.set | style.set & UNDERLINE, on: own.over(style.on) }
+        // A character style flips what the paragraph's style says, but for underlining, colours and size.
+        Switches { set: own.set | style.set & (UNDERLINE | ILLEGIBLE), on: own.over(style.on) }
     }
 }

@@ -5,17 +5,20 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::side::Side;
-use super::{Change, Comparer, Insertion, Reply, Unapplied, differ};
+use super::{Change, Comparer, Insertion, NotApplied, Reply, Unapplied, differ};
 use crate::layout::Line;
-use crate::map::{Atom, HIDDEN, ObjectKind};
-use crate::{OBJECT, Source, Thread};
+use crate::map::{Atom, HIDDEN, ILLEGIBLE, ObjectKind};
+use crate::{OBJECT, Opened, Source, Thread};
 
 /// How many lines away a new paragraph looks for one of its own kind to copy.
 const REACH: usize = 200;
+/// To Word a link is a field.
+const LINK: Unapplied = Unapplied::Object(ObjectKind::Field);
 
 struct Edit {
     gone: Range<usize>,
     come: Vec<Insertion>,
+    struck: Vec<Insertion>,
     by: Option<u32>,
 }
 
@@ -38,9 +41,8 @@ fn spell(side: &Side, at: usize) -> String {
 }
 
 impl Comparer<'_> {
-    /// `names` leads from each of the file's authors to the first with that name.
-    pub(super) fn reply(mut self, names: &[u32], threads: &[Thread]) -> Reply {
-        let mut edits = self.edits(names);
+    pub(super) fn reply(mut self, returned: &Opened) -> Reply {
+        let mut edits = self.edits();
         edits.retain(|edit| edit.by.is_some() || !self.is_from_saving(edit));
         let marks = (0..self.places.len()).filter(|&at| self.file.chars[at] == '\n');
         let marks = FxHashMap::from_iter(marks.filter_map(|at| Some((self.places[at]?.ok()?, at))));
@@ -51,9 +53,8 @@ impl Comparer<'_> {
             }
         }
         let mut changes = Vec::from_iter(edits.iter().map(|edit| self.change(edit)));
-        changes.retain(|change| change.delete > 0 || !change.insert.is_empty());
-        self.add_struck(&mut changes, names);
-        self.list_differences();
+        changes.retain(|change| change.delete > 0 || !change.insert.is_empty() || !change.struck.0.is_empty());
+        self.list_differences(&self.renumbered(&changes, returned));
 
         let (end, mut last) = (self.base.layout.state.chars(), 0..0);
         let mut replaced = edits.iter().map(|edit| (edit.gone.end, edit.gone.start)).collect::<Vec<_>>();
@@ -81,37 +82,29 @@ impl Comparer<'_> {
             let start = spot(thread.range.start).start;
             Thread { range: start..spot(thread.range.end.saturating_sub(1)).end.max(start), ..thread.clone() }
         };
-        Reply { changes, threads: threads.iter().map(place).collect(), not_applied: self.not_applied }
+        Reply { changes, threads: returned.threads.iter().map(place).collect(), not_applied: self.not_applied }
     }
 
-    fn edits(&self, names: &[u32]) -> Vec<Edit> {
+    fn edits(&self) -> Vec<Edit> {
         let deleted = self.deleted.iter().map(|(&at, &by)| (at, true, by, None));
         let inserted =
             self.inserted.iter().flat_map(|(&at, all)| all.iter().map(move |&one| (at, false, one.by, Some(one))));
         let (mut all, mut edits) = (Vec::from_iter(inserted.chain(deleted)), Vec::<Edit>::new());
         all.sort_by_key(|&(at, deletes, ..)| (at, deletes));
         for (at, deletes, by, insertion) in all {
-            let by = by.map(|by| names[by as usize]);
-            if edits.last().is_none_or(|last| (last.gone.end, last.by) != (at, by)) {
-                edits.push(Edit { gone: at..at, come: Vec::new(), by });
+            let by = by.map(|by| self.names[by as usize]);
+            let is_struck = insertion.is_some_and(|it| it.is_struck);
+            if edits
+                .last()
+                .is_none_or(|last| (last.gone.end, last.by) != (at, by) || is_struck && !last.gone.is_empty())
+            {
+                edits.push(Edit { gone: at..at, come: Vec::new(), struck: Vec::new(), by });
             }
             let edit = edits.last_mut().expect("one has been added");
             edit.gone.end += usize::from(deletes);
-            edit.come.extend(insertion);
+            if is_struck { edit.struck.extend(insertion) } else { edit.come.extend(insertion) }
         }
         edits
-    }
-
-    /// A tracked deletion that the base lacks is one of ours, unless its author has put other words there beside a silent change.
-    fn add_struck(&self, changes: &mut [Change], names: &[u32]) {
-        for (&(at, by), words) in self.struck.iter().filter(|(_, words)| !words.contains(['\n', OBJECT])) {
-            let (at, by) = (at as u32, Some(names[by as usize]));
-            let near = changes.partition_point(|it| it.at + it.delete < at)..changes.partition_point(|it| it.at <= at);
-            let near = changes.get_mut(near).filter(|near| near.iter().any(|it| it.by.is_none())).unwrap_or_default();
-            if let Some(own) = near.iter_mut().find(|it| (it.at, it.by) == (at, by)) {
-                own.struck = own.sources.first().map(|(_, source)| (words.clone(), *source));
-            }
-        }
     }
 
     /// Whether a difference is only another editor's way to write the same.
@@ -140,9 +133,8 @@ impl Comparer<'_> {
         let letters = |words: &str| {
             String::from_iter(words.chars().filter(|c| !(c.is_whitespace() || has_field && c.is_numeric())))
         };
-        let is_box = |it: &super::NotApplied| {
-            it.kind == Unapplied::Object(ObjectKind::TextBox) && letters(&it.text) == letters(&old)
-        };
+        let is_box =
+            |it: &NotApplied| it.kind == Unapplied::Object(ObjectKind::TextBox) && letters(&it.text) == letters(&old);
         let found =
             self.not_applied.iter().take(REACH).position(is_box).filter(|_| has_field || !letters(&old).is_empty());
         found.map(|index| self.not_applied.remove(index)).is_some()
@@ -152,7 +144,7 @@ impl Comparer<'_> {
     /// `from` is the file's mark that follows the edit, and that the base has too.
     fn make_whole_lines(&mut self, edit: &mut Edit, from: usize) {
         let (base, file, end) = (self.base, self.file, edit.gone.end);
-        if end >= base.layout.state.chars() as usize {
+        if end >= base.layout.state.chars() as usize || !edit.struck.is_empty() {
             return;
         }
         match edit.come[..] {
@@ -170,22 +162,22 @@ impl Comparer<'_> {
         }
     }
 
-    fn change(&mut self, Edit { gone, come, by }: &Edit) -> Change {
+    fn change(&mut self, Edit { gone, come, struck, by }: &Edit) -> Change {
+        let [at, end] = [gone.start, gone.end].map(|at| (at as u32).min(self.base.layout.state.chars()));
+        let struck = if struck.is_empty() { Default::default() } else { self.written(gone, struck) };
+        let (insert, sources) = self.written(gone, come);
+        Change { at, delete: end - at, insert, sources, by: *by, struck }
+    }
+
+    /// Some characters of the file as they are put in place of `gone`, and their sources.
+    fn written(&mut self, gone: &Range<usize>, come: &[Insertion]) -> (String, Vec<(u32, Source)>) {
         let (base, file, end) = (self.base, self.file, self.base.layout.state.chars());
-        let at = (gone.start as u32).min(end);
-        let mut change = Change {
-            at,
-            delete: (gone.end as u32).min(end) - at,
-            insert: String::new(),
-            sources: Vec::new(),
-            by: *by,
-            struck: None,
-        };
+        let (mut insert, mut sources) = (String::new(), Vec::<(u32, Source)>::new());
         let mut add = |words: &str, source: Source| {
-            change.insert.push_str(words);
-            match change.sources.last_mut().filter(|last| last.1 == source) {
+            insert.push_str(words);
+            match sources.last_mut().filter(|last| last.1 == source) {
                 Some(last) => last.0 += words.chars().count() as u32,
-                None => change.sources.extend((!words.is_empty()).then(|| (words.chars().count() as u32, source))),
+                None => sources.extend((!words.is_empty()).then(|| (words.chars().count() as u32, source))),
             }
         };
         if gone.start > end as usize {
@@ -213,7 +205,7 @@ impl Comparer<'_> {
         for hidden in come.split(|one| file.formats[one.from] & HIDDEN == 0).filter(|hidden| !hidden.is_empty()) {
             self.refuse(Unapplied::HiddenText, hidden[0].from..hidden[hidden.len() - 1].from + 1);
         }
-        change
+        (insert, sources)
     }
 
     /// The base's line near `at` that is most like that of an insertion. If its flow has none, an atom of that.
@@ -243,8 +235,8 @@ impl Comparer<'_> {
         if replaces { Source::Replacing(tokens[found].atom) } else { Source::Like(tokens[found].atom) }
     }
 
-    /// Lists what both texts have, but in another format or with other words inside.
-    fn list_differences(&mut self) {
+    /// Lists what both texts have, but in another format or with other words, another number or another address.
+    fn list_differences(&mut self, renumbered: &FxHashMap<usize, String>) {
         let (base, file) = (self.base, self.file);
         let mut changed = Vec::<(Unapplied, Range<usize>)>::new();
         // LibreOffice gives the paragraph after a deleted mark the properties of the one before.
@@ -253,7 +245,9 @@ impl Comparer<'_> {
             is_joined = follows_deleted_mark || is_joined && file.chars[theirs - 1] != '\n';
             follows_deleted_mark = file.chars[theirs] == '\n' && file.track(theirs).deleted.is_some();
             let Some(Ok(ours)) = self.places[theirs] else { continue };
-            let (c, old, new) = (file.chars[theirs], base.formats[ours], file.formats[theirs]);
+            let (c, old) = (file.chars[theirs], base.formats[ours]);
+            // The base may or may not have joined the paragraphs that the file tracks as joined.
+            let switched = (old ^ file.formats[theirs]) & (old ^ file.joined_formats[theirs]);
             if let Some((old, new)) = base.object(ours).zip(file.object(theirs)) {
                 if differ([(base.layout.map, old), (file.layout.map, new)]) {
                     self.refuse_object(theirs);
@@ -261,14 +255,25 @@ impl Comparer<'_> {
             } else if c == '\n' {
                 let line = file.line_at(theirs);
                 let has_words = file.layout.tokens[line.tokens.clone()].iter().any(|it| it.ch.is_alphabetic());
+                let start = file.layout.tokens[line.tokens.start].at as usize;
                 if has_words && !is_joined && kind(base, base.line_at(ours)) != kind(file, line) {
-                    let start = file.layout.tokens[line.tokens.start].at as usize;
                     while changed.pop_if(|(kind, chars)| *kind == Unapplied::Format && chars.start >= start).is_some() {
                     }
                     self.refuse(Unapplied::Format, start..theirs);
+                } else if let Some(number) = renumbered.get(&theirs).filter(|_| !is_joined) {
+                    let text = format!("{number} {}", file.shown(start..theirs));
+                    self.not_applied.push(NotApplied { kind: Unapplied::Format, text, at: start as u32 });
                 }
-            } else if (old ^ new) & if is_joined { HIDDEN } else { u8::MAX } != 0 && !c.is_whitespace() {
-                let kind = if (old ^ new) & HIDDEN != 0 { Unapplied::HiddenText } else { Unapplied::Format };
+            } else if !c.is_whitespace() {
+                let kind = if switched & (HIDDEN | ILLEGIBLE) != 0 {
+                    Unapplied::HiddenText
+                } else if base.addresses[ours].is_some() && base.addresses[ours] != file.addresses[theirs] {
+                    LINK
+                } else if switched != 0 && !is_joined {
+                    Unapplied::Format
+                } else {
+                    continue;
+                };
                 let is_next = |chars: &Range<usize>| {
                     file.chars[chars.end..theirs].iter().all(|&c| c != '\n' && c.is_whitespace())
                 };
@@ -278,6 +283,10 @@ impl Comparer<'_> {
                 }
             }
         }
-        changed.into_iter().for_each(|(kind, chars)| self.refuse(kind, chars));
+        for (kind, chars) in changed {
+            let (at, address) = (chars.start as u32, file.addresses[chars.start]);
+            let address = address.filter(|it| kind == LINK && !it.is_empty()).map(|it| format!(" <{it}>"));
+            self.not_applied.push(NotApplied { kind, at, text: file.shown(chars) + &address.unwrap_or_default() });
+        }
     }
 }

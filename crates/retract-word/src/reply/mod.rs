@@ -1,6 +1,8 @@
 //! Compares a returned file with the version that it was made from.
 
 mod changes;
+mod moved;
+mod numbers;
 mod pairing;
 mod result;
 mod side;
@@ -9,13 +11,13 @@ mod words;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use pairing::{Bag, Candidate, pair};
 use side::Side;
 use words::Fate;
 
-use crate::layout::{Flow, Line, Row, Showing};
+use crate::layout::{Flow, Row, Showing};
 use crate::map::{FrameIx, Leaf, ObjectKind, Part};
 use crate::{Map, Opened, Source, State, Thread};
 
@@ -29,8 +31,9 @@ pub struct Change {
     pub sources: Vec<(u32, Source)>,
     /// The first of the file's authors with that name. `None` if it was not tracked.
     pub by: Option<u32>,
-    /// Words that it deletes too, though the base lacks them: they were put at `at` silently, as by rejecting a change of ours.
-    pub struck: Option<(String, Source)>,
+    /// Words that it deletes too, though the base lacks them, and their sources. They were first put at `at` silently, as
+    /// by rejecting a change of ours.
+    pub struck: (String, Vec<(u32, Source)>),
 }
 
 /// What they changed that no edit of the text can say.
@@ -69,21 +72,26 @@ struct Insertion {
     from: usize,
     by: Option<u32>,
     flow: FrameIx,
+    /// It came silently, and `by` deleted it.
+    is_struck: bool,
 }
 
 struct Comparer<'a> {
     base: &'a Side<'a>,
     file: &'a Side<'a>,
+    /// Leads from each of the file's authors to the first with that name.
+    names: &'a [u32],
     /// By offset of the base: who deleted it, and what they put before it.
     deleted: BTreeMap<usize, Option<u32>>,
     inserted: BTreeMap<usize, Vec<Insertion>>,
-    struck: BTreeMap<(usize, u32), String>,
     /// By offset of the file: the same character in the base, or else where it would stand there.
     places: Vec<Option<Result<usize, usize>>>,
     not_applied: Vec<NotApplied>,
 }
 
 /// What the other side did to `base`. Saving a file, in whatever editor, is no change.
+///
+/// A character of `base` that is still the tracked insertion of one of the file's authors has the first with that name as its `by`.
 pub fn compare(map: &Map, base: &State, returned: &Opened) -> Reply {
     let (mut whole, mut tracks, mut firsts) = (State::default(), Vec::new(), FxHashMap::default());
     for piece in &returned.pieces {
@@ -91,17 +99,17 @@ pub fn compare(map: &Map, base: &State, returned: &Opened) -> Reply {
         tracks.extend(piece.atoms.clone().map(|_| piece.track));
     }
     let (ours, file) = (&Side::new(map, base, Vec::new()), &Side::new(&returned.map, &whole, tracks));
-    let (deleted, inserted, struck, not_applied) = Default::default();
+    let (deleted, inserted, not_applied) = Default::default();
+    let names =
+        &Vec::from_iter(returned.authors.iter().zip(0..).map(|(it, index)| *firsts.entry(&it.name).or_insert(index)));
     let mut comparer =
-        Comparer { base: ours, file, deleted, inserted, struck, places: vec![None; file.chars.len()], not_applied };
+        Comparer { base: ours, file, names, deleted, inserted, places: vec![None; file.chars.len()], not_applied };
     comparer.flows(&ours.layout.flows[0], &file.layout.flows[0]);
-    comparer.spare_moved();
     comparer.notes();
     comparer.margins(Part::Header, Unapplied::Header);
     comparer.margins(Part::Footer, Unapplied::Footer);
-    let names =
-        Vec::from_iter(returned.authors.iter().zip(0..).map(|(it, index)| *firsts.entry(&it.name).or_insert(index)));
-    comparer.reply(&names, &returned.threads)
+    comparer.spare_moved();
+    comparer.reply(returned)
 }
 
 impl Comparer<'_> {
@@ -109,10 +117,10 @@ impl Comparer<'_> {
         let ((old_rows, old_bags), (new_rows, new_bags)) = (self.base.rows(base), self.file.rows(file));
         let (mut old, mut new) = (self.base.chars_of(&base.lines), self.file.chars_of(&file.lines));
         let (mut old_words, mut new_words, mut start) = (Vec::new(), Vec::new(), old.start);
-        let pairs = pair(&old_bags, &new_bags);
+        let pairs = pairing::without_overwriting(&old_bags, &new_bags, pair(&old_bags, &new_bags));
         let table_of = |row: &Row| self.file.layout.lines[row.lines.end - 1].cell.map(|cell| cell.table);
         let known = pairs.iter().filter_map(|&[old, new]| old.and(new)).map(|new| table_of(new_rows[new]));
-        let known = FxHashSet::from_iter(known);
+        let known = rustc_hash::FxHashSet::from_iter(known);
         let kinds = Vec::from_iter(
             new_rows.iter().map(|row| if known.contains(&table_of(row)) { Unapplied::Row } else { Unapplied::Table }),
         );
@@ -150,32 +158,6 @@ impl Comparer<'_> {
                 (Some(old), None) => self.empty(old),
                 (None, new) => {
                     new.into_iter().for_each(|new| self.refuse(Unapplied::Cell, self.file.chars_of(&new.lines)))
-                }
-            }
-        }
-    }
-
-    /// Leaves in place each row or paragraph that they moved into a row which cannot be added.
-    fn spare_moved(&mut self) {
-        let (base, mut first) = (self.base, 0);
-        let is_row = |it: &&NotApplied| matches!(it.kind, Unapplied::Row | Unapplied::Table);
-        let refused = || self.not_applied.iter().filter(is_row).map(|it| &it.text[..]);
-        let (rows, lines) =
-            (FxHashSet::from_iter(refused()), FxHashSet::from_iter(refused().flat_map(str::lines).map(str::trim)));
-        let row_of = |line: &Line| line.cell.map(|cell| (cell.table, cell.row));
-        for own in base.layout.lines.chunk_by(|a, b| a.cell.is_some() && row_of(a) == row_of(b)) {
-            first += own.len();
-            let chars = base.chars_of(&(first - own.len()..first));
-            // A note goes or stays with the pairing of its reference.
-            let is_gone = |at: usize| {
-                self.deleted.contains_key(&at) && base.object(at).is_none_or(|it| !it.object.kind.is_note())
-            };
-            let early = usize::from(chars.start > 0 && !is_gone(chars.end - 1));
-            let gone = chars.start - early..chars.end - early;
-            if gone.clone().all(is_gone) && !gone.clone().any(|at| self.inserted.contains_key(&(at + 1))) {
-                let words = base.shown(chars);
-                if !words.is_empty() && if own[0].cell.is_some() { &rows } else { &lines }.contains(&words[..]) {
-                    gone.for_each(|at| _ = self.deleted.remove(&at));
                 }
             }
         }
@@ -222,17 +204,27 @@ impl Comparer<'_> {
             new.remove(0);
         }
         let ours = Vec::from_iter(old.iter().map(|&at| base.chars[at]));
-        for fate in words::compare(&ours, &Vec::from_iter(new.iter().map(|&at| (file.chars[at], file.track(at))))) {
+        let author = |&at: &usize| base.layout.state.at(at as u32)?.2.filter(|&by| (by as usize) < self.names.len());
+        let theirs = Vec::from_iter(new.iter().map(|&at| (file.chars[at], file.track(at))));
+        for fate in words::compare(&ours, &Vec::from_iter(old.iter().map(author)), &theirs, self.names) {
             if let Fate::Kept(ours, _) | Fate::Deleted(ours, _) = fate {
                 at = old[ours] + 1;
             }
             match fate {
                 Fate::Kept(ours, theirs) => self.places[new[theirs]] = Some(Ok(old[ours])),
                 Fate::Deleted(ours, by) => _ = self.deleted.insert(old[ours], by),
-                Fate::Struck(theirs, by) => self.struck.entry((at, by)).or_default().push(file.chars[new[theirs]]),
                 Fate::Inserted(theirs, by) => {
                     self.places[new[theirs]] = Some(Err(at));
-                    self.inserted.entry(at).or_default().push(Insertion { from: new[theirs], by, flow });
+                    self.inserted.entry(at).or_default().push(Insertion {
+                        from: new[theirs],
+                        by,
+                        flow,
+                        is_struck: false,
+                    });
+                }
+                Fate::Struck(theirs, by) => {
+                    let struck = Insertion { from: new[theirs], by: Some(by), flow, is_struck: true };
+                    self.inserted.entry(at).or_default().push(struck);
                 }
             }
         }

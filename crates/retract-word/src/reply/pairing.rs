@@ -68,7 +68,7 @@ pub fn pair(old: &[Candidate], new: &[Candidate]) -> Vec<[Option<usize>; 2]> {
     }
     let only_once = |one: &Candidate| places.get(&one.exact).filter(|[old, new]| old.len() == 1 && new.len() == 1);
     let sure = Vec::from_iter(new.iter().filter_map(only_once).map(|[old, new]| [old[0], new[0]]));
-    let kept = rising::heaviest(&Vec::from_iter(sure.iter().map(|[old, _]| (*old, 1))));
+    let kept = rising::heaviest(&Vec::from_iter(sure.iter().map(|&[a, b]| (a, 2 - u64::from(new[b].is_inserted)))));
     let (mut pairs, mut done) = (Vec::new(), [0, 0]);
     for ends in kept.into_iter().map(|index| sure[index]).chain([[old.len(), new.len()]]) {
         pairs.extend(best_pairs([old, new], done[0]..ends[0], done[1]..ends[1]));
@@ -77,6 +77,29 @@ pub fn pair(old: &[Candidate], new: &[Candidate]) -> Vec<[Option<usize>; 2]> {
     }
     pairs.pop();
     pairs
+}
+
+/// Parts the pairs that would rewrite an old thing whose twin stands alone, since that one cannot be added.
+pub fn without_overwriting(
+    old: &[Candidate],
+    new: &[Candidate],
+    pairs: Vec<[Option<usize>; 2]>,
+) -> Vec<[Option<usize>; 2]> {
+    let both = pairs.iter().filter_map(|&[a, b]| a.zip(b));
+    let rewritten =
+        both.filter(|&(a, b)| old[a].bag.0.len() > 1 && new[b].exact.is_some() && old[a].exact != new[b].exact);
+    let (mut rewritten, mut is_parted) =
+        (FxHashMap::from_iter(rewritten.map(|(a, b)| (old[a].exact, b))), vec![false; new.len()]);
+    for mut alone in pairs.iter().filter_map(|&[a, b]| b.filter(|_| a.is_none())) {
+        while let Some(partner) = rewritten.remove(&new[alone].exact) {
+            (is_parted[partner], alone) = (true, partner);
+        }
+    }
+    let part = |[a, b]: [Option<usize>; 2]| match b {
+        Some(index) if is_parted[index] => vec![[a, None], [None, b]],
+        _ => vec![[a, b]],
+    };
+    pairs.into_iter().flat_map(part).collect()
 }
 
 fn best_pairs(all: [&[Candidate]; 2], mut old: Range<usize>, mut new: Range<usize>) -> Vec<[Option<usize>; 2]> {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::pairing::{Bag, Candidate};
-use crate::layout::{Block, Flow, Layout, Line, Row, Showing};
+use crate::layout::{Block, Flow, Kind, Layout, Line, Row, Showing};
 use crate::map::{FrameKind, ObjectKind, Part, Spans};
 use crate::{Map, OBJECT, State, Track};
 
@@ -12,6 +12,10 @@ pub struct Side<'a> {
     /// With the mark that a last line may lack.
     pub chars: Vec<char>,
     pub formats: Vec<u8>,
+    /// The same once each paragraph whose mark is deleted has joined the next, and taken its style.
+    pub joined_formats: Vec<u8>,
+    /// Where each character leads, which is empty outside a link. `None` for new text that may stand beside its link.
+    pub addresses: Vec<Option<&'a str>>,
     /// Empty for the base.
     pub tracks: Vec<Track>,
 }
@@ -21,14 +25,20 @@ impl<'a> Side<'a> {
         let (layout, mut chars, mut spans) =
             (Layout::new(map, state), Vec::from_iter(state.text().chars()), Spans::of(map));
         chars.extend(chars.last().is_some_and(|&last| last != '\n').then_some('\n'));
-        let mut formats = vec![0; chars.len()];
+        let (mut formats, mut joined_formats) = (vec![0; chars.len()], vec![0; chars.len()]);
+        let (mut addresses, mut joined) = (vec![None; chars.len()], 0);
         for line in layout.lines.iter().rev() {
+            let (own, mark) = (layout.mark(line).look.format, layout.tokens[line.tokens.end - 1].at as usize);
+            if tracks.get(mark).is_none_or(|track| track.deleted.is_none()) {
+                joined = own;
+            }
             for token in layout.tokens[line.tokens.clone()].iter().rev() {
-                formats[token.at as usize] =
-                    token.props(map, spans.at(token.atom)).1.over(layout.mark(line).look.format);
+                let (at, span) = (token.at as usize, spans.at(token.atom));
+                [formats[at], joined_formats[at]] = [own, joined].map(|format| token.props(map, span).1.over(format));
+                addresses[at] = Some(map.address(span.frame)).filter(|it| it.is_empty() || token.kind == Kind::Own);
             }
         }
-        Self { layout, chars, formats, tracks }
+        Self { layout, chars, formats, joined_formats, addresses, tracks }
     }
 
     pub fn track(&self, at: usize) -> Track {

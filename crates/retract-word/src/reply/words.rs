@@ -3,9 +3,14 @@
 //! A tracked change may be theirs, or one of ours that they left tracked, which the base already has. Names cannot tell
 //! these apart, since Word strips them on request. So around each difference, those changes count as theirs whose
 //! rejection brings the file closest to the base. What differs even then was not tracked.
+//!
+//! Names only tell which changes belong together: the halves of a replacement, and an author's open insertion with what
+//! they have made of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+
+use retract_prose::joins;
 
 use super::pairing::Bag;
 use crate::{OBJECT, Track};
@@ -21,8 +26,18 @@ pub enum Fate {
     Kept(usize, usize),
     Deleted(usize, Option<u32>),
     Inserted(usize, Option<u32>),
-    /// Its deletion was tracked, but the base lacks it.
+    /// It came back silently, as when a change of ours is rejected, and then its deletion was tracked.
     Struck(usize, u32),
+}
+
+/// Where the base differs from the file with their changes rejected.
+struct Difference {
+    gone: Range<usize>,
+    come: Range<usize>,
+    /// All of the file from the character before it to that after.
+    around: Range<usize>,
+    /// `None` if it is silent.
+    by: Option<u32>,
 }
 
 /// The stretches of the two texts that differ.
@@ -58,8 +73,12 @@ fn hunks_around(old: &[char], new: &[char], precious: &[Range<usize>]) -> Vec<[R
         let mut starts = (if is_lost { from..old.len() } else { from.max(same)..same + 1 })
             .take(patience)
             .inspect(|_| patience -= 1);
-        let at = starts
-            .find(|&at| old[at..].starts_with(&new[own.clone()]) && differs(0, &(at..at + own.len())) == is_lost)?;
+        let cuts_word = |at: usize, own: usize| joins(&old[..at], &old[at..]) && !joins(&new[..own], &new[own..]);
+        let at = starts.find(|&at| {
+            old[at..].starts_with(&new[own.clone()])
+                && differs(0, &(at..at + own.len())) == is_lost
+                && !(is_lost && (cuts_word(at, own.start) || cuts_word(at + own.len(), own.end)))
+        })?;
         from = at + own.len();
         Some(([at, own.start], own.len()))
     };
@@ -73,8 +92,9 @@ fn hunks_around(old: &[char], new: &[char], precious: &[Range<usize>]) -> Vec<[R
     fine
 }
 
-/// In the order of both texts.
-pub fn compare(base: &[char], file: &[(char, Track)]) -> Vec<Fate> {
+/// In the order of both texts. What the file has only as deleted, and the base lacks, is not listed unless they deleted it.
+/// `open` has for each character of the base the author whose tracked insertion it still is.
+pub fn compare(base: &[char], open: &[Option<u32>], file: &[(char, Track)], names: &[u32]) -> Vec<Fate> {
     let shown = Vec::from_iter((0..file.len()).filter(|&index| file[index].1.deleted.is_none()));
     let differing = hunks(base, &Vec::from_iter(shown.iter().map(|&index| file[index].0)));
     // The places to be judged, by offsets among what shows.
@@ -99,7 +119,14 @@ pub fn compare(base: &[char], file: &[(char, Track)]) -> Vec<Fate> {
         let of_base = old + place.start - new..last_old.end + place.end - last_new.end;
         let first = place.start.checked_sub(1).map_or(0, |before| shown[before] + 1);
         let of_file = first..shown.get(place.end).copied().unwrap_or(file.len());
-        explain(&base[of_base.clone()], &file[of_file], [of_base.start, first], &mut fates);
+        explain(
+            &base[of_base.clone()],
+            &open[of_base.clone()],
+            &file[of_file],
+            names,
+            [of_base.start, first],
+            &mut fates,
+        );
         [old, new] = [of_base.end, place.end];
     }
     fates.extend((old..).zip(&shown[new..]).map(|(old, &new)| Fate::Kept(old, new)));
@@ -119,7 +146,29 @@ fn changes(file: &[(char, Track)]) -> (Vec<[usize; 2]>, usize) {
     (file.iter().map(number).collect(), count)
 }
 
-fn explain(base: &[char], file: &[(char, Track)], [base_start, file_start]: [usize; 2], fates: &mut Vec<Fate>) {
+/// The author of a difference that looks silent, if they only retyped their own open insertion. Word keeps no trace of that.
+fn amender(
+    gone: &[char],
+    open: &[Option<u32>],
+    come: &[(char, Track)],
+    around: &[(char, Track)],
+    names: &[u32],
+) -> Option<u32> {
+    let by = open.iter().find_map(|by| *by)?;
+    let is_own = |author: Option<u32>| author.is_some_and(|it| names[it as usize] == by);
+    let mut all = gone.iter().copied().zip(open.iter().copied()).chain(come.iter().map(|(c, it)| (*c, it.inserted)));
+    let is_beside = around.iter().any(|(_, it)| is_own(it.inserted) || is_own(it.deleted));
+    (is_beside && all.all(|(c, author)| c.is_whitespace() || is_own(author))).then_some(by)
+}
+
+fn explain(
+    base: &[char],
+    open: &[Option<u32>],
+    file: &[(char, Track)],
+    names: &[u32],
+    [base_start, file_start]: [usize; 2],
+    fates: &mut Vec<Fate>,
+) {
     let (changes, count) = changes(file);
     let was_there = |theirs: &[bool], [inserted, deleted]: [usize; 2]| {
         (inserted == 0 || !theirs[inserted]) && (deleted == 0 || theirs[deleted])
@@ -143,8 +192,27 @@ fn explain(base: &[char], file: &[(char, Track)], [base_start, file_start]: [usi
     let groups = Vec::from_iter(
         [(1..=count).collect()].into_iter().chain(by_author.into_values()).chain(rows.map(BTreeSet::from_iter)),
     );
+    let silent = |theirs: &[bool]| {
+        // No edit could insert an object again, and what they tracked as deleted should not count as a silent change.
+        let (there, mut at) = (Vec::from_iter((0..file.len()).filter(|&it| was_there(theirs, changes[it]))), 0);
+        let stretches = there.chunk_by(|&a, &b| changes[a][1] != 0 && changes[a][1] == changes[b][1]);
+        let precious = stretches.filter_map(|own| {
+            at += own.len();
+            (changes[own[0]][1] != 0 || file[own[0]].0 == OBJECT).then_some(at - own.len()..at)
+        });
+        let describe = |[gone, come]: [Range<usize>; 2]| {
+            let around =
+                there[..come.start].last().map_or(0, |&it| it)..there.get(come.end).map_or(file.len(), |it| it + 1);
+            let new = Vec::from_iter(there[come.clone()].iter().map(|&it| file[it]));
+            let by = amender(&base[gone.clone()], &open[gone.clone()], &new, &file[around.clone()], names);
+            Difference { gone, come, around, by }
+        };
+        let all = hunks_around(base, &before(theirs), &Vec::from_iter(precious)).into_iter().map(describe);
+        (Vec::from_iter(all), there)
+    };
     let mut theirs = vec![false; count + 1];
-    let mut least = distance(&theirs);
+    let is_amended = open.iter().any(Option::is_some) && silent(&theirs).0.iter().all(|it| it.by.is_some());
+    let mut least = if is_amended { 0 } else { distance(&theirs) };
     for group in groups.iter().cycle().take((3 * groups.len()).min(4 + PATIENCE / file.len().max(1))) {
         if least == 0 {
             break;
@@ -154,19 +222,39 @@ fn explain(base: &[char], file: &[(char, Track)], [base_start, file_start]: [usi
             (least, theirs) = (closer, tried);
         }
     }
-    // No edit could insert an object again, and what they tracked as deleted should not count as a silent change.
-    let (there, mut at) = (Vec::from_iter((0..file.len()).filter(|&it| was_there(&theirs, changes[it]))), 0);
-    let stretches = there.chunk_by(|&a, &b| changes[a][1] != 0 && changes[a][1] == changes[b][1]);
-    let precious = stretches.filter_map(|own| {
-        at += own.len();
-        (changes[own[0]][1] != 0 || file[own[0]].0 == OBJECT).then_some(at - own.len()..at)
-    });
-    let silent = hunks_around(base, &before(&theirs), &Vec::from_iter(precious));
-    let (mut silent, [mut old, mut seen, mut silent_end]) = (silent.iter().peekable(), [0; 3]);
+    // Closeness misleads where they have rejected a change of ours, since no reading is the base then.
+    let ((mut differences, there), guess) = (silent(&theirs), theirs.clone());
+    for Difference { gone, come, around, .. } in differences.iter().filter(|it| it.by.is_none()) {
+        // An insertion of which the base has nothing is not ours.
+        let is_edge = |at: usize| !joins(&base[..at], &base[at..]);
+        let has = |words: &[char]| {
+            gone.clone().any(|at| base[at..gone.end].starts_with(words) && is_edge(at) && is_edge(at + words.len()))
+        };
+        for own in there[come.clone()].chunk_by(|&a, &b| changes[a][0] == changes[b][0]) {
+            let (change, words) = (changes[own[0]][0], Vec::from_iter(own.iter().map(|&it| file[it].0)));
+            let goes_on = |at: usize| changes.get(at).is_some_and(|it| it[0] == change);
+            theirs[change] |=
+                !goes_on(own[0].wrapping_sub(1)) && !goes_on(own[own.len() - 1] + 1) && change != 0 && !has(&words);
+        }
+        // What an insertion of theirs replaces is theirs too.
+        for at in around.clone().filter(|&at| changes[at][1] != 0 && !gone.is_empty()) {
+            let name = |by: Option<u32>| by.map(|by| names[by as usize]);
+            let replaces = |other: usize| {
+                file.get(other)
+                    .is_some_and(|(_, it)| name(it.inserted) == name(file[at].1.deleted) && theirs[changes[other][0]])
+            };
+            theirs[changes[at][1]] |= replaces(at.wrapping_sub(1)) || replaces(at + 1);
+        }
+    }
+    if theirs != guess {
+        differences = silent(&theirs).0;
+    }
+    let (mut differences, [mut old, mut seen, mut silent_end], mut amender) =
+        (differences.iter().peekable(), [0; 3], None);
     for (index, own) in changes.iter().map(Some).chain([None]).enumerate() {
-        while let Some([gone, come]) = silent.next_if(|[_, come]| come.start == seen) {
-            fates.extend(gone.clone().map(|old| Fate::Deleted(base_start + old, None)));
-            (old, silent_end) = (gone.end, come.end);
+        while let Some(Difference { gone, come, by, .. }) = differences.next_if(|it| it.come.start == seen) {
+            fates.extend(gone.clone().map(|old| Fate::Deleted(base_start + old, *by)));
+            (old, silent_end, amender) = (gone.end, come.end, *by);
         }
         let Some((&own, &(_, Track { inserted, deleted }))) = own.zip(file.get(index)) else { break };
         let is_old = was_there(&theirs, own);
@@ -174,10 +262,10 @@ fn explain(base: &[char], file: &[(char, Track)], [base_start, file_start]: [usi
             let at = base_start + old;
             fates.push(if deleted.is_some() { Fate::Deleted(at, deleted) } else { Fate::Kept(at, file_start + index) });
             old += 1;
-        } else if deleted.is_none() {
-            fates.push(Fate::Inserted(file_start + index, inserted.filter(|_| !is_old)));
-        } else if let Some(by) = deleted.filter(|_| inserted.is_none()) {
-            fates.push(Fate::Struck(file_start + index, by));
+        } else if let Some(by) = deleted {
+            fates.extend(is_old.then_some(Fate::Struck(file_start + index, by)));
+        } else {
+            fates.push(Fate::Inserted(file_start + index, if is_old { amender } else { inserted }));
         }
         seen += usize::from(is_old);
     }

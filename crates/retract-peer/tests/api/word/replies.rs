@@ -39,6 +39,24 @@ fn their_tracked_and_silent_changes_are_taken_back_and_our_later_work_stays() {
 }
 
 #[test]
+fn taking_back_a_counter_offer_leaves_the_offer_that_it_replaced() {
+    let cluster = Cluster::start(3);
+    let file = |offer: &str| File::new(&p(&(run("Pay within ") + offer + &run(" days."))));
+    let offer = |days: &str| file(&(del("Kim", "30") + &ins("Kim", days)));
+    // They reject our 45, or retype their own 90.
+    for (sent, earlier) in [(file(&run("45")), &[("Acme", 45), ("Kim", 30)][..]), (offer("90"), &[("Kim", 90)])] {
+        let (ada, _) = Desk::open(&cluster, &sent, None);
+        ada.export(json!({"to": "Acme"}));
+        let taken = ada.receive(&offer("20"), json!({"base": "sent"})).status(201);
+        assert_eq!((ada.numbered().as_str(), list(&taken["runs"]).len()), ("Pay within 20 days.\n", earlier.len()));
+        for (run, (name, days)) in list(&taken["runs"]).iter().zip(earlier).rev() {
+            ada.revert(&string(&run["run"]));
+            assert_eq!((&run["outside"], ada.numbered()), (&json!(name), format!("Pay within {days} days.\n")));
+        }
+    }
+}
+
+#[test]
 fn a_base_is_never_guessed() {
     let cluster = Cluster::start(3);
     let [ada, other] = [(); 2].map(|()| Desk::open(&cluster, &contract(), None).0);
