@@ -97,8 +97,15 @@ impl Document {
         let (mut pen, mut left) = (Pen { document: self, version: base.clone(), changes: Vec::new() }, None);
         let mut replaced = Operation::default();
         for (index, piece) in marked.iter().enumerate() {
-            let mut slots = Vec::new();
+            let (mut slots, mut under) = (Vec::new(), Vec::new());
             if let Some(run) = piece.inserted {
+                let mut rest = marked[index + 1..].iter().map_while(|next| next.inserted);
+                if !replaced.effects.is_empty() && !rest.any(|next| next == run) {
+                    under.extend(replaced.effects.iter().filter_map(|effect| match effect {
+                        Effect::Delete(slots) | Effect::Cover(slots) => Some(Effect::Cover(*slots)),
+                        _ => None,
+                    }));
+                }
                 // A reviewer can take back one clause of several.
                 let lines = if replaced.effects.is_empty() { lines(piece.text) } else { vec![piece.text] };
                 for (index, line) in lines.into_iter().enumerate() {
@@ -115,6 +122,9 @@ impl Document {
             slots.into_iter().for_each(|slots| replaced.delete(slots));
             if marked.get(index + 1).is_none_or(|next| next.inserted != Some(run) || next.text.is_empty()) {
                 pen.write(run, std::mem::take(&mut replaced), None)?;
+            } else {
+                // Words that replace a whole replacement keep its original away when that one is taken back.
+                replaced.effects.extend(under);
             }
         }
         pen.finish(marked)
