@@ -97,20 +97,14 @@ impl Document {
         let (mut pen, mut left) = (Pen { document: self, version: base.clone(), changes: Vec::new() }, None);
         let mut replaced = Operation::default();
         for (index, piece) in marked.iter().enumerate() {
-            let (mut slots, mut under) = (Vec::new(), Vec::new());
+            let mut slots = Vec::new();
             if let Some(run) = piece.inserted {
-                let mut rest = marked[index + 1..].iter().map_while(|next| next.inserted);
-                if !replaced.effects.is_empty() && !rest.any(|next| next == run) {
-                    under.extend(replaced.effects.iter().filter_map(|effect| match effect {
-                        Effect::Delete(slots) | Effect::Cover(slots) => Some(Effect::Cover(*slots)),
-                        _ => None,
-                    }));
-                }
                 // A reviewer can take back one clause of several.
                 let lines = if replaced.effects.is_empty() { lines(piece.text) } else { vec![piece.text] };
                 for (index, line) in lines.into_iter().enumerate() {
                     let mut operation = Operation { text: line.into(), ..std::mem::take(&mut replaced) };
                     operation.origins.replaces = !operation.effects.is_empty();
+                    operation.effects.extend(covers(&pen.document.history, &operation.effects));
                     operation.effects.extend((index > 0).then_some(Effect::Number(Link::NextLine, 0)));
                     slots.push(pen.write(run, operation, slots.last().map(|it: &Slots| it.last()).or(left))?);
                 }
@@ -122,13 +116,30 @@ impl Document {
             slots.into_iter().for_each(|slots| replaced.delete(slots));
             if marked.get(index + 1).is_none_or(|next| next.inserted != Some(run) || next.text.is_empty()) {
                 pen.write(run, std::mem::take(&mut replaced), None)?;
-            } else {
-                // Words that replace a whole replacement keep its original away when that one is taken back.
-                replaced.effects.extend(under);
             }
         }
         pen.finish(marked)
     }
+}
+
+/// Words that replace a whole replacement keep its original away when that one is taken back.
+fn covers(history: &History, deletions: &[Effect]) -> Vec<Effect> {
+    let hidden = |effect: &Effect| match effect {
+        Effect::Delete(slots) | Effect::Cover(slots) => Some(*slots),
+        _ => None,
+    };
+    let mut covered = Vec::new();
+    for mut slots in deletions.iter().filter_map(hidden) {
+        while !slots.is_empty() {
+            let writer = history.writer(slots.first());
+            let written = history.written(writer.into());
+            if slots.covers(written) {
+                covered.extend(history.effects(writer).iter().filter_map(hidden));
+            }
+            slots.start = written.end.max(slots.start + 1);
+        }
+    }
+    Slots::normalize(covered).into_iter().map(Effect::Cover).collect()
 }
 
 /// Takes so many characters off a stack of slots.

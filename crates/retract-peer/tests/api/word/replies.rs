@@ -57,6 +57,20 @@ fn taking_back_a_counter_offer_leaves_the_offer_that_it_replaced() {
 }
 
 #[test]
+fn taking_back_an_offer_that_they_have_replaced_leaves_theirs_alone() {
+    let cluster = Cluster::start(3);
+    let file = |offer: String| File::new(&p(&(run("Pay within ") + &del("Lee", "30") + &offer + &run(" days."))));
+    let (ada, made) = Desk::open(&cluster, &file(ins("Lee", "45")), None);
+    ada.export(json!({"to": "Acme"}));
+    let theirs = file(ins("Lee", &del("Kim", "45")) + &ins("Kim", "40"));
+    let taken = ada.receive(&theirs, json!({"base": "sent"})).status(201);
+    for (import, days) in [(made, 40), (taken, 30)] {
+        ada.revert(&string(&import["runs"][0]["run"]));
+        assert_eq!(ada.numbered(), format!("Pay within {days} days.\n"));
+    }
+}
+
+#[test]
 fn a_base_is_never_guessed() {
     let cluster = Cluster::start(3);
     let [ada, other] = [(); 2].map(|()| Desk::open(&cluster, &contract(), None).0);
