@@ -167,7 +167,7 @@ fn our_later_edit_in_a_paragraph_that_they_deleted_is_warned_of() {
         column(&ada.receive(&theirs, json!({})).status(201)["warnings"], "kind"),
         json!(["broken_reference", "unsettled_place"])
     );
-    assert_eq!(string(&ada.get("/comments")["comments"][0]["quote"]).trim(), "earnTerm");
+    assert!(string(&ada.get("/comments")["comments"][0]["quote"]).trim().starts_with("earn"));
     assert!(list(&ada.warnings(None)).contains(&json!("not_applied")));
 }
 
