@@ -164,23 +164,36 @@ fn a_long_backlog_is_taken_after_a_change_that_needs_a_proof_or_a_seal() {
 
 #[test]
 fn a_backlog_that_one_server_refused_midway_is_no_worry_once_another_has_taken_it() {
-    let mut cluster = Cluster::tuned(&SERVERS, Tuning { slice_bytes: 500, unsynced_bytes: 4_000, ..Tuning::default() });
-    cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
-    cluster.pass(1_000);
-    let doc = cluster.create("ada", "Pay.");
-    cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap();
-    cluster.pass(1_000);
-    cluster.isolate("laptop");
-    for _ in 0..100 {
-        cluster.append("laptop", doc, "agent", None, &" Drafted.".repeat(20));
-        cluster.pass(10);
+    for apart_ms in (100..200).step_by(10) {
+        let mut cluster =
+            Cluster::tuned(&SERVERS, Tuning { slice_bytes: 500, unsynced_bytes: 4_000, ..Tuning::default() });
+        cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
+        cluster.pass(1_000);
+        let doc = cluster.create("ada", "Pay.");
+        cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap();
+        cluster.pass(1_000);
+        cluster.isolate("laptop");
+        for _ in 0..30 {
+            cluster.append("laptop", doc, "agent", None, &" Drafted.".repeat(20));
+            cluster.pass(10);
+        }
+        // So that they do not pull again all at once.
+        for server in SERVERS {
+            cluster.mend("laptop", server);
+            cluster.pass(apart_ms);
+        }
+        cluster.pass(8_000);
+        assert!(!cluster.survey("ada", Query::Status).is_safe());
+        cluster.node("laptop").keep_proof("agent".into(), "token of agent".into());
+        let taker = (0..5_000).find_map(|_| {
+            cluster.pass(1);
+            SERVERS.into_iter().find(|server| cluster.own_text(server, doc) == cluster.own_text("laptop", doc))
+        });
+        // The others then fetch the backlog from it.
+        cluster.append_saved(taker.unwrap(), doc, " Read.");
+        cluster.pass(8_000);
+        assert!(cluster.survey("ada", Query::Status).is_safe(), "{apart_ms}");
     }
-    cluster.heal();
-    cluster.pass(8_000);
-    assert!(!cluster.survey("ada", Query::Status).is_safe());
-    cluster.node("laptop").keep_proof("agent".into(), "token of agent".into());
-    cluster.pass(30_000);
-    assert!(cluster.survey("ada", Query::Status).is_safe());
 }
 
 #[test]
