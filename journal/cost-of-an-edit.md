@@ -85,3 +85,21 @@ Each was put at its share of a full peer's profile, which is the most that it co
 | Raw sockets | Under 1% | The rest of a write is TLS and the kernel |
 | Snapshots packed many to a file | 2% | A new format for recovery and backups. Their compression, at 4%, is cheaper to mend. |
 | The witness's heads passed in, and not hashed again | 1% | |
+
+## Where it stands
+
+Ten peers, with the word engine and the system's allocator. The plain load at 10,000 edits/s with 20,000 documents, by the earlier generator, three
+alternating runs of 20 s with about 30 reverts each. The engine changed too, so this is no gain of these steps alone.
+
+| | µs | p99 | Slowest revert |
+| --- | --- | --- | --- |
+| 53e5acd1 | 513, 526, 528 | 16.9, 17.2, 18.8 | 90, 110, 107 |
+| Now | 492, 471, 507 | 16.5, 16.3, 16.5 | 30, 35, 32 |
+
+[docs/scale.md](../docs/scale.md#on-one-machine) has the realistic load. At 50,000 edits/s the waits grew for 32 s, and then new connections timed out.
+My guess is that handshakes, which rank below typing, starve on a peer that typing alone fills. The generator makes that count for more: a visit now begins only when
+all its clients are connected, and with 12,000 documents the stuck visits can use up the idle ones. 53e5acd1 ran for only 22 s, on its own easier generator, with waits of up to 25 s.
+
+A profile at 25,000 edits/s is flat, with no function over 4%. The loop has 72% of it, loads and snapshots 19%, commits 5% and urgent jobs 4%. By code, the engine has 26%,
+the kernel 24%, libraries 25%, the node and the service 10%, the allocator 5% and compression 4%. A revert's median is 142 ms already at 10,000 edits/s, where a keystroke's is 12.
+So that wait is the review's own, and no serving will mend it.
