@@ -96,7 +96,17 @@ alternating runs of 20 s with about 30 reverts each. The engine changed too, so 
 | 53e5acd1 | 513, 526, 528 | 16.9, 17.2, 18.8 | 90, 110, 107 |
 | Now | 492, 471, 507 | 16.5, 16.3, 16.5 | 30, 35, 32 |
 
-[docs/scale.md](../docs/scale.md#on-one-machine) has the realistic load. At 50,000 edits/s the waits grew for 32 s, and then new connections timed out.
+**Ten one-core peers miss the target of 50,000 edits/s on the realistic load.** These are single runs with `DOCUMENTS=12000 RAMP=12`, on a
+32-core EPYC virtual machine. No text that could be checked was wrong.
+
+| Edits/s | Seconds | Keystroke p50; p99, ms | Revert p50; p99, ms | µs an edit | Requests that failed |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 | 40 | 12; 67 | 142; 297 | 710 | None |
+| 25,000 | 45 | 67; 557 | 198; 528 | 367 | None. 481 clients moved, and edits near them had a p99 of 1,507 ms. |
+| 50,000 | 120 | never | never | Overloaded | Most, from 32 s on, when new connections timed out |
+| The floor, at 50,000 | 6 | 4; 11 | | 141 | |
+
+At 50,000 edits/s the waits grew for 32 s, and then new connections timed out.
 My guess is that handshakes, which rank below typing, starve on a peer that typing alone fills. The generator makes that count for more: a visit now begins only when
 all its clients are connected, and with 12,000 documents the stuck visits can use up the idle ones. 53e5acd1 ran for only 22 s, on its own easier generator, with waits of up to 25 s.
 
