@@ -221,12 +221,18 @@ fn a_new_document_is_saved_only_once_two_of_its_homes_have_it() {
 
 #[test]
 fn a_sweep_after_a_power_cut_finds_the_latest_work() {
-    play(3, 40, async |sim, admin, docs| {
-        edit(sim, 0, docs).await;
-        (0..3).for_each(|peer| sim.world().stop(peer, true));
-        (0..3).for_each(|peer| sim.world().start(peer));
-        pester(admin, 0, &[sweep()]).await;
-    });
+    // A slow disk is still being read when the peers have met.
+    for disk_ms in [1, 5, 20, 80, 320] {
+        play(3, 40, async move |sim, admin, docs| {
+            let set_disks = |ms| sim.world().peers.iter_mut().for_each(|peer| peer.disk_latency = ms * MS / 2..ms * MS);
+            edit(sim, 0, docs).await;
+            (0..3).for_each(|peer| sim.world().stop(peer, true));
+            set_disks(disk_ms);
+            (0..3).for_each(|peer| sim.world().start(peer));
+            pester(admin, 0, &[sweep(), Request::get("/v1/docs")]).await;
+            set_disks(1);
+        });
+    }
 }
 
 #[test]
