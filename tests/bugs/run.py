@@ -21,7 +21,9 @@ GIB_FOR_A_LARGE_SCRIPT = 12
 # Each need, and why this machine cannot meet it, if so.
 NEEDS = {
     "cc": not shutil.which("cc") and "there is no C compiler",
+    "e710879b": not os.environ.get("RETRACT_E710879B") and "RETRACT_E710879B names no binary of that release",
     "faults": None,
+    "ff5ea87e": not os.environ.get("RETRACT_FF5EA87E") and "RETRACT_FF5EA87E names no binary of that release",
     "memory": None,
     "old": not os.environ.get("RETRACT_OLD") and "RETRACT_OLD names no binary of ab9a881",
     "openssl": not shutil.which("openssl") and "there is no openssl",

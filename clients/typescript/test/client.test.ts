@@ -224,7 +224,8 @@ test("the packed package type-checks and runs the README", async () => {
   const run = (command: string, ...rest: string[]) => execFileSync(command, rest, { cwd, env, encoding: "utf8" });
 
   const archive = run("npm", "pack", "--silent", home).trim();
-  run("npm", "install", "--offline", "--no-audit", `./${archive}`);
+  // `npm ci` caches the packages but not their lists of versions, so this may ask the registry.
+  run("npm", "install", "--prefer-offline", "--no-audit", `./${archive}`);
   const types = ["--typeRoots", join(home, "node_modules/@types"), "--types", "node", "--skipLibCheck"];
   run(join(home, "node_modules/.bin/tsc"), "--strict", "--module", "nodenext", ...types, "example.ts");
   expect(run(process.execPath, "example.js")).toBe(block("text"));
