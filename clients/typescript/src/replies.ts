@@ -1013,6 +1013,10 @@ export interface Check {
   id: string;
   len: number;
   /**
+   * With `merged`: one keyed edit was made twice, on peers that could not hear of each other, and both stand.
+   */
+  repeated?: boolean;
+  /**
    * Who settled it. Null while it is still marked.
    */
   settled_by: string | null;

@@ -350,6 +350,9 @@ pub enum Why {
 pub struct Check {
     pub id: String,
     pub why: Why,
+    /// With `merged`: one keyed edit was made twice, on peers that could not hear of each other, and both stand.
+    #[serde(default)]
+    pub repeated: bool,
     pub at: u32,
     pub len: u32,
     /// The marked text, cut short if it is long.

@@ -190,6 +190,7 @@ fn responsible(by: Vec<(String, ChangeId)>) -> Vec<api::Responsible> {
 }
 
 pub fn check(Check { id, why, at, len, text, by, settled_by }: Check, unit: Unit) -> api::Check {
+    let repeated = why == Why::Repeated;
     let why = match why {
         Why::Unread => api::Why::Unread,
         Why::Beside => api::Why::Beside,
@@ -198,13 +199,13 @@ pub fn check(Check { id, why, at, len, text, by, settled_by }: Check, unit: Unit
         Why::Reference => api::Why::Reference,
         Why::Term => api::Why::Term,
         Why::Markup => api::Why::Markup,
-        Why::Merged => api::Why::Merged,
+        Why::Merged | Why::Repeated => api::Why::Merged,
         Why::Unauthorized => api::Why::Unauthorized,
         Why::Renamed => api::Why::Renamed,
         Why::Shared => api::Why::Shared,
         Why::Created => api::Why::Created,
     };
-    api::Check { id, why, at: at.get(unit), len: len.get(unit), text, by: responsible(by), settled_by }
+    api::Check { id, why, repeated, at: at.get(unit), len: len.get(unit), text, by: responsible(by), settled_by }
 }
 
 /// With an empty outline, they name no clause.

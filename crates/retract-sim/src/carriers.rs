@@ -34,7 +34,7 @@ impl World {
     }
 
     /// For a disk that is put back. That excuses only the keys which have been sent, and whose changes have yet to spread.
-    pub fn excuse_open_keys(&mut self) {
+    pub fn allow_copies_of_open_keys(&mut self) {
         self.carriers.sent.values_mut().for_each(|sent| sent.may_double |= sent.logged_by.len() < MIN_REPLICAS);
     }
 

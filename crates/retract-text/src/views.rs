@@ -99,6 +99,7 @@ pub enum Why {
     Renamed,
     Shared,
     Created,
+    Repeated,
 }
 
 /// Text that someone should read.

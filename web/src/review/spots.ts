@@ -113,11 +113,12 @@ function afterAccess(did: string): Wording {
   ];
 }
 
-const CHECKS: Record<Why, Wording> = {
+const CHECKS: Record<Why | "repeated", Wording> = {
   unauthorized: afterAccess("changed the text here"),
   renamed: afterAccess("set the title"),
   shared: afterAccess("changed who can open this document"),
   created: afterAccess("made this document"),
+  repeated: ["Made twice", (entries) => `${who(entries)} sent one edit to two peers, and each has made it.`],
   merged: ["Merged edits", (entries) => `Two edits made at the same time formed ${what(entries)}, which nobody wrote.`],
   numbering: ["Numbering", (entries) => `The number ${what(entries)} is doubled or out of sequence.`],
   reference: ["Cross-reference", (entries) => `${what(entries)} cites a clause whose number has changed or gone.`],
@@ -146,7 +147,7 @@ export function reasonsOf(card: Card): Reason[] {
   if (kept.length < card.kept.length)
     reasons.push({ label: "Not moved", words: "This is not where a move meant it to be, because of another move." });
   for (const [why, [label, words]] of Object.entries(CHECKS)) {
-    const entries = card.check.filter((entry) => entry.why === why);
+    const entries = card.check.filter((entry) => (entry.repeated ? "repeated" : entry.why) === why);
     if (entries.length) reasons.push({ label, words: words(entries) });
   }
   return reasons.length ? reasons : [{ label: "To check", words: "Someone should read this." }];

@@ -700,6 +700,7 @@ class Check:
     text: str
     by: list[Responsible]
     settled_by: str | None
+    repeated: bool
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use futures_util::future::join_all;
-use retract_api::{Doc, EditReply, RevertList, RevertReply, RunList, RunOpened};
+use retract_api::{Doc, EditReply, Places, RevertList, RevertReply, RunList, RunOpened};
 use retract_service::access::Kind;
 use retract_sync::DocId;
 use serde_json::{Value, json};
@@ -502,6 +502,29 @@ fn a_create_that_is_retried_with_another_kind_of_token_finds_its_document() {
             let (first, _) = create(&Client::new(sim, "ada", one), body.clone()).await;
             assert_eq!(create(&Client::new(sim, "ada", other), body).await.0, first);
         }
+    });
+}
+
+#[test]
+fn both_edits_stand_and_are_marked_if_a_caller_breaks_its_word() {
+    play(async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        cut_off(sim, &[0], 1);
+        let request = keyed(doc, "/edits", "k", quote("days.", "days. Tax is extra."));
+        let first = ask(ada, 0, &request, "alone=true").await.result.unwrap();
+        sim.world().allow_copies_of_open_keys();
+        assert_eq!(ask(ada, 1, &request, "").await.result.unwrap()["saved"], true);
+        cut_off(sim, &[0], -1);
+        pass(sim, 6).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 days. Tax is extra. Tax is extra."; 3]);
+        let marks = async |peer| {
+            let Places { check, .. } = ada.require(peer, &Request::get_in(doc, "/places")).await.unwrap();
+            Vec::from_iter(check.into_iter().filter(|it| it.repeated).map(|it| it.text.matches("Tax").count()))
+        };
+        assert_eq!(join_all((0..3).map(marks)).await, [[2]; 3]);
+        ada.require::<Value>(0, &keyed(doc, "/reverts", "r", json!({"run": first["run"]}))).await;
+        assert!(marks(0).await.is_empty());
+        assert_eq!(texts(ada, doc).await[0], "Pay in 30 days. Tax is extra.");
     });
 }
 

@@ -14,6 +14,7 @@ mod choices;
 mod clauses;
 mod cues;
 mod distance;
+mod doubled;
 mod formed;
 mod idle_keys;
 mod kept;

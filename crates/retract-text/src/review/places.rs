@@ -185,7 +185,7 @@ impl<'v> View<'v> {
     fn loose_marks(self, merged: Vec<Mark>) -> Vec<Named<Mark>> {
         let marks =
             merged.into_iter().chain(self.crossed_moves()).chain(self.stranded_by_moves()).chain(self.unauthorized());
-        marks.map(|mark| self.name_mark(mark)).collect()
+        marks.chain(self.doubled()).map(|mark| self.name_mark(mark)).collect()
     }
 
     /// The characters that a run, or the runs of a revert, wrote and deleted, and the operations that came since.

@@ -146,7 +146,7 @@ impl<'v> View<'v> {
     pub(super) fn name_mark(self, mut mark: Mark) -> Named<Mark> {
         let kind = if mark.moved { "moved".to_owned() } else { format!("{:?}", mark.why) };
         let mut id = format!("{kind}-{}", self.anchor_at(mark.at.chars, Side::Before)).to_lowercase();
-        if matches!(mark.why, Why::Unread | Why::Merged | Why::Unauthorized) {
+        if matches!(mark.why, Why::Unread | Why::Merged | Why::Unauthorized | Why::Repeated) {
             let text = self.slice(mark.at.chars as usize..(mark.at + mark.len).chars as usize);
             id = format!("{id}-{:08x}", short_digest(text.as_bytes()));
         }

@@ -39,9 +39,19 @@ impl View<'_> {
                 let decided = Scene::new(self, self.decided_by(run), None);
                 traces.extend(decided.traces(|_| true).into_iter().map(|(start, end, _)| (start, end, opening)));
             }
-            let own = Scene::new(self, vec![Target { run, edits, own: false }], Some(Standing::InEffect));
-            traces.extend(own.traces(|one| if one.stretch.visible { one.wrote } else { !one.wrote }));
+            traces.extend(self.traces_of(Target { run, edits, own: false }));
         }
+        settings.sort_by(|a, b| history.by_age(&a.by[0], &b.by[0]));
+        self.marks_at(traces, Why::Unauthorized).into_iter().chain(settings).collect()
+    }
+
+    /// Where some edits that are in effect have written or deleted.
+    pub(super) fn traces_of(self, edits: Target) -> Vec<Trace> {
+        let own = Scene::new(self, vec![edits], Some(Standing::InEffect));
+        own.traces(|one| if one.stretch.visible { one.wrote } else { !one.wrote })
+    }
+
+    pub(super) fn marks_at(self, mut traces: Vec<Trace>, why: Why) -> Vec<Mark> {
         traces.sort_unstable();
         let mut joined: Vec<(u32, u32, Vec<Op>)> = Vec::new();
         for (start, end, by) in traces {
@@ -61,10 +71,9 @@ impl View<'_> {
             let rest =
                 |edge, forward: bool| if start == end || word(edge, !forward) > 0 { word(edge, forward) } else { 0 };
             let [start, end] = [start - rest(start, false), end + rest(end, true)].map(|offset| size_at(self, offset));
-            Mark::new(Why::Unauthorized, (start, end - start), by)
+            Mark::new(why, (start, end - start), by)
         };
-        settings.sort_by(|a, b| history.by_age(&a.by[0], &b.by[0]));
-        joined.into_iter().map(mark).chain(settings).collect()
+        joined.into_iter().map(mark).collect()
     }
 
     /// The edits that stand as a revert, an undo or a settlement has decided.

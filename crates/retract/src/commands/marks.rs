@@ -155,6 +155,7 @@ fn check(entry: &api::Check) -> String {
         api::Why::Reference => ("reference", "cites a clause whose number has changed or gone"),
         api::Why::Term => ("term", "is now undefined, or replaced everywhere else"),
         api::Why::Markup => ("markup", "has marks that no longer pair"),
+        api::Why::Merged if entry.repeated => ("made twice", "is from an edit that two peers have each made"),
         api::Why::Merged => ("merged", "was formed by two edits made at once"),
         api::Why::Unauthorized => ("access ended", "was changed by someone whose access had ended"),
         api::Why::Renamed => ("access ended", "the title was set by someone whose access had ended"),

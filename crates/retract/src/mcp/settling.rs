@@ -85,5 +85,6 @@ pub(super) fn kept(place: &api::Kept) -> Value {
 }
 
 fn check(entry: &api::Check) -> Value {
-    json!({ "why": entry.why, "text": clipped(&entry.text) })
+    let why = if entry.repeated { json!("made_twice") } else { json!(entry.why) };
+    json!({ "why": why, "text": clipped(&entry.text) })
 }
