@@ -147,7 +147,7 @@ def check(lawyer: Client, agent: Client, path: Path, seed: int, judges: Judges) 
         doc = lawyer.create(path.stem, path.read_text(encoding="utf-8"))
     base = doc.export_word(at="original")[0]
     draft(doc, agent.document(doc.id), random.Random(f"{path.name} {seed}"))
-    clean, redline = (doc.export_word(since=since, to=SECRET)[0] for since in (None, "original"))
+    clean, redline = (doc.export_word(since=since, to=SECRET, confirm=True)[0] for since in (None, "original"))
 
     for how, wanted in [("accept", clean), ("reject", base)]:
         yield f"{how} by docx-scalpel", resolved(redline, how), lines(wanted)

@@ -111,7 +111,14 @@ export class Document {
 
   /** A Word file, and the reply with its warnings. `since` makes it a redline, and `to` names the version `sent`. */
   async exportWord(
-    options: { at?: string; since?: string; to?: string; comments?: "shared" | "none"; dry_run?: boolean } = {},
+    options: {
+      at?: string;
+      since?: string;
+      to?: string;
+      comments?: "shared" | "none";
+      confirm?: boolean;
+      dry_run?: boolean;
+    } = {},
   ): Promise<[Uint8Array, replies.Exported]> {
     const { docx, ...reply } = await this.#past<replies.Exported>("exports", options);
     return [fromBase64(docx ?? ""), reply];

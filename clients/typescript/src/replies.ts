@@ -518,6 +518,10 @@ export interface Doc {
    * Changes that this replica once stored are damaged, and no other has given them back. The text is without them.
    */
   lost_changes: boolean;
+  /**
+   * It was made from a .txt file, so nothing in it is Markdown.
+   */
+  plain?: boolean;
   replicas: Replica[];
   text: string;
   title: string;

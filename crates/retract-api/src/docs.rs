@@ -100,6 +100,9 @@ pub struct Doc {
     #[serde(default)]
     #[schema(required = true)]
     pub format: crate::DocFormat,
+    /// It was made from a .txt file, so nothing in it is Markdown.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub plain: bool,
     /// The view that `text` is, if one was asked for. Offsets and edits still refer to the plain text.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]

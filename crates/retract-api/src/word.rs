@@ -247,6 +247,9 @@ pub struct ExportRequest {
     pub to: Option<String>,
     #[serde(default)]
     pub comments: ExportedComments,
+    /// Sends it although it holds your hidden text, or words of a base that the party never had.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub confirm: bool,
     /// Gives the warnings without the file, and writes nothing.
     #[serde(default)]
     pub dry_run: bool,

@@ -26,7 +26,7 @@ use super::{resolve, rights, views};
 pub const THREADS: &str = "comment";
 pub const REPLY: &str = "reply";
 pub const RESOLVED: &str = "resolved";
-const SHARED: &str = "shared";
+pub const SHARED: &str = "shared";
 const DELETED: &str = "deleted";
 pub const YES: &str = "1";
 /// A page ends early once its words take this many bytes.

@@ -29,11 +29,12 @@ pub(super) async fn create(
 ) -> Result<Reply<DocCreated>> {
     caller.require_writer()?;
     caller.require_unlimited()?;
-    let mut word = None;
+    let (mut word, mut is_plain) = (None, false);
     if let Some(read) = Incoming::take(&mut request)? {
         request.text = word.insert(Arc::new(admission.off_loop(&api, read).await??)).digest.clone();
     } else if let Some(file) = request.file.take() {
         let name = file.name.clone();
+        is_plain = files::names_plain(&name);
         let read = admission.off_loop(&api, move || files::text_of(&file));
         request.text = read.await?.map_err(Failure::bad)?;
         if request.title.is_empty() {
@@ -75,6 +76,10 @@ pub(super) async fn create(
         if let Some(word) = word.clone() {
             let (plain, writer) = (content.clone(), writer.clone());
             content.changes = admission.off_loop(&api, move || word.changes(&plain, doc, &writer, key)).await??;
+        } else if is_plain {
+            let (plain, writer) = (content.clone(), writer.clone());
+            content.changes =
+                admission.off_loop(&api, move || files::plain_changes(&plain, doc, &writer, key)).await??;
         }
         let need = Need::Create { doc, content: content.clone(), writer: writer.clone(), key };
         match api.core.request_as(&caller.0, need, wait, false).await?? {
@@ -153,6 +158,7 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
         let title = views::title(document);
         Ok(Doc {
             format: views::format(document),
+            plain: files::is_plain(document),
             view: query.view,
             id: handle.doc.to_string(),
             title,

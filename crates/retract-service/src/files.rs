@@ -1,12 +1,17 @@
 //! What a file says. The commands and the editor send its bytes, so that both take and refuse the same files.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use encoding_rs::{Encoding, UTF_8};
 use retract_api::{File, limits};
+use retract_sync::{DocId, NewDocument, Writer};
+use retract_text::{Change, Document, Key, Signature};
 
+/// The attribute of a document that was made from a text file.
+const PLAIN: &str = "plain";
 const BYTE_ORDER_MARK: char = '\u{feff}';
 /// Endings that promise a format which is not text.
 const OTHER_ENDINGS: [&str; 15] = [
@@ -29,6 +34,31 @@ pub fn is_word(file: &File) -> bool {
 
 pub fn names_word(name: &Path) -> bool {
     name.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("docx"))
+}
+
+/// Whether a file's name says that it is text and no Markdown.
+pub fn names_plain(name: &str) -> bool {
+    Path::new(name).extension().is_some_and(|ending| ["txt", "text"].iter().any(|it| ending.eq_ignore_ascii_case(it)))
+}
+
+pub(crate) fn is_plain(document: &Document) -> bool {
+    document.attribute(PLAIN).is_some()
+}
+
+/// The first changes of a document that [`is_plain`]. The mark is one of its own, so that every release makes the same import.
+pub(crate) fn plain_changes(
+    content: &NewDocument,
+    doc: DocId,
+    writer: &Writer,
+    key: Option<Key>,
+) -> Result<Arc<[Change]>, retract_text::Error> {
+    content.begin(doc, writer, |signature, attributes| {
+        let mut document = Document::new();
+        let import = document.create(signature, &content.text, attributes, key)?;
+        let (time_ms, nonce) = (crate::views::WITH_IMPORT_MS, signature.nonce.wrapping_add(1));
+        let marker = Signature { time_ms, nonce, label: String::new(), ..signature.clone() };
+        Ok(import.change.into_iter().chain(document.set_attributes(&[(PLAIN, "1")], &marker, None)?.change).collect())
+    })
 }
 
 /// A file's text, with its line ends unchanged, or why it has none.

@@ -39,6 +39,8 @@ pub(crate) struct Stretch {
 pub struct State {
     text: String,
     pub(crate) stretches: Vec<Stretch>,
+    /// It came from a text file, so nothing in it is Markdown.
+    pub is_plain: bool,
 }
 
 impl State {

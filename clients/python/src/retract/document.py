@@ -105,11 +105,14 @@ class Document:
         since: str | None = None,
         to: str | None = None,
         comments: bool = True,
+        confirm: bool = False,
         dry_run: bool = False,
     ) -> tuple[bytes, replies.Exported]:
         """A Word file, and the reply with its warnings. `since` makes it a redline, and `to` names the version `sent`."""
         shared = "shared" if comments else "none"
-        reply = self._past("exports", at=at, since=since, to=to, comments=shared, dry_run=dry_run)
+        reply = self._past(
+            "exports", at=at, since=since, to=to, comments=shared, confirm=confirm or None, dry_run=dry_run
+        )
         return base64.b64decode(reply.pop("docx", "")), decode(replies.Exported, reply)
 
     def import_reply(

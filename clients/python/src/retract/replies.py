@@ -334,6 +334,7 @@ class Doc:
     authors: list[str] | None
     lost_changes: bool
     format: DocFormat
+    plain: bool
     view: View | None
 
 

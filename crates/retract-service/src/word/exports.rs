@@ -11,23 +11,21 @@ use retract_word::{Author, Comment, Export, Layout, Thread};
 use rustc_hash::FxHashMap;
 
 use super::Outside;
+use super::outside::NOBODY;
+use super::parties::{Senders, has_had, is_a_partys};
 use super::source::Stored;
 use crate::attributes::to_value;
 use crate::extract::{Body, Reply};
 use crate::failure::Result;
 use crate::handle::Handle;
 use crate::message::{IntoResponse, Response};
-use crate::versions::{self, Named, RECEIVED, SENT};
+use crate::versions::{self, Named, SENT};
 use crate::views::{self, Text};
 use crate::{comments, rights};
 
 const SINCE: &str = "sent/since";
-/// Stands for an agent that exports, and for those whose changes it sends.
-const NOBODY: &str = "Author";
 /// Of one kind. More would not be read.
 const MOST_WARNINGS: usize = 100;
-/// A text document with more characters may be too large for a file, which must be known before it is recorded as sent.
-const SURELY_FITS: u32 = 300_000;
 
 #[derive(Clone)]
 struct Job {
@@ -45,7 +43,7 @@ struct Job {
 }
 
 pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Result<Response> {
-    let ExportRequest { at, since, to, comments, dry_run, key, wait_ms } = request;
+    let ExportRequest { at, since, to, comments, confirm: _, dry_run, key, wait_ms } = request;
     if let Some(to) = &to {
         super::check_party("to", to)?;
         handle.caller.require_writer()?;
@@ -78,10 +76,9 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
     } else {
         let prepare = async {
             let (at, since) = resolve.await?;
-            if handle.read(|it| Ok(it.attachment().is_none() && it.size().chars > SURELY_FITS)).await? {
-                let trial = Job { at: at.clone(), since: since.clone(), ..job.clone() };
-                handle.study(move |copy| trial.run(copy).map(drop)).await?;
-            }
+            // Only a file that can go out is recorded as sent.
+            let trial = Job { at: at.clone(), since: since.clone(), ..job.clone() };
+            handle.study(move |copy| trial.run(copy).map(drop)).await?;
             Ok((
                 Named { version: at.to_string(), to: to.clone(), from: None },
                 since.map(|it| it.to_string()).unwrap_or_default(),
@@ -109,16 +106,32 @@ impl Job {
     fn run(mut self, document: &mut Document) -> Result<Exported> {
         let all_threads = comments::threads_at(document, &self.at)?;
         self.warn_of_review(document);
-        let shared = all_threads.iter().filter(|thread| self.comments == ExportedComments::Shared && thread.shared);
+        let (senders, to) = (Senders::of(document), self.to.clone());
+        let is_unsent =
+            self.since.as_ref().map_or(Ok(false), |since| has_had(document, to.as_deref(), since).map(|had| !had))?;
+        if is_unsent {
+            let party = to.as_deref().unwrap_or("anyone");
+            let message =
+                format!("The redline shows the words of a version that was never sent to or received from {party}.");
+            self.warnings.push(warning(WarningKind::UnsentBase, message));
+        }
+        let is_answered = |thread: &retract_api::Thread| thread.replies.iter().any(|reply| reply.shared);
+        let is_meant = |it: &&retract_api::Thread| it.shared || is_answered(it) || is_a_partys(document, &it.comment);
+        let shared = all_threads.iter().filter(|_| self.comments == ExportedComments::Shared).filter(is_meant);
         let mut threads = Vec::new();
         for mut thread in shared.cloned() {
             let is_anothers = |comment: &str| {
                 self.to.as_ref().is_some_and(|to| comments::is_anothers(document, &thread.comment, comment, to))
             };
             thread.replies.retain(|reply| !is_anothers(&reply.comment));
-            if thread.detached || is_anothers(&thread.comment) {
-                let why =
-                    if thread.detached { "its words are not in this version" } else { "it came from another party" };
+            // An agent cannot share what it imports, but a person does by answering it.
+            let is_shared = thread.shared || is_answered(&thread) && is_a_partys(document, &thread.comment);
+            let reasons = [
+                (!is_shared, "no person has shared it. The answers stay with it"),
+                (thread.detached, "its words are not in this version"),
+                (is_anothers(&thread.comment), "it came from another party"),
+            ];
+            if let Some((_, why)) = reasons.into_iter().find(|(holds, _)| *holds) {
                 let message = format!("The comment “{:.80}” is left out, since {why}.", thread.text);
                 self.warnings.push(warning(WarningKind::CommentLeftOut, message));
             } else {
@@ -136,7 +149,7 @@ impl Job {
         authors.push(Author { name: self.sender.clone(), time_ms: None });
         let mut index = |run: RunId| {
             Some(*indices.entry(run).or_insert_with(|| {
-                authors.push(self.author(document, run));
+                authors.push(self.author(document, &senders, run));
                 authors.len() as u32 - 1
             }))
         };
@@ -176,9 +189,14 @@ impl Job {
         })
     }
 
-    fn author(&self, document: &Document, run: RunId) -> Author {
+    /// No party learns the names of another.
+    fn author(&self, document: &Document, senders: &Senders, run: RunId) -> Author {
         let own = document.signature(run).filter(|by| by.kind != AuthorKind::Agent).map(|by| by.author.clone());
-        let name = Outside::of(document, run).map(|outside| outside.name).or(own).unwrap_or(self.sender.clone());
+        let name = match Outside::of(document, run) {
+            Some(_) if self.to.as_ref().is_some_and(|to| senders.is_anothers(run, to)) => None,
+            outside => outside.map(|outside| outside.name).or(own),
+        };
+        let name = name.unwrap_or(self.sender.clone());
         Author { name, time_ms: Some(views::started_ms(document, run)) }
     }
 
@@ -215,18 +233,5 @@ impl Job {
                 format!("A revert or a merge has left a place that nobody has settled: “{:.80}”.", spot.text.trim());
             FileWarning { at: Some(spot.at.get(self.unit)), ..warning(WarningKind::UnsettledPlace, message) }
         }));
-        let is_theirs = |write: &retract_text::AttributeWrite| {
-            self.to.as_ref().zip(versions::party_of(write)).is_none_or(|(to, own)| versions::is_same_party(to, &own))
-        };
-        let mut shared = [SENT, RECEIVED]
-            .into_iter()
-            .flat_map(|name| document.writes_of(name).into_iter().filter(is_theirs).map(move |it| (it.run, name)));
-        if self.since.is_some() && !shared.any(|(run, name)| versions::named_by(document, run, name) == self.since) {
-            let message = format!(
-                "The redline shows the words of a version that was never sent to or received from {}.",
-                self.to.as_deref().unwrap_or("anyone")
-            );
-            self.warnings.push(warning(WarningKind::UnsentBase, message));
-        }
     }
 }

@@ -1,16 +1,18 @@
 //! A file that has come back becomes runs on the version that it was made from.
 //!
-//! Its changes are one plan. The last carries the key, writes `version/received`, and has a [`Record`] as `received/file`.
+//! Its changes are one plan. The last but one carries the caller's key, writes `version/received`, and has a [`Record`] as
+//! `received/file`. The last names that as `received/same`, under a key of the file's words and its base. The holders agree on
+//! this key, so a file counts once whoever imports it. A repeat writes only `received/same`, under its caller's key.
 
 use std::sync::Arc;
 
-use retract_api::{Code, Element, FileWarning, ImportRequest, Imported, NamedVersion, NotApplied, WarningKind, limits};
-use retract_text::{Change, Document, Key, RunId, Signature, Unit, Version};
+use retract_api::{Code, Element, FileWarning, ImportRequest, Imported, NotApplied, WarningKind, limits};
+use retract_text::{Change, ChangeId, Document, Key, RunId, Signature, Unit, Version};
 use retract_word::{Opened, Reply as Differences, Unapplied};
 use serde::{Deserialize, Serialize};
 
+use super::bases::{Base, Reading};
 use super::outside::{Hand, Scribe, Stretch};
-use super::source::Stored;
 use crate::agreeing::Made;
 use crate::attributes::to_value;
 use crate::comments::Note;
@@ -18,32 +20,33 @@ use crate::docs::{check_size, check_wide_rows};
 use crate::extract::{Body, Reply, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
-use crate::versions::{self, Named, RECEIVED, SENT};
+use crate::versions::{Named, RECEIVED};
 use crate::views::{self, Side, Text};
 
-const RECORD: &str = "received/file";
+pub(super) const RECORD: &str = "received/file";
+const SAME: &str = "received/same";
 /// Further changes of format are only listed. A file that was restyled throughout would bury the other comments.
 const MOST_FORMAT_COMMENTS: usize = 50;
-/// The stamp may name a record that another replica has only just written.
-const STAMP_WAIT_MS: u64 = 1_000;
 
 /// What an import came to. Offsets are in characters.
 #[derive(Serialize, Deserialize)]
-struct Record {
-    hash: String,
-    base: String,
-    version: String,
-    runs: Vec<RunId>,
+pub(super) struct Record {
+    pub hash: String,
+    pub base: String,
+    pub version: String,
+    pub runs: Vec<RunId>,
     comments: u32,
     not_applied: Vec<NotApplied>,
     #[serde(default)]
     warnings: Vec<FileWarning>,
 }
 
-struct Returned {
-    opened: Opened,
-    hash: String,
-    from: String,
+pub(super) struct Returned {
+    pub opened: Opened,
+    pub hash: String,
+    /// That of its text, which saving does not change.
+    words_hash: String,
+    pub from: String,
 }
 
 pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Result<Reply<Imported>> {
@@ -52,11 +55,9 @@ pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Resul
     super::check_party("from", &from)?;
     let read = move || {
         let file = super::decode(&docx)?;
-        Ok::<_, Failure>(Arc::new(Returned {
-            opened: retract_word::open(&file)?,
-            hash: blake3::hash(&file).to_string(),
-            from,
-        }))
+        let (opened, hash) = (retract_word::open(&file)?, blake3::hash(&file).to_string());
+        let words_hash = blake3::hash(opened.accepted().text().as_bytes()).to_string();
+        Ok::<_, Failure>(Arc::new(Returned { opened, hash, words_hash, from }))
     };
     let (returned, wait, unit) = (handle.compute(usize::MAX, read).await??, wait_ms(wait), handle.unit);
     let warnings = super::warnings(returned.opened.warnings.clone(), |_| None);
@@ -66,95 +67,75 @@ pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Resul
     let (change, repeated) = match if dry_run { None } else { handle.earlier_try(given_key, wait).await? } {
         Some(first) => (first, true),
         None => {
-            let base = match &base {
-                Some(base) => versions::resolve(&handle, "base", base).await?,
-                None => stamped_base(&handle, &returned).await?,
-            };
-            let key =
-                given_key.unwrap_or(Key::new(handle.caller.author(), &format!("\0{} {base}", returned.hash), b""));
-            let earlier = |document: &mut Document| {
-                let same = records(document, &base).find(|(_, record)| record.hash == returned.hash);
-                Ok(same.and_then(|(run, _)| document.copies_of(run).pop()))
-            };
-            let (earlier, signature) = (
-                handle.read(earlier).await?,
-                handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), ""))).await?,
-            );
+            let base = Box::pin(returned.base(&handle, base)).await?;
             if dry_run {
+                let signature = sign(&handle).await?;
                 let seen = handle.on_copy(move |copy| returned.preview(copy, &base, signature, unit)).await?;
-                let warnings = [&warnings[..], &seen.warnings].concat();
-                return Reply::ok(Imported { repeated: earlier.is_some(), warnings, ..seen });
+                return Reply::ok(Imported { warnings: [&warnings[..], &seen.warnings].concat(), ..seen });
             }
-            match earlier {
-                Some(first) => (first, true),
-                None => {
-                    let (_, plan) =
-                        handle.on_copy(move |copy| returned.write(copy, &base, signature, Some(key))).await?;
-                    let own = plan.last().map(Change::id);
-                    let change = handle.conclude(Made::Planned(key, plan), wait).await?;
-                    (change, Some(change) != own)
-                }
-            }
+            Box::pin(write_once(&handle, returned, base, given_key, wait)).await?
         }
     };
     let saved = handle.saved(change, wait).await?;
     let describe = |document: &mut Document| {
-        let record = document.attribute_of(change.run, RECORD).and_then(|it| serde_json::from_str::<Record>(it).ok());
-        record.ok_or(retract_text::Error::KeyReused)?.describe(document, unit)
+        let run = document.attribute_of(change.run, SAME).and_then(|run| run.parse().ok()).unwrap_or(change.run);
+        let record = document.attribute_of(run, RECORD).and_then(|it| serde_json::from_str::<Record>(it).ok());
+        let after = document.version_of(run).map(|version| version.to_string());
+        Ok(Imported { after, ..record.ok_or(retract_text::Error::KeyReused)?.describe(document, unit)? })
     };
     let taken = handle.read(describe).await?;
     let warnings = [&warnings[..], &taken.warnings].concat();
-    Reply::created(
-        saved,
-        Imported { repeated, warnings, saved, after: Some(Version::from(change).to_string()), ..taken },
-    )
+    Reply::created(saved, Imported { repeated, warnings, saved, ..taken })
 }
 
-/// The imports that were made on a base.
-fn records(document: &Document, base: &Version) -> impl Iterator<Item = (RunId, Record)> {
-    let all =
-        document.writes_of(RECORD).into_iter().filter_map(|it| Some((it.run, serde_json::from_str(it.value).ok()?)));
-    let base = base.to_string();
-    all.filter(move |(_, record): &(_, Record)| record.base == base)
+async fn sign(handle: &Handle) -> Result<Signature> {
+    handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), ""))).await
 }
 
-/// The version that a file's stamp names. It never guesses.
-async fn stamped_base(handle: &Handle, returned: &Returned) -> Result<Version> {
-    let stamp = returned.opened.stamp.as_deref().map(str::parse::<RunId>);
-    if let Some(Ok(stamp)) = stamp {
-        handle.await_run(stamp, STAMP_WAIT_MS).await.ok();
-    }
-    let find = |document: &mut Document| {
-        let why = match stamp.map(|stamp| versions::named_by(document, stamp.ok()?, SENT)) {
-            None => "the file does not say which version it was made from",
-            Some(None) => "the file was sent from another document, or from a replica that this one has not heard from",
-            Some(Some(base)) => {
-                let earlier = Vec::from_iter(records(document, &base).map(|(_, record)| record));
-                if earlier.iter().all(|it| it.runs.is_empty()) || earlier.iter().any(|it| it.hash == returned.hash) {
-                    return Ok(base);
-                }
-                "another file has already come back for the version that was sent, and this one may build on that"
+/// A change that has or names the file's record, and whether that is an earlier import's.
+async fn write_once(
+    handle: &Handle,
+    returned: Arc<Returned>,
+    base: Base,
+    given_key: Option<Key>,
+    wait: u64,
+) -> Result<(ChangeId, bool)> {
+    let [of_words, of_bytes] =
+        [&returned.words_hash, &returned.hash].map(|hash| Key::new("", &format!("\0{hash} {}", base.version), b""));
+    // Each turn but the last has lost one of the two keys to another import.
+    loop {
+        let key = if handle.earlier_try(Some(of_words), wait).await?.is_none() { of_words } else { of_bytes };
+        let (same_bytes, signature) = (handle.earlier_try(Some(of_bytes), wait).await?, sign(handle).await?);
+        if let Some(first) = handle.first_copy(given_key).await? {
+            return Ok((first, true));
+        }
+        let (returned, base) = (returned.clone(), base.clone());
+        let draft = move |copy: &mut Document| {
+            let reading = returned.read(copy, &base)?;
+            match reading.repeats {
+                Some(run) => Ok(Err(run)),
+                None => returned.write(copy, reading, signature, [given_key, Some(key)]).map(|(_, plan)| Ok(plan)),
             }
         };
-        let mut candidates = Vec::from_iter(
-            versions::all(document).into_iter().map(|(_, it)| it).filter(|it| it.to.is_some() || it.from.is_some()),
-        );
-        candidates.extend(document.original().and_then(|version| {
-            let run = version.heads()[0].run;
-            let (author, created_ms) = (document.signature(run)?.author.clone(), views::started_ms(document, run));
-            Some(NamedVersion {
-                name: "original".to_owned(),
-                version: version.to_string(),
-                author,
-                created_ms,
-                to: None,
-                from: None,
-            })
-        }));
-        Err(Failure::new(Code::UnknownBase, format!("{why}; name its `base`"))
-            .with(|error| error.candidates = candidates))
-    };
-    handle.read(find).await
+        match (handle.on_copy(draft).await?, same_bytes) {
+            (Ok(_), Some(first)) => return Ok((first, true)),
+            (Ok(plan), None) => {
+                let own = plan.last().map(Change::id);
+                let change = handle.conclude(Made::Planned(key, plan), wait).await?;
+                if Some(change) == own {
+                    return Ok((change, false));
+                }
+            }
+            (Err(run), _) if given_key.is_some() => {
+                let same = async { Ok((SAME.to_owned(), run.to_string())) };
+                return Ok((handle.set_attribute((given_key, Some(wait)), same).await?.0, true));
+            }
+            (Err(run), _) => {
+                let first = handle.read(|document| Ok(document.copies_of(run).pop())).await?;
+                return Ok((first.ok_or(retract_text::Error::KeyReused)?, true));
+            }
+        }
+    }
 }
 
 /// All that a file brings travels between replicas in one message.
@@ -168,35 +149,31 @@ pub fn check_bulk(changes: &[Change]) -> Result<()> {
 }
 
 impl Returned {
-    fn preview(&self, copy: &mut Document, base: &Version, signature: Signature, unit: Unit) -> Result<Imported> {
-        let (record, _) = self.write(copy, base, signature, None)?;
+    fn preview(&self, copy: &mut Document, base: &Base, signature: Signature, unit: Unit) -> Result<Imported> {
+        let reading = self.read(copy, base)?;
+        let (base, repeated) = (&reading.base.clone(), reading.repeats.is_some());
+        let (record, _) = self.write(copy, reading, signature, [None; 2])?;
         let (found, text) = (copy.differences(base, &record.version.parse()?)?, Text::new(copy.text_at(base)?));
         let (hunks, by): (Vec<_>, Vec<_>) = found.into_iter().map(|it| (it.hunk, it.by)).unzip();
         let mut hunks = views::hunks(hunks, unit, Side::Older, &|chars| text.slice(chars));
         for (hunk, by) in hunks.iter_mut().zip(by) {
             hunk.by = by.into_iter().map(|run| crate::reading::writer(copy, run)).collect();
         }
-        Ok(Imported { version: base.to_string(), hunks: Some(hunks), ..record.describe(copy, unit)? })
+        Ok(Imported { version: base.to_string(), hunks: Some(hunks), repeated, ..record.describe(copy, unit)? })
     }
 
     /// Writes the import on a copy of the document.
     fn write(
         &self,
         copy: &mut Document,
-        base: &Version,
+        Reading { base, state, found, earlier, .. }: Reading,
         signature: Signature,
-        key: Option<Key>,
+        [given_key, key]: [Option<Key>; 2],
     ) -> Result<(Record, Vec<Change>)> {
-        let (stored, size_before) = (Stored::of(copy), copy.size().chars as usize);
-        let map = stored.map()?;
-        let state = super::outside::with_open_changes(copy, &stored, &map, base, &self.opened.authors)?;
-        let found = match copy.attachment() {
-            Some(_) => retract_word::compare(&map, &state, &self.opened),
-            None => retract_word::compare_text(&state, &self.opened)?,
-        };
+        let size_before = copy.size().chars as usize;
         check_wide_rows(found.changes.iter().map(|change| &change.insert[..]))?;
         let mut scribe = Scribe { document: copy, signature, changes: Vec::new() };
-        let (runs, version) = scribe.runs(base, &self.stretches(state.text(), &found))?;
+        let (runs, version) = scribe.runs(&base, &self.stretches(state.text(), &found))?;
         check_size(size_before, scribe.document.size().chars as usize)?;
         for &run in &runs {
             let closed = scribe.document.close_run(run, scribe.signature.time_ms)?;
@@ -213,6 +190,7 @@ impl Returned {
             formats += usize::from(*kind == Unapplied::Format);
             if (*kind != Unapplied::Format || formats <= MOST_FORMAT_COMMENTS)
                 && not_applied.len() < limits::FILE_COMMENTS
+                && !earlier.as_ref().is_some_and(|it| it.lists(element(*kind), words))
             {
                 let said =
                     format!("Not applied from the file of {} ({}): “{words:.5000}”", self.from, element(*kind).noun());
@@ -231,7 +209,8 @@ impl Returned {
             not_applied,
         };
         let named = Named { version: version.to_string(), to: None, from: Some(self.from.clone()) };
-        scribe.record(&[(RECEIVED, &to_value(&named)), (RECORD, &to_value(&record))], key)?;
+        let run = scribe.record(&[(RECEIVED, &to_value(&named)), (RECORD, &to_value(&record))], given_key)?;
+        scribe.record(&[(SAME, &run.to_string())], key)?;
         check_bulk(&scribe.changes).map(|()| (record, scribe.changes))
     }
 
@@ -303,6 +282,10 @@ impl Returned {
 }
 
 impl Record {
+    pub fn lists(&self, kind: Element, text: &str) -> bool {
+        self.not_applied.iter().take(limits::FILE_COMMENTS).any(|it| it.kind == kind && it.text == text)
+    }
+
     fn describe(mut self, document: &mut Document, unit: Unit) -> Result<Imported> {
         if unit != Unit::Scalar && !self.not_applied.is_empty() {
             let text = Text::new(document.text_at(&self.base.parse()?)?);
@@ -325,7 +308,7 @@ impl Record {
     }
 }
 
-fn element(kind: Unapplied) -> Element {
+pub(super) fn element(kind: Unapplied) -> Element {
     match kind {
         Unapplied::Row => Element::Row,
         Unapplied::Table => Element::Table,

@@ -7,12 +7,16 @@
 //! | `guard` | The edits that a Word document refuses |
 //! | `outside` | The runs and comments of those who wrote in a file |
 //! | `creating`, `exports`, `imports` | A file that comes in, goes out and comes back |
+//! | `bases` | What a returned file is compared with |
+//! | `parties` | What a party has had, and what it has written |
 
+mod bases;
 mod creating;
 pub mod exports;
 mod guard;
 pub mod imports;
 mod outside;
+mod parties;
 mod reading;
 mod source;
 

@@ -21,6 +21,9 @@ use crate::views;
 const OUTSIDE: &str = "outside";
 pub const SOURCES: &str = "sources";
 
+/// Stands for an agent that exports, and is what Word makes of every name when it is asked to remove them.
+pub const NOBODY: &str = "Author";
+
 /// Word keeps a comment's time to the minute.
 const MINUTE_MS: u64 = 60_000;
 
@@ -199,14 +202,7 @@ impl Scribe<'_> {
             let known = known_threads.take(&comments[0]);
             let thread = known.map_or_else(|| self.thread(text, range, note(&comments[0])), Ok)?;
             let replies = comments::attribute(thread, comments::REPLY);
-            let mut known_replies = Known::of(self.document, &replies);
-            // An editor that knows no replies saves each as a thread.
-            known_threads.0.extend(
-                Known::of(self.document, &replies)
-                    .0
-                    .into_iter()
-                    .map(|(words, all)| (words, all.into_iter().map(|(time, _)| (time, thread)).collect())),
-            );
+            let mut known_replies = known_threads.replies(self.document, thread);
             for reply in comments[1..].iter().filter(|reply| known_replies.take(reply).is_none()) {
                 self.record(&[(&replies, &to_value(&note(reply)))], None)?;
             }
@@ -222,21 +218,49 @@ fn check_count(things: &str, count: usize, most: usize) -> Result<()> {
     if count > most { Err(Failure::new(Code::TooLarge, format!("a file may have {most} {things}"))) } else { Ok(()) }
 }
 
-/// The times and names of the comments that are writes of one attribute, by their words.
-struct Known(FxHashMap<String, Vec<(u64, RunId)>>);
+/// Whether a file has a comment that the document lacks.
+pub fn has_new_comments(document: &Document, threads: &[Thread]) -> bool {
+    let mut known = Known::of(document, comments::THREADS);
+    threads.iter().any(|Thread { comments, .. }| {
+        let replies = known.take(&comments[0]).map(|thread| known.replies(document, thread));
+        replies.is_none_or(|mut replies| comments[1..].iter().any(|reply| replies.take(reply).is_none()))
+    })
+}
+
+/// By their words, the writes of one attribute that a file may hold, since they came in one or have been shared.
+struct Known(FxHashMap<String, Vec<Trace>>);
+
+#[derive(Clone)]
+struct Trace {
+    run: RunId,
+    time_ms: u64,
+    /// The name that it bears in a file. That of an agent's comment depends on who exports it.
+    name: Option<String>,
+}
 
 impl Known {
     fn of(document: &Document, attribute: &str) -> Self {
         let mut known = FxHashMap::<_, Vec<_>>::default();
-        for write in document.writes_of(attribute) {
-            if let Ok(note) = serde_json::from_str::<Note>(write.value) {
-                known
-                    .entry(Self::words(&note.text))
-                    .or_default()
-                    .push((note.created_ms(document, write.run), write.run));
+        for retract_text::AttributeWrite { run, value } in document.writes_of(attribute) {
+            let Ok(note) = serde_json::from_str::<Note>(value) else { continue };
+            let was_shared = || !document.writes_of(&comments::attribute(run, comments::SHARED)).is_empty();
+            if note.shared || note.outside.is_some() || was_shared() {
+                let person = document.signature(run).filter(|by| by.kind != retract_text::AuthorKind::Agent);
+                let name = note.outside.as_ref().map(|it| &it.name).or(person.map(|by| &by.author)).cloned();
+                let trace = Trace { run, time_ms: note.created_ms(document, run), name };
+                known.entry(Self::words(&note.text)).or_default().push(trace);
             }
         }
         Self(known)
+    }
+
+    /// Those of a thread. An editor that knows no replies saves each as a thread, so they now also stand for theirs.
+    fn replies(&mut self, document: &Document, thread: RunId) -> Self {
+        let replies = Self::of(document, &comments::attribute(thread, comments::REPLY));
+        for (words, all) in &replies.0 {
+            self.0.entry(words.clone()).or_default().extend(all.iter().map(|it| Trace { run: thread, ..it.clone() }));
+        }
+        replies
     }
 
     fn words(text: &str) -> String {
@@ -246,8 +270,10 @@ impl Known {
     /// The one that a comment of a file is, which no other can then be.
     fn take(&mut self, Comment { author, text }: &Comment) -> Option<RunId> {
         let alike = self.0.get_mut(&Self::words(text))?;
-        let index =
-            alike.iter().position(|(own, _)| author.time_ms.is_none_or(|time| time.abs_diff(*own) < MINUTE_MS))?;
-        Some(alike.remove(index).1)
+        let is_it = |own: &Trace| {
+            author.time_ms.is_none_or(|time| time.abs_diff(own.time_ms) < MINUTE_MS)
+                && (author.name == NOBODY || own.name.as_ref().is_none_or(|name| name.trim().starts_with(&author.name)))
+        };
+        Some(alike.remove(alike.iter().position(is_it)?).run)
     }
 }

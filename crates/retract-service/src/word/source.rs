@@ -22,6 +22,7 @@ pub enum Source {
 pub struct Stored {
     map: Vec<u8>,
     outside: Vec<(RunId, String)>,
+    is_plain: bool,
 }
 
 impl Source {
@@ -61,7 +62,11 @@ impl Source {
 impl Stored {
     pub fn of(document: &Document) -> Self {
         let outside = document.writes_of(SOURCES).into_iter().map(|write| (write.run, write.value.to_owned()));
-        Self { map: document.attachment().map(|[_, map]| map.to_vec()).unwrap_or_default(), outside: outside.collect() }
+        Self {
+            map: document.attachment().map(|[_, map]| map.to_vec()).unwrap_or_default(),
+            outside: outside.collect(),
+            is_plain: crate::files::is_plain(document),
+        }
     }
 
     pub fn runs(&self) -> Vec<RunId> {
@@ -81,6 +86,7 @@ impl Stored {
         use retract_word::Source::{Like, Own, Replacing};
         let outside = FxHashMap::from_iter(self.outside.iter().map(|(run, stored)| (*run, Sources::read(stored))));
         let mut state = State::default();
+        state.is_plain = self.is_plain;
         for Trace { bytes, slot, source, by } in &traced.traces {
             let (mut text, mut slot, by) = (&traced.text[bytes.clone()], *slot, by.and_then(&mut author));
             let Some((kinship, run, mut n)) = *source else {

@@ -2,8 +2,25 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashSet;
+
 use super::blocks::{Block, Poured, Shape};
+use super::literal::escaped;
 use crate::{Change, LINE_BREAK};
+
+/// A text with some changes, and the bytes that each has inserted there.
+fn applied(mut text: impl Iterator<Item = char>, changes: &[Change]) -> (String, Vec<Range<usize>>) {
+    let (mut out, mut inserted, mut done) = (String::new(), Vec::new(), 0);
+    for Change { at, delete, insert, .. } in changes {
+        out.extend(text.by_ref().take((at - done) as usize));
+        text.by_ref().take(*delete as usize).for_each(drop);
+        inserted.push(out.len()..out.len() + insert.len());
+        out += insert;
+        done = at + delete;
+    }
+    out.extend(text);
+    (out, inserted)
+}
 
 impl Poured<'_> {
     fn block_index(&self, glyph: usize) -> usize {
@@ -57,10 +74,7 @@ impl Poured<'_> {
     }
 
     fn spelt(&self, words: &str, block: &Block, at: usize) -> String {
-        let mut words = words.replace(LINE_BREAK, "<br>");
-        for sign in ['*', '`'].into_iter().filter(|&sign| words.matches(sign).count() > 1).collect::<Vec<_>>() {
-            words = words.replace(sign, &format!("\\{sign}"));
-        }
+        let words = if self.is_plain { words.to_owned() } else { words.replace(LINE_BREAK, "<br>") };
         let gap = &self.text[self.glyphs[block.glyphs.end - 1].bytes.clone()];
         let end = if gap.contains('\r') { "\r\n" } else { "\n" };
         match block.shape {
@@ -72,8 +86,30 @@ impl Poured<'_> {
         }
     }
 
+    /// Their signs are escaped in each line that would otherwise go out with other words than they wrote.
     /// `chars_before` counts the characters before a byte.
     pub fn changes(&self, changes: &[Change], chars_before: impl Fn(usize) -> u32) -> Vec<Change> {
+        let as_typed = self.in_source(changes, &chars_before);
+        if self.is_plain || changes.is_empty() {
+            return as_typed;
+        }
+        let source = applied(self.text.chars(), &as_typed).0;
+        let shown = String::from_iter(Poured::new(&source, false).glyphs.iter().map(|glyph| glyph.ch));
+        let shown = FxHashSet::from_iter(shown.lines().map(str::trim).chain([""]));
+        let ((wanted, inserted), mut at) = (applied(self.glyphs.iter().map(|glyph| glyph.ch), changes), 0);
+        let wrong = Vec::from_iter(wanted.split_inclusive('\n').filter_map(|line| {
+            at += line.len();
+            (!shown.contains(line.trim())).then_some(at - line.len()..at)
+        }));
+        let guarded = changes.iter().zip(inserted).map(|(change, own)| {
+            let is_wrong =
+                wrong.get(wrong.partition_point(|line| line.end <= own.start)).is_some_and(|it| it.start < own.end);
+            Change { insert: if is_wrong { escaped(&change.insert) } else { change.insert.clone() }, ..change.clone() }
+        });
+        self.in_source(&Vec::from_iter(guarded), chars_before)
+    }
+
+    fn in_source(&self, changes: &[Change], chars_before: impl Fn(usize) -> u32) -> Vec<Change> {
         let mut all = Vec::<Change>::new();
         for change in changes {
             let (mut deleted, at, mut insert) = self.in_bytes(change);

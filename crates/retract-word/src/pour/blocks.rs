@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::inline::CODE;
+use super::literal;
 use crate::map::BOLD;
 use crate::{OBJECT, xml};
 
@@ -60,6 +61,9 @@ pub struct Poured<'a> {
     pub blocks: Vec<Block>,
     pub marks: Vec<Marks>,
     pub links: Vec<String>,
+    /// It is no Markdown, so every sign goes out.
+    pub is_plain: bool,
+    notes: Vec<Range<usize>>,
 }
 
 /// Word has no wider table.
@@ -69,17 +73,25 @@ fn is_made_of(line: &str, sign: char) -> bool {
     line.matches(sign).count() >= 3 && line.chars().all(|c| c == sign || c == ' ')
 }
 
+/// After these a `>` or a `+` is a sign of arithmetic.
+fn is_amount(words: &str) -> bool {
+    words.trim_start().starts_with(|c: char| c.is_numeric() || "=$€£¥".contains(c))
+}
+
 impl<'a> Poured<'a> {
-    pub fn new(text: &'a str) -> Self {
+    pub fn new(text: &'a str, is_plain: bool) -> Self {
         let (glyphs, blocks, marks, links) = Default::default();
-        let (mut poured, mut at, mut fence) =
-            (Self { text, glyphs, blocks, marks, links }, retract_prose::front_matter(text), None);
-        let mut comment_ends = text.match_indices("-->").map(|(at, _)| at).peekable();
+        let (mut at, notes) =
+            if is_plain { Default::default() } else { (retract_prose::front_matter(text), literal::notes(text)) };
+        let (mut poured, mut fence) = (Self { text, glyphs, blocks, marks, links, is_plain, notes }, None);
         while at < text.len() {
             let mut line = poured.line(at);
             let words = text[line.clone()].trim();
-            let signs =
-                ["```", "~~~"].into_iter().find(|it| words.strip_prefix(it).is_some_and(|rest| !rest.contains(it)));
+            let is_language = words
+                .trim_start_matches(['`', '~', ' '])
+                .chars()
+                .all(|c| c.is_ascii_alphanumeric() || "+#-".contains(c));
+            let signs = ["```", "~~~"].into_iter().find(|it| !is_plain && is_language && words.starts_with(it));
             if signs.is_some() && (fence.is_none() || fence == signs) {
                 fence = fence.xor(signs);
             } else if fence.is_some() {
@@ -88,13 +100,6 @@ impl<'a> Poured<'a> {
             } else if let Some(end) = poured.table(&line) {
                 line.end = end;
             } else {
-                // A comment that is still open takes in the lines up to its end.
-                let mut from = at;
-                while let Some(start) = text[from..line.end].find("<!--").map(|by| from + by) {
-                    while comment_ends.next_if(|&end| end < start + 2).is_some() {}
-                    let Some(&end) = comment_ends.peek() else { break };
-                    (from, line.end) = (end, if end < line.end { line.end } else { poured.line(end).end });
-                }
                 poured.paragraph(line.clone());
             }
             at = line.end + 1;
@@ -102,49 +107,67 @@ impl<'a> Poured<'a> {
         poured
     }
 
-    /// The line that starts at a byte, without its end.
+    /// The line that starts at a byte, without its end. A note takes in all the lines up to its own end.
     fn line(&self, at: usize) -> Range<usize> {
         let (at, bytes) = (at.min(self.text.len()), self.text.as_bytes());
         let mut ends = memchr::memchr2_iter(b'\n', b'\r', &bytes[at..]).map(|by| at + by);
-        at..ends.find(|&end| !bytes[end..].starts_with(b"\r\n")).unwrap_or(bytes.len())
+        at..ends.find(|&end| !bytes[end..].starts_with(b"\r\n") && self.goes_out(end)).unwrap_or(bytes.len())
     }
 
+    pub fn notes_in(&self, bytes: &Range<usize>) -> &[Range<usize>] {
+        let later = &self.notes[self.notes.partition_point(|note| note.end <= bytes.start)..];
+        &later[..later.partition_point(|note| note.start < bytes.end)]
+    }
+
+    fn goes_out(&self, byte: usize) -> bool {
+        self.notes_in(&(byte..byte + 1)).is_empty()
+    }
+
+    fn bars(&self, line: &Range<usize>) -> impl Iterator<Item = usize> {
+        self.text[line.clone()].match_indices('|').map(|(by, _)| line.start + by).filter(|&at| self.goes_out(at))
+    }
+
+    /// Without the spaces and notes at its ends.
     fn trimmed(&self, bytes: Range<usize>) -> Range<usize> {
-        let start = bytes.end - self.text[bytes.clone()].trim_start().len();
-        start..start + self.text[start..bytes.end].trim_end().len()
+        let chars = self.text[bytes.clone()].char_indices().map(|(by, c)| (bytes.start + by, c));
+        let mut shown = chars.filter(|&(at, c)| !c.is_whitespace() && self.goes_out(at));
+        let Some(first) = shown.next() else { return bytes.end..bytes.end };
+        let (last, c) = shown.next_back().unwrap_or(first);
+        first.0..last + c.len_utf8()
     }
 
     fn paragraph(&mut self, line: Range<usize>) {
         let own = self.text[line.clone()].trim_end();
         let words = own.trim_start_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
         let quoted = words.trim_start_matches("> ").trim_start();
-        let words = if quoted == ">" { "" } else { quoted };
+        let words = match quoted {
+            _ if self.is_plain || is_amount(quoted) => words,
+            ">" => "",
+            _ => quoted,
+        };
         let width = |c: char| match c {
             '\t' | '>' => 4,
             _ => usize::from(c != '\u{feff}'),
         };
         let indent: usize = own[..own.len() - words.len()].chars().map(width).sum();
         let level = words.bytes().take_while(|&byte| byte == b'#').count();
+        let plain = (Shape::Plain(((indent + 2) / 4).min(8)), words);
         let (shape, rest) = match words.as_bytes() {
+            _ if self.is_plain || words.strip_prefix('+').is_some_and(is_amount) => plain,
             _ if ['-', '*', '='].into_iter().any(|sign| is_made_of(words, sign)) => (Shape::Rule, ""),
             _ if (1..=6).contains(&level) && words[level..].starts_with([' ', '\t']) => {
                 (Shape::Heading(level), &words[level..])
             }
             [b'-' | b'*' | b'+', b' ' | b'\t', ..] => (Shape::Bullet(indent.div_ceil(4).min(8)), &words[1..]),
-            _ => (Shape::Plain(((indent + 2) / 4).min(8)), words),
+            _ => plain,
         };
         let end = line.start + own.len();
-        let (start, mut at) = (end - rest.trim_start().len(), end - rest.trim_start().len());
-        // The parser of one line knows only the comments that have no line end.
-        while let Some(broken) = self.text[at..end].find(['\n', '\r']).map(|by| at + by) {
-            let closed = self.text[at..broken].rfind("-->").map_or(at, |by| at + by);
-            let opened = self.text[closed..broken].find("<!--").map_or(broken, |by| closed + by);
-            let spaces = at + self.text[at..opened].trim_end().len();
-            self.inline(at..spaces, 0);
-            self.verbatim(spaces..opened, 0, None);
-            at = self.text[broken..end].find("-->").map_or(end, |by| broken + by + 3);
+        let start = end - rest.trim_start().len();
+        if self.is_plain {
+            self.verbatim(start..end, 0, None);
+        } else {
+            self.inline(start..end, 0);
         }
-        self.inline(at..end, 0);
         self.end_block(line.start..start, end, shape);
     }
 
@@ -164,16 +187,19 @@ impl<'a> Poured<'a> {
     /// Reads the table that starts with a line, if one does, and returns the end of its last line.
     fn table(&mut self, head: &Range<usize>) -> Option<usize> {
         let text = self.text;
-        let is_row = |line: &Range<usize>| {
-            let own = &text[line.clone()];
-            own.contains('|') && own.rfind("<!--") <= own.rfind("-->")
+        let is_row = |line: &Range<usize>| !self.is_plain && self.bars(line).next().is_some();
+        let is_note = |line: &Range<usize>| {
+            !self.notes_in(line).is_empty()
+                && line.clone().all(|at| text.as_bytes()[at].is_ascii_whitespace() || !self.goes_out(at))
         };
         let rule = Some(head).filter(|head| is_row(head)).map(|head| self.line(head.end + 1)).filter(is_row)?;
         if !text[rule.clone()].contains('-') || !text[rule.clone()].trim().chars().all(|c| "|-: ".contains(c)) {
             return None;
         }
         let below = std::iter::successors(Some(self.line(rule.end + 1)), |last| Some(self.line(last.end + 1)));
-        let rows = Vec::from_iter([head.clone()].into_iter().chain(below.take_while(is_row)));
+        let rows = Vec::from_iter(
+            [head.clone()].into_iter().chain(below.take_while(|it| is_row(it) || is_note(it)).filter(is_row)),
+        );
         let cells = Vec::from_iter(rows.iter().map(|row| self.cells(self.trimmed(row.clone()))));
         let columns = cells.iter().map(Vec::len).max()?;
         for (row, (line, cells)) in rows.iter().zip(cells).enumerate() {
@@ -189,8 +215,7 @@ impl<'a> Poured<'a> {
     }
 
     fn cells(&self, row: Range<usize>) -> Vec<Range<usize>> {
-        let bars = self.text[row.clone()].match_indices('|').map(|(by, _)| row.start + by);
-        let mut bars = Vec::from_iter(bars.filter(|&at| !self.text[..at].ends_with('\\')));
+        let mut bars = Vec::from_iter(self.bars(&row).filter(|&at| !self.text[..at].ends_with('\\')));
         let end = bars.pop_if(|last| *last + 1 == row.end && *last > row.start).unwrap_or(row.end);
         let mut start = row.start + usize::from(bars.first() == Some(&row.start));
         let ends = bars.into_iter().filter(|&bar| bar > row.start).take(MOST_COLUMNS - 1).chain([end]);

@@ -5,6 +5,7 @@ use std::ops::Range;
 use pulldown_cmark::{Event, LinkType, Options, Parser, Tag, TagEnd};
 
 use super::blocks::{Glyph, Marks, Poured};
+use super::literal;
 use crate::LINE_BREAK;
 use crate::map::{BOLD, ITALIC, STRUCK, UNDERLINE};
 
@@ -18,24 +19,13 @@ const TAGS: &str = "a abbr b big blockquote br center cite code dd del details d
 /// Put before a line, this keeps the parser from reading a typed number as a list.
 const LEAD: &str = ". ";
 
-/// A line in which blanks such as `[____]` and `20__` cannot be taken for emphasis.
-fn masked(line: &str) -> String {
-    let (mut out, mut rest) = (String::from(LEAD), line);
-    while let Some(start) = rest.find('_') {
-        let (before, after) = (&rest[..start], rest[start..].trim_start_matches('_'));
-        let len = rest.len() - start - after.len();
-        let is_alone = !before.ends_with(|c: char| !c.is_whitespace() && !"[($".contains(c))
-            && !after.starts_with(|c: char| c.is_alphanumeric() || "*\"“[(".contains(c));
-        out.push_str(before);
-        out.extend(std::iter::repeat_n(if len > 2 || is_alone { 'x' } else { '_' }, len));
-        rest = after;
-    }
-    out + rest
-}
-
 impl Poured<'_> {
     pub fn inline(&mut self, bytes: Range<usize>, base_format: u8) {
-        let (line, mut tagged) = (masked(&self.text[bytes.clone()]), 0);
+        let mut line = literal::masked(&self.text[bytes.clone()]);
+        for note in self.notes_in(&bytes) {
+            line[note.start.max(bytes.start) - bytes.start..note.end.min(bytes.end) - bytes.start].fill(literal::MASK);
+        }
+        let (line, mut tagged) = (LEAD.to_owned() + str::from_utf8(&line).expect("whole characters are masked"), 0);
         // For each pair of marks that is open: its bytes, its first glyph, and how what is inside looks.
         let mut open = vec![(0..0, 0, base_format, None)];
         let mut done = bytes.start;
@@ -88,7 +78,6 @@ impl Poured<'_> {
                     self.marks.push(Marks { glyphs: first..self.glyphs.len(), bytes });
                 }
                 Event::InlineHtml(tag) => match known_tag(&tag) {
-                    _ if tag.starts_with("<!--") => {}
                     None => self.verbatim(own.clone(), format | tagged, link),
                     Some("br") => self.glyphs.push(Glyph::new(LINE_BREAK, own.clone(), format, link)),
                     Some("td" | "th" | "li" | "p" | "div")
@@ -111,8 +100,11 @@ impl Poured<'_> {
             |(at, ch): (usize, char)| Glyph::new(ch, bytes.start + at..bytes.start + at + ch.len_utf8(), format, link);
         let is_escaped =
             text[..bytes.start].ends_with('\\') && self.glyphs.last().is_none_or(|it| it.bytes.end < bytes.start);
-        self.glyphs.extend(text[bytes.clone()].char_indices().map(glyph));
-        self.glyphs.get_mut(first).into_iter().for_each(|glyph| glyph.bytes.start -= usize::from(is_escaped));
+        let shown = text[bytes.clone()].char_indices().map(glyph).filter(|it| self.notes_in(&it.bytes).is_empty());
+        self.glyphs.extend(Vec::from_iter(shown));
+        if let Some(glyph) = self.glyphs.get_mut(first).filter(|it| is_escaped && it.bytes.start == bytes.start) {
+            glyph.bytes.start -= 1;
+        }
     }
 
     fn link(&mut self, address: String) -> usize {

@@ -3,6 +3,7 @@
 mod back;
 mod blocks;
 mod inline;
+mod literal;
 mod package;
 
 use std::hash::BuildHasher;
@@ -80,7 +81,7 @@ impl<'a> Version<'a> {
 
 /// Pours texts into one file, and lets `then` have that, its map, and each text as it stands there.
 fn pour<T>(sources: &[&State], then: impl FnOnce(&[u8], &Map, &[(Version, State)]) -> T) -> Result<T, Error> {
-    let poured = Vec::from_iter(sources.iter().map(|source| Poured::new(source.text())));
+    let poured = Vec::from_iter(sources.iter().map(|source| Poured::new(source.text(), source.is_plain)));
     let (file, mut first) = (package::build(&poured), 0);
     let with_state = |version| {
         let state = Version::state(&version, first);

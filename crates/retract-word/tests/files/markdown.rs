@@ -134,3 +134,72 @@ fn a_heading_typed_at_the_end_of_a_paragraph_is_no_change_of_format() {
 fn front_matter_stays_at_home() {
     assert_eq!(Draft::read(&clean(&state(&["---\nnote: walk away\n---\n# Terms\n"]))).text(), "Terms\n");
 }
+
+const SIGNS: [&str; 9] = [
+    "Fee = 12*30*5 dollars. Price [***] and rebate [***].",
+    "The crate is 2*3*4 feet, as L*W*H, or 2*(a+b)*3.",
+    "See Section [4](b) and [5](a)(ii).",
+    "On the __th day of 20__ at noon.",
+    "Dated __/__/20__",
+    "It pays [$500](\"Fee\") on [date](dd/mm/yyyy).",
+    "> 5% late: no bonus",
+    "+ $5 a day",
+    "~~~ signed in Oslo",
+];
+
+#[test]
+fn sums_blanks_and_brackets_are_no_marks() {
+    for line in SIGNS {
+        assert_eq!(Draft::read(&clean(&state(&[line]))).text(), format!("{line}\n"));
+    }
+    let marked = "**12*30*5** [Terms](https://a.example/4_5) [Annex [1]](annex.md) _$5_ un*believ*able";
+    assert_eq!(Draft::read(&clean(&state(&[marked]))).text(), "12*30*5 Terms Annex [1] $5 unbelievable\n");
+}
+
+#[test]
+fn a_text_file_goes_out_and_comes_back_with_every_sign() {
+    let text = "---\nto: all\n---\n# 1 **a** _b_ `c` \\\\files\\_x\n- <b>&amp;<!-- d -->\na|b\n-|-\n```\n> e\n";
+    let mut base = state(&[text]);
+    base.is_plain = true;
+    let sent = Draft::read(&clean(&base));
+    assert_eq!(sent.text(), text);
+    let theirs = open(&sent.clone().after("> e", " *f* `g`").redline(&sent, "Bob")).unwrap();
+    assert_eq!(applied(text, &compare_text(&base, &theirs).unwrap().changes), text.replace("> e", "> e *f* `g`"));
+}
+
+#[test]
+fn their_signs_go_out_again_as_they_wrote_them() {
+    let text = "Each sheet* is 2*3 feet.\n\nEnd\n";
+    let (base, others) =
+        (state(&[text]), ["*a* `b` \\_c <b> &amp; ~~d~~", "# e", "- f", "> g", "<!-- h -->", "[i](j.md)"]);
+    let sent = Draft::read(&clean(&base));
+    for words in SIGNS.into_iter().chain(others) {
+        for theirs in
+            [sent.clone().after("feet.", &format!(" {words}")), sent.clone().before("End", &format!("{words}\n"))]
+        {
+            let result =
+                applied(text, &compare_text(&base, &open(&theirs.redline(&sent, "Bob")).unwrap()).unwrap().changes);
+            assert_eq!(Draft::read(&clean(&state(&[&result]))).text(), theirs.text());
+            assert!(!result.contains('\\') || others.contains(&words), "{result}");
+        }
+    }
+}
+
+#[test]
+fn notes_stay_at_home_wherever_they_stand() {
+    let notes = [
+        "<!-- | low | 6 | -->",
+        "<!-- low\n\n| 6 | -->",
+        "<!-- it`s low -->",
+        "<script>low</script>",
+        "<style>low</style>",
+    ];
+    let text = "# A`s¤\n\n| B¤ | C |\n|--|--|\n| 1 | 9¤ |\n§| 2 | 8 |¤\n\n¤**End**¤\n";
+    let view = |note: &str, line: &str| {
+        Draft::read(&clean(&state(&[&text.replace('¤', note).replace('§', line)]))).view(View::Markdown)
+    };
+    for note in notes {
+        assert_eq!(view(note, &format!("{note}\n")), view("", ""));
+    }
+    assert_eq!(view("", "[//]: # (low | 6)\n"), view("", ""));
+}

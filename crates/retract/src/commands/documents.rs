@@ -194,6 +194,9 @@ pub struct Export {
     /// Whom the Word file goes to. This version is then named `sent`, and the file is known when it comes back
     #[arg(long, value_name = "NAME")]
     to: Option<String>,
+    /// Send it although it holds your hidden text, or deleted words of a version that they never had
+    #[arg(long, requires = "to")]
+    confirm: bool,
     /// Leave the shared comments out of the Word file too
     #[arg(long)]
     no_comments: bool,
@@ -209,6 +212,7 @@ impl Action for Export {
                 at: self.source.at,
                 since: self.since,
                 to: self.to,
+                confirm: self.confirm,
                 comments,
                 ..Default::default()
             };

@@ -13,7 +13,7 @@ fn their_tracked_and_silent_changes_are_taken_back_and_our_later_work_stays() {
     let cluster = Cluster::start(3);
     let (ada, _) = Desk::open(&cluster, &contract(), None);
     ada.replace("30", "45");
-    let sent = ada.export(json!({"to": "Acme", "since": "original"}));
+    let sent = ada.export(json!({"to": "Acme", "since": "original", "confirm": true}));
     ada.replace("end it", "end it at once");
     let ours = ada.numbered();
     let tracked = [del("Kim", "Either party"), ins("Kim", "Acme"), run(" may end it.")].concat();
@@ -79,7 +79,12 @@ fn a_base_is_never_guessed() {
     let first = sent.replace(MAIN, "one year", "two years");
     ada.receive(&first, json!({})).status(201);
     let second = first.replace(MAIN, "Ten", "Six");
-    for file in [&contract(), &other.export(json!({"to": "Acme"})), &second] {
+    for base in [json!(null), json!("sent"), json!("original")] {
+        let refusal =
+            ada.receive(&other.export(json!({"to": "Acme"})), json!({"base": base})).refused(409, "unknown_base");
+        assert!(refusal["candidates"].is_null(), "{refusal}");
+    }
+    for file in [&contract(), &second] {
         let refusal = ada.receive(file, json!({})).refused(409, "unknown_base");
         assert_eq!(list(&refusal["candidates"]).len(), 4, "{refusal}");
     }

@@ -1,0 +1,62 @@
+//! What a party has had and has written, and so what may go to it unasked.
+
+use retract_text::{Document, RunId, Version};
+use rustc_hash::FxHashMap;
+
+use super::imports::Record;
+use crate::comments::{self, Note};
+use crate::failure::Result;
+use crate::versions::{self, RECEIVED, SENT};
+
+/// Who sent the files that the outside runs came in.
+pub struct Senders {
+    first: Option<String>,
+    of_returns: FxHashMap<RunId, Option<String>>,
+}
+
+impl Senders {
+    pub fn of(document: &Document) -> Self {
+        let mut of_returns = FxHashMap::default();
+        for (run, record) in Record::all(document) {
+            let sender = Record::sender(document, run);
+            of_returns.extend(record.runs.into_iter().chain([run]).map(|run| (run, sender.clone())));
+        }
+        let first = document.writes_of(RECEIVED).into_iter().find(|write| !of_returns.contains_key(&write.run));
+        Self { first: first.as_ref().and_then(versions::party_of), of_returns }
+    }
+
+    /// Whether an outside run came from another party than this.
+    pub fn is_anothers(&self, run: RunId, party: &str) -> bool {
+        self.of_returns.get(&run).unwrap_or(&self.first).as_ref().is_some_and(|it| !versions::is_same_party(it, party))
+    }
+}
+
+/// Whether a party, or else anyone, has sent or been sent the text of a version.
+pub fn has_had(document: &mut Document, party: Option<&str>, version: &Version) -> Result<bool> {
+    let is_theirs =
+        |own: Option<String>| own.is_some_and(|own| party.is_none_or(|it| versions::is_same_party(it, &own)));
+    let mut theirs = Vec::new();
+    for name in [SENT, RECEIVED] {
+        let writes = document.writes_of(name).into_iter().filter(|write| is_theirs(versions::party_of(write)));
+        theirs.extend(writes.filter_map(|write| versions::named_by(document, write.run, name)));
+    }
+    theirs.extend(document.original().filter(|_| is_theirs(Senders::of(document).first)));
+    if theirs.contains(version) {
+        return Ok(true);
+    }
+    let text = document.text_at(version)?;
+    for other in theirs {
+        if document.text_at(&other)? == text {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether a thread came in a party's file, and nobody has decided since if it is shared.
+pub fn is_a_partys(document: &Document, thread: &str) -> bool {
+    let Ok(run) = thread.parse() else { return false };
+    let note = document.attribute_of(run, comments::THREADS).and_then(|it| serde_json::from_str::<Note>(it).ok());
+    note.is_some_and(|note| note.from.is_some())
+        && document.writes_of(&comments::attribute(run, comments::SHARED)).is_empty()
+}
