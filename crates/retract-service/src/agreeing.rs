@@ -1,8 +1,9 @@
-//! Makes a key stand for one change, on whichever peers its request is tried.
+//! Makes a key have one effect, on whichever peers its request is tried.
 //!
 //! | Path | Request | How |
 //! | --- | --- | --- |
 //! | Fixed | An edit that is placed at its `base`, in its `run`; a create | Every peer builds the same change. |
+//! | Copied | A revert, an undo or a settlement | Each peer writes its own change at once, and the copies count as one. |
 //! | Agreed | Any other write with a key | The change is only planned here, and the holders choose one plan. |
 //! | Alone | The same, with `alone` | The plan is written at once, on the caller's word. |
 //!
@@ -28,8 +29,6 @@ pub enum Sender {
     Client(Try),
     /// The client cannot come back to this peer, so a plan that is left here leaves it in doubt.
     Relay(Try),
-    /// It goes on alone if it must. Its undo finds every copy of its reverts.
-    Sweep,
 }
 
 /// A write as far as it gets without waiting.
@@ -51,31 +50,12 @@ impl Lines {
         *known = Arc::downgrade(&lane);
         lane
     }
-
-    /// A line that anyone is in.
-    fn find(&self, doc: DocId, name: &str) -> Option<Arc<Lane>> {
-        let lines = self.0.lock().expect("no holder of the lock panics");
-        let mut own = lines.range((doc, String::new())..).take_while(|((of, _), _)| *of == doc);
-        own.find(|((_, other), _)| other == name)?.1.upgrade()
-    }
 }
 
 impl Handle {
     /// Waits for the earlier writes in one of the document's lines: an author's edits, or with no name the shares.
     pub async fn line_up(&self, name: &str) -> Permit {
         self.api.lines.join(self.doc, name).enter().await
-    }
-
-    /// Holds up an author's edits on this peer. Words that it streamed while a revert of them is only a plan would stay.
-    pub async fn pause(&self, author: &str) -> Permit {
-        self.api.pauses.join(self.doc, author).enter().await
-    }
-
-    /// Ends once no [`Self::pause`] holds up the caller.
-    pub async fn sit_out_pauses(&self) {
-        if let Some(lane) = self.api.pauses.find(self.doc, self.caller.author()) {
-            Box::pin(lane.enter()).await;
-        }
     }
 
     /// The change of an earlier try, also of one that has left only its plan here.
@@ -88,7 +68,14 @@ impl Handle {
         }
     }
 
-    /// Writes a change that opens a run, or plans it if it has a key.
+    /// The same for a write whose copies count as one. Only release e710879b can have left a plan for it.
+    pub async fn earlier_copy(&self, key: Option<Key>, wait: u64) -> Result<Option<ChangeId>> {
+        let mut alone = self.clone();
+        alone.sender = Sender::Client(Try::Alone);
+        alone.earlier_try(key, wait).await
+    }
+
+    /// Writes some attributes, or plans that if there is a key.
     pub fn make(
         &self,
         node: &mut Node,
@@ -98,19 +85,14 @@ impl Handle {
     ) -> Result<Made> {
         Ok(match key {
             Some(key) => planned(key, node.read(now, self.doc, |document| document.planned(make))??),
-            None => Made::Written(node.write_revert(now, self.doc, make)?),
+            None => Made::Written(node.write(now, self.doc, make)?),
         })
     }
 
-    /// The same for one that a copy of the document has written.
-    pub async fn adopt(&self, drafted: Written, key: Option<Key>) -> Result<Made> {
-        match (key, drafted) {
-            (Some(key), drafted) => Ok(planned(key, drafted)),
-            (None, Written { change: None, id, .. }) => Ok(Made::Written(id)),
-            (None, Written { change: Some(change), .. }) => {
-                self.with(|node, now| self.make(node, now, None, |document| document.take_over(change, None))).await
-            }
-        }
+    /// Writes a revert, an undo or a settlement that a copy of the document has made.
+    pub async fn adopt(&self, Written { id, change, .. }: Written, key: Option<Key>) -> Result<ChangeId> {
+        let Some(change) = change else { return Ok(id) };
+        self.with(|node, now| Ok(node.write_revert(now, self.doc, |document| document.take_over(change, key))?)).await
     }
 
     /// The key's change, which need not be the one that was planned here.
@@ -122,19 +104,16 @@ impl Handle {
         };
         // A plan may have taken long to make. Once it has left, nothing can be refused any more.
         self.with(|_, _| Ok(())).await?;
-        let agree = |which| {
-            let need = Need::Agree { doc: self.doc, key, plan: plan.clone(), which };
-            self.api.core.request_on(need, wait.max(AGREEING_MS), self.stale)
-        };
-        let first = match self.sender {
-            Sender::Client(which) | Sender::Relay(which) => agree(which).await,
-            Sender::Sweep => agree(Try::First).await,
-        };
-        Ok(written(match (first, self.sender) {
-            (Err(Error::CutOff { .. } | Error::Undecided), Sender::Sweep) => agree(Try::Alone).await,
+        let (Sender::Client(which) | Sender::Relay(which)) = self.sender;
+        Ok(match (self.agree(key, plan, which, wait).await, self.sender) {
             (Err(Error::CutOff { has_plan: true }), Sender::Relay(_)) => Err(Error::Undecided),
             (outcome, _) => outcome,
-        }?))
+        }?)
+    }
+
+    async fn agree(&self, key: Key, plan: Vec<Change>, which: Try, wait: u64) -> Result<ChangeId, Error> {
+        let need = Need::Agree { doc: self.doc, key, plan, which };
+        self.api.core.request_on(need, wait.max(AGREEING_MS), self.stale).await.map(written)
     }
 
     /// Plans a change in `run`, or else in the caller's automatic one, and has that agreed. Gives the key's change, and

@@ -78,7 +78,6 @@ struct Api {
     pace: Arc<Pace>,
     texts: Arc<Texts>,
     lines: Arc<agreeing::Lines>,
-    pauses: Arc<agreeing::Lines>,
 }
 
 impl Api {

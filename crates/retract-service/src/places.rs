@@ -2,10 +2,9 @@
 
 use retract_api::{Code, Place, Places, Settle, Settled, Settlement};
 use retract_sync::Node;
-use retract_text::{Action, Document, Hunk, Key, Patience, Refusal, Report, Size, Unit, Version};
+use retract_text::{Action, ChangeId, Document, Hunk, Key, Patience, Refusal, Report, Size, Unit, Version};
 use rustc_hash::FxHashMap;
 
-use super::agreeing::Made;
 use super::extract::{Body, Name, Reply, check_name, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
@@ -72,7 +71,7 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
         handle.await_version(previewed, wait_ms(request.wait_ms)).await?;
     }
     let wait = wait_ms(request.wait_ms);
-    let first = match handle.earlier_try(key, wait).await {
+    let first = match handle.earlier_copy(key, wait).await {
         // The first release stored its keys without `whole_spot`.
         Err(failure) if failure.code() == Code::KeyReused && !request.whole_spot => {
             let key = handle.caller.key(request.key.as_deref(), &("settle", &place, request.action))?;
@@ -82,11 +81,7 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     };
     let change = match first? {
         Some(first) => first,
-        None => {
-            let made =
-                write(&handle, place, (views::action(request.action), request.whole_spot), previewed, key).await?;
-            handle.conclude(made, wait).await?
-        }
+        None => write(&handle, place, (views::action(request.action), request.whole_spot), previewed, key).await?,
     };
     let saved = handle.saved(change, wait).await?;
     let (version, revert) = (Version::from(change).to_string(), change.run.to_string());
@@ -109,7 +104,7 @@ async fn write(
     how: (Action, bool),
     previewed: Option<Version>,
     key: Option<Key>,
-) -> Result<Made> {
+) -> Result<ChangeId> {
     let is_far = |document: &Document| previewed.as_ref().is_some_and(|version| document.is_far_back(version));
     let is_heavy = handle.read(|document| Ok(document.has_heavy_places() || is_far(document))).await?;
     let plan = move |document: &mut Document| {
@@ -124,7 +119,7 @@ async fn write(
         let brief = |document: &mut Document| Patience::BRIEF.review(|| plan(document));
         let Some(plan) = node.read(now, handle.doc, brief)?.transpose()? else { return Ok(None) };
         let signature = sign(node, now);
-        handle.make(node, now, key, |document| document.settle(plan, &signature, key)).map(Some)
+        Ok(Some(node.write_revert(now, handle.doc, |document| document.settle(plan, &signature, key))?))
     };
     if !is_heavy && let Some(made) = handle.with(write).await? {
         return Ok(made);

@@ -12,7 +12,6 @@ use retract_text::{
     ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
 };
 
-use super::agreeing::Made;
 use super::clause_passages::InClause;
 use super::cluster::peer_names;
 use super::extract::{
@@ -58,7 +57,7 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     let content =
         RevertRequest { key: None, wait_ms: None, previewed: None, unit: Default::default(), ..request.clone() };
     let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;
-    let first = handle.earlier_try(key, wait).await?;
+    let first = handle.earlier_copy(key, wait).await?;
     let change = match first {
         Some(first) => Some(first),
         None => write(&handle, &request, (choices.clone(), previewed.as_ref()), key).await?,
@@ -122,17 +121,6 @@ async fn write(
             select(handle, RevertScope::Run(*run), Choices::default(), wait_ms(request.wait_ms)).await?;
         }
     }
-    let streamer = |document: &mut Document| match (&selection, previewed.and(key)) {
-        (Some(Selection::Passages { run, .. }), Some(_)) if document.check_open(*run).is_ok() => {
-            let agent = document.signature(*run).filter(|begun| begun.kind == retract_text::AuthorKind::Agent);
-            Ok(agent.map(|begun| begun.author.clone()))
-        }
-        _ => Ok(None),
-    };
-    let _pause = match handle.read(streamer).await? {
-        Some(agent) => Some(handle.pause(&agent).await),
-        None => None,
-    };
     // An agent may stream on until the very write, so this is asked again there.
     let to_its_end = |document: &mut Document| match (&selection, previewed) {
         (Some(named), Some(previewed)) => Ok(document.with_rest_of_stream(named, previewed)?.or(selection.clone())),
@@ -141,7 +129,7 @@ async fn write(
     if let Some(selection) = &handle.read(to_its_end).await?
         && let Some(made) = make_if_slow(handle, selection, &choices, &request.reason, key).await?
     {
-        return handle.conclude(made, wait_ms(request.wait_ms)).await.map(Some);
+        return Ok(Some(made));
     }
     let write = |node: &mut Node, now| {
         let selection = node.read(now, handle.doc, to_its_end)??;
@@ -151,10 +139,9 @@ async fn write(
             // The key alone is stored, or a retry would take back the runs begun since.
             None => document.set_attributes(&[], &signature, key),
         };
-        (selection.is_some() || key.is_some()).then(|| handle.make(node, now, key, make)).transpose()
+        Ok((selection.is_some() || key.is_some()).then(|| node.write_revert(now, handle.doc, make)).transpose()?)
     };
-    let Some(made) = handle.with(write).await? else { return Ok(None) };
-    handle.conclude(made, wait_ms(request.wait_ms)).await.map(Some)
+    handle.with(write).await
 }
 
 /// Refuses what the caller may not take back, or has not seen. Choices that delete nobody's words now get the present
@@ -195,7 +182,7 @@ pub async fn make_if_slow(
     choices: &Choices,
     reason: &str,
     key: Option<Key>,
-) -> Result<Option<Made>> {
+) -> Result<Option<ChangeId>> {
     if !handle.is_slow(|document: &mut Document| document.try_planning(selection, choices)).await? {
         return Ok(None);
     }
@@ -487,7 +474,7 @@ pub async fn write_undo(
 ) -> Result<ChangeId> {
     handle.caller.require_writer()?;
     handle.await_run(revert, wait).await?;
-    if let Some(first) = handle.earlier_try(key, wait).await? {
+    if let Some(first) = handle.earlier_copy(key, wait).await? {
         return Ok(first);
     }
     let check = |document: &mut Document| {
@@ -498,18 +485,17 @@ pub async fn write_undo(
     if !only_cancels && handle.is_slow(plan).await? {
         handle.read(check).await?;
         let draft = move |copy: &mut Document, signature: &Signature| undo_request(copy, revert, signature, key);
-        let made = handle.adopt(draft_on_copy(handle, reason, draft).await?, key).await?;
-        return handle.conclude(made, wait).await;
+        return handle.adopt(draft_on_copy(handle, reason, draft).await?, key).await;
     }
     let undo = |node: &mut Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), reason);
         node.read(now, handle.doc, check)??;
-        handle.make(node, now, key, |document| match only_cancels {
+        Ok(node.write_revert(now, handle.doc, |document| match only_cancels {
             true => document.cancel(revert, &signature, key),
             false => undo_request(document, revert, &signature, key),
-        })
+        })?)
     };
-    handle.conclude(handle.with(undo).await?, wait).await
+    handle.with(undo).await
 }
 
 pub async fn report(handle: Handle, name: Name, Params(query): Params<ReportQuery>) -> Result<Reply<Report>> {

@@ -70,13 +70,7 @@ pub struct Service {
 impl Service {
     pub fn new(core: Core) -> Self {
         Self {
-            api: Api {
-                pace: Arc::new(Pace::new(core.clock())),
-                texts: Arc::default(),
-                lines: Arc::default(),
-                pauses: Arc::default(),
-                core,
-            },
+            api: Api { pace: Arc::new(Pace::new(core.clock())), texts: Arc::default(), lines: Arc::default(), core },
             calls: Arc::default(),
         }
     }

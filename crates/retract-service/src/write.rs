@@ -51,7 +51,6 @@ impl Handle {
     ) -> Result<T> {
         self.caller.require_writer()?;
         let is_lacking = |failure: &Failure| matches!(failure.code(), Code::MissingChanges | Code::NotFound);
-        self.sit_out_pauses().await;
         match self.with(&mut make).await {
             Err(failure) if is_lacking(&failure) => {}
             result => return result,

@@ -25,10 +25,11 @@ struct Sent {
 }
 
 impl World {
-    /// A run may be opened twice, and a sweep's reverts have keys of their own.
+    /// A run may be opened twice. The copies of a revert, an undo or a settlement are judged by their effect.
     pub fn note_key(&mut self, author: &str, request: &Request) {
-        let opens_a_run = request.path.split('?').next().is_some_and(|call| call.ends_with("/runs"));
-        if let (Some(doc), Some(key), false) = (request.doc, request.body["key"].as_str(), opens_a_run) {
+        let call = request.path.split('?').next().unwrap_or_default();
+        let is_copied = call.ends_with("/runs") || call.ends_with("/settle") || call.contains("/reverts");
+        if let (Some(doc), Some(key), false) = (request.doc, request.body["key"].as_str(), is_copied) {
             self.carriers.sent.entry((doc, Key::new(author, key, b"").name())).or_default().key = key.to_owned();
         }
     }

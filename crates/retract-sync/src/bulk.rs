@@ -45,7 +45,7 @@ impl Subject {
             Message::Doc(doc, _) if pushed(message).is_some() => Some(Self::Pushes(*doc)),
             Message::Doc(doc, Slice(_) | Part { .. }) => Some(Self::Changes(*doc)),
             Message::Doc(_, Sealed { message, .. }) => Self::carried_by(&wire::take(message).ok()?.0?),
-            Message::Doc(doc, DocMessage::Key(_, message)) if message.has_plan() => Some(Self::Plans(*doc)),
+            Message::Doc(doc, DocMessage::Key(_, message)) if message.plan().is_some() => Some(Self::Plans(*doc)),
             Message::Listing(_) => Some(Self::Listing),
             _ => None,
         }

@@ -1,4 +1,4 @@
-//! Steps that are several changes, and a sweep's reverts that turn up after its undo.
+//! Steps that are several changes, and reverts that turn up after their undo.
 //!
 //! A *companion* bears a step's signature with the next nonce. Earlier releases took back an author with such undos.
 //! An undo lifts the step that it names, and its companions.
@@ -54,10 +54,10 @@ pub fn lifted_by(document: &Document, revert: RunId) -> Vec<RunId> {
 /// Cancels a revert that turned up after the undo that was meant for it. That overrules nobody who has made an equal one.
 pub(crate) fn undo_late_revert(document: &mut Document) -> Option<Written> {
     let orders = document.attributes(attribute::CALLED_OFF).count();
-    if orders == 0 || !document.has_new_reverts(orders) {
+    if (orders == 0 && !document.has_copies()) || !document.has_new_reverts(orders) {
         return None;
     }
-    let (late, signature) = called_off_part(document)?;
+    let Some((late, signature)) = called_off_part(document) else { return document.cancel_late_copy() };
     document.cancel(late, &signature, None).ok()
 }
 

@@ -223,6 +223,7 @@ impl Replica {
             in_use || self.is_watched() || is_saving || self.is_loading() || cx.knowledge.damage.contains_key(&cx.doc);
         // A merge may be on the disk already, with changes that were in no offer.
         let is_needed = is_needed || self.is_receiving();
+        let is_needed = is_needed || (!cx.disk.is_broken && cx.agenda.agreements.has_plan_in(cx.doc));
         let may_go = self.can_be_handed_on(cx.disk) && self.has_enough_homes(cx.roster, cx.me) && !is_needed;
         may_go && (cx.disk.is_broken || !self.end_all_runs(cx)) && self.is_judged(cx)
     }

@@ -481,8 +481,7 @@ impl Node {
             DocMessage::Refused { stamp, has_saved } => self.on_refused(from, doc, stamp, has_saved),
             DocMessage::BarredPin { laptop, is_released } => self.on_barred_pin(from, doc, laptop, is_released),
             DocMessage::Key(key, message) => self.on_key_message(from, doc, key, *message),
-            DocMessage::AskAccord => _ = self.with(doc, |replica, cx| replica.on_ask_accord(cx, from)),
-            DocMessage::Accord(list) => _ = self.with(doc, |replica, cx| replica.on_accord(cx, from, list)),
+            DocMessage::AskAccord | DocMessage::Accord(_) => {}
             DocMessage::Warm => _ = self.document(doc),
             DocMessage::Presence(bytes) => {
                 if self.docs.get(&doc).is_some_and(Replica::is_watched) {

@@ -220,10 +220,7 @@ impl Node {
         if request.has_waited && !stale && !self.is_overdue(request) && is_queued() {
             return None;
         }
-        self.with(doc, |replica, cx| {
-            replica.adopt_runs(cx);
-            replica.seek_accord(cx);
-        });
+        self.with(doc, |replica, cx| replica.adopt_runs(cx));
         match &request.need {
             Need::Version { version, .. } => self.step_version(doc, request, version),
             Need::Saved { change, .. } => self.step_version(doc, request, &(*change).into()),

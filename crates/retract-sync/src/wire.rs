@@ -187,9 +187,8 @@ pub(crate) enum DocMessage<'a> {
     },
     /// A step in agreeing on the change that a key stands for.
     Key(KeyName, Box<KeyMessage>),
-    /// Between seated holders. Answered by `Accord`, unless the receiver has a plan open.
+    /// Only release e710879b sends these two. Unanswered, it asks a whole quorum about each key.
     AskAccord,
-    /// The sender has that list and version on disk.
     Accord(List),
 }
 

@@ -1,4 +1,4 @@
-//! What a retry asks about its first try. One key has one change. Where it has two all the same, both stand.
+//! What a retry asks about its first try. A key can have a change from each peer that it was tried on, and all stand.
 
 use crate::change::Role;
 use crate::checkout::Watch;
@@ -28,7 +28,7 @@ impl Document {
     }
 
     /// Gives the change that `make` would write, and leaves it out of the document. That must be one change which opens a
-    /// run: a revert, an undo, a settlement or a write of attributes.
+    /// run, such as a write of attributes.
     pub fn planned(&mut self, make: impl FnOnce(&mut Self) -> Result<Written, Error>) -> Result<Written, Error> {
         let attributes = self.history.attributes.len();
         self.history.is_planning = true;

@@ -1,4 +1,8 @@
 //! Undos. One reverses the levels that its step turned, and cancels the step if that also holds what it found.
+//!
+//! A keyed step that was tried on several peers has a *copy* from each. Undoing one cancels the others.
+
+use std::cell::LazyCell;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -51,6 +55,13 @@ impl Document {
         std::mem::replace(&mut self.history.reverts_noted, count) != count
     }
 
+    /// Cancels a copy that still has some effect, although another has been undone. That undo had not seen it.
+    pub fn cancel_late_copy(&mut self) -> Option<Written> {
+        let (late, undo) = self.view().late_copy()?;
+        let signature = self.signature(undo)?.clone();
+        self.cancel(late, &signature, None).ok()
+    }
+
     fn write_undo(
         &mut self,
         revert: RunId,
@@ -93,14 +104,19 @@ impl Document {
     /// Those for `revert` come first, in its own order.
     fn levels_undoing(&mut self, revert: RunId, others: &[RunId]) -> Result<Vec<Level>, Error> {
         let (mut all, mut places) = (Vec::<Level>::new(), FxHashMap::default());
-        let request = FxHashSet::from_iter([revert].iter().chain(others).copied());
-        for &step in [revert].iter().chain(others) {
-            let (view, step) = (self.view(), self.view().find_revert(step)?);
-            let mut levels = view.levels_with_twins(step);
-            levels.extend(
-                view.history.levels_turned(step).into_iter().filter(|it| view.history.targets[it.0 as usize].own),
-            );
-            if view.is_undone_by_cancelling(step) {
+        let mut copies = self.view().copies_of_step(self.view().find_revert(revert)?);
+        copies.retain(|&copy| copy != revert);
+        let request = FxHashSet::from_iter([revert].iter().chain(others).chain(&copies).copied());
+        for name in [revert].iter().chain(others).chain(&copies) {
+            let (view, step, mut levels) = (self.view(), self.view().find_revert(*name)?, Vec::new());
+            // Lifting what only another copy names would overrule a colleague's equal revert.
+            if !copies.contains(name) {
+                levels = view.levels_with_twins(step);
+                levels.extend(
+                    view.history.levels_turned(step).into_iter().filter(|it| view.history.targets[it.0 as usize].own),
+                );
+            }
+            if copies.contains(name) || view.is_undone_by_cancelling(step) {
                 levels.push((self.history.intern(Target::whole(step)), 0));
             }
             for (target, level) in levels {
@@ -136,6 +152,52 @@ impl Operation<'_> {
 }
 
 impl View<'_> {
+    /// The steps that carry a step's key, by name.
+    fn copies_of_step(&self, step: RunIx) -> Vec<RunId> {
+        let history = self.history;
+        let others = history.other_copies(history.opening(step)).map(|op| history.run_of(op.chain).id);
+        let mut all = Vec::from_iter(others.filter(|&it| self.find_revert(it).is_ok()).chain([history.run(step).id]));
+        all.sort_unstable();
+        all
+    }
+
+    /// With the undo of another copy.
+    fn late_copy(&self) -> Option<(RunId, RunId)> {
+        let history = self.history;
+        let counts = |name: &RunId| self.find_revert(*name).is_ok_and(|it| self.counts(history, history.opening(it)));
+        let undos = LazyCell::new(|| {
+            let mut undos = FxHashMap::<RunId, Vec<RunId>>::default();
+            for run in history.revert_runs.iter().filter_map(|&(_, name)| history.find_run(name).ok()) {
+                if let Role::Undo(undone) = history.run(run).opening.role {
+                    undos.entry(undone).or_default().push(history.run(run).id);
+                }
+            }
+            undos
+        });
+        let step_of = |change| self.find_revert(history.run_of(history.graph.op(change).chain).id).ok();
+        history.copies.values().find_map(|carriers| {
+            let copies = self.copies_of_step(carriers.iter().find_map(|&(change, _)| step_of(change))?);
+            // Undos of any copies are one decision, and so are the undos of those.
+            let mut seen = FxHashSet::default();
+            let next = |steps: &Vec<RunId>| {
+                let all = steps.iter().filter_map(|step| undos.get(step)).flatten().copied();
+                Some(Vec::from_iter(all.filter(|it| counts(it) && seen.insert(*it)))).filter(|it| !it.is_empty())
+            };
+            let line = Vec::from_iter(std::iter::successors(Some(copies), next));
+            let undo = line.last().filter(|_| line.len().is_multiple_of(2))?[0];
+            let is_late = |copy: &&RunId| {
+                !undos.contains_key(copy) && counts(copy) && self.find_revert(**copy).is_ok_and(|it| self.tells(it))
+            };
+            Some((*line[0].iter().find(is_late)?, undo))
+        })
+    }
+
+    /// Whether a step that counts can make a difference: it is a settlement, or no other has passed one of its levels.
+    fn tells(&self, step: RunIx) -> bool {
+        let mut levels = self.history.levels_turned(step).into_iter();
+        self.is_undone_by_cancelling(step) || levels.any(|(target, level)| level >= self.level(target))
+    }
+
     /// Whether a step does more than turn levels. It has no right to lift what it found taken back, and only lets go.
     pub(crate) fn is_undone_by_cancelling(&self, step: RunIx) -> bool {
         let history = self.history;

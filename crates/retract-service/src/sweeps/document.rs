@@ -8,7 +8,6 @@ use retract_text::{ChangeId, Document, Key, Preview, Report, RevertInfo, RunId, 
 
 use super::plan::{Plan, parse_scope};
 use super::sighting::{Left, Scope, Site, has_seen};
-use crate::agreeing::Sender;
 use crate::extract::{Body, Caller, Name, Params, Reply, check_name, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
@@ -61,11 +60,10 @@ pub(super) async fn take_step(
     request: SweepStep,
 ) -> Result<SweptDoc> {
     request.key.iter().try_for_each(|key| check_name("key", key))?;
-    let mut handle = match &request.seen {
+    let handle = match &request.seen {
         Some(seen) => Handle::open_as_of(api, caller, doc, read, seen).await?,
         None => Handle::open(api.clone(), caller.clone(), doc, read).await?,
     };
-    handle.sender = Sender::Sweep;
     let scope = match &request.scope {
         Some(scope) => parse_scope(scope)?,
         None => plan.sightings(api).await?.iter().map(|sighting| sighting.of(doc)).collect(),
@@ -171,22 +169,21 @@ impl Visit<'_> {
             return Ok((done, left));
         }
         let (selection, key) = (plan.work().selection(left.take), Some(plan.keys().of(done.len())));
-        if let Some(made) = reverts::make_if_slow(handle, &selection, &Default::default(), &plan.reason, key).await? {
-            handle.conclude(made, self.wait).await?;
+        if reverts::make_if_slow(handle, &selection, &Default::default(), &plan.reason, key).await?.is_some() {
             handle.note_written();
         }
-        // An undo may have come meanwhile, and a part that another replica planned may leave some of the work.
+        // An undo may have come meanwhile, and a part that another replica made may leave some of the work.
         loop {
             let write = |node: &mut Node, now| {
                 let (done, left) = self.progress(node, now)?;
                 let signature = node.sign(now, &handle.caller.writer(), &plan.reason);
                 let (selection, key) = (plan.work().selection(left.take.clone()), Some(plan.keys().of(done.len())));
-                let make = || handle.make(node, now, key, |document| document.revert(&selection, &signature, key));
+                let make =
+                    || node.write_revert(now, handle.doc, |document| document.revert(&selection, &signature, key));
                 Ok(((!left.take.is_empty()).then(make).transpose()?, signature, (done, left)))
             };
             let (made, signature, (mut done, left)) = handle.with(write).await?;
-            let Some(made) = made else { return Ok((done, left)) };
-            let part = handle.conclude(made, self.wait).await?;
+            let Some(part) = made else { return Ok((done, left)) };
             handle.note_written();
             if handle.read(|document| Ok(document.signature(part.run) == Some(&signature))).await? {
                 done.push(vec![part]);

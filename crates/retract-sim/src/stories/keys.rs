@@ -14,23 +14,23 @@ use crate::calls::{Answer, Client, Request};
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND};
 
-const EDITED: &str = "Pay in 45 days.";
+pub(super) const EDITED: &str = "Pay in 45 days.";
 
-fn keyed(doc: DocId, rest: &str, key: &str, mut body: Value) -> Request {
+pub(super) fn keyed(doc: DocId, rest: &str, key: &str, mut body: Value) -> Request {
     (body["key"], body["wait_ms"]) = (key.into(), 1_000.into());
     Request::post_in(doc, rest, body)
 }
 
-fn quote(find: &str, replace: &str) -> Value {
+pub(super) fn quote(find: &str, replace: &str) -> Value {
     json!({"edits": [{"find": find, "replace": replace}]})
 }
 
-async fn ask(client: &Client, peer: usize, request: &Request, query: &str) -> Answer<Value> {
+pub(super) async fn ask(client: &Client, peer: usize, request: &Request, query: &str) -> Answer<Value> {
     client.ask(peer, &request.clone().with_query(query), Some(10 * SECOND)).await
 }
 
 /// An agent's closed run that makes [`EDITED`] of [`TERMS`].
-async fn edited(sim: &Sim, doc: DocId) -> EditReply {
+pub(super) async fn edited(sim: &Sim, doc: DocId) -> EditReply {
     let agent = Client::new(sim, "agent", Kind::Agent);
     let edit: EditReply = agent.require(0, &Request::post_in(doc, "/edits", quote("30", "45"))).await.unwrap();
     agent.require::<Value>(0, &Request::post_in(doc, &format!("/runs/{}/close", edit.run), json!({}))).await;
@@ -38,11 +38,11 @@ async fn edited(sim: &Sim, doc: DocId) -> EditReply {
     edit
 }
 
-fn open_plans(sim: &Sim) -> usize {
+pub(super) fn open_plans(sim: &Sim) -> usize {
     sim.world().peers.iter().filter_map(|peer| peer.peek(|node| node.open_plans().count())).sum()
 }
 
-fn restart(sim: &Sim, peer: usize) {
+pub(super) fn restart(sim: &Sim, peer: usize) {
     sim.world().stop(peer, true);
     sim.world().start(peer);
 }
@@ -70,7 +70,6 @@ fn a_keyed_revert_and_its_undo_are_saved_after_one_round_trip_also_with_a_holder
     }
 }
 
-/// It takes half as long again while the first voter is silent.
 #[test]
 fn a_keyed_revert_is_saved_after_one_round_trip_on_any_of_up_to_seven_holders() {
     const MESSAGE: u64 = 50 * MS;
@@ -80,14 +79,14 @@ fn a_keyed_revert_is_saved_after_one_round_trip_on_any_of_up_to_seven_holders() 
             sim.world().network.latency = MESSAGE..MESSAGE + 1;
             let mut peers = Vec::from_iter(0..replicas);
             peers.sort_by_key(|peer| sim.world().peers[*peer].id());
-            let calm = peers.iter().map(|peer| (*peer, None, 2));
-            for (peer, paused, messages) in calm.chain([(peers[1], Some(peers[2]), 2), (peers[1], Some(peers[0]), 3)]) {
+            let calm = peers.iter().map(|peer| (*peer, None));
+            for (peer, paused) in calm.chain([(peers[1], Some(peers[2])), (peers[1], Some(peers[0]))]) {
                 let run = edited(sim, doc).await.run;
                 pass(sim, 2).await;
                 paused.into_iter().for_each(|paused| sim.world().set_paused(paused, true));
                 let (began, revert) = (sim.now(), keyed(doc, "/reverts", &run, json!({"run": run})));
                 let reply: RevertReply = ada.require(peer, &revert).await.unwrap();
-                assert_eq!((reply.saved, reply.changed, (sim.now() - began) / MESSAGE), (true, true, messages));
+                assert_eq!((reply.saved, reply.changed, (sim.now() - began) / MESSAGE), (true, true, 2));
                 paused.into_iter().for_each(|paused| sim.world().set_paused(paused, false));
                 pass(sim, 1).await;
             }
@@ -97,7 +96,7 @@ fn a_keyed_revert_is_saved_after_one_round_trip_on_any_of_up_to_seven_holders() 
 
 /// The first voter misses a key's change, and so does a new holder that then meets it. The two must not choose another.
 #[test]
-fn a_new_holder_makes_no_pair_until_it_has_all_that_the_others_held() {
+fn a_new_holder_and_one_that_missed_a_change_do_not_choose_another() {
     play_on(4, with_grace(300_000), async |sim, ada| {
         let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "replicas": 5})).await;
         pass(sim, 3).await;
@@ -146,7 +145,7 @@ fn a_keyed_revert_crosses_a_long_link_once_each_way_with_any_holders_and_from_a_
     }
 }
 
-/// The first try comes before its peer has noticed the cut, so it leaves a plan.
+/// The first try comes before its peer has noticed the cut, so it leaves a plan, or a copy of a revert.
 #[test]
 fn a_stranded_try_of_any_write_adds_nothing_to_its_retry_and_what_followed_that() {
     for kind in 0..8 {
@@ -172,7 +171,11 @@ fn a_stranded_try_of_any_write_adds_nothing_to_its_retry_and_what_followed_that(
             cut_off(sim, &[0], 1);
             let mut request = keyed(doc, rest, "k", body);
             request.body["wait_ms"] = 5_000.into();
-            assert!(ask(ada, 0, &request, "").await.is_cut_off, "{request:?}");
+            let first = ask(ada, 0, &request, "").await;
+            assert!(
+                if kind < 5 { first.is_cut_off } else { first.result.as_ref().unwrap()["saved"] == false },
+                "{request:?}"
+            );
             let retry = ask(ada, 1, &request, "").await.result.unwrap();
             assert_eq!(retry["saved"], true);
             if let Some(revert) = retry["revert"].as_str() {
@@ -182,10 +185,12 @@ fn a_stranded_try_of_any_write_adds_nothing_to_its_retry_and_what_followed_that(
             cut_off(sim, &[0], -1);
             pass(sim, 6).await;
             assert_eq!(texts(ada, doc).await, [text; 3]);
-            let again = ask(ada, 0, &request, "").await.result.unwrap();
-            assert_eq!([&again["change"], &again["revert"]], [&retry["change"], &retry["revert"]]);
+            for (peer, receipt) in [(0, first.result.as_ref().unwrap_or(&retry)), (1, &retry)] {
+                let again = ask(ada, peer, &request, "").await.result.unwrap();
+                assert_eq!([&again["change"], &again["revert"]], [&receipt["change"], &receipt["revert"]]);
+            }
             let RevertList { reverts, .. } = ada.require(0, &Request::get_in(doc, "/reverts")).await.unwrap();
-            assert_eq!((reverts.len(), open_plans(sim)), (if kind >= 5 { 2 } else { 0 }, 0));
+            assert_eq!((reverts.len(), open_plans(sim)), (if kind >= 5 { 3 } else { 0 }, 0));
         });
     }
 }
@@ -392,7 +397,7 @@ fn bare_edits_copy_a_large_document_once_and_see_what_others_write_between_them(
 }
 
 #[test]
-fn a_relay_that_leaves_a_paused_holder_for_another_makes_one_revert() {
+fn a_relay_that_leaves_a_paused_holder_for_another_leaves_a_revert_that_one_undo_ends() {
     for paused in 0..3 {
         play_on(4, with_grace(300_000), async move |sim, ada| {
             let (doc, _) = terms(ada).await;
@@ -412,8 +417,11 @@ fn a_relay_that_leaves_a_paused_holder_for_another_makes_one_revert() {
             cut_off(sim, &[holders[paused]], -1);
             late.await.unwrap();
             pass(sim, 6).await;
-            let RevertList { reverts, .. } = ada.require(relay, &Request::get_in(doc, "/reverts")).await.unwrap();
-            assert_eq!(Vec::from_iter(reverts.into_iter().map(|it| it.revert)), [reply.revert.unwrap()]);
+            assert_eq!(texts(ada, doc).await, [TERMS; 3]);
+            let undo = keyed(doc, &format!("/reverts/{}/undo", reply.revert.unwrap()), "u", json!({}));
+            ada.require::<Value>(relay, &undo).await;
+            pass(sim, 1).await;
+            assert_eq!(texts(ada, doc).await, [EDITED; 3]);
         });
     }
 }
@@ -455,12 +463,14 @@ fn a_laptop_has_its_plans_agreed_while_online_and_goes_on_alone_offline() {
         assert!(edit.saved);
         cut_off(sim, &[laptop], 1);
         let revert = keyed(doc, "/reverts", "k", json!({"run": edit.run}));
-        assert!(ask(ada, laptop, &revert, "").await.is_cut_off);
-        assert_eq!(ask(ada, laptop, &revert, "alone=true").await.result.unwrap()["changed"], true);
+        assert_eq!(ask(ada, laptop, &revert, "").await.result.unwrap()["changed"], true);
+        let edit = keyed(doc, "/edits", "l", quote("Pay", "Remit"));
+        assert!(ask(ada, laptop, &edit, "").await.is_cut_off);
+        assert_eq!(ask(ada, laptop, &edit, "alone=true").await.result.unwrap()["changed"], true);
         assert_eq!(texts(ada, doc).await, [EDITED; 3]);
         cut_off(sim, &[laptop], -1);
         pass(sim, 8).await;
-        assert_eq!(texts(ada, doc).await, [TERMS; 3]);
+        assert_eq!(texts(ada, doc).await, ["Remit in 30 days."; 3]);
     });
 }
 

@@ -4,6 +4,7 @@ mod backups;
 mod claims;
 mod clocks;
 mod dates;
+mod effects;
 mod healing;
 mod holders;
 mod keys;

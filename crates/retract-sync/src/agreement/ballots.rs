@@ -1,4 +1,4 @@
-//! What is said about a key, who votes on it, and which plan a new ballot has to carry.
+//! What is said about a key, and which plan a new ballot has to carry.
 
 use std::collections::BTreeSet;
 
@@ -6,12 +6,9 @@ use retract_text::{Change, Head, KeyName, Version};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::placement::Peers;
+use crate::PeerId;
 use crate::provenance::Evidence;
-use crate::replica::Replica;
-use crate::roster::Roster;
 use crate::wire::{self, DocMessage};
-use crate::{DocId, Node, PeerId, Stage, Tenure};
 
 /// Any peer may use round 0 without asking, so a holder votes in that only once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,7 +49,7 @@ pub(crate) struct Vote {
     pub ballot: Ballot,
     /// How many such votes choose the plan.
     pub quorum: usize,
-    /// So do any two that include these, which may be one holder.
+    /// So do any two that include these, which may be one holder. Only release e710879b names any.
     pub pair: Option<[PeerId; 2]>,
     /// No other holder is sent it.
     pub asked: Vec<PeerId>,
@@ -75,7 +72,7 @@ pub(crate) struct List {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum KeyMessage {
-    /// "Vote in no lower ballot." Answered by `Promise`, or like any question by one of the last three.
+    /// "Vote in no lower ballot." Answered by `Promise`, or like any question by `Outbid`, `Differs` or `Written`.
     Ask { ballot: Ballot, list: List },
     /// That is on the sender's disk, and this was its last vote.
     Promise { ballot: Ballot, vote: Option<Vote> },
@@ -89,6 +86,8 @@ pub(crate) enum KeyMessage {
     Differs(Version),
     /// A seated holder has the key's change on disk.
     Written(Head),
+    /// The sender's ballot is slow, and not abandoned.
+    Working(Ballot),
 }
 
 impl KeyMessage {
@@ -96,41 +95,11 @@ impl KeyMessage {
         DocMessage::Key(key, Box::new(self))
     }
 
-    pub fn has_plan(&self) -> bool {
-        matches!(self, Self::Store { .. } | Self::Promise { vote: Some(_), .. })
-    }
-}
-
-/// Those who vote on a document's keys, by this peer's copy.
-#[derive(Default)]
-pub(super) struct Electorate {
-    pub digest: u64,
-    /// The tenures that the list does not call lost.
-    pub seats: usize,
-    pub quorum: usize,
-    /// The servers that may answer.
-    pub voters: Peers,
-}
-
-impl Node {
-    pub(super) fn electorate(&self, doc: DocId) -> Electorate {
-        self.docs.get(&doc).map(|replica| replica.electorate(&self.roster)).unwrap_or_default()
-    }
-}
-
-impl Replica {
-    pub(super) fn electorate(&self, roster: &Roster) -> Electorate {
-        let (tenures, mut hasher) = (Vec::from_iter(self.tenures(roster)), blake3::Hasher::new());
-        for Tenure { peer, disk, number, stage, .. } in &tenures {
-            postcard::to_io(&(peer, disk, number, *stage == Stage::Lost), &mut hasher)
-                .expect("a hash takes any length");
+    pub fn plan(&self) -> Option<&Plan> {
+        match self {
+            Self::Store { vote, .. } | Self::Promise { vote: Some(vote), .. } => Some(&vote.plan),
+            _ => None,
         }
-        let digest = u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let seats = tenures.iter().filter(|it| it.stage != Stage::Lost).count();
-        let mut voters: Peers = tenures.iter().filter(|it| !it.is_lost(roster)).map(|it| it.peer).collect();
-        voters.dedup();
-        // Lost tenures are struck only once no plan is open, so after two losses all that are left must do.
-        Electorate { digest, seats, quorum: tenures.len().saturating_sub(1).max(2).min(seats), voters }
     }
 }
 

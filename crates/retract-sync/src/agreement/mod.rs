@@ -1,22 +1,22 @@
 //! One key, one change. Where a keyed request does not fix its change, the document's holders agree on a *plan*, which is
 //! that change's bytes, before anyone writes it. So a retry on any peer ends in the same change.
 //!
-//! This is single-decree Paxos for each key, among the listed [holders](crate::holders). A quorum is all tenures but one,
+//! This is single-decree Paxos for each key, among the listed [holders](crate::holders). A quorum is all but one machine,
 //! so two quorums share a holder whichever have joined, and none leaves or is struck while a plan is open. Two things keep
 //! the usual case to one round trip: a key's first ballot asks for no promises, and each holder tells every other of its
 //! vote, so all write the change by themselves.
 //!
 //! | Part | Job |
 //! | --- | --- |
-//! | `ballots` | The messages, who votes, and which plan a new ballot has to carry |
-//! | `accord` | When two votes are enough among more than three holders |
+//! | `ballots` | The messages, and which plan a new ballot has to carry |
+//! | `electorate` | Who votes, and which of them are a quorum |
 //! | `proposing` | A request's side, and a holder's that finishes an abandoned plan |
 //! | `voting` | A holder's side, and writing the plan that is chosen |
 //!
 //! journal/one-key-one-change.md has the argument.
 
-mod accord;
 mod ballots;
+mod electorate;
 mod proposing;
 mod voting;
 
@@ -26,14 +26,14 @@ use retract_store::Request;
 use retract_text::{Key, KeyName};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::accord::Accord;
 use self::ballots::{Ballot, Vote};
 pub(crate) use self::ballots::{KeyMessage, List};
 use self::proposing::Attempt;
+use crate::bulk::Subject;
 use crate::{Action, DocId, Node, PeerId};
 
 const FORMAT: u8 = 1;
-/// A holder finishes a plan that its proposer has not finished by then.
+/// A plan is finished by those who have it, once its proposer has been silent for so long.
 const ABANDONED_MS: u64 = 1_000;
 /// A promise only has to outlast the messages of earlier ballots, and no link keeps one so long.
 const FORGOTTEN_MS: u64 = 3_600_000;
@@ -62,7 +62,7 @@ struct Case {
     record: Record,
     /// The ticket of the record's last store, if it has had one.
     logged: Option<u64>,
-    /// When the case began, or its record last changed.
+    /// When the case began, or its record last became durable.
     since_ms: u64,
     /// The holders that have a vote on disk, by its ballot.
     tally: BTreeSet<(Ballot, PeerId)>,
@@ -74,6 +74,8 @@ struct Case {
     /// The highest round in which this peer has tried or been outbid, and when it may try next.
     round: Option<u64>,
     next_ms: u64,
+    /// How many of its ballots were outbid.
+    setbacks: u32,
 }
 
 #[derive(Default)]
@@ -98,6 +100,10 @@ impl Agreements {
         cases_in(&self.cases, doc).any(|(_, case)| case.record.vote.is_some())
     }
 
+    pub fn has_plan_in(&self, doc: DocId) -> bool {
+        cases_in(&self.cases, doc).any(|(_, case)| case.record.plan().is_some())
+    }
+
     #[inline]
     pub fn wake(&mut self, doc: DocId) {
         if !self.cases.is_empty() {
@@ -106,7 +112,7 @@ impl Agreements {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.cases.values().any(|case| case.attempt.is_some())
+        self.cases.values().any(|case| case.attempt.as_ref().is_some_and(|it| it.is_wanted))
     }
 }
 
@@ -120,19 +126,19 @@ impl Node {
         self.agenda.agreements.cases.get(&(doc, key.name())).is_some_and(|case| case.record.plan().is_some())
     }
 
-    /// The document of each plan that this peer has voted for, and has yet to see written.
+    /// The document of each plan that this peer has voted for or sent out, and has yet to see written.
     pub fn open_plans(&self) -> impl Iterator<Item = DocId> {
-        let voted = self.agenda.agreements.cases.iter().filter(|(_, case)| case.record.vote.is_some());
-        voted.map(|((doc, _), _)| *doc).filter(|doc| self.is_seated(*doc))
+        let open = self.agenda.agreements.cases.iter().filter(|(_, case)| case.record.plan().is_some());
+        open.map(|((doc, _), _)| *doc).filter(|doc| self.docs.contains_key(doc))
     }
 
     /// How many documents have such a plan that waits for a holder which is out of reach. This peer cannot leave those.
     pub(crate) fn stuck_plans(&self) -> u64 {
         let is_stuck = |doc: &DocId| {
             let electorate = self.electorate(*doc);
-            electorate.voters.iter().filter(|peer| self.is_healthy(**peer)).count() < electorate.quorum
+            !electorate.is_quorum(|peer| self.is_healthy(*peer))
                 || cases_in(&self.agenda.agreements.cases, *doc)
-                    .any(|(_, case)| case.attempt.as_ref().is_some_and(|it| it.is_tied(electorate.quorum)))
+                    .any(|(_, case)| case.attempt.as_ref().is_some_and(|it| it.is_tied(&electorate)))
         };
         BTreeSet::from_iter(self.open_plans()).into_iter().filter(is_stuck).count() as u64
     }
@@ -167,11 +173,18 @@ impl Node {
         self.with(id.0, |replica, cx| replica.wake_waiters(cx));
     }
 
+    /// Every question is repeated, so a large plan waits for the last one to arrive. Small ones get past.
     fn say(&mut self, to: PeerId, id: CaseId, message: KeyMessage) {
-        match to == self.me {
-            true => self.on_key_message(to, id.0, id.1, message),
-            false => self.links.tell(to, id.0, message.about(id.1)),
+        let is_large = message.plan().is_some_and(|plan| plan.row.len() > self.tuning.slice_bytes / 8);
+        if to == self.me {
+            self.on_key_message(to, id.0, id.1, message);
+        } else if !(is_large && self.links.is_underway(to, Subject::Plans(id.0))) {
+            self.links.tell(to, id.0, message.about(id.1));
         }
+    }
+
+    fn patience_with_proposers_ms(&self) -> u64 {
+        ABANDONED_MS + 3 * self.slowest_round_trip_ms()
     }
 
     fn say_when_stored(&mut self, to: PeerId, id: CaseId, message: KeyMessage) {
@@ -211,16 +224,18 @@ impl Node {
     pub(crate) fn review_cases(&mut self) {
         let now_ms = self.now.steady_ms;
         for id in Vec::from_iter(self.agenda.agreements.cases.keys().copied()) {
-            let (is_seated, is_written) = (self.is_seated(id.0), self.carrier(id).is_some());
-            let patience_ms = ABANDONED_MS + 3 * self.slowest_round_trip_ms();
+            let (has_copy, is_written) = (self.docs.contains_key(&id.0), self.carrier(id).is_some());
+            let (patience_ms, durable) = (self.patience_with_proposers_ms(), self.disk.durable);
             let case = self.case(id);
-            let (must_finish, age_ms) = (is_seated && case.record.vote.is_some(), now_ms - case.since_ms);
-            if is_written || (!must_finish && age_ms >= FORGOTTEN_MS) {
+            if case.logged > Some(durable) {
+                case.since_ms = now_ms;
+            }
+            case.attempt.take_if(|attempt| now_ms >= attempt.until_ms);
+            let (has_plan, age_ms) = (case.record.plan().is_some(), now_ms - case.since_ms);
+            if is_written || (!has_plan && age_ms >= FORGOTTEN_MS) {
                 self.close_case(id);
-            } else if must_finish && (case.attempt.is_some() || age_ms >= patience_ms) {
+            } else if has_plan && has_copy && (case.attempt.is_some() || age_ms >= patience_ms) {
                 self.finish_plan(id);
-            } else {
-                case.attempt.take_if(|attempt| now_ms - attempt.driven_ms >= patience_ms);
             }
         }
     }

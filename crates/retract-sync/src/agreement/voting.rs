@@ -15,7 +15,8 @@ impl Node {
         match message {
             _ if self.loaded(doc).is_none() => {}
             KeyMessage::Ask { .. } | KeyMessage::Store { .. } if self.say_if_written(from, id) => {}
-            KeyMessage::Ask { .. } | KeyMessage::Store { .. } if !is_server && !self.link_may_write(from, doc) => {}
+            _ if !is_server && !self.link_may_write(from, doc) => {}
+            KeyMessage::Working(ballot) => self.on_working(id, ballot),
             KeyMessage::Ask { ballot, list } => self.on_ask(from, id, ballot, &list),
             KeyMessage::Store { vote, list, evidence } => {
                 evidence.into_iter().for_each(|evidence| _ = self.weigh(from, doc, evidence));

@@ -206,9 +206,6 @@ impl Replica {
         self.mark_lapses(cx);
         self.share_loss(cx);
         self.review_spare(cx);
-        if self.loaded()?.used_ms.is_some() {
-            self.seek_accord(cx);
-        }
         // A copy that is being mended would forget its replicas' answers.
         let (now_ms, is_settled) = (cx.now.steady_ms, self.is_sound());
         let (is_watched, is_guest) = (self.is_watched(), self.role == CopyRole::Guest);

@@ -74,7 +74,6 @@ pub(crate) struct Loaded {
     orphans: orphans::Orphans,
     pub activity: runs::Activity,
     pub vigil: lapses::Vigil,
-    pub accord: crate::agreement::Accord,
     /// The copy on which an edit was last planned, and until when it is kept.
     pub spare: Option<Box<(Document, u64)>>,
     /// The latest answer of each peer that was asked for the document.
