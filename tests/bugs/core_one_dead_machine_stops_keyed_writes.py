@@ -36,7 +36,7 @@ def trial(first, peers_of_last):
     for doc in docs:
         edit = ok(alive[0], ADA, doc + "/edits", {"edits": [{"find": "30", "replace": "90"}]})
         need(edit["saved"], "an edit without a key is not saved")
-        writes = {"/edits": {"edits": [{"find": "Pay", "replace": "Remit"}]}, "/reverts": {"run": edit["run"]}}
+        writes = {"/reverts": {"run": edit["run"]}, "/edits": {"edits": [{"find": "Pay", "replace": "Remit"}]}}
         for route, body in writes.items():
             any(call(p, ADA, f"{doc}{route}?resent=true", {**body, "key": route})[0] == 200 for p in alive)
         stuck += not until(lambda doc=doc: ok(alive[0], ADA, doc)["text"] == "Remit within 30 days.", 2)

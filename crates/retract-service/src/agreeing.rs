@@ -68,11 +68,13 @@ impl Handle {
         }
     }
 
-    /// The same for a write whose copies count as one. Only release e710879b can have left a plan for it.
+    /// The same for a write whose copies count as one. Every peer gives the latest that did anything, since a caller
+    /// stops at the try that is saved. Only release e710879b can have left a plan for it.
     pub async fn earlier_copy(&self, key: Option<Key>, wait: u64) -> Result<Option<ChangeId>> {
         let mut alone = self.clone();
         alone.sender = Sender::Client(Try::Alone);
-        alone.earlier_try(key, wait).await
+        let Some(any) = alone.earlier_try(key, wait).await? else { return Ok(None) };
+        self.read(|it| Ok(it.copies_of(any.run).into_iter().max_by_key(|copy| it.is_step(copy.run)))).await
     }
 
     /// Writes some attributes, or plans that if there is a key.

@@ -96,7 +96,9 @@ fn undoing_one_copy_of_a_step_cancels_the_other_whenever_that_arrives() {
             if is_late {
                 heal(sim, 0).await;
             }
-            for expected in [undone, TERMS, undone, TERMS] {
+            // A redo brings back the copies that its undo had seen.
+            let redone = if kind == 0 && is_late { "Remit in 30 days." } else { TERMS };
+            for expected in [undone, redone, undone, redone] {
                 pass(sim, 1).await;
                 assert_eq!(texts(ada, doc).await, [expected; 3], "{kind} {is_late}");
                 step = undo(ada, 1, doc, &step).await;
@@ -127,13 +129,13 @@ fn a_copy_that_is_cancelled_lifts_no_colleagues_revert() {
 fn keyed_edits_are_saved_with_a_machine_dead_that_has_several_tenures() {
     for (is_refill, mut rng) in seeds(0..4).map(|seed| (seed % 2 == 0, Rng::with_seed(seed))) {
         play_on(4, with_grace(300_000), async move |sim, ada| {
-            let docs = join_all((0..12).map(|_| create(ada, json!({"title": "Terms", "text": TERMS})))).await;
+            let docs = join_all((0..40).map(|_| create(ada, json!({"title": "Terms", "text": TERMS})))).await;
             pass(sim, 3).await;
             sim.world().network.latency = MS..rng.u64(2..40) * MS;
             if is_refill {
                 replace_disk(sim, 3);
             }
-            for _ in (0..2).filter(|_| !is_refill) {
+            for _ in (0..3).filter(|_| !is_refill) {
                 let peer = sim.world().add_peer(&with_grace(300_000), 3, &[0], |_| {});
                 sim.world().start(peer);
             }

@@ -185,9 +185,9 @@ fn a_stranded_try_of_any_write_adds_nothing_to_its_retry_and_what_followed_that(
             cut_off(sim, &[0], -1);
             pass(sim, 6).await;
             assert_eq!(texts(ada, doc).await, [text; 3]);
-            for (peer, receipt) in [(0, first.result.as_ref().unwrap_or(&retry)), (1, &retry)] {
+            for peer in 0..3 {
                 let again = ask(ada, peer, &request, "").await.result.unwrap();
-                assert_eq!([&again["change"], &again["revert"]], [&receipt["change"], &receipt["revert"]]);
+                assert_eq!([&again["change"], &again["revert"]], [&retry["change"], &retry["revert"]]);
             }
             let RevertList { reverts, .. } = ada.require(0, &Request::get_in(doc, "/reverts")).await.unwrap();
             assert_eq!((reverts.len(), open_plans(sim)), (if kind >= 5 { 3 } else { 0 }, 0));
