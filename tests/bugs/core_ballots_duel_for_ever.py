@@ -32,7 +32,9 @@ def trial(**key):
     code, reply = call(here, ada, doc + "/edits", {"base": edit["version"], "edits": paste, "wait_ms": 30_000, **key})
     print(f"paste {key}: {code} after {time.time() - began:.1f} s", reply.get("error", ""))
     arrived = until(lambda: len(text(there, doc)) > SIZE // 2, PATIENCE, 1)
-    print(f"  written after {time.time() - began:.0f} s: {arrived}. The line has carried it {line.carried / SIZE:.0f} times.")
+    print(
+        f"  written after {time.time() - began:.0f} s: {arrived}. The line has carried it {line.carried / SIZE:.0f} times."
+    )
     began = time.time()
     code, reply = call(here, rex, doc + "/reverts", {"run": edit["run"], "key": "revert"})
     print(f"  a keyed revert of one word: {code} after {time.time() - began:.1f} s", reply.get("error", ""))

@@ -40,7 +40,9 @@ def trial(first, peers_of_last):
         for route, body in writes.items():
             any(call(p, ADA, f"{doc}{route}?resent=true", {**body, "key": route})[0] == 200 for p in alive)
         stuck += not until(lambda doc=doc: ok(alive[0], ADA, doc)["text"] == "Remit within 30 days.", 2)
-    print(f"the dead machine ran {peers_of_last}: no peer takes an edit or a revert in {stuck} of {len(docs)} documents")
+    print(
+        f"the dead machine ran {peers_of_last}: no peer takes an edit or a revert in {stuck} of {len(docs)} documents"
+    )
     kill(*alive, mine)
     return stuck
 

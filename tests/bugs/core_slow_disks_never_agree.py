@@ -41,7 +41,10 @@ def trial(slow, ms, **key):
     if not edit["saved"]:
         give_up("the edit is not saved")
     began, codes = time.time(), []
-    for route, body in {"/reverts": {"run": edit["run"]}, "/edits": {"edits": [{"find": "Pay", "replace": "Remit"}]}}.items():
+    for route, body in {
+        "/reverts": {"run": edit["run"]},
+        "/edits": {"edits": [{"find": "Pay", "replace": "Remit"}]},
+    }.items():
         body, code = {**body, "wait_ms": 20_000, **{name: it + route for name, it in key.items()}}, None
         while time.time() < began + PATIENCE and code != 200:
             code, reply = call(A, ada, doc + route + "?resent=true" * bool(code), body)

@@ -41,7 +41,9 @@ def story(comes_back, n):
 
     refused = [doc for doc, is_it in zip(docs, ThreadPoolExecutor(10).map(is_refused, docs), strict=True) if is_it]
     unheld = [doc for doc in refused if all(it["machine"] != "m4" for it in doc["replicas"])]
-    print("control:" if comes_back else "m4 stays off:", f"{len(refused)} of {len(docs)} documents refuse a keyed edit.")
+    print(
+        "control:" if comes_back else "m4 stays off:", f"{len(refused)} of {len(docs)} documents refuse a keyed edit."
+    )
     print(f"  m4 never held {len(unheld)} of those.")
     kill(*healthy)
     return refused
