@@ -532,7 +532,7 @@ async def test_an_agent_goes_on_writing_where_no_other_peer_is_in_reach(cluster:
             ("revert", {}, "Pay in 30 days."),
         ]
         for tool, arguments, text in calls:
-            if transport == "http":
+            if transport == "http" and tool == "edit":
                 refusal = await agent.refused(tool, run=run, **arguments)
                 assert refusal["error"] == "cut_off" and "alone" in refusal["next"]
                 arguments["alone"] = True

@@ -12,8 +12,8 @@ from _keys import ThinLine
 from _known import cluster, give_up, settle, status, text, until
 from _peers import call, new, ok, token, verdict
 
-SIZE, RATE = int(os.environ.get("SIZE", 200_000)), int(os.environ.get("RATE", 125_000))
-PATIENCE = int(os.environ.get("PATIENCE", 60))
+SIZE, RATE = 200_000, 125_000
+PATIENCE = 60
 line = ThinLine()
 P = cluster(5)
 ada, bot, rex = token("ada"), token("bot", "agent"), token("rex")

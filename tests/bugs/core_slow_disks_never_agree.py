@@ -11,7 +11,7 @@ from _known import cluster, give_up, settle, status, text
 from _operate import preload
 from _peers import call, new, ok, token, verdict
 
-SLOW_MS, PATIENCE = int(os.environ.get("SLOW_MS", 600)), 30
+SLOW_MS, PATIENCE = 600, 30
 os.environ.update(
     preload("""#include <stdio.h>
 #include <stdlib.h>

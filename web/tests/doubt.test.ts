@@ -16,7 +16,7 @@ describe("a server that can be cut off", () => {
     await rae.button("Take back 1 change").waitFor();
     await sever();
     await Promise.all([cluster.kill(0), cluster.kill(1)]);
-    const answered = rae.page.waitForResponse((reply) => reply.url().includes("alone=true"));
+    const answered = rae.page.waitForResponse((reply) => reply.request().postData()?.includes('"key"') ?? false);
     await rae.button("Take back 1 change").click();
     expect((await answered).status()).toBe(202);
     await world.agreeOn("Pay within 30 days.\n", doc, [], [2]);
