@@ -188,7 +188,9 @@ fn a_sparse_client_gets_a_version_at_the_end_of_each_row_of_changes() {
     requests.push(json!({"cursor": {"anchor": 7, "head": 7}}));
     typist.send(&requests);
     let changes: Vec<Value> = (0..7).map(|_| watcher.expect("change")).collect();
-    assert!(changes.iter().all(|change| change["digest"].is_u64()) && changes[0]["version"].is_null());
+    assert!(changes.iter().all(|change| change["digest"].is_u64()));
+    // A row can end after any change, also the first.
+    assert!(changes.iter().any(|change| change["version"].is_null()) && changes[6]["version"].is_string());
     assert_eq!((watcher.text().as_str(), watcher.version), ("one two", ben.version(&doc)));
 }
 
