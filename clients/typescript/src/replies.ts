@@ -677,6 +677,10 @@ export interface EditReply {
    */
   restyled?: boolean;
   /**
+   * For a restore: the revert that it is, which has a report and an undo like any other.
+   */
+  revert?: string | null;
+  /**
    * The reverts that hold some or all of this run now, so that its writer learns of them.
    */
   reverted_by?: Signed[];

@@ -83,7 +83,8 @@ pub struct Rewrite {
     pub read: Option<Extent>,
 }
 
-/// Makes the text exactly that of a past version. What others wrote after `base` stays.
+/// Takes back all that came between a past version and `base`. What others wrote after `base` stays. It goes alone in
+/// its request.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Restore {
@@ -187,6 +188,9 @@ pub struct EditReply {
     /// The citations that a renumbering has left as they were. Offsets are into the text at `version`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub warnings: Vec<FileWarning>,
+    /// For a restore: the revert that it is, which has a report and an undo like any other.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revert: Option<String>,
 }
 
 /// Ctrl-Z or redo: takes back, or brings back, the caller's own changes `first` to `last`, which are in one run.

@@ -38,6 +38,7 @@ fn a_new_clause_is_written_like_its_sibling() {
     for (side, name, new, marked) in [
         (After, "1", "New.", "1. Fees.\n1.1 Pay.\n{|2. New.\n}{2|3}. Law.\n{2|3}.1 Ours.\n{2|3}.1.1 All of it.\n"),
         (Before, "1", "New.", "{|1. New.\r\n\r\n}{1|2}. Fees.\r\n\r\n{2|3}. Law.\r\n"),
+        (After, "1", "The \"Cap\" is Al's.", "1. The “Fees” are Al’s.{|\n\n2. The “Cap” is Al’s.}"),
         (After, "2", "New.", "1) Fees.\n2) Law.{|\n3) New.}"),
         (After, "1", "Tax\n\nAdd it.", "## 1. Fees\n\nPay.\n\n{|## 2. Tax\n\nAdd it.\n\n}## {2|3}. Law\n\nOurs.\n"),
         (After, "Fees", "Tax\n\nAdd it.", "## Fees\n\nPay.\n\n{|## Tax\n\nAdd it.\n\n}## Law\n"),
@@ -82,6 +83,24 @@ fn citations_follow_unless_they_may_mean_another_text() {
         ("See 15 U.S.C. § 2 and also Article 3 GDPR.", &["§ 2", "Article 3"]),
         ("This clause “{2|3}.1”.", &[]),
         ("Section 1 or 2.", &["Section 1 or 2"]),
+        ("It is as in Regulation 2016/679, Article 2(1) or any later law.", &["Article 2(1)"]),
+        ("It is as in Regulation (EU) 2016/679, Article 2 and Article 3.", &["Article 2", "Article 3"]),
+        ("It is as in the GDPR (Article 3).", &["Article 3"]),
+        ("Under the Data Protection Act 2018, section 3. Under Bribery Act 2010 s. 2.", &["section 3", "s. 2"]),
+        ("See the Master Agreement, Section 2. See Section 3 in the Order Form.", &["Section 2", "Section 3"]),
+        ("See the lease, section 2. See section 3 Companies Act 2006.", &["section 2", "section 3"]),
+        ("See Section 2 and Section 3 of the Act.", &["Section 2", "Section 3"]),
+        ("See Section {2|3} above and Section 3 of the Act.", &["Section 3"]),
+        ("However, Section {2|3} applies. In this Master Agreement, Section {3|4} applies.", &[]),
+        ("Section 2.2(c) and Section {3|4}(i) apply unless (i) it is late.", &["Section 2.2(c)"]),
+        ("Sections {2|3} above and {3|4} below, and Sections {2|3} & {3|4}.", &[]),
+        ("Sections 1 (Fees); {2|3} (Term); and {3|4} (Law).", &[]),
+        ("Section [{3|4}](#law), [Section {2|3}](#term), Sec. {2|3}, Secs. {2|3} and {3|4}, cl {2|3}.1.", &[]),
+        ("Section {2|3}, paragraph 2.", &["paragraph 2"]),
+        ("Sections {2|3} and {3|4}, 2 days after notice, at 2.1% or $2.2 million.", &[]),
+        ("Sections {2|3} and {3|4}, 2 copies.", &["Sections 2 and 3, 2"]),
+        ("Sections 1 as well as 3 apply, subject to 2.1 and to 2 above.", &["Sections 1 as well as 3", "2.1", "2"]),
+        ("Sections {2|3} to {3|4}, Sections {2|3}.1-{2|3}.2 and Sections 1 through 3.", &["Sections 1 through 3"]),
         ("See clause {2|3}.\n\nSchedule 1\n\n1. See clause 2 and clause {3|4}.\n2. Goods.\n", &["clause 2"]),
     ] {
         let [old, wanted] = sides(&format!("{TERMS}{marked}"));
@@ -170,6 +189,56 @@ fn seeded_additions_and_moves_give_what_a_word_processor_would() {
             assert_eq!(outcome, Ok((written(&clauses, gap), vec![])), "seed {seed}:\n{old}");
         }
     }
+}
+
+/// The topics that a citation such as `2 to 4 & 6` covers in a text.
+fn covered(text: &str) -> Vec<String> {
+    let citation = text.split_once("Under ").unwrap().1.split_once(" it ends").unwrap().0;
+    let (mut numbers, mut is_range) = (Vec::<u32>::new(), false);
+    for word in citation.split(|c: char| !c.is_alphanumeric() && c != '–') {
+        is_range |= ["to", "through", "–"].contains(&word);
+        let Ok(number) = word.parse() else { continue };
+        let first = if std::mem::take(&mut is_range) { numbers[numbers.len() - 1] + 1 } else { number };
+        numbers.extend(first..=number);
+    }
+    let topic = |number: u32| text.lines().nth(number as usize - 1).unwrap().split(' ').nth(1).unwrap().to_owned();
+    numbers.into_iter().map(topic).collect()
+}
+
+#[test]
+fn a_seeded_citation_means_the_same_clauses_or_is_left_and_listed() {
+    let mut followed = 0;
+    for seed in 0..3_000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut pick = |all: &[&'static str]| *rng.choice(all).unwrap();
+        let (word, link) =
+            (pick(&["Sections", "clauses", "Secs.", "§§"]), pick(&[" to ", " through ", " – ", " & ", "; ", " or "]));
+        let (title, [lead, trail]) = (
+            pick(&["", " (Topic)"]),
+            pick(&["|", "|", "|", "the Sale Act 1979, |", "| of the Lease"]).split_once('|').unwrap().into(),
+        );
+        let first = rng.u32(1..6);
+        let citation =
+            format!("Under {lead}{word} {first}{title}{link}{}{title}{trail} it ends", rng.u32(first + 1..8));
+        let text = String::from_iter(
+            (1..=8).map(|n| format!("{n}. Topic{n}. {}.\n", if n == 8 { &citation } else { "It holds" })),
+        );
+        let ([one, other], side) =
+            ([(); 2].map(|()| rng.u32(1..=8).to_string()), [Side::Before, Side::After][rng.usize(..2)]);
+        let outcome = if one == other || rng.bool() {
+            add(&text, side, &one, "New. It holds.")
+        } else {
+            relocate(&text, &one, side, &other)
+        };
+        let (new, left) = outcome.unwrap();
+        if lead == trail && left.is_empty() {
+            assert_eq!(covered(&new), covered(&text), "seed {seed}:\n{new}");
+            followed += usize::from(!new.contains(&citation));
+        } else {
+            assert!(new.contains(&citation), "seed {seed}:\n{new}");
+        }
+    }
+    assert!(followed > 700, "only {followed} citations followed");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::lane::Permit;
 use super::wording::{self, Wording};
-use super::{taken_back, versions, views, write};
+use super::{restoring, taken_back, views, write};
 
 /// What a write did, before it is known to be saved.
 pub struct Outcome {
@@ -33,7 +33,7 @@ impl Outcome {
     }
 }
 
-pub async fn edit(handle: Handle, Body(mut request): Body<EditRequest>) -> Result<Reply<EditReply>> {
+pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Reply<EditReply>> {
     handle.caller.require_writer()?;
     let moves =
         request.edits.iter().filter(|edit| matches!(edit, Edit::Move(_) | Edit::Relocate(_) | Edit::AddClause(_)));
@@ -41,7 +41,6 @@ pub async fn edit(handle: Handle, Body(mut request): Body<EditRequest>) -> Resul
     wording::check_quotes(&request.edits)?;
     let run = request.run.as_deref().map(parse_run).transpose()?;
     let base = request.base.as_deref().map(|base| parse_version("base", base)).transpose()?;
-    versions::spell_out(&handle, &mut request.edits, base.as_ref(), wait_ms(request.wait_ms)).await?;
     let (renumber, call) = (request.renumber, if request.renumber { "edit and renumber" } else { "edit" });
     let content = (call, &request.edits, &base, run, request.unit);
     // Quotes mean the same at any base, so a retry may bring a newer one.
@@ -62,6 +61,11 @@ pub async fn edit(handle: Handle, Body(mut request): Body<EditRequest>) -> Resul
     }
     let asked = base.clone().filter(|_| only_quotes);
     let is_fixed = run.is_some() && base.is_some();
+    // The first copy changes the very passage that a retry names, so only a key can tell it from a stale one.
+    let content_key = || is_fixed.then(|| Key::new("", &blake3::hash(&to_json(&content)).to_hex(), b""));
+    if let Some((named, base)) = restoring::version_named(&request.edits)?.zip(base.clone()) {
+        return Box::pin(restoring::restore(&handle, (named, base, run), key.or_else(content_key), wait)).await;
+    }
     let turn = take_turn(&handle, key.is_some() && !is_fixed, (run, base.as_ref()), wait).await?;
     if let Some(first) = handle.earlier_try(key, wait).await? {
         drop(turn);
@@ -82,9 +86,7 @@ pub async fn edit(handle: Handle, Body(mut request): Body<EditRequest>) -> Resul
             write(&handle, (&edit, &[]), is_fixed, wait).await?
         }
         None => {
-            // The first copy changes the very passage that a retry quotes, so only a key can tell it from a stale one.
-            let content_key = || Key::new("", &blake3::hash(&to_json(&content)).to_hex(), b"");
-            let key = key.or_else(|| (run.is_some() && base.is_some()).then(content_key));
+            let key = key.or_else(content_key);
             Wording { handle: &handle, edits: Arc::new(request.edits), run, renumber, unit, key, wait }
                 .write(base)
                 .await?
@@ -208,7 +210,7 @@ fn observe(
 }
 
 /// `asked` is the base of a request that may have been placed in a later text instead.
-async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, wait: u64) -> Result<Reply<EditReply>> {
+pub async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, wait: u64) -> Result<Reply<EditReply>> {
     let Outcome { change, repeated, resized, restyled, warnings } = outcome;
     handle.note_written();
     // Before the wait, while a checkout is still near.
@@ -239,6 +241,7 @@ async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, wait:
             kept: Vec::new(),
             reverted_by,
             warnings,
+            revert: None,
         },
     )
 }
@@ -252,13 +255,18 @@ pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Re
     let (doc, writer, wait) = (handle.doc, handle.caller.writer(), wait_ms(request.wait_ms));
     let receipt = async |outcome| {
         let Reply(status, receipt) = reply(&handle, outcome, None, wait).await?;
-        let kept = handle.read(|document| Ok(document.left_by_undo(&first, &last)?)).await?;
+        let left =
+            |it: &mut Document| Ok(if it.is_restore(first.run) { vec![] } else { it.left_by_undo(&first, &last)? });
+        let kept = handle.read(left).await?;
         Ok(Reply(status, EditReply { kept, ..receipt }))
     };
     if let Some(first) = handle.earlier_try(key, wait).await? {
         return receipt(Outcome::repeat(first)).await;
     }
     handle.await_version(&last.into(), wait).await?;
+    if first == last && handle.read(|document| Ok(document.is_restore(first.run))).await? {
+        return receipt(Box::pin(restoring::toggle(&handle, first, request.redo, key, wait)).await?).await;
+    }
     if let Some(base) = &base {
         handle.bring_near(base).await?;
     }

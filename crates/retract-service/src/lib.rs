@@ -32,6 +32,7 @@ mod relay;
 mod relocate;
 mod renumbering;
 mod resolve;
+mod restoring;
 mod reverts;
 mod rights;
 mod router;

@@ -40,6 +40,8 @@ pub enum Naming {
     Inside(String),
     /// Nobody has edited this blank space, at which a move parts the text, nor begun a line at its edge.
     Gap,
+    /// The text has the same clause numbers and citations, wherever they are.
+    Numbers,
 }
 
 pub struct Reliance {
@@ -137,6 +139,9 @@ impl Resolver {
         let placed = renumbering.apply(&mut self.page, self.unit)?;
         self.resolved.is_restyled |= !placed.0.is_empty();
         self.resolved.add(self.done - 1, placed, false);
+        if is_last {
+            self.resolved.relied_on.push(Reliance { edit: self.done - 1, naming: Naming::Numbers, passage: 0..0 });
+        }
         self.resolved
             .warnings
             .extend(self.renumbering.take_if(|_| is_last).into_iter().flat_map(|it| it.warnings(self.unit)));
@@ -160,8 +165,7 @@ impl Resolver {
                 }),
                 Edit::Quote(quote) => replace_quote(page, quote, unit),
                 Edit::Rewrite(rewrite) => replace_whole(page, rewrite, unit),
-                // By now it holds the text, whose spaces and quotation marks return too.
-                Edit::Restore(old) => Ok((page.restore(&old.restore), vec![])),
+                Edit::Restore(_) => Err(super::restoring::not_alone()),
             };
             let (differences, named) =
                 placed.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
@@ -170,7 +174,6 @@ impl Resolver {
             let named_part = named.first().map(|(_, stretch)| stretch);
             self.resolved.is_restyled = match (edit, named_part) {
                 (Edit::Rewrite(rewrite), None) => !spelling::is_whole(after, &rewrite.text),
-                (Edit::Restore(_), _) => false,
                 (Edit::AddClause(_), _) => true,
                 _ if self.resolved.is_restyled => true,
                 (Edit::Rewrite(rewrite), Some(clause)) => !spelling::ends_clause(text, after, clause, &rewrite.text),
@@ -221,9 +224,8 @@ pub fn new_bytes(edit: &Edit) -> usize {
         Edit::Splice(splice) => splice.insert.len(),
         Edit::Quote(quote) => quote.replace.len(),
         Edit::Rewrite(rewrite) => rewrite.text.len(),
-        Edit::Restore(old) => old.restore.len(),
         Edit::AddClause(edit) => edit.add_clause.text.len(),
-        Edit::Move(_) | Edit::Relocate(_) => 0,
+        Edit::Move(_) | Edit::Relocate(_) | Edit::Restore(_) => 0,
     }
 }
 

@@ -92,6 +92,7 @@ impl Since {
                 Naming::Rewritten => !self.touches(passage) && self.keeps_bounds(passage),
                 Naming::Bounds => self.keeps_bounds(passage),
                 Naming::Inside(name) => self.stays_inside(passage, name),
+                Naming::Numbers => self.base.page.numbers_and_citations() == self.now.page.numbers_and_citations(),
                 Naming::Gap => {
                     !self.touches(passage) && ![passage.start, passage.end].iter().any(|at| self.new_lines.contains(at))
                 }

@@ -2,7 +2,7 @@
 //!
 //! Each naming is a write of `version/name/NAME`, `version/sent` or `version/received`, whose value is a [`Named`].
 
-use retract_api::{Code, Edit, NameVersion, NamedVersion, PlainPage, Restore, Time, VersionList, VersionNamed, limits};
+use retract_api::{Code, NameVersion, NamedVersion, PlainPage, Time, VersionList, VersionNamed};
 use retract_text::{AttributeWrite, Document, RunId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -90,36 +90,21 @@ pub async fn resolve(handle: &Handle, field: &str, text: &str) -> Result<Version
     resolve_for(handle, field, text, None).await
 }
 
-/// Puts in each `{restore}` the text of the version that it names. A retry on any peer must find the same one, so
-/// `sent` and `received` are read at `base`, and a time will not do.
-pub async fn spell_out(handle: &Handle, edits: &mut [Edit], base: Option<&Version>, wait: u64) -> Result<()> {
-    let mut bytes = 0;
-    for (index, edit) in edits.iter_mut().enumerate() {
-        let (Edit::Restore(Restore { restore }), Some(base)) = (&*edit, base) else { continue };
-        let text = async {
-            if restore.starts_with("time:") {
-                return Err(Failure::bad(
-                    "`restore` takes no time; read the document at that time, and send its `version`",
-                ));
-            } else if bytes > limits::REQUEST_BYTES {
-                return Err(Failure::new(Code::TooLarge, "this restores too many texts at once"));
-            }
-            handle.await_version(base, wait).await?;
-            let look = |document: &mut Document| {
-                let is_at_base =
-                    |run| document.version_of(run).is_some_and(|it| document.includes(base, &it) == Ok(true));
-                find(document, "restore", restore, |write| restore.starts_with("name:") || is_at_base(write.run))
-            };
-            let version = handle.read(look).await?;
-            handle.await_version(&version, wait).await?;
-            crate::word::check_restore(handle, base, &version).await?;
-            handle.text_at(&version).await
-        };
-        let text = Box::pin(text).await.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
-        bytes += text.len();
-        *edit = Edit::Restore(Restore { restore: text });
+/// The version that a `{restore}` names. A retry on any peer must find the same one, so a name is read at `base`, and a
+/// time will not do.
+pub async fn resolve_at(handle: &Handle, text: &str, base: &Version, wait: u64) -> Result<Version> {
+    if text.starts_with("time:") {
+        return Err(Failure::bad("`restore` takes no time; read the document at that time, and send its `version`"));
     }
-    Ok(())
+    let look = |document: &mut Document| {
+        let is_at_base = |run| document.version_of(run).is_some_and(|it| document.includes(base, &it) == Ok(true));
+        find(document, "restore", text, |write| is_at_base(write.run)).map_err(|failure| match failure.code() {
+            Code::NotFound => failure.with(|error| error.message.push_str(" at `base`")),
+            _ => failure,
+        })
+    };
+    let version = handle.read(look).await?;
+    handle.await_version(&version, wait).await.map(|()| version)
 }
 
 pub async fn name(handle: Handle, Body(request): Body<NameVersion>) -> Result<Reply<VersionNamed>> {

@@ -169,7 +169,7 @@ impl Wording<'_> {
     /// A whole text that was made from a version without its run's own edits would write those a second time if it has
     /// them, and would not take them out if it has not.
     async fn check_whole_text(&self, base: &Version) -> Result<()> {
-        let is_whole = |edit: &Edit| matches!(edit, Edit::Rewrite(Rewrite { clause: None, .. }) | Edit::Restore(_));
+        let is_whole = |edit: &Edit| matches!(edit, Edit::Rewrite(Rewrite { clause: None, .. }));
         let Some((run, edit)) = self.run.zip(self.edits.iter().position(is_whole)) else { return Ok(()) };
         let base_lacks = {
             let base = base.clone();

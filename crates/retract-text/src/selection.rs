@@ -17,7 +17,8 @@ impl Document {
     pub(crate) fn select(&self, selection: &Selection) -> Result<Vec<Target>, Error> {
         match selection {
             Selection::Runs(runs) => {
-                let mut named = self.find_edit_runs(runs)?;
+                let runs = Vec::from_iter(runs.iter().copied().filter(|&it| !self.is_restore(it)));
+                let mut named = self.find_edit_runs(&runs)?;
                 if named.len() > 1 {
                     named.retain(|&run| !self.is_reverted(run));
                 }
@@ -31,6 +32,7 @@ impl Document {
                 let all = self.select(&Selection::Author(work.clone()))?;
                 Ok(all.into_iter().filter_map(|target| self.unaccepted(target)).collect())
             }
+            Selection::Span { .. } if !self.restores_in(selection).is_empty() => Ok(Vec::new()),
             Selection::Span { first, last } => {
                 Ok(vec![self.known_as(self.with_restatement(self.edits_between(first, last)?))])
             }
@@ -57,7 +59,10 @@ impl Document {
     /// What a take-back writes besides the levels of [`Self::select`]: those of the steps that it cancels, and those of
     /// the runs and steps that it finds taken back. It holds these too, in case whoever took them back is taken back.
     pub(crate) fn cancelled_and_found(&mut self, selection: &Selection) -> [Vec<Level>; 2] {
-        let (Selection::Author(work) | Selection::Unaccepted(work)) = selection else { return Default::default() };
+        let work = match selection {
+            Selection::Author(work) | Selection::Unaccepted(work) => work,
+            _ => &self.restores_in(selection),
+        };
         let (mut cancelled, mut found) = (Vec::new(), Vec::new());
         for &name in std::collections::BTreeSet::from_iter(work) {
             let Ok(run) = self.history.find_run(name) else { continue };

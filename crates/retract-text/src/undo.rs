@@ -201,7 +201,9 @@ impl View<'_> {
     /// Whether a step does more than turn levels. It has no right to lift what it found taken back, and only lets go.
     pub(crate) fn is_undone_by_cancelling(&self, step: RunIx) -> bool {
         let history = self.history;
-        history.run(step).opening.role == Role::Settle || !history.levels_found(step).is_empty()
+        history.run(step).opening.role == Role::Settle
+            || !history.levels_found(step).is_empty()
+            || history.is_restore(step)
     }
 
     /// What the undo of a step writes for one of its levels. A second undo of its `request` writes what the first wrote.

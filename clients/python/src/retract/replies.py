@@ -429,6 +429,7 @@ class EditReply:
     adjusted: bool
     kept: list[str]
     restyled: bool
+    revert: str | None
     reverted_by: list[Signed]
     undone: bool
     warnings: list[FileWarning]

@@ -175,6 +175,39 @@ fn versions_are_named_compared_by_author_and_restored() {
 }
 
 #[test]
+fn a_restore_keeps_a_correction_whole_and_cuts_no_typist_short() {
+    let cluster = Cluster::start(3);
+    let (doc, ada, ben) = (cluster.document(TERMS), cluster.person(0, "ada"), cluster.person(0, "ben"));
+    let (edits, drafter) = (format!("{doc}/edits"), cluster.agent(0));
+    let request = |base: &str| json!({"base": base, "edits": [{"restore": "original"}]});
+    let types = |at: usize, keys: &str| {
+        ben.post(&edits, json!({"base": ben.version(&doc), "edits": [{"at": at, "insert": keys}]})).ok();
+        ben.version(&doc)
+    };
+    drafter.replace(&doc, None, "30", "60").ok();
+    let compared = ada.version(&doc);
+    ben.replace(&doc, None, "60", "45").ok();
+    let restored = ada.post(&edits, request(&compared)).ok();
+    assert_eq!(cluster.settled_text(&doc), TERMS.replace("30", "45"));
+    let report = ada.get(&format!("{doc}/reverts/{}", restored["revert"].as_str().unwrap())).ok();
+    assert!(!list(&report["kept"]).is_empty(), "{report}");
+
+    let (half, whole) = (types(0, "Customer shall not"), types(18, " be liable. "));
+    let typed = cluster.settled_text(&doc);
+    assert!(ada.post(&edits, request(&half)).refused(409, "conflict")["message"].as_str().unwrap().contains("ben"));
+    drafter.post(&edits, request(&whole)).refused(403, "forbidden");
+    let mixed = json!({"base": whole, "edits": [{"restore": "original"}, {"at": 0, "insert": "A"}]});
+    ada.post(&edits, mixed).refused(400, "bad_request");
+    assert_eq!(cluster.settled_text(&doc), typed);
+
+    let change = &ada.post(&edits, request(&whole)).ok()["change"];
+    for redo in [false, true, true, false] {
+        ada.post(&format!("{edits}/undo"), json!({"first": change, "last": change, "redo": redo})).ok();
+        assert_eq!(cluster.settled_text(&doc), if redo { TERMS } else { &typed });
+    }
+}
+
+#[test]
 fn a_comparison_names_a_mover_at_both_ends_of_the_move() {
     let cluster = Cluster::start(3);
     let doc = cluster

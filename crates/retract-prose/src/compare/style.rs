@@ -45,7 +45,7 @@ const LONGEST_QUOTATION: usize = 2_000;
 
 /// `new`, which is to stand between `before` and `after`, with the quotation marks of the first of `samples` that has
 /// any. Code, addresses, feet and inches keep theirs.
-pub(super) fn with_quotes(new: &str, [before, after]: [&str; 2], samples: &[&str]) -> String {
+pub(crate) fn with_quotes(new: &str, [before, after]: [&str; 2], samples: &[&str]) -> String {
     let is_mark = |c: char| matches!(plain(c), '"' | '\'');
     if !new.contains(is_mark) {
         return new.to_owned();

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::Page;
+use crate::compare::with_quotes;
 use crate::outline::{Marker, after_separator, is_caption, lines};
 use crate::span::Ruler;
 use crate::{Clause, Difference, Side, Splice, around_number, is_line_end};
@@ -55,7 +56,8 @@ impl Page {
         (side, sibling): (Side, &Clause),
         new: &str,
     ) -> Result<(Difference, Vec<Modelled>), AddError> {
-        let (text, new, span) = (&self.text, new.trim().replace("\r\n", "\n"), &sibling.span);
+        let (text, span) = (&self.text, &sibling.span);
+        let new = with_quotes(&new.trim().replace("\r\n", "\n"), ["", ""], &[&text[span.bytes.clone()], text]);
         let is_automatic = self.mark_at(span.chars.start).is_some_and(|mark| mark.number.is_some());
         let has_number = |line: &str| around_number(line).1.is_some();
         if new.is_empty() {

@@ -163,14 +163,6 @@ impl Page {
         Ok(self.restate(&all, &self.without_numbers(&all, new).map_err(RewriteError::Numbered)?, false))
     }
 
-    /// The steps to exactly another text.
-    pub fn restore(&self, old: &str) -> Vec<Difference> {
-        if !self.is_word() {
-            return crate::compare(&self.text, old, Styles::Take);
-        }
-        self.restate_in(&Ruler::new(&self.text).span(0..self.text.len()), old, true, Styles::Take)
-    }
-
     /// Lets `look` have the page as Markdown, its outline, and in that the clause that is `clause` in `clauses`.
     fn as_markdown<T>(
         &self,

@@ -75,16 +75,12 @@ impl Page {
 
     /// A writer who has not `seen_objects` as U+FFFC knows nothing of those that show nothing, so they stay.
     pub(super) fn restate(&self, span: &Span, new: &str, seen_objects: bool) -> Vec<Difference> {
-        self.restate_in(span, new, seen_objects, Styles::Keep)
-    }
-
-    pub(super) fn restate_in(&self, span: &Span, new: &str, seen_objects: bool, styles: Styles) -> Vec<Difference> {
         let old = &self.text[span.bytes.clone()];
         let shown = self.shown_in(span);
         let ([old, new], count) = (with_names(old, &shown, new), shown.len());
         let text = [&self.text[..span.bytes.start], &old, &self.text[span.bytes.end..]].concat();
         let own = Span { bytes: span.bytes.start..span.bytes.start + old.len(), chars: span.chars.clone() };
-        let mut steps = compare_in(&text, &own, &new, styles);
+        let mut steps = compare_in(&text, &own, &new, Styles::Keep);
         // The splices are those after the last move.
         let first = steps.iter().rposition(|step| matches!(step, Difference::Move { .. })).map_or(0, |last| last + 1);
         let splice = |step| {

@@ -2,104 +2,20 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Doubt;
 use super::entries::{Entries, Label};
 use super::lists::Number;
-use crate::distance::references::{LINKS, cited};
-use crate::outline::{level_word, names_division};
-use crate::words::is_letter;
+use super::reader::{Citation, LONGEST_TITLE, chains};
+use crate::distance::references::cited;
+use crate::outline::names_division;
 
-/// In characters, of the title in `Section 3 (Fees)`.
-const LONGEST_TITLE: usize = 80;
-/// Words beside which a number is that of another text.
-const FOREIGN: [&str; 9] =
-    ["act", "code", "regulation", "regulations", "directive", "rule", "rules", "thereof", "thereto"];
 /// More clauses with one number are not told apart.
 const MOST_NAMESAKES: usize = 64;
 
-/// One number of a citation.
-struct Citation {
-    /// From the word that names its level.
-    start: usize,
-    word: &'static str,
-    /// `3.1` and `b`. The first is empty in `paragraph (b)`.
-    parts: Vec<Range<usize>>,
-    is_in_doubt: bool,
-}
-
-struct Reader<'a>(&'a [char]);
-
-impl Reader<'_> {
-    /// The word or the one sign that comes next.
-    fn token(&self, at: usize) -> Range<usize> {
-        let start = at + self.0[at..].iter().take_while(|c| c.is_whitespace() || "*_\"“”".contains(**c)).count();
-        start..(start + self.0[start..].iter().take_while(|&&c| is_letter(c)).count().max(1)).min(self.0.len())
-    }
-
-    fn is_one_of(&self, token: &Range<usize>, words: &[&str]) -> bool {
-        words.iter().any(|word| word.chars().eq(self.0[token.clone()].iter().map(char::to_ascii_lowercase)))
-    }
-
-    /// The level that a word names, and whether it is a plural.
-    fn level(&self, token: &Range<usize>) -> Option<(&'static str, bool)> {
-        let (['s' | 'S', 'u' | 'U', 'b' | 'B', word @ ..] | word) = &self.0[token.clone()];
-        match word {
-            ['§'] => Some(("section", self.0[..token.start].ends_with(word))),
-            [singular @ .., 's' | 'S'] if let Some(level) = level_word(singular) => Some((level, true)),
-            [_, _, _, ..] => level_word(word).map(|level| (level, false)),
-            _ => None,
-        }
-    }
-
-    /// Past a title in brackets, if one comes next.
-    fn after_title(&self, at: usize) -> usize {
-        let open = self.token(at);
-        let close = self.0[open.start..].iter().take(LONGEST_TITLE).position(|&c| c == ')');
-        close.filter(|_| self.is_one_of(&open, &["("])).map_or(at, |close| open.start + close + 1)
-    }
-
-    /// Whether the words around a citation name another text, as in `Section 3 of the Act` and `Article 28 GDPR`.
-    fn is_foreign(&self, before: &Range<usize>, word: &Range<usize>, end: usize) -> bool {
-        let is_capitals =
-            |token: &Range<usize>| token.len() > 1 && self.0[token.clone()].iter().all(|c| c.is_uppercase());
-        let names_text = |token| self.is_one_of(token, &FOREIGN) || is_capitals(token) && !is_capitals(word);
-        let is_in_line = |gap: Range<usize>| !self.0[gap].contains(&'\n');
-        let (next, is_abbreviated) = (self.token(end), matches!(self.0[..before.end], [.., '.', 'A'..='Z', '.']));
-        is_in_line(before.end..word.start) && (names_text(before) || is_abbreviated)
-            || is_in_line(end..next.start) && names_text(&next)
-            || self.is_one_of(&next, &["of"]) && !self.is_one_of(&self.token(next.end), &["this", "these"])
-    }
-
-    /// The numbers after a level's word, as in `Sections 3 (Fees), 4(a) and (b)`.
-    fn list(&self, before: &Range<usize>, token: &Range<usize>) -> Vec<Citation> {
-        let Some((word, is_plural)) = self.level(token) else { return Vec::new() };
-        let (mut list, mut next, mut end) = (Vec::new(), self.token(token.end), token.end);
-        while let Some((clause, items, len)) = cited(&self.0[next.start..]) {
-            let mut at = next.start + clause.chars().count();
-            let mut parts = Vec::from_iter(Some(next.start..at));
-            for item in items {
-                parts.push(at + 1..at + item.chars().count() - 1);
-                at += item.chars().count();
-            }
-            // In `Section 3 and 30 days` only the first number is cited.
-            let is_in_doubt = !is_plural && !list.is_empty() && parts.len() == 1 && !clause.contains('.');
-            list.push(Citation { start: token.start, word, parts, is_in_doubt });
-            end = self.after_title(next.start + len);
-            next = self.token(end);
-            if !self.is_one_of(&next, &LINKS) {
-                break;
-            }
-            while self.is_one_of(&next, &LINKS) || self.is_one_of(&next, &["/"]) {
-                next = self.token(next.end);
-            }
-        }
-        let is_foreign = !list.is_empty() && self.is_foreign(before, token, end);
-        list.iter_mut().for_each(|citation| citation.is_in_doubt |= is_foreign);
-        list
-    }
-}
+/// New text for some stretches.
+type Changes = Vec<(Range<usize>, String)>;
 
 struct Index<'a> {
     then: &'a Entries<'a>,
@@ -110,15 +26,20 @@ struct Index<'a> {
     /// The entries before the steps, by what may cite them.
     by_number: FxHashMap<String, Vec<usize>>,
     by_parent: FxHashMap<(usize, String), usize>,
+    /// The items that stand in the running text of an entry of before the steps, as in `unless (a) it pays`.
+    in_line: FxHashSet<(usize, String)>,
+    /// Equal for two entries of one depth before the steps if just the same ones still lie between them.
+    stretch: Vec<usize>,
 }
 
 /// The parts of a citation, each with the entry that it names.
 type Path = Vec<(Range<usize>, usize)>;
 
 impl<'a> Index<'a> {
-    fn new(then: &'a Entries, now: &'a Entries, numbers: &'a [Number]) -> Self {
-        let (by_number, by_parent) = Default::default();
-        let mut index = Self { then, now, numbers, is_now: vec![None; then.0.len()], by_number, by_parent };
+    fn new(text: &[char], then: &'a Entries, now: &'a Entries, numbers: &'a [Number]) -> Self {
+        let ((by_number, by_parent), is_now) = (Default::default(), vec![None; then.0.len()]);
+        let (in_line, stretch) = (items_in_line(text, now), stretches(then, now));
+        let mut index = Self { then, now, numbers, is_now, by_number, by_parent, in_line, stretch };
         for (own, entry) in now.0.iter().enumerate() {
             entry.was.into_iter().for_each(|was| index.is_now[was] = Some(own));
         }
@@ -191,7 +112,7 @@ impl<'a> Index<'a> {
     }
 
     /// The parts that must change, or `None` if the clause is gone or cannot be cited in this form any more.
-    fn renumbered(&self, text: &[char], path: &Path) -> Option<Vec<(Range<usize>, String)>> {
+    fn renumbered(&self, text: &[char], path: &Path) -> Option<Changes> {
         let (mut ancestry, mut changes) = (self.now.ancestry(self.is_now[path.last()?.1]), Vec::new());
         for (part, was) in path.iter().rev() {
             let (entry, old, written) =
@@ -204,49 +125,104 @@ impl<'a> Index<'a> {
         let (head, above) = (path[0].1, ancestry.next().and_then(|above| self.now.0[above].was));
         (!self.is_item(head, self.then.label(head)?) || above == self.then.0[head].parent).then_some(changes)
     }
+
+    /// Whether every item of a citation is in the clause that its path leads to.
+    fn exists(&self, text: &[char], citation: &Citation, path: &Path) -> bool {
+        let Some((last, entry)) = path.last() else { return false };
+        let mut rest = citation.parts.iter().filter(|part| part.start >= last.end);
+        rest.all(|item| self.in_line.contains(&(*entry, String::from_iter(&text[item.start - 1..=item.end]))))
+    }
+
+    /// `last` is the clause of the item that was cited just before it.
+    fn judge(&self, text: &[char], citation: &Citation, last: Option<usize>) -> Verdict {
+        let (then, now) = (self.then, self.now);
+        let holder = now.0.partition_point(|entry| entry.head.start < citation.end).checked_sub(1);
+        if holder.and_then(|it| now.label(it)).is_some_and(|it| it.span.chars.end > citation.parts[0].start) {
+            return Verdict { meant: None, changes: Some(Vec::new()), is_clear: false, is_gone: false };
+        }
+        let near = now.ancestry(holder).find_map(|entry| now.0[entry].was);
+        let mut paths = self.meanings(text, citation, last.or(near));
+        let (home, part_of) = (self.attachment(near), |path: &Path| self.attachment(then.0[path[0].1].parent));
+        if home.is_none() && paths.iter().any(|path| part_of(path).is_none()) && !citation.is_in_doubt {
+            paths.retain(|path| part_of(path).is_none());
+        }
+        let is_clear = !citation.is_in_doubt
+            && matches!(&paths[..], [path] if [None, home].contains(&part_of(path)) && self.exists(text, citation, path));
+        let mut outcomes = paths.iter().map(|path| self.renumbered(text, path));
+        let changes = match is_clear {
+            true => outcomes.next().flatten(),
+            false => outcomes.all(|own| own.is_some_and(|own| own.is_empty())).then(Vec::new),
+        };
+        let is_gone = is_clear && paths[0].iter().any(|(_, was)| self.is_now[*was].is_none());
+        Verdict { meant: paths.first().and_then(|path| Some(path.last()?.1)), changes, is_clear, is_gone }
+    }
+
+    /// Whether a range covers the clauses that it did, once its two ends have followed theirs.
+    fn keeps_members(&self, ends: [&Verdict; 2]) -> bool {
+        let is_level = |[first, last]: [usize; 2]| self.then.0[first].depth == self.then.0[last].depth;
+        let stands = ends.iter().all(|end| end.changes.as_ref().is_some_and(Vec::is_empty));
+        match ends.map(|end| end.meant) {
+            [Some(first), Some(last)] if is_level([first, last]) => {
+                let follows = ends.iter().all(|end| end.is_clear && end.changes.is_some());
+                self.stretch[first] == self.stretch[last] && (follows || stands)
+            }
+            _ => stands,
+        }
+    }
+}
+
+/// What becomes of one number of a citation.
+struct Verdict {
+    /// The entry before the steps that it most likely names.
+    meant: Option<usize>,
+    /// `None` if it has to be left, and may be wrong.
+    changes: Option<Changes>,
+    is_clear: bool,
+    is_gone: bool,
+}
+
+fn items_in_line(text: &[char], now: &Entries) -> FxHashSet<(usize, String)> {
+    let items = |at: usize| {
+        let holder = now.0[now.0.partition_point(|entry| entry.head.start <= at).checked_sub(1)?].was?;
+        Some(cited(&text[at..])?.1.into_iter().map(move |item| (holder, item)))
+    };
+    let opens = |&at: &usize| text[at] == '(' && !text[at - 1].is_alphanumeric() && text[at - 1] != ')';
+    (1..text.len()).filter(opens).filter_map(items).flatten().collect()
+}
+
+fn stretches(then: &Entries, now: &Entries) -> Vec<usize> {
+    let follows_now = now.predecessors().zip(&now.0).filter_map(|(before, it)| now.0[before?].was.zip(it.was));
+    let (follows_now, mut stretch) = (FxHashSet::from_iter(follows_now), Vec::new());
+    for (own, before) in then.predecessors().enumerate() {
+        stretch
+            .push(before.filter(|&before| follows_now.contains(&(before, own))).map_or(own, |before| stretch[before]));
+    }
+    stretch
 }
 
 /// The new numbers for the citations in a text, and those that must be left.
-pub fn follow(
-    text: &str,
-    then: &Entries,
-    now: &Entries,
-    numbers: &[Number],
-) -> (Vec<(Range<usize>, String)>, Vec<Doubt>) {
-    let (text, index) = (Vec::from_iter(text.chars()), Index::new(then, now, numbers));
-    let (reader, mut before, mut changes, mut doubts) = (Reader(&text), 0..0, Vec::new(), Vec::new());
-    while before.end < text.len() {
-        let (token, mut last) = (reader.token(before.end), None);
-        for citation in reader.list(&before, &token) {
-            let Range { start, end } = citation.parts[citation.parts.len() - 1];
-            let holder = now.0.partition_point(|entry| entry.head.start < end).checked_sub(1);
-            if holder.and_then(|it| now.label(it)).is_some_and(|it| it.span.chars.end > citation.parts[0].start) {
-                break;
-            }
-            let near = now.ancestry(holder).find_map(|entry| now.0[entry].was);
-            let mut paths = index.meanings(&text, &citation, last.or(near));
-            let (home, part_of) = (index.attachment(near), |path: &Path| index.attachment(then.0[path[0].1].parent));
-            if home.is_none() && paths.iter().any(|path| part_of(path).is_none()) && !citation.is_in_doubt {
-                paths.retain(|path| part_of(path).is_none());
-            }
-            let is_clear =
-                matches!(&paths[..], [path] if !citation.is_in_doubt && [None, home].contains(&part_of(path)));
-            last = paths.first().and_then(|path| then.0[path.last()?.1].parent);
-            let mut outcomes = Vec::from_iter(paths.iter().map(|path| index.renumbered(&text, path)));
-            match &mut outcomes[..] {
-                [Some(own)] if is_clear => changes.append(own),
-                all if all.iter().all(|own| own.as_ref().is_some_and(Vec::is_empty)) => {}
-                _ => doubts.push(Doubt {
-                    at: citation.start,
-                    words: String::from_iter(
-                        &text[citation.start.max(start.saturating_sub(LONGEST_TITLE))
-                            ..end + usize::from(citation.parts.len() > 1)],
-                    ),
-                    is_gone: is_clear && paths[0].iter().any(|(_, was)| index.is_now[*was].is_none()),
-                }),
+pub fn follow(text: &str, then: &Entries, now: &Entries, numbers: &[Number]) -> (Changes, Vec<Doubt>) {
+    let text = Vec::from_iter(text.chars());
+    let (index, mut changes, mut doubts) = (Index::new(&text, then, now, numbers), Vec::new(), Vec::new());
+    for chain in chains(&text) {
+        let mut verdicts = Vec::<Verdict>::new();
+        for citation in &chain {
+            let last = verdicts.last().and_then(|verdict| then.0[verdict.meant?].parent);
+            verdicts.push(index.judge(&text, citation, last));
+            if let [.., first, last] = &mut verdicts[..]
+                && citation.ends_range
+                && !index.keeps_members([first, last])
+            {
+                (first.changes, last.changes) = (Some(Vec::new()), None);
             }
         }
-        before = token;
+        for (Citation { start, end, .. }, Verdict { changes: own, is_gone, .. }) in chain.into_iter().zip(verdicts) {
+            let words = || String::from_iter(&text[start.max(end.saturating_sub(LONGEST_TITLE))..end]);
+            match own {
+                Some(own) => changes.extend(own),
+                None => doubts.push(Doubt { at: start, words: words(), is_gone }),
+            }
+        }
     }
     (changes, doubts)
 }

@@ -48,7 +48,7 @@ pub struct Entry<'a> {
     pub head: Range<usize>,
     pub label: Option<Label<'a>>,
     pub parent: Option<usize>,
-    depth: usize,
+    pub depth: usize,
     /// Its index before the steps.
     pub was: Option<usize>,
     is_moved: bool,
@@ -83,6 +83,12 @@ impl<'a> Entries<'a> {
     /// An entry, and those that enclose it from the inside out.
     pub fn ancestry(&self, index: Option<usize>) -> impl Iterator<Item = usize> {
         std::iter::successors(index, |&index| self.0[index].parent)
+    }
+
+    /// For each entry, the last one of its depth before it.
+    pub fn predecessors(&self) -> impl Iterator<Item = Option<usize>> {
+        let mut last = rustc_hash::FxHashMap::default();
+        self.0.iter().enumerate().map(move |(index, entry)| last.insert(entry.depth, index))
     }
 
     /// Those that are left in `text`, and the numbered lines that are new there.

@@ -7,6 +7,7 @@ mod citations;
 mod entries;
 mod lists;
 mod origins;
+mod reader;
 
 use std::ops::Range;
 
@@ -42,6 +43,15 @@ pub struct Doubt {
 }
 
 impl Page {
+    /// The typed numbers of its clauses, and then its citations. A renumbering is right for any page that has the same.
+    pub fn numbers_and_citations(&self) -> Vec<String> {
+        let mut all =
+            Vec::from_iter(Entries::of(self).0.iter().filter_map(|entry| Some(entry.label.as_ref()?.cited())));
+        let text = Vec::from_iter(self.text.chars().take_while(|_| !all.is_empty()));
+        all.extend(reader::chains(&text).flatten().map(|it| String::from_iter(&text[it.parts[0].start..it.end])));
+        all
+    }
+
     /// The further steps that put this page's numbers right, if `steps` have led to it from `earlier`.
     pub fn renumber(
         &self,

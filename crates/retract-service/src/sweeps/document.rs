@@ -304,7 +304,7 @@ fn info(document: &Document, revert: RunId) -> Result<RevertInfo> {
 }
 
 /// The end of the line of undos that starts at a revert, and whether that leaves the revert undone.
-fn last_toggle(document: &Document, revert: RunId) -> Result<(ChangeId, bool)> {
+pub fn last_toggle(document: &Document, revert: RunId) -> Result<(ChangeId, bool)> {
     let mut undos: BTreeMap<RunId, Vec<RunId>> = BTreeMap::new();
     for undo in document.reverts() {
         document.undone_by_undo(undo).into_iter().for_each(|undone| undos.entry(undone).or_default().push(undo));

@@ -23,8 +23,8 @@ use retract_api::{
 use retract_sync::{DocId, Filter};
 use retract_text::{ChangeId, Version};
 
-pub use self::document::step;
 use self::document::{failed, pending};
+pub use self::document::{last_toggle, step};
 use self::plan::{Plan, pack_preview, pack_scope, parse_preview};
 pub use self::sighting::missed_by;
 use self::sighting::{Blind, Documents, Held, Purpose, Scope, Sighting, disguise, may_select};

@@ -2,12 +2,11 @@
 
 use retract_api::Code;
 use retract_sync::EditRequest;
-use retract_text::{Document, Edit, RunId, Signature, Splice, Step, Unit, Version};
+use retract_text::{Document, Edit, RunId, Signature, Splice, Step, Unit};
 use retract_word::{Layout, Map, OBJECT, can_be_typed};
 
 use super::Source;
 use crate::failure::{Failure, Result};
-use crate::handle::Handle;
 
 /// The run that an edit would go in, or the opening of that if it has yet to begin.
 pub type Destined = Result<RunId, Signature>;
@@ -50,22 +49,4 @@ fn only_moves_objects(document: &Document, edit: &EditRequest, run: Option<Desti
     let run = run.or_else(|opening| copy.open_run(&opening, None).map(|opened| opened.id.run))?;
     let written = copy.edit(&Edit { run, base, steps, unit, key: None })?;
     Ok(!written.patches.iter().any(|patch| patch.writer == Some(run) && patch.insert.contains(OBJECT)))
-}
-
-/// A restore writes the older text anew, which no object or row can be.
-pub async fn check_restore(handle: &Handle, base: &Version, older: &Version) -> Result<()> {
-    if handle.read(|document| Ok(document.attachment().is_none())).await? {
-        return Ok(());
-    }
-    let (base, older) = (handle.source_at(base).await?, handle.source_at(older).await?);
-    let work = base.work() + older.work();
-    let check = move || match base.open()?.zip(older.open()?) {
-        Some(((map, base), (_, older))) if !Layout::new(&map, &base).has_all_of(&Layout::new(&map, &older)) => {
-            let message =
-                "an object or a table's row has been deleted since that version; take back the run that deleted it";
-            Err(Failure::new(Code::ReadOnly, message))
-        }
-        _ => Ok(()),
-    };
-    handle.compute(work, check).await?
 }

@@ -26,7 +26,7 @@ use retract_api::{Code, Element, FileWarning, Unsupported, WarningKind};
 use retract_word::{Error, ObjectKind};
 
 pub use creating::Incoming;
-pub use guard::{Destined, check_restore, check_steps};
+pub use guard::{Destined, check_steps};
 pub use outside::{Outside, kind_of};
 pub use reading::{page_of, paragraphs};
 pub use source::Source;

@@ -92,7 +92,8 @@ pub struct Oracle {
     clocks: Vec<u32>,
     /// The left and the right children of each character, and of the root.
     children: BTreeMap<(Option<usize>, bool), Vec<usize>>,
-    levels: BTreeMap<Target, u32>,
+    /// Every level that was written, with the revert, settlement or undo that wrote it.
+    levels: BTreeMap<Target, Vec<(Option<RunId>, u32)>>,
     standings: RefCell<BTreeMap<usize, Standing>>,
 }
 
@@ -203,7 +204,11 @@ impl Oracle {
                 _ => {}
             }
         }
-        effects.levels.iter().for_each(|(target, level)| self.raise(target.clone(), *level));
+        // Only a step writes a level in the change that opens its run.
+        let step = self.changes.last().filter(|held| held.path.len() == 1).map(|held| held.id.run);
+        for (target, level) in &effects.levels {
+            self.levels.entry(target.clone()).or_default().push((step, *level));
+        }
         let [mut left, right] = [op.left, op.right].map(|origin| origin.map(|name| self.resolve(CHARS, name)));
         let (mut anchor, mut replaces) = (if right.is_some() { (right, false) } else { (left, true) }, op.replaces);
         let writer = self.number(OPS);
@@ -218,11 +223,6 @@ impl Oracle {
             self.children.entry(anchor).or_default().push(slot);
             (anchor, replaces, lean, left) = ((Some(slot), true), false, 0, Some(slot));
         }
-    }
-
-    fn raise(&mut self, target: Target, level: u32) {
-        let known = self.levels.entry(target).or_default();
-        *known = level.max(*known);
     }
 
     fn subtree(&self, parent: Option<usize>, order: &mut Vec<usize>) {
@@ -246,7 +246,15 @@ impl Oracle {
     }
 
     fn is_odd(&self, target: &Target) -> bool {
-        self.levels.get(target).is_some_and(|level| level % 2 == 1)
+        let counts = |(step, _): &&(Option<RunId>, u32)| step.is_none_or(|step| !self.is_odd(&Target::Run(step)));
+        self.levels
+            .get(target)
+            .into_iter()
+            .flatten()
+            .filter(counts)
+            .map(|(_, level)| level)
+            .max()
+            .is_some_and(|level| level % 2 == 1)
     }
 
     fn standing(&self, op: usize) -> Standing {
@@ -298,6 +306,7 @@ impl Oracle {
                 let by_author = matches!(target, Target::Edits { own: true, .. });
                 !by_author
                     && !repeats
+                    && !self.is_odd(&Target::Run(self.numbered[OPS][rival].run))
                     && level % 2 == 1
                     && self.is_odd(target)
                     && edits.iter().any(|&op| self.holds(target, op))

@@ -6,8 +6,8 @@ use fastrand::Rng;
 use super::oracle::Oracle;
 use super::replica::{created, signed, typed};
 use crate::{
-    Action, Change, ChangeId, Choice, Choices, Document, Edit, Error, Hunk, OwnUndo, Patch, Received, RunId, Selection,
-    Signature, Size, Splice, Step, Unit, Version, Written,
+    Action, Change, ChangeId, Choice, Choices, Document, Edit, Error, Hunk, OwnUndo, Patch, Received, Restore, RunId,
+    Selection, Signature, Size, Splice, Step, Unit, Version, Written,
 };
 
 const WORDS: [&str; 14] =
@@ -297,6 +297,44 @@ impl World {
         written.into_iter().for_each(|written| _ = self.wrote(peer, written));
     }
 
+    /// Each replica restores some versions that it has had, one after the other, and a twin does the same. False
+    /// if that meets the open case of a vetoed move.
+    fn check_restores(&mut self) -> bool {
+        for peer in 0..3 {
+            let (mut document, mut versions) =
+                (self.replicas[peer].document.clone(), self.replicas[peer].versions.clone());
+            for _ in 0..2 {
+                let version = versions[self.rng.usize(..versions.len())].clone();
+                let (before, then) = (document.text(), document.text_at(&version).unwrap());
+                let (restore, mut twin) = (Restore { version, base: document.version(), run: None }, document.clone());
+                let written = document.history.chars;
+                let change = document.restore(&restore, &self.sign(), None).unwrap().id;
+                if document.is_adjusted(&change) {
+                    return false;
+                }
+                let revert = change.run;
+                assert_eq!(document.text(), then, "a restore gives the version's text");
+                assert_eq!(document.history.chars, written, "a restore writes no character");
+                document.report(revert).unwrap();
+                for undo in [Document::bring_back, Document::take_back] {
+                    let mut undone = document.clone();
+                    let step = undo(&mut undone, revert);
+                    assert_eq!(undone.text(), before, "a restore is undone exactly");
+                    undone.bring_back(step);
+                    assert_eq!(undone.text(), then, "a restore is redone exactly");
+                }
+                twin.restore(&restore, &self.sign(), None).unwrap();
+                twin.pull(&document);
+                assert_eq!(twin.text(), then, "two restores equal one");
+                versions.push(document.version());
+            }
+            if self.rng.u8(..12) == 0 {
+                assert_eq!(document.text(), Oracle::of(&document.changes_for(&Document::new())).text());
+            }
+        }
+        true
+    }
+
     fn check_end(&mut self) {
         let mut reference = self.shuffled();
         assert_eq!(reference.text(), Oracle::of(&self.log).text(), "the engine follows the rule");
@@ -376,4 +414,32 @@ fn random_histories_follow_the_rule_2() {
 #[test]
 fn random_histories_follow_the_rule_3() {
     play_quarter(3);
+}
+
+#[test]
+fn restores_in_random_histories_are_exact() {
+    let is_judged = |&seed: &u64| {
+        std::panic::catch_unwind(|| played(seed).check_restores()).unwrap_or_else(|_| panic!("seed {seed} fails"))
+    };
+    assert!((0..100).filter(is_judged).count() >= 95);
+}
+
+/// An open bug.
+#[test]
+#[should_panic = "a restore gives the version's text"]
+fn a_restore_reverses_an_edit_that_raced_a_move_by_copy_and_delete() {
+    let mut here = created("Pay the fee in 30 days.\nEnglish law applies.\n");
+    let (mover, lawyer) = (here.start("mover"), here.start("lawyer"));
+    here.splice(mover, 45, 0, "Pay the fee in 30 days.\n");
+    let [mut early, mut there] = [here.clone(), here.clone()];
+    here.splice(mover, 0, 24, "");
+    let other = early.start("other");
+    early.splice(other, 8, 3, "tax");
+    here.pull(&early);
+    let (version, text) = (here.version(), here.text());
+    there.splice(lawyer, 60, 2, "45");
+    here.pull(&there);
+    let written = here.restore(&Restore { version, base: here.version(), run: None }, &signed("ada", 1), None).unwrap();
+    assert!(here.text() == text || here.is_adjusted(&written.id), "the reply says so");
+    assert_eq!(here.text(), text, "a restore gives the version's text");
 }

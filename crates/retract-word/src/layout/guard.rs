@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashSet;
-
 use super::{Kind, Layout, Line};
 use crate::OBJECT;
 use crate::map::{FrameIx, FrameKind};
@@ -44,16 +42,6 @@ pub struct Guard {
 }
 
 impl Layout<'_> {
-    /// Whether it has every object and every row that another version has.
-    pub fn has_all_of(&self, other: &Self) -> bool {
-        let things = |layout: &Self| {
-            let frames = layout.lines.iter().flat_map(|line| line.path.iter().copied());
-            let rows = frames.filter(|&frame| matches!(self.map.frame(frame).kind, FrameKind::Row { .. }));
-            FxHashSet::from_iter(rows.map(Ok).chain(layout.objects.iter().map(|it| Err(it.object.atoms.start))))
-        };
-        things(self).is_superset(&things(other))
-    }
-
     /// The characters among some tokens of a line that each locked control holds.
     pub(super) fn locks(&self, line: &Line, tokens: Range<usize>) -> Vec<(Range<u32>, FrameIx)> {
         let is_locked =

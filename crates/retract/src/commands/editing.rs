@@ -96,6 +96,16 @@ async fn write(context: &Context, name: &DocName, label: String, edit: api::Edit
     write_in_run(context, &doc, label, edit).await
 }
 
+/// A restore takes no `time:`, so this names that version.
+async fn without_time(doc: &Doc, mut edit: api::Edit) -> retract_client::Result<api::Edit> {
+    if let api::Edit::Restore(api::Restore { restore }) = &mut edit
+        && restore.starts_with("time:")
+    {
+        *restore = doc.read_with(&api::ReadDoc { view: None, at: Some(restore.clone()), brief: true }).await?.version;
+    }
+    Ok(edit)
+}
+
 pub(super) async fn write_in_run(context: &Context, doc: &Doc, label: String, edit: api::Edit) -> Result<ExitCode> {
     let (done, needless) = match &edit {
         api::Edit::Relocate(edit) if edit.moved.find.is_none() => {
@@ -105,13 +115,15 @@ pub(super) async fn write_in_run(context: &Context, doc: &Doc, label: String, ed
         api::Edit::Restore(_) => ("Restored", "the text is that already"),
         _ => ("Edited", "the text already says that"),
     };
-    let edits = vec![edit];
     // Only the edit waits in full to be saved. On a peer that is alone, each wait runs to its end.
     let wait_ms = Some(250);
     let opened = doc.open_run(api::OpenRun { label, wait_ms, ..Default::default() }).await?;
     // The run may have opened on another peer, which lacks what the first could not save.
-    let (run, base) = (Some(opened.run.clone()), Some(opened.version));
-    let edited = doc.edit(api::EditRequest { edits, run, base, ..Default::default() }).await;
+    let (run, base) = (Some(opened.run.clone()), Some(opened.version.clone()));
+    let edited = match without_time(&doc.after(&opened.version), edit).await {
+        Ok(edit) => doc.edit(api::EditRequest { edits: vec![edit], run, base, ..Default::default() }).await,
+        Err(error) => Err(error),
+    };
     let closed = doc.close_run(&opened.run, &api::Write { key: None, wait_ms }).await;
     let edited = edited?;
     // The edit stands whatever happens from here on, so a later failure must not hide its receipt.
@@ -127,6 +139,9 @@ pub(super) async fn write_in_run(context: &Context, doc: &Doc, label: String, ed
         if edited.adjusted {
             say!("Others had just changed this text, and it has their changes in it.");
         }
-        say!("{done} in run {}.", short(&edited.run));
+        match &edited.revert {
+            Some(revert) => say!("{done} by revert {}, which `retract undo` undoes.", short(revert)),
+            None => say!("{done} in run {}.", short(&edited.run)),
+        }
     })
 }

@@ -91,7 +91,6 @@ impl Action for Rollback {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (doc, _) = context.find(&self.doc).await?;
         let label = format!("Restore {:.200}", self.to.strip_prefix("name:").unwrap_or(&self.to));
-        let restore = doc.read_with(&api::ReadDoc { view: None, at: Some(self.to), brief: true }).await?.version;
-        editing::write_in_run(context, &doc, label, api::Edit::Restore(api::Restore { restore })).await
+        editing::write_in_run(context, &doc, label, api::Edit::Restore(api::Restore { restore: self.to })).await
     }
 }

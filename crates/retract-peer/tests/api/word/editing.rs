@@ -53,7 +53,8 @@ fn edits_that_no_file_could_hold_are_refused() {
     ada.replace("30", "45");
     ada.edit(json!({"restore": "original"}));
     ada.edit(json!({"at": ada.at("\u{fffc}"), "delete": 1}));
-    ada.try_edit(json!({"restore": "original"})).0.refused(409, "read_only");
+    ada.edit(json!({"restore": "original"}));
+    assert_eq!(ada.numbered(), NUMBERED);
 }
 
 #[test]

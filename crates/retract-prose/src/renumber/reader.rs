@@ -1,0 +1,309 @@
+//! Reads the citations in a text, and how sure each is to mean a clause of that text.
+
+use std::ops::Range;
+
+use crate::distance::references::{LINKS, cited};
+use crate::outline::{level_word, names_attachment, names_division};
+use crate::words::is_letter;
+
+/// In characters, of the title in `Section 3 (Fees)`, and of a link's address or a tag.
+pub const LONGEST_TITLE: usize = 120;
+/// In tokens, how far a name, or a number that may belong to a list, is looked for.
+const NEARBY: usize = 8;
+const ABBREVIATIONS: [(&str, &[&str]); 6] = [
+    ("section", &["s", "sec", "sect"]),
+    ("article", &["art"]),
+    ("clause", &["cl"]),
+    ("paragraph", &["par", "para"]),
+    ("schedule", &["sch", "sched"]),
+    ("exhibit", &["ex", "exh"]),
+];
+const CONJUNCTIONS: [&str; 4] = ["and", "or", "nor", "&"];
+const RANGES: [&str; 7] = ["-", "‑", "–", "—", "to", "through", "thru"];
+/// Words after a number that say that it is one of this text.
+const HERE: [&str; 5] = ["above", "below", "hereof", "herein", "hereto"];
+const THIS: [&str; 2] = ["this", "these"];
+/// Words that name another text, also in lower case.
+const TEXTS: [&str; 18] = [
+    "act",
+    "agreement",
+    "code",
+    "contract",
+    "convention",
+    "deed",
+    "directive",
+    "lease",
+    "ordinance",
+    "policy",
+    "regulation",
+    "regulations",
+    "rule",
+    "rules",
+    "statute",
+    "therein",
+    "thereof",
+    "thereto",
+];
+/// Words that make a quantity of the number before them.
+const UNITS: [&str; 17] = [
+    "%", "business", "calendar", "day", "days", "hour", "hours", "million", "month", "months", "percent", "times",
+    "week", "weeks", "working", "year", "years",
+];
+
+/// One number of a citation.
+pub struct Citation {
+    /// From the word that names its level.
+    pub start: usize,
+    pub word: &'static str,
+    /// `3.1` and `b`. The first is empty in `paragraph (b)`.
+    pub parts: Vec<Range<usize>>,
+    pub end: usize,
+    /// It may be of another text, or no citation at all.
+    pub is_in_doubt: bool,
+    /// The citation before it begins that range.
+    pub ends_range: bool,
+    says_here: bool,
+}
+
+/// The citations of a text, in chains such as `Sections 3 (Fees), 4(a) and (b), or Section 6`.
+pub fn chains(text: &[char]) -> impl Iterator<Item = Vec<Citation>> {
+    let (reader, mut at) = (Reader(text), 0);
+    let tokens = std::iter::from_fn(move || {
+        let token = Some(reader.token(at)).filter(|token| !token.is_empty())?;
+        let chain = reader.chain(&token).or_else(|| reader.bare(&token).map(|it| vec![it])).unwrap_or_default();
+        at = chain.last().map_or(token.end, |last| last.end);
+        Some(chain)
+    });
+    tokens.filter(|chain| !chain.is_empty())
+}
+
+struct Reader<'a>(&'a [char]);
+
+impl Reader<'_> {
+    fn is_filler(c: char) -> bool {
+        c.is_whitespace() || "*_\"“”[]`".contains(c)
+    }
+
+    /// The word or the one sign that comes next, past Markdown's marks.
+    fn token(&self, mut start: usize) -> Range<usize> {
+        loop {
+            let through = |close: char| self.0[start..].iter().take(LONGEST_TITLE).position(|&c| c == close);
+            start += match self.0[start..] {
+                [']', '(', ..] => through(')').unwrap_or(0) + 1,
+                ['<', '/' | 'a'..='z', ..] if let Some(close) = through('>') => close + 1,
+                ['&', 'n', 'b', 's', 'p', ';', ..] => "&nbsp;".len(),
+                [c, ..] if Self::is_filler(c) => 1,
+                _ => break,
+            };
+        }
+        start..(start + self.0[start..].iter().take_while(|&&c| is_letter(c)).count().max(1)).min(self.0.len())
+    }
+
+    /// The next few tokens of a paragraph.
+    fn after(&self, mut at: usize) -> impl Iterator<Item = Range<usize>> {
+        let next = move || {
+            let token = self.token(at);
+            let gap = &self.0[std::mem::replace(&mut at, token.end)..token.start];
+            Some(token).filter(|token| !token.is_empty() && !gap.contains(&'\n'))
+        };
+        std::iter::from_fn(next).take(NEARBY)
+    }
+
+    /// The same backwards.
+    fn before(&self, mut at: usize) -> impl Iterator<Item = Range<usize>> {
+        let next = move || {
+            let end = self.0[..at].iter().rposition(|&c| c == '\n' || !Self::is_filler(c))? + 1;
+            at = end - self.0[..end].iter().rev().take_while(|&&c| is_letter(c)).count().max(1);
+            Some(at..end).filter(|_| self.0[at] != '\n')
+        };
+        std::iter::from_fn(next).take(2 * NEARBY)
+    }
+
+    fn is_one_of(&self, token: &Range<usize>, words: &[&str]) -> bool {
+        words.iter().any(|word| word.chars().eq(self.0[token.clone()].iter().map(char::to_ascii_lowercase)))
+    }
+
+    fn is_link(&self, token: &Range<usize>) -> bool {
+        [&LINKS[..], &CONJUNCTIONS, &RANGES, &[";", "/"]].iter().any(|links| self.is_one_of(token, links))
+    }
+
+    fn is_capitals(&self, token: &Range<usize>) -> bool {
+        token.len() > 1 && self.0[token.clone()].iter().all(|c| c.is_uppercase())
+    }
+
+    /// The level that a word names, whether it is a plural, and where its numbers begin.
+    fn level(&self, token: &Range<usize>) -> Option<(&'static str, bool, usize)> {
+        let (['s' | 'S', 'u' | 'U', 'b' | 'B', word @ ..] | word) = &self.0[token.clone()];
+        let has_stop = self.0.get(token.end) == Some(&'.');
+        let named = |len: usize| {
+            let start = token.end - word.len();
+            let is_whole = !matches!(self.0[..token.start], [.., '\'' | '’' | '.']) && (has_stop || len > 1);
+            let short =
+                ABBREVIATIONS.iter().find(|(_, short)| is_whole && self.is_one_of(&(start..start + len), short));
+            let long = || level_word(&word[..len]).filter(|_| len > 2).map(|level| (level, token.end));
+            short.map(|(level, _)| (*level, token.end + usize::from(has_stop))).or_else(long)
+        };
+        let ((level, end), is_plural) = match word {
+            ['§'] => (("section", token.end), self.0[..token.start].ends_with(word)),
+            ['¶'] => (("paragraph", token.end), self.0[..token.start].ends_with(word)),
+            [.., 's' | 'S'] if let Some(singular) = named(word.len() - 1) => (singular, true),
+            _ => (named(word.len())?, false),
+        };
+        let next = self.token(end);
+        let is_number = self.is_one_of(&next, &["no", "nos", "number", "numbers", "#"]);
+        Some((
+            level,
+            is_plural,
+            if is_number { next.end + usize::from(self.0.get(next.end) == Some(&'.')) } else { end },
+        ))
+    }
+
+    /// The number that begins at a place.
+    fn number(&self, from: usize, start: usize, word: &'static str) -> Option<Citation> {
+        let (clause, items, len) = cited(&self.0[from..])?;
+        let mut at = from + clause.chars().count();
+        let mut parts = Vec::from_iter(Some(from..at));
+        for item in items {
+            parts.push(at + 1..at + item.chars().count() - 1);
+            at += item.chars().count();
+        }
+        let end = from + len;
+        let says_here = self.is_one_of(&self.token(self.after_title(end)), &HERE);
+        Some(Citation { start, word, parts, end, is_in_doubt: true, ends_range: false, says_here })
+    }
+
+    fn is_quantity(&self, Citation { parts, end, .. }: &Citation) -> bool {
+        let unit = self.after(*end).find(|token| !self.is_one_of(token, &[")", "-"]));
+        unit.is_some_and(|unit| self.is_one_of(&unit, &UNITS))
+            || matches!(self.0[..parts[0].start], [.., '$' | '£' | '€'] | [.., '0'..='9', '.'])
+            || matches!(self.0[*end..], [',', '0'..='9', '0'..='9', '0'..='9', ..])
+    }
+
+    /// Past a title in brackets, if one comes next.
+    fn after_title(&self, at: usize) -> usize {
+        let Some(open) = self.after(at).next().filter(|open| self.is_one_of(open, &["("])) else { return at };
+        let close = self.0[open.start..].iter().take(LONGEST_TITLE).position(|&c| c == ')');
+        close.map_or(at, |close| open.start + close + 1)
+    }
+
+    /// Past a number's title and `above`.
+    fn end_of(&self, citation: &Citation) -> usize {
+        let end = self.after_title(citation.end);
+        let word = Some(self.token(end)).filter(|it| citation.says_here || self.is_one_of(it, &["inclusive"]));
+        word.map_or(end, |word| self.after_title(word.end))
+    }
+
+    /// The links after a citation, and the token after those.
+    fn links_after(&self, citation: &Citation) -> (Vec<Range<usize>>, Range<usize>) {
+        let (mut links, mut next) = (Vec::new(), self.token(self.end_of(citation)));
+        while self.is_link(&next) && links.len() < NEARBY {
+            links.push(next.clone());
+            next = self.token(next.end);
+        }
+        (links, next)
+    }
+
+    /// The numbers after a level's word, as in `Sections 3 (Fees), 4(a) and (b)`.
+    fn list(&self, token: &Range<usize>) -> Option<Vec<Citation>> {
+        let (word, mut expects_more, end) = self.level(token)?;
+        let mut list = vec![Citation { is_in_doubt: false, ..self.number(self.token(end).start, token.start, word)? }];
+        loop {
+            let (links, next) = self.links_after(list.last()?);
+            let more =
+                self.number(next.start, token.start, word).filter(|it| !links.is_empty() && !self.is_quantity(it));
+            let Some(more) = more else { return Some(list) };
+            let has = |words: &[&str]| links.iter().any(|link| self.is_one_of(link, words));
+            // In `Section 3 and 2 copies` only the first number is cited.
+            let is_in_doubt = self.is_plain(&more) && self.end_of(&more) == more.end && !expects_more;
+            expects_more &= !has(&CONJUNCTIONS) || self.is_one_of(&self.token(more.end), &RANGES);
+            list.push(Citation { is_in_doubt, ends_range: has(&RANGES), ..more });
+        }
+    }
+
+    /// Lists with only links between them, which share the name of another text at either end.
+    fn chain(&self, token: &Range<usize>) -> Option<Vec<Citation>> {
+        let mut chain = self.list(token)?;
+        chain[0].says_here |= self.before(token.start).next().is_some_and(|it| self.is_one_of(&it, &THIS));
+        loop {
+            let (links, next) = self.links_after(chain.last()?);
+            let is_joined = !links.is_empty() || self.after(self.end_of(chain.last()?)).next().is_some();
+            let Some(mut list) = self.list(&next).filter(|_| is_joined) else { break };
+            if links.iter().all(|link| self.is_one_of(link, &[","])) {
+                let (last, word) = (chain.last_mut()?, list[0].word);
+                last.is_in_doubt |= self.counts_inside(last, word) && names_attachment(word);
+                list.iter_mut().for_each(|it| it.is_in_doubt |= self.counts_inside(it, last.word));
+            }
+            chain.extend(list);
+        }
+        let end = self.end_of(chain.last()?);
+        if self.follows_name(token) || self.precedes_name(token, end) {
+            chain.iter_mut().for_each(|citation| citation.is_in_doubt |= !citation.says_here);
+        }
+        chain.extend(self.stray(chain.last()?));
+        Some(chain)
+    }
+
+    /// Whether a number may count inside a part that is cited beside it, as in `Section 3, paragraph 2`.
+    fn counts_inside(&self, citation: &Citation, outer: &str) -> bool {
+        let rank = |word: &str| {
+            let own = ["article", "section", "clause", "paragraph"].iter().position(|it| *it == word);
+            (!names_attachment(word), !names_division(word), own)
+        };
+        rank(outer) < rank(citation.word) && (names_attachment(outer) || self.is_plain(citation))
+    }
+
+    /// Whether it has no dot and no item.
+    fn is_plain(&self, Citation { parts, .. }: &Citation) -> bool {
+        parts.len() == 1 && !self.0[parts[0].clone()].contains(&'.')
+    }
+
+    /// A number soon after a list, as in `Sections 2 as well as 4`.
+    fn stray(&self, last: &Citation) -> Option<Citation> {
+        let goes_on = |token: &Range<usize>| !self.is_one_of(token, &[".", ":"]) && self.level(token).is_none();
+        let mut tokens = self.after(self.end_of(last)).take(NEARBY / 2 + 1).take_while(goes_on);
+        let digits = tokens.find(|token| self.0[token.start].is_ascii_digit())?;
+        self.number(digits.start, last.start, last.word).filter(|it| !self.is_quantity(it))
+    }
+
+    /// A number without a level's word, as in `subject to 3.1` and `see (b) above`.
+    fn bare(&self, token: &Range<usize>) -> Option<Citation> {
+        let is_inside = matches!(self.0[..token.start], [.., '0'..='9', '.'] | [.., ')']);
+        let number = (!is_inside).then(|| self.number(token.start, token.start, "clause"))??;
+        let is_dotted = self.0[number.parts[0].clone()].contains(&'.');
+        Some(number).filter(|it| (is_dotted || it.says_here) && !self.is_quantity(it))
+    }
+
+    /// Whether a name comes before a level's word, as in `Data Protection Act 2018, section 3` and `the GDPR (Article 9)`.
+    fn follows_name(&self, word: &Range<usize>) -> bool {
+        let is_between = |token: &Range<usize>| {
+            self.0[token.start].is_ascii_digit()
+                || self.is_one_of(token, &[",", "(", ")", "/", "§", "'", "’", "s", "at"])
+        };
+        let tokens = Vec::from_iter(self.before(word.start).skip_while(is_between));
+        let Some(last) = tokens.first() else { return false };
+        let is_capitalised = |token: &Range<usize>| self.0[token.start].is_uppercase() && !self.is_capitals(word);
+        let mut rest = tokens[1..].iter().skip_while(|it| is_capitalised(it) && !self.is_one_of(it, &THIS));
+        let opens_sentence =
+            tokens.get(1).is_none_or(|it| !self.0[it.start].is_alphabetic() && self.0[it.start] != ',');
+        let is_name = self.is_one_of(last, &TEXTS)
+            || is_capitalised(last) && last.len() > 1 && (!opens_sentence || self.is_capitals(last))
+            || matches!(self.0[..last.end], [.., '.', 'A'..='Z', '.']);
+        is_name && !self.is_one_of(last, &THIS) && !rest.next().is_some_and(|it| self.is_one_of(it, &THIS))
+    }
+
+    /// Whether one comes after the numbers, as in `Section 3 of the Act` and `Article 28 GDPR`.
+    fn precedes_name(&self, word: &Range<usize>, end: usize) -> bool {
+        let next = self.token(end);
+        if self.is_one_of(&next, &["of"]) {
+            return !self.is_one_of(&self.token(next.end), &THIS);
+        }
+        let is_capitalised = |token: &Range<usize>| self.0[token.start].is_uppercase() && !self.is_capitals(word);
+        let is_lead = |token: &Range<usize>| self.is_one_of(token, &["in", "under", "from", "to", "the"]);
+        let says_where = self.is_one_of(&next, &["in", "under"]);
+        let is_name = |token: &Range<usize>| {
+            self.is_one_of(token, &TEXTS) || is_capitalised(token) && (says_where || self.is_capitals(token))
+        };
+        let mut tokens = self.after(end).skip_while(is_lead);
+        tokens.find(|token| is_name(token) || !is_capitalised(token)).is_some_and(|token| is_name(&token))
+    }
+}

@@ -1,0 +1,118 @@
+//! The edit `{restore}`, which is a revert of all that came between a version and the request's base.
+
+use std::time::Duration;
+
+use retract_api::{Code, Edit, EditReply};
+use retract_sync::Node;
+use retract_text::{ChangeId, Document, Key, Restore, RunId, Version};
+
+use super::edits::{Outcome, reply};
+use super::extract::Reply;
+use super::failure::{Failure, Result};
+use super::handle::Handle;
+use super::{reverts, rights, sweeps, taken_back, versions};
+
+/// Someone who has typed nothing for so long is not in the middle of a word.
+const PAUSE: Duration = Duration::from_millis(1_000);
+
+/// The version that a request restores, if it does.
+pub fn version_named(edits: &[Edit]) -> Result<Option<&str>> {
+    match (edits, edits.iter().position(|edit| matches!(edit, Edit::Restore(_)))) {
+        ([Edit::Restore(only)], _) => Ok(Some(&only.restore)),
+        (_, None) => Ok(None),
+        (_, Some(index)) => Err(not_alone().with(|error| error.edit = Some(index as u32))),
+    }
+}
+
+pub fn not_alone() -> Failure {
+    Failure::bad("a restore goes alone in its request; send further edits with its reply's `version` as their `base`")
+}
+
+pub async fn restore(
+    handle: &Handle,
+    (named, base, run): (&str, Version, Option<RunId>),
+    key: Option<Key>,
+    wait: u64,
+) -> Result<Reply<EditReply>> {
+    let outcome = match handle.earlier_try(key, wait).await? {
+        Some(first) => Outcome::repeat(first),
+        None => {
+            handle.await_named((run, Some(&base)), wait).await?;
+            let version = versions::resolve_at(handle, named, &base, wait).await;
+            let version = version.map_err(|failure| failure.with(|error| error.edit = Some(0)))?;
+            write(handle, &Restore { version, base, run }, key, wait).await?
+        }
+    };
+    let revert = outcome.change.run;
+    let Reply(status, receipt) = reply(handle, outcome, None, wait).await?;
+    Ok(Reply(status, EditReply { run: run.unwrap_or(revert).to_string(), revert: Some(revert.to_string()), ..receipt }))
+}
+
+async fn write(handle: &Handle, restore: &Restore, key: Option<Key>, wait: u64) -> Result<Outcome> {
+    await_pause(handle, restore).await?;
+    let (doc, writer) = (handle.doc, handle.caller.writer());
+    let write = |node: &mut Node, now| {
+        if let Some(first) = node.read(now, doc, |it| key.map_or(Ok(None), |key| it.written_with(key)))?? {
+            return Ok(Err(first));
+        }
+        restore.run.map(|run| node.check_author(now, doc, &writer, run)).transpose()?;
+        let label = node.read(now, doc, |document| permitted(handle, document, restore))??;
+        let signature = node.sign(now, &writer, &label);
+        handle.make(node, now, key, |document| document.restore(restore, &signature, key)).map(Ok)
+    };
+    Ok(match handle.with(write).await? {
+        Ok(made) => Outcome { repeated: false, ..Outcome::repeat(handle.conclude(made, wait).await?) },
+        Err(first) => Outcome::repeat(first),
+    })
+}
+
+/// The base may lie between two keys of a colleague's, which only the next one shows.
+async fn await_pause(handle: &Handle, restore: &Restore) -> Result<()> {
+    let may_be_typing = |document: &mut Document| {
+        let is_others = |&run: &RunId| document.signature(run).is_some_and(|it| it.author != handle.caller.author());
+        Ok(document.work_under(restore)?.into_iter().filter(is_others).any(|run| document.check_open(run).is_ok()))
+    };
+    if handle.read(may_be_typing).await? {
+        handle.api.core.within(PAUSE, std::future::pending::<()>()).await;
+    }
+    Ok(())
+}
+
+/// Gives the revert's reason, which is its run's label.
+fn permitted(handle: &Handle, document: &Document, restore: &Restore) -> Result<String> {
+    restore
+        .run
+        .map(|run| document.check_open(run).map_err(|error| taken_back::explain(document, error)))
+        .transpose()?;
+    if !rights::is_reviewer(&handle.caller) {
+        rights::require_reverting(&handle.caller, document, &document.work_under(restore)?)?;
+    }
+    if let Some(author) = document.writer_cut_short_by(restore)? {
+        let message = format!(
+            "nothing was restored, because {author} has gone on writing from words that this would take back; \
+             compare the versions again once they have finished"
+        );
+        let version = document.version().to_string();
+        return Err(
+            Failure::new(Code::Conflict, message).with(|error| (error.edit, error.version) = (Some(0), Some(version)))
+        );
+    }
+    let label = restore.run.and_then(|run| document.signature(run)).map(|begun| begun.label.clone());
+    Ok(label.filter(|label| !label.is_empty()).unwrap_or_else(|| "Restore a version".to_owned()))
+}
+
+/// Ctrl-Z or redo of one's own restore.
+pub async fn toggle(handle: &Handle, restore: ChangeId, redo: bool, key: Option<Key>, wait: u64) -> Result<Outcome> {
+    let look = |document: &mut Document| {
+        if document.signature(restore.run).is_none_or(|it| it.author != handle.caller.author()) {
+            return Err(Failure::new(Code::Forbidden, "only one's own restore can be undone this way"));
+        }
+        sweeps::last_toggle(document, restore.run)
+    };
+    let (latest, is_undone) = handle.read(look).await?;
+    if is_undone != redo {
+        return Ok(Outcome::repeat(latest));
+    }
+    let change = reverts::write_undo(handle, (latest.run, false), "", key, wait).await?;
+    Ok(Outcome { repeated: false, ..Outcome::repeat(change) })
+}

@@ -1,0 +1,182 @@
+//! Restoring a version: one revert of all the edits and steps that came between it and a base. It writes no character.
+//!
+//! The revert writes the attribute `restore/RUN`, for the run in which it was asked for, or else `restore/`. Taking
+//! back that run cancels it.
+
+use crate::change::Role;
+use crate::checkout::{OpSet, Standing};
+use crate::history::graph::Lvs;
+use crate::history::{Cuts, History, Level, cut_of};
+use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Target};
+use crate::review::without;
+use crate::{Document, Error, Key, RunId, Selection, Signature, Version, Written};
+
+const ATTRIBUTES: &str = "restore/";
+
+/// Makes the text at `base` that of `version`.
+#[derive(Clone, Debug)]
+pub struct Restore {
+    pub version: Version,
+    pub base: Version,
+    pub run: Option<RunId>,
+}
+
+/// What a restore takes back.
+struct Interval {
+    parents: Lvs,
+    /// Where the work that came after it begins.
+    ends: Cuts,
+    edits: Vec<Ops>,
+    steps: Vec<Ops>,
+}
+
+impl History {
+    pub(crate) fn is_restore(&self, step: RunIx) -> bool {
+        let is_note = |effect: &Effect| match *effect {
+            Effect::Attribute(index) => self.attributes[index as usize].0.starts_with(ATTRIBUTES),
+            _ => false,
+        };
+        self.run(step).opening.role == Role::Revert && self.effects(self.opening(step)).last().is_some_and(is_note)
+    }
+}
+
+impl Document {
+    /// The revert is `written.id.run`, and as a version `written.id` has just the restored text, unless it
+    /// [is adjusted](Self::is_adjusted).
+    pub fn restore(&mut self, restore: &Restore, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
+        self.once(key, |document| {
+            let interval = document.interval(restore)?;
+            let name = format!("{ATTRIBUTES}{}", restore.run.map(|run| run.to_string()).unwrap_or_default());
+            let note = document.attribute_writes(&[(&name, &restore.version.to_string())]);
+            let mut operations = document.taking_back(&interval);
+            operations[0].effects.extend(note.effects);
+            document.open_on(Role::Revert, signature, &operations, key, interval.parents)
+        })
+    }
+
+    pub fn is_restore(&self, step: RunId) -> bool {
+        self.history.find_run(step).is_ok_and(|step| self.history.is_restore(step))
+    }
+
+    /// The restores that a selection names, by their own names or those of their runs.
+    pub(crate) fn restores_in(&self, selection: &Selection) -> Vec<RunId> {
+        let of_run = |&run: &RunId| {
+            let asked_in = self.writes_of(&format!("{ATTRIBUTES}{run}")).into_iter().map(|write| write.run);
+            asked_in.chain([run]).filter(|&step| self.is_restore(step))
+        };
+        match selection {
+            Selection::Runs(runs) => runs.iter().flat_map(of_run).collect(),
+            Selection::Span { first, last } if first == last && self.is_restore(first.run) => vec![first.run],
+            _ => Vec::new(),
+        }
+    }
+
+    /// The runs and steps that a restore takes back, wholly or in part.
+    pub fn work_under(&self, restore: &Restore) -> Result<Vec<RunId>, Error> {
+        let Interval { edits, steps, .. } = self.interval(restore)?;
+        let targets = self.history.by_run([edits, steps].concat(), false);
+        Ok(targets.into_iter().map(|target| self.history.run(target.run).id).collect())
+    }
+
+    /// Someone who has written on, since a restore's base, from words of their own that it takes back.
+    pub fn writer_cut_short_by(&self, restore: &Restore) -> Result<Option<&str>, Error> {
+        let (history, Interval { ends, edits, .. }) = (&self.history, self.interval(restore)?);
+        let taken = OpSet::new(history, edits);
+        let author = |op: Op| &history.run_of(op.chain).opening.signature.author[..];
+        let goes_on = |&op: &Op| {
+            let site = Some(history.site(op)).filter(|slot| (slot.chain as usize) < history.chains.len());
+            self.present.standing(op) == Standing::InEffect
+                && site
+                    .map(|slot| history.writer(slot))
+                    .is_some_and(|earlier| author(earlier) == author(op) && taken.holds(earlier))
+        };
+        let later =
+            ends.iter().flat_map(|&end| (end.seq..history.chain(end.chain).next_seq).map(move |seq| Op { seq, ..end }));
+        Ok(later.filter(|&op| history.chain(op.chain).edits_text && !history.is_aside(op)).find(goes_on).map(author))
+    }
+
+    fn interval(&self, Restore { version, base, .. }: &Restore) -> Result<Interval, Error> {
+        let (history, mut parents) = (&self.history, self.history.find_version(base)?);
+        parents.extend(history.find_version(version)?);
+        parents.sort_unstable();
+        parents.dedup();
+        let is_head = |&(index, &lv): &(usize, &_)| !history.graph.reaches(&parents[index + 1..], lv);
+        let parents = Lvs::from_iter(parents.iter().enumerate().filter(is_head).map(|(_, &lv)| lv));
+        let ends = history.cuts(&parents);
+        let between = |cut: Op| {
+            let end = cut_of(&ends, cut.chain).min(history.chain(cut.chain).next_seq);
+            Ops { chain: cut.chain, start: cut.seq, end }
+        };
+        let all = self.cuts_at(version)?.into_iter().map(between).filter(|ops| !ops.is_empty());
+        let (edits, mut steps): (Vec<Ops>, Vec<Ops>) = all.partition(|ops| history.chain(ops.chain).edits_text);
+        steps.retain(|ops| self.is_step(history.chain(ops.chain).name));
+        let without_ends = |ops: Ops| {
+            let closes = matches!(history.effects(Op { chain: ops.chain, seq: ops.end - 1 }), [Effect::Close { .. }]);
+            Ops { start: ops.start.max(1), end: ops.end - u32::from(closes), ..ops }
+        };
+        Ok(Interval { edits: Ops::normalize(edits.into_iter().map(without_ends)).into_vec(), parents, ends, steps })
+    }
+
+    /// Like a take-back, it also holds what it finds taken back, since it cancels the steps that hold that.
+    fn taking_back(&mut self, Interval { edits, steps, ends, .. }: &Interval) -> Vec<Operation<'static>> {
+        let history = &self.history;
+        let widened = |target: Target| {
+            let (run, whole) = (history.run(target.run), Target::whole(target.run));
+            let has_ended = run.closed_ms.is_some() && run.chains.iter().all(|&chain| cut_of(ends, chain) == u32::MAX);
+            let is_inside = |&chain: &_| {
+                let first = Op { chain, seq: history.chain(chain).first_seq.max(1) };
+                target.edits.iter().any(|ops| ops.covers(first.into()))
+            };
+            if has_ended && run.chains.iter().all(is_inside) { whole } else { target }
+        };
+        let steps = history.by_run(steps.clone(), false).into_iter().map(|step| Target::whole(step.run));
+        let targets = Vec::from_iter(history.by_run(edits.clone(), false).into_iter().map(widened).chain(steps));
+        let releases = Vec::from_iter(self.restating_older(edits).into_iter().map(|op| Effect::Op(Link::Release, op)));
+        let (mut turned, mut found, mut found_in_part) = (Vec::<Level>::new(), Vec::new(), Vec::new());
+        for target in targets {
+            let opening = self.history.opening(target.run);
+            found_in_part.extend(self.held_parts(target.run).next().map(|_| Effect::Op(Link::Judges, opening)));
+            let target = self.history.intern(target);
+            let levels = if self.present.level(target) % 2 == 1 { &mut found } else { &mut turned };
+            levels.push((target, self.history.next_level(target, true)));
+        }
+        let (mut first, mut second) = (Operation::raising(&turned), Operation::raising(&found));
+        first.effects.extend(found_in_part);
+        second.effects.extend(releases);
+        second.effects.extend(self.vetoes_older_move(edits).then_some(Effect::Number(Link::Adjusted, 0)));
+        [first].into_iter().chain(Some(second).filter(|it| !it.effects.is_empty())).collect()
+    }
+
+    /// Whether some edits have turned an older move into a copy and a deletion, which nothing can reverse.
+    fn vetoes_older_move(&self, edits: &[Ops]) -> bool {
+        let (history, taken, mut any) = (&self.history, OpSet::new(&self.history, edits.iter().copied()), false);
+        let restates = |effect: &Effect| matches!(effect, Effect::Target(Link::Restates, _));
+        for &Ops { chain, start, end } in edits {
+            history.chain(chain).each_effect(start..end, |_, effect| {
+                if let Effect::Op(Link::Vetoes, edit) = effect {
+                    any |= history
+                        .needing(edit.into())
+                        .any(|op| !taken.holds(op) && history.effects(op).iter().any(restates));
+                }
+            });
+        }
+        any
+    }
+
+    /// Those of some edits that restate an older one, as a paste does its cut. A revert would not end that.
+    fn restating_older(&self, edits: &[Ops]) -> Vec<Op> {
+        let (history, mut all) = (&self.history, Vec::new());
+        for &Ops { chain, start, end } in edits {
+            history.chain(chain).each_effect(start..end, |seq, effect| {
+                if let Effect::Target(Link::Restates, target) = effect
+                    && !without(&history.targets[target as usize].edits, edits).is_empty()
+                {
+                    all.push(Op { chain, seq });
+                }
+            });
+        }
+        all.sort_by(|a, b| history.by_age(a, b));
+        all.dedup();
+        all
+    }
+}
