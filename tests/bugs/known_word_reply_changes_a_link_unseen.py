@@ -2,8 +2,6 @@
 nothing. In the control the link's words were left alone.
 """
 
-# open: known-3
-
 from _peers import verdict
 from _word import Doc, altered, control, p, r, told, word_file
 

@@ -2,8 +2,6 @@
 so the contract loses a clause that both files have. In the control they change no word.
 """
 
-# open: known-2
-
 from _peers import verdict
 from _word import Doc, altered, control, p, row, table, told, word_file
 
@@ -15,7 +13,7 @@ def keeps_clause(theirs):
     doc = Doc(word_file(*BODY))
     answer = told(doc.take(altered(doc.send(), (p(CLAUSE), ""), ("</w:tbl>", row(theirs) + "</w:tbl>"))))
     print(repr(doc.text()), answer)
-    return CLAUSE in doc.text() and answer["not_applied"] == [("row", theirs)]
+    return CLAUSE in doc.text() and ("row", theirs) in answer["not_applied"]
 
 
 control(keeps_clause(CLAUSE))

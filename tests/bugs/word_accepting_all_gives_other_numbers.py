@@ -1,8 +1,6 @@
 """A lawyer deletes a numbered clause that is alone in its cell, or moves it far away. With all accepted the redline keeps an empty
 numbered paragraph there, so every later clause has another number. In the control the cell has a second clause."""
 
-# open: word-20
-
 from _peers import verdict
 from _word import Doc, cell, clause, control, row, settled, table, word_file
 

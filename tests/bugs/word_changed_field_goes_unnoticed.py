@@ -1,8 +1,6 @@
 """The other side changes the price that a field shows: silently, or by a tracked deletion of the field and insertion of another.
 The import reports nothing, and the old price stays. In the control the field is a form's."""
 
-# open: word-1
-
 from _peers import verdict
 from _word import Doc, altered, control, deleted, field, inserted, p, told, word_file
 

@@ -1,8 +1,6 @@
 """A lawyer deletes the row in which a cell that is merged downwards begins. In the export the row below joins the merged cell
 above: insurance was the Buyer's, and is the Seller's. In the control the row that goes begins no merge."""
 
-# open: word-4
-
 import xml.etree.ElementTree as ET
 
 from _peers import verdict

@@ -1,8 +1,6 @@
 """The other side adds words that are struck through, white, or a link. They come in as plain words of the contract, and nothing
 says that the strike, the colour or the address was dropped. In the control they are hidden, which is listed."""
 
-# open: word-29
-
 from _peers import verdict
 from _word import RELATIONS, Doc, altered, control, holders, inserted, p, packed, parts, r, told, word_file
 

@@ -1,7 +1,5 @@
 """Hidden text in a text box, or within a field's words, goes out with no `hidden_text` warning. In the control it is in the body."""
 
-# open: word-24
-
 from _peers import verdict
 from _word import Doc, control, field, holders, p, r, word_file
 

@@ -1,8 +1,6 @@
 """The other side merges the cell "Buyer" down over the next row, so that the Buyer pays the duty too, or moves a merge so that a
 word stands under another heading. The import reports nothing. In the control they type the word."""
 
-# open: word-14
-
 from _peers import verdict
 from _word import Doc, altered, cell, control, p, row, table, told, word_file
 

@@ -1,8 +1,6 @@
 """A lawyer moves the only line of a table's last cell down past three clauses. It stays in its cell, and the three untouched
 clauses go into that cell with it. In the control the cell has a second line."""
 
-# open: word-15
-
 from _peers import verdict
 from _word import Doc, cell, clause, control, p, row, shape, table, word_file
 

@@ -1,8 +1,6 @@
 """A clean export names people of the original: who tracked a change to a style or a list, and who may edit a passage.
 In the control the same tracked change of format is in the body."""
 
-# open: word-23
-
 from _peers import verdict
 from _word import NUMBERING, Doc, control, holders, p, r, word_file
 

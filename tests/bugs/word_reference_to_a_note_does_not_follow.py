@@ -1,8 +1,6 @@
 """A cross-reference cites footnote 2. A move makes that footnote 1. The reference still says 2, in the view and the export, with no
 warning. In the control the reference cites the clause."""
 
-# open: word-30
-
 from _peers import verdict
 from _word import Doc, clause, control, field, lines, note, notes, word_file
 

@@ -1,8 +1,6 @@
 """A lawyer moves a clause that has a footnote, and sends the redline. The other side rejects all, so their file is the original.
 Its import deletes the footnote, and lists it as a new note of theirs. In the control the moved clause has none."""
 
-# open: word-19
-
 from _peers import verdict
 from _word import Doc, clause, control, holders, note, notes, settled, told, word_file
 

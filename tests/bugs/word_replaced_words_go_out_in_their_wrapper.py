@@ -1,8 +1,6 @@
 """A lawyer replaces a former client's address or name in a precedent. A clean export still holds the old words: as the link's
 target, a combo box's last value, or a smart tag's. In the control the words are plain."""
 
-# open: word-7
-
 from _peers import verdict
 from _word import Doc, control, field, holders, p, r, word_file
 

@@ -1,8 +1,6 @@
 """The other side deletes the last paragraph of a section and keeps the section's break. The import deletes the break, so the next
 export has no header or footer on any page. In the control they delete the paragraph before."""
 
-# open: word-9
-
 from _peers import verdict
 from _word import BODY, THEIRS, Doc, altered, control, deleted, p, parts, r, section, settled, told, word_file
 

@@ -1,8 +1,6 @@
 """Two sections have a footer each. The other side gives both the same new words, or makes one like the other. The import deletes
 all the words of one, as a silent edit of theirs. In the control the footers differ afterwards."""
 
-# open: word-8
-
 from _peers import verdict
 from _word import Doc, altered, control, deleted, inserted, lines, p, r, section, told, word_file
 

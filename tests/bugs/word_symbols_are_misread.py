@@ -1,8 +1,6 @@
 """A symbol is read without its font. Micrograms read as milligrams, an empty box as "at most", and a ticked box, "<", ">" and
 "%" as bullets. So a reply that tracks "<" to ">" is reported as no change. The control has symbols that are in the table."""
 
-# open: word-10
-
 from _peers import verdict
 from _word import Doc, altered, control, deleted, inserted, p, symbol, told, word_file
 

@@ -1,8 +1,6 @@
 """The other side moves a cited clause, and their file says "Section 4". After the import the clause is number 4, the reference
 says "Section 2" and has no target, and the import lists nothing. In the control they move another clause past it."""
 
-# open: word-17
-
 from _peers import verdict
 from _word import Doc, altered, bookmark, clause, control, field, p, r, told, word_file
 

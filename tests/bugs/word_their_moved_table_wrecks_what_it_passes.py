@@ -1,8 +1,6 @@
 """The other side moves a clause with its small table past longer clauses. The import keeps the table and retypes all that it
 passed: an untouched footnote is deleted, and an untouched table ends up under another clause. The control's clause has no table."""
 
-# open: word-11
-
 from _peers import verdict
 from _word import Doc, altered, clause, control, holders, note, notes, row, shape, table, told, word_file
 

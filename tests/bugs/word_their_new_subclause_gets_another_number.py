@@ -1,8 +1,6 @@
 """The other side adds the first sub-clause, 2.1, to the last clause. It comes in with the look of its neighbour, so without its
 number, and nothing is listed. In the control the document already has a sub-clause."""
 
-# open: word-28
-
 from _peers import verdict
 from _word import THEIRS, Doc, altered, clause, control, inserted, p, told, word_file
 

@@ -1,8 +1,6 @@
 """The lower half of a merged cell is an empty line of the text. Words that are typed there are saved and shown, but go out in a
 cell that the merge covers, where no reader sees them. Nothing warns. In the control the cells are not merged."""
 
-# open: word-25
-
 import xml.etree.ElementTree as ET
 
 from _peers import verdict

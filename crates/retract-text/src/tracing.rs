@@ -33,6 +33,8 @@ pub struct Trace {
 pub struct Traced {
     pub text: String,
     pub traces: Vec<Trace>,
+    /// The characters that each move has taken.
+    pub moved: Vec<Range<u32>>,
 }
 
 /// Slots that show, with the operations that may have made them differ from the other text.
@@ -114,7 +116,8 @@ impl View<'_> {
                 None => push(slots, None),
             }
         }
-        traced
+        let moved = self.applied_moves().into_iter().map(|one| self.ends_of(&one).0);
+        Traced { moved: moved.map(|(at, len)| at.chars..(at + len).chars).collect(), ..traced }
     }
 
     fn bearing(self, other: View, between: &Between) -> Bearing {

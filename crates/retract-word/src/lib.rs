@@ -24,6 +24,7 @@
 //! # Ok::<(), retract_word::Error>(())
 //! ```
 
+mod details;
 mod error;
 mod layout;
 mod map;

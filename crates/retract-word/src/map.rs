@@ -10,6 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::details::{Details, LayerIx};
 use crate::xml::Bytes;
 
 const FORMAT: u8 = 1;
@@ -39,6 +40,22 @@ pub struct Map {
     pub(crate) headings: Vec<u64>,
     /// Those of the links that lead out of the file, by their frames.
     pub(crate) addresses: BTreeMap<FrameIx, String>,
+    #[serde(skip)]
+    pub(crate) more: More,
+    /// Empty in a map that was decoded, so that one serves neither an export nor a comparison.
+    #[serde(skip)]
+    pub(crate) details: Details,
+}
+
+/// Stored after the rest unless it is empty. The first release that read Word files stops before it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct More {
+    /// For each cell that continues a merge downwards, the cell that begins that.
+    pub merges: BTreeMap<FrameIx, FrameIx>,
+    /// What the letters show that are in a font of symbols.
+    pub symbols: BTreeMap<Atom, String>,
+    /// By object, the references to notes' numbers, which that release would misread. They are here only while stored.
+    references: Vec<(usize, Box<Reference>)>,
 }
 
 /// From the character `at` on, a text's characters are consecutive atoms.
@@ -48,8 +65,9 @@ pub(crate) struct Stride {
     pub atom: Atom,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
+    #[default]
     Body,
     Footnote,
     Endnote,
@@ -58,7 +76,7 @@ pub enum Part {
 }
 
 /// A part that holds text.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Story {
     pub name: String,
     pub part: Part,
@@ -283,6 +301,8 @@ pub(crate) enum Shows {
     OwnNumber,
     RelativeNumber,
     FullNumber,
+    /// It is a `NOTEREF`.
+    NoteNumber,
 }
 
 /// A bookmark or a permitted range. With no end it is an element without words that is only preserved.
@@ -333,13 +353,30 @@ pub(crate) struct Level {
 
 impl Map {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT, self.has_locks().into()]).expect("a vector takes any bytes")
+        let mut map = self.clone();
+        for (index, object) in map.objects.iter_mut().enumerate() {
+            map.more
+                .references
+                .extend(object.reference.take_if(|it| it.shows == Shows::NoteNumber).map(|it| (index, it)));
+        }
+        let (More { merges, symbols, references }, head) = (&map.more, vec![FORMAT, self.has_locks().into()]);
+        match merges.is_empty() && symbols.is_empty() && references.is_empty() {
+            true => postcard::to_extend(&map, head),
+            false => postcard::to_extend(&(&map, &map.more), head),
+        }
+        .expect("a vector takes any bytes")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
         let damaged = |fault: &dyn std::fmt::Display| Error::in_part("its source map", fault);
         let [FORMAT, _, rest @ ..] = bytes else { return Err(damaged(&"a later release wrote it")) };
-        let map: Self = postcard::from_bytes(rest).map_err(|error| damaged(&error))?;
+        let (mut map, rest): (Self, _) = postcard::take_from_bytes(rest).map_err(|error| damaged(&error))?;
+        if !rest.is_empty() {
+            map.more = postcard::from_bytes(rest).map_err(|error| damaged(&error))?;
+        }
+        for (index, reference) in std::mem::take(&mut map.more.references) {
+            map.objects.get_mut(index).ok_or_else(|| damaged(&"it is no document"))?.reference = Some(reference);
+        }
         let is_tree = (0..).zip(&map.frames).all(|(index, frame)| frame.parent.is_none_or(|parent| parent < index));
         if is_tree && !map.paragraphs.is_empty() { Ok(map) } else { Err(damaged(&"it is no document")) }
     }
@@ -375,9 +412,16 @@ impl Map {
         std::iter::successors(Some(frame), |&frame| self.frame(frame).parent)
     }
 
-    /// That of the link around a frame, or else nothing.
-    pub(crate) fn address(&self, frame: FrameIx) -> &str {
-        self.around(frame).find_map(|frame| self.addresses.get(&frame)).map_or("", |address| address)
+    pub(crate) fn layer_of(&self, frame: FrameIx) -> Option<LayerIx> {
+        self.details.frames.get(&(self.frame(frame).story, self.frame(frame).open.start)).copied()
+    }
+
+    /// That of a field, without those of the fields in its result.
+    pub(crate) fn code(&self, object: &Embedded) -> String {
+        let spans = self.spans[self.span_index(object.atoms.start)..].iter();
+        let own = spans.take_while(|span| span.start < object.atoms.end && span.leaf != Leaf::Separate);
+        let written = own.filter(|span| self.silent.binary_search(&span.start).is_err());
+        written.filter_map(|span| if let Leaf::Code(code) = &span.leaf { Some(&code[..]) } else { None }).collect()
     }
 
     pub(crate) fn span(&self, atom: Atom) -> &Span {

@@ -41,6 +41,8 @@ pub struct State {
     pub(crate) stretches: Vec<Stretch>,
     /// It came from a text file, so nothing in it is Markdown.
     pub is_plain: bool,
+    /// The characters that each move has taken. The order alone cannot tell those from the ones that they have passed.
+    pub moved: Vec<std::ops::Range<u32>>,
 }
 
 impl State {

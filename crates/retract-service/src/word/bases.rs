@@ -83,9 +83,7 @@ impl Returned {
             }
         }
         // This document's own first file may have been an export of another, and then their copies bear that stamp.
-        let first_stamp = |copy: &mut Document| {
-            Ok(copy.attachment().map(|[file, _]| retract_word::open(file)).transpose()?.and_then(|first| first.stamp))
-        };
+        let first_stamp = |copy: &mut Document| Ok(Stored::reread(copy)?.and_then(|first| first.stamp));
         if handle.study(first_stamp).await? == Some(stamp) {
             return Ok(None);
         }
@@ -96,7 +94,7 @@ impl Returned {
 
     fn read_against(&self, copy: &mut Document, base: Version) -> Result<Reading> {
         let stored = Stored::of(copy);
-        let map = stored.map()?;
+        let map = Stored::reread(copy)?.map(|first| first.map).unwrap_or_default();
         let state = with_open_changes(copy, &stored, &map, &base, &self.opened.authors)?;
         let found = match copy.attachment() {
             Some(_) => retract_word::compare(&map, &state, &self.opened),

@@ -153,7 +153,7 @@ impl Job {
                 authors.len() as u32 - 1
             }))
         };
-        let map = stored.map()?;
+        let map = Stored::reread(document)?.map(|first| first.map).unwrap_or_default();
         let (state, base) =
             (stored.state(&map, &now, &mut index), base.map(|base| stored.state(&map, &base, &mut index)));
         let stamp = self.stamp.map(|stamp| stamp.to_string());

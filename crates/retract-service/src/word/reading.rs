@@ -116,7 +116,7 @@ fn describe(line: retract_word::Paragraph, extent: impl Fn(u32, u32) -> (u32, u3
         |retract_word::Object { at, kind, shown }| Embedded { at: extent(at, 0).0, kind: element(kind), shown };
     let (formats, objects) =
         (line.formats.into_iter().map(format).collect(), line.objects.into_iter().map(object).collect());
-    let cell = line.cell.map(|retract_word::Cell { table, row, column, span }| Cell { table, row, column, span });
+    let cell = line.cell.map(|retract_word::Cell { table, row, column, span, .. }| Cell { table, row, column, span });
     let locked =
         line.locked.iter().map(|it| extent(it.start, it.len() as u32)).map(|(at, len)| Extent { at, len }).collect();
     let (at, len) = extent(line.at, line.len);

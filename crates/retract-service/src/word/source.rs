@@ -81,12 +81,17 @@ impl Stored {
         Map::decode(&self.map).map_err(|error| Failure::new(Code::Unavailable, error.to_string()))
     }
 
+    /// A document's file. Unlike the stored map, its own has all that an export or a comparison needs.
+    pub fn reread(document: &Document) -> Result<Option<retract_word::Opened>> {
+        Ok(document.attachment().map(|[file, _]| retract_word::open(file)).transpose()?)
+    }
+
     /// `author` numbers the runs and reverts that a redline names.
     pub fn state(&self, map: &Map, traced: &Traced, mut author: impl FnMut(RunId) -> Option<u32>) -> State {
         use retract_word::Source::{Like, Own, Replacing};
         let outside = FxHashMap::from_iter(self.outside.iter().map(|(run, stored)| (*run, Sources::read(stored))));
         let mut state = State::default();
-        state.is_plain = self.is_plain;
+        (state.is_plain, state.moved) = (self.is_plain, traced.moved.clone());
         for Trace { bytes, slot, source, by } in &traced.traces {
             let (mut text, mut slot, by) = (&traced.text[bytes.clone()], *slot, by.and_then(&mut author));
             let Some((kinship, run, mut n)) = *source else {

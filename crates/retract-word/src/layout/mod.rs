@@ -15,15 +15,16 @@ use std::cell::OnceCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use bookmarks::Place;
 pub use guard::{Guard, ReadOnly};
 use numbers::Number;
 pub use paragraphs::{Cell, Format, Object, Paragraph};
-pub(crate) use references::note_first_values;
+pub(crate) use references::{Value, note_first_values};
 pub(crate) use tokens::{Kind, NO_ID, Token};
 pub(crate) use tree::{Block, Flow, Row, Table};
+pub(crate) use views::MOST_COLUMNS;
 pub use views::View;
 
 use crate::map::{Atom, Embedded, FrameIx, Mark, ObjectKind};
@@ -75,6 +76,7 @@ pub struct Layout<'a> {
     pub(crate) flows: Vec<Flow>,
     /// The tokens that are an atom or took its place, by that atom.
     by_atom: OnceCell<Vec<(Atom, u32)>>,
+    unwrapped: OnceCell<FxHashSet<FrameIx>>,
     has_locks: bool,
 }
 
@@ -98,7 +100,7 @@ impl<'a> Layout<'a> {
         let without = |left_out: &[u32]| {
             let (tokens, objects) = tokens::of(map, state, results, left_out);
             let mut lines = tokens::lines(map, &tokens);
-            placing::place(map, &tokens, &mut lines);
+            placing::place(map, &tokens, &state.moved, &mut lines);
             Self {
                 map,
                 state,
@@ -107,6 +109,7 @@ impl<'a> Layout<'a> {
                 objects,
                 flows: Vec::new(),
                 by_atom: OnceCell::new(),
+                unwrapped: OnceCell::new(),
                 has_locks: map.has_locks(),
             }
         };
@@ -152,6 +155,23 @@ impl<'a> Layout<'a> {
     pub(crate) fn objects_in(&self, tokens: &Range<usize>) -> &[Showing<'a>] {
         let before = |token: usize| self.objects.partition_point(|object| object.token < token);
         &self.objects[before(tokens.start)..before(tokens.end)]
+    }
+
+    /// The links, controls and tags that a token goes out in, from the inside out. One whose properties repeat words that
+    /// it no longer has is left out.
+    pub(crate) fn wrappers(&self, token: &Token) -> impl Iterator<Item = FrameIx> {
+        let around = |token: Token| self.map.inline_frames(token.atom).filter(move |_| token.kind != Kind::Beside);
+        let unwrapped = self.unwrapped.get_or_init(|| {
+            let (echoes, mut words) = (&self.map.details.echoes, FxHashMap::<_, String>::default());
+            for token in self.tokens.iter().take_while(|_| !echoes.is_empty()) {
+                around(*token)
+                    .filter(|it| echoes.contains_key(it))
+                    .for_each(|it| words.entry(it).or_default().push(token.ch));
+            }
+            let words = words.into_iter().map(|(frame, words)| (frame, crate::details::essence(words.chars())));
+            words.filter(|(frame, words)| echoes[frame].iter().any(|it| !words.contains(it))).map(|it| it.0).collect()
+        });
+        around(*token).filter(|frame| !unwrapped.contains(frame))
     }
 
     /// The words that some tokens spell, with the stored results of fields.

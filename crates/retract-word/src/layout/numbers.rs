@@ -4,7 +4,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Line;
 use crate::Map;
-use crate::read::legible;
+use crate::read::bullet;
 
 /// A paragraph's place in its list.
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +53,7 @@ impl Number {
         let mut chars = own.text.chars().peekable();
         while let Some(c) = chars.next() {
             let Some(digit) = chars.next_if(|next| c == '%' && ('1'..='9').contains(next)) else {
-                out.push(if c.is_control() { ' ' } else { legible(c) });
+                out.push(if c.is_control() { ' ' } else { bullet(c) });
                 continue;
             };
             let named = digit as usize - '1' as usize;

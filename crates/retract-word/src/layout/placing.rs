@@ -19,6 +19,8 @@ struct Placer<'a> {
     map: &'a Map,
     tokens: &'a [Token],
     lines: &'a mut [Line],
+    /// Where moved stretches start, and where they end.
+    moves: [Vec<u32>; 2],
     /// By line, the paragraph that decides its place. The lines inside a field all go with the one that it ends in.
     ranks: Vec<usize>,
     /// By frame: the way to it in the file, and the stretch of lines that has it.
@@ -32,14 +34,17 @@ struct Landing {
     path: Path,
 }
 
-pub fn place(map: &Map, tokens: &[Token], lines: &mut [Line]) {
+pub fn place(map: &Map, tokens: &[Token], moved: &[Range<u32>], lines: &mut [Line]) {
     let (all, frames) = (0..lines.len(), map.frames.len());
     let mut ranks = Vec::from_iter(lines.iter().map(|line| line.paragraph));
     all.clone()
         .rev()
         .filter(|&index| lines[index].is_in_field(tokens))
         .for_each(|index| ranks[index] = ranks[index + 1]);
-    Placer { map, tokens, lines, ranks, homes: vec![None; frames], owners: vec![None; frames] }.place(all, None, 0);
+    let mut moves = [Vec::from_iter(moved.iter().map(|it| it.start)), Vec::from_iter(moved.iter().map(|it| it.end))];
+    moves.iter_mut().for_each(|edges| edges.sort_unstable());
+    Placer { map, tokens, lines, moves, ranks, homes: vec![None; frames], owners: vec![None; frames] }
+        .place(all, None, 0);
 }
 
 impl Placer<'_> {
@@ -72,13 +77,16 @@ impl Placer<'_> {
         }
     }
 
-    /// The mark that ends a cell or a part is the last to be taken for moved, and a new one the first.
+    /// Of those that were moved equally often, the mark that ends a cell or a part is the last to be taken for moved, and a new one the first.
     fn weight(&self, line: &Line) -> u64 {
         let own = &self.map.paragraphs[line.paragraph];
         let mut flows = self.map.around(own.frame).map(|frame| self.map.frame(frame)).filter(|it| it.kind.is_flow());
-        match self.tokens[line.tokens.end - 1].kind {
-            Kind::Own if flows.next().is_some_and(|flow| flow.atoms.end == own.atoms.end) => 64,
-            Kind::Own => 4,
+        let mark = self.tokens[line.tokens.end - 1];
+        let [started, ended] = self.moves.each_ref().map(|edges| edges.partition_point(|&edge| edge <= mark.at));
+        let scale = 1 << (12 * 3usize.saturating_sub(started - ended));
+        match mark.kind {
+            Kind::Own if flows.next().is_some_and(|flow| flow.atoms.end == own.atoms.end) => 64 * scale,
+            Kind::Own => 4 * scale,
             _ => 1,
         }
     }

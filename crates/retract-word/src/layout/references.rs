@@ -19,7 +19,7 @@ pub enum Value {
 }
 
 impl Layout<'_> {
-    pub(super) fn value(&self, showing: &Showing, reference: &Reference) -> Value {
+    pub(crate) fn value(&self, showing: &Showing, reference: &Reference) -> Value {
         let Some(bookmark) = reference.bookmark else { return Value::Broken };
         let Some([start, end]) = self.locate(&self.map.bookmarks[bookmark as usize]) else { return Value::Broken };
         let side = if start.token < showing.token { "above" } else { "below" };
@@ -32,6 +32,16 @@ impl Layout<'_> {
             Shows::Words => {
                 let (words, stored) = (self.words(words).trim_end_matches('\n').to_owned(), &showing.object.shown);
                 return Value::Is(if words.to_lowercase() == stored.to_lowercase() { stored.clone() } else { words });
+            }
+            Shows::NoteNumber => {
+                let note = self.objects_in(&words).iter().find(|it| it.object.kind.is_note());
+                return match note.map(|note| note.shown().trim_matches(['[', ']'])) {
+                    None => Value::Broken,
+                    Some("") => Value::Unknown,
+                    Some(number) => {
+                        Value::Is(if reference.has_side { format!("{number} {side}") } else { number.to_owned() })
+                    }
+                };
             }
             Shows::OwnNumber => usize::MAX,
             Shows::FullNumber => 0,
@@ -49,7 +59,10 @@ impl Layout<'_> {
 
     pub(super) fn work_out_objects(&mut self) {
         let (mut counts, mut numbers) = ([0, 0], FxHashMap::default());
-        for index in 0..self.objects.len() {
+        // A reference may cite a note that comes later.
+        let (references, others): (Vec<_>, Vec<_>) =
+            (0..self.objects.len()).partition(|&it| self.objects[it].object.reference.is_some());
+        for index in others.into_iter().chain(references) {
             let showing @ Showing { object, token, .. } = &self.objects[index];
             self.objects[index].changed = match (object.kind, &object.reference) {
                 (_, Some(reference)) => match self.value(showing, reference) {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{Cell, Layout, Line};
+use super::{Cell, Layout, Line, Token};
 use crate::Map;
 use crate::map::{FrameIx, FrameKind};
 
@@ -11,6 +11,8 @@ pub struct Flow {
     pub frame: FrameIx,
     pub lines: Range<usize>,
     pub blocks: Vec<Block>,
+    /// As for a [`Cell`].
+    pub is_covered: bool,
 }
 
 pub enum Block {
@@ -35,6 +37,7 @@ pub struct Row {
 
 struct Builder<'a> {
     map: &'a Map,
+    tokens: &'a [Token],
     lines: &'a mut [Line],
     tables: u32,
 }
@@ -48,7 +51,8 @@ pub fn flows(layout: &mut Layout) -> Vec<Flow> {
         _ => None,
     };
     let all = Vec::from_iter((0..).zip(&layout.map.frames).filter_map(goes_out));
-    let (mut builder, mut flows) = (Builder { map: layout.map, lines: &mut layout.lines, tables: 0 }, Vec::new());
+    let (mut builder, mut flows) =
+        (Builder { map: layout.map, tokens: &layout.tokens, lines: &mut layout.lines, tables: 0 }, Vec::new());
     let mut lines = 0..0;
     for (frame, depth, goes_out) in all {
         let own = builder.lines[lines.end..].iter().take_while(|line| line.path.get(depth) == Some(&frame));
@@ -84,21 +88,25 @@ impl Builder<'_> {
                 next += 1;
             }
         }
-        Flow { frame, lines, blocks }
+        Flow { frame, lines, blocks, is_covered: cell.is_some_and(|cell| cell.is_covered) }
     }
 
     fn table(&mut self, lines: Range<usize>, flow_depth: usize, depth: usize) -> Table {
         let (path, table, mut rows) = (self.lines[lines.start].path.clone(), self.tables, Vec::<Row>::new());
         self.tables += 1;
+        let mut merges = Vec::new();
         while let Some(next) = Some(rows.last().map_or(lines.start, |row| row.lines.end)).filter(|&it| it < lines.end) {
             let inner = self.next_frame(next, depth).expect("a table's lines are in rows");
-            rows.push(self.row(self.alike(next..lines.end, inner), inner, [table, rows.len() as u32]));
+            rows.push(self.row(self.alike(next..lines.end, inner), inner, [table, rows.len() as u32], &mut merges));
         }
         Table { frame: path[depth], wrappers: path[flow_depth + 1..depth].to_vec(), lines, rows }
     }
 
     /// Takes as many of the lines as follow the order of the cells. Any others make the row once more.
-    fn row(&mut self, lines: Range<usize>, depth: usize, [table, row]: [u32; 2]) -> Row {
+    /// `merges` are those that the row above has, by their first cells. A cell continues only its own, and only while nobody
+    /// has written in it.
+    fn row(&mut self, lines: Range<usize>, depth: usize, [table, row]: [u32; 2], merges: &mut Vec<FrameIx>) -> Row {
+        let above = rustc_hash::FxHashSet::from_iter(std::mem::take(merges));
         let (frame, map, mut next) = (self.lines[lines.start].path[depth], self.map, lines.start);
         let FrameKind::Row { cells, .. } = &map.frame(frame).kind else { unreachable!("a table holds only rows") };
         let cell = |(column, &frame): (u32, &FrameIx)| {
@@ -107,7 +115,16 @@ impl Builder<'_> {
             let own = inner.map_or(next..next, |inner| self.alike(next..lines.end, inner));
             let span = if let FrameKind::Cell { columns } = map.frame(frame).kind { columns } else { 1 };
             next = own.end;
-            self.flow(frame, own, inner.unwrap_or(depth), Some(Cell { table, row, column, span }))
+            let first = map.more.merges.get(&frame).copied();
+            let is_written = |line: &Line| {
+                let is_own =
+                    line.is_intact && map.frame(frame).atoms.contains(&map.paragraphs[line.paragraph].atoms.start);
+                !is_own && self.tokens[line.tokens.clone()].iter().any(|token| !token.ch.is_whitespace())
+            };
+            let merge = first.filter(|_| !self.lines[own.clone()].iter().any(is_written));
+            merges.push(merge.unwrap_or(frame));
+            let is_covered = merge.is_some_and(|merge| above.contains(&merge));
+            self.flow(frame, own, inner.unwrap_or(depth), Some(Cell { table, row, column, span, is_covered }))
         };
         let cells = (0..).zip(cells).map(cell).collect();
         Row { frame, lines: lines.start..next, cells }

@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
-use super::{Format, Layout, Paragraph};
-use crate::{LINE_BREAK, OBJECT};
+use super::{Format, Kind, Layout, Object, Paragraph};
+use crate::{LINE_BREAK, OBJECT, ObjectKind};
+
+/// Word has no wider table.
+pub(crate) const MOST_COLUMNS: usize = 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum View {
@@ -18,7 +21,14 @@ impl Layout<'_> {
     pub fn view(&self, view: View, range: Range<u32>) -> String {
         let (chars, mut out) = (Vec::from_iter(self.state.text().chars()), String::new());
         let range = range.start..range.end.min(chars.len() as u32);
-        let paragraphs = Vec::from_iter(self.paragraphs(range.clone()));
+        let mut paragraphs = Vec::from_iter(self.paragraphs(range.clone()));
+        for paragraph in paragraphs.iter_mut().take_while(|_| !self.map.more.symbols.is_empty()) {
+            let tokens = &self.tokens[self.token_at(paragraph.at)..self.token_at(paragraph.at + paragraph.len)];
+            let letters = tokens.iter().filter(|it| it.kind == Kind::Own && self.map.object(it.atom).is_none());
+            let symbols = letters.filter_map(|it| Some((it.at, self.map.more.symbols.get(&it.atom)?.clone())));
+            paragraph.objects.extend(symbols.map(|(at, shown)| Object { at, kind: ObjectKind::Symbol, shown }));
+            paragraph.objects.sort_by_key(|object| object.at);
+        }
         let line = |paragraph: &Paragraph| spell(paragraph, &chars, &range, view);
         if view == View::Numbered {
             for paragraph in &paragraphs {
@@ -47,12 +57,25 @@ impl Layout<'_> {
 fn grid(paragraphs: &[Paragraph], line: impl Fn(&Paragraph) -> String) -> String {
     let mut rows = Vec::new();
     for row in paragraphs.chunk_by(|a, b| a.cell.map(|cell| cell.row) == b.cell.map(|cell| cell.row)) {
-        let mut cells = Vec::<Vec<String>>::new();
+        let mut cells = Vec::<(Vec<String>, usize)>::new();
         for (paragraph, cell) in row.iter().filter_map(|paragraph| Some((paragraph, paragraph.cell?))) {
-            cells.resize_with(cells.len().max(cell.column as usize + 1), Vec::new);
-            cells[cell.column as usize].extend(Some(line(paragraph)).filter(|line| !line.trim().is_empty()));
+            cells.resize_with(cells.len().max(cell.column as usize + 1), Default::default);
+            let (lines, further) = &mut cells[cell.column as usize];
+            match cell.is_covered {
+                true => *lines = vec!["(merged with above)".to_owned()],
+                false => lines.extend(Some(line(paragraph)).filter(|line| !line.trim().is_empty())),
+            }
+            *further = (cell.span as usize).clamp(1, MOST_COLUMNS) - 1;
         }
-        rows.push(Vec::from_iter(cells.iter().map(|lines| lines.join("<br>"))));
+        let spread = |(lines, further): (Vec<String>, usize)| {
+            [lines.join("<br>")].into_iter().chain(std::iter::repeat_n("(merged with left)".to_owned(), further))
+        };
+        let mut room = MOST_COLUMNS;
+        for (_, further) in &mut cells {
+            *further = room.min(*further);
+            room -= *further;
+        }
+        rows.push(Vec::from_iter(cells.into_iter().flat_map(spread)));
     }
     let columns = rows.iter().map(Vec::len).max().unwrap_or(1);
     rows[0].resize(columns, String::new());

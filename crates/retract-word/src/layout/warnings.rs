@@ -3,10 +3,10 @@
 use rustc_hash::FxHashMap;
 
 use super::references::Value;
-use super::{Kind, Layout};
-use crate::map::ObjectKind;
+use super::{Kind, Layout, Showing, Token};
+use crate::map::{HIDDEN, ObjectKind, Spans};
 use crate::warning::quoted;
-use crate::{Warning, WarningKind};
+use crate::{OBJECT, Warning, WarningKind};
 
 /// Of one kind. More would not be read.
 const MOST: usize = 100;
@@ -52,12 +52,33 @@ impl Layout<'_> {
     }
 
     fn of_hidden_text(&self) -> impl Iterator<Item = (WarningKind, u32, String)> {
-        let hidden = self.lines.iter().flat_map(|line| self.formats(line, line.tokens.clone())).filter(|it| it.hidden);
-        hidden.filter_map(|format| {
-            let words = self.words(self.token_at(format.at)..self.token_at(format.at + format.len));
-            let message = format!("The file has hidden text: {}.", quoted(&words));
-            (!words.trim().is_empty()).then_some((WarningKind::HiddenText, format.at, message))
-        })
+        let (map, mut spans, mut found) = (self.map, Spans::of(self.map), Vec::new());
+        for line in self.flows.iter().flat_map(|flow| &self.lines[flow.lines.clone()]) {
+            let base = self.mark(line).look.format;
+            let shows = |token: &Token| token.props(map, spans.at(token.atom)).1.over(base) & HIDDEN == 0;
+            for hidden in self.tokens[line.tokens.clone()].split(shows).filter(|hidden| !hidden.is_empty()) {
+                let spelt = |it: &Token| match map.object(it.atom).filter(|_| it.ch == OBJECT) {
+                    Some(object) if object.kind == ObjectKind::Image => "[image]".to_owned(),
+                    Some(object) => {
+                        if object.atoms.len() == 1 {
+                            object.shown.clone()
+                        } else {
+                            String::new()
+                        }
+                    }
+                    None => it.ch.into(),
+                };
+                found.push((hidden[0].at, String::from_iter(hidden.iter().map(spelt))));
+            }
+            let inside = |it: &Showing| {
+                Some((self.tokens[it.token].at, map.details.hidden.get(&it.object.atoms.start)?.clone()))
+            };
+            found.extend(self.objects_in(&line.tokens).iter().filter_map(inside));
+        }
+        found.retain(|(_, words)| !words.trim().is_empty());
+        found
+            .into_iter()
+            .map(|(at, words)| (WarningKind::HiddenText, at, format!("The file has hidden text: {}.", quoted(&words))))
     }
 
     fn of_unread_content(&self) -> impl Iterator<Item = (WarningKind, u32, String)> {

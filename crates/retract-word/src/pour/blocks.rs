@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::inline::CODE;
 use super::literal;
+use crate::layout::MOST_COLUMNS;
 use crate::map::BOLD;
 use crate::{OBJECT, xml};
 
@@ -65,9 +66,6 @@ pub struct Poured<'a> {
     pub is_plain: bool,
     notes: Vec<Range<usize>>,
 }
-
-/// Word has no wider table.
-const MOST_COLUMNS: usize = 63;
 
 fn is_made_of(line: &str, sign: char) -> bool {
     line.matches(sign).count() >= 3 && line.chars().all(|c| c == sign || c == ' ')

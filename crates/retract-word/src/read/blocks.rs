@@ -4,6 +4,7 @@ use roxmltree::Node;
 use rustc_hash::FxHashMap;
 
 use super::fields::OpenField;
+use super::properties::Properties;
 use super::styles::{Styles, switches};
 use super::tracking::{Revisions, Track};
 use super::{cuts, objects};
@@ -46,6 +47,13 @@ pub struct Reader {
     pub pictures: FxHashMap<String, u32>,
     /// The same for its addresses.
     pub addresses: FxHashMap<String, String>,
+    /// Digests of all that they lead to.
+    pub linked: FxHashMap<String, u64>,
+    pub properties: Properties,
+    /// By a table and a column of its grid: the last cell there that continues no merge.
+    cells_above: FxHashMap<(FrameIx, u32), FrameIx>,
+    /// By row, the column at which its next cell begins.
+    columns: FxHashMap<FrameIx, u32>,
     pub accepted: usize,
 }
 
@@ -178,6 +186,7 @@ impl Reader {
                     if let FrameKind::Row { cells, .. } = &mut self.map.frames[holder as usize].kind {
                         cells.push(frame);
                     }
+                    self.note_merge(node, holder, frame, columns);
                     self.flow(node, Context { frame, ..context }, true);
                 }
                 "sdt" | "customXml" => {
@@ -191,6 +200,24 @@ impl Reader {
                 }
                 _ => self.other(node, Site::Before),
             }
+        }
+    }
+
+    fn note_merge(&mut self, node: Node, row: FrameIx, cell: FrameIx, columns: u32) {
+        let skipped = || xml::number(child(node.ancestors().find(|&it| xml::name(it) == "tr")?, "trPr")?, "gridBefore");
+        let next = self.columns.entry(row).or_insert_with(|| skipped().unwrap_or(0));
+        let column = std::mem::replace(next, next.saturating_add(columns));
+        let table = self.map.around(row).find(|&it| matches!(self.map.frame(it).kind, FrameKind::Table));
+        let (above, props) =
+            (self.cells_above.entry((table.unwrap_or(row), column)).or_insert(cell), child(node, "tcPr"));
+        let merge = props.and_then(|it| child(it, "vMerge")).filter(|it| it.attribute("val") != Some("restart"));
+        self.properties.details.columns.insert(cell, column);
+        match props.zip(merge).filter(|_| *above != cell) {
+            Some((props, merge)) => {
+                self.map.more.merges.insert(cell, *above);
+                self.properties.details.merge_props.insert(cell, [xml::inside(props), Bytes::of(merge)]);
+            }
+            None => *above = cell,
         }
     }
 
@@ -328,7 +355,11 @@ pub fn wrapper(node: Node) -> FrameKind {
                 control.stale.extend(props.attribute_node("fullDate").map(|date| Bytes::from(date.range())));
                 control.grows = false;
             }
-            "checkbox" | "dropDownList" | "picture" | "citation" | "equation" => control.grows = false,
+            name @ ("comboBox" | "dropDownList") => {
+                control.stale.extend(props.attribute_node("lastValue").map(|value| Bytes::from(value.range())));
+                control.grows &= name == "comboBox";
+            }
+            "checkbox" | "picture" | "citation" | "equation" => control.grows = false,
             _ => {}
         }
     }

@@ -34,6 +34,9 @@ pub fn survey(root: Node, story: &mut Story) -> usize {
         let links = node.attributes().filter(|it| it.namespace() == Some(R) || it.name() == "relid");
         story.links.extend(links.map(|link| Bytes::from(link.range_value())));
         let name = node.tag_name().name();
+        story.cuts.extend(
+            node.attribute_node("ed").filter(|_| name == "permStart").map(|editor| Bytes::from(editor.range())),
+        );
         let cut = match name {
             "ins" | "del" | "moveFrom" | "moveTo" if is_marker(node) => node,
             "commentRangeStart" | "commentRangeEnd" => node,
@@ -57,6 +60,15 @@ pub fn survey(root: Node, story: &mut Story) -> usize {
         story.cuts.push(Bytes::of(cut));
     }
     accepted
+}
+
+/// The cuts of a part that is only ever copied.
+pub fn private_bytes(root: Node) -> Vec<Bytes> {
+    let mut story = Story::default();
+    survey(root, &mut story);
+    accept_inside(root, &mut story);
+    put_in_order(&mut story.cuts);
+    story.cuts
 }
 
 fn is_bound_to_private(binding: Node) -> bool {

@@ -66,7 +66,9 @@ impl Reader {
             kind: if name == "TOC" { ObjectKind::Contents } else { ObjectKind::Field },
             chars: self.chars[atoms.start as usize..].iter().collect(),
             shown: field.form_value.unwrap_or_else(|| self.shown(result.clone(), &inner)),
-            reference: (name == "REF" && field.result.is_some()).then(|| reference(&field.code, result)).flatten(),
+            reference: (matches!(&name[..], "REF" | "NOTEREF") && field.result.is_some())
+                .then(|| reference(&field.code, result))
+                .flatten(),
             pictures: 0,
             atoms,
         });
@@ -114,7 +116,9 @@ impl Reader {
         }
         let frame = self.add_frame(FrameKind::LinkField(field.code.clone()), Some(parent), Default::default());
         self.map.frames[frame as usize].atoms = result.clone();
-        self.map.addresses.extend(super::inline::address_in(&field.code).map(|address| (frame, address)));
+        let address = super::inline::address_in(&field.code);
+        self.note_echoes(frame, address.as_deref().unwrap_or_default(), None);
+        self.map.addresses.extend(address.map(|address| (frame, address)));
         self.map.spans[field.first_span..].iter_mut().for_each(|span| span.frame = frame);
         let inner = self.map.objects.split_off(field.first_object);
         self.map.objects.extend(inner.into_iter().filter(|object| result.contains(&object.atoms.start)));
@@ -128,10 +132,11 @@ fn reference(code: &str, result: Range<Atom>) -> Option<Box<Reference>> {
     let code = code.to_lowercase();
     let has = |switch: &str| code.split('\\').skip(1).any(|rest| rest.trim() == switch);
     let numbers = [("w", Shows::FullNumber), ("r", Shows::RelativeNumber), ("n", Shows::OwnNumber)];
+    let plain = if code.trim_start().starts_with("noteref") { Shows::NoteNumber } else { Shows::Words };
     Some(Box::new(Reference {
         target: code.split([' ', '\\']).filter(|word| !word.is_empty()).nth(1)?.trim_matches('"').to_owned(),
         bookmark: None,
-        shows: numbers.iter().find(|(switch, _)| has(switch)).map_or(Shows::Words, |&(_, shows)| shows),
+        shows: numbers.iter().find(|(switch, _)| has(switch)).map_or(plain, |&(_, shows)| shows),
         is_bare: has("t"),
         has_side: has("p"),
         result,

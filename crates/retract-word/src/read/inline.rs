@@ -3,13 +3,16 @@
 use roxmltree::Node;
 
 use super::blocks::{Context, Reader, is_props, wrapper};
-use super::{cuts, objects};
+use super::{cuts, objects, symbols};
 use crate::map::{Embedded, Leaf, ObjectKind, Site, Span};
 use crate::xml::{self, Bytes, R, child};
 use crate::{LINE_BREAK, OBJECT};
 
 /// The characters of an address that are kept. Many links can share one relationship.
 const LONGEST_ADDRESS: usize = 300;
+
+/// So many letters in a font of symbols are read as those.
+const MOST_SYMBOLS: usize = 100_000;
 
 /// Where a link leads if that is outside the file, without what editors spell differently.
 fn address(target: &str, anchor: Option<&str>) -> Option<String> {
@@ -48,12 +51,15 @@ impl Reader {
                     self.inline(node, Context { track, ..context });
                 }
                 "hyperlink" | "sdt" | "smartTag" | "customXml" | "dir" | "bdo" => {
-                    let start = self.next_atom();
-                    if let Some(target) = node.attribute((R, "id")).and_then(|id| self.addresses.get(id)) {
-                        let frame = self.map.frames.len() as u32;
-                        self.map.addresses.extend(address(target, node.attribute("anchor")).map(|it| (frame, it)));
-                    }
+                    let (start, frame) = (self.next_atom(), self.map.frames.len() as u32);
+                    let id = node.attribute((R, "id")).unwrap_or_default();
+                    let target = self.addresses.get(id).and_then(|target| address(target, node.attribute("anchor")));
                     self.wrapped(wrapper(node), node, context, Self::inline);
+                    self.note_echoes(frame, target.as_deref().unwrap_or_default(), Some(node));
+                    if self.addresses.get(id).is_some_and(|target| target.len() > LONGEST_ADDRESS) {
+                        self.properties.details.long_addresses.extend(self.linked.get(id).map(|&it| (frame, it)));
+                    }
+                    self.map.addresses.extend(target.map(|it| (frame, it)));
                     if xml::name(node) == "sdt" {
                         self.keep_if_empty(node, start, Site::Inside);
                     }
@@ -80,7 +86,21 @@ impl Reader {
         let whole = Leaf::InRun(Bytes::of(node));
         match xml::name(node) {
             "rPr" | "lastRenderedPageBreak" | "annotationRef" => {}
-            "t" | "delText" => self.text(&objects::text_of(node), context),
+            "t" | "delText" => {
+                let start = self.next_atom();
+                self.text(&objects::text_of(node), context);
+                let font = node.parent().and_then(|run| child(child(run, "rPr")?, "rFonts")?.attribute("ascii"));
+                if let Some(font) = font.filter(|font| symbols::is_symbol_font(font)) {
+                    let shown = (start..self.next_atom())
+                        .take(MOST_SYMBOLS - self.map.more.symbols.len())
+                        .map(|atom| (atom, self.chars[atom as usize]));
+                    let shown = shown.map(|(atom, c)| (atom, c, symbols::shown(font, c.into())));
+                    self.map
+                        .more
+                        .symbols
+                        .extend(shown.filter(|(_, c, it)| !it.chars().eq([*c])).map(|(atom, _, it)| (atom, it)));
+                }
+            }
             "tab" => self.text("\t", context),
             "noBreakHyphen" => self.push('\u{2011}', whole, context),
             "softHyphen" => self.push('\u{ad}', whole, context),
@@ -148,6 +168,7 @@ impl Reader {
             pictures.extend(links.filter_map(|link| self.pictures.get(link.value()).copied()));
         }
         let (kind, shown) = objects::describe(node);
+        self.note_inside(node);
         self.object(kind, shown, leaf, context);
         self.map.objects.last_mut().expect("it was just added").pictures = pictures.first().copied().unwrap_or(0);
     }

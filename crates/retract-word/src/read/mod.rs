@@ -6,21 +6,27 @@ mod cuts;
 mod fields;
 mod inline;
 mod objects;
+mod properties;
 mod styles;
+mod symbols;
 mod tracking;
+mod unseen;
 
 use std::ops::Range;
 
 use roxmltree::{Document, Node};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use blocks::Reader;
 pub use comments::{Comment, Thread};
-pub(crate) use cuts::PRIVATE_PROPERTIES;
-pub(crate) use objects::legible;
+pub(crate) use cuts::{PRIVATE_PROPERTIES, private_bytes};
+use properties::Properties;
+pub(crate) use styles::LONGEST_CHAIN;
 use styles::Styles;
+pub(crate) use symbols::bullet;
 pub use tracking::{Author, Track};
 
+use crate::details::digest;
 use crate::map::{Atom, Part, Stride};
 use crate::package::{CONTENT_TYPES, Package, Relationship};
 use crate::{Error, Map, OBJECT, Source, State, Warning, WarningKind, layout, xml};
@@ -73,6 +79,8 @@ impl Opened {
 struct Parts<'a> {
     package: Package<'a>,
     parsed: FxHashSet<usize>,
+    digests: FxHashMap<usize, u64>,
+    has_even_pages: bool,
 }
 
 impl Parts<'_> {
@@ -108,13 +116,48 @@ impl Parts<'_> {
         }
     }
 
-    fn story(&self, reader: &mut Reader, name: &str, part: Part, content: Node, is_printed: bool) -> Result<(), Error> {
+    /// A digest of what an object's relationship leads to. Of a chart or a diagram only the words and numbers count.
+    fn digest(&mut self, link: &Relationship) -> Result<Option<u64>, Error> {
+        let Some(index) = self.package.find(&link.target).filter(|_| !link.is_external) else {
+            return Ok(link.is_external.then(|| {
+                digest(Vec::from_iter(percent_encoding::percent_decode_str(link.target.trim_end_matches('/'))))
+            }));
+        };
+        if let Some(&known) = self.digests.get(&index) {
+            return Ok(Some(known));
+        }
+        let own = match &link.kind[..] {
+            "chart" | "chartEx" | "diagramData" => self.with(&link.target, |_, root| {
+                let values = root.into_iter().flat_map(|root| root.descendants());
+                let values = values.filter(|it| matches!(it.tag_name().name(), "v" | "t" | "pt"));
+                Ok(digest(Vec::from_iter(values.filter_map(|it| it.text()))))
+            })?,
+            _ => self.package.zip.by_index_data(index).map_or(0, |entry| entry.crc32().into()),
+        };
+        Ok(Some(*self.digests.entry(index).or_insert(own)))
+    }
+
+    fn story(
+        &mut self,
+        reader: &mut Reader,
+        name: &str,
+        part: Part,
+        content: Node,
+        is_printed: bool,
+    ) -> Result<(), Error> {
         let checksum = |link: &Relationship| {
             let index = self.package.find(&link.target).filter(|_| link.kind == "image")?;
             Some((link.id.clone(), self.package.zip.by_index_data(index).ok()?.crc32()))
         };
         let links = self.package.relationships(name)?;
         reader.pictures = links.iter().filter_map(checksum).collect();
+        reader.linked.clear();
+        for link in &links {
+            reader.linked.extend(self.digest(link)?.map(|digest| (link.id.clone(), digest)));
+        }
+        let (targets, root) =
+            (links.iter().map(|it| (&it.id[..], &it.target[..])).collect(), content.document().root_element());
+        reader.properties.story(reader.map.stories.len() as u32, root, &targets, self.has_even_pages);
         reader.addresses = links.into_iter().filter(|link| link.is_external).map(|it| (it.id, it.target)).collect();
         reader.story(name, part, content, is_printed);
         if reader.chars.len() > MOST_ATOMS { Err(Error::TooLarge("10 million characters")) } else { Ok(()) }
@@ -122,8 +165,10 @@ impl Parts<'_> {
 
     fn stories(&mut self, reader: &mut Reader, main: &str, links: &[Relationship]) -> Result<(), Error> {
         let has_even = self.with(target(links, "settings"), |_, root| {
+            root.inspect(|&root| reader.properties.settings(root));
             Ok(root.and_then(|root| xml::child(root, "evenAndOddHeaders")).is_some_and(xml::is_on))
         })?;
+        self.has_even_pages = has_even;
         let printed = self.with(main, |parts, root| {
             let root = root.ok_or_else(|| Error::in_part(main, "the main part is missing"))?;
             let is_strict = root.tag_name().namespace().is_some_and(|uri| uri.contains("purl.oclc.org"));
@@ -185,7 +230,12 @@ fn printed_margins(body: Node, has_even: bool) -> FxHashSet<String> {
 
 /// Reads a .docx. Time and memory are in proportion to its unpacked size, which is limited.
 pub fn open(file: &[u8]) -> Result<Opened, Error> {
-    let mut parts = Parts { package: Package::open(file)?, parsed: FxHashSet::default() };
+    let mut parts = Parts {
+        package: Package::open(file)?,
+        parsed: FxHashSet::default(),
+        digests: FxHashMap::default(),
+        has_even_pages: false,
+    };
     parts.package.check()?;
     let top = parts.package.relationships("")?;
     let main = parts.main(&top)?;
@@ -195,8 +245,10 @@ pub fn open(file: &[u8]) -> Result<Opened, Error> {
     }
     let mut reader = Reader::default();
     reader.styles = parts.with(target(&links, "styles"), |parts, styles| {
+        reader.properties = Properties::of_styles(styles);
         parts.with(target(&links, "numbering"), |_, numbering| Ok(Styles::read(styles, numbering)))
     })?;
+    parts.with(target(&links, "theme"), |_, root| Ok(root.map(|root| reader.properties.theme(root))))?;
     parts.stories(&mut reader, &main, &links)?;
     let stamp = parts.with(target(&top, "custom-properties"), |_, root| {
         let stamp = root.into_iter().flat_map(xml::elements).find(|node| node.attribute("name") == Some(STAMP));
@@ -215,8 +267,9 @@ pub fn open(file: &[u8]) -> Result<Opened, Error> {
     })?;
     parts.check_the_rest()?;
 
-    let Reader { mut map, styles, revisions, accepted: changes, .. } = reader;
+    let Reader { mut map, styles, properties, revisions, accepted: changes, .. } = reader;
     (map.styles, map.levels, map.lists) = (styles.names, styles.levels, styles.lists);
+    map.details = properties.details;
     let mut opened = Opened { map, pieces, authors: revisions.authors, threads, warnings: Vec::new(), stamp };
     let (accepted, original) = (opened.accepted(), (!opened.authors.is_empty()).then(|| opened.original()));
     layout::note_first_values(&mut opened.map, &accepted, original.as_ref());

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use roxmltree::Node;
 
 use super::cuts::is_deleted;
+use super::symbols;
 use crate::map::ObjectKind;
 use crate::xml::{self, child};
 
@@ -27,6 +28,16 @@ pub fn words(node: Node) -> String {
             "tab" if !node.has_attribute("pos") => out.push('\t'),
             "br" | "cr" => out.push('\n'),
             "noBreakHyphen" => out.push('\u{2011}'),
+            "sym" => out.push_str(&symbol(node)),
+            // Without these signs, a half and one squared would both read 12.
+            name @ ("num" | "den" | "sup" | "sub" | "rad" | "d") => {
+                let mut inner = String::new();
+                xml::elements(node).for_each(|it| gather(it, &mut inner));
+                let signs = [("den", "/"), ("sup", "^"), ("sub", "_"), ("rad", "√")];
+                out.extend(signs.iter().filter(|it| it.0 == name && !inner.is_empty()).map(|it| it.1));
+                let is_simple = name != "d" && inner.chars().all(char::is_alphanumeric);
+                out.push_str(&if is_simple { inner } else { format!("({inner})") });
+            }
             "textpath" => out.push_str(node.attribute("string").unwrap_or_default()),
             // Each branch holds the same, for another reader.
             "AlternateContent" => node.first_element_child().into_iter().for_each(|branch| gather(branch, out)),
@@ -47,10 +58,7 @@ pub fn describe(node: Node) -> (ObjectKind, String) {
     let has = |names: &[&str]| node.descendants().any(|inner| names.contains(&inner.tag_name().name()));
     match node.tag_name().name() {
         "footnoteRef" | "endnoteRef" => (ObjectKind::NoteNumber, String::new()),
-        "sym" => {
-            let code = node.attribute("char").and_then(|code| u32::from_str_radix(code, 16).ok());
-            (ObjectKind::Symbol, code.and_then(char::from_u32).map(legible).into_iter().collect())
-        }
+        "sym" => (ObjectKind::Symbol, symbol(node)),
         _ if has(&["txbxContent", "textpath"]) => (ObjectKind::TextBox, words(node)),
         _ if has(&["oMath"]) => (ObjectKind::Equation, words(node)),
         _ if has(&["drawing", "pict", "object"]) => (ObjectKind::Image, words(node)),
@@ -58,28 +66,9 @@ pub fn describe(node: Node) -> (ObjectKind, String) {
     }
 }
 
-/// A character of the fonts Symbol and Wingdings as Unicode has it. Most in a contract are bullets or boxes.
-pub fn legible(c: char) -> char {
-    match c {
-        '\u{f0a8}' | '\u{f06f}' | '\u{f071}' | '\u{f072}' => '☐',
-        '\u{f0fd}' | '\u{f078}' => '☒',
-        '\u{f0fe}' => '☑',
-        '\u{f0fc}' => '✓',
-        '\u{f0a7}' => '▪',
-        '\u{f0d8}' => '➢',
-        '\u{f0b0}' => '°',
-        '\u{f0b1}' => '±',
-        '\u{f0a3}' => '≤',
-        '\u{f0b3}' => '≥',
-        '\u{f0b4}' => '×',
-        '\u{f0b8}' => '÷',
-        '\u{f02d}' => '−',
-        '\u{f0d2}' | '\u{f0e2}' => '®',
-        '\u{f0d3}' | '\u{f0e3}' => '©',
-        '\u{f0d4}' | '\u{f0e4}' => '™',
-        '\u{f000}'..='\u{f0ff}' => '•',
-        _ => c,
-    }
+fn symbol(node: Node) -> String {
+    let code = node.attribute("char").and_then(|code| u32::from_str_radix(code, 16).ok());
+    code.map(|code| symbols::shown(node.attribute("font").unwrap_or_default(), code)).unwrap_or_default()
 }
 
 /// What a form's check box or list shows. Such a field has no stored result.

@@ -11,7 +11,7 @@ use crate::map::{
 use crate::xml::{self, child, children, number, value};
 
 /// A longer chain of styles, or of lists that name each other, is a cycle.
-const LONGEST_CHAIN: usize = 32;
+pub const LONGEST_CHAIN: usize = 32;
 
 /// What one `w:pPr` says.
 #[derive(Clone, Copy, Default)]

@@ -4,16 +4,15 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
+use super::remainder::Outcome;
 use super::side::Side;
-use super::{Change, Comparer, Insertion, NotApplied, Reply, Unapplied, differ};
+use super::{Change, Comparer, Insertion, NotApplied, Reply, Unapplied};
 use crate::layout::Line;
-use crate::map::{Atom, HIDDEN, ILLEGIBLE, ObjectKind};
-use crate::{OBJECT, Opened, Source, Thread};
+use crate::map::{Atom, HIDDEN, ObjectKind};
+use crate::{Layout, OBJECT, Opened, Source, State, Thread};
 
 /// How many lines away a new paragraph looks for one of its own kind to copy.
 const REACH: usize = 200;
-/// To Word a link is a field.
-const LINK: Unapplied = Unapplied::Object(ObjectKind::Field);
 
 struct Edit {
     gone: Range<usize>,
@@ -23,7 +22,7 @@ struct Edit {
 }
 
 /// What makes two paragraphs of different files alike: their style's name, and their level and the pattern of its number.
-fn kind<'a>(side: &Side<'a>, line: &Line) -> (String, Option<(u8, &'a str)>) {
+pub fn kind<'a>(side: &Side<'a>, line: &Line) -> (String, Option<(u8, &'a str)>) {
     let (map, look) = (side.layout.map, side.layout.mark(line).look);
     let style = look.style.map(|style| map.styles[style as usize].to_lowercase()).unwrap_or_default();
     let level = look.list.and_then(|(list, level)| Some((level, &map.level(list, level.into())?.format[..])));
@@ -51,10 +50,19 @@ impl Comparer<'_> {
             if let Some(&mark) = marks.get(&edits[index].gone.end).filter(|_| next > edits[index].gone.end) {
                 self.make_whole_lines(&mut edits[index], mark);
             }
+            let floor = index.checked_sub(1).map_or(0, |last| edits[last].gone.end);
+            if let Some(&mark) =
+                marks.get(&edits[index].gone.start.wrapping_sub(1)).filter(|_| floor < edits[index].gone.start)
+            {
+                self.keep_section(&mut edits[index], mark);
+            }
         }
         let mut changes = Vec::from_iter(edits.iter().map(|edit| self.change(edit)));
+        let ((result, landed), accepted) = (self.applied(&edits, &changes), returned.accepted());
+        let (ours, theirs) =
+            (&Side::new(self.base.layout.map, &result, Vec::new()), &Layout::new(&returned.map, &accepted));
+        self.list_remainder(&Outcome { ours, theirs, landed });
         changes.retain(|change| change.delete > 0 || !change.insert.is_empty() || !change.struck.0.is_empty());
-        self.list_differences(&self.renumbered(&changes, returned));
 
         let (end, mut last) = (self.base.layout.state.chars(), 0..0);
         let mut replaced = edits.iter().map(|edit| (edit.gone.end, edit.gone.start)).collect::<Vec<_>>();
@@ -75,6 +83,7 @@ impl Comparer<'_> {
             last.text.extend(["\n", &next.text].into_iter().filter(|_| is_one_table));
             is_one_table
         });
+        self.not_applied.append(&mut self.not_deleted);
         self.not_applied.sort_by_key(|entry| entry.at);
         let shown = Vec::from_iter(spots.iter().enumerate().filter(|(at, _)| self.file.track(*at).deleted.is_none()));
         let place = |thread: &Thread| {
@@ -83,6 +92,51 @@ impl Comparer<'_> {
             Thread { range: start..spot(thread.range.end.saturating_sub(1)).end.max(start), ..thread.clone() }
         };
         Reply { changes, threads: returned.threads.iter().map(place).collect(), not_applied: self.not_applied }
+    }
+
+    /// The base with the changes, and where each character of the file is in that.
+    fn applied(&self, edits: &[Edit], changes: &[Change]) -> (State, Vec<Option<usize>>) {
+        let (base, mut result, mut done) = (self.base.layout.state, State::default(), 0);
+        let (mut offsets, mut landed) = (vec![None; self.base.chars.len()], vec![None; self.file.chars.len()]);
+        let mut keep = |result: &mut State, Range { mut start, end }: Range<u32>| {
+            (start..end).zip(result.chars() as usize..).for_each(|(old, new)| offsets[old as usize] = Some(new));
+            while let Some((_, source, _)) = base.at(start).filter(|_| start < end) {
+                let next = base.stretches[base.stretches.partition_point(|it| it.end <= start)].end.min(end);
+                result.push(&String::from_iter(&self.base.chars[start as usize..next as usize]), None, source, None);
+                start = next;
+            }
+        };
+        let mut moved = Vec::new();
+        for (edit, change) in edits.iter().zip(changes) {
+            keep(&mut result, std::mem::replace(&mut done, change.at + change.delete)..change.at);
+            let mut chars = change.insert.chars();
+            for &(len, source) in &change.sources {
+                result.push(&String::from_iter(chars.by_ref().take(len as usize)), None, source, None);
+            }
+            let mut at = result.chars() as usize;
+            if edit.come.iter().any(|one| self.twins.contains_key(&one.from)) {
+                moved.push(at as u32 - change.insert.chars().count() as u32..at as u32);
+            }
+            for one in edit.come.iter().rev() {
+                let len = self.spelt(one.from).chars().count();
+                at -= len;
+                landed[one.from] = (len > 0).then_some(at);
+            }
+        }
+        keep(&mut result, done..base.chars());
+        let kept = Vec::from_iter((0..).zip(&offsets).filter_map(|(old, new)| Some((old, (*new)? as u32))));
+        let follow =
+            |at: u32| kept[..kept.partition_point(|it: &(u32, u32)| it.0 < at)].last().map_or(0, |it| it.1 + 1);
+        result.moved = base.moved.iter().map(|it| follow(it.start)..follow(it.end)).chain(moved).collect();
+        for (landed, place) in landed.iter_mut().zip(&self.places) {
+            *landed = landed.or_else(|| offsets[(*place)?.ok()?]);
+        }
+        (result, landed)
+    }
+
+    /// What a character of the file is inserted as.
+    fn spelt(&self, at: usize) -> String {
+        if self.twins.contains_key(&at) { self.file.chars[at].into() } else { spell(self.file, at) }
     }
 
     fn edits(&self) -> Vec<Edit> {
@@ -123,6 +177,9 @@ impl Comparer<'_> {
         if gone.clone().all(|at| is_blank(base, at)) && come.iter().all(|one| is_blank(file, one.from)) {
             return true;
         }
+        if come.iter().any(|one| self.twins.contains_key(&one.from)) {
+            return false;
+        }
         // One that does not know a field or a symbol saves its words.
         let old = String::from_iter(gone.clone().map(|at| spell(base, at)));
         if !come.is_empty() {
@@ -144,7 +201,10 @@ impl Comparer<'_> {
     /// `from` is the file's mark that follows the edit, and that the base has too.
     fn make_whole_lines(&mut self, edit: &mut Edit, from: usize) {
         let (base, file, end) = (self.base, self.file, edit.gone.end);
-        if end >= base.layout.state.chars() as usize || !edit.struck.is_empty() {
+        if end >= base.layout.state.chars() as usize
+            || !edit.struck.is_empty()
+            || base.ends_section(end) && file.ends_section(from)
+        {
             return;
         }
         match edit.come[..] {
@@ -162,6 +222,28 @@ impl Comparer<'_> {
         }
     }
 
+    /// Where whole lines come or go at a section's end, its break stays last if it has in the file. `from` is the file's mark
+    /// before the edit.
+    fn keep_section(&mut self, edit: &mut Edit, from: usize) {
+        let (base, file, Range { start, end }) = (self.base, self.file, edit.gone.clone());
+        if !edit.struck.is_empty()
+            || self.places[from] != Some(Ok(start - 1))
+            || base.ends_section(start - 1) == file.ends_section(from)
+        {
+            return;
+        }
+        match edit.come[..] {
+            [] if file.ends_section(from) && base.ends_section(end - 1) => self.places[from] = Some(Ok(end - 1)),
+            [.., last] if start == end && !file.ends_section(from) && file.ends_section(last.from) => {
+                self.places.swap(from, last.from);
+                edit.come.pop();
+                edit.come.insert(0, Insertion { from, ..last });
+            }
+            _ => return,
+        }
+        edit.gone = start - 1..end - 1;
+    }
+
     fn change(&mut self, Edit { gone, come, struck, by }: &Edit) -> Change {
         let [at, end] = [gone.start, gone.end].map(|at| (at as u32).min(self.base.layout.state.chars()));
         let struck = if struck.is_empty() { Default::default() } else { self.written(gone, struck) };
@@ -175,7 +257,7 @@ impl Comparer<'_> {
         let (mut insert, mut sources) = (String::new(), Vec::<(u32, Source)>::new());
         let mut add = |words: &str, source: Source| {
             insert.push_str(words);
-            match sources.last_mut().filter(|last| last.1 == source) {
+            match sources.last_mut().filter(|last| last.1.after(last.0) == source) {
                 Some(last) => last.0 += words.chars().count() as u32,
                 None => sources.extend((!words.is_empty()).then(|| (words.chars().count() as u32, source))),
             }
@@ -188,8 +270,7 @@ impl Comparer<'_> {
             let is_whole = file.chars[last.from] == '\n'
                 && (index > 0 || base.chars[..gone.start].last().is_none_or(|&c| c == '\n'));
             let model = self.model(gone.start, last);
-            for alike in
-                line.chunk_by(|a, b| file.formats[a.from] == file.formats[b.from] && file.chars[b.from] != '\n')
+            for alike in line.chunk_by(|a, b| file.format(a.from) == file.format(b.from) && file.chars[b.from] != '\n')
             {
                 let from = alike[0].from;
                 let source = match model {
@@ -198,13 +279,12 @@ impl Comparer<'_> {
                     Ok(model) if is_whole && (index > 0 || gone.is_empty()) => self.look(from, model, None),
                     Ok(_) => self.look(from, base.line_at(gone.start.min(base.chars.len() - 1)), Some(gone)),
                 };
-                alike.iter().for_each(|one| add(&spell(file, one.from), source));
+                alike
+                    .iter()
+                    .for_each(|one| add(&self.spelt(one.from), self.twins.get(&one.from).map_or(source, |it| it.1)));
             }
         }
         come.iter().for_each(|one| self.refuse_object(one.from));
-        for hidden in come.split(|one| file.formats[one.from] & HIDDEN == 0).filter(|hidden| !hidden.is_empty()) {
-            self.refuse(Unapplied::HiddenText, hidden[0].from..hidden[hidden.len() - 1].from + 1);
-        }
         (insert, sources)
     }
 
@@ -216,7 +296,15 @@ impl Comparer<'_> {
             (0..REACH).flat_map(|by| [own + by, own.wrapping_sub(by + 1)]).filter_map(|line| layout.lines.get(line));
         let mut near = near.filter(|line| layout.flow_of(line) == flow).peekable();
         let nearest = near.peek().copied();
-        let alike = near.find(|line| line.tokens.len() > 1 && kind(self.base, line) == wanted);
+        let looks = |side: &Side, line: &Line| {
+            let look = side.layout.mark(line).look;
+            (side.looks[side.layout.tokens[line.tokens.end - 1].at as usize][0], look.indent, look.first_line)
+        };
+        let mut alike = near.filter(|line| line.tokens.len() > 1 && kind(self.base, line) == wanted).peekable();
+        let (first, exactly) = (alike.peek().copied(), looks(self.file, self.file.line_at(from)));
+        let list = |line: &Line| layout.mark(line).look.list;
+        let alike =
+            alike.find(|line| looks(self.base, line) == exactly && Some(list(line)) == first.map(list)).or(first);
         alike.or(nearest).ok_or(layout.map.frame(flow).atoms.end.saturating_sub(1))
     }
 
@@ -230,63 +318,10 @@ impl Comparer<'_> {
         let has_format = |&index: &usize| {
             tokens.get(index).is_some_and(|it| self.base.formats[it.at as usize] == self.file.formats[from] & !HIDDEN)
         };
-        let found = near.clone().find(has_format).unwrap_or(own).min(tokens.len() - 1);
+        let has_look = |&index: &usize| self.base.looks[tokens[index].at as usize][0] == self.file.looks[from][0];
+        let found = near.clone().filter(has_format).find(has_look).or_else(|| near.clone().find(has_format));
+        let found = found.unwrap_or(own).min(tokens.len() - 1);
         let replaces = found == own && gone.is_some_and(|gone| !gone.is_empty());
         if replaces { Source::Replacing(tokens[found].atom) } else { Source::Like(tokens[found].atom) }
-    }
-
-    /// Lists what both texts have, but in another format or with other words, another number or another address.
-    fn list_differences(&mut self, renumbered: &FxHashMap<usize, String>) {
-        let (base, file) = (self.base, self.file);
-        let mut changed = Vec::<(Unapplied, Range<usize>)>::new();
-        // LibreOffice gives the paragraph after a deleted mark the properties of the one before.
-        let (mut is_joined, mut follows_deleted_mark) = (false, false);
-        for theirs in 0..file.chars.len() {
-            is_joined = follows_deleted_mark || is_joined && file.chars[theirs - 1] != '\n';
-            follows_deleted_mark = file.chars[theirs] == '\n' && file.track(theirs).deleted.is_some();
-            let Some(Ok(ours)) = self.places[theirs] else { continue };
-            let (c, old) = (file.chars[theirs], base.formats[ours]);
-            // The base may or may not have joined the paragraphs that the file tracks as joined.
-            let switched = (old ^ file.formats[theirs]) & (old ^ file.joined_formats[theirs]);
-            if let Some((old, new)) = base.object(ours).zip(file.object(theirs)) {
-                if differ([(base.layout.map, old), (file.layout.map, new)]) {
-                    self.refuse_object(theirs);
-                }
-            } else if c == '\n' {
-                let line = file.line_at(theirs);
-                let has_words = file.layout.tokens[line.tokens.clone()].iter().any(|it| it.ch.is_alphabetic());
-                let start = file.layout.tokens[line.tokens.start].at as usize;
-                if has_words && !is_joined && kind(base, base.line_at(ours)) != kind(file, line) {
-                    while changed.pop_if(|(kind, chars)| *kind == Unapplied::Format && chars.start >= start).is_some() {
-                    }
-                    self.refuse(Unapplied::Format, start..theirs);
-                } else if let Some(number) = renumbered.get(&theirs).filter(|_| !is_joined) {
-                    let text = format!("{number} {}", file.shown(start..theirs));
-                    self.not_applied.push(NotApplied { kind: Unapplied::Format, text, at: start as u32 });
-                }
-            } else if !c.is_whitespace() {
-                let kind = if switched & (HIDDEN | ILLEGIBLE) != 0 {
-                    Unapplied::HiddenText
-                } else if base.addresses[ours].is_some() && base.addresses[ours] != file.addresses[theirs] {
-                    LINK
-                } else if switched != 0 && !is_joined {
-                    Unapplied::Format
-                } else {
-                    continue;
-                };
-                let is_next = |chars: &Range<usize>| {
-                    file.chars[chars.end..theirs].iter().all(|&c| c != '\n' && c.is_whitespace())
-                };
-                match changed.last_mut().filter(|(last, chars)| *last == kind && is_next(chars)) {
-                    Some((_, chars)) => chars.end = theirs + 1,
-                    None => changed.push((kind, theirs..theirs + 1)),
-                }
-            }
-        }
-        for (kind, chars) in changed {
-            let (at, address) = (chars.start as u32, file.addresses[chars.start]);
-            let address = address.filter(|it| kind == LINK && !it.is_empty()).map(|it| format!(" <{it}>"));
-            self.not_applied.push(NotApplied { kind, at, text: file.shown(chars) + &address.unwrap_or_default() });
-        }
     }
 }

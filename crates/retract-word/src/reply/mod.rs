@@ -1,24 +1,27 @@
 //! Compares a returned file with the version that it was made from.
 
 mod changes;
+mod margins;
 mod moved;
-mod numbers;
 mod pairing;
+mod remainder;
 mod result;
 mod side;
+mod twins;
 mod words;
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use pairing::{Bag, Candidate, pair};
 use side::Side;
 use words::Fate;
 
-use crate::layout::{Flow, Row, Showing};
-use crate::map::{FrameIx, Leaf, ObjectKind, Part};
+use crate::layout::{Flow, Row};
+use crate::map::{FrameIx, FrameKind, ObjectKind, Part};
 use crate::{Map, Opened, Source, State, Thread};
 
 /// One of their edits.
@@ -86,7 +89,13 @@ struct Comparer<'a> {
     inserted: BTreeMap<usize, Vec<Insertion>>,
     /// By offset of the file: the same character in the base, or else where it would stand there.
     places: Vec<Option<Result<usize, usize>>>,
+    /// By offset of the file: the deleted character of the base that an insertion only moves, and its source.
+    twins: FxHashMap<usize, (usize, Source)>,
+    /// The file's images and boxes that have no partner in their stretch.
+    strays: Vec<usize>,
+    /// With offsets into the file, and into the base.
     not_applied: Vec<NotApplied>,
+    not_deleted: Vec<NotApplied>,
 }
 
 /// What the other side did to `base`. Saving a file, in whatever editor, is no change.
@@ -99,28 +108,39 @@ pub fn compare(map: &Map, base: &State, returned: &Opened) -> Reply {
         tracks.extend(piece.atoms.clone().map(|_| piece.track));
     }
     let (ours, file) = (&Side::new(map, base, Vec::new()), &Side::new(&returned.map, &whole, tracks));
-    let (deleted, inserted, not_applied) = Default::default();
+    let (deleted, inserted, twins, strays, not_applied, not_deleted) = Default::default();
     let names =
         &Vec::from_iter(returned.authors.iter().zip(0..).map(|(it, index)| *firsts.entry(&it.name).or_insert(index)));
+    let places = vec![None; file.chars.len()];
     let mut comparer =
-        Comparer { base: ours, file, names, deleted, inserted, places: vec![None; file.chars.len()], not_applied };
+        Comparer { base: ours, file, names, deleted, inserted, places, twins, strays, not_applied, not_deleted };
     comparer.flows(&ours.layout.flows[0], &file.layout.flows[0]);
+    comparer.find_twins();
     comparer.notes();
     comparer.margins(Part::Header, Unapplied::Header);
     comparer.margins(Part::Footer, Unapplied::Footer);
+    take(&mut comparer.strays).into_iter().for_each(|at| comparer.refuse_object(at));
     comparer.spare_moved();
     comparer.reply(returned)
 }
 
 impl Comparer<'_> {
     fn flows(&mut self, base: &Flow, file: &Flow) {
-        let ((old_rows, old_bags), (new_rows, new_bags)) = (self.base.rows(base), self.file.rows(file));
+        let moved = self.moved_tables(base, file);
+        let [old_moved, new_moved] =
+            [0, 1].map(|side| FxHashSet::from_iter(moved.iter().flat_map(|it| it[side].clone())));
+        let ((old_rows, old_bags), (new_rows, new_bags)) =
+            (self.base.rows(base, &old_moved), self.file.rows(file, &new_moved));
+        let unmoved = |mut words: Vec<usize>, moved: &FxHashSet<usize>| {
+            words.retain(|at| !moved.contains(at));
+            words
+        };
         let (mut old, mut new) = (self.base.chars_of(&base.lines), self.file.chars_of(&file.lines));
         let (mut old_words, mut new_words, mut start) = (Vec::new(), Vec::new(), old.start);
         let pairs = pairing::without_overwriting(&old_bags, &new_bags, pair(&old_bags, &new_bags));
         let table_of = |row: &Row| self.file.layout.lines[row.lines.end - 1].cell.map(|cell| cell.table);
         let known = pairs.iter().filter_map(|&[old, new]| old.and(new)).map(|new| table_of(new_rows[new]));
-        let known = rustc_hash::FxHashSet::from_iter(known);
+        let known = FxHashSet::from_iter(known);
         let kinds = Vec::from_iter(
             new_rows.iter().map(|row| if known.contains(&table_of(row)) { Unapplied::Row } else { Unapplied::Table }),
         );
@@ -134,7 +154,12 @@ impl Comparer<'_> {
             match (old_row, new_row) {
                 (Some(old_row), Some(new_row)) => {
                     let at = std::mem::replace(&mut start, old.start);
-                    self.stretches(base.frame, at, std::mem::take(&mut old_words), std::mem::take(&mut new_words));
+                    self.stretches(
+                        base.frame,
+                        at,
+                        unmoved(take(&mut old_words), &old_moved),
+                        unmoved(take(&mut new_words), &new_moved),
+                    );
                     self.rows(old_rows[old_row], new_rows[new_row]);
                 }
                 (None, Some(row)) => self.refuse(kinds[row], new_chars.unwrap_or_default()),
@@ -143,7 +168,10 @@ impl Comparer<'_> {
         }
         old_words.extend(old);
         new_words.extend(new);
-        self.stretches(base.frame, start, old_words, new_words);
+        self.stretches(base.frame, start, unmoved(old_words, &old_moved), unmoved(new_words, &new_moved));
+        for [old, new] in moved {
+            self.move_to(old, new.clone(), self.spot(new.start, base, file), base.frame);
+        }
     }
 
     fn rows(&mut self, base: &Row, file: &Row) {
@@ -152,15 +180,30 @@ impl Comparer<'_> {
             true => (0..base.cells.len()).map(|index| [Some(index); 2]).collect(),
             false => pair(&bags(self.base, base), &bags(self.file, file)),
         };
+        let mut is_reshaped = false;
         for [old, new] in pairs {
             match (old.map(|index| &base.cells[index]), new.map(|index| &file.cells[index])) {
-                (Some(old), Some(new)) => self.flows(old, new),
-                (Some(old), None) => self.empty(old),
+                (Some(old), Some(new)) => {
+                    is_reshaped |= shape(self.base, old) != shape(self.file, new);
+                    self.flows(old, new)
+                }
+                (Some(old), None) => {
+                    is_reshaped = true;
+                    self.empty(old)
+                }
                 (None, new) => {
                     new.into_iter().for_each(|new| self.refuse(Unapplied::Cell, self.file.chars_of(&new.lines)))
                 }
             }
         }
+        if is_reshaped {
+            self.refuse(Unapplied::Cell, self.file.chars_of(&file.lines));
+        }
+    }
+
+    /// The character of the base that one of the file is, wherever it stands now.
+    fn origin(&self, at: usize) -> Option<usize> {
+        self.twins.get(&at).map(|twin| twin.0).or_else(|| self.places[at]?.ok())
     }
 
     /// Deletes all but the last mark of a cell or a part that the file lacks.
@@ -257,7 +300,7 @@ impl Comparer<'_> {
                 // A page break can also be written as a property of the next paragraph, or as a section.
                 (Some(ours), None) if !is_break(self.base, ours) => _ = self.deleted.insert(ours, None),
                 (None, Some(theirs)) if !is_break(self.file, theirs) || self.file.track(theirs).inserted.is_some() => {
-                    self.refuse_object(theirs)
+                    self.strays.push(theirs)
                 }
                 _ => {}
             }
@@ -266,7 +309,8 @@ impl Comparer<'_> {
 
     fn refuse_object(&mut self, at: usize) {
         // A note is listed with its words.
-        let kind = self.file.object(at).map(|it| it.object.kind).filter(|it| !it.is_note());
+        let kind =
+            self.file.object(at).map(|it| it.object.kind).filter(|it| !it.is_note() && !self.twins.contains_key(&at));
         kind.into_iter().for_each(|kind| self.refuse(Unapplied::Object(kind), at..at + 1));
     }
 
@@ -274,7 +318,7 @@ impl Comparer<'_> {
     fn notes(&mut self) {
         let mut ours = BTreeMap::from_iter(self.base.notes());
         for (reference, theirs) in self.file.notes() {
-            match self.places[reference].and_then(|place| ours.remove(&place.ok()?)) {
+            match self.origin(reference).and_then(|own| ours.remove(&own)) {
                 Some(ours) => self.flows(ours, theirs),
                 None if self.file.track(reference).deleted.is_some() => {}
                 None => {
@@ -285,75 +329,23 @@ impl Comparer<'_> {
         }
         for (reference, note) in ours {
             let by = self.deleted.get(&reference).copied().flatten();
-            self.deleted.extend(self.base.chars_of(&note.lines).map(|at| (at, by)));
+            // The last mark stays, so that words which we have added since do not join the next note.
+            self.deleted.extend(self.base.chars_of(&note.lines).rev().skip(1).map(|at| (at, by)));
         }
     }
 
-    /// Editors rename, repeat and drop these parts as they save, so only words that are new or gone count.
-    fn margins(&mut self, part: Part, kind: Unapplied) {
-        let (ours, theirs) = (self.base.margins(part), self.file.margins(part));
-        let is_among = |all: &[side::Margin], one: &side::Margin| all.iter().any(|other| other.words == one.words);
-        let (mut taken, mut order) = (vec![false; ours.len()], Vec::from_iter(&theirs));
-        order.sort_by_cached_key(|it| {
-            (!it.is_printed, !is_among(&ours, it), !ours.iter().any(|own| own.name == it.name && own.words == it.words))
-        });
-        let mut seen = Vec::new();
-        for margin in order {
-            let is_tracked = self.file.chars_of(&margin.flow.lines).any(|at| self.file.track(at).deleted.is_some());
-            let is_new = if margin.words.is_empty() { is_tracked } else { !is_among(&ours, margin) };
-            let fits = |&index: &usize| {
-                !taken[index]
-                    && if is_new {
-                        margin.is_printed == ours[index].is_printed
-                    } else {
-                        ours[index].words == margin.words
-                    }
-            };
-            let rank = |&index: &usize| {
-                (
-                    ours[index].bag.likeness(&margin.bag),
-                    ours[index].is_printed == margin.is_printed,
-                    ours[index].name == margin.name,
-                )
-            };
-            let is_repeated = seen.contains(&&margin.words);
-            match (0..ours.len()).filter(fits).max_by_key(rank).filter(|best| !is_repeated || rank(best).0 >= 500) {
-                Some(index) => {
-                    taken[index] = true;
-                    self.flows(ours[index].flow, margin.flow);
-                }
-                None if is_new && !is_repeated && !margin.words.is_empty() => {
-                    self.refuse(kind, self.file.chars_of(&margin.flow.lines))
-                }
-                None => {}
-            }
-            seen.push(&margin.words);
-        }
-        // One whose section we have deleted ourselves is on no page any more.
-        let mut breaks = self.base.layout.map.paragraphs.iter().filter(|paragraph| !paragraph.section.is_empty());
-        let has_all_sections = breaks.all(|paragraph| self.base.layout.own_token(paragraph.atoms.end - 1).is_some());
-        for (margin, _) in ours.iter().zip(taken).filter(|(it, taken)| !taken && it.is_printed && !it.words.is_empty())
-        {
-            if has_all_sections && !is_among(&theirs, margin) {
-                self.empty(margin.flow);
-            }
-        }
+    /// Lists some characters of the base that stay, although the file lacks them.
+    fn list_deleted(&mut self, kind: Unapplied, chars: Range<usize>) {
+        let text = format!("[deleted] {}", self.base.shown(chars.clone()));
+        self.not_deleted.push(NotApplied { kind, text, at: chars.start as u32 });
     }
 }
 
-/// Whether two objects at one place differ in more than what an editor works out for itself.
-fn differ([ours, theirs]: [(&Map, &Showing); 2]) -> bool {
-    let essence = |(map, Showing { object, .. }): (&Map, &Showing)| {
-        let spans = &map.spans[map.span_index(object.atoms.start)..=map.span_index(object.atoms.end - 1)];
-        let is_form =
-            spans.iter().any(|span| matches!(&span.leaf, Leaf::Code(code) if code.trim().starts_with("FORM")));
-        let is_typed = is_form
-            || matches!(
-                object.kind,
-                ObjectKind::TextBox | ObjectKind::Equation | ObjectKind::Symbol | ObjectKind::Other
-            );
-        let words = String::from_iter(object.shown.chars().filter(|c| is_typed && !c.is_whitespace()));
-        (words, object.pictures, object.reference.as_ref().map(|reference| reference.target.clone()))
-    };
-    essence(ours) != essence(theirs)
+/// A digest of where a cell stands in its table's grid, how it is merged, and all else that it, its row and its table say.
+fn shape(side: &Side, cell: &Flow) -> u64 {
+    let map = side.layout.map;
+    let span = if let FrameKind::Cell { columns } = map.frame(cell.frame).kind { columns } else { 1 };
+    let frames = map.around(cell.frame).filter(|&it| !map.frame(it).kind.is_wrapper()).take(3);
+    let props = map.details.resolved(frames.filter_map(|it| map.layer_of(it)));
+    crate::details::digest((map.details.columns.get(&cell.frame), span, cell.is_covered, props))
 }

@@ -2,9 +2,12 @@
 
 use std::ops::Range;
 
+use rustc_hash::{FxHashMap, FxHashSet};
+
 use super::pairing::{Bag, Candidate};
+use crate::details::{Section, digest};
 use crate::layout::{Block, Flow, Kind, Layout, Line, Row, Showing};
-use crate::map::{FrameKind, ObjectKind, Part, Spans};
+use crate::map::{FrameKind, Look, ObjectKind, Spans};
 use crate::{Map, OBJECT, State, Track};
 
 pub struct Side<'a> {
@@ -14,8 +17,8 @@ pub struct Side<'a> {
     pub formats: Vec<u8>,
     /// The same once each paragraph whose mark is deleted has joined the next, and taken its style.
     pub joined_formats: Vec<u8>,
-    /// Where each character leads, which is empty outside a link. `None` for new text that may stand beside its link.
-    pub addresses: Vec<Option<&'a str>>,
+    /// Digests of each character's other properties, without and with that joining. A mark has its paragraph's.
+    pub looks: Vec<[u64; 2]>,
     /// Empty for the base.
     pub tracks: Vec<Track>,
 }
@@ -26,19 +29,81 @@ impl<'a> Side<'a> {
             (Layout::new(map, state), Vec::from_iter(state.text().chars()), Spans::of(map));
         chars.extend(chars.last().is_some_and(|&last| last != '\n').then_some('\n'));
         let (mut formats, mut joined_formats) = (vec![0; chars.len()], vec![0; chars.len()]);
-        let (mut addresses, mut joined) = (vec![None; chars.len()], 0);
+        let (mut looks, mut joined, mut digests) = (vec![[0; 2]; chars.len()], Look::default(), FxHashMap::default());
+        let (details, mut last, mut worded) = (&map.details, None, usize::MAX);
         for line in layout.lines.iter().rev() {
-            let (own, mark) = (layout.mark(line).look.format, layout.tokens[line.tokens.end - 1].at as usize);
+            let (paragraph, mark) = (layout.mark(line), layout.tokens[line.tokens.end - 1].at as usize);
             if tracks.get(mark).is_none_or(|track| track.deleted.is_none()) {
-                joined = own;
+                joined = paragraph.look;
             }
+            let table = line.path.iter().map(|&it| map.frame(it)).rfind(|it| matches!(it.kind, FrameKind::Table));
+            let of_table = table.and_then(|table| details.table_styles.get(&(table.story, table.open.start)));
             for token in layout.tokens[line.tokens.clone()].iter().rev() {
                 let (at, span) = (token.at as usize, spans.at(token.atom));
-                [formats[at], joined_formats[at]] = [own, joined].map(|format| token.props(map, span).1.over(format));
-                addresses[at] = Some(map.address(span.frame)).filter(|it| it.is_empty() || token.kind == Kind::Own);
+                let (props, switches) = token.props(map, span);
+                let (frame, props) =
+                    if token.is_mark() { (paragraph.frame, paragraph.props) } else { (span.frame, props) };
+                // A field looks as its result does.
+                if token.ch == OBJECT && worded == at {
+                    continue;
+                }
+                worded = if token.ch == OBJECT { worded } else { at };
+                let both = [paragraph.look, joined];
+                [formats[at], joined_formats[at]] = both.map(|look| switches.over(look.format));
+                let key = (mark, frame, props, token.is_mark());
+                looks[at] = last.filter(|(last, _)| *last == key).map(|(_, looks)| looks).unwrap_or_else(|| {
+                    both.map(|look| {
+                        let styles = [
+                            look.style.and_then(|it| details.styles.get(it as usize)),
+                            of_table,
+                            details.styles.last(),
+                        ];
+                        let [style, table, defaults] =
+                            styles.map(|layers| Some(layers?[usize::from(!token.is_mark())]));
+                        let layers = [details.of_props(map.frame(frame).story, props), style, table, defaults];
+                        *digests.entry(layers).or_insert_with(|| digest(details.resolved(layers.into_iter().flatten())))
+                    })
+                });
+                last = Some((key, looks[at]));
             }
         }
-        Self { layout, chars, formats, joined_formats, addresses, tracks }
+        Self { layout, chars, formats, joined_formats, looks, tracks }
+    }
+
+    /// Where a character leads, which is empty outside a link, and the digest of a long address.
+    pub fn link(&self, at: usize) -> (&'a str, u64) {
+        let (map, token) = (self.layout.map, &self.layout.tokens[self.layout.token_at(at as u32)]);
+        let link = self
+            .layout
+            .wrappers(token)
+            .find_map(|it| Some((map.addresses.get(&it)?, map.details.long_addresses.get(&it))));
+        link.map_or(("", 0), |(address, long)| (address, long.copied().unwrap_or(0)))
+    }
+
+    pub fn format(&self, at: usize) -> (u8, u64) {
+        (self.formats[at], self.looks[at][0])
+    }
+
+    pub fn ends_section(&self, at: usize) -> bool {
+        let line = self.line_at(at);
+        self.chars[at] == '\n'
+            && self.layout.tokens[line.tokens.end - 1].kind == Kind::Own
+            && !self.layout.mark(line).section.is_empty()
+    }
+
+    /// Those of the body in order, each with the offset after it. A deleted break ends none.
+    pub fn sections(&self) -> Vec<(usize, &'a Section)> {
+        let (map, body) = (self.layout.map, &self.layout.flows[0].lines);
+        let section = |line: &Line| {
+            let (mark, own) = (self.layout.tokens[line.tokens.end - 1], self.layout.mark(line).section);
+            let ends = self.ends_section(mark.at as usize)
+                && line.cell.is_none()
+                && self.track(mark.at as usize).deleted.is_none();
+            Some((mark.at as usize + 1, map.details.sections.get(&own.start).filter(|_| ends)?))
+        };
+        let last =
+            map.details.sections.range(map.frame(0).close.start..).next().map(|(_, it)| (self.chars_of(body).end, it));
+        self.layout.lines[body.clone()].iter().filter_map(section).chain(last).collect()
     }
 
     pub fn track(&self, at: usize) -> Track {
@@ -106,13 +171,14 @@ impl<'a> Side<'a> {
     }
 
     /// Some characters but for spaces and objects, with all changes accepted.
-    fn letters(&self, chars: Range<usize>) -> String {
+    pub fn letters(&self, chars: Range<usize>) -> String {
         let kept = chars.filter(|&at| self.track(at).deleted.is_none()).map(|at| self.chars[at]);
         kept.filter(|&c| !c.is_whitespace() && c != OBJECT).collect()
     }
 
     /// A flow's rows, each with its words and the line above its table, which tells one empty row from another.
-    pub fn rows<'f>(&self, flow: &'f Flow) -> (Vec<&'f Row>, Vec<Candidate>) {
+    /// Those among the `moved` characters are left out.
+    pub fn rows<'f>(&self, flow: &'f Flow, moved: &FxHashSet<usize>) -> (Vec<&'f Row>, Vec<Candidate>) {
         let mut above = 0..0;
         let rows = flow.blocks.iter().flat_map(|block| {
             let rows = match block {
@@ -120,6 +186,7 @@ impl<'a> Side<'a> {
                     above = self.chars_of(&(*line..line + 1));
                     &[][..]
                 }
+                Block::Table(table) if moved.contains(&self.chars_of(&table.lines).start) => &[][..],
                 Block::Table(table) => &table.rows[..],
             };
             let above = &self.chars[above.start..above.end.min(above.start + 100)];
@@ -138,25 +205,4 @@ impl<'a> Side<'a> {
             Some((all.min_by_key(|&at| self.track(at).deleted)?, flow))
         })
     }
-
-    pub fn margins<'s>(&'s self, part: Part) -> Vec<Margin<'s>> {
-        let margin = |flow: &'s Flow| {
-            let Flow { frame, lines, .. } = flow;
-            let (story, chars) =
-                (&self.layout.map.stories[self.layout.map.frame(*frame).story as usize], self.chars_of(lines));
-            let words = self.letters(chars.clone());
-            let (name, is_printed) = (&story.name[..], story.is_printed);
-            (story.part == part).then(|| Margin { flow, name, is_printed, words, bag: self.bag(chars, &[]) })
-        };
-        self.layout.flows.iter().filter_map(margin).collect()
-    }
-}
-
-/// A header or a footer.
-pub struct Margin<'a> {
-    pub flow: &'a Flow,
-    pub name: &'a str,
-    pub is_printed: bool,
-    pub words: String,
-    pub bag: Bag,
 }

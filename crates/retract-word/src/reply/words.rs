@@ -41,7 +41,7 @@ struct Difference {
 }
 
 /// The stretches of the two texts that differ.
-fn hunks(old: &[char], new: &[char]) -> Vec<[Range<usize>; 2]> {
+pub fn hunks(old: &[char], new: &[char]) -> Vec<[Range<usize>; 2]> {
     let mut growth = 0isize;
     let hunk = |splice: retract_prose::Splice| {
         let (start, len) = (splice.at.wrapping_add_signed(-growth), splice.insert.chars().count());

@@ -7,7 +7,8 @@ use super::redline::{NEW, OLD, Pair, Unit, Versions};
 use super::sheet::Sheet;
 use crate::layout::{Flow, Kind, Row, Table};
 use crate::map::{Atom, FrameIx, FrameKind, Part};
-use crate::{Author, Map, xml};
+use crate::xml::{self, Bytes};
+use crate::{Author, Map};
 
 pub type Item<'a> = Pair<Unit<'a>>;
 
@@ -182,10 +183,35 @@ impl<'a> Writer<'a, '_> {
         let mut wrappers = Vec::new();
         for (index, cell) in row.cells.iter().enumerate() {
             self.wrap(&mut wrappers, &self.wrappers_of(cell.frame), None);
-            self.flow(cell.frame, Pair { sides: rows.sides.map(|row| row?.cells.get(index)), by: rows.by });
+            self.cell(cell.frame, Pair { sides: rows.sides.map(|row| row?.cells.get(index)), by: rows.by });
         }
         self.wrap(&mut wrappers, &[], None);
         self.close(row.frame);
+    }
+
+    /// One that no longer continues its merge begins a new one.
+    fn cell(&mut self, index: FrameIx, cells: Pair<&'a Flow>) {
+        let (map, frame) = (self.job.map, self.job.map.frame(index));
+        let [old, new] =
+            [OLD, NEW].map(|side| cells.sides[side].or(cells.sides[1 - side]).is_some_and(|it| it.is_covered));
+        let Some(&[props, merge]) = map.details.merge_props.get(&index).filter(|_| !(old && new)) else {
+            return self.flow(index, cells);
+        };
+        let write_props = |sheet: &mut Sheet, start: u32, is_covered: bool| {
+            sheet.copy(frame.story, Bytes::between(start, merge.start));
+            sheet.put(if is_covered { "<w:vMerge/>" } else { "<w:vMerge w:val=\"restart\"/>" });
+            sheet.copy(frame.story, Bytes::between(merge.end(), props.end()));
+        };
+        write_props(&mut self.sheet, frame.open.start, new);
+        if old != new {
+            self.signed("<w:tcPrChange", cells.by, ">");
+            self.sheet.put("<w:tcPr>");
+            write_props(&mut self.sheet, props.start, old);
+            self.sheet.put("</w:tcPr></w:tcPrChange>");
+        }
+        self.sheet.copy(frame.story, Bytes::between(props.end(), frame.open.end()));
+        self.blocks(index, cells);
+        self.close(index);
     }
 
     fn wrappers_of(&self, frame: FrameIx) -> Vec<FrameIx> {

@@ -93,6 +93,7 @@ pub fn export(file: &[u8], map: &Map, export: &Export) -> Result<Exported, Error
             replace_story(&mut parcel, map, root.story, writer.sheet)?;
         }
     }
+    parcel.shown_properties = shown_properties(&job);
     let main = &map.stories[0].name;
     if !anchors.threads.is_empty() {
         let [comments, extended] = comments::parts(&anchors.threads);
@@ -103,6 +104,18 @@ pub fn export(file: &[u8], map: &Map, export: &Export) -> Result<Exported, Error
         parcel.add("", CUSTOM_PROPERTIES, "docProps/custom.xml".to_owned(), stamped(stamp));
     }
     Ok(Exported { file: parcel.finish()?, warnings: now.warnings() })
+}
+
+/// The words in the codes of the fields that go out, and in the bindings of the controls that keep theirs.
+fn shown_properties(Job { map, versions, edited, .. }: &Job) -> rustc_hash::FxHashSet<String> {
+    let codes = versions.0[redline::NEW].objects.iter().map(|it| map.code(it.object));
+    let controls = (0..)
+        .zip(&map.frames)
+        .filter(|(index, it)| matches!(it.kind, FrameKind::Control(_)) && !edited.contains(index));
+    let layers = controls.filter_map(|(index, _)| map.layer_of(index));
+    let bindings = layers.flat_map(|layer| &map.details.layers[layer as usize].values).map(|(_, path)| path.clone());
+    let words = |text: String| Vec::from_iter(text.split(|c: char| !c.is_alphabetic()).map(str::to_lowercase));
+    codes.chain(bindings).flat_map(words).collect()
 }
 
 /// Whether both versions have all the paragraphs and notes of a story as the file had them, with no comment.

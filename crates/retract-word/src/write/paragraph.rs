@@ -116,7 +116,9 @@ impl<'a> Writer<'a, '_> {
     fn start_paragraph(&mut self, lines: [Option<&Line>; 2], mark: Item, tracked: Option<usize>) {
         let (map, versions) = (self.job.map, self.job.versions);
         let token = mark.latest().and_then(|(side, unit)| Some((side, versions.token(side, unit)?)));
-        let own = lines[NEW].or(lines[OLD]).map(|line| &map.paragraphs[line.paragraph]);
+        // The last mark of a cell stays when all its lines go, and is then a plain paragraph's.
+        let is_spare = tracked.is_none() && mark.only().is_some();
+        let own = lines[NEW].or(lines[OLD].filter(|_| !is_spare)).map(|line| &map.paragraphs[line.paragraph]);
         let story = own.map_or(0, |own| map.frame(own.frame).story);
         self.sheet.put("<w:p");
         if let Some(own) = own.filter(|_| token.is_some_and(|(side, token)| is_original(self, side, token))) {
@@ -139,8 +141,9 @@ impl<'a> Writer<'a, '_> {
         if let Some(own) = own.filter(|_| is_in_body && token.is_some_and(|(_, token)| token.kind == Kind::Own)) {
             self.sheet.copy(story, own.section);
         }
-        if let Some(old) = lines[OLD].filter(|_| self.is_restyled(lines)) {
-            let (story, props, mut others) = self.own_props(old);
+        if self.is_restyled(lines) || is_spare && lines.iter().flatten().any(|line| !self.own_props(line).1.is_empty())
+        {
+            let (story, props, mut others) = lines[OLD].map(|old| self.own_props(old)).unwrap_or_default();
             self.signed("<w:pPrChange", mark.by, ">");
             self.sheet.put("<w:pPr>");
             self.sheet.copy_without(story, props, &mut others);
@@ -161,8 +164,8 @@ impl<'a> Writer<'a, '_> {
                 self.anchors(*item, &mut open);
             }
             let (span, change) = (spans.at(token.atom), item.only().map(|_| (side, item.by)));
-            if last.replace((span.start, token.kind)) != Some((span.start, token.kind)) {
-                wanted = map.inline_frames(token.atom).filter(|_| token.kind != Kind::Beside).collect();
+            if last.replace((span.start, token.kind, side)) != Some((span.start, token.kind, side)) {
+                wanted = versions.0[side].wrappers(token).collect();
                 wanted.reverse();
                 run = (map.frame(span.frame).story, token.props(map, span).0);
             }

@@ -1,6 +1,7 @@
 //! Packs the file that goes out. A part goes only if a relationship that goes leads to it, and is copied still compressed
 //! unless it has changed.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io::{Cursor, Write};
 
@@ -10,31 +11,17 @@ use zip::write::SimpleFileOptions;
 
 use crate::Error;
 use crate::package::{CONTENT_TYPES, Package, Relationship, relationships_of};
-use crate::read::PRIVATE_PROPERTIES;
+use crate::read::{PRIVATE_PROPERTIES, private_bytes};
 use crate::xml::{self, Bytes, DECLARATION, escaped};
 
-/// The kinds of relationship that never go out: what names people or machines, repeats the text as it was, or signs it.
-const PRIVATE_PARTS: [&str; 18] = [
-    "attachedTemplate",
-    "comments",
-    "commentsExtended",
-    "commentsExtensible",
-    "commentsIds",
-    "people",
-    "documenttasks",
-    "intelligence",
-    "custom-properties",
-    "classificationlabels",
-    "customXml",
-    "thumbnail",
-    "origin",
-    "mailMergeSource",
-    "mailMergeHeaderSource",
-    "recipientData",
-    "webextensiontaskpanes",
-    "keyMapCustomizations",
-];
-const PRIVATE_SETTINGS: [&str; 3] = ["docVars", "attachedTemplate", "mailMerge"];
+/// The kinds of relationship that go out although their part's XML does not name them. Others name people or machines, repeat
+/// the text as it was, or sign it.
+const PUBLIC_PARTS: &str = "officeDocument core-properties extended-properties styles stylesWithEffects numbering settings \
+    webSettings fontTable theme themeOverride footnotes endnotes header footer glossaryDocument diagramDrawing chartStyle \
+    chartColorStyle";
+/// The properties of a file that go out. Any other does only if the text shows it, and it is not private.
+const PUBLIC_PROPERTIES: &str = "created modified language Application AppVersion DocSecurity";
+const PRIVATE_SETTINGS: [&str; 4] = ["docVars", "attachedTemplate", "mailMerge", "saveThroughXslt"];
 
 /// These hold no words or names, so they may go out although nothing leads to them.
 const HARMLESS_PARTS: [&str; 4] = ["/numbering.xml", "/styles.xml", "/fontTable.xml", "/webSettings.xml"];
@@ -51,6 +38,8 @@ pub struct Parcel<'a> {
     /// By part: the IDs of the relationships that it has lost, and those that it gains.
     pub unused: FxHashMap<Option<usize>, FxHashSet<String>>,
     pub gained: FxHashMap<Option<usize>, Vec<Relationship>>,
+    /// In lower case, the words by which fields and controls may name a property of the file.
+    pub shown_properties: FxHashSet<String>,
 }
 
 pub fn pack<'a>(parts: impl IntoIterator<Item = (&'a str, &'a str)>) -> Vec<u8> {
@@ -94,8 +83,8 @@ fn amended(
 
 impl<'a> Parcel<'a> {
     pub fn new(package: Package<'a>) -> Self {
-        let (changed, added, unused, gained) = Default::default();
-        Self { package, changed, added, unused, gained }
+        let (changed, added, unused, gained, shown_properties) = Default::default();
+        Self { package, changed, added, unused, gained, shown_properties }
     }
 
     /// Gives a part new XML. `content_type` is empty if the file's own will do.
@@ -121,12 +110,41 @@ impl<'a> Parcel<'a> {
         Ok(())
     }
 
+    /// A part as it goes out.
+    fn text(&self, name: &str) -> Result<Cow<'_, str>, Error> {
+        match self.package.find(name).and_then(|index| self.changed.get(&index)) {
+            Some(changed) => Ok(changed.into()),
+            None => Ok(self.package.text(name)?.unwrap_or_default().into()),
+        }
+    }
+
+    /// Accepts the tracked changes of a part that is no story, since they name their authors.
+    fn accept_changes(&mut self, name: &str) -> Result<(), Error> {
+        let text = self.text(name)?;
+        if text.contains("author") {
+            let (mut out, mut at) = (String::new(), 0);
+            for cut in private_bytes(xml::parse(name, &text)?.root_element()) {
+                out += Bytes::between(std::mem::replace(&mut at, cut.end()), cut.start).within(&text);
+            }
+            let rest = text[at as usize..].to_owned();
+            self.set(name, out + &rest, "");
+        }
+        Ok(())
+    }
+
     /// Puts a part's relationships right, and returns those that go out.
     fn relink(&mut self, part: &str) -> Result<Vec<Relationship>, Error> {
         let (index, mut links) = (self.package.find(part), self.package.relationships(part)?);
         let (mut lost, gained) =
             (self.unused.remove(&index).unwrap_or_default(), self.gained.remove(&index).unwrap_or_default());
-        lost.extend(links.iter().filter(|link| PRIVATE_PARTS.contains(&&link.kind[..])).map(|link| link.id.clone()));
+        let doubtful =
+            Vec::from_iter(links.iter().filter(|link| !PUBLIC_PARTS.split(' ').any(|kind| kind == link.kind)));
+        if !doubtful.is_empty() {
+            let (text, mut unnamed) =
+                (self.text(part)?, FxHashSet::from_iter(doubtful.iter().map(|link| &link.id[..])));
+            text.split(['"', '\'']).for_each(|value| _ = unnamed.remove(value));
+            lost.extend(unnamed.into_iter().map(str::to_owned));
+        }
         lost.extend(gained.iter().map(|link| link.id.clone()));
         let folder = &part[..part.rfind('/').map_or(0, |slash| slash + 1)];
         let spell = |Relationship { id, full_kind, target, is_external, .. }: &Relationship| {
@@ -158,13 +176,22 @@ impl<'a> Parcel<'a> {
                 if !self.package.find(&target).is_some_and(|index| !replaced.contains(&index) && seen.insert(index)) {
                     continue;
                 }
-                let private: &[&str] = match &kind[..] {
-                    "core-properties" | "extended-properties" => &PRIVATE_PROPERTIES,
-                    "settings" => &PRIVATE_SETTINGS,
-                    _ => &[],
-                };
-                if !private.is_empty() {
-                    self.amend(&target, |node| private.contains(&node.tag_name().name()), Vec::new())?;
+                match &kind[..] {
+                    "core-properties" | "extended-properties" => {
+                        let shown = self.shown_properties.clone();
+                        let goes_out = |name: &str| {
+                            PUBLIC_PROPERTIES.split(' ').any(|public| public == name)
+                                || shown.contains(&name.to_lowercase()) && !PRIVATE_PROPERTIES.contains(&name)
+                        };
+                        self.amend(&target, |node| !goes_out(node.tag_name().name()), Vec::new())?
+                    }
+                    "settings" => {
+                        self.amend(&target, |node| PRIVATE_SETTINGS.contains(&node.tag_name().name()), Vec::new())?
+                    }
+                    "styles" | "stylesWithEffects" | "numbering" | "glossaryDocument" => {
+                        self.accept_changes(&target)?
+                    }
+                    _ => {}
                 }
                 due.push(target);
             }

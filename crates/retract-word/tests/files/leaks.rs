@@ -40,7 +40,7 @@ fn nothing_private_or_deleted_is_in_any_part() {
             "a",
             "metadata/core-properties",
             "docProps/core.xml",
-            "<a><creator>SECRET</creator><lastModifiedBy>SECRET</lastModifiedBy><title>public</title></a>",
+            "<a><creator>SECRET</creator><lastModifiedBy>SECRET</lastModifiedBy><title>SECRET</title><language>public</language></a>",
         ),
         (
             "",

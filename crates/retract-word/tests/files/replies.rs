@@ -197,7 +197,7 @@ fn words_that_can_no_longer_be_read_are_listed() {
     ] {
         assert_eq!(listed(&file(""), &file(props)), [(Unapplied::HiddenText, "not".into())]);
     }
-    assert_eq!(listed(&file(""), &file(r#"<w:color w:val="000000"/><w:sz w:val="22"/><w:shd w:fill="auto"/>"#)), []);
+    assert_eq!(listed(&file(""), &file(r#"<w:color w:val="000000"/><w:sz w:val="20"/><w:shd w:fill="auto"/>"#)), []);
 }
 
 #[test]
