@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 from _peers import TMP, R, verdict
-from _word2 import ADA, Doc, P, control, lines, p, settled, word_file
+from _word import ADA, Doc, P, control, lines, p, settled, word_file
 
 
 def no_room():

@@ -1,9 +1,7 @@
 """An equation is read without its structure, so the fraction 1/12 is `112` in every view."""
 
-# open: clients-25
-
 from _peers import verdict
-from _word2 import Doc, control, p, word_file
+from _word import Doc, control, p, word_file
 
 
 def digits(words):

@@ -3,7 +3,7 @@
 # open: clients-20
 
 from _peers import verdict
-from _word2 import Doc, control, lines
+from _word import Doc, control, lines
 
 
 def is_numbered(a, b, c):

@@ -3,7 +3,7 @@
 # open: clients-14
 
 from _peers import verdict
-from _word2 import LEVEL, Doc, clause, control, word_file
+from _word import LEVEL, Doc, clause, control, word_file
 
 LETTERS = (
     f'<w:abstractNum w:abstractNumId="0">{LEVEL % (0, "upperLetter", "%1.")}</w:abstractNum>'

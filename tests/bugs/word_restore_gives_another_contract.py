@@ -3,7 +3,7 @@
 import subprocess
 
 from _peers import R, verdict
-from _word2 import ADA, Doc, P, clause, control, field, p, word_file
+from _word import ADA, Doc, P, clause, control, field, p, word_file
 
 FILE = word_file(
     clause("Fees"),

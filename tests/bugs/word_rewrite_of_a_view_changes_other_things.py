@@ -6,7 +6,7 @@ import base64
 
 from _peers import verdict
 from _user import python_client
-from _word2 import ADA, P, clause, control, p, r, word_file
+from _word import ADA, P, clause, control, p, r, word_file
 
 retract = python_client()
 client = retract.Client(P["url"], ADA)

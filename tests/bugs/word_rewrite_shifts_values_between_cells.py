@@ -4,7 +4,7 @@
 
 from _peers import token, verdict
 from _user import Mcp
-from _word2 import Doc, P, clause, control, p, row, shape, table, word_file
+from _word import Doc, P, clause, control, p, row, shape, table, word_file
 
 agent = Mcp([P["url"]], token("drafter", "agent"))
 

@@ -3,7 +3,7 @@
 # open: clients-18
 
 from _peers import verdict
-from _word2 import Doc, altered, control, p, r, told, word_file
+from _word import Doc, altered, control, p, r, told, word_file
 
 
 def answered(docx, *answers):

@@ -3,7 +3,7 @@
 # open: clients-29
 
 from _peers import verdict
-from _word2 import Doc, altered, control, lines, told
+from _word import Doc, altered, control, lines, told
 
 
 def is_as_theirs(left):

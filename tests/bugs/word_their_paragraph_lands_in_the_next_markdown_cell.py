@@ -3,7 +3,7 @@
 # open: clients-19
 
 from _peers import verdict
-from _word2 import Doc, altered, control, p, r, shape, told
+from _word import Doc, altered, control, p, r, shape, told
 
 TEXT = "Costs\n\n| Item | Buyer pays | Seller pays |\n| --- | --- | --- |\n| Transport | Freight | Packing |\n\nEnd\n"
 END = "Freight</w:t></w:r>"

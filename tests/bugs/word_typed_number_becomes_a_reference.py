@@ -3,7 +3,7 @@
 # open: clients-22
 
 from _peers import verdict
-from _word2 import Doc, bookmark, clause, control, field, lines, p, word_file
+from _word import Doc, bookmark, clause, control, field, lines, p, word_file
 
 FILE = word_file(
     clause("Fees"),

@@ -308,20 +308,27 @@ impl Comparer<'_> {
         alike.or(nearest).ok_or(layout.map.frame(flow).atoms.end.saturating_sub(1))
     }
 
-    /// A character of a line that has the format of one of the file's: at best that which it replaces or follows.
+    /// A character in or near a line that has the format of one of the file's: at best that which it replaces or follows.
     fn look(&self, from: usize, line: &Line, gone: Option<&Range<usize>>) -> Source {
-        let tokens = &self.base.layout.tokens[line.tokens.clone()];
-        let own = gone.map_or(0, |gone| {
-            tokens.partition_point(|it| (it.at as usize) < gone.start).saturating_sub(gone.is_empty().into())
+        let (layout, own) = (&self.base.layout, &self.base.layout.tokens[line.tokens.clone()]);
+        let before = gone.map_or(0, |gone| {
+            own.partition_point(|it| (it.at as usize) < gone.start).saturating_sub(gone.is_empty().into())
         });
-        let near = (0..10 * REACH).flat_map(|by| [own.wrapping_sub(by), own + by + 1]).take(2 * tokens.len());
-        let has_format = |&index: &usize| {
-            tokens.get(index).is_some_and(|it| self.base.formats[it.at as usize] == self.file.formats[from] & !HIDDEN)
+        let own = line.tokens.start + before.min(own.len() - 1);
+        let near = (0..10 * REACH).flat_map(|by| [own.wrapping_sub(by), own + by + 1]).take(2 * layout.tokens.len());
+        let mut near = near.filter(|&index| {
+            layout.tokens.get(index).is_some_and(|it| {
+                self.base.formats[it.at as usize] == self.file.formats[from] & !HIDDEN
+                    && (!it.is_mark() || line.tokens.len() == 1 && index == own)
+            })
+        });
+        let has_look = |&index: &usize| {
+            self.base.looks[layout.tokens[index].at as usize][0] == self.file.looks[from][0]
+                && layout.mark(layout.line_of(index)).look.style == layout.mark(line).look.style
         };
-        let has_look = |&index: &usize| self.base.looks[tokens[index].at as usize][0] == self.file.looks[from][0];
-        let found = near.clone().filter(has_format).find(has_look).or_else(|| near.clone().find(has_format));
-        let found = found.unwrap_or(own).min(tokens.len() - 1);
-        let replaces = found == own && gone.is_some_and(|gone| !gone.is_empty());
-        if replaces { Source::Replacing(tokens[found].atom) } else { Source::Like(tokens[found].atom) }
+        let found =
+            near.clone().find(has_look).or_else(|| near.find(|index| line.tokens.contains(index))).unwrap_or(own);
+        let (replaces, atom) = (found == own && gone.is_some_and(|gone| !gone.is_empty()), layout.tokens[found].atom);
+        if replaces { Source::Replacing(atom) } else { Source::Like(atom) }
     }
 }
