@@ -4,7 +4,7 @@ export class RetractError extends Error {
   constructor(
     message: string,
     /** A write may have taken effect all the same, because the answer to an attempt was lost. */
-    readonly uncertain = false,
+    public uncertain = false,
   ) {
     super(message);
     this.name = new.target.name;
@@ -25,6 +25,8 @@ export class Refused extends RetractError {
   readonly related: string[];
   /** The version that `passages` are from. */
   readonly version?: string;
+  /** The holders that the peer has not heard. One may have taken an earlier call with this key. */
+  readonly unreachable: string[];
   readonly reverted_by?: Signed;
   /** For `unknown_base`, the versions that a returned file may have been made from. */
   readonly candidates: NamedVersion[];
@@ -34,6 +36,7 @@ export class Refused extends RetractError {
     this.code = failure.code;
     this.edit = failure.edit;
     this.passages = failure.passages ?? [];
+    this.unreachable = failure.unreachable ?? [];
     this.selected = failure.selected ?? [];
     this.related = failure.related ?? [];
     this.candidates = failure.candidates ?? [];

@@ -125,6 +125,8 @@ export class Run {
         if (error.code === "conflict") this.version = this.#adjusted = error.version;
         // The quotes have been edited since their base, and match all the same.
         if (error.code !== "no_match" || error.edit !== undefined) throw error;
+        // A silent holder may have made an earlier call with the caller's key at that base.
+        if (key && error.unreachable.length) throw error;
         // A repeat with the caller's key would be given another version, and make another change of it.
         const present = key ? undefined : error.version;
         const reply = await this.#send({ edits, renumber }, present, key, start, {

@@ -21,6 +21,8 @@ const USUAL_WAIT_MS = 5000;
 const OVERDUE_MS = 2000;
 /** An upload shows no progress, so it gets the time that 600 kbit/s would need for the widest characters. */
 const UPLOAD_UNITS_PER_MS = 25;
+/** So many of the caller's own keys are remembered, in case it sends one again. */
+const MOST_KEYS = 10_000;
 const PROXY_REFUSALS: Record<number, [Failure["code"], string] | undefined> = {
   413: ["too_large", "the request is too large"],
   429: ["rate_limited", "there are too many requests"],
@@ -62,17 +64,24 @@ export class Tries {
   inDoubt = false;
   /** The first peer that answered `cut_off`, and those that were tried since. */
   readonly cutOff: string[] = [];
+  /** That first peer's ID, since several may share its URL. */
+  peer?: string;
   /** That first peer would make the write at the heal, so another's refusal does not end the call. */
   isPending = false;
   /** That first peer is to write it without the others, so no other may get it again. */
   alone = false;
+  /** The last attempt was for that peer alone, and reached another. */
+  hasStrayed = false;
   /** A peer has named others. That moves a call once, since the client may not reach them. */
   hasMoved = false;
 
   note(url: string, answer: { status: number; reply: Reply } | Lost): void {
-    this.isPending ||= !this.cutOff.length && !(answer instanceof Lost) && answer.reply.error?.pending === true;
+    const error = answer instanceof Lost ? undefined : answer.reply.error;
+    this.hasStrayed = error?.peer !== undefined && error.code !== "cut_off";
+    if (!this.cutOff.length) [this.peer, this.isPending] = [error?.peer, error?.pending === true];
     if (answer instanceof Lost) this.inDoubt ||= answer.sent;
-    else if (answer.reply.error?.code === "cut_off") this.cutOff.push(url);
+    else if (error?.code === "cut_off") this.cutOff.push(url);
+    else if (this.hasStrayed) this.alone &&= this.inDoubt;
     else this.inDoubt ||= (answer.status < 400 || answer.status >= 500) && answer.reply.error?.code !== "catching_up";
   }
 
@@ -156,6 +165,7 @@ export class Transport {
   readonly #options: Options;
   readonly #fetch: Fetch = (url, init) => (this.#options.fetch ?? fetch)(url, init);
   readonly #line: Line;
+  readonly #keys = new Map<string, Tries>();
   /** The peer that gave the last answer, and the pulse that this has earned it. */
   #last = { url: "", pulse: PULSE_MS, at: 0 };
 
@@ -226,8 +236,24 @@ export class Transport {
     )) as T;
   }
 
-  write<T>(path: string[], body: { key?: string } & Record<string, unknown>, query: Query = {}): Promise<T> {
-    return this.post(path, { ...body, key: body.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-") }, query);
+  /** A key that was sent before goes on where that call left off. */
+  async write<T>(path: string[], body: { key?: string } & Record<string, unknown>, query: Query = {}): Promise<T> {
+    const key = body.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+    if (!body.key || body["dry_run"]) return this.post(path, { ...body, key }, query);
+    const name = JSON.stringify([path, body.key]);
+    const tries = this.#keys.get(name) ?? new Tries();
+    if (this.#keys.set(name, tries).size > MOST_KEYS) this.#keys.delete(this.#keys.keys().next().value!);
+    const wasInDoubt = tries.inDoubt;
+    try {
+      const reply = await this.post<T & Reply>(path, body, query, tries);
+      tries.alone &&= reply.saved === false;
+      return reply;
+    } catch (error) {
+      if (wasInDoubt && error instanceof RetractError)
+        error.uncertain ||= !(error instanceof Refused) || error.unreachable.length > 0;
+      if (!(tries.inDoubt || tries.isPending)) this.#keys.delete(name);
+      throw error;
+    }
   }
 
   async #call(route: string, waitMs: number, body?: string, tries = new Tries()): Promise<Reply> {
@@ -238,6 +264,7 @@ export class Transport {
   async #retry(route: string, waitMs: number, body: string | undefined, probes: Probes, tries: Tries): Promise<Reply> {
     let deadline = performance.now() + (this.#options.patienceMs ?? 15_000) + ROUND_TRIPS * this.#line.roundTripMs;
     let prolonged = false;
+    let hasLeft = false;
     let pause = 20;
     let strangers = 0;
     let uncertain = false;
@@ -277,8 +304,16 @@ export class Transport {
         lacking = answer.reply.error;
       } else if (answer.reply.error) {
         const isFinal = tries.inDoubt || tries.alone || !tries.isPending;
-        if (isFinal && answer.status < 500 && answer.status !== 429)
-          throw unsaved ?? new Refused(answer.reply.error, uncertain);
+        if (isFinal && answer.status < 500 && answer.status !== 429) {
+          // A peer that misses several holders may lack saved work, so one that is ready gets to say.
+          const refusal = new Refused(answer.reply.error, uncertain);
+          const mayLeave = refusal.unreachable.length > 1 && !hasLeft && !tries.alone;
+          const ready = await this.#ready(this.#urls.filter((other) => mayLeave && other !== url));
+          if (!ready.length) throw unsaved ?? refusal;
+          this.prefer(ready);
+          hasLeft = true;
+          continue;
+        }
         ({ message: cause, retry_after_ms: asked } = answer.reply.error);
         uncertain ||= body !== undefined && answer.status !== 429 && answer.reply.error.code !== "catching_up";
         // A peer that asks for a wait has yet to say anything about the request.
@@ -292,7 +327,7 @@ export class Transport {
         if (answer.status !== 202 || answer.reply.saved !== false || this.#options.acceptUnsaved) return answer.reply;
         unsaved = new Unsaved(answer.reply);
       }
-      if (tries.cutOff.length && !(tries.inDoubt || tries.alone || asked)) {
+      if (tries.cutOff.length && !(tries.inDoubt || tries.alone || tries.hasStrayed || asked)) {
         // A peer that is not ready could leave the write in doubt, and then none could take it alone.
         tries.cutOff.push(url);
         const ready = await this.#ready(this.#urls.filter((other) => !tries.cutOff.includes(other)));
@@ -369,7 +404,8 @@ export class Transport {
     }
   }
 
-  #headersFor({ hasMoved, inDoubt, cutOff }: Tries): Record<string, string> {
+  #headersFor({ hasMoved, inDoubt, cutOff, alone, peer }: Tries): Record<string, string> {
+    if (alone && peer) return { ...this.#headers, "retract-alone-on": peer };
     const stays = this.#options.awaitCatchUp || this.#options.patienceMs === 0 || hasMoved || inDoubt || cutOff.length;
     return stays ? this.#headers : { ...this.#headers, "retract-movable": "1" };
   }

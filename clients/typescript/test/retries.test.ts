@@ -8,6 +8,7 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { expect, onTestFinished, test } from "vitest";
 import { Client, Overloaded, Refused, type RetractError, Unreachable } from "../src/index.js";
+import { Run } from "../src/run.js";
 import { Transport } from "../src/transport.js";
 
 interface Table {
@@ -90,6 +91,28 @@ test.for([
   const document = new Client(unfit.url, "token").document("d");
   for (const title of ["Terms", "Rules"]) await document.rename(title);
   expect([unfit.movable, fit.movable]).toEqual([[true], expected]);
+});
+
+test("a key that one peer has written alone goes to no other in a later call", async () => {
+  const [near, far] = await Promise.all([scripted(["cut off", "unsaved", "catching up"]), scripted(["cut off"])]);
+  const transport = new Transport([near.url, far.url], "token", { patienceMs: 100, acceptUnsaved: true });
+  const write = () => transport.write(["docs", "d", "rename"], { key: "k" });
+  expect(await write()).toMatchObject({ saved: false });
+  await expect(write()).rejects.toMatchObject({ uncertain: true });
+  expect([new Set(near.queries.slice(1)), far.queries]).toEqual([new Set(["alone=true"]), []]);
+});
+
+test("a run drops the base of a caller's key only if no holder is unreachable", async () => {
+  for (const unreachable of [[], ["m0"]]) {
+    const bases: unknown[] = [];
+    const write = <T>(_: string[], { base }: Record<string, unknown>) =>
+      bases.push(base) > 1
+        ? Promise.resolve({ version: "c" } as T)
+        : Promise.reject(new Refused({ code: "no_match", message: "m", version: "b", unreachable }, false));
+    const run = new Run(write, () => Promise.reject(new Error("it reads nothing")), "r", "a");
+    await run.replace("30", "60", { key: "k" }).catch(String);
+    expect(bases).toEqual(unreachable.length ? ["a"] : ["a", undefined]);
+  }
 });
 
 test("a page is told of each change to the order of peers, and can set it", async () => {

@@ -46,6 +46,9 @@ pub struct Commented {
     pub comment: String,
     pub version: String,
     pub saved: bool,
+    /// This is the receipt of an earlier request with its key.
+    #[serde(default)]
+    pub repeated: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

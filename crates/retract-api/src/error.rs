@@ -48,6 +48,17 @@ pub struct Error {
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]
     pub pending: Option<bool>,
+    /// The ID of the peer that answers: for `cut_off`, or for an `unavailable` that turns away another peer's `alone`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub peer: Option<String>,
+    /// For a keyed write's 404 or 409: the holders that this peer has not heard, which may have that key.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unreachable: Vec<String>,
+    /// The write was `resent`, and some are `unreachable`. This try wrote nothing, but an earlier one may take effect.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub uncertain: Option<bool>,
     /// For `unsupported_file`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -158,6 +169,9 @@ impl Error {
             reverted_by: None,
             retry_after_ms: None,
             pending: None,
+            peer: None,
+            unreachable: Vec::new(),
+            uncertain: None,
             reason: None,
             candidates: Vec::new(),
         }

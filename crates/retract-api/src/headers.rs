@@ -1,4 +1,4 @@
-//! The headers by which a peer hands its clients on.
+//! The headers that decide which peer serves a client.
 
 /// On a request about a document, with any value: a peer that is catching up on it may answer `catching_up` at once, if it
 /// knows a fitter replica. Without it, the peer holds the request until it has caught up.
@@ -6,3 +6,6 @@ pub const MOVABLE: &str = "retract-movable";
 
 /// On any reply: the URLs of peers to use from now on in place of this one, best first and parted by spaces.
 pub const ELSEWHERE: &str = "retract-elsewhere";
+
+/// On a write with `alone`: the `peer` of the `cut_off` that it answers. No other peer takes it.
+pub const ALONE_ON: &str = "retract-alone-on";

@@ -4,7 +4,7 @@ use retract_api as api;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::transport::{Request, Transport, ensure_key};
+use crate::transport::{Request, Transport, ensure_key, lock};
 use crate::{Error, Result};
 
 /// A handle on one document. It remembers the replicas that replies name, and falls back on them.
@@ -141,10 +141,26 @@ impl Doc {
     /// An edit that names its `run` and `base` needs no word from the other holders. [`Run`] sees to that.
     ///
     /// Quotes that have been edited since `base`, and match all the same, are placed in the present text. The reply is then `adjusted`.
-    pub async fn edit(&self, mut request: api::EditRequest) -> Result<api::EditReply> {
+    /// With the caller's own key, that needs every holder in touch, since a silent one may have made the edit at `base`.
+    pub async fn edit(&self, request: api::EditRequest) -> Result<api::EditReply> {
+        let keyed = api::Write { key: request.key.clone(), wait_ms: None };
+        let earlier = lock(&self.transport.tried(&Request::post(&["docs", &self.id, "edits"], &keyed))).base.clone();
+        if let Some(base) =
+            earlier.filter(|base| *base != request.base && request.edits.iter().all(api::Edit::is_quoted))
+        {
+            match self.post(&["edits"], &api::EditRequest { base, ..request.clone() }).await {
+                Err(refusal) if refusal.rules_out_earlier_tries() => {}
+                reply => return Ok(api::EditReply { adjusted: true, ..reply? }),
+            }
+        }
+        self.edit_at_base(request).await
+    }
+
+    async fn edit_at_base(&self, mut request: api::EditRequest) -> Result<api::EditReply> {
         let may_be_repeated = request.key.is_some();
         ensure_key(&mut request.key);
         match self.post(&["edits"], &request).await {
+            Err(Error::Peer(error)) if may_be_repeated && !error.unreachable.is_empty() => Err(Error::Peer(error)),
             Err(Error::Peer(error))
                 if error.code == api::Code::NoMatch && error.edit.is_none() && error.version.is_some() =>
             {

@@ -66,7 +66,17 @@ impl Error {
         }
     }
 
-    /// The same after an attempt that may have taken effect.
+    /// Whether a peer has refused a write after hearing from all that may have its key.
+    pub(crate) fn rules_out_earlier_tries(&self) -> bool {
+        !self.is_transient() && matches!(self, Self::Peer(error) if error.uncertain.is_none())
+    }
+
+    /// Whether it is a refusal by a peer that may lack saved work.
+    pub(crate) fn is_from_cut_off_peer(&self) -> bool {
+        matches!(self, Self::Peer(error) if error.unreachable.len() > 1)
+    }
+
+    /// This error after an attempt that may have taken effect.
     pub(crate) fn in_doubt(self) -> Self {
         match self {
             Self::Unreachable { url, cause, .. } => Self::Unreachable { url, cause, sent: true },

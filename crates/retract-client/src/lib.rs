@@ -29,6 +29,7 @@ mod progress;
 mod proxy;
 mod tls;
 mod transport;
+mod tried;
 
 pub use client::Client;
 pub use doc::{Doc, Run};

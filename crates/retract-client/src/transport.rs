@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::progress::Progress;
+use crate::tried::{Keys, Tried};
 use crate::{Error, Result};
 
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -45,13 +46,23 @@ pub(crate) struct Request {
     body: Bytes,
     /// The longest `wait_ms` in its body and query.
     wait: Option<Duration>,
+    /// Its key, after its route.
+    key: Option<String>,
+    base: Option<String>,
 }
 
-/// The fields of any request or reply that decide how it is sent.
+/// The fields of any request that decide how it is sent.
 #[derive(Default, Deserialize)]
 struct Fields {
     wait_ms: Option<u64>,
-    saved: Option<bool>,
+    key: Option<String>,
+    base: Option<String>,
+    dry_run: Option<bool>,
+}
+
+#[derive(Deserialize)]
+struct Saving {
+    saved: bool,
 }
 
 impl Fields {
@@ -97,7 +108,14 @@ struct Answer<T> {
 impl Request {
     pub fn new(method: Method, segments: &[&str]) -> Self {
         let path = segments.iter().map(|segment| format!("/{}", utf8_percent_encode(segment, NON_ALPHANUMERIC)));
-        Self { method, path: format!("/v1{}", path.collect::<String>()), body: Bytes::new(), wait: None }
+        Self {
+            method,
+            path: format!("/v1{}", path.collect::<String>()),
+            body: Bytes::new(),
+            wait: None,
+            key: None,
+            base: None,
+        }
     }
 
     pub fn get(segments: &[&str]) -> Self {
@@ -106,8 +124,11 @@ impl Request {
 
     pub fn post(segments: &[&str], body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("requests are plain data");
-        let wait = serde_json::from_slice::<Fields>(&body).unwrap_or_default().wait();
-        Self { body: body.into(), wait, ..Self::new(Method::POST, segments) }
+        let (fields, bare) =
+            (serde_json::from_slice::<Fields>(&body).unwrap_or_default(), Self::new(Method::POST, segments));
+        let key =
+            fields.key.as_ref().filter(|_| fields.dry_run != Some(true)).map(|key| format!("{} {key}", bare.path));
+        Self { body: body.into(), wait: fields.wait(), key, base: fields.base, ..bare }
     }
 
     pub fn query(mut self, query: &impl Serialize) -> Self {
@@ -169,6 +190,7 @@ pub(crate) struct Transport {
     seeds: Arc<Urls>,
     /// The peer that gave the last answer, the pulse that this has earned it, and when.
     last_answer: Arc<Mutex<(String, Duration, Option<Instant>)>>,
+    keys: Arc<Mutex<Keys>>,
 }
 
 impl Transport {
@@ -194,6 +216,7 @@ impl Transport {
             is_trusted: Arc::new(|| true),
             seeds: urls.clone(),
             last_answer: Arc::default(),
+            keys: Arc::default(),
             urls,
         })
     }
@@ -259,30 +282,64 @@ impl Transport {
         self.urls().sort_by_key(|each| each == url);
     }
 
+    /// What earlier calls with a request's key have shown. In process, only the caller knows of other tries.
+    pub fn tried(&self, request: &Request) -> Arc<Mutex<Tried>> {
+        request.key.clone().filter(|_| self.handler.is_none()).map(|key| lock(&self.keys).of(key)).unwrap_or_default()
+    }
+
     pub async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         // A URL cannot carry these names, even escaped: the request would reach another route.
         if request.path.split(['/', '?']).skip(1).any(|segment| matches!(segment, "" | "%2E" | "%2E%2E")) {
             return Err(api::Error::new(api::Code::BadRequest, "a name cannot be empty, `.` or `..`").into());
         }
+        let tried = self.tried(&request);
+        let Tried { in_doubt, base, .. } = lock(&tried).clone();
+        lock(&tried).base = Some(request.base.clone());
+        let answer = self.call_until_saved(&request, &tried).await;
+        let mut tried = lock(&tried);
+        match answer {
+            Ok(Answer { reply, unsaved: true, .. }) => Ok(reply),
+            Ok(Answer { reply, .. }) => {
+                *tried = Tried { in_doubt: true, ..Tried::default() };
+                Ok(reply)
+            }
+            Err(error) if in_doubt && !error.rules_out_earlier_tries() => {
+                tried.base = base.or(tried.base.take());
+                Err(if matches!(error, Error::Uncertain(_)) { error } else { error.in_doubt() })
+            }
+            Err(error) => {
+                if !(tried.in_doubt || tried.is_pending) {
+                    *tried = Tried::default();
+                }
+                Err(error)
+            }
+        }
+    }
+
+    async fn call_until_saved<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        tried: &Mutex<Tried>,
+    ) -> Result<Answer<T>> {
         let (sending, writes) = (PER_BYTE * request.body.len() as u32, request.method != Method::GET);
         let terms = Terms { writes, sending, wait: request.wait.unwrap_or_default().max(USUAL_WAIT) };
         let movable = self.movable();
         let first: Answer<T> =
-            self.persist(terms, |url, read, tries| self.attempt(url, read, &request, tries, &movable)).await?;
+            self.persist(terms, tried, |url, read, tried| self.attempt(url, read, request, tried, &movable)).await?;
         if !first.unsaved || first.is_alone {
-            return Ok(first.reply);
+            return Ok(first);
         }
         // A short wait can end before a peer that is well has saved.
         let has_waited = request.wait.is_none_or(|wait| wait >= USUAL_WAIT);
-        let Some(other) = self.better_than(&first.url, has_waited).await else { return Ok(first.reply) };
+        let Some(other) = self.better_than(&first.url, has_waited).await else { return Ok(first) };
         let read = Progress::default();
-        let second = self.attempt(other, read.clone(), &request, api::Tries { resent: true, alone: false }, &movable);
+        let second = self.attempt(other, read.clone(), request, Tried { in_doubt: true, ..Tried::default() }, &movable);
         match read.unless_quiet(terms.wait + OVERDUE + sending, second).await {
-            Some(Ok(Answer { reply, url, unsaved: false, .. })) => {
-                self.prefer(&url);
-                Ok(reply)
+            Some(Ok(second @ Answer { unsaved: false, .. })) => {
+                self.prefer(&second.url);
+                Ok(second)
             }
-            _ => Ok(first.reply),
+            _ => Ok(first),
         }
     }
 
@@ -321,28 +378,33 @@ impl Transport {
     ///
     /// A write that is `cut_off` goes only to peers that are ready, since any other could leave it in doubt. When none is left,
     /// the first is told to write it alone, and no other gets it again.
-    pub async fn persist<T, F>(&self, terms: Terms, attempt: impl Fn(String, Progress, api::Tries) -> F) -> Result<T>
+    pub async fn persist<T, F>(
+        &self,
+        terms: Terms,
+        memory: &Mutex<Tried>,
+        attempt: impl Fn(String, Progress, Tried) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let Terms { writes, sending, wait } = terms;
         let mut deadline = Instant::now() + self.patience;
         let mut pause = *PAUSES.start();
-        let (mut cut_off, mut tries) = (Vec::<String>::new(), api::Tries::default());
+        let mut key = lock(memory).clone();
         let mut lacking: Option<Error> = None;
         let mut strangers = 0;
-        let (mut tried, mut gave_up, mut in_doubt, mut is_pending) = (0, false, false, false);
+        let (mut tried, mut gave_up, mut uncertain, mut has_left) = (0, false, false, false);
         let marked = |error: Error, in_doubt: bool| if in_doubt { error.in_doubt() } else { error };
         // Only once, so that a call which is merely slow still gets its answer.
         let mut may_be_overdue = self.handler.is_none() && !self.patience.is_zero();
         loop {
-            let url = if tries.alone { cut_off[0].clone() } else { self.urls()[0].clone() };
-            let peers = if tries.alone { 1 } else { self.urls().len() };
+            let url = if key.alone { key.cut_off[0].clone() } else { self.urls()[0].clone() };
+            let peers = if key.alone { 1 } else { self.urls().len() };
             tried += 1;
             // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
             let hurried = tried < peers;
             // Silence would leave the write in doubt, and a peer that is cut off could then not take it.
-            if writes && hurried && !tries.resent && !self.is_present(&url).await {
+            if writes && hurried && !key.tries().resent && !self.is_present(&url).await {
                 self.demote(&url);
                 lock(&self.seeds).sort_by_key(|each| *each == url);
                 gave_up = true;
@@ -351,24 +413,35 @@ impl Transport {
             let (began, earned) = (Instant::now(), self.pulse(&url));
             let (pulse, limit) = if hurried { (earned, earned) } else { (PULSE, PATIENCE) };
             let read = Progress::default();
+            // The caller may drop this call at any moment.
+            *lock(memory) = Tried { in_doubt: true, ..key.clone() };
             let error = tokio::select! {
                 biased;
-                result = read.unless_quiet(ATTEMPT_TIMEOUT + sending, attempt(url.clone(), read.clone(), tries)) => match result {
+                result = read.unless_quiet(ATTEMPT_TIMEOUT + sending, attempt(url.clone(), read.clone(), key.clone())) => match result {
                     Some(Err(error)) if error.is_transient() => error,
                     // A proxy may have put its own page in the place of a peer's answer.
                     Some(Err(Error::Invalid(cause))) if strangers + 1 < tried.max(peers) => {
-                        (strangers, in_doubt) = (strangers + 1, writes);
+                        (strangers, key.in_doubt) = (strangers + 1, writes);
                         Error::Unreachable { url: url.clone(), cause, sent: false }
                     }
                     // The first peer would make the write at the heal, though the caller was told of a refusal.
-                    Some(Err(error)) if is_pending && !in_doubt && !tries.alone => error,
+                    Some(Err(error)) if key.is_pending && !key.in_doubt && !key.alone => error,
                     // That speaks of this peer only, which may be cut off.
                     Some(Err(error)) if error.code() == Some(api::Code::MissingChanges) && lacking.is_none() => {
                         lacking.insert(error).clone()
                     }
                     Some(result) => {
-                        self.note_answer(url, began.elapsed(), gave_up || earned > PULSE);
-                        return result.map_err(|error| marked(error, tries.resent));
+                        self.note_answer(url.clone(), began.elapsed(), gave_up || earned > PULSE);
+                        let Err(refusal) = result else { return result };
+                        lock(memory).clone_from(&key);
+                        if refusal.is_from_cut_off_peer()
+                            && !(key.alone || std::mem::replace(&mut has_left, true))
+                            && let Some(other) = self.better_than(&url, true).await
+                        {
+                            self.prefer(&other);
+                            continue;
+                        }
+                        return Err(marked(refusal, uncertain));
                     }
                     None => Error::silent(&url),
                 },
@@ -385,34 +458,34 @@ impl Transport {
                 }
             };
             let (was_sent, is_cut_off, asked) =
-                (tries.resent, error.code() == Some(api::Code::CutOff), error.retry_after());
+                (uncertain, error.code() == Some(api::Code::CutOff), error.retry_after());
             if asked.is_some() {
                 // The peer lives, is slow, and has yet to say anything about the request.
                 self.note_answer(url.clone(), began.elapsed(), gave_up || earned > PULSE);
                 tried -= 1;
             }
-            tries.resent |= writes && error.is_uncertain();
-            in_doubt |= writes && error.is_uncertain() && !is_cut_off;
-            is_pending |= cut_off.is_empty() && matches!(&error, Error::Peer(it) if it.pending == Some(true));
+            uncertain |= writes && error.is_uncertain();
+            let has_strayed = writes && key.note(&error);
+            key.cut_off.extend((is_cut_off || !key.cut_off.is_empty()).then(|| url.clone()));
+            lock(memory).clone_from(&key);
             if is_cut_off && self.handler.is_some() {
                 // Only its own caller knows of the other tries.
                 return Err(marked(error, was_sent));
             }
-            if (is_cut_off || !cut_off.is_empty()) && !in_doubt && !tries.alone && asked.is_none() {
-                cut_off.push(url);
-                let next = self.ready_peer(&cut_off).await;
-                self.prefer(next.as_ref().unwrap_or(&cut_off[0]));
-                (tries.alone, lacking) = (next.is_none(), None);
+            if !(key.cut_off.is_empty() || key.in_doubt || key.alone || has_strayed) && asked.is_none() {
+                let next = self.ready_peer(&key.cut_off).await;
+                self.prefer(next.as_ref().unwrap_or(&key.cut_off[0]));
+                (key.alone, lacking) = (next.is_none(), None);
                 continue;
             }
-            if asked.is_none() && !tries.alone {
+            if asked.is_none() && !key.alone {
                 self.demote(&url);
             }
             if matches!(error, Error::Unreachable { .. }) {
                 lock(&self.seeds).sort_by_key(|each| *each == url);
             }
             if let Some(lacking) = lacking.take_if(|_| tried >= peers) {
-                return Err(marked(lacking, tries.resent));
+                return Err(marked(lacking, uncertain));
             }
             if asked.is_some() || tried >= peers {
                 let wait = asked.unwrap_or_else(|| jitter(pause));
@@ -463,10 +536,11 @@ impl Transport {
         url: String,
         read: Progress,
         request: &Request,
-        tries: api::Tries,
+        tried: Tried,
         movable: &Movable,
     ) -> Result<Answer<T>> {
         self.check_trust(&url)?;
+        let tries = tried.tries();
         let is_alone = tries.alone || self.is_alone;
         let request = match request.method == Method::POST && request.path.starts_with("/v1/docs/") {
             true => &request.clone().query(&api::Tries { resent: tries.resent && !is_alone, alone: is_alone }),
@@ -479,7 +553,10 @@ impl Transport {
             (AUTHORIZATION, bearer),
             (CONTENT_TYPE, HeaderValue::from_static("application/json")),
         ]);
-        if movable.holds() && !tries.resent {
+        if let Some(Ok(peer)) = tried.peer.filter(|_| tries.alone).map(HeaderValue::try_from) {
+            headers.insert(api::headers::ALONE_ON, peer);
+        }
+        if movable.holds() && !(tries.resent || tries.alone) {
             headers.insert(api::headers::MOVABLE, HeaderValue::from_static("1"));
         }
         let (method, body) = (request.method.clone(), request.body.clone());
@@ -510,7 +587,7 @@ impl Transport {
         let reply = serde_json::from_slice(&body);
         let reply = reply.map_err(|error| Error::Invalid(format!("{url} is not a Retract peer: {error}")))?;
         let unsaved = response.status() == StatusCode::ACCEPTED
-            && serde_json::from_slice::<Fields>(&body).is_ok_and(|fields| fields.saved == Some(false));
+            && serde_json::from_slice::<Saving>(&body).is_ok_and(|reply| !reply.saved);
         Ok(Answer { reply, url, unsaved, is_alone })
     }
 }

@@ -13,10 +13,10 @@ use retract_api::{
     AddComment, AddReply, Code, Comment, CommentList, Commented, PlainPage, Receipt, ResolveThread, ShareComment,
     Thread, Write, limits,
 };
-use retract_text::{AnchorRange, AttributeWrite, AuthorKind, Document, RunId, Size, Unit, Version};
+use retract_text::{AnchorRange, AttributeWrite, AuthorKind, Document, Key, RunId, Size, Unit, Version};
 use serde::{Deserialize, Serialize};
 
-use super::attributes::{Recorded, to_value};
+use super::attributes::to_value;
 use super::extract::{Body, Name, Params, Reply, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
@@ -181,11 +181,15 @@ fn check_note(handle: &Handle, text: &str, shared: bool) -> Result<()> {
     if shared { rights::require_person(&handle.caller, "share a comment") } else { Ok(()) }
 }
 
-fn commented((change, saved): Recorded) -> Result<Reply<Commented>> {
-    Reply::created(
-        saved,
-        Commented { comment: change.run.to_string(), version: Version::from(change).to_string(), saved },
-    )
+async fn write_note(
+    handle: &Handle,
+    (key, wait): (Option<Key>, Option<u64>),
+    prepare: impl Future<Output = Result<(String, String)>>,
+) -> Result<Reply<Commented>> {
+    let repeated = handle.first_copy(key).await?.is_some();
+    let (change, saved) = handle.set_attribute((key, wait), prepare).await?;
+    let (comment, version) = (change.run.to_string(), Version::from(change).to_string());
+    Reply::created(saved, Commented { comment, version, saved, repeated })
 }
 
 pub async fn add(handle: Handle, Body(request): Body<AddComment>) -> Result<Reply<Commented>> {
@@ -202,7 +206,7 @@ pub async fn add(handle: Handle, Body(request): Body<AddComment>) -> Result<Repl
             to_value(&Note { text: request.text.clone(), shared: request.shared, anchors, ..Note::default() }),
         ))
     };
-    commented(handle.set_attribute((key, request.wait_ms), prepare).await?)
+    write_note(&handle, (key, request.wait_ms), prepare).await
 }
 
 async fn anchors(handle: &Handle, request: &AddComment) -> Result<AnchorRange> {
@@ -259,7 +263,7 @@ pub async fn reply(handle: Handle, name: Name, Body(request): Body<AddReply>) ->
         let (thread, _) = find(&handle, to, wait_ms).await?;
         Ok((attribute(thread, REPLY), to_value(&Note { text, shared, ..Note::default() })))
     };
-    commented(handle.set_attribute((key, wait_ms), prepare).await?)
+    write_note(&handle, (key, wait_ms), prepare).await
 }
 
 /// Writes yes or no about the comment or the thread that `subject` chooses.

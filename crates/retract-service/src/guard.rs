@@ -15,6 +15,7 @@ use super::failure::{Failure, Result};
 use super::message::{Payload, Response, payload};
 use super::pace::Held;
 use super::router::{Precedence, Route};
+use super::tries::Try;
 use super::{Api, Rank, relay, steering};
 
 /// A sender that pauses for this long in the middle of a body is given up.
@@ -72,6 +73,12 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
         if let Some(refusal) = steering::turn_call_away(&api.core, &parts) {
             return Ok(refusal);
         }
+        let write = Try::of(&parts, &body);
+        if let Some(write) = &write
+            && let Some(response) = write.pass_to_vouched(api, &parts).await?
+        {
+            return Ok(response);
+        }
         if let Some(response) = relay::pass_on(api, &parts, &body).await? {
             return Ok(response);
         }
@@ -79,7 +86,10 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
         parts.extensions.insert(Admission { party, may_be_refused });
         parts.extensions.insert(RawBody(body));
         let is_read = parts.method == Method::GET;
-        let response = (route.handler)(api.clone(), parts).await?;
+        let response = match ((route.handler)(api.clone(), parts).await, write) {
+            (Err(failure), Some(write)) => Err(Box::pin(write.qualify(api, &caller, failure)).await),
+            (response, _) => response,
+        }?;
         if !is_read {
             return hold_until_sent(response, held).await.map_err(|_| {
                 // A 429 would promise that nothing was written.

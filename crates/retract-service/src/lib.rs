@@ -50,6 +50,7 @@ mod taken_back;
 mod test_clock;
 mod texts;
 mod tokens;
+mod tries;
 mod versions;
 mod views;
 mod word;

@@ -111,7 +111,12 @@ async fn pass_to_stand_in(api: &Api, parts: &Parts, body: &Bytes) -> Result<Opti
     forward(api, &peers, Request::from_parts(parts.clone(), body.clone()), repeat).await
 }
 
-async fn forward(api: &Api, peers: &[PeerId], request: Request<Bytes>, repeat: Repeat) -> Result<Option<Response>> {
+pub(super) async fn forward(
+    api: &Api,
+    peers: &[PeerId],
+    request: Request<Bytes>,
+    repeat: Repeat,
+) -> Result<Option<Response>> {
     match api.core.host().forward(&api.core, peers, request, repeat).await {
         Ok(response) if response.status() == StatusCode::MISDIRECTED_REQUEST => Ok(None),
         Ok(response) => Ok(Some(response)),

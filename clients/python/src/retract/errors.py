@@ -29,6 +29,8 @@ class Refused(RetractError):
         """The IDs of its passages elsewhere that may be the other half of a moved line."""
         self.version: str | None = error.get("version")
         """The version that `passages` are from."""
+        self.unreachable: list[str] = error.get("unreachable", [])
+        """The holders that the peer has not heard. One may have taken an earlier call with this key."""
         self.reverted_by = decode(Signed, error["reverted_by"]) if error.get("reverted_by") else None
 
 

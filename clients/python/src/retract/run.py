@@ -192,7 +192,8 @@ class Run:
             if error.code == "conflict":
                 self.version = self._adjusted = error.version
             # The quotes have been edited since their base, and match all the same.
-            if error.code != "no_match" or error.edit is not None:
+            # A silent holder may have made an earlier call with the caller's key at that base.
+            if error.code != "no_match" or error.edit is not None or (key and error.unreachable):
                 raise
             # A repeat with the caller's key would be given another version, and make another change of it.
             return self._send(

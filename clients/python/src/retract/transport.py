@@ -41,6 +41,8 @@ READ_TIMEOUT = 90
 OVERDUE = 7
 # A request's bytes cannot be seen leaving, so each adds this many seconds: a quarter of 1 Mbit/s.
 PER_BYTE = 32e-6
+# So many of the caller's own keys are remembered, in case it sends one again.
+MOST_KEYS = 10_000
 PROXY_REFUSALS = {413: ("too_large", "the request is too large"), 429: ("rate_limited", "there are too many requests")}
 
 
@@ -65,17 +67,26 @@ class _Tries:
     """A peer may have taken it."""
     cut_off: list[str] = field(default_factory=list)
     """The first peer that answered `cut_off`, and those that were tried since."""
+    peer: str | None = None
+    """That first peer's ID, since several may share its URL."""
     is_pending: bool = False
     """That first peer would make the write at the heal, so another's refusal does not end the call."""
     alone: bool = False
     """That first peer is to write it without the others, so no other may get it again."""
+    has_strayed: bool = False
+    """The last attempt was for that peer alone, and reached another."""
     has_moved: bool = False
     """A peer has named others. That moves a call once, since the client may not reach them."""
 
     def note(self, url: str, status: int, error: Json) -> None:
-        if (code := error.get("code")) == "cut_off":
-            self.is_pending |= not self.cut_off and bool(error.get("pending"))
+        code = error.get("code")
+        self.has_strayed = code != "cut_off" and "peer" in error
+        if code == "cut_off":
+            if not self.cut_off:
+                self.peer, self.is_pending = error.get("peer"), bool(error.get("pending"))
             self.cut_off.append(url)
+        elif self.has_strayed:
+            self.alone &= self.in_doubt
         else:
             self.in_doubt |= not 400 <= status < 500 and code != "catching_up"
 
@@ -83,6 +94,10 @@ class _Tries:
         if not self.is_told or not (self.in_doubt or self.cut_off):
             return route
         return f"{route}{'&' if '?' in route else '?'}{'alone' if self.alone else 'resent'}=true"
+
+
+def _tries_at(path: Sequence[str]) -> _Tries:
+    return _Tries(is_told=_route(path).startswith("/v1/docs/"))
 
 
 class Transport:
@@ -101,6 +116,7 @@ class Transport:
         # The peer that gave the last answer, and the pulse that this has earned it.
         self._last = "", PULSE
         self._answered_at = -math.inf
+        self._keys: dict[tuple[str, ...], _Tries] = {}
         self._patience = patience
         self._accept_unsaved = accept_unsaved
 
@@ -109,7 +125,7 @@ class Transport:
         self._lock = threading.Lock()
 
     def get(self, path: Sequence[str], **query: Any) -> Json:
-        return self._call("GET", f"{_route(path)}?{urlencode(_given(query))}", None)
+        return self._call("GET", f"{_route(path)}?{urlencode(_given(query))}", None, _Tries(is_told=False))
 
     def pages(self, path: Sequence[str], field: str, **query: Any) -> Iterator[Json]:
         cursor = None
@@ -125,11 +141,34 @@ class Transport:
             raise Incomplete(sorted(unreachable))
 
     def post(self, path: Sequence[str], after: str | None = None, **body: Any) -> Json:
-        route = _route(path) + (f"?{urlencode({'after': after})}" if after else "")
-        return self._call("POST", route, json.dumps(_given(body), default=_milliseconds).encode())
+        return self._post(path, after, body, _tries_at(path))
 
-    def write(self, path: Sequence[str], key: str | None = None, **body: Any) -> Json:
-        return self.post(path, key=key or secrets.token_hex(16), **body)
+    def _post(self, path: Sequence[str], after: str | None, body: Json, tries: _Tries) -> Json:
+        route = _route(path) + (f"?{urlencode({'after': after})}" if after else "")
+        return self._call("POST", route, json.dumps(_given(body), default=_milliseconds).encode(), tries)
+
+    def write(self, path: Sequence[str], key: str | None = None, after: str | None = None, **body: Any) -> Json:
+        """A key that was sent before goes on where that call left off."""
+        if not key or body.get("dry_run"):
+            return self.post(path, after, key=key or secrets.token_hex(16), **body)
+        with self._lock:
+            tries = self._keys.setdefault((*path, key), _tries_at(path))
+            if len(self._keys) > MOST_KEYS:
+                del self._keys[next(iter(self._keys))]
+        was_in_doubt = tries.in_doubt
+        try:
+            reply = self._post(path, after, {"key": key, **body}, tries)
+        except RetractError as error:
+            error.uncertain |= was_in_doubt and (not isinstance(error, Refused) or bool(error.unreachable))
+            if not (tries.in_doubt or tries.is_pending):
+                with self._lock:
+                    self._keys.pop((*path, key), None)
+            raise
+        except BaseException:
+            tries.in_doubt = True
+            raise
+        tries.alone &= reply.get("saved") is False
+        return reply
 
     def leave_cut_off_peer(self) -> None:
         """Moves to a peer that can save, if the one in use says that it cannot."""
@@ -153,14 +192,13 @@ class Transport:
         except (HTTPError, ValueError, LookupError, TypeError):
             return None
 
-    def _call(self, method: str, route: str, body: bytes | None) -> Json:
+    def _call(self, method: str, route: str, body: bytes | None, tries: _Tries) -> Json:
         deadline, pause, tried, strangers = time.monotonic() + self._patience, 0.02, 0, 0
-        uncertain = gave_up = False
+        uncertain = gave_up = has_left = False
         unsaved: Unsaved | None = None
         lacking: Refused | None = None
         # Only once, so that a call which is merely slow still gets its answer.
         overdue = OVERDUE if self._patience else math.inf
-        tries = _Tries(is_told=body is not None and route.startswith("/v1/docs/"))
         while True:
             url, peers = (tries.cut_off[0], 1) if tries.alone else (self._urls[0], len(self._urls))
             tried += 1
@@ -201,13 +239,20 @@ class Transport:
                     # That speaks of this peer only, which may be cut off.
                     lacking, cause = Refused(reply["error"]), f"{url}: it lacks changes"
                 elif status < 500 and status != 429 and (tries.in_doubt or tries.alone or not tries.is_pending):
-                    raise unsaved or _marked(Refused(reply["error"]), uncertain)
+                    # A peer that misses several holders may lack saved work, so one that is ready gets to say.
+                    refusal = Refused(reply["error"])
+                    may_leave = len(refusal.unreachable) > 1 and not (has_left or tries.alone)
+                    if not (ready := self._ready([other for other in self._urls if may_leave and other != url])):
+                        raise unsaved or _marked(refusal, uncertain)
+                    self._prefer(ready)
+                    has_left = True
+                    continue
                 else:
                     cause, asked = f"{url}: {reply['error']['message']}", reply["error"].get("retry_after_ms", 0) / 1000
                     uncertain |= body is not None and status != 429 and reply["error"]["code"] != "catching_up"
                     # A peer that asks for a wait has yet to say anything about the request.
                     tried -= bool(asked)
-            if tries.cut_off and not (tries.in_doubt or tries.alone or asked):
+            if tries.cut_off and not (tries.in_doubt or tries.alone or tries.has_strayed or asked):
                 # A peer that is not ready could leave the write in doubt, and then none could take it alone.
                 tries.cut_off.append(url)
                 ready = self._ready([other for other in self._urls if other not in tries.cut_off])
@@ -250,6 +295,8 @@ class Transport:
         timeout = urllib3.Timeout(connect=CONNECT_TIMEOUT + sending, read=READ_TIMEOUT + sending)
         stays = not self._patience or tries.has_moved or tries.in_doubt or tries.cut_off
         headers = self._headers if stays else {**self._headers, "Retract-Movable": "1"}
+        if tries.alone and tries.peer:
+            headers = {**headers, "Retract-Alone-On": tries.peer}
 
         def send() -> None:
             try:

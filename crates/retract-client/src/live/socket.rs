@@ -49,7 +49,9 @@ impl Doc {
     pub async fn live(&self, hello: Hello) -> Result<(Welcome, Sender, Receiver)> {
         let movable = self.transport.movable();
         let terms = Terms { writes: false, sending: Duration::ZERO, wait: USUAL_WAIT };
-        self.transport.persist(terms, |url, read, _| self.connect(url, read, &hello, &movable)).await
+        self.transport
+            .persist(terms, &Default::default(), |url, read, _| self.connect(url, read, &hello, &movable))
+            .await
     }
 
     /// After a lost connection: tries that peer last from now on.

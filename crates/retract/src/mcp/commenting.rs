@@ -40,7 +40,8 @@ impl Tools {
                     return Err(retract_client::Error::from(error).into());
                 }
             };
-            Ok(json!({ "comment": made.comment, "saved": made.saved }))
+            let (repeated, note) = made.repeated.then_some((true, repeats::REPEATED)).unzip();
+            Ok(json!({ "comment": made.comment, "saved": made.saved, "repeated": repeated, "note": note }))
         })
         .await
     }

@@ -12,7 +12,14 @@ pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditR
     let is_rewrite = matches!(request.edits[..], [api::Edit::Rewrite(_)]);
     let mut key = key_of(&(&request.run, &request.edits, request.base.as_ref().filter(|_| is_rewrite)));
     loop {
-        let reply = doc.edit(api::EditRequest { key: Some(key.clone()), ..request.clone() }).await?;
+        let reply = match doc.edit(api::EditRequest { key: Some(key.clone()), ..request.clone() }).await {
+            // An earlier call differed only in what its key leaves out.
+            Err(error) if error.code() == Some(api::Code::KeyReused) => {
+                key = key_of(&(key, request.renumber));
+                continue;
+            }
+            reply => reply?,
+        };
         if !reply.undone {
             return Ok(reply);
         }
