@@ -1,7 +1,5 @@
 """`retract share --remove` does not leave a cut-off peer that says the person was never let in, so they keep access."""
 
-# open: clients-24
-
 import subprocess
 
 from _known import cluster, cut, give_up, need, settle, until

@@ -504,6 +504,10 @@ export interface Commented {
    * Names the new thread or reply.
    */
   comment: string;
+  /**
+   * This is the receipt of an earlier request with its key.
+   */
+  repeated?: boolean;
   saved: boolean;
   version: string;
 }
@@ -730,6 +734,10 @@ export interface Failure {
    */
   passages?: Excerpt[];
   /**
+   * The ID of the peer that answers: for `cut_off`, or for an `unavailable` that turns away another peer's `alone`.
+   */
+  peer?: string;
+  /**
    * For `cut_off`: this peer has stored the write, and makes it at the heal unless another peer has made it by then.
    */
   pending?: boolean;
@@ -747,6 +755,14 @@ export interface Failure {
    * For an `ambiguous` revert by clause, the IDs of the run's passages in that clause.
    */
   selected?: string[];
+  /**
+   * The write was `resent`, and some are `unreachable`. This try wrote nothing, but an earlier one may take effect.
+   */
+  uncertain?: boolean;
+  /**
+   * For a keyed write's 404 or 409: the holders that this peer has not heard, which may have that key.
+   */
+  unreachable?: string[];
   /**
    * The version that `passages` are from, to use as the next `base`.
    */

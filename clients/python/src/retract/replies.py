@@ -312,6 +312,7 @@ class Commented:
     comment: str
     version: str
     saved: bool
+    repeated: bool
 
 
 @dataclass(frozen=True)
@@ -470,12 +471,15 @@ class Failure:
     candidates: list[NamedVersion]
     edit: int | None
     passages: list[Excerpt]
+    peer: str | None
     pending: bool
     reason: Unsupported | None
     related: list[str]
     retry_after_ms: int | None
     reverted_by: Signed | None
     selected: list[str]
+    uncertain: bool
+    unreachable: list[str]
     version: str | None
 
 
