@@ -29,7 +29,6 @@ What it hears is tied to each line's end, as in Word, so a split line looks righ
 
 ## Edits that a file cannot say
 
-A refused edit would hold up all later typing, so the editor leaves out what it knows to be forbidden: a deletion across cells empties them, and locked text takes no key. Only the peer knows whether a paste
-with an object is a move. If it is not, the editor takes the paste off the screen and sends an empty edit in its place. Dropping just the object was the other way, and would lose a cross-reference in silence.
+A refused edit would hold up all later typing, so the editor leaves out what it knows to be forbidden: a deletion across cells empties them, and locked text takes no key. What only the peer can refuse is [withdrawn](editor-refusals.md). Dropping just the object was the other way, and would lose a cross-reference in silence.
 
 A key took 6 to 18 ms in three real contracts of 30,000 to 75,000 characters, and Enter 10 to 17 ms (medians of nine, on a machine with three times as much work as cores). Enter draws all lines' decorations again, so it grows with the document.

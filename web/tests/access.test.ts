@@ -208,3 +208,22 @@ test("what a revoked token names, shares and makes on a peer that has not heard 
     await expect.poll(() => ana.page.locator(".kept-label, .kept-card").count()).toBe(0);
   }
 });
+
+test("writing-6: a laptop that has not heard of its owner's removal does not let her in again", async () => {
+  const doc = await create();
+  const ana = await world.open("Ana", 3, { doc, token: await world.cluster.addLaptop("Ana", doc) }, true);
+  await restrict(doc, []);
+  await ana.place(TEXT);
+  await ana.paste(" Mine.");
+  await ana.shows("restricted", ".banner");
+  await ana.page.evaluate(() => {
+    const note = () => document.querySelector(".cm-content") && document.body.classList.add("returned");
+    new MutationObserver(note).observe(document.body, { childList: true, subtree: true });
+  });
+  await expect.poll(() => ana.network.connections).toBeGreaterThan(ana.network.connections + 5);
+  expect(await ana.page.locator(".returned, .cm-content").count()).toBe(0);
+  await restrict(doc, null);
+  await world.agreeOn(`${TEXT} Mine.`, doc, [ana]);
+  await ana.type(" More.");
+  await world.agreeOn(`${TEXT} Mine. More.`, doc, [ana]);
+});

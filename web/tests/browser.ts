@@ -161,6 +161,26 @@ export class Tab {
     return this.shows("Saved on two machines", ".save-state");
   }
 
+  async goHome(): Promise<void> {
+    await this.page.getByRole("link", { name: "All documents" }).click();
+    await this.content.waitFor({ state: "detached" });
+  }
+
+  async goHomeAndBack(): Promise<void> {
+    await this.goHome();
+    await this.page.goBack();
+    await this.saved();
+  }
+
+  /** The text as a reader sees it, without hidden marks. */
+  seen(): Promise<string> {
+    return this.content.evaluate((content) => {
+      const copy = content.cloneNode(true) as Element;
+      for (const hidden of copy.querySelectorAll(".md-hidden, [contenteditable=false]")) hidden.remove();
+      return Array.from(copy.children, ({ textContent }) => textContent).join("\n");
+    });
+  }
+
   /** Another tab of the same browser, behind the same `Network`. */
   async sibling(url = this.page.url()): Promise<Tab> {
     const tab = new Tab(await this.page.context().newPage());

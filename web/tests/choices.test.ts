@@ -25,7 +25,7 @@ function card(tab: Tab, clause: string) {
 test("each contested passage shows as it would read under each choice, and one undo lifts the choices", async () => {
   const { doc, run } = await contested();
   const [ana, cleo] = await Promise.all([world.open("Ana", 0, { doc, run }), world.open("Cleo", 1, { doc })]);
-  await ana.button("Take back 4 changes, keep 2").waitFor();
+  await ana.button("Take back 4 changes, keep 2 places").waitFor();
   const options = await card(ana, "3.3").locator("label").allInnerTexts();
   expect(options[0]).toMatch(
     /only the run's words[^]*Hirer (may withhold unreasonably|unreasonably may withhold) a sum/,
@@ -88,7 +88,7 @@ test("a choice of the original lapses when it would delete other words", async (
     .check();
   await ben.rewrite(doc, "Again", [["45", "40"]]);
   await ana.shows("changed again after you chose the original", ".review");
-  await ana.button("Take back 4 changes, keep 2").click();
+  await ana.button("Take back 4 changes, keep 2 places").click();
   await expect.poll(() => ana.text()).toMatch(/within 40 days[^]*two percent/);
 });
 

@@ -1,6 +1,8 @@
 // A small contract as a Word file, and the other side's edits to one.
 
 import { execFileSync } from "node:child_process";
+import { readFile } from "node:fs/promises";
+import type { Tab, World } from "./browser";
 
 const MAIN = "http://schemas.openxmlformats.org/wordprocessingml/2006/main";
 const RELATED = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
@@ -80,3 +82,33 @@ export const HIRE = zipped({
     `<w:footnote w:id="1"><w:p><w:r><w:footnoteRef/></w:r>${run(" At the base rate.")}</w:p></w:footnote>`,
   ),
 });
+
+export async function drop({ page }: Tab, name: string, file: Buffer): Promise<void> {
+  const dataTransfer = await page.evaluateHandle(
+    ([name, bytes]) => {
+      const transfer = new DataTransfer();
+      transfer.items.add(new File([new Uint8Array(bytes)], name));
+      return transfer;
+    },
+    [name, [...file]] as const,
+  );
+  await page.locator("main").dispatchEvent("drop", { dataTransfer });
+}
+
+/** Ana, on a slow line, imports a file, and Ben opens it on another peer. `network` lets the test cut her off. */
+export async function openWord(world: World, { file = HIRE, network = false } = {}) {
+  const ana = network ? await world.open("Ana", 0, {}, true) : (await world.openAfar("Ana", { roundTripMs: 100 }))[0];
+  ana.network.delayMs = 50;
+  await ana.shows("No documents yet");
+  await drop(ana, "Hire.docx", file);
+  await ana.page.locator(".word-line, .word-row").first().waitFor();
+  const doc = /doc=(\w+)/.exec(ana.page.url())![1]!;
+  return { doc, ana, ben: await world.open("Ben", 1, { doc }, network), text: await ana.text() };
+}
+
+/** The parts of the file that the open Send dialog gives. */
+export async function downloaded(tab: Tab): Promise<Record<string, string>> {
+  await tab.page.locator("dialog .warnings").waitFor({ state: "attached" });
+  const [download] = await Promise.all([tab.page.waitForEvent("download"), tab.button("Download").click()]);
+  return partsOf(await readFile(await download.path()));
+}

@@ -1,6 +1,6 @@
 import { cpSync } from "node:fs";
 import { join } from "node:path";
-import { test } from "vitest";
+import { expect, test } from "vitest";
 import type { ClusterStatus } from "../src/api/types";
 import { World } from "./browser";
 import { CONTRACT } from "./contract";
@@ -66,6 +66,8 @@ test("a laptop that has missed an upgrade is named, says so to its owner, and sy
   for (const server of [0, 1, 2]) await upgrade(server);
   const operator = await world.open("Olu", 0, { page: "cluster" });
   await operator.shows(/too old for the cluster[^]*The format level is 255/);
+  const health = () => fetch(`${cluster.peers[3]!.url}/v1/health`).then((reply) => reply.json());
+  await expect.poll(health).toMatchObject({ reason: "outdated" });
   // With a server in reach, her editor would go there.
   for (const server of [0, 1, 2]) await cluster.kill(server);
   await ana.page.reload();

@@ -25,17 +25,17 @@ test("the outline follows the page", async () => {
   expect(y > 0 && y < 900).toBe(true);
 });
 
-test("the focus returns to the menu that opened a dialog", async () => {
+test("the focus returns to the menu that opened a dialog, or in a document to its text", async () => {
   const doc = await create("One.");
-  for (const [route, menu] of [
-    [{}, "Actions for Hire"],
-    [{ doc }, "More"],
+  for (const [route, menu, focused] of [
+    [{}, "Actions for Hire", "Actions for Hire"],
+    [{ doc }, "More", "Document text"],
   ] as const) {
     const ana = await world.open("Ana", 0, route);
     await ana.button(menu).click();
     await ana.page.locator(".menu").getByRole("button", { name: "Rename" }).click();
     await ana.button("Cancel").click();
-    await expect.poll(() => ana.page.evaluate(() => document.activeElement?.ariaLabel)).toBe(menu);
+    await expect.poll(() => ana.page.evaluate(() => document.activeElement?.ariaLabel)).toBe(focused);
   }
 });
 

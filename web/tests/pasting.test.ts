@@ -155,3 +155,34 @@ test("plain text keeps its backslashes, also when it is cut and pasted again", a
   const markdown = String.raw`**Fee** is \*net\*.`;
   expect(await pasted(tab, "", markdown)).toBe(markdown);
 });
+
+const CLAUSES = "<ol><li>Fees<ol><li>Pay on time.</li><li>Subject to clause 1.1, add tax.</li></ol></li></ol>";
+const COUNTED = "ol{counter-reset:c} li:before{counter-increment:c;content:counters(c,'.') ' '}";
+
+test.for([
+  [`ol{list-style:none} ${COUNTED}`, CLAUSES, /1 Fees\s+1\.1 Pay on time\.\s+1\.2 Subject/],
+  [`li{display:block} ${COUNTED}`, CLAUSES, /1 Fees\s+1\.1 Pay on time\.\s+1\.2 Subject/],
+  [
+    "li li::marker{content:'(' counter(list-item,lower-alpha) ') '}",
+    CLAUSES.replace("1.1", "1(a)"),
+    /1\. Fees\s+\(a\) Pay on time\.\s+\(b\) Subject/,
+  ],
+] as const)("writing-11: numbers that %j draws are pasted, or missed aloud", async ([sheet, list, numbered]) => {
+  const [ana, html] = [await opened(), `<style>${sheet}</style><p>Terms</p>${list}<p>End</p>`];
+  expect(await pasted(ana, html, `Terms${list.replace(/(<[^>]*>)+/g, "\n")}End`)).toMatch(numbered);
+  expect(await ana.page.locator(".notices").innerText()).toBe("");
+  await copied(ana, html);
+  await ana.shows("draws its own clause numbers", ".notices");
+});
+
+test("writing-14: a footnote is pasted although the plain text lacks it, and no mark joins an amount", async () => {
+  const ana = await opened();
+  const mark = "<a style='mso-footnote-id:ftn1' href='#_ftn1'><span class=MsoFootnoteReference>[1]</span></a>";
+  const notes = `<div style='mso-element:footnote-list'><br><hr><div style='mso-element:footnote'><p>${mark} Net of tax.</p></div></div>`;
+  expect(await pasted(ana, `<p>Pay $100${mark} now.</p>${notes}`, "Pay $100 now.")).toBe(
+    "Pay $100[1] now.\n\n[1] Net of tax.",
+  );
+  expect(await copied(ana, "<p>Pay $100<a href='#3' style='position:relative;top:-0.5em'>3</a> now.</p>")).toBe(
+    "Pay $100³ now.",
+  );
+});

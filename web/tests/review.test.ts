@@ -54,7 +54,7 @@ test("a tangled revert has one effect and one report, tells the agent, and marks
   await expect.poll(() => ana.text()).toContain("every single other");
 
   for (const tab of [ana, ben]) await tab.button(/^drafter Agent Working/).click();
-  const buttons = [ana, ben].map((tab) => tab.button("Take back 4 changes, keep 2"));
+  const buttons = [ana, ben].map((tab) => tab.button("Take back 4 changes, keep 2 places"));
   for (const button of buttons) await button.waitFor();
   // Both are pressed before either page can hear of the other's revert.
   const handles = await Promise.all(buttons.map((button) => button.elementHandle()));

@@ -1,6 +1,7 @@
 // Comments, accepting and versions, in two tabs of which one is on a slow line.
 
 import { expect, test } from "vitest";
+import type { Redline } from "../src/api/types";
 import { type Tab, World } from "./browser";
 import { CONTRACT, replaced, REWRITE } from "./contract";
 import { inspect } from "./inspect";
@@ -91,4 +92,119 @@ test("a version is named, compared by author and restored, and typing since the 
   await ben.type("Signed.");
   await ana.button("Restore it, reversing 1 difference").click();
   await world.agreeOn(written + "Signed.", doc, [ana, ben]);
+});
+
+const reviews = async (doc: string, run: string) =>
+  (await world.cluster.author("Ines").client.get<Redline>(`/docs/${doc}/runs/${run}/passages`)).passages.map(
+    (it) => it.review,
+  );
+
+test("reviewing-1: a comparison follows what colleagues change before the restore", async () => {
+  const { doc, ana, ben } = await rewritten();
+  await ana.page.getByRole("radio", { name: "Versions" }).check();
+  await ana.button("Compare").click();
+  await ana.shows("eight", ".changes");
+  await ben.place("eight", "select");
+  await ben.type("eleven");
+  await ana.shows("eleven", ".changes");
+  await ana.button(/^Restore it/).click();
+  await world.agreeOn(CONTRACT, doc, [ana, ben]);
+});
+
+test("reviewing-3, 8: a sweep tells of accepted edits and can spare them, and is found again", async () => {
+  const { doc, run, ana, ben } = await rewritten();
+  await ben.button(/Favour the Owner/).click();
+  await ben.button("Accept this change").first().click();
+  await ben.shows("1 change that Ben accepted", ".confirm");
+  await ana.page.goto(ana.page.url().replace(/#.*/, "#page=sweep&author=drafter"));
+  await ana.button("Preview").click();
+  await ana.page.getByRole("checkbox", { name: "Spare the 1 change that someone has accepted" }).click();
+  await ana.page.locator(".choice input:checked:enabled").waitFor();
+  await inspect(ana, "sparing");
+  await ana.button(/^Take back 1 run/).click({ trial: true });
+  await field(ana, "Reason (optional)").press("Enter");
+  await ana.shows("Taken back in 1 of 1");
+  await expect.poll(() => reviews(doc, run)).toEqual(["accepted", ...Array<string>(4).fill("taken_back")]);
+  await ana.page.getByRole("link", { name: "Start another" }).click();
+  await ana.page.getByRole("link", { name: /An earlier sweep of drafter/ }).click();
+  await ana.button("Undo in all documents").click();
+  await world.agreeOn(replaced(CONTRACT, REWRITE), doc, [ben]);
+});
+
+test("reviewing-4, 5: Accept works during a stream, and covers only what was read", async () => {
+  const doc = await world.cluster.author("Ines").create("Hire", "Pay in 30 days.\n\nThe term is one year.\n\nEnd.");
+  const run = await world.cluster.author("drafter", "agent", 2).open(doc, "Lengthen");
+  await run.replace("30", "60");
+  await run.replace("End.", "End. More");
+  const [ana] = await world.openAfar("Ana", { roundTripMs: 100 }, { doc, run: run.id });
+  await ana.button("Accept 2").waitFor();
+  await run.replace("one year", "ten years");
+  let isStreaming = true;
+  const stream = (async () => {
+    for (let n = 0; isStreaming; n++) await run.replace("More", `w${n} More`).then(() => ana.page.waitForTimeout(60));
+  })();
+  await ana.shows("Take back 3 changes", ".confirm");
+  await inspect(ana, "unread");
+  await ana.button(/^Accept \d/).click();
+  await ana.shows("stays open", ".notices").finally(() => (isStreaming = false));
+  await stream;
+  expect(await reviews(doc, run.id)).toEqual(["accepted", "open", "open"]);
+  await run.replace("More", "Done.");
+  await ana.shows("Done.", ".panel-body");
+  await ana.button("Read what is new").click();
+  await ana.button("Accept 2").click();
+  await expect.poll(() => reviews(doc, run.id)).toEqual(Array(3).fill("accepted"));
+});
+
+test("reviewing-6: History offers only the undo that would change something, and names who undid each step", async () => {
+  const { doc, run, ana } = await rewritten();
+  await ana.page.getByRole("radio", { name: "History" }).check();
+  const step = async (author: string, route: string, body = {}) =>
+    (await world.cluster.author(author).client.write<{ revert: string }>(`/docs/${doc}/reverts${route}`, body)).revert;
+  const entries = () =>
+    expect.poll(async () =>
+      (await ana.page.locator(".review li.card").allInnerTexts()).map((it) => /Undo(ne by \w+)?/.exec(it)?.[0]),
+    );
+  await step("Ana", `/${await step("Ana", "", { run })}/undo`);
+  const second = await step("Ben", "", { run });
+  await entries().toEqual(["Undo", "Undone by Ben", "Undone by Ana"]);
+  await step("Ben", `/${second}/undo`);
+  await entries().toEqual(["Undo", "Undone by Ben", undefined, "Undone by Ana"]);
+});
+
+test("reviewing-7: no acceptance is lifted or overridden in silence, and all are lifted at once", async () => {
+  const { doc, run, ana, ben } = await rewritten();
+  const { client } = world.cluster.author("Ben");
+  const { version: previewed } = await client.get<Redline>(`/docs/${doc}/runs/${run}/passages`);
+  await client.write(`/docs/${doc}/runs/${run}/accept`, { previewed });
+  for (const tab of [ana, ben]) await tab.button(/Favour the Owner/).click();
+  await ana.button("Lift the acceptance by Ben").first().click();
+  await ben.shows("The acceptance of 1 change by Ben was lifted", ".notices");
+  await ana
+    .button(/^Take back clause.*, with \d accepted/)
+    .last()
+    .click();
+  await ana.shows("that Ben had accepted", ".receipt");
+  await ana.page.locator("li.reverted").first().waitFor();
+  await ana.button(/^Lift \d acceptances?/).click();
+  await expect.poll(() => reviews(doc, run)).not.toContain("accepted");
+});
+
+test("reviewing-10: a run opens on the present text, and closing the panel ends its preview", async () => {
+  const { doc, ana, ben } = await rewritten();
+  await ana.page.getByRole("radio", { name: "Versions" }).check();
+  await field(ana, "Name for the present version").fill("The original");
+  await ana.button("Name it").click();
+  await ana.shows("The first version has that name");
+  await ana.button("Show").click();
+  await ana.page.locator(".past").waitFor();
+  await ana.page.getByRole("radio", { name: "Runs" }).check();
+  await ana.button(/Favour the Owner/).click();
+  await ana.page.locator(".past").waitFor({ state: "detached" });
+  await ana.page.getByRole("radio", { name: "After revert" }).check();
+  await ana.button("Review panel").click();
+  await ana.page.getByText("Preview only").waitFor({ state: "detached" });
+  await ana.press("Control+End");
+  await ana.type("Signed.");
+  await world.agreeOn(`${replaced(CONTRACT, REWRITE)}Signed.`, doc, [ana, ben]);
 });

@@ -124,7 +124,7 @@ export class Script {
     const changes = changeSet(spec, this.screen.length);
     this.screen = changes.apply(this.screen);
     changes.iterChangedRanges((_from, _to, _start, end) => (this.caret = end));
-    this.session.type(changes, alone, cut);
+    this.session.type(changes, { alone, isCut: cut });
     await Promise.resolve();
   }
 }

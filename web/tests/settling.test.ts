@@ -221,9 +221,9 @@ test("106 places in one long passage count as 106, and their marks leave the age
   const edits = lines.map((line) => ({ find: line, replace: line.replace("the week", "the whole week") }));
   await world.cluster.author("Ben").client.write(`/docs/${doc}/edits`, { edits });
   await ana.page.locator(`[data-run="${run}"]`).click();
-  await ana.button("Take back 1 change, keep 106").waitFor();
+  await ana.button("Take back 1 change, keep 106 places").waitFor();
   const marked = await ana.page.locator(".cm-content .kept").allInnerTexts();
   expect(new Set(marked.map((words) => words.trim()))).toEqual(new Set(["whole"]));
-  await ana.button("Take back 1 change, keep 106").click();
+  await ana.button("Take back 1 change, keep 106 places").click();
   await ana.shows(/106 places kept[^]*106 places to settle/i, ".review");
 });

@@ -125,3 +125,53 @@ test.for([1, 2])(
     await world.agreeOn(fees.replace("Fees", "Fees!") + law + term, doc, tabs);
   },
 );
+
+test("writing-13: Ctrl-Z and redo within bold that was typed give back the sentence", async () => {
+  const { doc, ana, tabs } = await opened("Fees. ");
+  await ana.place("Fees. ");
+  await ana.typeOneStep("The **Service");
+  await ana.page.waitForTimeout(1500);
+  await ana.typeOneStep(" Fees** are due.");
+  await world.agreeOn("Fees. The **Service Fees** are due.", doc, tabs);
+  await ana.press("Control+z");
+  await world.agreeOn("Fees. The **Service", doc, tabs);
+  await ana.press("Control+Shift+Z");
+  await world.agreeOn("Fees. The **Service Fees** are due.", doc, tabs);
+});
+
+test.for([
+  ["Fees", "Start.", "Start. The **Fees** apply."],
+  ["Start. The Fees", "**Start.**", "**Start. The Fees** apply."],
+])("writing-5: Ctrl-Z and redo keep a colleague's bold on %j, and show no star", async ([bold, undone, redone]) => {
+  const { doc, ana, ben, tabs } = await opened("Start.");
+  await ana.place("Start.");
+  await ana.typeOneStep(" The Fees apply.");
+  await world.agreeOn("Start. The Fees apply.", doc, tabs);
+  await ben.place(bold!, "select");
+  await ben.press("Control+b");
+  for (let times = 0; times < 2; times++) {
+    await world.agreeOn(redone!, doc, tabs);
+    await ana.press("Control+z");
+    await world.agreeOn(undone!, doc, tabs);
+    await ana.press("Control+y");
+  }
+  await world.agreeOn(redone!, doc, tabs);
+});
+
+test("writing-5: a redo of bold shows no star after a colleague has typed behind its word", async () => {
+  const { doc, ana, ben, tabs } = await opened("The Fees");
+  await ana.place("Fees", "select");
+  await ana.press("Control+b");
+  await world.agreeOn("The **Fees**", doc, tabs);
+  await ana.press("Control+z");
+  await world.agreeOn("The Fees", doc, tabs);
+  await ben.place("Fees");
+  await ben.type(" due ");
+  await world.agreeOn("The Fees due ", doc, tabs);
+  for (let times = 0; times < 2; times++) {
+    await ana.press("Control+y");
+    await world.agreeOn("The **Fees** due ", doc, tabs);
+    await ana.press("Control+z");
+    await world.agreeOn("The Fees due ", doc, tabs);
+  }
+});

@@ -3,32 +3,13 @@
 import { readFile } from "node:fs/promises";
 import { expect, test } from "vitest";
 import { type Content, type Tab, World } from "./browser";
-import { HIRE, partsOf, zipped } from "./docx";
+import { downloaded, drop, HIRE, openWord, partsOf, zipped } from "./docx";
 import { inspect } from "./inspect";
 import { generator, pick, SEED } from "./seeded";
 
 const world = World.forEachTest();
 
-async function drop({ page }: Tab, name: string, file: Buffer): Promise<void> {
-  const dataTransfer = await page.evaluateHandle(
-    ([name, bytes]) => {
-      const transfer = new DataTransfer();
-      transfer.items.add(new File([new Uint8Array(bytes)], name));
-      return transfer;
-    },
-    [name, [...file]] as const,
-  );
-  await page.locator("main").dispatchEvent("drop", { dataTransfer });
-}
-
-async function opened(file = HIRE) {
-  const [ana] = await world.openAfar("Ana", { roundTripMs: 100 });
-  await ana.shows("No documents yet");
-  await drop(ana, "Hire.docx", file);
-  await ana.page.locator(".word-line, .word-row").first().waitFor();
-  const doc = /doc=(\w+)/.exec(ana.page.url())![1]!;
-  return { doc, ana, ben: await world.open("Ben", 1, { doc }), text: await ana.text() };
-}
+const opened = () => openWord(world);
 
 const numbers = ({ page }: Tab) =>
   expect.poll(() =>
@@ -60,13 +41,9 @@ test("an edit that no Word file can say is left out, and typing goes on", async 
   await ana.place("Eng");
   await ana.type("x");
   await ana.shows("locked in the Word file", ".notices");
-  await ana.place("Clause \uFFFC ", "select");
-  await ana.press("Control+x");
   await ana.place("Signed by both.");
-  await ana.press("Control+v");
   await ana.type(" Today.");
-  await ana.shows("That was undone");
-  await world.agreeOn(text.replace("Clause \uFFFC ", "").replace("both.", "both. Today."), doc, [ana, ben]);
+  await world.agreeOn(text.replace("both.", "both. Today."), doc, [ana, ben]);
   await ana.saved();
 });
 
@@ -194,6 +171,67 @@ test("a redline goes out without an internal comment, and their silent edit come
   await inspect(ben, "their-run");
   await ben.button("Take back 1 change").click();
   await world.agreeOn(ours, doc, [ana, ben]);
+});
+
+function withBody(file: Buffer, change: (xml: string) => string): Buffer {
+  const parts = partsOf(file);
+  return zipped({ ...parts, "word/document.xml": change(parts["word/document.xml"]!) });
+}
+
+async function sentTo(tab: Tab, party: string): Promise<Buffer> {
+  await tab.button("Send").click();
+  await tab.page.getByRole("textbox", { name: /^To/ }).fill(party);
+  return zipped(await downloaded(tab));
+}
+
+test("wordui-4: the preview of a reply has every change, whole", async () => {
+  const lines = Array.from(
+    { length: 210 },
+    (_, n) => `<w:p><w:r><w:t>Item ${n} is for the Supplier to deliver.</w:t></w:r></w:p>`,
+  );
+  const { ana } = await openWord(world, {
+    file: withBody(HIRE, (xml) => xml.replace("<w:sectPr", `${lines.join("")}$&`)),
+  });
+  const long = `${"It is so agreed. ".repeat(15)}The price doubles. ${"That is all. ".repeat(15)}`;
+  const change = (xml: string) => xml.replaceAll("Supplier", "Vendor").replace("Signed by", `${long}$&`);
+  await drop(ana, "Reply.docx", withBody(await sentTo(ana, "Tern"), change));
+  await ana.shows(/211 changes[^]*The price doubles/i, "dialog");
+  expect(await ana.page.locator("dialog .changes li").count()).toBe(211);
+});
+
+test("wordui-5: the reply to another contract is named as that", async () => {
+  const { ana } = await opened();
+  const reply = await sentTo(ana, "Tern");
+  await ana.goHome();
+  await drop(
+    ana,
+    "Other.docx",
+    withBody(HIRE, (xml) => xml.replace("crane", "barge")),
+  );
+  await ana.saved();
+  await drop(ana, "Reply.docx", reply);
+  await ana.shows("another document", "dialog");
+});
+
+test("wordui-9: a shared answer to a comment in an imported file goes out", async () => {
+  const { doc, ana } = await opened();
+  await world.cluster
+    .author("Tess")
+    .client.write(`/docs/${doc}/comments`, { find: "30 days", text: "Too long.", shared: true });
+  await ana.shows("Too long.", ".margin");
+  const theirs = await sentTo(ana, "Tern");
+  await ana.goHome();
+  await drop(ana, "Theirs.docx", theirs);
+  await ana.page.locator(".commented").click();
+  await ana.page.getByRole("textbox", { name: "Reply" }).click();
+  await ana.type("It is usual.");
+  await ana.page.getByRole("checkbox", { name: "Shared" }).check();
+  await ana.shows("This also shares the comment by", ".thread");
+  await ana.button("Reply").click();
+  await expect.poll(() => ana.page.locator(".said.shared").count()).toBe(2);
+  await ana.button("Send").click();
+  await ana.page.getByLabel("Form").selectOption("original");
+  expect((await downloaded(ana))["word/comments.xml"]).toMatch(/Too long[^]*It is usual/);
 });
 
 test.runIf(process.env.DOCX)("a file of your own is drawn", async () => {

@@ -128,6 +128,9 @@ pub struct Welcome {
     pub read_only: bool,
     #[serde(default)]
     pub format: crate::DocFormat,
+    /// It was made from a .txt file, so nothing in it is Markdown.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub plain: bool,
     /// How long the oldest change to the document that was written on this peer has waited to be saved. 0 if none waits.
     #[serde(default)]
     pub unsaved_ms: u64,

@@ -129,13 +129,15 @@ export class Client {
     return this.call(route, (parts, extra) => transport.post(parts, body, extra, tries));
   }
 
-  /** Adds a key, so that it takes effect once: on another peer, and when the user asks again after a lost reply. */
-  async write<Reply>(route: string, body: object): Promise<Reply> {
+  /**
+   * Adds a key, so that it takes effect once: on another peer, and when the user asks again after a lost reply.
+   * `kept` is the key of a request that its caller stores, and says whether it has been sent before.
+   */
+  async write<Reply>(route: string, body: object, kept?: { key: string; wasSent: boolean }): Promise<Reply> {
     const request = route + JSON.stringify(body);
     const { key, wasSent, tries } = this.inDoubt.get(request) ?? {
-      key: randomId(),
-      wasSent: false,
-      tries: new Tries(),
+      ...(kept ?? { key: randomId(), wasSent: false }),
+      tries: Object.assign(new Tries(), { inDoubt: kept?.wasSent ?? false }),
     };
     this.inDoubt.set(request, { key, wasSent, tries });
     try {

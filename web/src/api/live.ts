@@ -49,6 +49,7 @@ export interface Welcome extends Attributes {
   peer: string;
   read_only: boolean;
   format?: "text" | "docx";
+  plain?: boolean;
   /** How long the oldest unsaved change on that peer has waited, or 0. Older peers do not say. */
   unsaved_ms?: number;
 }

@@ -1,25 +1,39 @@
 // The document's threads, their marks on the page, and the one that the user is reading or beginning.
 
-import type { Extension } from "@codemirror/state";
+import type { ChangeSet, Extension, Text } from "@codemirror/state";
 import { Decoration, EditorView, keymap, type ViewUpdate } from "@codemirror/view";
 import { batch, signal } from "@preact/signals";
-import { path } from "../api/client";
+import { InDoubt, path, randomId } from "../api/client";
 import type { PeerMessage } from "../api/live";
 import type { Commented, CommentList, Thread } from "../api/types";
+import { foundIn, type Lost, lostIn } from "../editor/carry";
+import { mapped } from "../editor/markup/racing";
+import type { Stretch } from "../editor/markup/read";
 import { Marks, markSet } from "../editor/marks";
 import type { LiveDocument } from "../sync/document";
 import { notify, warnIfUnsaved } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
+import { type Draft, Drafts } from "./drafts";
 
-/** Stands for the thread that is being begun. */
-export const NEW = "new";
+/** Begins the name of a thread that no peer has yet. */
+const NEW = "new-";
 
 const layer = new Marks();
 
 /** Where a thread's words are on the screen. */
-interface Place {
-  from: number;
-  to: number;
+interface Place extends Stretch {
+  /** They were cut from under a draft, and may yet be pasted. */
+  lost?: Lost & { length: number };
+}
+
+/** A new thread has no anchors at the peer, so it follows its words as a caret does. */
+function carried(place: Place, changes: ChangeSet, before: Text, after: Text): Place {
+  const [next, length] = [mapped(place, changes), place.to - place.from];
+  if (next.from < next.to) return next;
+  const cut = length ? lostIn(before, changes, place) : undefined;
+  const lost = cut ? { ...cut, length } : place.lost;
+  const to = lost && foundIn(after, changes, lost);
+  return to === undefined ? { ...next, lost } : { from: to - lost!.length, to };
 }
 
 export class Comments {
@@ -29,12 +43,13 @@ export class Comments {
   /** The threads whose words are on or near the screen, and the active one, in the text's order. */
   readonly near = signal<string[]>([]);
   /** What the user has typed and not sent, by thread. It outlasts the card, which goes when it is scrolled away. */
-  readonly drafts = new Map<string, string>();
+  readonly drafts: Drafts;
   readonly extension: Extension;
   /** Called when lines have moved. */
   onLayout?: () => void;
   view!: EditorView;
   private places = new Map<string, Place>();
+  private readonly isLoaded = signal(false);
   private readonly loading = new Refresher(
     1500,
     () => this.load(),
@@ -42,18 +57,45 @@ export class Comments {
   );
 
   constructor(readonly doc: LiveDocument) {
+    this.drafts = new Drafts(doc.author, doc.id);
     const keys = keymap.of([{ key: "Mod-Alt-m", run: () => (this.begin(), true) }]);
     this.extension = [layer.field, keys, EditorView.updateListener.of((update) => this.follow(update))];
   }
 
   start(view: EditorView): void {
     this.view = view;
+    this.places = this.drafts.load(view.state.doc);
+    if (this.places.size) this.mark();
+    addEventListener("pagehide", this.storePlaces);
     this.doc.onMessage.add((message) => this.hear(message));
     this.loading.poke(true);
   }
 
   stop(): void {
     this.loading.stop();
+    this.storePlaces();
+    removeEventListener("pagehide", this.storePlaces);
+  }
+
+  private readonly storePlaces = (): void => {
+    for (const id of this.drafts.keys()) if (this.drafts.isStored(id)) this.write(id, {});
+  };
+
+  /** Changes a draft. */
+  write(id: string, change: Partial<Draft>): void {
+    const draft = { text: "", shared: false, ...this.drafts.get(id), ...change };
+    if (draft.text) this.drafts.set(id, draft).store(id, this.view.state.doc, this.places.get(id)!);
+    else this.drafts.delete(id);
+  }
+
+  /** Someone has deleted the thread that this card answers. */
+  isOrphan(id: string): boolean {
+    return this.isLoaded.value && !id.startsWith(NEW) && !this.threads.value.some(({ comment }) => comment === id);
+  }
+
+  /** What is typed in this card begins a thread. */
+  isNew(id: string): boolean {
+    return id.startsWith(NEW) || this.isOrphan(id);
   }
 
   placeOf(id: string): Place | undefined {
@@ -64,18 +106,22 @@ export class Comments {
   begin(): void {
     const { state } = this.view;
     const { main } = state.selection;
-    if (!main.empty || !this.threadAt(main.head)) {
+    let id = main.empty ? this.threadAt(main.head) : undefined;
+    if (!id) {
       const words = main.empty ? state.wordAt(main.head) : main;
       if (this.doc.readOnly.peek()) return;
       if (!words) return notify("Select the words that you want to comment on.");
-      this.places.set(NEW, { from: words.from, to: words.to });
+      const fits = ({ from, to }: Place) => from === to || (from === words.from && to === words.to);
+      id = [...this.places].find(([id, place]) => this.isNew(id) && fits(place))?.[0] ?? NEW + randomId();
+      this.places.set(id, { from: words.from, to: words.to });
     }
-    this.activate((main.empty && this.threadAt(main.head)) || NEW);
+    this.activate(id);
     requestAnimationFrame(() => this.view.scrollDOM.querySelector<HTMLElement>(".thread.active textarea")?.focus());
   }
 
   activate(id: string | undefined): void {
-    if (id !== NEW && !this.drafts.get(NEW)) this.places.delete(NEW);
+    const left = this.active.peek();
+    if (left && left !== id && this.isNew(left) && !this.drafts.has(left)) this.places.delete(left);
     this.active.value = id;
     this.mark();
   }
@@ -95,14 +141,30 @@ export class Comments {
     this.activate(next);
   }
 
-  async send(id: string, text: string, shared: boolean): Promise<void> {
-    const { client, route } = this.doc;
-    const made = await (id === NEW
-      ? client.write<Commented>(`${route}/comments`, { text, shared, ...(await this.newWords()) })
-      : client.write<Commented>(route + path`/comments/${id}/replies`, { text, shared }));
+  async send(id: string): Promise<void> {
+    const { text, shared, sent: earlier } = this.drafts.get(id)!;
+    const wasSent = earlier?.body.text === text && earlier.body.shared === shared;
+    const sent = wasSent ? earlier : await this.requestFor(id, { text, shared });
+    this.write(id, { sent });
+    const made = await this.doc.client
+      .write<Commented>(sent.route, sent.body, { key: sent.key, wasSent })
+      .catch((error: unknown) => {
+        if (!(error instanceof InDoubt)) this.write(id, { sent: undefined });
+        throw error;
+      });
     this.drafts.delete(id);
-    if (id === NEW) this.activate(this.active.peek() === NEW ? made.comment : this.active.peek());
+    if (this.isNew(id)) {
+      this.places.delete(id);
+      this.active.value = this.active.peek() === id ? made.comment : this.active.peek();
+      this.mark();
+    }
     this.note(made);
+  }
+
+  private async requestFor(id: string, said: Pick<Draft, "text" | "shared">): Promise<NonNullable<Draft["sent"]>> {
+    const [{ route }, key] = [this.doc, randomId()];
+    if (!this.isNew(id)) return { route: route + path`/comments/${id}/replies`, body: said, key };
+    return { route: `${route}/comments`, body: { ...said, ...(await this.newWords(id)) }, key };
   }
 
   async change(comment: string, call: "resolve" | "share" | "delete", body: object): Promise<void> {
@@ -114,10 +176,13 @@ export class Comments {
     this.loading.poke(true);
   }
 
-  private newWords() {
+  private newWords(id: string) {
     return this.doc.onceSent((base) => {
-      const { from, to } = this.places.get(NEW)!;
-      if (from === to) throw new Error("Those words have been deleted. Select others, and add the comment again.");
+      const { from, to } = this.places.get(id)!;
+      if (from === to)
+        throw new Error(
+          "Those words have been deleted. Select others and choose “Add a comment”: this one then goes there.",
+        );
       return { base, at: from, len: to - from, unit: "utf16" };
     });
   }
@@ -152,14 +217,25 @@ export class Comments {
     this.onLayout?.();
   }
 
-  private follow({ changes, docChanged, heightChanged, viewportMoved, transactions, state }: ViewUpdate): void {
+  private follow({
+    changes,
+    docChanged,
+    heightChanged,
+    viewportMoved,
+    transactions,
+    state,
+    startState,
+  }: ViewUpdate): void {
     if (!this.places.size) return;
-    for (const place of docChanged ? this.places.values() : []) {
+    let hasMoved = false;
+    for (const [id, place] of docChanged ? this.places : []) {
       // Only the peer knows whether deleted words were moved.
       if (changes.touchesRange(place.from, place.to)) this.loading.poke();
-      place.to = changes.mapPos(place.to, -1);
-      place.from = Math.min(changes.mapPos(place.from, 1), place.to);
+      const next = id.startsWith(NEW) ? carried(place, changes, startState.doc, state.doc) : mapped(place, changes);
+      this.places.set(id, next);
+      hasMoved ||= next.to !== changes.mapPos(place.to, -1);
     }
+    if (hasMoved) this.mark();
     if (heightChanged || viewportMoved) this.findNear();
     if (!transactions.some((tr) => tr.isUserEvent("select"))) return;
     const id = this.threadAt(state.selection.main.head);
@@ -177,16 +253,17 @@ export class Comments {
       const query = { unit: "utf16", limit: 1000, cursor: pages.at(-1)?.next ?? undefined };
       pages.push(await this.doc.client.get<CommentList>(`${this.doc.route}/comments`, query));
     } while (pages.at(-1)!.next);
-    if (!pages[0]!.comments.length && !this.threads.peek().length) return true;
+    if (!pages[0]!.comments.length && !this.threads.peek().length) return (this.isLoaded.value = true);
     const versions = pages.map(({ version }) => version);
     return this.doc.at(versions, (ways) => {
-      this.places = new Map([...this.places].filter(([id]) => id === NEW));
+      this.places = new Map([...this.places].filter(([id]) => id.startsWith(NEW) || this.drafts.has(id)));
       for (const [index, way] of ways.entries())
         for (const { comment, at, len } of pages[index]!.comments) {
           const to = way.mapPos(at + len, -1);
           this.places.set(comment, { from: Math.min(way.mapPos(at, 1), to), to });
         }
       batch(() => {
+        this.isLoaded.value = true;
         this.threads.value = pages.flatMap(({ comments }) => comments);
         this.mark();
       });

@@ -8,7 +8,7 @@ import { count, when } from "../ui/format";
 import { attempt, notifyBusy } from "../ui/notices";
 import { Act, Avatar, Dialog, Icon, Menu, Problem } from "../ui/parts";
 import { nameOf } from "../word/authors";
-import { type Comments, NEW } from "./comments";
+import type { Comments } from "./comments";
 
 const GAP_PX = 8;
 
@@ -56,7 +56,8 @@ function Said({ comments, me, said, thread }: Props & { said: Comment; thread: T
         )}
       </div>
       <p>{text}</p>
-      {shared && <span class="badge blue">Shared: the other side may see it</span>}
+      {shared && thread.shared && <span class="badge blue">Shared: the other side may see it</span>}
+      {shared && !thread.shared && <p class="caution">Not sent while the comment that it answers is internal.</p>}
       {deleting.value && (
         <Dialog
           title="Delete this comment?"
@@ -77,9 +78,13 @@ function Said({ comments, me, said, thread }: Props & { said: Comment; thread: T
   );
 }
 
-function Writing({ comments, me, id }: Props & { id: string }) {
-  const [text, busy, problem] = [useSignal(comments.drafts.get(id) ?? ""), useSignal(false), useSignal("")];
-  const verb = id === NEW ? "Comment" : "Reply";
+function Writing({ comments, me, id, thread }: Props & { id: string; thread?: Thread }) {
+  const [draft, isNew] = [comments.drafts.get(id), comments.isNew(id)];
+  const [text, shared] = [useSignal(draft?.text ?? ""), useSignal(draft?.shared ?? false)];
+  const [busy, problem] = [useSignal(false), useSignal("")];
+  const verb = isNew ? "Comment" : "Reply";
+  // A file's comments are internal until someone says that it was the other side's, as a shared answer does.
+  const sharesThread = shared.value && thread?.outside && !thread.shared;
   const leave = () => {
     comments.activate(undefined);
     comments.view.focus();
@@ -91,10 +96,10 @@ function Writing({ comments, me, id }: Props & { id: string }) {
     [busy.value, problem.value] = [true, ""];
     const done = () => {
       if (document.activeElement === document.body || form.contains(document.activeElement)) comments.view.focus();
-      text.value = "";
+      [text.value, shared.value] = ["", false];
     };
-    comments
-      .send(id, text.value, new FormData(form).has("shared"))
+    Promise.resolve(sharesThread && comments.change(id, "share", { shared: true }))
+      .then(() => comments.send(id))
       .then(done, (error: unknown) => (problem.value = messageOf(error)))
       .finally(() => (busy.value = false));
   };
@@ -112,13 +117,21 @@ function Writing({ comments, me, id }: Props & { id: string }) {
         rows={1}
         readOnly={busy.value}
         value={text}
-        onInput={({ currentTarget }) => comments.drafts.set(id, (text.value = currentTarget.value))}
+        onInput={({ currentTarget }) =>
+          comments.write(id, { text: (text.value = currentTarget.value), shared: shared.value })
+        }
       />
       <Problem text={problem.value} />
-      {(id === NEW || text.value) && (
+      {sharesThread && <p class="muted">This also shares the comment by {nameOf(thread)} that it answers.</p>}
+      {(isNew || text.value) && (
         <div class="row">
           <label class="choice" hidden={me.kind === "agent"} title="The other side may see it">
-            <input type="checkbox" name="shared" /> Shared
+            <input
+              type="checkbox"
+              checked={shared}
+              onChange={({ currentTarget }) => comments.write(id, { shared: (shared.value = currentTarget.checked) })}
+            />{" "}
+            Shared
           </label>
           <button type="button" class="quiet" onClick={() => (comments.drafts.delete(id), leave())}>
             Cancel
@@ -145,11 +158,18 @@ function Card({ id, ...props }: Props & { id: string }) {
       tabIndex={0}
       onFocusIn={() => isActive || comments.activate(id)}
     >
+      {comments.isOrphan(id) && (
+        <p class="caution" role="alert">
+          This thread was deleted. You can send your reply as a new comment.
+        </p>
+      )}
       {thread?.resolved && <span class="badge good">Resolved</span>}
       {thread?.detached && <span class="badge amber">Its words are no longer in the text</span>}
       {thread &&
         [thread, ...thread.replies].map((said) => <Said key={said.comment} {...props} said={said} thread={thread} />)}
-      {(isActive || comments.drafts.get(id)) && !comments.doc.readOnly.value && <Writing {...props} id={id} />}
+      {(isActive || comments.drafts.get(id)) && !comments.doc.readOnly.value && (
+        <Writing {...props} id={id} thread={thread} />
+      )}
     </li>
   );
 }

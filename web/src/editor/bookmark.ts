@@ -1,7 +1,7 @@
 // Brings the caret and the scroll position back after a reload, also if others have edited meanwhile.
 
-import { EditorSelection, type Extension, type Text } from "@codemirror/state";
-import { EditorView, type EditorViewConfig, ViewPlugin } from "@codemirror/view";
+import { EditorSelection, type Text } from "@codemirror/state";
+import { EditorView, type EditorViewConfig } from "@codemirror/view";
 import { perTab } from "../storage";
 import { topOfWindow } from "./steady";
 
@@ -10,7 +10,7 @@ const CONTEXT = 64;
 const FACTOR = 31;
 
 /** An offset, and a hash of the characters before it. The words themselves must not outlast the access to them. */
-type Place = [at: number, hash: number];
+export type Place = [at: number, hash: number];
 
 interface Bookmark {
   anchor: Place;
@@ -20,13 +20,13 @@ interface Bookmark {
   margin: number;
 }
 
-function placeOf(doc: Text, at: number): Place {
+export function placeOf(doc: Text, at: number): Place {
   const before = doc.sliceString(Math.max(0, at - CONTEXT), at).split("");
   return [at, before.reduce((hash, unit) => (Math.imul(hash, FACTOR) + unit.charCodeAt(0)) | 0, 0)];
 }
 
 /** The nearest offset with the same characters before it, or else the end of the line that is there now. */
-function find(doc: Text, [at, wanted]: Place): number {
+export function find(doc: Text, [at, wanted]: Place): number {
   if (at <= doc.length && placeOf(doc, at)[1] === wanted) return at;
   const text = doc.toString();
   let [hash, weight, best] = [0, 1, Infinity];
@@ -59,12 +59,12 @@ function store(id: string, view: EditorView): void {
   perTab.write(KEY + id, JSON.stringify({ anchor, head, top, margin }));
 }
 
-/** Stores it when the page or the address changes, which is before the view loses its layout. */
-export function keepBookmark(id: string): Extension {
-  return ViewPlugin.define((view) => {
-    const listening = new AbortController();
-    const options = { signal: listening.signal, capture: true };
-    for (const event of ["pagehide", "hashchange"]) addEventListener(event, () => store(id, view), options);
-    return { destroy: () => listening.abort() };
-  });
+/** Stores it when the page goes. Returns what to call before the view leaves the page, and so loses its layout. */
+export function keepBookmark(id: string, view: EditorView): () => void {
+  const keep = () => store(id, view);
+  addEventListener("pagehide", keep);
+  return () => {
+    keep();
+    removeEventListener("pagehide", keep);
+  };
 }

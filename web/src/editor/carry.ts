@@ -15,11 +15,12 @@ import { EditorView } from "@codemirror/view";
 import { type Follow, LEAST_CUT } from "../sync/moves";
 import type { Session } from "../sync/session";
 import { sourceOf } from "./markup/places";
+import type { Stretch } from "./markup/read";
 
 const CONTEXT = 60;
 
 /** The words on each side of the caret in a text that was cut from under it. */
-interface Lost {
+export interface Lost {
   before: string;
   after: string;
 }
@@ -28,15 +29,17 @@ interface Caret {
   /** It stands where the user's last key left it. */
   typed: boolean;
   lost?: Lost;
+  /** A colleague is retyping the words that it stood behind, or had selected. */
+  trails?: "behind" | "around";
 }
 
 /** On every change from the peer. Anything else that changes the text or moves the caret is the user's doing. */
-const carried = StateEffect.define<{ lost?: Lost }>();
+const carried = StateEffect.define<Omit<Caret, "typed">>();
 export const carriedCaret = StateField.define<Caret>({
   create: () => ({ typed: false }),
   update(value, tr) {
     const effect = tr.effects.find((each) => each.is(carried));
-    if (effect) return { ...value, lost: effect.value.lost };
+    if (effect) return { ...effect.value, typed: value.typed };
     return tr.docChanged || tr.selection ? { typed: tr.docChanged } : value;
   },
 });
@@ -53,12 +56,12 @@ function followed(state: EditorState, follow: Follow): EditorSelection {
   return EditorSelection.single(start!.trip === end!.trip && ends[0]!.at < ends[1]!.at ? start!.at : end!.at, end!.at);
 }
 
-function lostIn({ doc, selection }: EditorState, changes: ChangeSet): Lost | undefined {
-  const { head } = selection.main;
+/** The words around the end of a stretch, with all of its own, if a change cuts them. */
+export function lostIn(doc: Text, changes: ChangeSet, { from: start, to: head }: Stretch): Lost | undefined {
   let lost: Lost | undefined;
   changes.iterChangedRanges((from, to) => {
-    if (from >= head || to < head || to - from < LEAST_CUT) return;
-    const before = doc.sliceString(Math.max(from, head - CONTEXT), head);
+    if (from >= head || from > start || to < head || to - from < LEAST_CUT) return;
+    const before = doc.sliceString(Math.max(from, start - CONTEXT), head);
     if (head < to || !before.endsWith("\n"))
       lost = { before, after: doc.sliceString(head, Math.min(to, head + CONTEXT)) };
   });
@@ -66,7 +69,7 @@ function lostIn({ doc, selection }: EditorState, changes: ChangeSet): Lost | und
 }
 
 /** Where a change has put those words, in `text`, its result. Nothing if it put them in several places. */
-function foundIn(text: Text, changes: ChangeSet, { before, after }: Lost): number | undefined {
+export function foundIn(text: Text, changes: ChangeSet, { before, after }: Lost): number | undefined {
   const words = before + after;
   const found = new Set<number>();
   changes.iterChangedRanges((_from, _to, from, to) => {
@@ -91,16 +94,41 @@ function grown({ doc, selection }: EditorState, changes: ChangeSet): EditorSelec
   return anchor === from ? EditorSelection.single(start, end + added) : EditorSelection.single(end + added, start);
 }
 
+/** A colleague's word arrives key by key. Left behind the first of those, the caret would end up inside that word. */
+function trailing(state: EditorState, changes: ChangeSet): { selection?: EditorSelection; trails?: Caret["trails"] } {
+  const { from, to, empty } = state.selection.main;
+  const caret = state.field(carriedCaret);
+  let [{ trails }, end] = [caret, undefined as number | undefined];
+  changes.iterChanges((first, last, start, _end, inserted) => {
+    if (first > to || last < to) return;
+    const [taken, words] = [state.sliceDoc(first, last), inserted.line(1).text];
+    if (first < to && first <= from && !(last === to ? /\n/ : /\s/).test(taken))
+      trails ??= !empty && first === from && last === to ? "around" : "behind";
+    const endsWord = empty && !caret.typed && !taken && /[\p{L}\p{N}]/u.test(state.sliceDoc(Math.max(0, to - 1), to));
+    if (trails) end = start + words.length;
+    else if (endsWord) end = start + /^[\p{L}\p{N}]*/u.exec(words)![0].length;
+    // A selection takes in one word, or the user's next key could delete all that the colleague goes on to write.
+    if (trails && /\s/.test(words)) trails = "behind";
+    if (inserted.lines > 1) trails = undefined;
+  });
+  if (end === undefined) return { trails };
+  return { trails, selection: EditorSelection.single(trails === "around" ? changes.mapPos(from, -1) : end, end) };
+}
+
 /** What a change from the peer does to the selection, beyond CodeMirror's own mapping. */
 export function carrySelection(
   state: EditorState,
   changes: ChangeSet,
   follow?: Follow,
 ): Pick<TransactionSpec, "effects"> & { selection?: EditorSelection } {
-  const lost = state.field(carriedCaret).lost ?? (follow ? undefined : lostIn(state, changes));
+  const { head } = state.selection.main;
+  const lost =
+    state.field(carriedCaret).lost ?? (follow ? undefined : lostIn(state.doc, changes, { from: head, to: head }));
   const found = lost && foundIn(changes.apply(state.doc), changes, lost);
   if (found !== undefined) return { selection: EditorSelection.single(found), effects: carried.of({}) };
-  return { selection: follow ? followed(state, follow) : grown(state, changes), effects: carried.of({ lost }) };
+  if (follow) return { selection: followed(state, follow), effects: carried.of({ lost }) };
+  const { selection, trails } = trailing(state, changes);
+  return { selection: grown(state, changes) ?? selection, effects: carried.of({ lost, trails }) };
 }
 
 /**

@@ -13,8 +13,12 @@ import {
 } from "@codemirror/search";
 import type { EditorState } from "@codemirror/state";
 import { type EditorView, type Panel, runScopeHandlers, type ViewUpdate } from "@codemirror/view";
+import { OBJECT } from "../sync/changes";
 import { count } from "../ui/format";
-import { isWholeAt, markAround, readerPattern, replacementFor } from "./reading";
+import { shownIn } from "../word/inline";
+import { dialect } from "./dialect";
+import { isWholeAt, markAround, readerPattern } from "./reading";
+import { editsFor } from "./replacing";
 
 /** Counting reads the whole text, so after others' edits it waits. */
 const RECOUNT_MS = 1000;
@@ -42,6 +46,16 @@ function isMatch(wholeWords: boolean, found: string, { doc }: EditorState, from:
     return !wholeWords || isWholeAt(line.text, at - line.from, start);
   };
   return !found || (fits(from, true) && fits(to, false));
+}
+
+/** The same for a match that has objects, by the words that those show. */
+function isShownMatch(wholeWords: boolean, words: RegExp, state: EditorState, from: number, to: number): boolean {
+  const line = state.doc.lineAt(from);
+  const isWhole = ({ 0: found, index }: RegExpExecArray) => {
+    const [shown, at] = [shownIn(state, line.from, line.to), shownIn(state, line.from, from).length + index];
+    return isWholeAt(shown, at, true) && isWholeAt(shown, at + found.length, false);
+  };
+  return [...shownIn(state, from, to).matchAll(words)].some((match) => !wholeWords || isWhole(match));
 }
 
 function element<K extends keyof HTMLElementTagNameMap>(
@@ -120,8 +134,10 @@ export class FindPanel implements Panel {
   }
 
   private show(query: SearchQuery): void {
-    const typed = typedFor.get(query);
-    this.words.value = typed?.words ?? query.search.replaceAll("\\n", " ");
+    const [typed, { state }] = [typedFor.get(query), this.view];
+    const { from, to } = state.selection.main;
+    const selected = !typed && query.search.includes(OBJECT) ? shownIn(state, from, to) : query.search;
+    this.words.value = typed?.words ?? selected.replaceAll("\\n", " ");
     this.pattern.checked = typed?.pattern ?? false;
     this.replacement.value ||= query.replace;
     [this.matchCase.checked, this.wholeWords.checked] = [query.caseSensitive, findsWholeWords.get(this.view) ?? false];
@@ -131,11 +147,18 @@ export class FindPanel implements Panel {
 
   private commit(): void {
     const typed = { words: this.words.value, pattern: this.pattern.checked };
+    const [isWhole, words] = [
+      this.wholeWords.checked,
+      new RegExp(readerPattern(typed.words), this.matchCase.checked ? "gu" : "giu"),
+    ];
     const query = new SearchQuery({
-      search: typed.pattern ? typed.words : readerPattern(typed.words),
+      search: typed.pattern ? typed.words : readerPattern(typed.words, true),
       regexp: true,
       caseSensitive: this.matchCase.checked,
-      test: isMatch.bind(null, this.wholeWords.checked),
+      test: (found, ...place) =>
+        found.includes(OBJECT) && !typed.pattern && !dialect.isMarkdown
+          ? isShownMatch(isWhole, words, ...place)
+          : isMatch(isWhole, found, ...place),
       replace: this.replacement.value,
     });
     typedFor.set(query, typed);
@@ -160,14 +183,11 @@ export class FindPanel implements Panel {
     this.say(this.words.value && count(this.matches().length, "match", "matches"));
   }
 
-  private replace(places: { from: number; to: number }[]): void {
-    const { doc } = this.view.state;
-    const changes = places.map(({ from, to }) => ({
-      from,
-      to,
-      insert: replacementFor(doc.sliceString(from, to), this.words.value, this.replacement.value),
-    }));
-    this.view.dispatch({ changes, userEvent: "input.replace" });
+  /** Returns how many had to stay. */
+  private replace(places: { from: number; to: number }[]): number {
+    const edits = places.map((place) => editsFor(this.view.state, place, this.words.value, this.replacement.value));
+    this.view.dispatch({ changes: edits.flatMap((each) => each ?? []), userEvent: "input.replace" });
+    return edits.filter((each) => !each).length;
   }
 
   private replaceOne(): void {
@@ -188,8 +208,9 @@ export class FindPanel implements Panel {
     const matches = this.matches();
     const before = this.view.state.doc;
     if (this.pattern.checked) replaceAll(this.view);
-    else this.replace(matches);
-    this.say(`Replaced ${count(this.view.state.doc === before ? 0 : matches.length, "match", "matches")}`);
+    const left = this.pattern.checked ? 0 : this.replace(matches);
+    const replaced = count(this.view.state.doc === before ? 0 : matches.length - left, "match", "matches");
+    this.say(`Replaced ${replaced}${left ? `, and left ${left} in references` : ""}`);
   }
 
   private press(event: KeyboardEvent): void {

@@ -17,7 +17,7 @@ test.for([
   ["the ﬁnal oﬀer", "final offer"],
   ["甲は乙に\n支払う", "乙に支払う"],
   ["see the [Terms of Use](https://example.com/a_b), too", "the Terms of Use, too"],
-  ["**[One](a)** and [_two_](b).", "One and two."],
+  ["**[One](/a)** and [_two_](/b).", "One and two."],
   ["see [Terms](https://example.com)", "example.com"],
   ["means *____________*%.", "means ____________%"],
   ["the **Customer**", "the *Customer"],
@@ -42,8 +42,8 @@ test.for([
 ])("%j is not found by %j", ([text, words]) => expect(finds(text!, words!)).toBe(false));
 
 test("emphasis and links neither make nor hide the end of a word", () => {
-  const styles = ["%", "_%_", "*%*", "**%**", "__%__", "**_%_**", "___%___", "`%`", "[%](a_b)", "_[%](a)_"];
-  const pairs = styles.flatMap((style) => ["%", "**%**", "[%](a)"].map((other) => [style, other] as const));
+  const styles = ["%", "_%_", "*%*", "**%**", "__%__", "**_%_**", "___%___", "`%`", "[%](/a_b)", "_[%](/a)_"];
+  const pairs = styles.flatMap((style) => ["%", "**%**", "[%](/a)"].map((other) => [style, other] as const));
   for (const [style, other] of pairs)
     for (const beside of ["s", "é", "7", "𝐚", " s", "’s", "."]) {
       const isLetter = /^[\p{L}\p{N}]/u.test(beside);
@@ -57,7 +57,7 @@ test("emphasis and links neither make nor hide the end of a word", () => {
 test.for([
   ["buyer|_name", true],
   ["**Buyer|**-side", true],
-  ["[1|](a),500", true],
+  ["[1|](/a),500", true],
   ["<u>500|</u>.50", true],
   ["Buy|\xADer", true],
   ["Buyer|____Date", false],
@@ -97,10 +97,10 @@ function replaced(text: string, typed: string, words: string): string {
 
 test.for([
   ["<of *a ____>*", "of a ____", "of 5", "*of 5*"],
-  ["<the [Terms> of Use](a)", "the Terms", "our Rules", "[our Rules of Use](a)"],
-  ["[Terms of <Use](a_b) too>", "Use too", "Sale also", "[Terms of Sale also](a_b)"],
-  ["<the [Terms](a_b) now>", "the Terms now", "our Terms soon", "our [Terms](a_b) soon"],
-  ["<the **[Terms>](a)**", "the Terms", "Rules", "**[Rules](a)**"],
+  ["<the [Terms> of Use](/a)", "the Terms", "our Rules", "[our Rules of Use](/a)"],
+  ["[Terms of <Use](/a_b) too>", "Use too", "Sale also", "[Terms of Sale also](/a_b)"],
+  ["<the [Terms](/a_b) now>", "the Terms now", "our Terms soon", "our [Terms](/a_b) soon"],
+  ["<the **[Terms>](/a)**", "the Terms", "Rules", "**[Rules](/a)**"],
   ["<pay [30]>", "pay [30]", "owe 45", "owe 45"],
   ["a \\<*net\\*> fee", "*net*", "gross", "a gross fee"],
   ["<**Fee**>", "**Fee**", "Sum", "Sum"],
@@ -114,12 +114,12 @@ test.for([
   ["The **<Fees** and **Taxes> and Dues** are due", "Charges", "The **Charges and Dues** are due"],
   ["The ***<Fees** and Taxes>* are due", "Charges", "The ***Charges*** are due"],
   ["The _<Fees_ and **Taxes> and Dues** are due", "Charges", "The _Charges_ **and Dues** are due"],
-  ["See [<Terms](a) and [Policy>](b).", "Rules", "See [Rules](a)."],
+  ["See [<Terms](/a) and [Policy>](/b).", "Rules", "See [Rules](/a)."],
   ["It is **<not>** due", "", "It is  due"],
   ["It is **_<not>_ yet** due", "", "It is  **yet** due"],
   ["It is **<not** yet> due", "", "It is  due"],
   ["It is <not **yet>** due", "", "It is  due"],
-  ["See [<Terms>](a), 2*<3>*4", "", "See , 2*<3>*4"],
+  ["See [<Terms>](/a), 2*<3>*4", "", "See , 2*<3>*4"],
   ["On ____</>____ now", "", "On ________ now"],
   ["It is 2*<3>*4", "", "It is 2**4"],
 ])("in %j, %j leaves %j", ([text, words, result]) => expect(replaced(text!, "", words!)).toBe(result));

@@ -1,5 +1,6 @@
 // Patterns that find words as a reader sees them, and their replacements.
 
+import { OBJECT } from "../sync/changes";
 import { dialect } from "./dialect";
 import { readLine, type Stretch } from "./markup/read";
 import { isBound, VALUE_CONTEXT } from "./values";
@@ -41,8 +42,11 @@ function escapeOf(piece: string): string {
   return /^[!-/:-@[-`{-~]/.test(piece) ? String.raw`\\?` : "";
 }
 
-/** A regular expression for `words` in any style of quotation mark, emphasis, wrapping or Unicode form. */
-export function readerPattern(words: string): string {
+/**
+ * A regular expression for `words` in any style of quotation mark, emphasis, wrapping or Unicode form. With `mayBeObjects`,
+ * a Word file's object stands for any of them, and the caller must check what it shows.
+ */
+export function readerPattern(words: string, mayBeObjects = false): string {
   const plain = words.normalize("NFC").replace(/[ﬀ-ﬄ…]/g, (ligature) => ligature.normalize("NFKC"));
   const pieces = plain.match(PIECES) ?? [];
   const joint = (before: string, after: string) => {
@@ -51,7 +55,9 @@ export function readerPattern(words: string): string {
     const unseen = `(?:(?!${LINE}${isMark ? `|${patternOf(after)}` : ""})(?:${UNSEEN}))*`;
     return UNSPACED.test(before) && /\S/.test(after) ? `${unseen}(?:${WRAP})?` : unseen;
   };
-  if (!dialect.isMarkdown) return pieces.map((piece) => (piece.trim() ? patternOf(piece) : `${BLANK}+`)).join("\xAD?");
+  const bare = (piece: string) => (piece.trim() ? patternOf(piece) : `${BLANK}+`);
+  const orObject = (piece: string) => `(?:${bare(piece)}|${OBJECT}|(?<=${OBJECT}))`;
+  if (!dialect.isMarkdown) return pieces.map(mayBeObjects ? orObject : bare).join("\xAD?");
   const parts = pieces.map(
     (piece, at) => (at ? joint(pieces[at - 1]!, piece) + escapeOf(piece) : "") + patternOf(piece),
   );

@@ -4,7 +4,7 @@ import { deleteCharBackwardStrict, standardKeymap } from "@codemirror/commands";
 import { search, searchKeymap } from "@codemirror/search";
 import {
   Annotation,
-  type ChangeSet,
+  ChangeSet,
   EditorState,
   type Extension,
   StateEffect,
@@ -17,11 +17,11 @@ import type { LiveDocument } from "../sync/document";
 import { type Follow, LEAST_CUT } from "../sync/moves";
 import { notify } from "../ui/notices";
 import { blocks } from "../word/blocks";
-import { copying, editing } from "../word/editing";
+import { copying, pasting } from "../word/clipboard";
+import { editing } from "../word/editing";
 import { inline } from "../word/inline";
 import { known } from "../word/paragraphs";
-import { WordView } from "../word/view";
-import { bookmarked, keepBookmark } from "./bookmark";
+import { bookmarked } from "./bookmark";
 import { carriedCaret, carrySelection, shieldDrag } from "./carry";
 import { FindPanel, UNDO_SCOPE } from "./find";
 import { withinLimits } from "./limit";
@@ -31,11 +31,16 @@ import { display } from "./markup/display";
 import { formatKeys } from "./markup/format";
 import { besideCaret, pairing } from "./markup/pairing";
 import { places } from "./markup/places";
-import { mendRaces } from "./markup/racing";
+import { MEND, mendRaces } from "./markup/racing";
+import { tableKeys } from "./markup/tables";
+import { mendStep } from "./markup/undoing";
 import { richPaste } from "./paste";
 import { dispatchSteadily } from "./steady";
+import { TableView } from "./tableView";
 
 const fromPeer = Annotation.define<boolean>();
+/** On a change from the peer: it is the user's own Ctrl-Z or redo. */
+const ownStep = Annotation.define<boolean>();
 const lastTyped = StateField.define<number>({
   create: () => 0,
   update: (time, tr) => (tr.docChanged && !tr.annotation(fromPeer) ? tr.annotation(Transaction.time)! : time),
@@ -54,10 +59,10 @@ const STEADY_MS = 3000;
 const ALONE = ["input.paste", "input.drop", "input.replace", "delete.cut", "move", "format"];
 
 /** What the live page and a past version have in common. */
-function page(label: string, isWord: boolean): Extension {
+function page(label: string, { isWord, isMarkdown }: LiveDocument): Extension {
   return [
     // Filters of transactions run from the last to the first, and those of the clipboard from the first.
-    isWord ? [known, blocks, inline, copying, lineEnds] : [places, lineEnds, display],
+    isWord ? [known, blocks, inline, copying, lineEnds] : isMarkdown ? [places, lineEnds, display] : lineEnds,
     search({
       createPanel: (view) => new FindPanel(view),
       scrollToMatch: (range) => EditorView.scrollIntoView(range, { y: "center" }),
@@ -84,7 +89,11 @@ function ownUndo(doc: LiveDocument): Extension {
       notify(`That typing is already with the peers, so ${redo ? "redoing" : "undoing"} it needs a connection.`);
     } else if (typeof outcome === "number") {
       // At once, so that the next keys land in the same place however long the answer takes.
-      view.dispatch({ selection: { anchor: outcome }, scrollIntoView: true, effects: undoAsked.of(null) });
+      view.dispatch({
+        selection: { anchor: Math.min(outcome, view.state.doc.length) },
+        scrollIntoView: true,
+        effects: undoAsked.of(null),
+      });
     }
     return true;
   };
@@ -119,14 +128,25 @@ function sendTyping(doc: LiveDocument, update: ViewUpdate): void {
     const alone = isCut || ALONE.some((kind) => tr.isUserEvent(kind));
     const { head: from } = tr.startState.selection.main;
     const caret = tr.annotation(besideCaret) ? { from, to: tr.newSelection.main.head } : undefined;
-    doc.session.type(tr.changes, alone, tr.isUserEvent("delete.cut"), caret);
+    doc.session.type(tr.changes, {
+      alone,
+      isCut: tr.isUserEvent("delete.cut"),
+      isMend: tr.isUserEvent(MEND),
+      isPartOfUndo: tr.isUserEvent(`${MEND}.step`),
+      caret,
+    });
   }
 }
 
 /** Others' changes leave still the line that is being typed, or else the top one. Ctrl-Z goes to its place. */
 function showChanges(view: EditorView, changes: ChangeSet, own: boolean, follow?: Follow): void {
   const { state } = view;
-  const spec = { changes, annotations: fromPeer.of(true), filter: false, ...carrySelection(state, changes, follow) };
+  const spec = {
+    changes,
+    annotations: [fromPeer.of(true), ownStep.of(own)],
+    filter: false,
+    ...carrySelection(state, changes, follow),
+  };
   if (!own || !state.field(awaitingUndo))
     return dispatchSteadily(view, spec, Date.now() - state.field(lastTyped) < STEADY_MS);
   // Others' changes may have come with the answer, so the nearest is taken.
@@ -139,9 +159,17 @@ function showChanges(view: EditorView, changes: ChangeSet, own: boolean, follow?
   view.dispatch({ ...spec, selection: { anchor: nearest.anchor }, scrollIntoView: true });
 }
 
+/** The session is in the middle of an answer, and may bring others' changes with it. */
+function mendSoon(view: EditorView, { onChange }: LiveDocument, step: object, changes: ChangeSet, before: Text): void {
+  let since = ChangeSet.empty(changes.newLength);
+  const follow = (more: ChangeSet) => void (more !== changes && (since = since.compose(more)));
+  onChange.add(follow);
+  queueMicrotask(() => onChange.delete(follow) && mendStep(view, step, changes, before, since));
+}
+
 export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
   const text = doc.session.text!;
-  const view = new (doc.isWord ? WordView : EditorView)({
+  const view = new TableView({
     doc: text,
     ...bookmarked(doc.id, text),
     extensions: [
@@ -149,35 +177,44 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
         { key: "Enter", run: newLine, shift: doc.isWord ? undefined : newLine },
         // The stock command takes two spaces at once from the start of a line.
         { key: "Backspace", run: deleteCharBackwardStrict, shift: deleteCharBackwardStrict },
-        ...(doc.isWord ? [] : formatKeys),
+        ...(doc.isMarkdown ? [...formatKeys, ...tableKeys] : []),
       ]),
       lastTyped,
       awaitingUndo,
       carriedCaret,
-      keepBookmark(doc.id),
-      doc.isWord ? [withinLimits, editing] : [richPaste, withinLimits, pairing, composing],
+      doc.isWord
+        ? [withinLimits, editing, pasting(doc)]
+        : doc.isMarkdown
+          ? [richPaste, withinLimits, pairing, composing]
+          : withinLimits,
       ownUndo(doc),
       shieldComposition(doc),
       shieldDrag(doc.session),
-      page("Document text", doc.isWord),
+      page("Document text", doc),
       placeholder("Start typing, or paste a contract. Markdown is styled as you go."),
       EditorView.updateListener.of((update) => sendTyping(doc, update)),
-      mendRaces(
-        (tr) => tr.annotation(fromPeer) === true,
-        () => doc.session.outbox.unsaved?.time ?? Infinity,
-      ),
+      !doc.isMarkdown
+        ? []
+        : mendRaces(
+            (tr) => tr.annotation(ownStep) === false,
+            () => doc.session.outbox.unsaved?.time ?? Infinity,
+          ),
       extensions,
     ],
   });
-  doc.onChange.add((...change) => showChanges(view, ...change));
+  doc.onChange.add((changes, own, follow, step) => {
+    const before = view.state.doc;
+    showChanges(view, changes, own, follow);
+    if (step && doc.isMarkdown) mendSoon(view, doc, step, changes, before);
+  });
   return view;
 }
 
-export function pastView(text: Text, parent: Element, isWord: boolean): EditorView {
-  return new (isWord ? WordView : EditorView)({
+export function pastView(text: Text, parent: Element, doc: LiveDocument): EditorView {
+  return new TableView({
     doc: text,
     parent,
-    extensions: [page("Earlier text", isWord), EditorState.readOnly.of(true)],
+    extensions: [page("Earlier text", doc), EditorState.readOnly.of(true)],
   });
 }
 

@@ -6,6 +6,7 @@ import { render } from "preact";
 import { useEffect, useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { Account } from "../account";
 import { Margin } from "../comments/margin";
+import { keepBookmark } from "../editor/bookmark";
 import { pastView, reveal } from "../editor/view";
 import { listPaste } from "../editor/paste";
 import { ReviewPanel } from "../review/panel";
@@ -16,6 +17,7 @@ import { count, hueOf } from "../ui/format";
 import { attempt } from "../ui/notices";
 import { drawPast } from "../word/layout";
 import { ReplyDialog } from "../word/reply";
+import { returnFocusTo } from "./focus";
 import { useTitle } from "./frame";
 import { ListStart } from "./listPaste";
 import { Outline } from "./outline";
@@ -30,7 +32,7 @@ function Past({ space }: { space: Workspace }) {
   const { text, moment, version } = space.past.value!;
   const [holder, back] = [useRef<HTMLDivElement>(null), useRef<HTMLButtonElement>(null)];
   useLayoutEffect(() => {
-    const view = pastView(text, holder.current!, space.doc.isWord);
+    const view = pastView(text, holder.current!, space.doc);
     if (space.doc.isWord) attempt(drawPast(space.doc, view, version));
     reveal(view, space.sections.peek()[space.reading.peek()]?.at ?? 0, "start");
     back.current!.focus();
@@ -68,6 +70,8 @@ function Page({ account, space }: { account: Account; space: Workspace }) {
     addEventListener("keydown", find);
     return () => removeEventListener("keydown", find);
   }, [view]);
+  useLayoutEffect(() => keepBookmark(doc.id, view), [view]);
+  useLayoutEffect(() => returnFocusTo(view), [view]);
   // The margin scrolls with the text, so it is inside the editor.
   useLayoutEffect(() => {
     const margin = view.scrollDOM.appendChild(Object.assign(document.createElement("div"), { className: "margin" }));
@@ -109,9 +113,11 @@ function Screen({ account, doc }: { account: Account; doc: LiveDocument }) {
   useEffect(() => review.select(route.value.run), [route.value.run]);
   useSignalEffect(() => {
     const run = review.selected.value;
-    if (run) panel.value = true;
+    if (run) [panel.value, space.past.value] = [true, undefined];
     if (route.peek().doc === doc.id && route.peek().run !== run) replace({ doc: doc.id, run });
   });
+  // Its switch goes with the panel, and a preview takes no typing.
+  useEffect(() => void (!panel.value && review.mode.value === "after" && review.show("redline")), [panel.value]);
   return (
     <>
       <Toolbar account={account} space={space} outline={outline} review={panel} />

@@ -4,7 +4,7 @@ import { useSignal } from "@preact/signals";
 import type { VNode } from "preact";
 import { useEffect, useMemo, useRef } from "preact/hooks";
 import type { Account } from "../account";
-import { type Client, messageOf, path } from "../api/client";
+import { type Client, messageOf, path, randomId } from "../api/client";
 import type { Doc, DocList, DocSummary } from "../api/types";
 import { go, href } from "../route";
 import { unheard } from "../sync/currency";
@@ -24,8 +24,20 @@ const MOST = 1000;
 /** No peer tells this page when access ends, so it asks again this often while it is in view. */
 const RELOAD_MS = 15_000;
 
+/** By entry of the browser's history, for Back. The words are kept out of that, since it outlasts a sign-out. */
+const searches = new Map<string, string>();
+
+function keepSearch(client: Client, words: string): void {
+  if (!history.state) history.replaceState(randomId(), "");
+  searches.set(`${history.state} ${client.token}`, words);
+}
+
 function useDocuments(client: Client) {
-  const [query, limit, problem] = [useSignal(""), useSignal(PAGE), useSignal("")];
+  const [query, limit, problem] = [
+    useSignal(searches.get(`${history.state} ${client.token}`) ?? ""),
+    useSignal(PAGE),
+    useSignal(""),
+  ];
   /** With the words that it answers, which may not be the latest typed. */
   const found = useSignal<(DocList & { words: string }) | undefined>(undefined);
   const refresher = useMemo(() => {
@@ -153,7 +165,7 @@ export function HomePage({ account }: { account: Account }) {
           placeholder="Search by title"
           maxLength={1000}
           value={query.value}
-          onInput={(event) => (query.value = event.currentTarget.value)}
+          onInput={(event) => keepSearch(account.client, (query.value = event.currentTarget.value))}
         />
       </div>
       <Problem text={problem.value} />

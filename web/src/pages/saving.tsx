@@ -7,13 +7,15 @@ import { account } from "../account";
 import { messageOf } from "../api/client";
 import type { OwnVersion } from "../sync/ahead";
 import type { Cause } from "../sync/barrier";
+import { OBJECT } from "../sync/changes";
 import type { LiveDocument } from "../sync/document";
 import type { Outbox } from "../sync/outbox";
 import type { SaveState } from "../sync/safety";
-import type { Obstacle } from "../sync/session";
+import type { Obstacle } from "../sync/events";
 import { Shelf } from "../sync/shelf";
+import type { Withdrawals } from "../sync/withdrawals";
 import { wordsIn } from "../sync/words";
-import { count, list } from "../ui/format";
+import { count, list, shorten } from "../ui/format";
 import { Act, Dialog, Icon } from "../ui/parts";
 import { download, LOST_CHANGES, mayLack } from "./files";
 import { PutBack } from "./putBack";
@@ -126,6 +128,28 @@ function Refusal({ doc, obstacle }: { doc: LiveDocument; obstacle: Obstacle }) {
   );
 }
 
+function Withdrawn({ withdrawals }: { withdrawals: Withdrawals }) {
+  const all = withdrawals.all.value;
+  const reasons = all.map(({ why }) =>
+    why.includes("U+FFFC") ? "A reference or an image could not be moved there." : messageOf(why),
+  );
+  const words = all.flatMap(({ words }) => words.replaceAll(OBJECT, "") || []).join("\n\n");
+  const sentences = [
+    all.length > 1
+      ? "Some edits of yours were refused, and are undone."
+      : "An edit of yours was refused, and is undone.",
+    ...new Set(reasons),
+    all.some(({ withCut }) => withCut) && "What you cut goes back to its place.",
+    words && `You had written: “${shorten(words, 200)}”`,
+  ];
+  return (
+    <Banner text={sentences.filter(Boolean).join(" ")}>
+      {words && <button onClick={() => download("Refused edits", words)}>Download those words</button>}
+      <button onClick={() => withdrawals.dismiss()}>Dismiss</button>
+    </Banner>
+  );
+}
+
 const BEHIND =
   "The cluster is behind this browser: it lacks changes that it once had, as after a restore from a backup. Your version is kept here until you sign out. If a machine that has them returns, they come back by themselves.";
 
@@ -171,6 +195,7 @@ export function Obstacles({ doc, view }: { doc: LiveDocument; view?: EditorView 
   return (
     <>
       {obstacle && <Refusal doc={doc} obstacle={obstacle} />}
+      {view && doc.withdrawals.all.value.length > 0 && <Withdrawn withdrawals={doc.withdrawals} />}
       {doc.barrier.cause.value && <Barred cause={doc.barrier.cause.value} />}
       {doc.currency.lostChanges.value && <Banner text={DAMAGED} />}
       {doc.currency.needsUpgrade.value && (

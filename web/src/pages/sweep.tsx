@@ -3,14 +3,15 @@
 import { useSignal } from "@preact/signals";
 import { useEffect, useRef } from "preact/hooks";
 import type { Account } from "../account";
-import { messageOf, path } from "../api/client";
-import type { Sweep, SweptDoc } from "../api/types";
+import { type Client, messageOf, path } from "../api/client";
+import type { RevertReply, Sweep, SweptDoc } from "../api/types";
 import { cardsOf, tally } from "../review/spots";
 import { href, replace, route } from "../route";
 import { count, when } from "../ui/format";
-import { notifyBusy } from "../ui/notices";
+import { attempt, notifyBusy } from "../ui/notices";
 import { Act, Problem, Table } from "../ui/parts";
 import { Frame } from "./frame";
+import { noteSweep, sweepsOf } from "./sweeps";
 
 /** The peer answers after this long with its progress, and the work goes on. */
 const PROGRESS_MS = 500;
@@ -18,11 +19,14 @@ const PROGRESS_MS = 500;
 const UNDO_MS = 60_000;
 /** A sweep that has ended is still asked after, since a colleague can undo it, or a part of it. */
 const ENDED_MS = 2000;
+/** So many documents are asked for their accepted changes. */
+const MOST_COUNTED = 100;
 
 interface Scope {
   author: string;
   since: number;
   until?: number;
+  spare_accepted?: boolean;
 }
 
 type Action = "resume" | "undo";
@@ -111,12 +115,12 @@ function Confirm({ sweep: { docs, unreachable, preview }, start }: { sweep: Swee
   const lifts = total((doc) => doc.lifts.length);
   const kept = total((doc) => placesIn(doc).kept);
   return (
-    <div class="row">
+    <form class="row" onSubmit={(event) => (event.preventDefault(), start(reason.value))}>
       <label class="grow">
         Reason (optional)
         <input maxLength={1000} onInput={(event) => (reason.value = event.currentTarget.value)} />
       </label>
-      <Act class="primary" about={preview} onClick={() => start(reason.value)}>
+      <Act class="primary" about={preview}>
         Take back{" "}
         {count(
           total((doc) => doc.runs.length),
@@ -126,7 +130,58 @@ function Confirm({ sweep: { docs, unreachable, preview }, start }: { sweep: Swee
         {lifts > 0 && `, undo ${count(lifts, "revert")} of theirs`}
         {kept > 0 && `, keep ${count(kept, "place")}`}
       </Act>
-    </div>
+    </form>
+  );
+}
+
+/** Only a document's own dry run says which of the changes someone has accepted. */
+function Sparing(props: {
+  client: Client;
+  docs: SweptDoc[];
+  scope: Scope;
+  busy: boolean;
+  preview: (scope: Scope) => void;
+}) {
+  const { client, docs, scope, busy, preview } = props;
+  const accepted = useSignal(0);
+  useEffect(() => {
+    let isWanted = true;
+    const body = { ...scope, spare_accepted: false, dry_run: true };
+    const add = async () => {
+      for (const { doc } of docs.slice(0, MOST_COUNTED)) {
+        if (!isWanted) return;
+        const reply = await client.post<RevertReply>(path`/docs/${doc}/reverts`, body);
+        accepted.value += reply.accepted?.length ?? 0;
+      }
+    };
+    attempt(add());
+    return () => void (isWanted = false);
+  }, []);
+  const some = `${count(accepted.value, "change")}${docs.length > MOST_COUNTED ? " or more" : ""}`;
+  return (
+    <label class={accepted.value ? "choice caution" : "choice"}>
+      <input
+        type="checkbox"
+        checked={scope.spare_accepted ?? false}
+        disabled={busy}
+        onChange={({ currentTarget }) => preview({ ...scope, spare_accepted: currentTarget.checked })}
+      />
+      Spare {accepted.value ? `the ${some}` : "any changes"} that someone has accepted
+    </label>
+  );
+}
+
+function Earlier({ me }: { me: string }) {
+  return (
+    <ul class="stack" aria-label="Earlier sweeps">
+      {sweepsOf(me).map(({ id, author, time }) => (
+        <li key={id}>
+          <a href={href({ page: "sweep", sweep: id })}>
+            An earlier sweep{author && ` of ${author}`}: {when(time)}
+          </a>
+        </li>
+      ))}
+    </ul>
   );
 }
 
@@ -144,6 +199,7 @@ function Progress(props: { sweep: Sweep; undoing: boolean; act: (action: Action)
             ? `Restored in ${restored} of ${all}`
             : `Taken back in ${reverted} of ${all}${restored ? `, and restored in ${restored}` : ""}`}
         </strong>
+        {complete && !docs.length && <p>Nothing was left to take back. Someone else has done so since your preview.</p>}
         {!complete && !undoing && <progress aria-label="Progress" value={reverted + restored} max={docs.length} />}
       </div>
       {!complete && !undoing && (
@@ -220,8 +276,10 @@ export function SweepPage({ account }: { account: Account }) {
   /** Shows the reply, unless another call has begun since. */
   const follow = (call: Promise<Sweep>, trouble = problem) => {
     latest.current = call;
+    const whose = id ? undefined : scope.value?.author;
     call
       .then((reply) => {
+        noteSweep(account.me.author, reply, whose);
         if (call !== latest.current) return;
         silence.value = "";
         // A preview of a form that has changed since must not be confirmed.
@@ -252,7 +310,11 @@ export function SweepPage({ account }: { account: Account }) {
     const timer = setInterval(poll, shown?.complete || last.value === "undo" ? ENDED_MS : PROGRESS_MS);
     return () => clearInterval(timer);
   }, [id, shown]);
-  const preview = (chosen: Scope) => ask(() => client.post("/sweeps", { ...(scope.value = chosen), dry_run: true }));
+  const preview = (chosen: Scope) =>
+    ask(async () => {
+      if (chosen.since > (chosen.until ?? Infinity)) throw new Error("“Until” must be later than “Since”.");
+      return client.post("/sweeps", { ...(scope.value = chosen), dry_run: true });
+    });
   const changed = () => (scope.value = sweep.value = undefined);
   const start = (reason: string) =>
     ask(() => client.write("/sweeps", { ...scope.value, previewed: shown!.preview, reason, wait_ms: PROGRESS_MS }));
@@ -273,6 +335,10 @@ export function SweepPage({ account }: { account: Account }) {
       {!id && <ScopeForm preview={preview} changed={changed} />}
       <Problem text={problem.value || silence.value} />
       {busy.value && last.value === "undo" && <progress aria-label="Undoing" />}
+      {shown && !id && scope.value && (shown.docs.length > 0 || scope.value.spare_accepted) && (
+        <Sparing client={client} docs={shown.docs} scope={scope.value} busy={busy.value} preview={preview} />
+      )}
+      {!shown && !id && <Earlier me={account.me.author} />}
       {shown &&
         (id ? (
           <Progress sweep={shown} undoing={last.value === "undo"} act={act} />

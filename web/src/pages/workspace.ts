@@ -52,7 +52,7 @@ export class Workspace {
     this.outliner = new Outliner(doc);
     this.sections = this.outliner.sections;
     this.layout = doc.isWord ? [new Layout(doc)] : [];
-    dialect.isMarkdown = !doc.isWord;
+    dialect.isMarkdown = doc.isMarkdown;
     const parts = [this.review, this.comments, this.company, this.authors, this.outliner, ...this.layout];
     const scrolling = EditorView.domEventObservers({ scroll: () => this.noteReading() });
 

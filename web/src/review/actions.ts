@@ -30,6 +30,8 @@ export class Actions {
   readonly receipts: Receipts;
   readonly refusal = signal<Refusal | undefined>(undefined);
   readonly busy = signal(false);
+  /** What the step that is under way is about. */
+  readonly doing = signal<string | undefined>(undefined);
   /** What the steps that wait or are under way are about. */
   private readonly pending = new Set<string>();
   private turn = Promise.resolve();
@@ -91,7 +93,7 @@ export class Actions {
     this.pending.add(about);
     [this.busy.value, this.refusal.value] = [true, undefined];
     this.turn = this.turn
-      .then(work)
+      .then(() => ((this.doing.value = about), work()))
       .catch((error: unknown) => {
         const waiting = codeOf(error) === "missing_changes";
         // The button below says what the peer's hint to programs does.
@@ -101,7 +103,7 @@ export class Actions {
       })
       .finally(() => {
         this.pending.delete(about);
-        this.busy.value = this.pending.size > 0;
+        [this.busy.value, this.doing.value] = [this.pending.size > 0, undefined];
       });
   }
 }

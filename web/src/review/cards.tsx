@@ -71,19 +71,19 @@ export function InContext(props: { before: string; after: string; children: Comp
   );
 }
 
-export function Difference(props: { before: string; removed: string; inserted: string; after: string }) {
+export function Difference(props: { before: string; removed: string; inserted: string; after: string; most?: number }) {
   return (
     <InContext {...props}>
       {props.removed && (
         <del>
           <span class="unseen"> removed: </span>
-          {quoted(props.removed)}
+          {quoted(props.removed, props.most)}
         </del>
       )}
       {props.inserted && (
         <ins>
           <span class="unseen"> added: </span>
-          {quoted(props.inserted)}
+          {quoted(props.inserted, props.most)}
         </ins>
       )}
     </InContext>

@@ -4,7 +4,9 @@ import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { path } from "../api/client";
 import type { Effect, Hunk, Report, Revert } from "../api/types";
+import { type KnownSweep, sweepsOf } from "../pages/sweeps";
 import type { Workspace } from "../pages/workspace";
+import { href } from "../route";
 import { when } from "../ui/format";
 import { attempt } from "../ui/notices";
 import { Act, Avatar } from "../ui/parts";
@@ -59,7 +61,32 @@ function LostChoices({ space: { doc }, revert, rivals }: { space: Workspace; rev
   );
 }
 
-function Entry({ space, revert, all }: { space: Workspace; revert: Revert; all: Revert[] }) {
+/** The first undo of a step that has not been undone in turn. */
+function undoOf({ revert }: Revert, all: Revert[]): Revert | undefined {
+  return all.findLast((other) => other.undoes === revert && !other.redundant && !undoOf(other, all));
+}
+
+/** A later step has turned the same edits the other way, so undoing this one would change nothing. */
+function isOvertaken(revert: Revert, all: Revert[]): boolean {
+  const covers = (later: Revert) =>
+    later.undoes === revert.revert ||
+    (later.whole && revert.whole && revert.runs.length > 0 && revert.runs.every((run) => later.runs.includes(run)));
+  return all
+    .slice(0, all.indexOf(revert))
+    .some((it) => !it.redundant && it.takes_back !== revert.takes_back && covers(it));
+}
+
+function Entry({
+  space,
+  revert,
+  all,
+  sweeps,
+}: {
+  space: Workspace;
+  revert: Revert;
+  all: Revert[];
+  sweeps: KnownSweep[];
+}) {
   // Leaving a place names no run, so any settlement may be its rival.
   const mayMeet = (other: Revert) =>
     revert.settlement === "leave"
@@ -67,12 +94,16 @@ function Entry({ space, revert, all }: { space: Workspace; revert: Revert; all: 
       : other.runs.some((run) => revert.runs.includes(run));
   const rivals = all.filter((other) => other.author !== revert.author && other.takes_back && mayMeet(other)).length;
   const [subject, reverting] = [subjectOf(revert), revert.takes_back];
-  const standing = !revert.redundant && !revert.undone_by && reverting === (revert.state === "reverted");
   const deed = revert.undoes ? "undo" : revert.settlement ? "settlement" : "revert";
   const moment = `just after ${revert.author}'s ${deed} (${when(revert.time_ms)})`;
   // `undone_by` names whoever last set the state, which may be a later reviewer than the one who undid this.
-  const undoer = revert.undone_by && (all.findLast(({ undoes }) => undoes === revert.revert) ?? revert.undone_by);
+  const undoer = revert.undone_by
+    ? (all.findLast(({ undoes }) => undoes === revert.revert) ?? revert.undone_by)
+    : undoOf(revert, all);
+  const standing =
+    !revert.redundant && !undoer && reverting === (revert.state === "reverted") && !isOvertaken(revert, all);
   const { actions } = space.review;
+  const sweep = sweeps.find(({ reverts }) => reverts.includes(revert.revert));
   const undo = () =>
     revert.settlement
       ? actions.undoSettlement(revert.revert, { action: revert.settlement })
@@ -100,6 +131,7 @@ function Entry({ space, revert, all }: { space: Workspace; revert: Revert; all: 
             Undo
           </Act>
         )}
+        {sweep && <a href={href({ page: "sweep", sweep: sweep.id })}>Its sweep</a>}
       </div>
     </li>
   );
@@ -107,13 +139,13 @@ function Entry({ space, revert, all }: { space: Workspace; revert: Revert; all: 
 
 export function History({ space }: { space: Workspace }) {
   const feed = space.runs.reverts;
-  const all = feed.entries.value;
+  const [all, sweeps] = [feed.entries.value, sweepsOf(space.doc.author)];
   return (
     <>
       {all?.length === 0 && <p class="empty">Nothing has been taken back in this document.</p>}
       <ul class="stack">
         {all?.map((revert) => (
-          <Entry key={revert.revert} space={space} revert={revert} all={all} />
+          <Entry key={revert.revert} space={space} revert={revert} all={all} sweeps={sweeps} />
         ))}
       </ul>
       {feed.hasMore.value && <button onClick={() => feed.showMore()}>Show older</button>}

@@ -29,7 +29,7 @@ export function Lines({ lines }: { lines: string[] }) {
 }
 
 export function ReceiptCard({ review: { actions, places }, receipt }: { review: Review; receipt: Receipt<Taking> }) {
-  const { facts, reverting } = receipt;
+  const { facts, reverting, acceptors = [] } = receipt;
   const { revert } = facts;
   // Those of the list have read the text around them.
   const listed = new Map(places.cards.value.map((card) => [card.ids[0], card]));
@@ -62,6 +62,11 @@ export function ReceiptCard({ review: { actions, places }, receipt }: { review: 
           {receipt.outrun
             ? "The run went on after your preview, and what it wrote then was taken back too."
             : "The text changed between your preview and your click, so the result differs from the preview."}
+        </p>
+      )}
+      {standing && acceptors.length > 0 && (
+        <p>
+          That includes {count(acceptors.length, "change")} that {list(acceptors)} had accepted.
         </p>
       )}
       {standing && <p>{summary(cards, receipt)}</p>}

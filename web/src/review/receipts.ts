@@ -37,6 +37,8 @@ export interface Taking {
   passages?: Passage[];
   /** The run was still being written, and the revert kept just what its preview did. */
   outrun?: boolean;
+  /** Who had accepted each of its changes that was accepted. */
+  acceptors?: string[];
   /** After an undo, other reverts still hold parts of what it names. */
   partlyHeld?: boolean;
 }

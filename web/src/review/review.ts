@@ -20,12 +20,14 @@ import type {
 import { Marks } from "../editor/marks";
 import { reveal } from "../editor/view";
 import type { LiveDocument } from "../sync/document";
-import { warnIfUnsaved } from "../ui/notices";
+import { count, list } from "../ui/format";
+import { notify, warnIfUnsaved } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
 import { nameOf } from "../word/authors";
 import { Actions, factsOf } from "./actions";
 import { Choices, type Contested } from "./choices";
 import { Places } from "./places";
+import { Reading } from "./reading";
 import { cardMarks, previewMarks, runMarks } from "./redline";
 import { type Card, cardsOf, cardsOnScreen, onScreen } from "./spots";
 
@@ -72,6 +74,7 @@ export class Review {
   /** For the next revert, of the whole run or a part. */
   readonly reason = signal("");
   readonly choices = new Choices();
+  readonly reading = new Reading();
   readonly places: Places;
   readonly actions: Actions;
   readonly extension: Extension;
@@ -115,6 +118,7 @@ export class Review {
       this.selected.value = run;
       this.reason.value = "";
       this.choices.clear();
+      this.reading.clear();
       this.study.value = refusal.value = undefined;
       if (run) receipts.close();
     });
@@ -209,12 +213,21 @@ export class Review {
         keptIds: idsOf(preview.kept),
         holder,
       };
+      this.reading.show(this.study.value);
       if (old && this.choices.carry(onScreen(old.contested, this.sinceStudy!), contested, passages))
         this.studying.poke(true);
       this.sinceStudy = this.view.state.changes().desc;
       if (!old) this.actions.refusal.value = undefined;
     });
-    if (!old) this.bringIntoView(passages);
+    if (old) this.noteLifted(old.passages, passages);
+    else this.bringIntoView(passages);
+  }
+
+  private noteLifted(before: Passage[], now: Passage[]): void {
+    const open = new Set(now.filter(({ review }) => review === "open").map(({ id }) => id));
+    const acceptors = before.flatMap(({ id, accepted_by }) => (open.has(id) && accepted_by) || []);
+    if (acceptors.length)
+      notify(`The acceptance of ${count(acceptors.length, "change")} by ${list(acceptors)} was lifted.`);
   }
 
   /** Scrolls only if none of the run is on screen, so that clicking its text leaves the page still. */
@@ -233,15 +246,17 @@ export class Review {
     reveal(this.view, at, "center");
   }
 
-  /** Accepts some passages, or all that the run had when it was last read, or lifts that. */
-  accept(accepted: boolean, passages?: string[]): void {
-    const [{ run, passagesVersion: previewed }, { client, route }] = [this.study.value!, this.doc];
+  /** Accepts some passages, or else all, as a study had them. Or lifts that. */
+  accept(study: Study, accepted: boolean, passages?: string[]): void {
+    const [{ run, passagesVersion: previewed }, { client, route }] = [study, this.doc];
     this.actions.act(`accept ${passages?.join() ?? run.run}`, async () => {
       const reply = await client.write<RunAccepted>(route + path`/runs/${run.run}/accept`, {
         previewed,
         passages,
         accepted,
       });
+      if (accepted && reply.review === "open" && this.study.value?.run.last !== run.last)
+        notify(`Accepted as you read it. What ${nameOf(run)} has written since stays open.`);
       warnIfUnsaved(reply);
       if (!passages && reply.review === "accepted" && this.selected.value === run.run) this.select(undefined);
       else this.studying.poke(true);
@@ -276,7 +291,13 @@ export class Review {
         const outrun = run.open && study.keptIds === idsOf(reply.kept);
         // More of an open run may yet arrive and go, so no count of it is final.
         const counted = run.open && !body.passages ? {} : { whose };
-        this.actions.receipts.issue({ subject, ...counted, reverting: true, passages, outrun }, factsOf(reply));
+        const acceptors = passages.flatMap(
+          ({ id, accepted_by }) => ((body.passages?.includes(id) ?? true) && accepted_by) || [],
+        );
+        this.actions.receipts.issue(
+          { subject, ...counted, reverting: true, passages, outrun, acceptors },
+          factsOf(reply),
+        );
       },
       insist,
     );

@@ -60,12 +60,14 @@ function Changes({
   group,
   rows,
   editable,
+  unread,
 }: {
   review: Review;
   run: Run;
   group: Group;
   rows: number;
   editable: boolean;
+  unread: Set<string>;
 }) {
   const takeBack = (passages: Row[]) =>
     review.takeBack({ run: run.run, passages: passages.map(({ id }) => id) }, group.name);
@@ -77,6 +79,14 @@ function Changes({
     lapsed([row]),
   ];
   const standing = group.passages.filter((passage) => !passage.reverted);
+  const accepted = standing.filter(({ accepted_by }) => accepted_by).length;
+  const withAccepted = accepted ? `, with ${accepted} accepted` : "";
+  const toggle = (row: Row) => {
+    const { aimedAt } = review.reading;
+    const seen = run.open && rowsOf(aimedAt.passages).find(({ key }) => key === row.key);
+    if (seen && !row.accepted_by) review.accept(aimedAt, true, [seen.id]);
+    else review.accept(review.study.value!, !row.accepted_by, [row.id]);
+  };
   return (
     <section class="changes">
       <div class="row">
@@ -89,11 +99,12 @@ function Changes({
               group.passages.length - standing.length,
               standing.filter(({ contested }) => contested).length,
               lapsed(standing),
+              accepted,
             ]}
-            aria-label={`Take back clause ${group.name}`}
+            aria-label={`Take back clause${withAccepted && `${withAccepted}:`} ${group.name}`}
             onClick={() => takeBack(standing)}
           >
-            Take back clause
+            Take back clause{withAccepted}
           </Act>
         )}
       </div>
@@ -101,21 +112,23 @@ function Changes({
         {group.passages.slice(0, rows).map((passage) => (
           <li key={passage.key} class={passage.reverted ? "row reverted" : "row"}>
             <button class="plain grow" title="Show on the page" onClick={() => review.goTo(passage.at)}>
-              <Change passage={passage} />
+              {unread.has(passage.id) && <span class="badge blue">New</span>} <Change passage={passage} />
             </button>
             {!passage.reverted &&
               (editable ? (
                 <Act
                   class="quiet square"
-                  about={[passage.id, passage.review]}
-                  aria-label="Accept this change"
+                  about={[aboutOne(passage), passage.review]}
+                  aria-label={
+                    passage.accepted_by ? `Lift the acceptance by ${passage.accepted_by}` : "Accept this change"
+                  }
                   aria-pressed={passage.review === "accepted"}
                   title={
                     passage.accepted_by
                       ? `Accepted by ${passage.accepted_by}. Press to lift that.`
                       : "Accept this change"
                   }
-                  onClick={() => review.accept(passage.review !== "accepted", [passage.id])}
+                  onClick={() => toggle(passage)}
                 >
                   <Icon name="check" />
                 </Act>
@@ -151,9 +164,11 @@ function effectOf({ passages, contested, cards }: Study, choices: Choices) {
   );
   const marked = new Set(cards.filter((card) => card.kept.length).map((card) => card.passage));
   const { kept, check } = tally(cards);
+  const places = kept + unchanged.filter(({ id }) => !marked.has(id)).length;
   return {
     changes: passages.filter((passage) => !passage.reverted).length - unchanged.length,
-    kept: kept + unchanged.filter(({ id }) => !marked.has(id)).length,
+    // A bare number counts changes, as on the receipt. A place can also be within a change that is taken back.
+    kept: places === unchanged.length ? places : count(places, "place"),
     check,
     removes: contested.flatMap((passage) => (choices.of(passage) === "original" ? passage.readings.removes : [])),
   };
@@ -180,7 +195,14 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
   const lapsed = review.choices.lapsed.value.size;
   const { changes: taken, kept, check, removes } = effectOf(study, review.choices);
   const changes = count(taken, "change");
-  const open = study.passages.filter((passage) => passage.review === "open");
+  const [read, unread] = [review.reading.read.value!, review.reading.unread(study)];
+  const decided = new Set(study.passages.filter(({ review }) => review !== "open").map(({ id }) => id));
+  const open = read.passages.filter(({ id, review }) => review === "open" && !decided.has(id));
+  const readOn = () => {
+    const first = study.passages.find(({ id }) => unread.has(id));
+    if (first) review.goTo(first.at);
+    review.reading.readOn(study);
+  };
   const acceptors = study.passages.flatMap((passage) => passage.accepted_by ?? []);
   const submit = (event: Event) => {
     event.preventDefault();
@@ -199,7 +221,18 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
       {acceptors.length > 0 && (
         <p>
           Taking the run back also takes {count(acceptors.length, "change")} that {list([...new Set(acceptors)])}{" "}
-          accepted.
+          accepted.{" "}
+          <Act class="link" type="button" about={acceptors} onClick={() => review.accept(study, false)}>
+            Lift {count(acceptors.length, "acceptance")}
+          </Act>
+        </p>
+      )}
+      {review.reading.hasGrown(study) && (
+        <p>
+          {run.author} has written more since you opened this run. Accept leaves that open.{" "}
+          <button class="link" type="button" onClick={readOn}>
+            Read what is new
+          </button>
         </p>
       )}
       {lapsed > 0 && <p class="deletes">{count(lapsed, "choice")} of yours lapsed, because the text there changed.</p>}
@@ -223,10 +256,18 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
           about={[run.run, run.reverted_by.map(({ revert }) => revert), study.contested.length, lapsed]}
           busy={review.actions.busy.value}
         >
-          {review.actions.busy.value ? "Taking back…" : `Take back ${changes}${kept ? `, keep ${kept}` : ""}`}
+          {review.actions.doing.value === run.run
+            ? "Taking back…"
+            : `Take back ${changes}${kept ? `, keep ${kept}` : ""}`}
         </Act>
         {open.length > 0 && !isImport(run) && (
-          <Act class="accept" type="button" about={open.map(({ id }) => id)} onClick={() => review.accept(true)}>
+          <Act
+            class="accept"
+            type="button"
+            busy={review.actions.doing.value === `accept ${run.run}`}
+            about={open.map(({ id }) => id)}
+            onClick={() => review.accept(read, true)}
+          >
             <Icon name="check" /> Accept {open.length}
           </Act>
         )}
@@ -263,6 +304,7 @@ function Preview({ space, study }: { space: Workspace; study: Study }) {
   const limit = useSignal(FIRST_ROWS);
   const asked = new Set<string | null>(contested.map(({ id }) => id));
   const others = study.cards.filter((card) => !asked.has(card.passage));
+  const unread = review.reading.news(study);
   let rows = limit.value;
   return (
     <>
@@ -285,6 +327,7 @@ function Preview({ space, study }: { space: Workspace; study: Study }) {
               run={run}
               group={group}
               rows={left}
+              unread={unread}
               editable={!doc.readOnly.value && !isImport(run)}
             />
           )

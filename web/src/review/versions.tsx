@@ -1,34 +1,39 @@
 // Named versions: naming one, comparing two by author, and restoring one after reading what would change.
 
 import { useSignal } from "@preact/signals";
-import { useEffect, useMemo } from "preact/hooks";
-import { messageOf, path } from "../api/client";
+import { useEffect, useMemo, useRef } from "preact/hooks";
+import { InDoubt, messageOf, path } from "../api/client";
 import { digestOf, type PeerMessage } from "../api/live";
-import type { Changes, EditReply, NamedVersion, RunOpened } from "../api/types";
+import type { Changes, EditReply, NamedVersion, Report, RunOpened } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { count, list, shorten, when } from "../ui/format";
 import { notify } from "../ui/notices";
 import { Act, Icon, Problem } from "../ui/parts";
+import { Refresher } from "../ui/refresher";
 import { Difference } from "./cards";
 import { Feed } from "./runs";
 
 const FIRST_ROWS = 100;
+const REFRESH_MS = 1500;
 
 type Entry = Pick<NamedVersion, "name" | "version">;
 
 const ORIGINAL: Entry = { name: "The original", version: "original" };
 
-/** Colleagues' edits since the comparison stay, since that is the base. */
+/** Colleagues' edits since the comparison stay, since that is the base. The run only lends the revert its reason. */
 function restore({ doc, review }: Workspace, name: string, { since, version: base }: Changes, done: () => void): void {
   const { client, route } = doc;
   review.actions.act(since, async () => {
     const { run } = await client.write<RunOpened>(`${route}/runs`, { label: `Restore “${shorten(name, 200)}”` });
     const close = () => client.post(route + path`/runs/${run}/close`, {}).catch(() => undefined);
-    const { saved } = await client
+    const { saved, revert } = await client
       .write<EditReply>(`${route}/edits`, { run, base, edits: [{ restore: since }] })
       .finally(() => void close());
-    notify(`Restored “${name}”${saved ? "" : ", on one machine only so far"}. That is a run, which can be taken back.`);
     done();
+    notify(`Restored “${name}”${saved ? "" : ", on one machine only so far"}.`);
+    const report = revert && (await client.get<Report>(route + path`/reverts/${revert}`).catch(() => undefined));
+    if (report)
+      review.actions.receipts.issue({ subject: `the changes since “${name}”`, reverting: true }, { ...report, saved });
   });
 }
 
@@ -49,12 +54,18 @@ function Comparison({
   useEffect(() => {
     const asked = until.value;
     [compared.value, author.value, problem.value] = [undefined, "", ""];
-    doc.client
-      .get<Changes>(`${doc.route}/changes`, { since: from.version, until: asked || undefined, unit: "utf16" })
-      .then(
-        (changes) => asked === until.value && (compared.value = changes),
-        (error: unknown) => (problem.value = messageOf(error)),
-      );
+    const load = async () => {
+      const query = { since: from.version, until: asked || undefined, unit: "utf16" };
+      const changes = await doc.client.get<Changes>(`${doc.route}/changes`, query);
+      if (asked === until.value) [compared.value, problem.value] = [changes, ""];
+    };
+    const loading = new Refresher(REFRESH_MS, () =>
+      load().catch((error: unknown) => !(problem.value = messageOf(error))),
+    );
+    const hear = ({ welcome, change }: PeerMessage) => !asked && (welcome ?? change?.patches.length) && loading.poke();
+    doc.onMessage.add(hear);
+    loading.poke(true);
+    return () => (doc.onMessage.delete(hear), loading.stop());
   }, [until.value]);
   const changes = compared.value;
   let growth = 0;
@@ -126,6 +137,7 @@ export function Versions({ space }: { space: Workspace }) {
   const { doc, review } = space;
   const feed = useMemo(() => new Feed<NamedVersion>(doc, "versions"), [doc]);
   const [name, chosen] = [useSignal(""), useSignal<Entry | undefined>(undefined)];
+  const asked = useRef<{ name: string; at: string }>(undefined);
   useEffect(() => {
     const hear = ({ welcome, attributes }: PeerMessage) => (welcome ?? attributes) && feed.refresher.poke(true);
     doc.onMessage.add(hear);
@@ -141,8 +153,14 @@ export function Versions({ space }: { space: Workspace }) {
     event.preventDefault();
     const body = { name: name.value.trim() };
     review.actions.act(body.name, async () => {
-      await doc.client.write(`${doc.route}/versions`, { ...body, at: await doc.onceSent((version) => version) });
-      name.value = "";
+      if (body.name.toLowerCase() === ORIGINAL.name.toLowerCase()) throw new Error("The first version has that name.");
+      // Naming moves the version, so a second try after a lost answer must be the same request.
+      if (asked.current?.name !== body.name) asked.current = { ...body, at: await doc.onceSent((version) => version) };
+      await doc.client.write(`${doc.route}/versions`, asked.current).catch((error: unknown) => {
+        if (!(error instanceof InDoubt)) asked.current = undefined;
+        throw error;
+      });
+      [name.value, asked.current] = ["", undefined];
     });
   };
   return (

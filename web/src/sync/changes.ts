@@ -10,6 +10,9 @@ const BUDGET = { timeout: 300 };
 /** Stands for a unit of text that is not known. Nobody can type half a surrogate pair. */
 export const BLANK = "\uD800";
 
+/** Stands for a reference, an image or another object of a Word file. */
+export const OBJECT = "\uFFFC";
+
 export function textOf(text: string): Text {
   return Text.of(text.split("\n"));
 }
@@ -52,6 +55,15 @@ export function narrowed(changes: ChangeSet, text: Text): ChangeSet {
     }
   });
   return changeSet(edits, text.length);
+}
+
+/** Deletes again what `changes` write strictly inside the stretches that `others`, made in the same text, delete. */
+export function unwrittenWithin(changes: ChangeSet, others: ChangeSet): ChangeSet {
+  const inside: ChangeSpec[] = [];
+  others.iterChangedRanges((start, end) =>
+    changes.iterChangedRanges((first, last, from, to) => start < first && last < end && inside.push({ from, to })),
+  );
+  return changeSet(inside, changes.newLength);
 }
 
 const WORD = /[\p{L}\p{N}]/u;

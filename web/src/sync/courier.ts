@@ -7,6 +7,7 @@ import { Ahead, type OwnVersion } from "./ahead";
 import { LiveDocument } from "./document";
 import { type Leftover, leftoversOf } from "./leftovers";
 import { type Head, Shelf } from "./shelf";
+import type { UndoStack } from "./undo";
 
 /** The shelf that this tab last showed, for each document. */
 const OWN = "retract.shelf.v1:";
@@ -25,6 +26,8 @@ export class Courier {
   readonly heads = signal<Head[]>([]);
   private readonly documents = new Set<LiveDocument>();
   private readonly refused = new Map<string, number>();
+  /** What Ctrl-Z can take back in each document that this page has shown. */
+  private readonly histories = new Map<string, UndoStack>();
   private readonly watch = setInterval(() => void this.round(), LOOK_MS);
   /** Shelves are taken by one task at a time, so that a page gets the one that was being sent in the background. */
   private turn: Promise<unknown> = Promise.resolve();
@@ -42,7 +45,10 @@ export class Courier {
       await Promise.all([...this.documents].filter((doc) => doc.id === id).map((doc) => doc.close()));
       const shelf = (await this.takeBest(id)) ?? (await Shelf.fresh(this.author, id));
       perTab.write(OWN + id, shelf.name);
-      return this.start(id, shelf);
+      const [doc, earlier] = [this.start(id, shelf), this.histories.get(id)];
+      if (earlier) doc.session.history.takeOver(earlier);
+      this.histories.set(id, doc.session.history);
+      return doc;
     });
   }
 

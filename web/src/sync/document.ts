@@ -1,6 +1,6 @@
 // An open document: a session joined to the browser's sockets and storage, with its state as signals.
 
-import type { ChangeDesc, ChangeSet } from "@codemirror/state";
+import type { ChangeDesc } from "@codemirror/state";
 import { batch, signal } from "@preact/signals";
 import { type Client, messageOf, path } from "../api/client";
 import { digestOf, type PeerMessage } from "../api/live";
@@ -11,12 +11,13 @@ import type { Courier } from "./courier";
 import { Barrier } from "./barrier";
 import { Currency } from "./currency";
 import { askToPersist } from "./database";
+import type { Obstacle, SessionEvents } from "./events";
 import { Link } from "./link";
-import type { Follow } from "./moves";
 import type { Cut } from "./outbox";
 import { isLate, Safety, type SaveState, SAVING_MS } from "./safety";
-import { type Obstacle, Session } from "./session";
+import { Session } from "./session";
 import { Shelf } from "./shelf";
+import { Withdrawals } from "./withdrawals";
 
 /** "Saving" stays up this long after the last save, so that the label does not flicker with each key. */
 const STEADY_MS = 400;
@@ -39,14 +40,16 @@ export class LiveDocument {
   readonly storageFailed = signal(false);
   /** It was made from a Word file. That is known once it is `ready`. */
   isWord: boolean;
+  private isPlain: boolean;
   readonly client: Client;
   readonly route: string;
   readonly session: Session;
   readonly safety: Safety;
   readonly ahead: Ahead;
   readonly currency: Currency;
+  readonly withdrawals: Withdrawals;
   readonly barrier = new Barrier();
-  readonly onChange = new Set<(changes: ChangeSet, own: boolean, follow?: Follow) => void>();
+  readonly onChange = new Set<SessionEvents["changed"]>();
   readonly onMessage = new Set<(message: PeerMessage) => void>();
   /** Set once nobody is looking: the document closes itself when all is saved. */
   private leaving = false;
@@ -65,7 +68,10 @@ export class LiveDocument {
     this.route = path`/docs/${id}`;
     this.title.value = shelf.copy?.title ?? "";
     this.isWord = shelf.copy?.isWord ?? false;
-    shelf.outbox.cut ??= perTab.read<Cut>(CUT + id) ?? undefined;
+    this.isPlain = shelf.copy?.isPlain ?? false;
+    const cut = perTab.read<Cut>(CUT + id);
+    shelf.outbox.cut ??= cut;
+    this.withdrawals = new Withdrawals(courier.author, id);
     this.safety = new Safety(client, id, courier.author, () => this.refresh());
     this.ahead = new Ahead(client, id, courier.author, () => this.refresh());
     this.currency = new Currency(
@@ -87,9 +93,14 @@ export class LiveDocument {
         store: (stored) => void shelf.flush().then(stored),
         losing: (text, version) => void this.ahead.keep({ title: this.title.peek(), text, version }),
         unknown: () => void this.ahead.check(),
-        withdrawn: (why) => warn(`That was undone. ${messageOf(why)} Ctrl-Z twice brings back what you cut.`),
+        withdrawn: (withdrawal) => {
+          this.withdrawals.add(withdrawal);
+          if (this.leaving)
+            warn(`An edit of yours in “${this.title.peek()}” was refused. Open that document to see it.`);
+        },
         shutOut: (obstacle) => this.shutOut(obstacle),
       },
+      cut?.mark,
     );
     shelf.source = () => this.copy(false);
     shelf.onFailure = () => this.refresh();
@@ -100,6 +111,10 @@ export class LiveDocument {
 
   get author(): string {
     return this.courier.author;
+  }
+
+  get isMarkdown(): boolean {
+    return !this.isWord && !this.isPlain;
   }
 
   get shelfName(): string {
@@ -124,6 +139,7 @@ export class LiveDocument {
     if (attributes) this.title.value = attributes.title;
     if (welcome) {
       this.isWord = welcome.format === "docx";
+      this.isPlain = welcome.plain ?? false;
       this.readOnly.value = welcome.read_only;
       this.client.acceptStale(this.id, this.session.acceptsStale);
       void this.ahead.check();
@@ -133,6 +149,7 @@ export class LiveDocument {
     const isOutdated = () => this.currency.unheard.peek().length > 0;
     if (message.pong && isOutdated()) this.session.leaveIf(isOutdated);
     if (message.pong) this.refresh();
+    if (message.pong) this.withdrawals.load();
     this.onMessage.forEach((listener) => listener(message));
   }
 
@@ -140,7 +157,7 @@ export class LiveDocument {
   private copy(going: boolean) {
     const { online, outbox, sent: text } = this.session;
     const wanted = outbox.isEmpty ? this.isCutOff : !online || going;
-    return wanted && text ? { title: this.title.peek(), isWord: this.isWord, text } : undefined;
+    return wanted && text ? { title: this.title.peek(), isWord: this.isWord, isPlain: this.isPlain, text } : undefined;
   }
 
   private readonly part = (): void => {
@@ -249,8 +266,8 @@ export class LiveDocument {
   close(forget = false): Promise<void> {
     if (this.closing) return this.closing;
     this.closedOnline = this.session.online;
-    const { cut } = this.session.outbox;
-    if (cut) perTab.write(CUT + this.id, JSON.stringify(cut));
+    const [{ outbox }, mark] = [this.session, this.session.history.unpasted];
+    if (mark) perTab.write(CUT + this.id, JSON.stringify(outbox.cut?.mark === mark ? outbox.cut : { mark }));
     else perTab.remove(CUT + this.id);
     this.safety.lost();
     this.session.close();

@@ -54,6 +54,8 @@ export class Link implements Wire {
   /** A peer has sent the tab on since its last good connection. It may not reach those that were named, so it now waits. */
   private wasSentOn = false;
   private peers: string[];
+  /** Those that have shut this author out. Only one of them can let her in again: another may just not have heard. */
+  private readonly forbidding = new Set<string>();
   /** The replicas on other machines than the present peer's. */
   private others: string[] = [];
   /** The peer that calls went to when this one welcomed the tab. */
@@ -169,7 +171,11 @@ export class Link implements Wire {
       this.wasSentOn = true;
       return this.drop();
     }
+    if (messages.some(({ error }) => error?.code === "forbidden" && error.n === null))
+      this.forbidding.add(this.peers[0]!);
+    if (welcome && this.forbidding.size && !this.forbidding.has(this.peers[0]!)) return this.drop();
     if (welcome) {
+      this.forbidding.clear();
       this.learn(welcome.replicas);
       const here = welcome.replicas.find(({ peer }) => peer === welcome.peer)?.machine;
       const others = welcome.replicas.filter(({ machine }) => machine !== here).map(({ url }) => url);

@@ -4,7 +4,7 @@
 
 import type { ChangeSet, Text } from "@codemirror/state";
 import type { Edit, Move, Patch } from "../api/live";
-import { changeSet, composeAll, fromSplices, toSplices } from "./changes";
+import { changeSet, composeAll, fromSplices, OBJECT, toSplices } from "./changes";
 
 /** A deletion of fewer characters is someone's correction, and not a sentence on its way elsewhere. */
 export const LEAST_CUT = 12;
@@ -73,8 +73,12 @@ export function toEdits(changes: ChangeSet, text?: Text): Edit[] {
   const parts: { from: number; to: number; insert: string }[] = [];
   changes.iterChanges((from, to, _from, _to, insert) => parts.push({ from, to, insert: insert.toString() }));
   const [taken, put] = [parts.find(({ insert }) => !insert), parts.find(({ from, to }) => from === to)];
-  if (parts.length !== 2 || !taken || !put || text?.sliceString(taken.from, taken.to) !== put.insert)
-    return toSplices(changes);
+  if (parts.length !== 2 || !taken || !put) return toSplices(changes);
+  // Nobody can type an object, so one tells a drag even where the text is not known.
+  const isSame = text
+    ? text.sliceString(taken.from, taken.to) === put.insert
+    : put.insert.includes(OBJECT) && put.insert.length === taken.to - taken.from;
+  if (!isSame) return toSplices(changes);
   return [{ move: { at: taken.from, len: taken.to - taken.from, to: put.from } }];
 }
 

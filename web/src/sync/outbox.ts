@@ -6,7 +6,7 @@
 
 import { ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import { digestOf, type Edit, type Patch, type Span } from "../api/live";
-import { BLANK, composeAll, narrowed, replacement, textOf, toSplices } from "./changes";
+import { BLANK, composeAll, narrowed, replacement, textOf, toSplices, unwrittenWithin } from "./changes";
 import { fromPatches, redragged, toEdits, toPatches } from "./moves";
 
 /** A peer that is alone never saves. Past this many, the oldest requests are left to that peer's disk. */
@@ -21,6 +21,12 @@ export interface UndoStep {
   at: number;
   /** A cut, a paste, a drag or the like. */
   alone?: boolean;
+  /** Marks what it cut. */
+  cut?: string;
+  /** It puts down what was last cut, and is no copy of that. Where the page has seen no cut, the peer decides. */
+  pastes?: boolean;
+  /** By Ctrl-Z, or because a peer refused it. */
+  isUndone?: boolean;
 }
 
 export interface Keys {
@@ -29,9 +35,10 @@ export interface Keys {
   time: number;
 }
 
-/** `stored` says that the disk may hold it, in a form that would go out as a new edit. `cut` marks what it cut. */
+/** `stored` says that the disk may hold it, in a form that would go out as a new edit. `cut` and `pastes` are its step's, and outlast that. */
 export type Draft = Keys & { stored?: boolean } & (
-    { changes: ChangeSet; step?: UndoStep; cut?: string } | { undo: UndoStep; redo: boolean; done: number }
+    | { changes: ChangeSet; step?: UndoStep; cut?: string; pastes?: boolean }
+    | { undo: UndoStep; redo: boolean; done: number }
   );
 
 /** Tells the paste of a cut from any other, without keeping the words. */
@@ -39,10 +46,16 @@ export function markOf(text: string): string {
   return `${text.length}:${digestOf(text)}`;
 }
 
-/** What this tab last cut, and the change that this became. */
+export function isPasteOf(mark: string, changes: ChangeSet): boolean {
+  const [only, ...others] = toSplices(changes);
+  return only !== undefined && !others.length && markOf(only.insert!) === mark;
+}
+
+/** What this tab last cut, and the change that this became, or else why it was refused. */
 export interface Cut {
   mark: string;
-  id: string;
+  id?: string;
+  refusal?: string;
 }
 
 export interface Request extends Keys {
@@ -67,6 +80,8 @@ export interface Request extends Keys {
   n?: number;
   sentAt?: number;
   step?: UndoStep;
+  /** What it undoes or redoes. */
+  about?: UndoStep;
   /**
    * With `later`, what others did before the next request, this is enough to lift the request out of the text. Requests
    * that were replayed without their text have none, and are always the oldest.
@@ -88,7 +103,7 @@ interface Stored {
   steps?: UndoStep[];
   requests: (Omit<Request, "inverse" | "later" | "time" | "step"> &
     StoredEntry & { inverse?: unknown; later?: unknown })[];
-  drafts: (StoredEntry & ({ changes: unknown; cut?: string } | { redo: boolean; done: number }))[];
+  drafts: (StoredEntry & ({ changes: unknown; cut?: string; pastes?: boolean } | { redo: boolean; done: number }))[];
 }
 
 interface StoredEntry {
@@ -99,6 +114,10 @@ interface StoredEntry {
 
 export function isEdit({ body }: Request): boolean {
   return "splices" in body;
+}
+
+export function patchesOf({ body }: Request): Patch[] {
+  return "splices" in body ? toPatches(body.splices) : [];
 }
 
 function total(entries: Keys[]): Keys | undefined {
@@ -114,7 +133,7 @@ export class Outbox {
   run?: string;
   /** The latest version that this tab knows to have been saved. */
   confirmed?: string;
-  /** Until its paste, which names it. */
+  /** Its paste names it. */
   cut?: Cut;
   /** Counts changes of the text that the drafts apply to, so that a stored copy of it can be told from a stale one. */
   epoch = 0;
@@ -149,12 +168,13 @@ export class Outbox {
     return this.typing.some(({ step }) => step?.alone);
   }
 
-  add(changes: ChangeSet, step: UndoStep, { stored = false, cut }: { stored?: boolean; cut?: string }): void {
+  add(changes: ChangeSet, step: UndoStep, stored = false): void {
+    const { cut, pastes } = step;
     const last = this.drafts.at(-1);
     if (last && "changes" in last && last.step === step) {
       last.changes = last.changes.compose(changes);
       last.count++;
-    } else this.drafts.push({ changes, count: 1, time: Date.now(), step, stored, cut });
+    } else this.drafts.push({ changes, count: 1, time: Date.now(), step, stored, cut, pastes });
   }
 
   /** All the drafts as one change to a text of this length. */
@@ -164,7 +184,7 @@ export class Outbox {
   }
 
   /** Turns the first draft into a request, unless it adds up to nothing. `text` is what it applies to, if known. */
-  freeze(run: string, text?: Text): { request: Request; changes?: ChangeSet } | undefined {
+  freeze(run: string, text?: Text): { request: Request; changes?: ChangeSet; refusal?: string } | undefined {
     const draft = this.drafts[0]!;
     const common = { run, base: this.base!, count: draft.count, time: draft.time, answered: false, holders: [] };
     if ("undo" in draft) {
@@ -174,28 +194,26 @@ export class Outbox {
       if (++draft.done >= undo.spans.length) this.drafts.shift();
       return (
         span && {
-          request: this.push({ ...common, base, withheld, body: { first: span.first, last: span.last, redo } }),
+          request: this.push({
+            ...common,
+            base,
+            withheld,
+            about: undo,
+            body: { first: span.first, last: span.last, redo },
+          }),
         }
       );
     }
     this.drafts.shift();
-    const { changes, step, cut, stored: withheld } = draft;
+    const { changes, step, cut, pastes = true, stored: withheld } = draft;
     if (cut) this.cut = undefined;
     if (changes.empty) return undefined;
     if (step) step.sent = true;
     this.epoch++;
-    const body = { splices: toEdits(changes, text), ...this.pasted(changes) };
+    const { id, refusal } = (pastes && this.cut && isPasteOf(this.cut.mark, changes) && this.cut) || {};
+    const body = { splices: toEdits(changes, text), ...(id && { cut: id }) };
     const inverse = text && changes.invert(text);
-    return { request: this.push({ ...common, body, step, withheld, inverse, cut }), changes };
-  }
-
-  /** Names the last cut, if these changes paste it. A second paste is a copy. */
-  private pasted(changes: ChangeSet): { cut: string } | undefined {
-    const [only, ...others] = this.cut ? toSplices(changes) : [];
-    if (!only || others.length || markOf(only.insert!) !== this.cut!.mark) return undefined;
-    const { id } = this.cut!;
-    this.cut = undefined;
-    return { cut: id };
+    return { request: this.push({ ...common, body, step, withheld, inverse, cut }), changes, refusal };
   }
 
   private push(request: Request): Request {
@@ -223,19 +241,46 @@ export class Outbox {
 
   /**
    * The way from the text that a request spelt out to the one that `own` makes of its base. `sent` is the first of
-   * those. Where it is not known, blanks do for moving the drafts.
+   * those.
    */
-  surprise({ body, inverse }: Request, own: readonly Patch[], sent?: Text): ChangeSet | undefined {
-    const length = sent?.length ?? this.typing[0]?.changes.length;
-    if (length === undefined) return undefined;
-    const asked = "splices" in body ? toPatches(body.splices) : [];
-    const growth = asked.reduce((sum, { delete: deleted = 0, insert = "" }) => sum + insert.length - deleted, 0);
-    const blanks = () => textOf(BLANK.repeat(length - growth));
-    if (!asked.length) return fromPatches(own, sent ?? blanks());
-    const base = sent ? (inverse ?? fromPatches(asked, blanks()).invert(blanks())).apply(sent) : blanks();
+  surprise(request: Request, own: readonly Patch[], sent?: Text): ChangeSet | undefined {
+    const [asked, base] = [patchesOf(request), this.textBefore(request, sent)];
+    if (!base || !asked.length) return base && fromPatches(own, base);
     // No version holds a paste as it was spelt, so only its words can say where a key within it belongs.
     const spelt = fromPatches(asked, base);
     return narrowed(spelt.invert(base).compose(fromPatches(own, base)), spelt.apply(base));
+  }
+
+  /** What the last request applies to. Where `sent` is not known, blanks do for moving the drafts, if there are any. */
+  private textBefore(request: Request, sent?: Text): Text | undefined {
+    const [asked, length] = [patchesOf(request), sent?.length ?? this.typing[0]?.changes.length];
+    if (length === undefined || (sent && !asked.length)) return sent;
+    const growth = asked.reduce((sum, { delete: deleted = 0, insert = "" }) => sum + insert.length - deleted, 0);
+    const blanks = () => textOf(BLANK.repeat(length - growth));
+    return sent ? (request.inverse ?? fromPatches(asked, blanks()).invert(blanks())).apply(sent) : blanks();
+  }
+
+  /**
+   * Takes the last request out of the chain, with all that the drafts write inside its words. The undo of its cut stands in
+   * for it, or else an empty edit. Returns what that does to `sent` and to the screen.
+   */
+  withdraw(sent?: Text): { lift: ChangeSet; shown: ChangeSet } | undefined {
+    const request = this.requests.at(-1)!;
+    const before = this.textBefore(request, sent);
+    const lift = before && fromPatches(patchesOf(request), before).invert(before);
+    const cut = "cut" in request.body && request.body.cut;
+    request.body = cut ? { first: cut, last: cut, redo: false } : { splices: [{ at: 0 }] };
+    request.inverse = cut || !sent ? undefined : ChangeSet.empty(before!.length);
+    request.step = request.cut = request.later = undefined;
+    this.epoch++;
+    if (!lift) return undefined;
+    let shown = lift;
+    for (const draft of this.typing) {
+      const unwritten = unwrittenWithin(draft.changes, shown);
+      const rest = draft.changes.compose(unwritten);
+      [draft.changes, shown] = [rest.map(shown, true), unwritten.compose(shown.map(rest))];
+    }
+    return { lift, shown };
   }
 
   /**
@@ -265,18 +310,19 @@ export class Outbox {
    * a draft of its own, so that the peer can still tell a cut and a paste from the typing around them.
    */
   thaw(index: number, text: Text): ChangeSet {
-    const lifts: (Keys & { lift: ChangeSet })[] = [];
-    for (const { inverse, later, count, time } of this.requests.splice(index)) {
-      if (inverse) lifts.unshift({ lift: inverse, count, time });
+    const lifts: (Keys & { lift: ChangeSet; cut?: string; pastes: boolean })[] = [];
+    for (const { inverse, later, count, time, cut, body } of this.requests.splice(index)) {
+      if (inverse) lifts.unshift({ lift: inverse, count, time, cut, pastes: "cut" in body });
+      if (cut) this.cut = undefined;
       let others = later;
       for (const entry of others ? lifts : [])
         [entry.lift, others] = [entry.lift.map(others!), others!.mapDesc(entry.lift, true)];
     }
-    this.run = this.base = this.cut = this.undone = undefined;
+    this.run = this.base = this.undone = undefined;
     this.epoch++;
     const { length } = text;
-    for (const { lift, count, time } of lifts) {
-      this.drafts.unshift({ changes: lift.invert(text), count, time, stored: true });
+    for (const { lift, ...draft } of lifts) {
+      this.drafts.unshift({ ...draft, changes: lift.invert(text), stored: true });
       text = lift.apply(text);
     }
     return composeAll(
@@ -302,14 +348,28 @@ export class Outbox {
     const indexOf = (step?: UndoStep) => (step && steps.includes(step) ? steps.indexOf(step) : undefined);
     const requests = this.requests.map(({ later, step, ...request }) => ({
       ...request,
-      ...{ n: undefined, sentAt: undefined, step: indexOf(step), withheld: undefined, inverse: undefined },
+      ...{
+        n: undefined,
+        about: undefined,
+        sentAt: undefined,
+        step: indexOf(step),
+        withheld: undefined,
+        inverse: undefined,
+      },
       later: later?.toJSON(),
     }));
     for (const draft of this.drafts) draft.stored = true;
     const drafts = this.drafts.map(({ count, time, ...draft }) =>
       "undo" in draft
         ? { count, time, step: indexOf(draft.undo), redo: draft.redo, done: draft.done }
-        : { count, time, step: indexOf(draft.step), cut: draft.cut, changes: draft.changes.toJSON() as unknown },
+        : {
+            count,
+            time,
+            step: indexOf(draft.step),
+            cut: draft.cut,
+            pastes: draft.pastes,
+            changes: draft.changes.toJSON() as unknown,
+          },
     );
     return { base, run, confirmed, cut, epoch, undone, steps: structuredClone(steps), requests, drafts };
   }
@@ -332,7 +392,7 @@ export class Outbox {
       })),
       drafts: stored.drafts.map(({ count, time = 0, step = -1, ...draft }) => ({
         ...("changes" in draft
-          ? { changes: ChangeSet.fromJSON(draft.changes), step: steps[step], cut: draft.cut }
+          ? { changes: ChangeSet.fromJSON(draft.changes), step: steps[step], cut: draft.cut, pastes: draft.pastes }
           : { ...draft, undo: steps[step] }),
         count,
         time,

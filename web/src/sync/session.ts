@@ -8,11 +8,13 @@ import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import { type Change, type Cursor, DIALECT, digestOf, type Patch, type PeerMessage, type Welcome } from "../api/live";
 import type { Failure } from "../api/types";
 import { textOf } from "./changes";
+import type { Obstacle, SessionEvents } from "./events";
 import type { LinkEvents, Wire } from "./link";
 import { Mirror } from "./mirror";
 import { carry, type Follow, hasMoves, takenBy } from "./moves";
-import { isEdit, markOf, type Outbox, type Request } from "./outbox";
-import { UndoStack } from "./undo";
+import { isEdit, markOf, type Outbox, patchesOf, type Request, type UndoStep } from "./outbox";
+import { type Manner, UndoStack } from "./undo";
+import { wordsTaken, written } from "./words";
 
 /** How long to wait for a new run to be saved. Typing in an unsaved run can carry on only at that peer. */
 const RUN_PATIENCE_MS = 1000;
@@ -30,32 +32,6 @@ const MOST_UNSEEN = 50;
 const UNSAYABLE = new Set(["read_only", "bad_request"]);
 const PASSING = new Set(["catching_up", "unavailable", "internal", "rate_limited"]);
 
-export interface SessionEvents {
-  /** The document can be shown, for the first time. */
-  ready(text: Text): void;
-  /** To apply to the screen. `own` is for Ctrl-Z and redo. `follow` is given if text has moved. */
-  changed(changes: ChangeSet, own: boolean, follow?: Follow): void;
-  /** Any message, after the session has dealt with it. */
-  heard(message: PeerMessage): void;
-  /** The outbox or the connection changed. */
-  moved(): void;
-  /** Calls back once the disk holds nothing older than the outbox as it is now. */
-  store(stored: () => void): void;
-  /** The screen is about to lose this text, and the cluster may lack this version that it builds on. */
-  losing(text: string, version: string): void;
-  /** The cluster has no such document. */
-  unknown(): void;
-  /** This author may no longer read the document. */
-  shutOut(obstacle: Obstacle): void;
-  /** The peer refused a paste or a drag, which is now off the screen. */
-  withdrawn?(why: string): void;
-}
-
-/** Why typing cannot go on by itself. `lacking`: the replicas in reach lack changes that it builds on. */
-export interface Obstacle extends Failure {
-  lacking: boolean;
-}
-
 function canWait({ change, presence, run, pong }: PeerMessage): boolean {
   return change ? change.n === undefined : (presence ?? run ?? pong) !== undefined;
 }
@@ -65,8 +41,8 @@ export class Session implements LinkEvents {
   obstacle?: Obstacle;
   /** The present connection settles for a peer that cannot catch up. */
   acceptsStale = false;
+  history: UndoStack;
   private readonly wire: Wire;
-  private history: UndoStack;
   private mirror?: Mirror;
   /** The screen shows the mirror. Not so while an outbox from storage is replayed without its text. */
   private showing = false;
@@ -84,15 +60,16 @@ export class Session implements LinkEvents {
   private typing?: ReturnType<typeof setTimeout>;
   private waiters: (() => void)[] = [];
 
-  /** `copy` is the text that the outbox's drafts apply to, if it was stored. */
+  /** `copy` is the text that the outbox's drafts apply to, if it was stored. `unpasted` is that of the page before. */
   constructor(
     private readonly token: string,
     readonly outbox: Outbox,
     copy: string | undefined,
     connect: (events: LinkEvents) => Wire,
     private readonly events: SessionEvents,
+    unpasted?: string,
   ) {
-    this.history = new UndoStack(outbox);
+    this.history = new UndoStack(outbox, unpasted);
     if (copy !== undefined) {
       this.mirror = new Mirror(textOf(copy));
       this.show();
@@ -141,9 +118,9 @@ export class Session implements LinkEvents {
     this.wire.drop();
   }
 
-  type(changes: ChangeSet, alone = false, cut = false, caret?: { from: number; to: number }): void {
-    const taken = cut ? takenBy(changes, this.text!) : undefined;
-    this.outbox.add(changes, this.history.stepFor(changes, Date.now(), alone, caret), { cut: taken && markOf(taken) });
+  type(changes: ChangeSet, manner: Manner = {}): void {
+    const taken = manner.isCut ? takenBy(changes, this.text!) : undefined;
+    this.outbox.add(changes, this.history.stepFor(changes, Date.now(), manner, taken && markOf(taken)));
     this.awaitLulls(LULLS);
     // Later, since the editor is in the middle of an update. Catching up takes a timer, so that the key shows first.
     if (this.mirror && this.mirror.lag > MOST_UNSEEN) setTimeout(() => this.advance());
@@ -324,13 +301,18 @@ export class Session implements LinkEvents {
     const changes = outbox.rebase(step, request.id!, sent, isUndo);
     if (!this.showing) return;
     this.mirror!.predict(step);
-    this.showChanges(changes, isUndo, isUndo && hasMoves(own) ? (place) => carry(place, own) : undefined);
+    this.showChanges(
+      changes,
+      isUndo,
+      isUndo && hasMoves(own) ? (place) => carry(place, own) : undefined,
+      request.about,
+    );
   }
 
-  private showChanges(changes: ChangeSet, own: boolean, follow?: Follow): void {
+  private showChanges(changes: ChangeSet, own: boolean, follow?: Follow, step?: UndoStep): void {
     if (changes.empty) return;
     this.history.map(changes, follow);
-    this.events.changed(changes, own, follow);
+    this.events.changed(changes, own, follow, step);
   }
 
   private runOpened(run: string): void {
@@ -369,8 +351,7 @@ export class Session implements LinkEvents {
       const inDoubt = code === "run_closed" && request.holders.some((peer) => peer !== this.peer.name);
       if (ended && !inDoubt) return this.openRun();
       if (!ended && "redo" in request.body) return void this.outbox.requests.pop();
-      if (UNSAYABLE.has(code) && request.step?.alone && request.inverse && this.showing)
-        return this.withdraw(request, message);
+      if (UNSAYABLE.has(code)) return this.withdraw(request, message);
     }
     if (request) {
       Object.assign(request, { refused: true, sentTo: undefined });
@@ -383,18 +364,18 @@ export class Session implements LinkEvents {
     this.wire.drop();
   }
 
-  /** Takes a paste or a drag off the screen again. An empty edit stands in for it, so that later typing can go on. */
+  /** Takes a refused edit off the screen again, so that later typing can go on. A cut and its paste go together. */
   private withdraw(request: Request, why: string): void {
-    const [{ outbox, sent }, inverse] = [this, request.inverse!];
-    const changes = outbox.rebase(inverse, request.base, sent);
-    Object.assign(request, {
-      body: { splices: [{ at: 0 }] },
-      inverse: ChangeSet.empty(inverse.newLength),
-      later: undefined,
-    });
-    this.mirror!.predict(inverse);
-    this.showChanges(changes, false);
-    this.events.withdrawn?.(why);
+    const { outbox, sent, text = written(outbox) } = this;
+    const [withCut, spelt] = ["cut" in request.body, patchesOf(request).flatMap(({ insert }) => insert || [])];
+    if (request.cut) outbox.cut = { mark: request.cut, refusal: why };
+    this.history.withdraw(request.step, withCut);
+    const changes = outbox.withdraw(sent);
+    if (changes && this.showing) {
+      this.mirror!.predict(changes.lift);
+      this.showChanges(changes.shown, true);
+    }
+    this.events.withdrawn?.({ why, withCut, words: changes ? wordsTaken(changes.shown, text) : spelt.join("\n\n") });
     this.sendFirst(request);
   }
 
@@ -461,7 +442,8 @@ export class Session implements LinkEvents {
   private sendDraft(run: string): void {
     const frozen = this.outbox.freeze(run, this.sent);
     if (frozen?.changes && this.showing) this.mirror!.predict(frozen.changes);
-    if (frozen) this.sendFirst(frozen.request);
+    if (frozen?.refusal) this.withdraw(frozen.request, frozen.refusal);
+    else if (frozen) this.sendFirst(frozen.request);
   }
 
   /** Whether the next edit must build on the last, which keeps others' changes off the screen. */

@@ -11,6 +11,7 @@ import { local } from "../storage";
 import { partsOf, prefixOf, startingWith, transact } from "./database";
 import { lock } from "./lock";
 import { type Keys, Outbox } from "./outbox";
+import { WITHDRAWN } from "./withdrawals";
 
 const OUTBOX = "retract.outbox.v1:";
 const COPY = "retract.copy.v1:";
@@ -37,13 +38,14 @@ export interface Copy<Content = string> {
   epoch: number;
   title: string;
   isWord?: boolean;
+  isPlain?: boolean;
   text: Content;
   /** What the requests deleted. It is part of the document, so the stored outbox has none of it. */
   inverses?: unknown[];
 }
 
-function copyOf(outbox: Outbox, { title, isWord, text }: Omit<Copy<Text>, "epoch">): Copy {
-  return { epoch: outbox.epoch, title, isWord, text: text.toString(), inverses: outbox.inverses };
+function copyOf(outbox: Outbox, { text, ...about }: Omit<Copy<Text>, "epoch">): Copy {
+  return { epoch: outbox.epoch, ...about, text: text.toString(), inverses: outbox.inverses };
 }
 
 interface Parting {
@@ -155,7 +157,7 @@ export class Shelf {
   /** Forgets an author's texts, or those of one document. Unsaved keys stay. */
   static async dropCopies(...whose: [author: string, doc: string] | [author: string]): Promise<void> {
     const prefix = prefixOf(...whose);
-    for (const key of local.keys(COPY + prefix)) local.remove(key);
+    for (const key of [COPY, WITHDRAWN].flatMap((kind) => local.keys(kind + prefix))) local.remove(key);
     await transact("readwrite", ({ copies, versions }) =>
       [copies, versions].map((table) => table.delete(startingWith(prefix))),
     ).catch(String);
@@ -167,7 +169,7 @@ export class Shelf {
       copies.getAllKeys(),
       versions.getAllKeys(),
     ]);
-    const parted = local.keys(COPY).map((key) => key.slice(COPY.length));
+    const parted = [COPY, WITHDRAWN].flatMap((kind) => local.keys(kind).map((key) => key.slice(kind.length)));
     return new Set([...(await reading.catch(() => [])).flat(), ...parted].map((name) => partsOf(name)[0]!));
   }
 

@@ -3,7 +3,7 @@
 import { ChangeSet, type Text } from "@codemirror/state";
 import { narrowed } from "./changes";
 import type { Follow } from "./moves";
-import type { Outbox, UndoStep } from "./outbox";
+import { isPasteOf, type Outbox, type UndoStep } from "./outbox";
 
 /** A pause this long, or typing somewhere else, begins a new step. */
 const PAUSE_MS = 1000;
@@ -20,22 +20,68 @@ interface Unsent {
   since: ChangeSet;
 }
 
+/** How a change was made. */
+export interface Manner {
+  /** A paste or the like, which is a step of its own. */
+  alone?: boolean;
+  /** What it deletes is on the clipboard. */
+  isCut?: boolean;
+  /** The editor's own doing, which leaves the user all that there is to redo. */
+  isMend?: boolean;
+  /** It mends what a Ctrl-Z or a redo has left, and so is no step. */
+  isPartOfUndo?: boolean;
+  /** Where the caret was and is, for typing that moves marks. */
+  caret?: { from: number; to: number };
+}
+
 export class UndoStack {
   private done: UndoStep[] = [];
   private undone: { step: UndoStep; unsent?: Unsent }[] = [];
   private open?: { step: UndoStep; time: number };
 
-  constructor(private readonly outbox: Outbox) {}
+  private clip?: { mark: string; cut?: UndoStep; paste?: UndoStep };
 
-  /** The step that this typing belongs to. `alone` is for a paste and the like, and `caret` for typing that moves marks. */
-  stepFor(changes: ChangeSet, time: number, alone: boolean, caret?: { from: number; to: number }): UndoStep {
+  /** `unpasted` is that of the page before this one. */
+  constructor(
+    private readonly outbox: Outbox,
+    unpasted?: string,
+  ) {
+    if (unpasted) this.clip = { mark: unpasted };
+  }
+
+  /** Goes on with the steps of an earlier visit to the document, if a peer has answered them all. */
+  takeOver({ outbox, done, undone, clip }: UndoStack): void {
+    if (outbox.unanswered) return;
+    [this.done, this.undone, this.clip] = [done, undone.some(({ unsent }) => unsent) ? [] : undone, clip];
+  }
+
+  /** Marks the last cut, while its text is out of the document. Any other paste is a copy. */
+  get unpasted(): string | undefined {
+    const { mark, cut, paste } = this.clip ?? {};
+    return cut?.isUndone || (paste && !paste.isUndone) ? undefined : mark;
+  }
+
+  /** A peer has refused some of a step. One that is a whole goes, and a paste takes its cut along. */
+  withdraw(step: UndoStep | undefined, isPaste: boolean): void {
+    this.open = undefined;
+    if (!step?.alone) return;
+    const cut = isPaste ? this.done.slice(0, this.done.indexOf(step) + 1).findLast(({ cut }) => cut) : undefined;
+    for (const gone of cut ? [cut, step] : [step]) gone.isUndone = true;
+    this.done = this.done.filter(({ isUndone }) => !isUndone);
+  }
+
+  /** The step that this typing belongs to. `cut` marks what it cut. */
+  stepFor(changes: ChangeSet, time: number, { alone, isMend, isPartOfUndo, caret }: Manner, cut?: string): UndoStep {
     const { open } = this;
     const isThere = open && (open.step.at === caret?.from || changes.touchesRange(open.step.at));
     const continues = isThere && !alone && time - open.time < PAUSE_MS;
     this.follow(changes);
-    const step = continues ? open.step : { spans: [], sent: false, at: 0, alone };
-    if (!continues && this.done.push(step) > MOST_STEPS) this.done.shift();
-    this.undone = [];
+    const step: UndoStep = continues ? open.step : { spans: [], sent: false, at: 0, alone, cut };
+    if (cut) this.clip = { mark: cut, cut: step };
+    else if (this.clip) step.pastes = Boolean(alone && this.unpasted && isPasteOf(this.clip.mark, changes));
+    if (step.pastes) this.clip!.paste = step;
+    if (!continues && !isPartOfUndo && this.done.push(step) > MOST_STEPS) this.done.shift();
+    if (!isMend) this.undone = [];
     this.open = alone ? undefined : { step, time };
     changes.iterChangedRanges((_from, _to, _start, end) => (step.at = caret?.to ?? end));
     return step;
@@ -56,7 +102,7 @@ export class UndoStack {
   }
 
   private follow(changes: ChangeSet, moved?: Follow): ChangeSet {
-    const map = (at: number) => moved?.({ at, side: -1 }).at ?? changes.mapPos(at);
+    const map = (at: number) => moved?.({ at, side: -1 }).at ?? changes.mapPos(Math.min(at, changes.length));
     for (const step of this.done) step.at = map(step.at);
     for (const { step, unsent } of this.undone) {
       step.at = map(step.at);
@@ -73,6 +119,7 @@ export class UndoStack {
     const last = this.outbox.drafts.at(-1);
     if (!step.sent && last && "changes" in last && last.step === step) {
       this.outbox.drafts.pop();
+      step.isUndone = true;
       const text = this.outbox.unsent(sent.length).apply(sent);
       const inverse = this.follow(last.changes.invert(text));
       const unsent = { changes: last.changes, text, since: ChangeSet.empty(text.length) };
@@ -93,11 +140,13 @@ export class UndoStack {
     // Earlier steps that were undone and redone since have changed nothing, which narrowing finds.
     const { changes, text, since } = entry.unsent;
     const fitted = changes.map(narrowed(since, text), true);
-    this.outbox.add(fitted, entry.step, { stored: true });
+    this.outbox.add(fitted, entry.step, true);
+    entry.step.isUndone = false;
     return this.follow(fitted);
   }
 
   private ask(step: UndoStep, redo: boolean): Outcome {
+    step.isUndone = !redo;
     this.outbox.drafts.push({ undo: step, redo, done: 0, count: 1, time: Date.now() });
     return step.at;
   }

@@ -3,8 +3,8 @@
 import { type ChangeDesc, Text } from "@codemirror/state";
 import type { Patch } from "../api/live";
 import { BLANK, textOf, toSplices } from "./changes";
-import { fromPatches, toPatches } from "./moves";
-import type { Outbox } from "./outbox";
+import { fromPatches } from "./moves";
+import { type Outbox, patchesOf } from "./outbox";
 
 function blanksFor(others: ChangeDesc): Patch[] {
   const patches: Patch[] = [];
@@ -24,16 +24,26 @@ function apply(text: Text, patches: Patch[]): Text {
   return fromPatches(patches, padded).apply(padded);
 }
 
-/** As they would read, in the document's order, with an empty line where other text stands between them. */
-export function wordsIn({ requests, typing }: Outbox): string {
-  const sent = requests.flatMap(({ body, later }) => [
-    "splices" in body ? toPatches(body.splices) : [],
-    later ? blanksFor(later) : [],
-  ]);
-  const text = [...sent, ...typing.map(({ changes }) => toSplices(changes))].reduce(apply, Text.empty);
+export function written({ requests, typing }: Outbox): Text {
+  const sent = requests.flatMap((request) => [patchesOf(request), request.later ? blanksFor(request.later) : []]);
+  return [...sent, ...typing.map(({ changes }) => toSplices(changes))].reduce(apply, Text.empty);
+}
+
+function apart(text: string): string {
   return text
-    .toString()
     .split(/\p{Surrogate}+/u)
     .filter(Boolean)
     .join("\n\n");
+}
+
+/** As they would read, in the document's order, with an empty line where other text stands between them. */
+export function wordsIn(outbox: Outbox): string {
+  return apart(written(outbox).toString());
+}
+
+/** Likewise those that a change takes out of a text. */
+export function wordsTaken(changes: ChangeDesc, text: Text): string {
+  const taken: string[] = [];
+  changes.iterChangedRanges((from, to) => taken.push(text.sliceString(from, to)));
+  return apart(taken.join(BLANK));
 }

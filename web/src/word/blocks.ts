@@ -5,7 +5,7 @@ import { type EditorState, type Line, Prec, type Range, StateField, type Transac
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 import type { Paragraph } from "../api/types";
 import { Words } from "../editor/marks";
-import { known, told } from "./paragraphs";
+import { beginsDeletedNote, known, told } from "./paragraphs";
 
 const CAPTIONS = { body: "", footnote: "Footnotes", endnote: "Endnotes", header: "Headers", footer: "Footers" };
 /** Twentieths of a point in the width of a letter M. */
@@ -14,6 +14,11 @@ const DEEPEST_EM = 14;
 
 const lineEnd = new Words("span", "word-end", "");
 const joined = Decoration.replace({ widget: lineEnd });
+const deletedNote = Decoration.widget({
+  widget: new Words("span", "word-warning", "Deleted with its reference. This note is not sent."),
+  block: true,
+  side: -1,
+});
 const [BEFORE_WIDGETS, AFTER_WIDGETS] = [-1000, 1000].map(
   (side) => Decoration.widget({ widget: lineEnd, side }).startSide,
 ) as [number, number];
@@ -85,16 +90,21 @@ function drawRow(row: Described[], ranges: Ranges): void {
 function draw(state: EditorState): Record<keyof Ranges, DecorationSet> {
   const ranges: Ranges = { lines: [], cells: [], inCells: [] };
   const rowOf = ({ line, paragraph: { cell } }: Described) => (cell ? `${cell.table} ${cell.row}` : line.from);
-  let part = "body";
+  let [part, deleted] = ["body", NaN];
   for (const row of runsOf(described(state), rowOf)) {
     const first = row[0]!;
     const add = (attributes: Record<string, string>) =>
       ranges.lines.push(Decoration.line({ attributes }).range(first.line.from));
     if (first.paragraph.part !== part) {
       const widget = new Words("span", "word-caption label", CAPTIONS[first.paragraph.part]);
-      ranges.lines.push(Decoration.widget({ widget, block: true, side: -1 }).range(first.line.from));
+      ranges.lines.push(Decoration.widget({ widget, block: true, side: -2 }).range(first.line.from));
     }
     if ((part = first.paragraph.part) !== "body") add({ class: "word-aside" });
+    if (first.paragraph.flow !== deleted && beginsDeletedNote(first.paragraph)) {
+      ranges.lines.push(deletedNote.range(first.line.from));
+      deleted = first.paragraph.flow;
+    }
+    if (first.paragraph.flow === deleted) add({ class: "word-deleted" });
     if (first.paragraph.cell) drawRow(row, ranges);
     else add(attributesOf(first, first.line.length || first.number ? "word-line" : "word-line md-blank"));
   }

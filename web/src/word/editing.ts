@@ -1,32 +1,11 @@
 // Keeps the user's edits to what a Word file can say: no cell, note or header is joined to another, locked text stays,
 // and an object can move but not be copied.
 
-import {
-  type ChangeSpec,
-  EditorState,
-  type Extension,
-  type StateCommand,
-  StateField,
-  Transaction,
-} from "@codemirror/state";
-import { EditorView, keymap } from "@codemirror/view";
+import { type ChangeSpec, EditorState, type Extension, type StateCommand, Transaction } from "@codemirror/state";
+import { keymap } from "@codemirror/view";
 import { notify } from "../ui/notices";
-import { isLocked, shownIn } from "./inline";
+import { isLocked } from "./inline";
 import { paragraphOf } from "./paragraphs";
-
-/** XML has no way to write these. Word's own copies have a line break as U+000B. */
-const UNWRITABLE = /[\0-\x08\x0B-\x1F\uFFFC\uFFFE\uFFFF]/g;
-
-/** The text of the last cut, and how the clipboard has it, until it is pasted. */
-const lastCut = StateField.define<{ text: string; shown: string } | undefined>({
-  create: () => undefined,
-  update(cut, tr) {
-    const { from, to } = tr.startState.selection.main;
-    if (tr.isUserEvent("delete.cut"))
-      return { text: tr.startState.sliceDoc(from, to), shown: shownIn(tr.startState, from, to) };
-    return tr.isUserEvent("input.paste") ? undefined : cut;
-  },
-});
 
 /** The line ends in a stretch that part one cell, note or header from the next. Offline, that may be any. */
 function edgesIn(state: EditorState, from: number, to: number): number[] {
@@ -86,12 +65,6 @@ const lineBreak: StateCommand = ({ state, dispatch }) => {
   return true;
 };
 
-export const copying: Extension = EditorView.clipboardOutputFilter.of((text, state) => {
-  const { main } = state.selection;
-  const { from, to } = main.empty ? state.doc.lineAt(main.head) : main;
-  return text === state.sliceDoc(from, to) ? shownIn(state, from, to) : text;
-});
-
 /** A drag's text passes the clipboard's filters too, and must arrive with its objects. */
 function withObjects(tr: Transaction) {
   const { from, to } = tr.startState.selection.main;
@@ -110,15 +83,10 @@ function withObjects(tr: Transaction) {
 }
 
 export const editing: Extension = [
-  lastCut,
   keymap.of([
     { key: "Tab", run: toCell(1), shift: toCell(-1) },
     { key: "Shift-Enter", run: lineBreak },
   ]),
-  EditorView.clipboardInputFilter.of((text, state) => {
-    const cut = state.field(lastCut);
-    return cut?.shown === text ? cut.text : text.replaceAll("\v", "\u2028").replace(UNWRITABLE, "");
-  }),
   // Filters run from the last to the first.
   EditorState.transactionFilter.of((tr) => (tr.docChanged ? sayable(tr) : tr)),
   EditorState.transactionFilter.of((tr) => (tr.isUserEvent("move.drop") ? withObjects(tr) : tr)),

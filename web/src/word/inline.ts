@@ -4,9 +4,9 @@ import { type EditorState, type Range, StateField } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView, MatchDecorator, ViewPlugin } from "@codemirror/view";
 import type { Embedded, Format, Paragraph } from "../api/types";
 import { Words } from "../editor/marks";
+import { OBJECT } from "../sync/changes";
 import { extentOf, told } from "./paragraphs";
 
-export const OBJECT = "\uFFFC";
 const STYLES = ["bold", "italic", "underline", "hidden", "struck"] as const;
 const NAMES: Partial<Record<Embedded["kind"], string>> = {
   contents: "Contents",
@@ -82,8 +82,8 @@ export const inline = [marks, lineBreaks];
 export function shownIn(state: EditorState, from: number, to: number): string {
   const shown = new Map<number, string>();
   state
-    .field(marks)
-    .between(
+    .field(marks, false)
+    ?.between(
       from,
       to,
       (at, _to, { spec }: { spec: { shown?: string } }) => void (spec.shown && shown.set(at, spec.shown)),

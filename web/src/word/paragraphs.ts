@@ -44,6 +44,11 @@ export const known = StateField.define<RangeSet<Known>>({
   },
 });
 
+/** A note without a reference has no number, and is in no file. */
+export function beginsDeletedNote({ objects }: Paragraph): boolean {
+  return objects.some(({ kind, shown }) => kind === "note_number" && !shown);
+}
+
 /** A line that the peer has not described yet is like the one that it was split from. Its offsets are out of date. */
 export function paragraphOf(state: EditorState, { to }: Line): Paragraph | undefined {
   return state.field(known).iter(to).value?.paragraph;

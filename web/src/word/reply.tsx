@@ -7,14 +7,18 @@ import type { Imported, NamedVersion } from "../api/types";
 import { packed } from "../pages/imports";
 import type { Workspace } from "../pages/workspace";
 import { Difference } from "../review/cards";
+import { OBJECT } from "../sync/changes";
 import { count, shorten } from "../ui/format";
 import { notify, warnIfUnsaved } from "../ui/notices";
 import { Dialog, Problem } from "../ui/parts";
 import { versionName, Warnings } from "./sending";
 
-const MOST_ROWS = 200;
+const FIRST_ROWS = 1000;
+
+const named = (text: string) => text.replaceAll(OBJECT, "⟨note, reference or image⟩");
 
 function Trial({ trial: { hunks = [], comments, not_applied, repeated, warnings } }: { trial: Imported }) {
+  const rows = useSignal(FIRST_ROWS);
   if (repeated) return <p class="caution">This file has been brought back already.</p>;
   return (
     <div class="offers stack" tabIndex={0}>
@@ -32,12 +36,17 @@ function Trial({ trial: { hunks = [], comments, not_applied, repeated, warnings 
         {count(hunks.length, "change")}, {count(comments, "new comment")}
       </h3>
       <ul class="changes">
-        {hunks.slice(0, MOST_ROWS).map((hunk) => (
+        {hunks.slice(0, rows.value).map((hunk) => (
           <li key={hunk.at}>
-            <Difference {...hunk} />
+            <Difference {...hunk} removed={named(hunk.removed)} inserted={named(hunk.inserted)} most={Infinity} />
           </li>
         ))}
       </ul>
+      {hunks.length > rows.value && (
+        <button type="button" onClick={() => (rows.value *= 3)}>
+          Show more of the other {hunks.length - rows.value}
+        </button>
+      )}
     </div>
   );
 }
@@ -46,11 +55,14 @@ export function ReplyDialog({ space: { doc }, file, onClose }: { space: Workspac
   const [{ client, route }, bytes] = [doc, useMemo(() => packed(file), [file])];
   const [base, candidates] = [useSignal<string | undefined>(undefined), useSignal<NamedVersion[]>([])];
   const [trial, problem] = [useSignal<Imported | undefined>(undefined), useSignal("")];
+  /** Why the peer cannot tell which version the file was made from. */
+  const doubt = useSignal("");
   useEffect(() => {
     const asked = base.value;
     [trial.value, problem.value] = [undefined, ""];
     const fail = (error: unknown) => {
-      if (error instanceof ApiError && error.code === "unknown_base") candidates.value = error.candidates;
+      if (error instanceof ApiError && error.code === "unknown_base" && error.candidates.length)
+        [candidates.value, doubt.value] = [error.candidates, messageOf(error.message.split(";")[0])];
       else problem.value = messageOf(error);
     };
     bytes
@@ -76,11 +88,12 @@ export function ReplyDialog({ space: { doc }, file, onClose }: { space: Workspac
         From
         <input name="from" required pattern=".*\S.*" maxLength={1000} autocomplete="off" />
       </label>
+      {doubt.value && <p class="caution">{doubt.value}</p>}
       {candidates.value.length > 0 && (
         <label>
           Which version did they start from?
           <select required onChange={({ currentTarget }) => (base.value = currentTarget.value || undefined)}>
-            <option value="">The file does not say. Choose one.</option>
+            <option value="">Choose one.</option>
             {candidates.value.map((it) => (
               <option key={it.name + it.created_ms} value={it.version}>
                 From {versionName(it)}

@@ -1,15 +1,18 @@
 // Sends a document out as a Word file, clean or as a redline, after showing what would go with it.
 
+import type { Text } from "@codemirror/state";
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { type Client, messageOf } from "../api/client";
-import type { Exported, FileWarning, NamedVersion, VersionList } from "../api/types";
+import type { Exported, FileWarning, NamedVersion, Paragraphs, VersionList } from "../api/types";
 import { saveFile } from "../pages/files";
 import type { Workspace } from "../pages/workspace";
-import { count, when } from "../ui/format";
+import { OBJECT } from "../sync/changes";
+import { count, shorten, when } from "../ui/format";
 import { warnIfUnsaved } from "../ui/notices";
 import { Dialog, Problem } from "../ui/parts";
 import { nameOf } from "./authors";
+import { beginsDeletedNote } from "./paragraphs";
 
 const WORD_TYPE = "application/vnd.openxmlformats-officedocument.wordprocessingml.document";
 
@@ -28,7 +31,7 @@ export function versionName({ name, to, from, created_ms }: NamedVersion): strin
   return name === "original" ? "the original" : `“${name}”`;
 }
 
-export function Warnings({ warnings }: { warnings: FileWarning[] }) {
+export function Warnings({ warnings }: { warnings: Pick<FileWarning, "message">[] }) {
   return (
     <ul class="warnings" aria-label="Warnings">
       {warnings.map(({ message }, index) => (
@@ -38,16 +41,26 @@ export function Warnings({ warnings }: { warnings: FileWarning[] }) {
   );
 }
 
+/** The words of each note that a version shows, but that no file of it would have. */
+async function deletedNotes(client: Client, route: string, at: string, text: Text): Promise<string[]> {
+  const { paragraphs } = await client.get<Paragraphs>(`${route}/paragraphs`, { at, unit: "utf16" });
+  const words = paragraphs.filter(beginsDeletedNote).map(({ at, len }) => text.sliceString(at, at + len));
+  return words.map((it) => it.replaceAll(OBJECT, "").trim()).filter(Boolean);
+}
+
 export function SendDialog({ space: { doc, comments }, onClose }: { space: Workspace; onClose: () => void }) {
   const { client, route } = doc;
   const [versions, since] = [useSignal<NamedVersion[]>([]), useSignal<string | undefined>(undefined)];
   const [trial, problem] = [useSignal<Exported | undefined>(undefined), useSignal("")];
+  const notes = useSignal<string[]>([]);
   const fail = (error: unknown) => (problem.value = messageOf(error));
   useEffect(() => {
     client.get<VersionList>(`${route}/versions`, { limit: 1000 }).then((list) => {
       versions.value = list.versions;
       since.value ??= list.versions.find(({ to, from }) => to ?? from)?.version ?? "";
     }, fail);
+    const findNotes = async (at: string) => (notes.value = await deletedNotes(client, route, at, doc.session.sent!));
+    if (doc.isWord) doc.onceSent(findNotes).catch(fail);
   }, []);
   useEffect(() => {
     const asked = since.value;
@@ -59,6 +72,15 @@ export function SendDialog({ space: { doc, comments }, onClose }: { space: Works
   }, [since.value]);
   const going = comments.threads.value.filter(({ shared, detached }) => shared && !detached);
   const shared = going.flatMap((thread) => [thread, ...thread.replies.filter(({ shared }) => shared)]);
+  const held = comments.threads.value.flatMap(({ shared, replies }) =>
+    shared ? [] : replies.filter((it) => it.shared),
+  );
+  const leftOut = [
+    ...notes.value.map((words) => `The note “${shorten(words, 200)}” is left out, because its reference was deleted.`),
+    ...held.map(
+      ({ text }) => `The reply “${shorten(text, 200)}” is left out, because the comment that it answers is internal.`,
+    ),
+  ];
   const send = async (form: FormData) => {
     if (!trial.value) throw new Error("The file has not been checked yet.");
     const [{ version: at, since }, to] = [trial.value, (form.get("to") as string | null)?.trim() || undefined];
@@ -73,6 +95,7 @@ export function SendDialog({ space: { doc, comments }, onClose }: { space: Works
       at,
       since,
       to,
+      confirm: trial.value.warnings.some(({ kind }) => kind === "hidden_text" || kind === "unsent_base") || undefined,
       comments: form.has("comments") ? "shared" : "none",
     });
   };
@@ -100,7 +123,11 @@ export function SendDialog({ space: { doc, comments }, onClose }: { space: Works
         </label>
       )}
       <div class="offers stack" tabIndex={0}>
-        {trial.value ? <Warnings warnings={trial.value.warnings} /> : !problem.value && <p class="muted">Checking…</p>}
+        {trial.value ? (
+          <Warnings warnings={[...trial.value.warnings, ...leftOut.map((message) => ({ message }))]} />
+        ) : (
+          !problem.value && <p class="muted">Checking…</p>
+        )}
         <Problem text={problem.value} />
         {shared.length > 0 && (
           <label class="choice">

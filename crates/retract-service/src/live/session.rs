@@ -21,7 +21,7 @@ use crate::extract::{check_values, parse_change, parse_run, parse_version, wait_
 use crate::failure::{Failure, Result};
 use crate::handle::{Handle, check_access, saved};
 use crate::schedule::{Rank, SLICE};
-use crate::{edits, runs, views, write};
+use crate::{edits, files, runs, views, write};
 
 /// Confirmations that one connection may be waiting for. Past this its socket is not read.
 const MAX_UNSAVED: usize = 100_000;
@@ -76,6 +76,7 @@ impl Session {
                 let version = document.version();
                 let welcome = Welcome {
                     format: views::format(document),
+                    plain: files::is_plain(document),
                     version: version.to_string(),
                     text: (hunks.is_none() && !hello.write_only).then(|| handle.api.texts.present(doc, document)),
                     patches: lines::patches(hunks.unwrap_or_default(), unit),

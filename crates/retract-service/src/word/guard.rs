@@ -2,8 +2,8 @@
 
 use retract_api::Code;
 use retract_sync::EditRequest;
-use retract_text::{Document, Edit, RunId, Signature, Splice, Step, Unit};
-use retract_word::{Layout, Map, OBJECT, can_be_typed};
+use retract_text::{Document, Edit, RunId, Signature, Splice, Step, Unit, Version};
+use retract_word::{Layout, Map, OBJECT, ReadOnly, can_be_typed};
 
 use super::Source;
 use crate::failure::{Failure, Result};
@@ -34,19 +34,28 @@ pub fn check_steps(document: &mut Document, edit: &EditRequest, run: Option<Dest
         });
         checked.map_err(|why| Failure::new(Code::ReadOnly, why.to_string()))?;
     }
-    if refused().next().is_some() && !only_moves_objects(document, edit, run)? {
-        return Err(Failure::bad(
-            "U+FFFC stands for an image, a field or another object, which can be moved but not added",
-        ));
+    if refused().next().is_some() { check_moved_objects(document, edit, run) } else { Ok(()) }
+}
+
+/// A paste can complete a move, which only trying it shows.
+fn check_moved_objects(document: &Document, edit: &EditRequest, run: Option<Destined>) -> Result<()> {
+    let added =
+        || Failure::bad("U+FFFC stands for an image, a field or another object, which can be moved but not added");
+    let (EditRequest { base, steps, unit, .. }, run) = (*edit, run.ok_or_else(added)?);
+    let mut copy = document.clone();
+    let strays = stray_references(&mut copy, base)?;
+    let run = run.or_else(|opening| copy.open_run(&opening, None).map(|opened| opened.id.run))?;
+    let written = copy.edit(&Edit { run, base, steps, unit, key: None })?;
+    if written.patches.iter().any(|patch| patch.writer == Some(run) && patch.insert.contains(OBJECT)) {
+        return Err(added());
+    }
+    if stray_references(&mut copy, Some(&written.id.into()))? > strays {
+        return Err(Failure::new(Code::ReadOnly, ReadOnly::Note.to_string()));
     }
     Ok(())
 }
 
-/// A paste can complete a move, which only trying it shows.
-fn only_moves_objects(document: &Document, edit: &EditRequest, run: Option<Destined>) -> Result<bool> {
-    let (Some(run), EditRequest { base, steps, unit, .. }) = (run, *edit) else { return Ok(false) };
-    let mut copy = document.clone();
-    let run = run.or_else(|opening| copy.open_run(&opening, None).map(|opened| opened.id.run))?;
-    let written = copy.edit(&Edit { run, base, steps, unit, key: None })?;
-    Ok(!written.patches.iter().any(|patch| patch.writer == Some(run) && patch.insert.contains(OBJECT)))
+fn stray_references(document: &mut Document, version: Option<&Version>) -> Result<usize> {
+    let opened = Source::of(document, version)?.open()?;
+    Ok(opened.map_or(0, |(map, state)| Layout::new(&map, &state).stray_references()))
 }

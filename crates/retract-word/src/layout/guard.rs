@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{Kind, Layout, Line};
+use super::{Kind, Layout, Line, Showing, tokens};
 use crate::OBJECT;
 use crate::map::{FrameIx, FrameKind};
 
@@ -42,6 +42,13 @@ pub struct Guard {
 }
 
 impl Layout<'_> {
+    /// How many references to notes it leaves out, because they stand outside the body.
+    pub fn stray_references(&self) -> usize {
+        let (_, all) = tokens::of(self.map, self.state, &Default::default(), &[]);
+        let references = |objects: &[Showing]| objects.iter().filter(|it| it.object.kind.is_note()).count();
+        references(&all) - references(&self.objects)
+    }
+
     /// The characters among some tokens of a line that each locked control holds.
     pub(super) fn locks(&self, line: &Line, tokens: Range<usize>) -> Vec<(Range<u32>, FrameIx)> {
         let is_locked =

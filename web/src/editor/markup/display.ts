@@ -1,11 +1,12 @@
 // Styles Markdown in place, and hides its marks. Only the lines on screen are read.
 
-import type { Line, Range } from "@codemirror/state";
+import type { EditorState, Line, Range } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 import { CLAUSE_NUMBER } from "../outline";
 import { addressOf } from "./format";
 import { besideCaret } from "./pairing";
-import { type Kind, LONGEST_LINE, type Reading, readLine } from "./read";
+import { type Kind, type Reading, readLine } from "./read";
+import { styleTables, UNDER_HEADINGS } from "./tables";
 
 const markClass = (name: string) => Decoration.mark({ class: name });
 const lineClass = (name: string) => Decoration.line({ class: name });
@@ -24,7 +25,6 @@ const STYLES: Record<Exclude<Kind, "link">, Decoration> = {
 const RULE = /^\s{0,3}([-*_])\1{2,}\s*$/;
 const BULLET = /^\s*[-*+] /;
 const LETTERED = /^\s*\**\((?:[a-z]{1,4}|\d{1,2})\)/;
-const UNDER_HEADINGS = /^\|[\s|:-]*-[\s|:-]*$/;
 
 function styleBlock(line: Line, { heading }: Reading, ranges: Range<Decoration>[]): void {
   const add = (decoration: Decoration, length = 0) => ranges.push(decoration.range(line.from, line.from + length));
@@ -52,26 +52,16 @@ function styleInline(line: Line, reading: Reading, ranges: Range<Decoration>[]):
   }
 }
 
-/**
- * Each cell of a table's row gets an equal share of the line, so that it stands under its heading. A longer one pushes
- * on those behind it: if cells wrapped side by side, CodeMirror would put clicks in the wrong place.
- */
-function styleCells(line: Line, ranges: Range<Decoration>[]): void {
-  const cells = line.text.startsWith("|") ? [...line.text.matchAll(/\|(?:\\.|[^|\\])+(?=\|)(?:\| *(?=\r?$))?/g)] : [];
-  const cell = Decoration.mark({ class: "md-cell", attributes: { style: `min-width: ${99 / cells.length}%` } });
-  for (const { index, 0: text } of cells) ranges.push(cell.range(line.from + index, line.from + index + text.length));
-}
-
-function style({ state: { doc }, viewport }: EditorView) {
-  const [ranges, cells]: [Range<Decoration>[], Range<Decoration>[]] = [[], []];
+function style({ state, viewport }: EditorView) {
+  const ranges: Range<Decoration>[] = [];
   for (let at = viewport.from; at <= viewport.to;) {
-    const line = doc.lineAt(at);
+    const line = state.doc.lineAt(at);
     const reading = readLine(line.text);
     styleBlock(line, reading, ranges);
     styleInline(line, reading, ranges);
-    if (line.length <= LONGEST_LINE) styleCells(line, cells);
     at = line.to + 1;
   }
+  const cells = styleTables(state, viewport, ranges);
   return { inline: Decoration.set(ranges, true), cells: Decoration.set(cells) };
 }
 
@@ -84,8 +74,18 @@ export const display = ViewPlugin.fromClass(
       this.sets = style(view);
     }
 
-    update({ view, changes, docChanged, viewportChanged, transactions }: ViewUpdate): void {
-      this.isStale ||= docChanged || viewportChanged;
+    update({
+      view,
+      changes,
+      docChanged,
+      viewportChanged,
+      transactions,
+      state,
+      startState,
+      selectionSet,
+    }: ViewUpdate): void {
+      const isOnRule = ({ doc, selection }: EditorState) => UNDER_HEADINGS.test(doc.lineAt(selection.main.head).text);
+      this.isStale ||= docChanged || viewportChanged || (selectionSet && [state, startState].some(isOnRule));
       // Redrawing the line under an input method would end its composition.
       if (view.composing && !transactions.some((tr) => tr.annotation(besideCaret))) {
         this.sets = { inline: this.sets.inline.map(changes), cells: this.sets.cells.map(changes) };

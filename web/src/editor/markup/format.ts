@@ -1,6 +1,7 @@
 // The keys for bold, italics, links and headings. They work as in a word processor, on what is seen.
 
 import {
+  type ChangeSet,
   EditorSelection,
   type EditorState,
   type Line,
@@ -10,7 +11,18 @@ import {
 import { type Command, type KeyBinding, showDialog } from "@codemirror/view";
 import { pen, takePen } from "./pairing";
 import { caretAt, lookAt } from "./places";
-import { has, isSpace, type Kind, LONGEST_LINE, type Look, readLine, type Span, type Stretch, unplaced } from "./read";
+import {
+  has,
+  isAddress,
+  isSpace,
+  type Kind,
+  LONGEST_LINE,
+  type Look,
+  readLine,
+  type Span,
+  type Stretch,
+  unplaced,
+} from "./read";
 import { placed, rewrite } from "./rows";
 import { BOLD, ITALIC, linkTo } from "./write";
 
@@ -60,6 +72,10 @@ function partsOf(state: EditorState, stretch: Stretch) {
   return linesOf(state, stretch)
     .map((line) => partOf(line, stretch))
     .filter(({ chosen }) => !chosen.every(isSpace));
+}
+
+export function styled(state: EditorState, stretch: Stretch, span: Span): ChangeSet {
+  return state.changes(restyled(state, partsOf(state, stretch), span.kind, span).changes);
 }
 
 function toggle(span: Span): StateCommand {
@@ -112,7 +128,14 @@ const editLink: Command = (view) => {
     const { state } = view;
     if (typed === null || typed === address || state.readOnly) return;
     // The selection has followed colleagues' changes meanwhile.
-    view.dispatch(restyled(state, partsOf(state, linkedBy(state)), "link", typed ? linkTo(typed) : undefined));
+    view.dispatch(
+      restyled(
+        state,
+        partsOf(state, linkedBy(state)),
+        "link",
+        typed ? linkTo(isAddress(typed) ? typed : `./${typed}`) : undefined,
+      ),
+    );
   });
   return true;
 };

@@ -220,6 +220,7 @@ function standsAsTyped(tr: Transaction, splices: Splice[]): boolean {
     const isAlike = size(after) === size(before) && after.length === before.length && before.every(isKept);
     return isAlike && from === to && isTyping(tr) && !penDiffers(tr.startState, from);
   }
+  if (readLine(tr.newDoc.lineAt(start).text).products.length > readLine(line.text).products.length) return false;
   // What is typed into a line to fill in, or into a redaction, must not turn its two halves into marks.
   const isBlank = /(?:_|\[\*)\**$/.test(line.text.slice(Math.max(0, first - 20), first));
   if (writes && isBlank && !MARK_CHARACTERS.test(insert)) return false;

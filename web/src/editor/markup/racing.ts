@@ -7,6 +7,7 @@ import { readLine, type Stretch } from "./read";
 
 /** A colleague's edit that arrives this long after the user's was saved has seen it. */
 const RACE_MS = 10_000;
+export const MEND = "format.mend";
 
 /** The offsets of the characters in its marks of emphasis. */
 function marksOf(line: Line): number[] {
@@ -94,7 +95,7 @@ export function mendRaces(isColleagues: (tr: Transaction) => boolean, unsavedSin
       queueMicrotask(() => {
         const changes = due;
         due = undefined;
-        if (changes && !view.state.readOnly) view.dispatch({ changes, userEvent: "format" });
+        if (changes && !view.state.readOnly) view.dispatch({ changes, userEvent: MEND });
       });
     }
   });

@@ -45,14 +45,32 @@ const KINDS: Record<string, Kind> = {
   InlineCode: "code",
   Link: "link",
 };
-/** In a contract these are text: a line to fill in, a redaction, a sum such as 12*30, and brackets that no address follows. */
-const LITERAL =
-  /_{4,}|(?<=[a-zA-Z\d)])\*(?=\d)|(?<=\d)\*(?=[a-zA-Z(])|\[\*+\](?!\()|\[(?!(?:\\.|[^[\]\\]|\[[^[\]]*\])*\]\()|\](?!\()/y;
+const FACTOR = String.raw`\p{Lu}\p{L}{0,40}`;
+/** At least so many factors, with no lone star at their far end, as italics would have. */
+const before = (least: number) => String.raw`(?<!\p{L}|(?<![*\d])\*)(?:${FACTOR}\*){${least - 1},8}${FACTOR}`;
+const after = (least: number) => String.raw`${FACTOR}(?:\*${FACTOR}){${least - 1},8}(?!\p{L}|\*(?![*\d]))`;
+/** In a contract these are text. The export to Word reads them alike. */
+const LITERALS = [
+  // Blanks to fill in: ___, the __th day, [__], $__ and __/__/2027
+  /_{4,}|(?<=[\d$£€([])___|(?<=[.:#"'])___(?=[\])%,.:;"'])|_+(?=(?:st|nd|rd|th)\b|\/)/,
+  /(?<=^|[\s([{“$£€/-]|_[.:,])_+(?=[\])}”%,.:;-])/,
+  // Products: 12*30, L*W*H and Rate*Hours*Uplift
+  /(?<=[a-zA-Z\d)])\*(?=\d)|(?<=\d)\*(?=[a-zA-Z(])/,
+  new RegExp(String.raw`(?<=${before(2)})\*(?=${after(1)})|(?<=${before(1)})\*(?=${after(2)})`, "u"),
+  // A redaction, and brackets that no parenthesis follows
+  /\[\*+\](?!\()|\[(?!(?:\\.|[^[\]\\]|\[[^[\]]*\])*\]\()|\](?!\()/,
+];
+const LITERAL = new RegExp(LITERALS.map(({ source }) => source).join("|"), "uy");
 const LITERAL_STARTS = new Set([..."_*[]"].map((character) => character.charCodeAt(0)));
 
 function skipLiteral({ text }: InlineContext, next: number, at: number): number {
   LITERAL.lastIndex = at;
   return LITERAL_STARTS.has(next) && LITERAL.test(text) ? LITERAL.lastIndex : -1;
+}
+
+/** Other words in parentheses, as in `[4](b)`, make no link. */
+export function isAddress(text: string): boolean {
+  return /^<?(?:#|\.{0,2}\/|[a-z]{2,}:\S|\S*\w\.[a-z]{2})/i.test(text.trim());
 }
 
 const parser = commonMark.configure([
@@ -113,7 +131,13 @@ export class Reading {
   /** The bracket that ends a link's words, if it has both words and an address. */
   private addressOf(children: Branch[]): Branch | undefined {
     const marks = children.filter(({ type }) => parser.nodeSet.types[type]!.name === "LinkMark");
-    return marks.length === 4 && marks[0]!.to < marks[1]!.from && marks[2]!.to < marks[3]!.from ? marks[1] : undefined;
+    const hasWords = marks.length === 4 && marks[0]!.to < marks[1]!.from;
+    return hasWords && isAddress(this.text.slice(marks[2]!.to, marks[3]!.from)) ? marks[1] : undefined;
+  }
+
+  /** Italics that begin within a word or a number. Whoever types or pastes such stars means a product. */
+  get products(): Span[] {
+    return this.spans.filter(({ open, from }) => open === "*" && /[\p{L}\p{N})\]%]/u.test(this.text[from - 1] ?? ""));
   }
 
   /** Those that begin in a stretch of the text. All their offsets are moved by `offset`. */

@@ -1,4 +1,5 @@
 // Holds converted HTML against the clipboard's plain text, which its source wrote itself and so has the last word.
+// Only notes are kept without it.
 // A line or a table that agrees keeps its styles. For one that does not, the plain text is taken, less what is hidden.
 
 import type { Block, Converted, Passage, Piece } from "./convert";
@@ -90,7 +91,8 @@ class Reader {
       const end = this.endOf(piece.text);
       const next = pieces[index + 1]?.text ?? "";
       const isLacking = end === undefined || (this.endOf(next, end) === undefined && this.endOf(next) !== undefined);
-      if (isLacking && isOptional(piece)) continue;
+      if (isLacking && piece.isNote) read.push(piece);
+      if (isLacking && (piece.isNote || isOptional(piece))) continue;
       if (end === undefined) return undefined;
       read.push(this.take(piece, end, !read.length || read.at(-1)!.isMarker === true));
     }

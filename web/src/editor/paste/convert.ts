@@ -4,6 +4,7 @@
 import TurndownService from "turndown";
 import type { Look, Span } from "../markup/read";
 import { BOLD, ITALIC, linkTo, STRUCK } from "../markup/write";
+import { Counters } from "./counters";
 import { markersOf } from "./lists";
 import { Styles } from "./styles";
 import { gridOf, MOST_COLUMNS, widthOf } from "./tables";
@@ -14,6 +15,8 @@ export interface Dress {
   script?: "super" | "sub";
   /** It is an item's number or bullet. */
   isMarker?: boolean;
+  /** It is a note, or the mark of one. */
+  isNote?: boolean;
   /** The hidden texts that were just before it. */
   hidden: string[];
 }
@@ -36,6 +39,8 @@ export interface Converted {
   hidden: string[];
   /** The numbered lists inside which it begins, the outermost first, each with the number that it got. */
   starts: number[];
+  /** Its source drew numbers that the copy does not have. */
+  lacksNumbers: boolean;
 }
 
 /** Unicode keeps these for a program's own use. */
@@ -43,8 +48,16 @@ const [OPEN, NUMBERED, CLOSE, CELL, ROW] = ["\uFDD0", "\uFDD1", "\uFDD2", "\uFDD
 const OWN = /[\uFDD0-\uFDD4]/g;
 const PIECE = /(\s*)\uFDD0(\d+)\uFDD1([^\uFDD2]*)\uFDD2/g;
 const CODE: Span = { kind: "code", open: "`", close: "`" };
+/** Longer words that a style shifts, and any that it shifts by less, are only being laid out. */
+const [LONGEST_MARK, LEAST_LIFT_EM] = [5, 0.18];
 const HEADING = "h1, h2, h3, h4, h5, h6";
 const BLOCK = `p, div, ul, ol, li, table, blockquote, pre, section, article, br, ${HEADING}`;
+
+/** As Word, LibreOffice and Google Docs write them. */
+const NOTE_MARK =
+  "[style*=mso-footnote-id], [style*=mso-endnote-id], .MsoFootnoteReference, .MsoEndnoteReference, .sdfootnoteanc, .sdendnoteanc, .sdfootnotesym, .sdendnotesym, a[href^='#ftnt'], a[href^='#_ftn'], a[href^='#_edn']";
+const NOTE = "div[id^=sdfootnote], div[id^=sdendnote], div:has(> p > a[href^='#ftnt_ref'])";
+const OFFICE_NOTE = /mso-element:\s*(?:foot|end)note/i;
 
 interface Context extends Omit<Dress, "hidden"> {
   inHeading: boolean;
@@ -57,7 +70,9 @@ class Tidier {
   readonly dresses: Dress[] = [];
   readonly starts: number[] = [];
   hidden: string[] = [];
+  lacksNumbers = false;
   private readonly styles: Styles;
+  private readonly counters: Counters;
   private readonly markers = new Map<Element, string>();
   private hasWords = false;
 
@@ -66,12 +81,13 @@ class Tidier {
     private readonly given: number[],
   ) {
     this.styles = new Styles(page);
+    this.counters = new Counters(this.styles);
     this.children(page.body, { look: [], inHeading: false, verbatim: false });
   }
 
-  private piece(text: string, { look, script, isMarker }: Omit<Dress, "hidden">): Element {
+  private piece(text: string, { look, script, isMarker, isNote }: Omit<Dress, "hidden">): Element {
     const piece = Object.assign(this.page.createElement("x-piece"), { textContent: text.replace(OWN, "") });
-    piece.setAttribute("n", String(this.dresses.push({ look, script, isMarker, hidden: this.hidden }) - 1));
+    piece.setAttribute("n", String(this.dresses.push({ look, script, isMarker, isNote, hidden: this.hidden }) - 1));
     this.hidden = [];
     return piece;
   }
@@ -102,9 +118,7 @@ class Tidier {
     const of = (property: string) => this.styles.of(element, property);
     const tag = element.localName;
     const inHeading = outer.inHeading || element.matches(HEADING);
-    const [weight, slant, space, align] = ["font-weight", "font-style", "white-space-collapse", "vertical-align"].map(
-      of,
-    );
+    const [weight, slant, space] = ["font-weight", "font-style", "white-space-collapse"].map(of);
     const address = tag === "a" ? (element.getAttribute("href") ?? "") : "";
     const isShown = [address, address.replace(/^mailto:|^https?:\/\/|\/$/g, "")].includes(element.textContent.trim());
     const spans: [Span, boolean | undefined][] = [
@@ -120,10 +134,31 @@ class Tidier {
     return {
       look,
       inHeading,
-      script: tag === "sup" || align === "super" ? "super" : tag === "sub" || align === "sub" ? "sub" : outer.script,
+      script: this.scriptOf(element) ?? outer.script,
+      isNote:
+        outer.isNote ||
+        element.matches(`${NOTE}, ${NOTE_MARK}`) ||
+        OFFICE_NOTE.test(element.getAttribute("style") ?? ""),
       isMarker: outer.isMarker || /mso-list:\s*ignore/i.test(element.getAttribute("style") ?? ""),
       verbatim: space ? space.startsWith("preserve") : outer.verbatim || tag === "pre",
     };
+  }
+
+  private scriptOf(element: Element): Dress["script"] {
+    const of = (property: string) => this.styles.of(element, property);
+    const align = of("vertical-align");
+    if (element.matches(`sup, ${NOTE_MARK}`) || align === "super") return "super";
+    if (element.matches("sub") || align === "sub") return "sub";
+    const isInline = element.matches("a, span, small, b, i, em, strong, font") && /^$|^inline/.test(of("display"));
+    if (!isInline || element.textContent.trim().length > LONGEST_MARK) return undefined;
+    const ems = (length: string) =>
+      parseFloat(length) / (length.endsWith("%") ? 100 : /p[xt]$/.test(length) ? 16 : 1) || 0;
+    const lift = ems(align) + (of("position") === "relative" ? -ems(of("top")) || ems(of("bottom")) : 0);
+    return lift >= LEAST_LIFT_EM || (/top$/.test(align) && !of("display").includes("-"))
+      ? "super"
+      : lift <= -LEAST_LIFT_EM
+        ? "sub"
+        : undefined;
   }
 
   private element(element: Element, outer: Context): void {
@@ -136,14 +171,19 @@ class Tidier {
       };
       for (const [item, marker] of markersOf(element, this.styles, start)) this.markers.set(item, marker);
     }
-    const marker = this.markers.get(element);
+    const drawn = this.counters.enter(element);
+    const marker = drawn ?? this.markers.get(element);
+    const isUnnumbered = drawn === null || (!marker && element.matches("ol > li"));
+    this.lacksNumbers ||= isUnnumbered && !/^\s*(?:\d|\(?\w{1,4}[.)]\s)/.test(element.textContent);
     if (marker) {
       element.setAttribute("piece", this.piece(marker, { look: [], isMarker: true }).getAttribute("n")!);
       element.setAttribute("marker", marker);
     }
     if (element.localName === "table" && !this.hasWords) element.setAttribute("first", "");
     this.children(element, context);
-    this.lay(element);
+    this.counters.leave(element);
+    if (context.isNote && element.matches("hr")) element.remove();
+    else this.lay(element);
   }
 
   /** Says with elements what the styles say about lines and cells. */
@@ -292,7 +332,7 @@ function converter(): TurndownService {
 /** `given` are the numbers at which the lists that it begins in are known to start. */
 export function convert(html: string, given: number[]): Converted {
   const page = new DOMParser().parseFromString(html, "text/html");
-  const { dresses, hidden, starts } = new Tidier(page, given);
+  const { dresses, hidden, starts, lacksNumbers } = new Tidier(page, given);
   const passageOf = (text: string): Passage => {
     const lead = text.split(OPEN, 1)[0]!;
     const pieces = [...text.slice(lead.length).matchAll(PIECE)];
@@ -314,5 +354,5 @@ export function convert(html: string, given: number[]): Converted {
       else blocks.push([row]);
     }
   }
-  return { blocks, hidden, starts };
+  return { blocks, hidden, starts, lacksNumbers };
 }

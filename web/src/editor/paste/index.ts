@@ -4,7 +4,7 @@
 
 import { EditorView, ViewPlugin } from "@codemirror/view";
 import { signal } from "@preact/signals";
-import { notify } from "../../ui/notices";
+import { notify, warn } from "../../ui/notices";
 import { borderAt } from "../markup/places";
 import { type Glyph, has, isSpace, readLine, styleOf } from "../markup/read";
 import { joined, writeLine } from "../markup/write";
@@ -46,6 +46,14 @@ function linesOf(block: Block): string[] {
   return tableLines(rows);
 }
 
+/** A browser's copy does not tell that a list was numbered as `1.1` or `(a)`, but the list's own words may. */
+function citesOtherNumbers(text: string): boolean {
+  const has = (pattern: string) => new RegExp(pattern, "im").test(text);
+  return [String.raw`\d+\.\d`, String.raw`[\d.]*\([a-z]+\)`].some(
+    (form) => has(String.raw`(?:clause|section|paragraph|item)s?\s${form}`) && !has(String.raw`^[ #*]*${form}`),
+  );
+}
+
 /** Nothing if the plain text is better. */
 export function markdownOf(html: string, plain: string, given: number[] = []) {
   plain = plain.replace(/\r\n?/g, "\n");
@@ -64,7 +72,13 @@ export function markdownOf(html: string, plain: string, given: number[] = []) {
     .trimEnd();
   const isTable = Array.isArray(blocks.at(-1));
   const end = plain.slice(plain.trimEnd().length);
-  return { text: text + (isTable ? end.replace(/[^\n]/g, "") : end), starts: numbered ? [] : converted.starts };
+  const isGuess = !numbered && pieces.some(({ isMarker, text }) => isMarker && /\w/.test(text));
+  const lacksNumbers = converted.lacksNumbers || (isGuess && citesOtherNumbers(text));
+  return {
+    text: text + (isTable ? end.replace(/[^\n]/g, "") : end),
+    starts: numbered ? [] : converted.starts,
+    lacksNumbers,
+  };
 }
 
 /** A paste that begins inside a numbered list. Browsers do not say how many items came before, so it waits to be told. */
@@ -85,12 +99,12 @@ export function insertPaste(view: EditorView, text: string): void {
   view.dispatch(view.state.replaceSelection(text), { userEvent: "input.paste", scrollIntoView: true });
 }
 
-/** Text with no emphasis, link or heading is not Markdown, so its backslashes must show. Nothing if they all do. */
+/** Text with no emphasis, link or heading is not Markdown, so its backslashes and stars must show. Nothing if they all do. */
 function withBackslashes(plain: string): string | undefined {
-  if (!plain.includes("\\")) return undefined;
+  if (!/[\\*]/.test(plain)) return undefined;
   const lines = plain.split(/\r\n?|\n/).map(readLine);
-  const marks = lines.flatMap(({ hidden }) => hidden);
-  if (!marks.length || marks.some(({ role }) => role !== "escape")) return undefined;
+  const isMarkdown = lines.some(({ heading, spans, products }) => heading || spans.length > products.length);
+  if (isMarkdown || lines.every(({ hidden }) => !hidden.length)) return undefined;
   return lines.map(({ text }) => joined(writeLine([...text].map((text) => ({ text, look: [] }))))).join("\n");
 }
 
@@ -110,6 +124,10 @@ const pastes = EditorView.domEventHandlers({
     const rich = html ? markdownOf(html, plain) : undefined;
     const text = rich?.text ?? withBackslashes(plain);
     if (text === undefined) return false;
+    if (rich?.lacksNumbers)
+      warn(
+        "That page draws its own clause numbers, and a copy does not have them. Check the numbers of what you pasted.",
+      );
     const textFrom = (starts: number[]) => markdownOf(html, plain, starts)!.text;
     if (rich?.starts.length) listPaste.value = { view, starts: rich.starts, textFrom };
     else if (text) insertPaste(view, text);

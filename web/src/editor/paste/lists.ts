@@ -5,7 +5,7 @@ import type { Styles } from "./styles";
 const ROMAN = { m: 1000, cm: 900, d: 500, cd: 400, c: 100, xc: 90, l: 50, xl: 40, x: 10, ix: 9, v: 5, iv: 4, i: 1 };
 const TYPES: Record<string, string> = { a: "lower-alpha", A: "upper-alpha", i: "lower-roman", I: "upper-roman" };
 
-function numeral(n: number, type: string): string {
+export function numeral(n: number, type: string): string {
   let text = "";
   if (n < 1 || n > 3999 || !/roman|alpha|latin/.test(type)) return String(n);
   if (type.includes("roman")) {
@@ -20,7 +20,8 @@ export function markersOf(list: Element, styles: Styles, start: (guess: number) 
   const step = list.hasAttribute("reversed") ? -1 : 1;
   const style = (element: Element) =>
     styles.of(element, "list-style-type") || TYPES[element.getAttribute("type") ?? ""];
-  const typeOf = (item: Element) => style(item) ?? style(list) ?? "";
+  const isItem = (item: Element) => /^$|list-item/.test(styles.of(item, "display"));
+  const typeOf = (item: Element) => (isItem(item) ? (style(item) ?? style(list) ?? "") : "none");
   const isNumbered = (item: Element) => list.localName === "ol" && !/none|disc|circle|square/.test(typeOf(item));
   let n = parseInt(list.getAttribute("start") ?? "") || (step < 0 ? items.length : 1);
   if (items[0] && isNumbered(items[0]) && !items[0].hasAttribute("value")) n = start(n);

@@ -5,6 +5,7 @@ const MOST_VISITS = 20_000_000;
 
 export class Styles {
   private readonly ruled = new Map<Element, CSSStyleDeclaration[]>();
+  private readonly leading = new Map<Element, CSSStyleDeclaration[]>();
 
   /** Word and LibreOffice keep named styles in a sheet. A rule for a class outranks one for a tag, and else the later. */
   constructor(page: Document) {
@@ -14,9 +15,24 @@ export class Styles {
     const rank = ({ selectorText }: CSSStyleRule) => Number(/[.#[]/.test(selectorText));
     const rules = [...sheet.cssRules].filter((rule) => rule instanceof CSSStyleRule);
     const most = MOST_VISITS / page.querySelectorAll("*").length;
-    for (const { selectorText, style } of rules.sort((a, b) => rank(a) - rank(b)).slice(-most - 1))
-      for (const element of page.querySelectorAll(selectorText))
-        this.ruled.set(element, [style, ...(this.ruled.get(element) ?? [])]);
+    const note = (map: typeof this.ruled, selector: string, style: CSSStyleDeclaration) => {
+      for (const element of page.querySelectorAll(selector)) map.set(element, [style, ...(map.get(element) ?? [])]);
+    };
+    for (const { selectorText, style } of rules.sort((a, b) => rank(a) - rank(b)).slice(-most - 1)) {
+      note(this.ruled, selectorText, style);
+      for (const [, host] of selectorText.matchAll(/(?:^|,)([^,]+)::(?:before|marker)(?=,|$)/g))
+        note(this.leading, `:is(${host})`, style);
+    }
+  }
+
+  /** What is declared for the words that a sheet draws before an element. */
+  ofLead(element: Element, property: string): string {
+    return (
+      this.leading
+        .get(element)
+        ?.map((style) => style.getPropertyValue(property))
+        .find(Boolean) ?? ""
+    );
   }
 
   /** What is declared for the element itself, or nothing. */

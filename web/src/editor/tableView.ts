@@ -3,7 +3,7 @@
 
 import { EditorSelection, type SelectionRange } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import { paragraphOf } from "./paragraphs";
+import { cellsOf } from "./markup/tables";
 
 interface Point {
   x: number;
@@ -11,25 +11,27 @@ interface Point {
 }
 
 const EDGE_PX = 8;
+const [ROW, CELL] = [".word-row, .md-row", ".word-cell, .md-cell"];
 
-export class WordView extends EditorView {
+export class TableView extends EditorView {
   /** The offset at a point, if that is level with a row. */
   private inRow({ x, y }: Point): number | undefined {
     const holds = (box: DOMRect) => box.top <= y && y < box.bottom;
-    const row = [...this.contentDOM.querySelectorAll(".word-row")].find((row) => holds(row.getBoundingClientRect()));
+    const row = [...this.contentDOM.querySelectorAll(ROW)].find((row) => holds(row.getBoundingClientRect()));
     if (!row) return undefined;
-    const cells = [...row.querySelectorAll(".word-cell")];
+    const cells = [...row.querySelectorAll(CELL)];
     const cell = cells.find((cell) => x < cell.getBoundingClientRect().right) ?? cells.at(-1)!;
     const paragraphs = [...cell.querySelectorAll(".word-paragraph")];
-    const paragraph = paragraphs.find((it) => y < it.getBoundingClientRect().bottom) ?? paragraphs.at(-1)!;
+    const paragraph = paragraphs.find((it) => y < it.getBoundingClientRect().bottom) ?? paragraphs.at(-1) ?? cell;
     const [box, line] = [paragraph.getBoundingClientRect(), this.state.doc.lineAt(this.posAtDOM(paragraph))];
+    const { from, to } = (paragraph === cell && cellsOf(line)[cells.indexOf(cell)]?.words) || line;
     const within = (value: number, least: number, most: number) => Math.max(least, Math.min(value, most));
     const caret = document.caretPositionFromPoint(
       within(x, box.left + 1, box.right - 1),
       within(y, box.top + 1, box.bottom - 1),
     );
     const isInside = caret && paragraph.contains(caret.offsetNode);
-    return isInside ? within(this.posAtDOM(caret.offsetNode, caret.offset), line.from, line.to) : line.from;
+    return isInside ? within(this.posAtDOM(caret.offsetNode, caret.offset), from, to) : from;
   }
 
   override posAtCoords(point: Point, precise: false): number;
@@ -56,14 +58,24 @@ export class WordView extends EditorView {
 
   /** The caret's box and its cell's, if it is in one. */
   private boxesAt({ head }: SelectionRange) {
-    const caret =
-      paragraphOf(this.state, this.state.doc.lineAt(head))?.cell && this.coordsAtPos(head, this.sideAt(head));
+    const caret = this.coordsAtPos(head, this.sideAt(head));
     if (!caret) return undefined;
     const { node } = this.domAtPos(head, this.sideAt(head));
-    const cell = (node instanceof Element ? node : node.parentElement!).closest(".word-cell");
-    const last = cell?.lastElementChild?.getBoundingClientRect();
+    const element = node instanceof Element ? node : node.parentElement!;
+    if (!element.closest(ROW)) return undefined;
+    const cell = element.closest(CELL);
+    const content = new Range();
+    content.selectNodeContents(cell ?? element);
     const { left, right, top } = cell?.getBoundingClientRect() ?? caret;
-    return { caret, cell: { left, right, top: top + EDGE_PX / 2, bottom: last?.bottom ?? caret.bottom } };
+    return {
+      caret,
+      cell: {
+        left,
+        right,
+        top: top + EDGE_PX / 2,
+        bottom: cell ? content.getBoundingClientRect().bottom : caret.bottom,
+      },
+    };
   }
 
   override moveVertically(start: SelectionRange, forward: boolean, distance?: number): SelectionRange {
@@ -80,6 +92,8 @@ export class WordView extends EditorView {
       : super.moveVertically(start, forward, distance);
     if (!caret || !(boxes ?? this.boxesAt(plain))) return plain;
     to = this.lineBlockAt(plain.head);
+    // The line under a Markdown table's headings is folded away.
+    if (to.height < EDGE_PX && to.to < this.state.doc.length) to = this.lineBlockAt(forward ? to.to + 1 : to.from - 1);
     const y = this.documentTop + (forward ? to.top + EDGE_PX : to.bottom - 2 * EDGE_PX);
     return this.cursorAt(this.posAtCoords({ x: caret.left, y }) ?? plain.head);
   }
@@ -92,6 +106,10 @@ export class WordView extends EditorView {
       x: forward ? boxes.cell.right - 1 : boxes.cell.left,
       y: (boxes.caret.top + boxes.caret.bottom) / 2,
     };
-    return this.cursorAt((includeWrap ? this.inRow(point) : undefined) ?? (forward ? line.to : line.from));
+    const [edge, end] = [includeWrap ? this.inRow(point) : undefined, forward ? line.to : line.from];
+    // Beyond a Markdown row's outer bars is where Enter makes a new line.
+    const isOuter =
+      edge === undefined || /^\s*\|\s*$/.test(this.state.sliceDoc(Math.min(edge, end), Math.max(edge, end)));
+    return this.cursorAt(isOuter ? end : edge);
   }
 }

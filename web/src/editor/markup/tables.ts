@@ -1,0 +1,93 @@
+// Markdown's tables, drawn with cells that wrap side by side. A cell holds the bar before it, and the last also the one after.
+
+import type { EditorState, Line, Range, StateCommand, Text } from "@codemirror/state";
+import { Decoration, type KeyBinding } from "@codemirror/view";
+import { LONGEST_LINE, type Stretch } from "./read";
+
+export const UNDER_HEADINGS = /^\|[\s|:-]*-[\s|:-]*$/;
+/** So many rows above those on screen have a say in the number of columns. */
+const REACH = 200;
+
+const bar = Decoration.mark({ class: "md-bar" });
+
+interface Cell extends Stretch {
+  /** Without its bars, and the space that sets it off from each. */
+  words: Stretch;
+}
+
+/** None unless the line is a row. */
+export function cellsOf({ text, from: start }: Line): Cell[] {
+  if (text.length > LONGEST_LINE || !/^\|(?:\\.|[^|\\])*\|/.test(text)) return [];
+  return Array.from(
+    text.matchAll(/(\| ?)((?:\\.?|[^|\\\r])*)(\| *(?=\r?$))?/g),
+    ({ index, 0: all, 1: lead, 2: words }) => {
+      const from = start + index + lead!.length;
+      const isSetOff = words!.endsWith(" ") && text[from - start + words!.length] === "|";
+      return {
+        from: start + index,
+        to: start + index + all.length,
+        words: { from, to: from + words!.length - +isSetOff },
+      };
+    },
+  );
+}
+
+/** The rows from a line on, upwards or downwards. */
+function rowsFrom(doc: Text, number: number, step: 1 | -1, most: number): { line: Line; cells: Cell[] }[] {
+  const rows = [];
+  for (; number >= 1 && number <= doc.lines && rows.length < most; number += step) {
+    const row = { line: doc.line(number), cells: cellsOf(doc.line(number)) };
+    if (!row.cells.length) break;
+    rows.push(row);
+  }
+  return rows;
+}
+
+/** Draws the rows among some lines. */
+export function styleTables(
+  { doc, selection }: EditorState,
+  { from, to }: Stretch,
+  ranges: Range<Decoration>[],
+): Range<Decoration>[] {
+  const [boxes, last] = [[] as Range<Decoration>[], doc.lineAt(to).number];
+  for (let { number } = doc.lineAt(from); number <= last; number++) {
+    const rows = rowsFrom(doc, number, 1, last + 1 - number);
+    if (!rows.length) continue;
+    const columns = Math.max(...[...rowsFrom(doc, number, -1, REACH), ...rows].map(({ cells }) => cells.length));
+    for (const [index, { line, cells }] of rows.entries()) {
+      const isRule = UNDER_HEADINGS.test(line.text) && rowsFrom(doc, line.number, -1, 3).length === 2;
+      const isHead =
+        UNDER_HEADINGS.test(rows[index + 1]?.line.text ?? "") && rowsFrom(doc, line.number, -1, 2).length === 1;
+      const isFolded = isRule && doc.lineAt(selection.main.head).number !== line.number;
+      ranges.push(
+        Decoration.line({ class: `md-row${isHead ? " md-head" : isFolded ? " md-folded" : ""}` }).range(line.from),
+      );
+      for (const [column, { from, to, words }] of cells.entries()) {
+        // Marks with equal attributes would become one element.
+        const attributes = { style: `width: ${100 / columns}%`, "data-column": `${column}` };
+        boxes.push(Decoration.mark({ class: "md-cell", attributes }).range(from, to));
+        ranges.push(bar.range(from, from + 1));
+        if (doc.sliceString(words.to, to).includes("|")) ranges.push(bar.range(words.to, to));
+      }
+    }
+    number += rows.length;
+  }
+  return boxes;
+}
+
+/** Outside a table, and at its ends, Tab leaves the page as ever. */
+function toCell(step: 1 | -1): StateCommand {
+  return ({ state, dispatch }) => {
+    const { head } = state.selection.main;
+    const rows = rowsFrom(state.doc, state.doc.lineAt(head).number, step, 3);
+    const cells = rows.flatMap(({ line, cells }) =>
+      UNDER_HEADINGS.test(line.text) ? [] : step > 0 ? cells : cells.toReversed(),
+    );
+    const next = cells.find(({ from, to }) => (step > 0 ? from >= head : to < head));
+    if (next)
+      dispatch(state.update({ selection: { anchor: next.words.to }, scrollIntoView: true, userEvent: "select" }));
+    return next !== undefined;
+  };
+}
+
+export const tableKeys: KeyBinding[] = [{ key: "Tab", run: toCell(1), shift: toCell(-1) }];
