@@ -58,8 +58,13 @@ pub async fn accept(handle: Handle, name: Name, Body(request): Body<Accept>) -> 
     let key = handle.caller.key(key.as_deref(), &("accept", run, &previewed, &passages, accepted))?;
     let prepare = async {
         handle.await_named((Some(run), Some(&previewed)), wait_ms(wait)).await?;
+        handle.bring_near(&previewed).await?;
         let read = Vec::from_iter(passages.as_ref().map(|_| run));
-        handle.review(&read, move |document| Ok(document.edits_to_accept(run, &previewed, passages.as_deref())?)).await
+        handle
+            .review(&read, move |document| {
+                Ok(document.edits_to_accept(run, &previewed, passages.as_deref(), accepted)?)
+            })
+            .await
     };
     let write = |document: &mut Document, edits: String, by: &_| document.accept((run, &edits), accepted, by, key);
     let (change, saved) = handle.record((key, wait), prepare, write).await?;

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use retract_text::{Document, RevertInfo, Review, RunId, Selection, Signature};
+use retract_text::{Document, RevertInfo, RunId, Selection, Signature};
 
-/// What one author began from `since_ms` up to and including `until_ms`, but not the import.
+use crate::attribute;
+
+/// What one author began from `since_ms` up to and including `until_ms`, but not the import, nor the runs that came in
+/// a Word file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AuthorWork {
     pub author: String,
@@ -21,7 +24,10 @@ impl AuthorWork {
         let steps = document.reverts().filter_map(|step| Some((step, document.signature(step)?)));
         let is_theirs =
             |(_, begun): &(RunId, &Signature)| begun.author == self.author && times.contains(&begun.time_ms);
-        let is_spared = |name: RunId| self.spares_accepted && document.review_of(name) == Review::Accepted;
+        let is_spared = |name: RunId| {
+            document.attribute_of(name, attribute::OUTSIDE).is_some()
+                || (self.spares_accepted && document.unaccepted_beyond(name, &[]).is_some_and(|it| it.is_empty()))
+        };
         document.runs().chain(steps).filter(is_theirs).map(|(name, _)| name).filter(|&it| !is_spared(it)).collect()
     }
 

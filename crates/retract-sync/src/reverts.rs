@@ -122,9 +122,8 @@ impl Node {
         })
     }
 
-    /// A close proves nothing here, since a peer that lacks the run's last edits can have written it. A saved edit is on
-    /// two machines, so one may be silent. A laptop must work offline, so it needs no answers for its own
-    /// runs, or for one whose close it has checked.
+    /// A close proves nothing here, since a peer that lacks the run's last edits can have written it. A laptop must
+    /// work offline, so it needs no answers for its own runs, or for one whose close it has checked.
     pub(crate) fn step_redline(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
         require!(self.step_run(doc, request, run));
         require!(self.step_run_end(doc, request, run));
@@ -135,16 +134,21 @@ impl Node {
             self.own_entry().is_laptop() && (origin == Some(self.me) || is_open() || self.has_checked_close(doc, run));
         let poll = self.poll_replicas(doc, request);
         let is_late = poll.waiting && !self.is_overdue(request);
-        let mut silent = self.possible_holders(doc);
-        silent.retain(|&peer| {
-            peer != self.me && !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_))
-        });
-        if !is_late && (knows_end || self.count_machines(&silent) <= 1) {
+        if !is_late && (knows_end || self.has_all_saved(doc, request)) {
             return READY;
         }
         self.missing(request, || {
             format!("the replicas that may hold more of run {run} cannot be reached; take back the whole run, or name passages")
         })
+    }
+
+    /// Whether enough holders have answered. A saved change is on two machines, so one may be silent.
+    fn has_all_saved(&mut self, doc: DocId, request: &Request) -> bool {
+        let mut silent = self.possible_holders(doc);
+        silent.retain(|&peer| {
+            peer != self.me && !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_))
+        });
+        self.count_machines(&silent) <= 1
     }
 
     fn step_select(&mut self, doc: DocId, request: &Request, target: &RevertScope) -> Step {
@@ -177,6 +181,10 @@ impl Node {
             RevertScope::Author(work) => {
                 if self.poll_replicas(doc, request).waiting {
                     return self.missing(request, || "this peer is still catching up with a replica".to_owned());
+                }
+                if work.spares_accepted && !self.has_all_saved(doc, request) {
+                    return self
+                        .missing(request, || "the replicas that may hold an acceptance cannot be reached".into());
                 }
                 return Some(
                     work.select(&self.docs[&doc].in_memory().document)

@@ -1,15 +1,17 @@
 //! Which edits a person has accepted.
 //!
 //! An acceptance, or the lifting of one, is a write of the attribute `accepted/RUN` that names some edits as a passage
-//! does. An edit is accepted if it has been, and every lifting of it has been seen by a later acceptance.
+//! does. An edit is accepted if it has been, and every lifting of it has been seen by a later acceptance. That holds
+//! only for the edit as it was read: an acceptance names none that was out of effect, and it ends for a passage once the
+//! author has withdrawn a part of that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::checkout::Standing;
-use crate::history::cut_of;
-use crate::local::{Ops, Slots, Target};
+use crate::checkout::{Standing, View};
+use crate::history::{History, cut_of};
+use crate::local::{Op, Ops, Slots, Target};
 use crate::review::without;
-use crate::{AuthorKind, Document, Error, Key, Passage, RunId, Selection, Signature, Version, Written};
+use crate::{AuthorKind, ChangeId, Document, Error, Key, Passage, RunId, Selection, Signature, Version, Written};
 
 const ATTRIBUTES: &str = "accepted/";
 const ACCEPTS: char = '+';
@@ -41,13 +43,39 @@ fn attribute_name(run: RunId) -> String {
     format!("{ATTRIBUTES}{run}")
 }
 
+impl View<'_> {
+    /// Those of some edits that are withdrawn or taken back, each with its asides.
+    fn out_of_effect(self, edits: &[Ops]) -> Vec<Ops> {
+        let out = edits.iter().flat_map(|&ops| self.standings_of(ops)).filter(|it| it.0 != Standing::InEffect);
+        let own = out.flat_map(|(_, ops)| each(ops)).filter(|&op| !self.history.is_aside(op));
+        Ops::normalize(own.map(|op| self.history.whole_edits(op.into()))).into_vec()
+    }
+}
+
+fn each(Ops { chain, start, end }: Ops) -> impl Iterator<Item = Op> {
+    (start..end).map(move |seq| Op { chain, seq })
+}
+
+impl History {
+    /// What some edits wrote, and what they deleted.
+    fn work_of(&self, edits: &[Ops]) -> [Vec<Slots>; 2] {
+        let (mut written, mut deleted) = (Vec::new(), Vec::new());
+        for same in edits.chunk_by(|a, b| a.chain == b.chain) {
+            self.chain(same[0].chain).add_work(same, &mut written, &mut deleted);
+        }
+        [written, deleted].map(|slots| Slots::normalize(slots).into_vec())
+    }
+}
+
 impl Document {
-    /// Names the edits that a run had at `previewed`, or those of some of its passages. Edits that changed nothing go with any.
+    /// Names the edits that a run had at `previewed`, or those of some of its passages. Edits that changed nothing go with
+    /// any. If they are to be `accepted`, those that were out of effect then are left out.
     pub fn edits_to_accept(
-        &self,
+        &mut self,
         run: RunId,
         previewed: &Version,
         passages: Option<&[String]>,
+        accepted: bool,
     ) -> Result<String, Error> {
         let (history, cuts) = (&self.history, self.cuts_at(previewed)?);
         let named = match passages {
@@ -60,7 +88,9 @@ impl Document {
             }
         };
         let seen = named.iter().map(|ops| Ops { end: ops.end.min(cut_of(&cuts, ops.chain)), ..*ops });
-        Ok(history.passage_id(&Ops::normalize(seen.filter(|ops| ops.start < ops.end))))
+        let seen = Ops::normalize(seen);
+        let unread = if accepted { self.at(previewed, |view| view.out_of_effect(&seen))? } else { Vec::new() };
+        Ok(self.history.passage_id(&without(&seen, &unread)))
     }
 
     /// Accepts what [`Self::edits_to_accept`] named, or lifts that.
@@ -84,7 +114,8 @@ impl Document {
             let Some(run) = edits.first().map(|ops| self.history.run_of(ops.chain).id) else { continue };
             let accepted = known.entry(run).or_insert_with(|| self.accepted(run));
             let latest = || accepted.writes.iter().rfind(|(_, named)| overlap(&edits, named));
-            let write = without(&edits, &accepted.edits).is_empty().then(latest).flatten();
+            let open = without(&edits, &accepted.edits);
+            let write = without(&open, &self.view().out_of_effect(&open)).is_empty().then(latest).flatten();
             passage.accepted_by = write.and_then(|(write, _)| Some(self.signature(*write)?.author.clone()));
         }
         passages
@@ -93,6 +124,7 @@ impl Document {
     fn accepted(&self, run: RunId) -> Accepted {
         let mut all = self.writes_of(&attribute_name(run));
         all.retain(|write| self.signature(write.run).is_some_and(|by| by.kind != AuthorKind::Agent));
+        all.retain(|write| write.value.starts_with(LIFTS) || !self.has_lapsed(write.run));
         let marked = |mark: char| {
             let edits = |value: &str| self.history.passage_edits([&value.strip_prefix(mark)?.to_owned()]).ok();
             Vec::from_iter(all.iter().filter_map(|write| Some((write.run, edits(write.value)?.into_vec()))))
@@ -104,10 +136,34 @@ impl Document {
         let lifted = Ops::normalize(marked(LIFTS).into_iter().flat_map(|(lift, edits)| {
             without(&edits, &named_by(&|(write, named)| overlap(&edits, named) && self.has_seen(*write, lift)))
         }));
-        Accepted { edits: without(&named_by(&|_| true), &lifted), writes }
+        let edits = without(&named_by(&|_| true), &lifted);
+        let out = self.view().out_of_effect(&edits);
+        Accepted { edits: without(&without(&edits, &out), &self.altered_by_author(&out)), writes }
     }
 
-    /// Costs in proportion to the run if any of it has been accepted or taken back, and reads no text.
+    /// The edits of the passages that read otherwise because their own author has put some of these `out` of effect.
+    fn altered_by_author(&self, out: &[Ops]) -> Vec<Ops> {
+        let (view, history) = (self.view(), &self.history);
+        let Some(run) = out.first().map(|ops| history.chain(ops.chain).run) else { return Vec::new() };
+        let author = |op: Op| &history.run_of(op.chain).opening.signature.author;
+        let is_reviewers = |target: &&u32| view.holding(**target).any(|op| author(op) != author(history.opening(run)));
+        let reviewed = history.run(run).targets.iter().filter(is_reviewers);
+        let reviewed =
+            Ops::normalize(reviewed.flat_map(|&target| history.target_ops(&history.targets[target as usize])));
+        let ends = history.work_of(&without(out, &reviewed)).concat().into_iter().flat_map(|slots| {
+            [view.point_before(slots.first()), view.point_after(slots.last())].map(|point| view.offset_of(point).chars)
+        });
+        let ends = BTreeSet::from_iter(ends);
+        if ends.is_empty() {
+            return Vec::new();
+        }
+        let whole = Target::whole(run);
+        let Ok(passages) = self.passages_of(whole.clone()) else { return history.target_ops(&whole).into_vec() };
+        let altered = passages.iter().filter(|it| ends.range(it.at.chars..=(it.at + it.len).chars).next().is_some());
+        history.passage_edits(altered.map(|it| &it.id)).unwrap_or_default().into_vec()
+    }
+
+    /// Costs in proportion to the run if any of it has been accepted or taken back.
     pub fn review_of(&self, name: RunId) -> Review {
         let (history, accepted) = (&self.history, self.accepted(name));
         let Ok(run) = self.find_edit_run(name) else { return Review::Open };
@@ -117,20 +173,14 @@ impl Document {
         let edits = self.view().edits_in(&Target::whole(run));
         let standings = edits.iter().flat_map(|&ops| self.present.standings_of(ops));
         let in_effect = Ops::normalize(standings.filter(|it| it.0 == Standing::InEffect).map(|it| it.1));
-        let work = |edits: &[Ops]| {
-            let (mut written, mut deleted) = (Vec::new(), Vec::new());
-            for same in edits.chunk_by(|a, b| a.chain == b.chain) {
-                history.chain(same[0].chain).add_work(same, &mut written, &mut deleted);
-            }
-            [written, deleted].map(Slots::normalize)
-        };
-        let ([own, _], [_, erased]) = (work(&edits), work(&in_effect));
+        let ([own, _], [_, erased]) = (history.work_of(&edits), history.work_of(&in_effect));
+        let unread = without(&own, &history.work_of(&accepted.edits)[0]);
         // What a run has typed and erased again is in no passage.
-        let matter = |edits: &[Ops]| {
-            let [written, deleted] = work(edits);
-            !without(&written, &erased).is_empty() || !without(&deleted, &own).is_empty()
+        let matter = |edits: &[Ops], own: &[Slots]| {
+            let [written, deleted] = history.work_of(edits);
+            !without(&written, &erased).is_empty() || !without(&deleted, own).is_empty()
         };
-        match (matter(&without(&in_effect, &accepted.edits)), matter(&in_effect)) {
+        match (matter(&without(&in_effect, &accepted.edits), &unread), matter(&in_effect, &own)) {
             (true, _) => Review::Open,
             (false, true) => Review::Accepted,
             (false, false) if self.held_parts(run).all(|part| part.own) => Review::Accepted,
@@ -154,6 +204,17 @@ impl Document {
             }
         }
         Ok(found)
+    }
+
+    /// `None` if nothing of a run is accepted. Otherwise where each stretch of its other edits begins, but for those that
+    /// some reverts have named.
+    pub fn unaccepted_beyond(&self, run: RunId, reverts: &[RunId]) -> Option<Vec<ChangeId>> {
+        let (history, whole) = (&self.history, Target::whole(self.find_edit_run(run).ok()?));
+        let Some(open) = self.unaccepted(whole) else { return Some(Vec::new()) };
+        let levels = reverts.iter().filter_map(|&it| history.find_run(it).ok()).flat_map(|it| history.targets_of(it));
+        let named = Ops::normalize(levels.flat_map(|target| history.target_ops(&history.targets[target as usize])));
+        let first = |ops: Ops| history.id(history.lv(Op { chain: ops.chain, seq: ops.start }));
+        (!open.edits.is_empty()).then(|| without(&open.edits, &named).into_iter().map(first).collect())
     }
 
     /// A target without its accepted edits, if it has others.

@@ -47,6 +47,12 @@ impl Document {
         openings.is_some_and(|(run, other)| self.history.graph.reaches(&[run], other))
     }
 
+    /// Whether a write of attributes was made after its writer's access had ended.
+    pub fn has_lapsed(&self, run: RunId) -> bool {
+        let history = &self.history;
+        history.find_run(run).is_ok_and(|run| history.stints(run).iter().any(|stint| !stint.lapsed(history).is_empty()))
+    }
+
     /// A run's first change, with all that it builds on.
     pub fn version_of(&self, run: RunId) -> Option<Version> {
         Some(self.history.id(self.opening_of(run)?).into())

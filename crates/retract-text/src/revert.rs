@@ -320,7 +320,7 @@ impl View<'_> {
     }
 
     /// The writes of odd levels that count, and that no even one has passed.
-    fn holding(self, target: u32) -> impl Iterator<Item = Op> {
+    pub(crate) fn holding(self, target: u32) -> impl Iterator<Item = Op> {
         let writes = self.history.uses(target).levels.iter().filter(move |&&(op, _)| self.counts(self.history, op));
         let lifted = writes.clone().map(|&(_, level)| level).filter(|level| level % 2 == 0).max().unwrap_or(0);
         writes.filter(move |&&(_, level)| level > lifted).map(|&(op, _)| op)

@@ -371,6 +371,11 @@ impl Document {
         self.history.find_run(run).is_ok_and(|run| cut_of(&seen.0, self.history.opening(run).chain) > 0)
     }
 
+    /// The same for any change.
+    pub fn has_made(&self, seen: &Seen, change: ChangeId) -> bool {
+        self.history.find_change(&change).is_ok_and(|(last, _)| last.seq < cut_of(&seen.0, last.chain))
+    }
+
     /// What marks the part of a stint that its writer's removal had not seen, unless all of that is marked.
     pub fn lapse_by_removal(&self, stint: &Stint, removal: &Seen) -> Option<Lapse> {
         let history = &self.history;

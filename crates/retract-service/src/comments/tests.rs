@@ -88,7 +88,7 @@ fn of_racing_writes_the_most_careful_counts() {
                 Act::Delete => set(DELETED, ""),
                 Act::Accept(one, yes) => {
                     let edits =
-                        document.edits_to_accept(run, &document.version(), one.map(|it| &ids[it..=it])).unwrap();
+                        document.edits_to_accept(run, &document.version(), one.map(|it| &ids[it..=it]), yes).unwrap();
                     document.accept((run, &edits), yes, &signature, None)
                 }
                 Act::TakeBack(one) => {

@@ -126,6 +126,20 @@ enum Verdict {
     Take,
 }
 
+/// A run or a step. Of a run with accepted edits, each stretch of the others is judged by itself.
+#[derive(Clone, Copy)]
+struct Work {
+    name: RunId,
+    /// The first change of such a stretch.
+    from: Option<ChangeId>,
+}
+
+impl From<RunId> for Work {
+    fn from(name: RunId) -> Self {
+        Self { name, from: None }
+    }
+}
+
 /// One sighting, as a copy reads it.
 struct Reading<'a> {
     sighting: &'a Sighting<Option<Held>>,
@@ -155,10 +169,12 @@ impl<'a> Reading<'a> {
 }
 
 impl Judge<'_> {
-    fn has(&self, reading: &Reading, name: RunId) -> bool {
-        match &reading.sighting.found {
-            Some(Held::Listed(listed, _)) => listed.contains(&name),
-            _ => reading.seen.as_ref().is_some_and(|seen| self.document.has_begun(seen, name)),
+    fn has(&self, reading: &Reading, Work { name, from }: Work) -> bool {
+        match (&reading.sighting.found, &reading.seen, from) {
+            (Some(Held::Listed(listed, _)), ..) => listed.contains(&name),
+            (_, None, _) => false,
+            (_, Some(seen), None) => self.document.has_begun(seen, name),
+            (_, Some(seen), Some(change)) => self.document.has_made(seen, change),
         }
     }
 
@@ -173,24 +189,25 @@ impl Judge<'_> {
             || *silent_holders > usize::from(is_holders)
     }
 
-    fn verdict(&self, name: RunId) -> Verdict {
+    fn verdict(&self, work: impl Into<Work>) -> Verdict {
+        let work @ Work { name, .. } = work.into();
         let starts = || self.readings.iter().filter(|it| it.sighting.purpose == Purpose::Start);
         let was_gone = |it: &Reading| matches!(&it.sighting.found, Some(Held::Listed(_, gone)) if gone.contains(&name));
         let answer = |it: &Reading| match it.sighting.purpose {
-            Purpose::Answer(UnsureChoice::Take) if self.has(it, name) => Some(Verdict::Take),
-            Purpose::Answer(UnsureChoice::Leave) if self.has(it, name) => Some(Verdict::Leave),
+            Purpose::Answer(UnsureChoice::Take) if self.has(it, work) => Some(Verdict::Take),
+            Purpose::Answer(UnsureChoice::Leave) if self.has(it, work) => Some(Verdict::Leave),
             _ => None,
         };
-        let verdict = if starts().any(|it| self.has(it, name)) {
+        let verdict = if starts().any(|it| self.has(it, work)) {
             Verdict::Take
         } else if starts().any(was_gone) {
             Verdict::Hold
-        } else if self.readings.iter().any(|it| !self.has(it, name) && !self.may_lack(it, name)) {
+        } else if self.readings.iter().any(|it| !self.has(it, work) && !self.may_lack(it, name)) {
             return Verdict::Leave;
         } else {
             self.readings.iter().find_map(answer).unwrap_or(Verdict::Unsure)
         };
-        if follows(self.document, name, self.parts) { Verdict::Leave } else { verdict }
+        if follows(self.document, work, self.parts) { Verdict::Leave } else { verdict }
     }
 
     /// An undo that came after the sweep began is someone's decision, which stands. But an author does not escape by
@@ -217,12 +234,18 @@ impl Left {
         let readings = Vec::from_iter(scope.iter().map(|sighting| Reading::new(document, site, sighting)));
         let mut left = Self { is_behind: readings.iter().any(|it| it.is_behind), ..Self::default() };
         let (judge, named) = (Judge { document, site, parts, readings }, named_by(document, parts));
+        let reverts = Vec::from_iter(parts.iter().map(|part| part.run));
         for name in work.all(document) {
+            let stretches = || work.spares_accepted.then(|| document.unaccepted_beyond(name, &reverts))?;
             let undos = || judge.verdict_of_undos(name, &work.author);
             let verdict = match (document.is_taken_back(name), named.contains(&name)) {
                 (true, true) => continue,
                 (true, false) if matches!(judge.verdict(name), Verdict::Hold | Verdict::Take) => Verdict::Take,
                 (true, false) => continue,
+                (false, _) if let Some(stretches) = stretches() => {
+                    let verdicts = stretches.into_iter().map(|first| judge.verdict(Work { name, from: Some(first) }));
+                    verdicts.max().unwrap_or(Verdict::Leave)
+                }
                 // It has lost a race to an undo, or has been undone.
                 (false, true) => undos().unwrap_or(Verdict::Leave),
                 (false, false) => match judge.verdict(name) {
@@ -245,10 +268,11 @@ pub fn has_seen(document: &Document, one: ChangeId, other: ChangeId) -> bool {
     document.includes(&one.into(), &other.into()) == Ok(true)
 }
 
-/// Whether a run or a step began with one of some reverts in view.
-fn follows(document: &Document, name: RunId, reverts: &[ChangeId]) -> bool {
+/// Whether some work began with one of some reverts in view.
+fn follows(document: &Document, work: impl Into<Work>, reverts: &[ChangeId]) -> bool {
+    let Work { name, from } = work.into();
     let first = || document.run(name).map_or_else(|| Some(document.revert_info(name)?.change), |it| it.first);
-    let first = (!reverts.is_empty()).then(first).flatten();
+    let first = from.or_else(|| (!reverts.is_empty()).then(first)?);
     first.is_some_and(|first| reverts.iter().any(|&revert| has_seen(document, first, revert)))
 }
 

@@ -7,6 +7,7 @@
 //! | `sources` | What its characters are to the document's file: [`Sources`] |
 
 use retract_api::{AuthorKind, Code, limits};
+use retract_sync::attribute::OUTSIDE;
 use retract_text::{Change, Document, Key, Kinship, Marked, Review, RunId, Signature, Unit, Version, Written};
 use retract_word::{Author, Comment, Map, Source, State, Thread};
 use rustc_hash::FxHashMap;
@@ -18,7 +19,6 @@ use crate::comments::{self, Note};
 use crate::failure::{Failure, Result};
 use crate::views;
 
-const OUTSIDE: &str = "outside";
 pub const SOURCES: &str = "sources";
 
 /// Stands for an agent that exports, and is what Word makes of every name when it is asked to remove them.

@@ -26,7 +26,7 @@ impl Document {
         Ok(self.with_acceptors(self.passages_of(Target::whole(self.find_edit_run(run)?))?))
     }
 
-    pub(super) fn passages_of(&self, whole: Target) -> Result<Vec<Passage>, Error> {
+    pub(crate) fn passages_of(&self, whole: Target) -> Result<Vec<Passage>, Error> {
         let view = self.view();
         let mut moves: Vec<_> =
             self.history.target_ops(&whole).into_iter().flat_map(|ops| view.moves_of(ops)).collect();

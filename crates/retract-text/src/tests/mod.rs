@@ -1,5 +1,6 @@
 //! Tests that need the tiny nodes and blocks of a test build, or a look at the changes' insides.
 
+mod accepting;
 mod cases;
 mod choosing;
 mod claims;
