@@ -132,9 +132,11 @@ impl<'a> Haystack<'a> {
         match after[..] {
             _ if is_combining_mark(right) || self.folded.start(at) < self.folded.end(at) => false,
             _ if CHINESE_NUMERALS.contains(left) && CHINESE_NUMERALS.contains(right) => false,
-            // A time, a date or a fraction is one number.
-            [':' | '/', next, ..] if left.is_numeric() && next.is_numeric() => false,
-            _ if matches!(before[..], [.., digit, ':' | '/'] if digit.is_numeric()) && right.is_numeric() => false,
+            // A time, a date, a fraction or a Swiss sum is one number.
+            [':' | '/' | '\'', next, ..] if left.is_numeric() && next.is_numeric() => false,
+            _ if matches!(before[..], [.., digit, ':' | '/' | '\''] if digit.is_numeric()) && right.is_numeric() => {
+                false
+            }
             _ if is_between_groups(&before, &after) => false,
             // So is a name such as `buyer_name` one word.
             ['_', next, ..] if is_letter(left) && is_letter(next) => false,

@@ -3,8 +3,9 @@
 //! An acceptance, or the lifting of one, is a write of the attribute `accepted/RUN` that names some edits as a passage
 //! does. An edit is accepted if it has been, and every lifting of it has been seen by a later acceptance. That holds
 //! only for the edit as it was read: an acceptance names none that was out of effect, and it ends for a passage once the
-//! author has withdrawn a part of that.
+//! author has withdrawn or brought back a part of that.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::checkout::{Standing, View};
@@ -136,31 +137,38 @@ impl Document {
         let lifted = Ops::normalize(marked(LIFTS).into_iter().flat_map(|(lift, edits)| {
             without(&edits, &named_by(&|(write, named)| overlap(&edits, named) && self.has_seen(*write, lift)))
         }));
-        let edits = without(&named_by(&|_| true), &lifted);
-        let out = self.view().out_of_effect(&edits);
-        Accepted { edits: without(&without(&edits, &out), &self.altered_by_author(&out)), writes }
+        let passages = LazyCell::new(|| self.passages_of(Target::whole(self.find_edit_run(run)?)));
+        let as_read = |(write, named): &Naming| {
+            let out = self.view().out_of_effect(named);
+            let ends = self.switched_at(run, *write, &out).unwrap_or_default();
+            let is_altered = |it: &&Passage| ends.range(it.at.chars..=(it.at + it.len).chars).next().is_some();
+            let passages = if ends.is_empty() { &[][..] } else { passages.as_ref().ok()? };
+            let altered = self.history.passage_edits(passages.iter().filter(is_altered).map(|it| &it.id)).ok()?;
+            Some(without(&without(named, &out), &altered))
+        };
+        Accepted { edits: without(&Ops::normalize(writes.iter().filter_map(as_read).flatten()), &lifted), writes }
     }
 
-    /// The edits of the passages that read otherwise because their own author has put some of these `out` of effect.
-    fn altered_by_author(&self, out: &[Ops]) -> Vec<Ops> {
-        let (view, history) = (self.view(), &self.history);
-        let Some(run) = out.first().map(|ops| history.chain(ops.chain).run) else { return Vec::new() };
+    /// The offsets at which a run's author has withdrawn or brought back edits that an acceptance knew, unseen by that. Those
+    /// that it names and that are `out` of effect also count if that came between the reading and the acceptance.
+    fn switched_at(&self, run: RunId, acceptance: RunId, out: &[Ops]) -> Result<BTreeSet<u32>, Error> {
+        let (view, history, run) = (self.view(), &self.history, self.find_edit_run(run)?);
+        let acceptance = history.opening(history.find_run(acceptance)?);
         let author = |op: Op| &history.run_of(op.chain).opening.signature.author;
-        let is_reviewers = |target: &&u32| view.holding(**target).any(|op| author(op) != author(history.opening(run)));
-        let reviewed = history.run(run).targets.iter().filter(is_reviewers);
-        let reviewed =
-            Ops::normalize(reviewed.flat_map(|&target| history.target_ops(&history.targets[target as usize])));
-        let ends = history.work_of(&without(out, &reviewed)).concat().into_iter().flat_map(|slots| {
-            [view.point_before(slots.first()), view.point_after(slots.last())].map(|point| view.offset_of(point).chars)
+        let is_authors = |op: Op| author(op) == author(history.opening(run));
+        let edits_of = |test: &dyn Fn(u32) -> bool| {
+            let targets = history.targets_in(run).filter(|&target| test(target));
+            Ops::normalize(targets.flat_map(|target| history.target_ops(&history.targets[target as usize])))
+        };
+        let switched = edits_of(&|target| {
+            let links = history.uses(target).links.iter().flat_map(|&op| history.releasing(op).chain([op]));
+            history.deciders_of(target).chain(links).any(|op| is_authors(op) && !history.saw(acceptance, op))
         });
-        let ends = BTreeSet::from_iter(ends);
-        if ends.is_empty() {
-            return Vec::new();
-        }
-        let whole = Target::whole(run);
-        let Ok(passages) = self.passages_of(whole.clone()) else { return history.target_ops(&whole).into_vec() };
-        let altered = passages.iter().filter(|it| ends.range(it.at.chars..=(it.at + it.len).chars).next().is_some());
-        history.passage_edits(altered.map(|it| &it.id)).unwrap_or_default().into_vec()
+        let known = switched.into_iter().filter(|ops| history.saw(acceptance, Op { chain: ops.chain, seq: ops.start }));
+        let withdrawn = without(out, &edits_of(&|target| !view.holding(target).all(is_authors)));
+        let ends = |slots: Slots| [view.point_before(slots.first()), view.point_after(slots.last())];
+        let all = history.work_of(&Ops::normalize(known.chain(withdrawn))).concat();
+        Ok(all.into_iter().flat_map(ends).map(|point| view.offset_of(point).chars).collect())
     }
 
     /// Costs in proportion to the run if any of it has been accepted or taken back.

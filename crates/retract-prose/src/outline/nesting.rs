@@ -223,6 +223,9 @@ impl<'a> Candidate<'a, '_> {
         if self.mid_sentence() || self.marker.label.len() == 4 && reading.place > 1000 && !reading.goes_on {
             return false;
         }
+        if before.is_none() && self.cites_earlier(reading) {
+            return false;
+        }
         let near =
             before.is_some_and(|before| (before.place..=before.place + 1 + LONGEST_GAP).contains(&reading.place));
         if self.may_be_quantity() {
@@ -234,7 +237,24 @@ impl<'a> Candidate<'a, '_> {
         let stands_out =
             self.joined().is_none_or(|above| above.is_long() || above.marker.is_some() || self.line.is_caption());
         let in_order = !awaited && !reading.rivalled;
-        in_order && (reading.goes_on || near) || stands_out && numbers_clause && (in_order || self.line.is_caption())
+        // In an excerpt, a list may have only the item that matters.
+        let introduces =
+            self.marker.is_bracketed() && self.line.apart && self.line.text.ends_with(':') && before.is_none();
+        in_order && (reading.goes_on || near || introduces)
+            || stands_out && numbers_clause && (in_order || self.line.is_caption())
+    }
+
+    /// Whether it begins a sentence with `Section 2`, where an open list without that word has had its `2`.
+    fn cites_earlier(&self, reading: &Reading) -> bool {
+        let has_had_it = |(depth, open): (usize, &Open<'a, '_>)| {
+            open.marker().is_some_and(|marker| !marker.has_word())
+                && open.reading.is_some_and(|own| {
+                    (own.style.counting, own.style.stem) == (reading.style.counting, reading.style.stem)
+                        && self.has_had(depth, &own, reading.place)
+                })
+        };
+        let is_sentence = !self.marker.is_division() && !self.line.is_caption() && !reading.goes_on;
+        self.marker.has_word() && is_sentence && self.open.iter().enumerate().any(has_had_it)
     }
 
     /// The open clause whose number this one extends, as `3.1` does `ARTICLE III`.
