@@ -15,6 +15,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from typing import Any
 
+import judge_matters
 from wire import Json, code
 
 # The time from which a word was due, and that word
@@ -26,10 +27,10 @@ HERE = os.path.dirname(os.path.abspath(__file__))
 CUTS, NO_FAULT = ("isolate", "one_way", "split", "bridge", "offline"), ("join", "drain")
 
 
-def load(folder: str, containing: bytes = b"") -> list[Json]:
+def load(folder: str, containing: bytes = b"", parts: str = "*") -> list[Json]:
     gc.disable()  # It would take most of the time
     events = []
-    for path in sorted(glob.glob(f"{folder}/record/*.jsonl")):
+    for path in sorted(glob.glob(f"{folder}/record/{parts}.jsonl")):
         with open(path, "rb") as f:
             events += [json.loads(line) for line in f if containing in line and line.endswith(b"\n")]
     return events
@@ -78,7 +79,7 @@ class Judge:
         for n in self.of["noise"]:
             self.quiet_at.append(self.quiet_at[-1] + max(0, n["t"] - self.ticks[-1] - n["lost"]))
             self.ticks.append(n["t"])
-        for part in (
+        parts = (
             self.documents,
             self.outcomes,
             self.selections,
@@ -89,13 +90,17 @@ class Judge:
             self.receipts,
             self.claims,
             self.service,
+            self.commands,
             self.access,
             self.backups,
             self.phrases,
             self.moves,
             self.stalls,
-        ):
+        )
+        for part in parts if self.of["settled"] else ():  # A record of drills alone has none of those
             part()
+        self.crashes()
+        judge_matters.judge(self)
 
     def check(self, promise: str, good: object, what: str | Callable[[], str] = "", once: Hashable = None) -> object:
         """`what` may be a function. Failures with the same `once` count as one."""
@@ -144,7 +149,7 @@ class Judge:
         mine = [
             f
             for f in self.during(c["t0"] - 5, c["t1"])
-            if f["kind"] not in CUTS + ("pause", "disk")
+            if f["kind"] not in CUTS + ("pause", "disk", "sick")
             and f["machines"] == [machine(c["peer"])]
             and f["off"] < c["t0"]
         ]
@@ -757,7 +762,7 @@ class Judge:
                     f"still waiting for `{w['what']}` at {self.at(w['t1'])}, after {w['t1'] - w['t0']:.0f} s",
                 )
         for f in self.faults:
-            if f["kind"] == "kill_all":
+            if f["kind"] == "kill_all" and f["t0"] < self.ended:
                 back = first(c["t1"] for c in self.safes if c["t0"] > f["t1"])
                 self.check("F3", back < NEVER, f"never safe after the kill of all machines at {self.at(f['t0'])}")
 
@@ -819,6 +824,8 @@ class Judge:
                     lambda: f"{self.said(c)}: {c['status']} {c['reply']} for a pinned document",
                     str(c["reply"]),
                 )
+
+    def crashes(self) -> None:
         for c in self.calls:
             self.check("F9", c["status"] != 500, lambda: f"{self.said(c)}: {c['reply']}", str(c["reply"]))
         for e in self.of["exit"]:
@@ -826,6 +833,8 @@ class Judge:
         for e in self.of["log"]:
             self.check("F9", not e["panics"], f"{e['peer']}: {e['panics'][:1]}")
             self.check("A5", not e["secrets"], f"{e['peer']} holds {e['secrets']}")
+
+    def commands(self) -> None:
         drains = [c for c in self.of["command"] if c["name"] == "drain"]
         if drains:
             self.check("O2", drains[-1]["code"] == 0, f"the drain did not end: {drains[-1]['said']}")
@@ -1031,16 +1040,17 @@ class Judge:
             )
 
 
-def promises() -> list[str]:
+def promises() -> dict[str, str]:
+    """Each with the tests of what no record shows."""
     with open(f"{HERE}/PROMISES.md") as f:
-        return re.findall(r"^\| ([A-Z]\d+) \|", f.read(), re.MULTILINE)
+        return dict(re.findall(r"^\| ([A-Z]\d+) \|.*\| ?(.*?) ?\|$", f.read(), re.MULTILINE))
 
 
 def main(folder: str, only: str | None = None) -> int:
     events = load(folder)
     j = Judge(events)
     print(
-        f"\n{len(j.calls)} requests, {len(j.ops)} edits, {len(j.of['step'])} reverts and undos, {len(j.of['phrase'])} phrases, {len(j.of['move'])} moves, "
+        f"\n{len(j.calls)} requests, {len(j.of['op'])} edits, {len(j.of['step'])} reverts and undos, {len(j.of['phrase'])} phrases, {len(j.of['move'])} moves, "
         f"{len([f for f in j.faults if f['kind'] != 'disk'])} faults. The peers could run {j.quiet_at[-1] / (j.ticks[-1] - j.began):.0%} of the time.\n"
     )
     for p in promises():
@@ -1050,7 +1060,7 @@ def main(folder: str, only: str | None = None) -> int:
         print(
             f"{p:4} {verdict:14}"
             + (f"{len(j.failed[p])} of " if j.failed[p] else "")
-            + (f"{j.checked[p]} checks" if j.checked[p] else "")
+            + (f"{j.checked[p]} checks" if j.checked[p] else promises()[p])
         )
         for what in list(j.failed[p].values())[: None if only else 2]:
             print("       " + what[: None if only else 420])
@@ -1058,7 +1068,7 @@ def main(folder: str, only: str | None = None) -> int:
         print(f"Counted apart: {note}: {n}")
     with open(f"{folder}/verdicts.json", "w") as f:
         json.dump({p: [j.checked[p], list(j.failed[p].values())] for p in promises()}, f, indent=1)
-    for e in j.of["broken"][:3]:
+    for e in j.of["broken"][:10]:
         print("A client of the checker broke:\n" + e["why"])
     return 1 if any(j.failed.values()) else 2 if j.of["broken"] else 0
 

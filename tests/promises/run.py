@@ -21,17 +21,22 @@ from collections.abc import Callable, Sequence
 from multiprocessing.context import ForkContext
 from typing import Any
 
+import drills
+import drills_clients
 import judge
+import matters
 import stories
 from cluster import MACHINES, Cluster, peers_of
+from drill import Drill
 from faults import DECK, Faults
 from wire import Record, now
 
 import clients
 from clients import FINISHING, SPARE_LINES, STOPPED, Client, World, ok, together
 
-# One process for each group. The first three end their stories before the last heal.
+# One process for each group. The first five end their stories before the last heal.
 GROUPS: list[list[tuple[Any, ...]]] = [
+    *[[(matters.teller, f"teller{i}", i) for i in range(first, first + 16)] for first in (0, 16)],
     [(clients.reviewer, f"reviewer{i}", i >= 4, i == 12) for i in range(13)]
     + [(clients.sweeper, f"sweeper{i}") for i in range(2)],
     [(stories.phrases, "piler"), (stories.moves, "mover")],
@@ -124,6 +129,10 @@ def rebuild(cluster: Cluster, faults: Faults, world: World, backups: list[str], 
         cluster.start(m)
     faults.safe()
     survey(faults.admin, docs, stage, [faults.dice.choice(cluster.members)])
+    began = {e["name"]: e["t"] for e in judge.load(cluster.out, b'"e":"backup"', "0")}
+    matters.survey(
+        world, judge.load(cluster.out, parts="[12]"), stage, began["idle" if stage == "restored" else "busy"]
+    )
 
 
 def play(args: argparse.Namespace, out: str, disks: str, context: ForkContext) -> None:
@@ -147,20 +156,23 @@ def play(args: argparse.Namespace, out: str, disks: str, context: ForkContext) -
 
         if not faults.wait("formed", formed, 60):
             raise RuntimeError("the cluster did not form")
-        clients.make_documents(world, 100)
+        clients.make_documents(world, 8 if args.reviewing else 100)
         for doc in world.docs[:2]:
             if not ada.insist(lambda: ok(ada.call("lap", f"/pins/{doc}", method="PUT", tag="pin", doc=doc)[0])):
                 raise RuntimeError("the laptop pins nothing")
         world.began = now()
         record(e="began", t=world.began, seed=args.seed)
-        workers = [context.Process(target=group, args=(world, out, i), daemon=True) for i in range(len(GROUPS))]
+        workers = [
+            context.Process(target=group, args=(world, out, i), daemon=True)
+            for i in range(2 if args.reviewing else len(GROUPS))
+        ]
         for worker in workers:
             worker.start()
         threading.Thread(target=cluster.watch_noise, daemon=True).start()
         faults.run(args.seconds)
 
         world.phase.value = FINISHING
-        for worker in workers[:3]:
+        for worker in workers[:5]:
             worker.join(60)
         faults.safe()
         # A last partition. The writers stop before it ends, so 5 s later all replicas must be identical.
@@ -190,6 +202,7 @@ def play(args: argparse.Namespace, out: str, disks: str, context: ForkContext) -
             + faults.dice.sample(others, min(60, len(others))),
             "final",
         )
+        matters.survey(world, judge.load(out, parts="[12]"), "final")
         admin.call(admin.peer(0), "/docs?limit=1000&q=main", tag="list")
         for p in cluster.servers():
             if p not in peers_of(faults.damaged):
@@ -228,6 +241,28 @@ def play(args: argparse.Namespace, out: str, disks: str, context: ForkContext) -
         for worker in workers:
             worker.kill()
         cluster.close()
+
+
+def play_drills(args: argparse.Namespace, out: str, disks: str, context: ForkContext) -> None:
+    record = Record(f"{out}/record/drills.jsonl")
+    cluster = Cluster(args.retract, out, disks, record, 0)
+    world = World(context, args.retract, cluster.key, args.seed)
+    world.enter(15, record)
+    record(e="began", t=world.began, seed=args.seed)
+    record(e="ended", t=world.began)
+    threading.Thread(target=cluster.watch_noise, daemon=True).start()
+    try:
+        for drill, machines in (drills.DRILLS | drills_clients.DRILLS).items():
+            if not args.drills or drill.__name__ in args.drills:
+                print(f"Drill: {drill.__name__}", flush=True)
+                guarded(world, lambda _: drill(Drill(cluster, world, f"{disks}/{drill.__name__}", machines)))
+                cluster.cut([pair for pair, count in cluster.cuts.items() for _ in range(count)], -1)
+    finally:
+        cluster.close()
+
+
+def read_logs(out: str) -> None:
+    record = Record(f"{out}/record/logs.jsonl")
     for path in glob.glob(f"{out}/*.log"):
         with open(path, errors="replace") as f:
             text = f.read()
@@ -255,6 +290,8 @@ def main() -> None:
     parser.add_argument(
         "--out", help="a new folder for the record and the logs; without it they are kept only after a failure"
     )
+    parser.add_argument("--reviewing", action="store_true", help="only the clients of matters.py")
+    parser.add_argument("--drills", nargs="*", metavar="NAME", help="these drills, or all, in place of the load")
     args = parser.parse_args()
     if not os.environ.get("PROMISES_INSIDE"):
         # Its own network and process namespaces: nothing outside can be reached, and no process outlives this one.
@@ -281,7 +318,8 @@ def main() -> None:
     if os.spawnlp(os.P_WAIT, "mount", "mount", "-t", "tmpfs", "disks", disks):
         sys.exit(2)
     try:
-        play(args, out, disks, multiprocessing.get_context("fork"))
+        (play if args.drills is None else play_drills)(args, out, disks, multiprocessing.get_context("fork"))
+        read_logs(out)
     except Exception:  # noqa: BLE001
         traceback.print_exc()
         print(f"The set-up failed. The logs are in {out}")
