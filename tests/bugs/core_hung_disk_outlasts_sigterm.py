@@ -1,0 +1,28 @@
+"""SIGTERM does not end a server whose disk hangs, although that has said `disk_failed` and has no clients. It waits for its
+disk's threads without a limit. SIGKILL ends it at once.
+
+The control has a sound disk."""
+
+# open: core-10
+# needs: cc, time
+
+from _hung import ENV, FLAG
+from _known import cluster, give_up, need, settle, until
+from _peers import call, new, token, verdict
+
+sick, other, _ = peers = cluster(3, relayed=False, env=ENV)
+
+
+def ends():
+    sick.process.terminate()
+    return until(lambda: sick.process.poll() is not None, 12)
+
+
+if not ends():
+    give_up("the control failed")
+sick.start(env=ENV)
+settle(peers)
+FLAG.touch()
+new(other, token("ada"), "Pay within 30 days.")
+need(lambda: call(sick, "", "/health")[1].get("reason") == "disk_failed", 20, "the hung disk went unnoticed")
+verdict(not ends())
