@@ -134,7 +134,7 @@ def word_file(*body, links=(), **others):
 def packed(all):
     out = io.BytesIO()
     with zipfile.ZipFile(out, "w") as file:
-        [file.writestr(zipfile.ZipInfo(name), data) for name, data in all.items()]
+        [file.writestr(zipfile.ZipInfo(name), data, zipfile.ZIP_DEFLATED) for name, data in all.items()]
     return base64.b64encode(out.getvalue()).decode()
 
 

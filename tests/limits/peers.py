@@ -34,6 +34,7 @@ class Client:
         self.address, self.token = address, token
         self._connection = http.client.HTTPConnection(*address, timeout=120)
         self._used = time.monotonic()
+        self.calls: set[str] = set()
 
     def copy(self) -> Client:
         """For another thread."""
@@ -46,9 +47,11 @@ class Client:
         if time.monotonic() - self._used > 60:
             self._connection.close()
         self._used = time.monotonic()
+        method = "GET" if body is None else "POST"
+        self.calls.add(f"{method} {path.partition('?')[0]}")
         while True:
             headers = {"Authorization": f"Bearer {self.token}"}
-            self._connection.request("GET" if body is None else "POST", path, data, headers)
+            self._connection.request(method, path, data, headers)
             response = self._connection.getresponse()
             reply = json.loads(response.read())
             if response.status not in (429, 503):
@@ -71,6 +74,7 @@ class Client:
         return self.call(f"{doc}/edits", {"base": base, "edits": edits, "wait_ms": 60_000, **more})
 
     def live(self, doc: str, **hello: Any) -> Live:
+        self.calls.add(f"GET {doc}/live")
         return Live(self, doc, hello)
 
 

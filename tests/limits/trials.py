@@ -315,9 +315,9 @@ def attempt(binary: str, each: Callable[[Cluster], None], is_machine_busy: bool)
     return (held_s if is_machine_busy else wait_s) < 1 and peak_bytes is not None and not problem
 
 
-if __name__ == "__main__":
-    chosen = [each for each in TRIALS if each.__name__ in sys.argv[2:] or len(sys.argv) == 2]
-    if unknown := set(sys.argv[2:]) - {each.__name__ for each in TRIALS}:
+def main(known: list[Callable[[Cluster], None]]) -> None:
+    chosen = [each for each in known if each.__name__ in sys.argv[2:] or len(sys.argv) == 2]
+    if unknown := set(sys.argv[2:]) - {each.__name__ for each in known}:
         sys.exit(f"There is no trial named {', '.join(unknown)}.")
     is_busy = os.getloadavg()[0] > (os.cpu_count() or 1)
     if is_busy:
@@ -326,3 +326,7 @@ if __name__ == "__main__":
         results = list(trials.map(attempt, [sys.argv[1]] * len(chosen), chosen, [is_busy] * len(chosen)))
     print(f"{results.count(True)} passed, {results.count(False)} failed")
     sys.exit(not all(results))
+
+
+if __name__ == "__main__":
+    main(TRIALS)

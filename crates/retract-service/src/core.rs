@@ -193,7 +193,7 @@ impl Core {
 
     async fn work(self, job: Job) {
         let party = Party { rank: if job.is_urgent() { Rank::CatchUp } else { Rank::Background }, author: Party::PEER };
-        let worker = self.schedule().worker(party).await;
+        let worker = self.schedule().worker(party, 0).await;
         let result = self.off_loop(worker, || job.run()).await;
         self.schedule().run(party, pin!(async { self.with(|node, now| node.handle_job(now, result)) })).await;
     }

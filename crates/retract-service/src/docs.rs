@@ -13,7 +13,7 @@ use retract_text::{AuthorKind, Version};
 
 use self::cursor::Cursor;
 use super::cluster::{peer_names, survey};
-use super::extract::{Admission, Body, Caller, Params, Reply, check_name, page_size, wait_ms};
+use super::extract::{Admission, BODY_COPIES, Body, Caller, Params, Reply, check_name, page_size, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::{Handle, saved, written};
 use super::message::{IntoResponse, Response};
@@ -29,13 +29,16 @@ pub(super) async fn create(
 ) -> Result<Reply<DocCreated>> {
     caller.require_writer()?;
     caller.require_unlimited()?;
-    let (mut word, mut is_plain) = (None, false);
+    let (mut word, mut is_plain, mut held) = (None, false, api.pace.account(&caller).hold_nothing());
+    let bytes = request.docx.as_ref().or(request.file.as_ref().map(|file| &file.data)).map_or(0, String::len);
     if let Some(read) = Incoming::take(&mut request)? {
-        request.text = word.insert(Arc::new(admission.off_loop(&api, read).await??)).digest.clone();
+        let word = word.insert(Arc::new(admission.off_loop_in_turn(&api, bytes, read).await?));
+        held.grow(word.bytes().min(limits::BYTES_IN_FLIGHT / 2))?;
+        request.text = word.digest.clone();
     } else if let Some(file) = request.file.take() {
         let name = file.name.clone();
         is_plain = files::names_plain(&name);
-        let read = admission.off_loop(&api, move || files::text_of(&file));
+        let read = admission.off_loop(&api, BODY_COPIES * bytes, move || files::text_of(&file));
         request.text = read.await?.map_err(Failure::bad)?;
         if request.title.is_empty() {
             request.title = files::title_of(&request.text, &name);
@@ -75,11 +78,14 @@ pub(super) async fn create(
     let change = loop {
         if let Some(word) = word.clone() {
             let (plain, writer) = (content.clone(), writer.clone());
-            content.changes = admission.off_loop(&api, move || word.changes(&plain, doc, &writer, key)).await??;
+            content.changes = admission
+                .off_loop(&api, BODY_COPIES * word.bytes(), move || word.changes(&plain, doc, &writer, key))
+                .await??;
         } else if is_plain {
             let (plain, writer) = (content.clone(), writer.clone());
-            content.changes =
-                admission.off_loop(&api, move || files::plain_changes(&plain, doc, &writer, key)).await??;
+            content.changes = admission
+                .off_loop(&api, BODY_COPIES * bytes, move || files::plain_changes(&plain, doc, &writer, key))
+                .await??;
         }
         let need = Need::Create { doc, content: content.clone(), writer: writer.clone(), key };
         match api.core.request_as(&caller.0, need, wait, false).await?? {

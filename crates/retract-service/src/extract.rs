@@ -16,7 +16,7 @@ use super::Api;
 use super::failure::{Failure, Result};
 use super::message::{FromRequestParts, IntoResponse, Response, payload};
 use super::router::LastName;
-use super::schedule::{Party, Worker};
+use super::schedule::{Party, Worker, room};
 use crate::access::{Claims, Kind};
 
 const DEFAULT_WAIT_MS: u64 = 5_000;
@@ -120,21 +120,34 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub(crate) async fn worker(self, api: &Api) -> Result<Worker> {
+    /// For a job that may take so many `bytes`.
+    pub(crate) async fn worker(self, api: &Api, bytes: usize) -> Result<Worker> {
         let schedule = api.core.schedule();
         if self.may_be_refused {
-            schedule.worker_or_refuse(self.party).await
+            schedule.worker_or_refuse(self.party, bytes).await
         } else {
-            Ok(schedule.worker(self.party).await)
+            Ok(schedule.worker(self.party, bytes).await)
         }
     }
 
     pub(crate) async fn off_loop<T: Send + 'static>(
         self,
         api: &Api,
+        bytes: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        api.off_loop(self.worker(api).await?, work).await
+        api.off_loop(self.worker(api, bytes).await?, work).await
+    }
+
+    /// The same for work that finds out how much memory it takes. If that is not free, it queues and starts again.
+    pub(crate) async fn off_loop_in_turn<T: Send + 'static>(
+        self,
+        api: &Api,
+        bytes: usize,
+        work: impl FnOnce() -> Result<T> + Clone + Send + Sync + 'static,
+    ) -> Result<T> {
+        let work = move || room::or_lack(work());
+        room::until_it_fits(bytes, |bytes| self.off_loop(api, bytes, work.clone())).await
     }
 }
 
@@ -143,6 +156,9 @@ impl FromRequestParts for Admission {
         Ok(*parts.extensions.get::<Self>().expect("the guard ran first"))
     }
 }
+
+/// What is parsed from a body takes about so many times its bytes.
+pub const BODY_COPIES: usize = 4;
 
 /// A request's whole body, which the guard has read within the limits.
 #[derive(Clone)]
@@ -157,7 +173,8 @@ impl<T: DeserializeOwned + Send + 'static> FromRequestParts for Body<T> {
         if bytes.len() < LARGE_BODY {
             return parse_body(&bytes).map(Self);
         }
-        Admission::from_request_parts(parts, api).await?.off_loop(api, move || parse_body(&bytes).map(Self)).await?
+        let admission = Admission::from_request_parts(parts, api).await?;
+        admission.off_loop(api, BODY_COPIES * bytes.len(), move || parse_body(&bytes).map(Self)).await?
     }
 }
 

@@ -13,11 +13,14 @@ use super::extract::{Admission, Caller, Params, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::message::FromRequestParts;
 use super::pace::Held;
-use super::schedule::Worker;
+use super::schedule::{Worker, room};
 use super::{Api, Forwarded, relay, views};
 
 /// Work on a text shorter than this many bytes costs less than handing it to another thread.
 const SMALL_TEXT: usize = 16 << 10;
+/// Unless it reserves more, work takes so many times the bytes that it passes over, or those of the document that it copies.
+const TEXT_COPIES: usize = 12;
+const DOCUMENT_COPIES: usize = 4;
 
 /// No UTF-16 unit takes more.
 const TEXT_BYTES_PER_UNIT: usize = 3;
@@ -183,10 +186,20 @@ impl Handle {
         saved(&self.api, self.doc, change, wait_ms).await
     }
 
-    /// Only a request's first can be refused, so that no worker's time is spent in vain.
-    async fn worker(&self) -> Result<Worker> {
+    /// Only a request's first job can be refused, so that no worker's time is spent in vain.
+    fn admission(&self) -> Admission {
         let may_be_refused = !self.note_begun() && self.admission.may_be_refused;
-        Box::pin(Admission { may_be_refused, ..self.admission }.worker(&self.api)).await
+        Admission { may_be_refused, ..self.admission }
+    }
+
+    async fn worker(&self, bytes: usize) -> Result<Worker> {
+        Box::pin(self.admission().worker(&self.api, bytes)).await
+    }
+
+    /// For a job that copies the document, and takes at least so many `bytes`.
+    async fn worker_for_copy(&self, bytes: usize) -> Result<Worker> {
+        let copies = self.read(|document| Ok(DOCUMENT_COPIES * document.memory_bytes())).await?;
+        self.worker(bytes.max(copies)).await
     }
 
     /// Runs work that passes over about `bytes` of text, off the event loop unless that is little.
@@ -198,8 +211,18 @@ impl Handle {
         if bytes < SMALL_TEXT {
             Ok(retract_sync::contain(work)?)
         } else {
-            self.api.off_loop(self.worker().await?, work).await
+            self.api.off_loop(self.worker(bytes.saturating_mul(TEXT_COPIES)).await?, work).await
         }
+    }
+
+    /// Runs work that starts with so many `bytes`, and finds out how many it takes. If those are not free, it queues and
+    /// starts again.
+    pub async fn compute_in_turn<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> Result<T> + Clone + Send + Sync + 'static,
+    ) -> Result<T> {
+        Box::pin(self.admission().off_loop_in_turn(&self.api, bytes, work)).await
     }
 
     /// The present text. `document` must be this handle's.
@@ -210,8 +233,12 @@ impl Handle {
 
     /// Counts a copy of the text, and what is made of it, against the caller's memory until the request ends.
     pub fn hold_text(&self, document: &Document) -> Result<()> {
-        let bytes = TEXT_BYTES_PER_UNIT * document.size().utf16 as usize;
-        self.request.held.lock().expect("no holder of the lock panics").grow(bytes.min(MOST_TEXT_BYTES))
+        self.hold(MOST_TEXT_BYTES.min(TEXT_BYTES_PER_UNIT * document.size().utf16 as usize))
+    }
+
+    /// The same for anything that a request keeps between its jobs.
+    pub fn hold(&self, bytes: usize) -> Result<()> {
+        self.request.held.lock().expect("no holder of the lock panics").grow(bytes)
     }
 
     pub async fn text_at(&self, version: &Version) -> Result<String> {
@@ -243,7 +270,7 @@ impl Handle {
             return Ok(());
         }
         Box::pin(async {
-            let worker = self.worker().await?;
+            let worker = self.worker_for_copy(0).await?;
             // Another request may have gone the same way meanwhile.
             let prepare = |document: &mut Document| document.is_far_to_edit(base).then(|| document.errand(base));
             let Some(errand) = self.read(|document| Ok(prepare(document).transpose()?)).await? else { return Ok(()) };
@@ -262,9 +289,17 @@ impl Handle {
         &self,
         work: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let worker = self.worker().await?;
+        self.on_copy_with(0, work).await?
+    }
+
+    async fn on_copy_with<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce(&mut Document) -> T + Send + 'static,
+    ) -> Result<T> {
+        let worker = self.worker_for_copy(bytes).await?;
         let mut copy = self.read(|document| Ok(document.clone())).await?;
-        self.api.off_loop(worker, move || work(&mut copy)).await?
+        self.api.off_loop(worker, move || work(&mut copy)).await
     }
 
     /// Runs a look at passages, reports or places on the event loop. `None` if it is known to be heavy, or turns out so.
@@ -291,12 +326,28 @@ impl Handle {
         self.on_copy(look).await
     }
 
-    /// The same for a draft that is to be written. Also gives its copy, which the node can keep for the next.
+    /// The same for work that finds out how much memory it takes. If that is not free, it queues and starts again.
+    pub async fn study_in_turn<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&mut Document) -> Result<T> + Clone + Send + Sync + 'static,
+    ) -> Result<T> {
+        let start = |bytes| {
+            let (presence, look) = while_present(look.clone());
+            async move {
+                let _presence = presence;
+                self.on_copy_with(bytes, |copy| room::or_lack(look(copy))).await
+            }
+        };
+        let result = Box::pin(room::until_it_fits(0, start)).await;
+        if self.request.has_written.load(Ordering::Relaxed) { result.map_err(after_write) } else { result }
+    }
+
+    /// As [`Self::study`], for a draft that is to be written. Also gives its copy, which the node can keep for the next.
     pub async fn study_on_spare<T: Send + 'static>(
         &self,
         draft: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
     ) -> Result<(T, Box<Document>)> {
-        let (worker, (_presence, draft)) = (self.worker().await?, while_present(draft));
+        let (worker, (_presence, draft)) = (self.worker_for_copy(0).await?, while_present(draft));
         let spare = self.with(|node, now| Ok(Box::new(node.take_spare(now, self.doc)?))).await?;
         let work = move || {
             let mut copy = Box::new(spare.into_copy()?);

@@ -20,7 +20,7 @@ use super::taken_back;
 const COPIED_PER_STEP: usize = 1_000;
 const FEW_STEPS: usize = 256;
 const MANY_STEPS: usize = 2_000;
-/// A paste is compared with what it replaces.
+/// A paste is compared with what it replaces, and what is deleted is judged word by word.
 const LONG_REPLACEMENT: usize = 64 << 10;
 /// A move can add as many markers as the document has, so each may double the cost of the next.
 const FEW_MOVES: usize = 4;
@@ -96,7 +96,7 @@ impl Handle {
 /// Drafts an edit off the event loop if that is much work. Otherwise the document drafts it as it commits, and so it
 /// does for a retry or a refusal, which take no planning.
 pub async fn draft(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box<Draft>>> {
-    let replacing = edit.steps.iter().filter_map(Step::splice).filter(|it| it.delete > 0 && !it.insert.is_empty());
+    let replacing = edit.steps.iter().filter_map(Step::splice).filter(|it| it.delete > 0);
     let replaced: usize = replacing.map(|splice| splice.insert.len() + splice.delete).sum();
     // A sentence that is pasted or deleted can complete a move.
     let may_move = |step: &&Step| step.splice().is_none_or(|it| it.insert.len().max(it.delete) > KEYSTROKE_BYTES);

@@ -24,6 +24,7 @@
 //! # Ok::<(), retract_word::Error>(())
 //! ```
 
+mod bulk;
 mod details;
 mod error;
 mod layout;
@@ -38,6 +39,7 @@ mod warning;
 mod write;
 mod xml;
 
+pub use bulk::Bulk;
 pub use error::Error;
 pub use layout::{Cell, Format, Guard, Layout, Object, Paragraph, ReadOnly, View};
 pub use map::{Align, Map, ObjectKind, Part};
@@ -48,6 +50,13 @@ pub use reply::{Change, NotApplied, Reply, Unapplied, compare};
 pub use state::{LINE_BREAK, OBJECT, Source, State};
 pub use warning::{Warning, WarningKind};
 pub use write::{Export, Exported, export};
+
+/// The bytes of a style's name or an automatic number, which each paragraph repeats.
+const LONGEST_LABEL: usize = 255;
+
+fn label(whole: &str) -> String {
+    whole[..whole.floor_char_boundary(LONGEST_LABEL)].to_owned()
+}
 
 /// Whether a character can be typed into a Word document. An object can only be moved, and XML cannot hold the others.
 pub fn can_be_typed(c: char) -> bool {

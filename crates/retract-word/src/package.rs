@@ -12,8 +12,8 @@ use crate::xml;
 /// The bytes of the largest file that is read.
 pub const LARGEST_FILE: usize = 20 << 20;
 const MOST_PARTS: usize = 2_000;
-const LARGEST_PART: u64 = 64 << 20;
-const LARGEST_UNPACKED: u64 = 256 << 20;
+pub const LARGEST_PART: u64 = 64 << 20;
+pub const LARGEST_UNPACKED: u64 = 256 << 20;
 
 const COMPOUND_FILE: &[u8] = b"\xd0\xcf\x11\xe0";
 pub const CONTENT_TYPES: &str = "[Content_Types].xml";
@@ -82,7 +82,7 @@ impl<'a> Package<'a> {
         Ok(())
     }
 
-    fn unpack(&self, index: usize, out: &mut impl Write) -> Result<u64, Error> {
+    pub fn unpack(&self, index: usize, out: &mut impl Write) -> Result<u64, Error> {
         let (mut zip, name) = (self.zip.clone(), &self.names[index]);
         let entry = zip.by_index(index).map_err(|error| match error {
             ZipError::UnsupportedArchive(ZipError::PASSWORD_REQUIRED) => Error::Encrypted,

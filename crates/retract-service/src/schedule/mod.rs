@@ -7,6 +7,7 @@
 //! One [`Schedule`] belongs to one event loop, and knows of no other.
 
 mod queues;
+pub(crate) mod room;
 mod rounds;
 #[cfg(test)]
 mod tests;
@@ -126,7 +127,7 @@ struct State {
 impl State {
     fn ticket(&mut self, party: Party, stage: Stage) -> Ticket {
         self.tickets += 1;
-        Ticket { number: self.tickets, party, stage }
+        Ticket { number: self.tickets, party, stage, bytes: 0 }
     }
 
     /// A request that is refused a worker has used the loop in vain. So while many agents wait for one, no more begin.
@@ -174,9 +175,10 @@ impl Schedule {
 
     pub fn pressure(&self) -> Pressure {
         let state = self.state();
-        let [waiting_for_loop, waiting_for_workers] = [&state.rounds.queues, &state.workers.queues]
-            .map(|queues| Rank::ALL.into_iter().map(|rank| queues.waiting(rank)).sum());
-        Pressure { waiting_for_loop, waiting_for_workers, refused: state.refused }
+        let [waiting_for_loop, usual, large] =
+            [&state.rounds.queues, &state.workers.queues, &state.workers.large_queues]
+                .map(|queues| Rank::ALL.into_iter().map(|rank| queues.waiting(rank)).sum::<usize>());
+        Pressure { waiting_for_loop, waiting_for_workers: usual + large, refused: state.refused }
     }
 
     /// Polls `work` only in the party's turns, however long those take to come.
@@ -192,7 +194,7 @@ impl Schedule {
     ) -> Result<T> {
         let mut place = None;
         let turn = poll_fn(move |context| self.poll_turn(context, party, Stage::New, &mut place));
-        self.or_refuse(party.rank, turn, |state| &state.rounds.queues).await?;
+        self.or_refuse(party.rank, turn, |state| &mut state.rounds.queues).await?;
         self.run_from(None, party, work).await
     }
 
@@ -239,22 +241,22 @@ impl Schedule {
         }
     }
 
-    /// Waits for a turn at work off the loop, however long.
-    pub(crate) async fn worker(&self, party: Party) -> Worker {
-        self.worker_at(party, Stage::Begun).await
+    /// Waits for a turn at work off the loop that may take so many `bytes`, however long.
+    pub(crate) async fn worker(&self, party: Party, bytes: usize) -> Worker {
+        self.worker_at(party, Stage::Begun, bytes).await
     }
 
     /// The same for a request that has done nothing yet which a refusal would leave behind.
-    pub(crate) async fn worker_or_refuse(&self, party: Party) -> Result<Worker> {
-        let worker = self.worker_at(party, Stage::New);
-        self.or_refuse(party.rank, worker, |state| &state.workers.queues).await
+    pub(crate) async fn worker_or_refuse(&self, party: Party, bytes: usize) -> Result<Worker> {
+        let worker = self.worker_at(party, Stage::New, bytes);
+        self.or_refuse(party.rank, worker, |state| state.workers.queues_for(bytes)).await
     }
 
-    async fn worker_at(&self, party: Party, stage: Stage) -> Worker {
+    async fn worker_at(&self, party: Party, stage: Stage, bytes: usize) -> Worker {
         let (ticket, called) = {
             let mut state = self.state();
-            let ticket = state.ticket(party, stage);
-            let called = state.workers.queues.of_mut(party.rank, stage).join(ticket, false);
+            let ticket = Ticket { bytes, ..state.ticket(party, stage) };
+            let called = state.workers.queues_for(bytes).of_mut(party.rank, stage).join(ticket, false);
             state.fill_workers();
             (ticket, called)
         };
@@ -267,12 +269,12 @@ impl Schedule {
         &self,
         rank: Rank,
         turn: impl Future<Output = T>,
-        queues: fn(&State) -> &Queues,
+        queues: impl Fn(&mut State) -> &mut Queues,
     ) -> Result<T> {
         let is_crowded = |queues: &Queues| queues.authors(rank) >= CROWD || queues.waiting(rank) >= FLOOD;
         {
             let (mut turn, mut waited) = (pin!(turn), Duration::ZERO);
-            while waited.is_zero() || (waited < LONGEST_WAIT && !is_crowded(queues(&self.state()))) {
+            while waited.is_zero() || (waited < LONGEST_WAIT && !is_crowded(queues(&mut self.state()))) {
                 if let Some(turn) = self.0.clock.within(rank.patience(), &mut turn).await {
                     return Ok(turn);
                 }
@@ -341,6 +343,8 @@ impl Worker {
             }
         }
         let (short, (done, result)) = (Short(self.schedule.clone(), self.ticket), oneshot::channel());
+        let (schedule, ticket) = (self.schedule.clone(), self.ticket);
+        let work = move || room::enter(schedule, ticket, work);
         let mut job = start(self.ticket.party.rank.is_urgent(), Box::new(move || drop((done.send(work()), self))));
         if short.0.0.clock.within(LONG_JOB, &mut job).await.is_none() {
             drop(short);

@@ -24,6 +24,8 @@ pub(super) struct Ticket {
     pub number: u64,
     pub party: Party,
     pub stage: Stage,
+    /// The memory that its job may take.
+    pub bytes: usize,
 }
 
 #[derive(Default)]
@@ -94,11 +96,11 @@ impl Queue {
     }
 
     /// Calls the first of the next author who `may_go`.
-    pub fn call(&mut self, may_go: impl Fn(u64) -> bool) -> Option<Ticket> {
+    pub fn call(&mut self, may_go: impl Fn(Ticket) -> bool) -> Option<Ticket> {
         for _ in 0..self.order.len() {
             let author = self.order.pop_front()?;
             let line = self.lines.get_mut(&author).expect("each author in the order has a line");
-            let first = line.pop_front_if(|_| may_go(author));
+            let first = line.pop_front_if(|(ticket, _)| may_go(*ticket));
             if line.is_empty() {
                 self.lines.remove(&author);
                 self.authors -= usize::from(first.is_some());

@@ -145,7 +145,7 @@ fn one_agents_batch_on_a_slow_machine_is_not_refused() {
 #[test]
 fn a_long_job_gives_up_its_worker_and_a_person_needs_none_of_the_agents() {
     let Loop { watch, schedule, .. } = Loop::new();
-    let worker = |rank, author| Box::pin(schedule.worker(Party { rank, author }));
+    let worker = |rank, author| Box::pin(schedule.worker(Party { rank, author }, 0));
     let [first, _second] = [1, 2].map(|author| worker(Rank::Agent, author).now_or_never().unwrap());
     let [mut again, mut left, mut third] = [1, 3, 4].map(|author| worker(Rank::Agent, author));
     assert!([&mut again, &mut left, &mut third].into_iter().all(|it| it.now_or_never().is_none()));
@@ -168,10 +168,31 @@ fn a_long_job_gives_up_its_worker_and_a_person_needs_none_of_the_agents() {
 }
 
 #[test]
+fn large_jobs_take_turns_and_hold_up_neither_small_ones_nor_a_persons_revert() {
+    let Loop { schedule, .. } = Loop::new();
+    let worker = |rank, author, bytes| Box::pin(schedule.worker(Party { rank, author }, bytes));
+    let first = worker(Rank::Agent, 1, 1 << 30).now_or_never().unwrap();
+    let mut second = worker(Rank::Person, 2, 1 << 30);
+    assert!((&mut second).now_or_never().is_none());
+    assert!(worker(Rank::Revert, 3, 1 << 30).now_or_never().is_some());
+
+    let reserving = |bytes| {
+        let here = |_, work: Box<dyn FnOnce() + Send>| -> Task { Box::pin(async { work() }) };
+        let small = worker(Rank::Person, 2, 1 << 20).now_or_never().unwrap();
+        let outcome = small.run(here, move || room::or_lack(room::reserve(bytes))).now_or_never().unwrap();
+        outcome.map(|result| result.map_err(|failure| failure.code()))
+    };
+    assert_eq!([1 << 26, 1 << 29, 1 << 31].map(reserving), [Ok(Ok(())), Err(1 << 29), Ok(Err(Code::TooLarge))]);
+    drop(first);
+    assert!(second.now_or_never().is_some());
+    assert_eq!(reserving(1 << 29), Ok(Ok(())));
+}
+
+#[test]
 fn no_agent_begins_while_many_wait_for_a_worker() {
     let mut peer = Loop::new();
     let schedule = peer.schedule.clone();
-    let worker = |author| Box::pin(schedule.worker_or_refuse(Party { rank: Rank::Agent, author }));
+    let worker = |author| Box::pin(schedule.worker_or_refuse(Party { rank: Rank::Agent, author }, 0));
     let busy = [1, 2].map(|author| worker(author).now_or_never().unwrap());
     let mut waiting = Vec::from_iter((3..3 + CROWD as u64).map(worker));
     assert!(waiting.iter_mut().all(|it| it.now_or_never().is_none()));

@@ -2,15 +2,24 @@
 //!
 //! A job cannot be put aside halfway, but the system can share a core between threads. So one that turns out *long* gives
 //! up its worker and goes on beside the others, and short jobs need not wait for its end.
+//!
+//! Each job says how much memory it may take. *Large* ones have queues of their own, and run one at a time.
 
 use super::queues::{Queues, Stage, Ticket};
 use super::{Party, Rank};
 
 /// Each job may hold a copy of a document, so a rank has only so many more jobs than there are workers.
 const LONG_JOBS: usize = 2;
+/// A job that may take more is large.
+const LARGE_BYTES: usize = 128 << 20;
+/// For all other jobs together.
+const SHARED_BYTES: usize = 256 << 20;
+/// A job that takes less never waits for memory.
+const FEW_BYTES: usize = 8 << 20;
 
 pub(super) struct Workers {
     pub queues: Queues,
+    pub large_queues: Queues,
     width: usize,
     running: Vec<Job>,
 }
@@ -20,30 +29,65 @@ struct Job {
     is_long: bool,
 }
 
+/// Whether there is memory for a job beside the others.
+fn fits(ticket: Ticket, running: &[Job]) -> bool {
+    let rank = ticket.party.rank;
+    // A person's revert waits for nothing but other reverts.
+    let counts = |it: &Ticket| it.number != ticket.number && (rank != Rank::Revert || it.party.rank == rank);
+    let mut others = running.iter().map(|job| job.ticket).filter(counts);
+    if ticket.bytes > LARGE_BYTES {
+        return others.all(|other| other.bytes <= LARGE_BYTES);
+    }
+    let mut sharing = others.filter(|other| (FEW_BYTES..=LARGE_BYTES).contains(&other.bytes));
+    ticket.bytes < FEW_BYTES
+        || ticket.bytes + sharing.clone().map(|other| other.bytes).sum::<usize>() <= SHARED_BYTES
+        || sharing.all(|other| other.party.rank != rank)
+}
+
 impl Workers {
     pub fn new(width: usize) -> Self {
-        Self { queues: Queues::default(), width, running: Vec::new() }
+        Self { queues: Queues::default(), large_queues: Queues::default(), width, running: Vec::new() }
+    }
+
+    /// Those in which a job of this size waits.
+    pub fn queues_for(&mut self, bytes: usize) -> &mut Queues {
+        if bytes > LARGE_BYTES { &mut self.large_queues } else { &mut self.queues }
     }
 
     /// Calls all who may start.
     pub fn fill(&mut self) {
+        let Self { queues, large_queues, width, running } = self;
         for (rank, stage) in Rank::ALL.into_iter().flat_map(|rank| Stage::ALL.map(|stage| (rank, stage))) {
-            while !self.queues.of(rank, stage).is_empty() {
-                let Self { queues, width, running } = self;
-                let count = |test: &dyn Fn(&Job) -> bool| running.iter().filter(|job| test(job)).count();
-                let in_rank = |job: &Job| job.ticket.party.rank == rank;
-                // Every rank may have one worker, so that none starves and none waits for a lower one.
-                let has_room = (count(&|job| !job.is_long) < *width || count(&|job| in_rank(job) && !job.is_long) == 0)
-                    && count(&in_rank) < *width + LONG_JOBS;
-                let may_go = |author| {
-                    // Those who have the workers may be waiting for the peer to load their documents.
-                    (has_room || author == Party::PEER)
-                        && count(&|job| in_rank(job) && job.ticket.party.author == author) < rank.jobs_per_author()
-                };
-                let Some(ticket) = queues.of_mut(rank, stage).call(may_go) else { break };
-                running.push(Job { ticket, is_long: false });
+            for queue in [large_queues.of_mut(rank, stage), queues.of_mut(rank, stage)] {
+                while !queue.is_empty() {
+                    let count = |test: &dyn Fn(&Job) -> bool| running.iter().filter(|job| test(job)).count();
+                    let in_rank = |job: &Job| job.ticket.party.rank == rank;
+                    // Every rank may have one worker, so that none starves and none waits for a lower one.
+                    let has_room = (count(&|job| !job.is_long) < *width
+                        || count(&|job| in_rank(job) && !job.is_long) == 0)
+                        && count(&in_rank) < *width + LONG_JOBS;
+                    let may_go = |ticket: Ticket| {
+                        let author = ticket.party.author;
+                        // Those who have the workers may be waiting for the peer to load their documents.
+                        (has_room || author == Party::PEER)
+                            && count(&|job| in_rank(job) && job.ticket.party.author == author) < rank.jobs_per_author()
+                            && fits(ticket, running)
+                    };
+                    let Some(ticket) = queue.call(may_go) else { break };
+                    running.push(Job { ticket, is_long: false });
+                }
             }
         }
+    }
+
+    /// Lets a running job take so many bytes, if there is room for them.
+    pub fn grow(&mut self, ticket: Ticket, bytes: usize) -> bool {
+        let has_room = fits(Ticket { bytes, ..ticket }, &self.running);
+        let job = self.running.iter_mut().find(|job| job.ticket.number == ticket.number).expect("it is running");
+        if has_room {
+            job.ticket.bytes = job.ticket.bytes.max(bytes);
+        }
+        job.ticket.bytes >= bytes
     }
 
     pub fn mark_long(&mut self, ticket: Ticket) {
@@ -52,7 +96,7 @@ impl Workers {
 
     /// Its job has ended, or it no longer waits.
     pub fn leave(&mut self, ticket: Ticket) {
-        self.queues.of_mut(ticket.party.rank, ticket.stage).leave(ticket);
+        self.queues_for(ticket.bytes).of_mut(ticket.party.rank, ticket.stage).leave(ticket);
         self.running.retain(|job| job.ticket.number != ticket.number);
     }
 }

@@ -9,6 +9,7 @@ use super::outside::{has_new_comments, with_open_changes};
 use super::source::Stored;
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
+use crate::schedule::room::reserve;
 use crate::versions::{self, SENT};
 use crate::views;
 
@@ -84,7 +85,7 @@ impl Returned {
         }
         // This document's own first file may have been an export of another, and then their copies bear that stamp.
         let first_stamp = |copy: &mut Document| Ok(Stored::reread(copy)?.and_then(|first| first.stamp));
-        if handle.study(first_stamp).await? == Some(stamp) {
+        if handle.study_in_turn(first_stamp).await? == Some(stamp) {
             return Ok(None);
         }
         let message = "the file was sent from another document, so import it there. If a peer that is out of touch sent it \
@@ -96,6 +97,10 @@ impl Returned {
         let stored = Stored::of(copy);
         let map = Stored::reread(copy)?.map(|first| first.map).unwrap_or_default();
         let state = with_open_changes(copy, &stored, &map, &base, &self.opened.authors)?;
+        reserve(match copy.attachment() {
+            Some(_) => self.bulk.to_compare(&map, &state),
+            None => self.bulk.to_compare_text(&state),
+        })?;
         let found = match copy.attachment() {
             Some(_) => retract_word::compare(&map, &state, &self.opened),
             None => retract_word::compare_text(&state, &self.opened)?,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use retract_api::{CreateDoc, FileWarning};
 use retract_sync::{DocId, NewDocument, Writer};
 use retract_text::{Change, Document, Key, Signature};
-use retract_word::{Opened, Source};
+use retract_word::{Bulk, Opened, Source};
 
 use super::outside::{Hand, Scribe, Stretch};
 use crate::attributes::to_value;
@@ -18,6 +18,7 @@ use crate::versions::{Named, RECEIVED};
 pub struct Incoming {
     file: Vec<u8>,
     opened: Opened,
+    bulk: Bulk,
     from: Option<String>,
     /// Tells it from any other file, and from any text.
     pub digest: String,
@@ -25,7 +26,7 @@ pub struct Incoming {
 
 impl Incoming {
     /// Takes the Word file out of a request, if it has one, and gives the work of reading that.
-    pub fn take(request: &mut CreateDoc) -> Result<Option<impl FnOnce() -> Result<Self> + use<>>> {
+    pub fn take(request: &mut CreateDoc) -> Result<Option<impl FnOnce() -> Result<Self> + Clone + use<>>> {
         let given = [!request.text.is_empty(), request.file.is_some(), request.docx.is_some()];
         if given.into_iter().filter(|&is_given| is_given).count() > 1 {
             return Err(Failure::bad("send one of `text`, `file` and `docx`, not both"));
@@ -38,15 +39,26 @@ impl Incoming {
         }
         let from = request.from.take();
         from.iter().try_for_each(|from| super::check_party("from", from))?;
-        let Some(docx) = request.docx.take() else {
+        let Some(docx) = request.docx.take().map(Arc::new) else {
             return from.map_or(Ok(None), |_| Err(Failure::bad("`from` says who sent a Word file, and this is none")));
         };
         Ok(Some(move || {
             let file = super::decode(&docx)?;
-            let opened = retract_word::open(&file)?;
+            let opened = super::open(&file)?;
             check_wide_rows(opened.pieces.iter().map(|piece| &piece.text[..]))?;
-            Ok(Self { digest: format!("\0{} {from:?}", blake3::hash(&file)), file, opened, from })
+            Ok(Self {
+                digest: format!("\0{} {from:?}", blake3::hash(&file)),
+                bulk: Bulk::of_opened(&opened),
+                file,
+                opened,
+                from,
+            })
         }))
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        self.file.len() + self.bulk.to_keep()
     }
 
     /// The characters of its text with every change accepted, and what to warn of.

@@ -7,7 +7,7 @@ use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use retract_api::{ExportRequest, Exported, ExportedComments, FileWarning, WarningKind};
 use retract_text::{AuthorKind, Document, Review, RunId, Unit, Version};
-use retract_word::{Author, Comment, Export, Layout, Thread};
+use retract_word::{Author, Bulk, Comment, Export, Layout, Thread};
 use rustc_hash::FxHashMap;
 
 use super::Outside;
@@ -19,6 +19,7 @@ use crate::extract::{Body, Reply};
 use crate::failure::Result;
 use crate::handle::Handle;
 use crate::message::{IntoResponse, Response};
+use crate::schedule::room::reserve;
 use crate::versions::{self, Named, SENT};
 use crate::views::{self, Text};
 use crate::{comments, rights};
@@ -78,7 +79,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
             let (at, since) = resolve.await?;
             // Only a file that can go out is recorded as sent.
             let trial = Job { at: at.clone(), since: since.clone(), ..job.clone() };
-            handle.study(move |copy| trial.run(copy).map(drop)).await?;
+            handle.study_in_turn(move |copy| trial.run(copy).map(drop)).await?;
             Ok((
                 Named { version: at.to_string(), to: to.clone(), from: None },
                 since.map(|it| it.to_string()).unwrap_or_default(),
@@ -95,7 +96,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
         (job.at, job.since) = handle.read(recorded).await?;
         (job.stamp, job.saved) = (Some(change.run), saved);
     }
-    handle.study(move |copy| job.run(copy).map(|it| Reply::written(it.saved, it).into_response())).await
+    handle.study_in_turn(move |copy| job.run(copy).map(|it| Reply::written(it.saved, it).into_response())).await
 }
 
 fn warning(kind: WarningKind, message: impl Into<String>) -> FileWarning {
@@ -159,6 +160,12 @@ impl Job {
         let stamp = self.stamp.map(|stamp| stamp.to_string());
         let export =
             Export { now: &state, base: base.as_ref(), authors: &authors, threads: &threads, stamp: stamp.as_deref() };
+        reserve(match (document.attachment(), self.is_dry) {
+            (Some(_), true) => Bulk::of_version(&map, &state).to_read(),
+            (None, true) => 0,
+            (Some(_), false) => Bulk::to_export(&map, &export),
+            (None, false) => Bulk::to_export_text(&export),
+        })?;
         let (file, of_file) = match (document.attachment(), self.is_dry) {
             (Some(_), true) => (None, Layout::new(&map, &state).warnings()),
             (None, true) => (None, Vec::new()),

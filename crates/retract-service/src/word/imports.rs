@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use retract_api::{Code, Element, FileWarning, ImportRequest, Imported, NotApplied, WarningKind, limits};
 use retract_text::{Change, ChangeId, Document, Key, RunId, Signature, Unit, Version};
-use retract_word::{Opened, Reply as Differences, Unapplied};
+use retract_word::{Bulk, Opened, Reply as Differences, Unapplied};
 use serde::{Deserialize, Serialize};
 
 use super::bases::{Base, Reading};
@@ -43,6 +43,7 @@ pub(super) struct Record {
 
 pub(super) struct Returned {
     pub opened: Opened,
+    pub bulk: Bulk,
     pub hash: String,
     /// That of its text, which saving does not change.
     words_hash: String,
@@ -53,13 +54,16 @@ pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Resul
     let ImportRequest { docx, from, base, dry_run, key, wait_ms: wait } = request;
     handle.caller.require_writer()?;
     super::check_party("from", &from)?;
+    let (bytes, docx) = (docx.len(), Arc::new(docx));
     let read = move || {
         let file = super::decode(&docx)?;
-        let (opened, hash) = (retract_word::open(&file)?, blake3::hash(&file).to_string());
+        let (opened, hash) = (super::open(&file)?, blake3::hash(&file).to_string());
         let words_hash = blake3::hash(opened.accepted().text().as_bytes()).to_string();
-        Ok::<_, Failure>(Arc::new(Returned { opened, hash, words_hash, from }))
+        Ok::<_, Failure>(Arc::new(Returned { bulk: Bulk::of_opened(&opened), opened, hash, words_hash, from }))
     };
-    let (returned, wait, unit) = (handle.compute(usize::MAX, read).await??, wait_ms(wait), handle.unit);
+    let (returned, wait, unit) = (handle.compute_in_turn(bytes, read).await?, wait_ms(wait), handle.unit);
+    // No wait would make room for more, so the comparison is left to refuse such a file.
+    handle.hold(returned.bulk.to_keep().min(limits::BYTES_IN_FLIGHT / 2))?;
     let warnings = super::warnings(returned.opened.warnings.clone(), |_| None);
     let given_key = handle.caller.key(key.as_deref(), &("import", &returned.hash, &base, &returned.from))?;
 
@@ -70,7 +74,7 @@ pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Resul
             let base = Box::pin(returned.base(&handle, base)).await?;
             if dry_run {
                 let signature = sign(&handle).await?;
-                let seen = handle.on_copy(move |copy| returned.preview(copy, &base, signature, unit)).await?;
+                let seen = handle.study_in_turn(move |copy| returned.preview(copy, &base, signature, unit)).await?;
                 return Reply::ok(Imported { warnings: [&warnings[..], &seen.warnings].concat(), ..seen });
             }
             Box::pin(write_once(&handle, returned, base, given_key, wait)).await?
@@ -117,7 +121,7 @@ async fn write_once(
                 None => returned.write(copy, reading, signature, [given_key, Some(key)]).map(|(_, plan)| Ok(plan)),
             }
         };
-        match (handle.on_copy(draft).await?, same_bytes) {
+        match (handle.study_in_turn(draft).await?, same_bytes) {
             (Ok(_), Some(first)) => return Ok((first, true)),
             (Ok(plan), None) => {
                 let own = plan.last().map(Change::id);

@@ -23,7 +23,7 @@ mod source;
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use retract_api::{Code, Element, FileWarning, Unsupported, WarningKind};
-use retract_word::{Error, ObjectKind};
+use retract_word::{Bulk, Error, ObjectKind, Opened};
 
 pub use creating::Incoming;
 pub use guard::{Destined, check_steps};
@@ -33,9 +33,15 @@ pub use source::Source;
 
 use super::extract::check_name;
 use super::failure::{Failure, Result};
+use super::schedule::room::reserve;
 
 fn decode(docx: &str) -> Result<Vec<u8>> {
     BASE64_STANDARD.decode(docx.trim()).map_err(|_| Failure::bad("`docx` is not base64"))
+}
+
+fn open(file: &[u8]) -> Result<Opened> {
+    reserve(Bulk::of_file(file)?.to_open())?;
+    Ok(retract_word::open(file)?)
 }
 
 /// `to` or `from`.

@@ -13,7 +13,11 @@ use crate::extract::{Params, Reply};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
 use crate::message::{IntoResponse, Response};
+use crate::schedule::room::reserve;
 use crate::views::Text;
+
+/// What a line of a text document takes as a [`Paragraph`] and as JSON.
+const LINE_BYTES: usize = 640;
 
 pub async fn paragraphs(handle: Handle, Params(query): Params<ReadParagraphs>) -> Result<Response> {
     let (unit, start, end) = (handle.unit, query.start.unwrap_or(0), query.end.unwrap_or(u32::MAX));
@@ -52,12 +56,14 @@ impl Source {
             return Ok(Layout::new(&map, &state).paragraphs(chars).map(|one| describe(one, extent)).collect());
         }
         let mut next = 0;
-        let lines = self.text().split_terminator('\n').map(|line| {
+        let lines = self.text().split_terminator('\n').map(move |line| {
             let at = next;
             next += line.chars().count() as u32 + 1;
             (at, next - 1 - at)
         });
         let wanted = lines.filter(|&(at, len)| at + len >= chars.start && (at < chars.end || at <= chars.start));
+        reserve(LINE_BYTES * wanted.clone().count())
+            .map_err(|failure| failure.with(|error| error.message += "; `start` and `end` ask for a part"))?;
         Ok(wanted
             .map(|(at, len)| extent(at, len))
             .map(|(at, len)| Paragraph { at, len, ..Paragraph::default() })

@@ -2,15 +2,19 @@
 
 use retract_api::Code;
 use retract_text::{Document, Kinship, RunId, Trace, Traced, Version};
-use retract_word::{Map, State};
+use retract_word::{Bulk, Map, Opened, State};
 use rustc_hash::FxHashMap;
 
 use super::outside::{SOURCES, Sources};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
+use crate::schedule::room::reserve;
 
 /// Tracing a longer history may hold up typing.
 const FEW_OPERATIONS: u64 = 20_000;
+/// A line costs as much as so many bytes of plain text, and laying a text out so many times more.
+const LINE_WORK: usize = 40;
+const LAYOUT_WORK: usize = 5;
 
 pub enum Source {
     Text(String),
@@ -47,7 +51,8 @@ impl Source {
 
     /// About how many bytes reading it passes over.
     pub fn work(&self) -> usize {
-        self.text().len() + if let Self::Word(stored, _) = self { stored.map.len() } else { 0 }
+        let plain = self.text().len() + LINE_WORK * self.text().bytes().filter(|&byte| byte == b'\n').count();
+        if let Self::Word(stored, _) = self { LAYOUT_WORK * plain + stored.map.len() } else { plain }
     }
 
     /// `None` unless it is a Word document.
@@ -55,6 +60,7 @@ impl Source {
         let Self::Word(stored, traced) = self else { return Ok(None) };
         let map = stored.map()?;
         let state = stored.state(&map, traced, |_| None);
+        reserve(Bulk::of_version(&map, &state).to_read())?;
         Ok(Some((map, state)))
     }
 }
@@ -82,8 +88,8 @@ impl Stored {
     }
 
     /// A document's file. Unlike the stored map, its own has all that an export or a comparison needs.
-    pub fn reread(document: &Document) -> Result<Option<retract_word::Opened>> {
-        Ok(document.attachment().map(|[file, _]| retract_word::open(file)).transpose()?)
+    pub fn reread(document: &Document) -> Result<Option<Opened>> {
+        document.attachment().map(|[file, _]| super::open(file)).transpose()
     }
 
     /// `author` numbers the runs and reverts that a redline names.

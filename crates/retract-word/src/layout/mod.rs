@@ -21,7 +21,7 @@ pub(crate) use bookmarks::Place;
 pub use guard::{Guard, ReadOnly};
 use numbers::Number;
 pub use paragraphs::{Cell, Format, Object, Paragraph};
-pub(crate) use references::{Value, note_first_values};
+pub(crate) use references::{LONGEST_TARGET, MOST_TARGETED, Value, note_first_values};
 pub(crate) use tokens::{Kind, NO_ID, Token};
 pub(crate) use tree::{Block, Flow, Row, Table};
 pub(crate) use views::MOST_COLUMNS;
@@ -77,6 +77,8 @@ pub struct Layout<'a> {
     /// The tokens that are an atom or took its place, by that atom.
     by_atom: OnceCell<Vec<(Atom, u32)>>,
     unwrapped: OnceCell<FxHashSet<FrameIx>>,
+    /// How many of the objects are references.
+    references: OnceCell<usize>,
     has_locks: bool,
 }
 
@@ -110,6 +112,7 @@ impl<'a> Layout<'a> {
                 flows: Vec::new(),
                 by_atom: OnceCell::new(),
                 unwrapped: OnceCell::new(),
+                references: OnceCell::new(),
                 has_locks: map.has_locks(),
             }
         };

@@ -3,8 +3,8 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Line;
-use crate::Map;
 use crate::read::bullet;
+use crate::{LONGEST_LABEL, Map, label};
 
 /// A paragraph's place in its list.
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +51,7 @@ impl Number {
         let (mut out, mut highest) = (String::new(), level);
         let Some(own) = map.level(self.list, level) else { return (out, level) };
         let mut chars = own.text.chars().peekable();
-        while let Some(c) = chars.next() {
+        while let Some(c) = chars.next().filter(|_| out.len() < LONGEST_LABEL) {
             let Some(digit) = chars.next_if(|next| c == '%' && ('1'..='9').contains(next)) else {
                 out.push(if c.is_control() { ' ' } else { bullet(c) });
                 continue;
@@ -64,7 +64,7 @@ impl Number {
                 highest = highest.min(named);
             }
         }
-        (out.trim().to_owned(), highest)
+        (label(out.trim()), highest)
     }
 
     /// As a reference spells it: with the numbers above it from the level `from` on, and without its last full stop.
@@ -75,7 +75,7 @@ impl Number {
             (above, highest) = self.on_level(map, highest - 1);
             cited.insert_str(0, if cited.starts_with('(') { above.trim_end_matches('.') } else { &above });
         }
-        cited.trim_end_matches('.').to_owned()
+        label(cited.trim_end_matches('.'))
     }
 
     /// How many levels it has in common with another paragraph.

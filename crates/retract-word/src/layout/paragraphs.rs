@@ -90,7 +90,7 @@ impl Layout<'_> {
             len: chars.len() as u32,
             number: line.number.map(|number| number.printed(map)).filter(|number| !number.is_empty()),
             is_bullet: line.number.is_some_and(|number| number.is_bullet(map)),
-            style: look.style.map(|style| map.styles[style as usize].clone()),
+            style: look.style.map(|style| crate::label(&map.styles[style as usize])),
             level: line.number.map(|number| number.level as u8 + 1),
             heading: look.heading,
             part: map.stories[map.frame(line.path[0]).story as usize].part,

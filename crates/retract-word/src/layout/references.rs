@@ -8,7 +8,9 @@ use crate::map::{FrameKind, ObjectKind, Reference, Shows};
 use crate::{Map, State};
 
 /// A reference to more words than this keeps its stored result.
-const LONGEST_TARGET: usize = 2_000;
+pub const LONGEST_TARGET: usize = 2_000;
+/// So does one that is longer than its share of these.
+pub const MOST_TARGETED: usize = 2_000_000;
 
 pub enum Value {
     Is(String),
@@ -20,6 +22,15 @@ pub enum Value {
 
 impl Layout<'_> {
     pub(crate) fn value(&self, showing: &Showing, reference: &Reference) -> Value {
+        let count =
+            self.references.get_or_init(|| self.objects.iter().filter(|it| it.object.reference.is_some()).count());
+        match self.whole_value(showing, reference) {
+            Value::Is(words) if words.chars().count() * count > MOST_TARGETED => Value::Unknown,
+            value => value,
+        }
+    }
+
+    fn whole_value(&self, showing: &Showing, reference: &Reference) -> Value {
         let Some(bookmark) = reference.bookmark else { return Value::Broken };
         let Some([start, end]) = self.locate(&self.map.bookmarks[bookmark as usize]) else { return Value::Broken };
         let side = if start.token < showing.token { "above" } else { "below" };

@@ -1,5 +1,6 @@
 //! Reads text or Markdown as paragraphs and tables, one line at a time.
 
+use std::mem::take;
 use std::ops::Range;
 
 use super::inline::CODE;
@@ -77,11 +78,32 @@ fn is_amount(words: &str) -> bool {
 }
 
 impl<'a> Poured<'a> {
-    pub fn new(text: &'a str, is_plain: bool) -> Self {
+    fn empty(text: &'a str, is_plain: bool) -> Self {
         let (glyphs, blocks, marks, links) = Default::default();
-        let (mut at, notes) =
-            if is_plain { Default::default() } else { (retract_prose::front_matter(text), literal::notes(text)) };
-        let (mut poured, mut fence) = (Self { text, glyphs, blocks, marks, links, is_plain, notes }, None);
+        let notes = if is_plain { Vec::new() } else { literal::notes(text) };
+        Self { text, glyphs, blocks, marks, links, is_plain, notes }
+    }
+
+    /// Counts without making them. Each row of a table is filled up to the widest.
+    pub fn most_blocks(text: &'a str, is_plain: bool) -> usize {
+        let (poured, mut at, mut blocks, [mut rows, mut columns]) = (Self::empty(text, is_plain), 0, 0, [0; 2]);
+        while at < text.len() {
+            let line = poured.line(at);
+            let bars = if is_plain { 0 } else { poured.bars(&line).count() };
+            if bars == 0 && poured.notes_in(&line).is_empty() {
+                blocks += take(&mut rows) * take(&mut columns) + usize::from(!text[line.clone()].trim().is_empty());
+            } else {
+                (rows, columns) = (rows + 1, columns.max(MOST_COLUMNS.min(bars + 1)));
+            }
+            at = line.end + 1;
+        }
+        blocks + rows * columns
+    }
+
+    pub fn new(text: &'a str, is_plain: bool) -> Self {
+        let (mut poured, mut fence) = (Self::empty(text, is_plain), None);
+        let mut at = if is_plain { 0 } else { retract_prose::front_matter(text) };
+        poured.glyphs.reserve(text.chars().count() + 1);
         while at < text.len() {
             let mut line = poured.line(at);
             let words = text[line.clone()].trim();

@@ -9,7 +9,8 @@ mod package;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
-use blocks::{Poured, Shape};
+pub(crate) use blocks::Poured;
+use blocks::Shape;
 
 use crate::map::FrameKind;
 use crate::{Error, Export, Exported, Map, Opened, Reply, Source, State, Thread};

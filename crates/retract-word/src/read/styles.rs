@@ -133,7 +133,7 @@ impl Styles {
         for (index, node) in (0..).zip(children(root, "style")) {
             let id = node.attribute("styleId").unwrap_or_default();
             self.by_id.insert(id.to_owned(), index);
-            self.names.push(value(node, "name").unwrap_or(id).to_owned());
+            self.names.push(crate::label(value(node, "name").unwrap_or(id)));
             let is_default = matches!(node.attribute("default"), Some("1" | "true" | "on"));
             if is_default && node.attribute("type").is_none_or(|kind| kind == "paragraph") {
                 self.default = Some(index);

@@ -163,6 +163,8 @@ impl Comparer<'_> {
             let is_new = come.contains_key(&theirs);
             let partner = match self.places[theirs] {
                 _ if self.twins.contains_key(&theirs) => None,
+                // It stays with what stands before it, so a long row of images is not searched for each.
+                Some(Ok(ours @ 1..)) if self.places[..theirs].last() == Some(&Some(Ok(ours - 1))) => None,
                 Some(Ok(ours)) => matches!(key.0, ObjectKind::Image | ObjectKind::TextBox).then_some(ours),
                 _ => left.get_mut(&key).filter(|_| is_new || strays.contains(&theirs)).and_then(Vec::pop),
             };

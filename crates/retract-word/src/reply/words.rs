@@ -110,8 +110,11 @@ pub fn compare(base: &[char], open: &[Option<u32>], file: &[(char, Track)], name
         last.end = if is_near { last.end.max(next.end) } else { last.end };
         is_near
     });
-    let (mut fates, mut differing, [mut old, mut new]) =
-        (Vec::with_capacity(base.len()), differing.iter().peekable(), [0, 0]);
+    let (mut fates, mut differing, [mut old, mut new]) = (
+        Vec::with_capacity(base.len() + differing.iter().map(|[_, new]| new.len()).sum::<usize>() + NEAR),
+        differing.iter().peekable(),
+        [0, 0],
+    );
     for place in places {
         let own = Vec::from_iter(std::iter::from_fn(|| differing.next_if(|[_, hunk]| hunk.end <= place.end)));
         let Some([last_old, last_new]) = own.last() else { continue };

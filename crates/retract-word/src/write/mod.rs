@@ -89,6 +89,9 @@ pub fn export(file: &[u8], map: &Map, export: &Export) -> Result<Exported, Error
             writer.story(index);
             writer.sheet.bind_prefixes();
         }
+        if writer.sheet.is_overfull() {
+            return Err(Error::TooLarge("64 MiB in one part"));
+        }
         if !writer.sheet.is_unchanged() {
             replace_story(&mut parcel, map, root.story, writer.sheet)?;
         }

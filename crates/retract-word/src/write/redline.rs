@@ -84,6 +84,7 @@ impl<'a> Versions<'a> {
                 Block::Table(table) => units.push(Unit::Table(table)),
             }
         }
+        units.shrink_to_fit();
         units
     }
 
@@ -233,7 +234,8 @@ fn interleave<T: Copy>(
     author: impl Fn(usize, T) -> Option<u32>,
     by: u32,
 ) -> Vec<Pair<T>> {
-    let (mut pairs, mut done) = (Vec::with_capacity(units[NEW].len() + units[OLD].len() / 8), [0, 0]);
+    let deleted: usize = hunks.iter().map(|hunk| hunk[OLD].len()).sum();
+    let (mut pairs, mut done) = (Vec::with_capacity(units[NEW].len() + deleted), [0, 0]);
     for hunk in hunks.iter().chain([&units.each_ref().map(|side| side.len()..side.len())]) {
         let same = units[OLD][done[OLD]..hunk[OLD].start].iter().zip(&units[NEW][done[NEW]..]);
         pairs.extend(same.map(|(&old, &new)| Pair { sides: [Some(old), Some(new)], by }));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::Map;
+use crate::package::LARGEST_PART;
 use crate::xml::{self, Bytes, W};
 
 pub struct Sheet<'a> {
@@ -41,15 +42,24 @@ impl<'a> Sheet<'a> {
         bytes.within(&self.sources[story as usize])
     }
 
+    /// Such a part could not be read again, so nothing more is repeated in it.
+    pub fn is_overfull(&self) -> bool {
+        self.out.len() as u64 > LARGEST_PART
+    }
+
     /// Writes markup of our own, in which `w:` is Word's prefix.
     pub fn put(&mut self, markup: &str) {
         match self.w {
+            _ if self.is_overfull() => {}
             "w" => self.out.push_str(markup),
             w => self.out.push_str(&markup.replace("w:", &format!("{w}:"))),
         }
     }
 
     pub fn copy(&mut self, story: u32, bytes: Bytes) {
+        if self.is_overfull() {
+            return;
+        }
         let (cuts, mut at) = (&self.map.stories[story as usize].cuts, bytes.start);
         let inside =
             cuts[cuts.partition_point(|cut| cut.start < at)..].iter().take_while(|cut| cut.end() <= bytes.end());

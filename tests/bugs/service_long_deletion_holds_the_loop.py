@@ -1,0 +1,32 @@
+"""An edit that only deletes is planned on the event loop, however long it is. So deleting a schedule in which an agent has changed
+many words, or restoring a version from before it, stops the whole peer for seconds.
+"""
+
+# needs: release
+
+from _peers import call, new, ok, token, up, verdict
+from _scale import prose, rework
+from _service import Watch, fail
+
+p = up()[0]
+ada, bot = token("ada"), token("bot", "agent")
+TERMS = "Pay.\n\n"
+
+
+def held(name, edit):
+    doc, version = new(p, ada, TERMS)
+    ok(p, ada, doc + "/edits", {"base": version, "edits": [{"at": len(TERMS), "delete": 0, "insert": prose(260_000)}]})
+    for _ in range(3):
+        rework(p, bot, doc, 2000, 1)
+    seen = ok(p, ada, doc)
+    with Watch(p) as watch:
+        request = {"base": seen["version"], "edits": [edit(len(seen["text"]) - len(TERMS))]}
+        status, _ = call(p, ada, doc + "/edits", request)
+    print(f"{name}: {status}, {watch}")
+    return watch.work > 1 or status == 0
+
+
+if held("replaced by one letter", lambda size: {"at": len(TERMS), "delete": size, "insert": "x"}):
+    fail("the control")
+deletion = held("deleted", lambda size: {"at": len(TERMS), "delete": size, "insert": ""})
+verdict(held("restored", lambda _: {"restore": "original"}) or deletion)
