@@ -136,9 +136,12 @@ impl State {
         let Frame { lines, shared, .. } = &mut self.next;
         shared.drain(..).rev().for_each(|(at, text)| lines.insert_str(at, &text));
         if let Some(mut rest) = lines.strip_prefix('\n') {
-            while self.pieces && rest.len() > PIECE_BYTES {
+            // A `+` of the text must not begin the last piece, so it goes in one before that.
+            while self.pieces && (rest.len() > PIECE_BYTES || rest.starts_with('+')) {
                 let piece;
-                (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
+                let signs = rest.bytes().take(PIECE_BYTES).take_while(|byte| *byte == b'+').count();
+                let length = if rest.len() > PIECE_BYTES { rest.floor_char_boundary(PIECE_BYTES) } else { signs };
+                (piece, rest) = rest.split_at(length);
                 self.socket.frame(&["+", piece].concat(), &mut self.sending);
             }
             self.socket.frame(rest, &mut self.sending);
@@ -492,6 +495,19 @@ mod tests {
         let frames = frames(&outbox, &socket);
         let [first, second, last] = frames.as_slice() else { panic!("{} frames", frames.len()) };
         assert_eq!([first.strip_prefix('+').unwrap(), second.strip_prefix('+').unwrap(), last].concat(), line);
+    }
+
+    #[test]
+    fn the_last_piece_never_begins_with_a_plus_sign_of_the_text() {
+        for (before, signs) in [(PIECE_BYTES, 1), (PIECE_BYTES - 1, 3), (2 * PIECE_BYTES, 2), (1, 3 * PIECE_BYTES)] {
+            let ((outbox, socket), line) = (connected(), "x".repeat(before) + &"+".repeat(signs) + "44}");
+            outbox.send_pieces();
+            outbox.push(Urgency::Now, &line);
+            let frames = frames(&outbox, &socket);
+            let (last, others) = frames.split_last().unwrap();
+            assert!(!last.starts_with('+'), "{before} {signs}");
+            assert_eq!(String::from_iter(others.iter().map(|it| it.strip_prefix('+').unwrap())) + last, line);
+        }
     }
 
     #[test]

@@ -81,7 +81,7 @@ impl AccessChange {
         serde_json::from_str(json).ok()
     }
 
-    fn narrows(&self) -> bool {
+    pub(crate) fn narrows(&self) -> bool {
         self.action == AccessAction::Restrict || !self.removed.is_empty()
     }
 

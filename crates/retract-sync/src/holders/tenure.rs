@@ -53,7 +53,7 @@ impl Tenure {
         format!("{}{cluster:x}/{peer}/{disk:x}/{number}/{}", attribute::HOLDER, STAGES[*stage as usize].1)
     }
 
-    fn parse(name: &str) -> Option<Self> {
+    pub(crate) fn parse(name: &str) -> Option<Self> {
         let mut parts = name.strip_prefix(attribute::HOLDER)?.split('/');
         let mut next_hex = || u64::from_str_radix(parts.next()?, 16).ok();
         let (cluster, peer, disk) = (ClusterId(next_hex()?), PeerId(next_hex()?), DiskId(next_hex()?));

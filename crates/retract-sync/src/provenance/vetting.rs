@@ -8,7 +8,7 @@ use serde_bytes::Bytes;
 use super::{Evidence, Grant, MAX_PROOFS, Notary};
 use crate::replica::Context;
 use crate::wire::{self, DocMessage, Message, Stamp};
-use crate::{AccessChange, DocId, Node, PeerId, attribute};
+use crate::{AccessChange, DocId, Node, PeerId, Tenure, attribute};
 
 /// The rest of a laptop's answer, from its first change that needs a seal. The sealed one may come later.
 #[derive(Default)]
@@ -21,6 +21,9 @@ pub(crate) struct Suspects {
     has_new_seal: bool,
     /// The owner was out when the last slice came, so only seals count. That slice may itself have her leave.
     is_shut_out: bool,
+    /// The whole answer waits, since a restriction that no server knows of may come last: the document is new here, or the laptop
+    /// has it from before a new key.
+    is_held_back: bool,
 }
 
 fn size(changes: &[Change]) -> usize {
@@ -33,6 +36,14 @@ pub(crate) enum Verdict {
     Open,
     /// The laptop has nothing more that this peer would take.
     Refused,
+}
+
+fn narrows_access(change: &Change) -> bool {
+    let narrows = |&(name, value): &(&str, &str)| {
+        (name == attribute::ACCESS && !value.is_empty())
+            || AccessChange::read(name, value).is_some_and(|it| it.narrows())
+    };
+    change.label().is_ok_and(|label| label.attributes.iter().any(narrows))
 }
 
 /// A change of access is read by what it says of its author, which must be what its signature says. Only
@@ -71,16 +82,37 @@ impl Node {
         // Whoever bears a name may go on with its runs. Posing as an agent gains nothing.
         let suffices = |kind| label.signature.is_none() || by.kind == kind || by.kind == AuthorKind::Agent;
         let covers = |grant: &Grant| grant.docs.as_ref().is_none_or(|docs| docs.contains(&doc));
-        let mut grants = link.grants.values().flatten();
+        let grants = || link.grants.values().flatten().filter(|grant| covers(grant));
         let known = (link.owner() == Some(&by.author) && suffices(AuthorKind::Person))
-            || grants.any(|grant| grant.author == by.author && suffices(grant.kind) && covers(grant));
+            || grants().any(|grant| grant.author == by.author && suffices(grant.kind));
+        // What the servers of a lost cluster wrote. Its holders mean nothing here, and an admin may end any mark or alarm.
+        let is_harmless = |(name, value): &(&str, &str)| match Tenure::parse(name) {
+            Some(tenure) => Some(tenure.cluster) != self.cluster() && value.is_empty() && by.time_ms == 0,
+            None => {
+                (name.starts_with(LAPSE) || name.starts_with(attribute::LOST))
+                    && grants().any(|grant| grant.kind == AuthorKind::Admin)
+            }
+        };
+        let is_note = label.only_attributes && !label.attributes.is_empty();
+        if is_note && label.key.is_none() && label.attributes.iter().all(is_harmless) {
+            return true;
+        }
         // Any replica ends an automatic run that its own peer has left open.
         label.only_closes || (known && label.attributes.iter().all(|attribute| is_honest(attribute, by)))
     }
 
-    fn needs_no_seal(&self, laptop: PeerId, doc: DocId, change: &Change, is_shut_out: bool) -> bool {
+    /// `opened` is the signature of its run, if that has yet to be taken.
+    fn needs_no_seal(
+        &self,
+        laptop: PeerId,
+        doc: DocId,
+        change: &Change,
+        opened: Option<&Signature>,
+        is_shut_out: bool,
+    ) -> bool {
         let (Some(live), Ok(label)) = (self.loaded(doc), change.label()) else { return false };
-        (!is_shut_out && self.may_have_written(laptop, doc, &label, live.document.signature(change.id().run)))
+        (!is_shut_out
+            && self.may_have_written(laptop, doc, &label, live.document.signature(change.id().run).or(opened)))
             || live.document.holds(&change.id().into())
     }
 
@@ -113,12 +145,15 @@ impl Node {
         let kept = self.suspects(doc, laptop).map(std::mem::take);
         let mut suspects = kept.filter(|kept| kept.stamp == stamp).unwrap_or(Suspects { stamp, ..Suspects::default() });
         suspects.is_shut_out = !self.link_may_touch(laptop, doc);
+        let is_stale = |seal| self.notary.as_ref().is_some_and(|notary| !notary.made(doc, seal));
+        suspects.is_held_back |= self.summary(doc).is_none() || evidence.iter().flat_map(|it| &it.seals).any(is_stale);
         let (has_evidence, mut unweighed) = (evidence.is_some(), evidence);
         if let Some(evidence) = unweighed.take_if(|_| !is_last) {
             suspects.sealed = self.weigh(laptop, doc, evidence);
         }
         for change in changes {
-            if suspects.changes.is_empty() && self.needs_no_seal(laptop, doc, &change, suspects.is_shut_out) {
+            let is_next = suspects.changes.is_empty() && !suspects.is_held_back;
+            if is_next && self.needs_no_seal(laptop, doc, &change, None, suspects.is_shut_out) {
                 self.with(doc, |replica, cx| replica.receive(cx, [change]));
             } else if !self.holds(doc, &change.id().into()) {
                 suspects.bytes += change.bytes().len();
@@ -131,7 +166,10 @@ impl Node {
             suspects.sealed.extend(evidence.into_iter().flat_map(|evidence| self.weigh(laptop, doc, evidence)));
             return self.judge(laptop, doc, &mut suspects);
         }
-        if std::mem::take(&mut suspects.has_new_seal) {
+        let has_new_seal = std::mem::take(&mut suspects.has_new_seal);
+        let cannot_wait = is_last || suspects.bytes > self.tuning.unsynced_bytes;
+        let is_due = if suspects.is_held_back { cannot_wait } else { has_new_seal };
+        if is_due {
             self.judge(laptop, doc, &mut suspects);
         }
         // What waits for a seal is short. Other servers have the rest of it.
@@ -155,24 +193,31 @@ impl Node {
                 sealed.extend(parents(change));
             }
         }
-        let (mut refused, mut has_gap) = (BTreeSet::new(), false);
-        for change in changes {
-            let mut lacking = parents(&change);
+        let (mut believed, mut refused, mut has_gap) = (BTreeSet::new(), BTreeSet::new(), false);
+        let (mut opened, mut would_widen) = (BTreeMap::new(), false);
+        for change in &changes {
+            let (mut lacking, id) = (parents(change), change.id());
+            let is_held =
+                |parent: Head| self.loaded(doc).is_some_and(|it| it.document.holds(&Version::from(vec![parent])));
             // A run's opening has no parents, so it is taken even where the document's first change is not.
-            lacking
-                .retain(|parent| !self.loaded(doc).is_some_and(|it| it.document.holds(&Version::from(vec![*parent]))));
+            lacking.retain(|parent| !believed.contains(parent) && !is_held(*parent));
             has_gap |= lacking.iter().any(|parent| !refused.contains(parent));
             if lacking.is_empty()
-                && (sealed.contains(&change.id().head())
-                    || self.needs_no_seal(laptop, doc, &change, suspects.is_shut_out))
+                && (sealed.contains(&id.head())
+                    || self.needs_no_seal(laptop, doc, change, opened.get(&id.run), suspects.is_shut_out))
             {
-                self.with(doc, |replica, cx| replica.receive(cx, [change]));
+                believed.insert(id.head());
+                opened.extend(change.label().ok().and_then(|label| Some((id.run, label.signature?))));
             } else {
-                refused.insert(change.id().head());
-                suspects.changes.push(change);
+                refused.insert(id.head());
+                would_widen |= suspects.is_held_back && (has_gap || narrows_access(change));
             }
         }
-        suspects.bytes = size(&suspects.changes);
+        // Without its restriction, what came before it would be shown to those whom that shuts out.
+        believed.retain(|head| !would_widen || sealed.contains(head));
+        let (taken, left): (Vec<_>, _) = changes.into_iter().partition(|it| believed.contains(&it.id().head()));
+        self.with(doc, |replica, cx| replica.receive(cx, taken));
+        (suspects.bytes, suspects.changes) = (size(&left), left);
         // A lost slice can have held the link to a seal, so the pull is repeated.
         if refused.is_empty() || has_gap { Verdict::Open } else { Verdict::Refused }
     }

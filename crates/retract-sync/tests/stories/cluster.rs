@@ -144,7 +144,7 @@ impl Cluster {
         let (store, recovered) = Store::open(peer.disk.clone(), options).unwrap();
         let mut node = Node::new(now, peer.config.clone(), recovered);
         if peer.config.me.owner.is_none() {
-            node.set_notary(Notary { seal_key: [7; 32], check_proof: Box::new(check_proof) });
+            node.set_notary(Notary { seal_key: [7 + peer.config.key_mark[0]; 32], check_proof: Box::new(check_proof) });
         }
         peer.running = Some((node, store));
         peer.done.clear();

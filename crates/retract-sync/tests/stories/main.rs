@@ -23,6 +23,7 @@ mod old_copies;
 mod panics;
 mod provenance;
 mod pulling;
+mod rebuilds;
 mod regressions;
 mod returning;
 mod reverting;

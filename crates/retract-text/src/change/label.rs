@@ -14,6 +14,8 @@ pub struct Label<'a> {
     pub key: Option<Key>,
     /// It ends its run, and does nothing else.
     pub only_closes: bool,
+    /// It begins no run or revert, and does nothing but write its `attributes`.
+    pub only_attributes: bool,
 }
 
 impl Signature {
@@ -32,23 +34,29 @@ impl Change {
             Ok(())
         })?;
         let run = header.place.first().map(|(run, _)| run);
-        let (mut attributes, mut only_closes) = (Vec::new(), run.is_some());
+        let (mut attributes, mut only_closes, mut only_attributes) = (Vec::new(), run.is_some(), true);
         while !reader.is_empty() {
             let operation = WireOp::read(&mut reader, header.format(), run)?;
             only_closes &= operation.text.is_empty() && matches!(operation.effects[..], [WireEffect::Close(_)]);
+            only_attributes &= operation.text.is_empty();
             for effect in operation.effects {
-                if let WireEffect::Attribute(name, value) = effect {
-                    attributes.push((name, value));
+                match effect {
+                    WireEffect::Attribute(name, value) => attributes.push((name, value)),
+                    _ => only_attributes = false,
                 }
             }
         }
         let signature = match header.place {
-            Place::Opens(opening) => Some(opening.signature),
+            Place::Opens(opening) => {
+                only_attributes &= opening.role == super::Role::Attributes;
+                Some(opening.signature)
+            }
             Place::Follows { prev, .. } => {
+                only_attributes = false;
                 parents.push(prev.head());
                 None
             }
         };
-        Ok(Label { signature, parents, attributes, key: fields.key, only_closes })
+        Ok(Label { signature, parents, attributes, key: fields.key, only_closes, only_attributes })
     }
 }
