@@ -194,7 +194,8 @@ pub enum Sickness {
 pub enum PeerDoubt {
     /// It has not reached its cluster yet.
     Joining,
-    /// It knows no other machine, and its disk may be from before they joined.
+    /// It knows no other machine, and its disk may be from before they joined. Or it founded the cluster, and an address that it
+    /// was told to join has never answered.
     Alone,
     /// After a crash or a restore, it is finding out what its disk holds.
     ReadingDisk,

@@ -217,7 +217,9 @@ impl Core {
         let claims = self.gate().verify(token, self.now().unix_ms)?;
         self.await_briefing().await?;
         self.recheck(&claims)?;
-        self.drive(|node, _| node.note_bearer(&claims.id, &claims.author, claims.issued_ms));
+        if self.drive(|node, now| node.note_bearer(now, &claims.id, &claims.author, claims.issued_ms)) {
+            self.0.host.touch();
+        }
         if let Some((scope, proof)) = self.profile().owner.as_ref().and_then(|_| proof_of(token, &claims)) {
             self.with(|node, _| node.keep_proof(scope, proof));
         }

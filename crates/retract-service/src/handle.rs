@@ -373,8 +373,13 @@ impl Handle {
 
 pub fn check_access(node: &Node, doc: DocId, caller: &Caller) -> Result<()> {
     match node.summary(doc) {
-        Some(summary) if caller.may_read(doc, summary) => Ok(()),
-        Some(_) => Err(Failure::new(Code::Forbidden, "this document is restricted to other authors")),
+        Some(summary) if !caller.may_read(doc, summary) => {
+            Err(Failure::new(Code::Forbidden, "this document is restricted to other authors"))
+        }
+        Some(_) if !caller.is_admin() && node.is_being_removed(doc, caller.author()) => {
+            Err(retract_sync::Error::CatchingUp.into())
+        }
+        Some(_) => Ok(()),
         None => Err(retract_sync::Error::NotOpen.into()),
     }
 }

@@ -168,6 +168,9 @@ impl Node {
                 CatchUp::CutOff
             };
         }
+        if self.awaits_backups_of(doc) {
+            return CatchUp::CutOff;
+        }
         if !self.can_do_without(doc, &holders, &unreachable) {
             holders.retain(|peer| !unreachable.contains(peer));
             // A holder can have caught up since it last answered.
@@ -232,7 +235,7 @@ impl Node {
             let holders = self.possible_holders(doc);
             let missing: Vec<PeerId> = holders.iter().copied().filter(|peer| !self.has_all_of(doc, *peer)).collect();
             let is_pending = |peer: &PeerId| self.reach(*peer) != Reach::Unreachable || !self.has_tried(*peer);
-            if !self.docs[&doc].is_sound() || missing.iter().any(is_pending) {
+            if !self.docs[&doc].is_sound() || missing.iter().any(is_pending) || self.awaits_backups_of(doc) {
                 self.knowledge.has_news = true;
             } else if self.can_do_without(doc, &holders, &missing) {
                 self.with(doc, |replica, _| replica.state.catch_up());

@@ -43,6 +43,7 @@ struct Belief {
 pub(crate) struct Instant {
     steady_ms: u64,
     skipped_ms: i64,
+    pub unix_ms: u64,
 }
 
 pub(crate) struct Clocks {
@@ -93,7 +94,13 @@ impl Clocks {
     }
 
     pub fn instant(&self, now: Time) -> Instant {
-        Instant { steady_ms: now.steady_ms, skipped_ms: self.skipped_ms }
+        Instant { steady_ms: now.steady_ms, skipped_ms: self.skipped_ms, unix_ms: now.unix_ms }
+    }
+
+    /// A reading of the wall clock by an earlier process. All that has passed on that clock since counts as a sleep.
+    pub fn instant_before_start(&self, unix_ms: u64) -> Instant {
+        let skipped_ms = -self.started.unix_ms.saturating_sub(unix_ms).cast_signed();
+        Instant { steady_ms: self.started.steady_ms, skipped_ms, unix_ms }
     }
 
     /// The earliest that it was at an instant, on the same condition.

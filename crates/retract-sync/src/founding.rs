@@ -3,6 +3,9 @@
 //! Only an operator founds one, by giving one folder a random ID. Any other folder takes that ID with its first whole
 //! roster, and has no part in documents until then. So every server that answers descends from one founding, and no set
 //! of empty folders can pass for a cluster.
+//!
+//! In a rebuild, any of the first servers may have the backups. So until its founder has met all that it was told to join, a
+//! cluster is *gathering*: it denies no document, and serves none that was restored.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::roster::{self, Roster};
 use crate::wire::{self, Message};
-use crate::{Level, Node, PeerId, Profile};
+use crate::{DocId, Level, Member, Node, PeerId, Profile};
 
 /// A refused server dials again well within this time, if it still runs.
 const OUTSIDER_MS: u64 = 25_000;
@@ -77,6 +80,23 @@ impl Node {
     /// None while it is joining. A laptop has that of the server whose roster it took last.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.roster.cluster
+    }
+
+    pub(crate) fn review_gathering(&mut self) {
+        let own = self.own_entry();
+        let is_listed = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
+        let is_stranger = |peer: &PeerId| self.links.is_server(*peer) && self.member(*peer).is_none();
+        if own.is_gathering() && self.contacts.seeds.iter().all(is_listed) && !self.links.open.keys().any(is_stranger) {
+            let more = own.key_mark().into_iter().flatten().copied().collect();
+            self.adopt(Member { more, ..own.clone() }.raised(1));
+        }
+    }
+
+    /// A server that has yet to join may have a later backup of this copy.
+    pub(crate) fn awaits_backups_of(&self, doc: DocId) -> bool {
+        self.docs[&doc].is_unlisted(&self.roster)
+            && !self.own_entry().is_laptop()
+            && self.members().any(Member::is_gathering)
     }
 
     pub(crate) fn is_outsider(&self, peer: PeerId, theirs: Option<ClusterId>) -> bool {

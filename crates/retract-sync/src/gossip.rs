@@ -299,6 +299,7 @@ impl Node {
         self.announce_loss();
         self.await_visitors_of_ended_lives();
         self.review_being_known();
+        self.review_gathering();
         if self.gossip.ring_is_stale && now_ms >= self.gossip.next_ring_ms {
             self.retire_replaced_servers();
             self.void_rash_orders();
@@ -335,6 +336,7 @@ impl Node {
         self.acknowledge_newcomers();
         self.acknowledge_visitors();
         self.gossip.revocations.end_storing();
+        self.note_dates_stored();
         self.follow_roster();
     }
 

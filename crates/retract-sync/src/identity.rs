@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::member::{KeyMark, Start};
+use crate::member::{GATHERING, KeyMark, Start};
 use crate::roster::Roster;
 use crate::{DiskId, Life, Marks, Member, MemberState, Node, PeerId, Profile, Release, Time};
 
@@ -34,6 +34,8 @@ pub(crate) struct Identity {
     last_life: Option<Life>,
     /// The life that the folder had stored at this start.
     parent: Option<Life>,
+    /// The entry of an earlier disk in this place, which left once it had handed everything on.
+    drained: Option<Arc<Member>>,
 }
 
 /// A process's case for its identity.
@@ -107,14 +109,17 @@ impl Node {
         let is_new = stored.is_none();
         let parent = stored.and_then(|id| self.member(id)).map(|member| member.life);
         let (is_named, last_life) = (!profile.name.is_empty(), Some(parent.unwrap_or_default()));
-        self.gossip.identity = Identity { is_new, is_stored: !is_new, is_named, last_life, parent };
+        self.gossip.identity = Identity { is_new, is_stored: !is_new, is_named, last_life, parent, drained: None };
         self.roster.is_guess |= is_new;
         self.knowledge.losses.is_roster_old = !is_new;
         self.me = stored.unwrap_or(profile.id);
         self.roster.me = Some(self.me);
         let (profile, life) =
             (self.under(self.me, profile), Life { started_ms: self.now.unix_ms, nonce: self.random() });
-        let more = key_mark.to_vec();
+        let is_founder = is_new && self.roster.len() == 0 && self.roster.cluster.is_some() && profile.owner.is_none();
+        let is_gathering =
+            (is_founder && !self.contacts.seeds.is_empty()) || self.member(self.me).is_some_and(Member::is_gathering);
+        let more = key_mark.into_iter().chain(is_gathering.then_some(GATHERING)).collect();
         let entry = match self.member(self.me).cloned() {
             Some(stored) => {
                 self.knowledge.losses.shown_before = stored.marks.is_known.then_some(stored.marks.shown);
@@ -233,10 +238,14 @@ impl Node {
         }
         // An empty folder at an address that this server has left, which has saved nothing under this ID.
         let is_guesser = is_other_disk && own.marks.is_known && !theirs.marks.is_known && !self.has_own_place(&theirs);
-        let Identity { is_new, last_life, .. } = &mut self.gossip.identity;
+        let Identity { is_new, last_life, drained, .. } = &mut self.gossip.identity;
+        if *is_new && is_other_disk && theirs.state == MemberState::Left && !theirs.is_given_up() {
+            *drained = drained.take().max(Some(theirs.clone()));
+        }
+        let is_handed_on = drained.as_ref().is_some_and(|left| left.disk == theirs.disk && theirs <= *left);
         let is_later = |last: &Life| theirs.life > *last && theirs.start != Start::Unstored(last.nonce);
         let is_forgotten = |last: &mut Life| theirs.life != own.life && (is_later(last) || *is_new || is_other_disk);
-        if !is_guesser && last_life.take_if(is_forgotten).is_some() {
+        if !is_guesser && !is_handed_on && last_life.take_if(is_forgotten).is_some() {
             self.knowledge.losses.note_lost_disk();
         }
         let is_known = own.marks.is_known || (theirs.marks.is_known && theirs.state != MemberState::Left);

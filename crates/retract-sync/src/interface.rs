@@ -319,7 +319,8 @@ pub struct Survey {
 pub enum Doubt {
     /// It has no roster yet.
     Joining,
-    /// It knows no other machine, and its disk may be from before they joined.
+    /// It knows no other machine, and its disk may be from before they joined. Or it founded the cluster, and an address that it
+    /// was told to join has never answered.
     Alone,
     /// After a crash or a restore, it has yet to learn what its disk holds.
     ReadingDisk,

@@ -41,7 +41,7 @@ impl Node {
             // A partial copy may lack the change that restricted the document.
             DocMessage::Pull { .. } | DocMessage::AskPart { .. } => {
                 let partial = self.docs.get(&doc).is_some_and(|entry| !entry.state.is_whole() && entry.is_created());
-                !partial && self.link_may_touch(peer, doc)
+                !partial && self.link_may_touch(peer, doc) && !self.is_owner_being_removed(doc, peer)
             }
             _ => self.link_may_touch(peer, doc),
         }

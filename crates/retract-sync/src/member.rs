@@ -33,6 +33,9 @@ impl Profile {
 /// Tells a cluster's key from its earlier ones.
 pub type KeyMark = [u8; 8];
 
+/// Follows the key's mark in the entry of a founder that [is gathering](Member::is_gathering).
+pub(crate) const GATHERING: u8 = 1;
+
 /// Names a folder, and so also its copies. Zero for one that the first release made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DiskId(#[serde(with = "postcard::fixint::le")] pub u64);
@@ -170,6 +173,11 @@ impl Member {
     /// `None` for an entry of an earlier release.
     pub(crate) fn key_mark(&self) -> Option<&KeyMark> {
         self.more.first_chunk()
+    }
+
+    /// It founded the cluster, and some of the servers that it was told to join have never answered.
+    pub(crate) fn is_gathering(&self) -> bool {
+        self.more.get(size_of::<KeyMark>()) == Some(&GATHERING)
     }
 
     pub fn id(&self) -> PeerId {

@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use retract_store::Request;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::Node;
+use crate::{Action, Node, Time};
 
+/// The authors of tokens that were dated ahead when they were shown. No clock would lead a revocation to those.
+const BLOB: &str = "bearers";
 /// Far above any firm's staff. Only whoever holds the cluster's key can make names.
 const MAX_BEARERS: usize = 100_000;
 
@@ -19,17 +22,28 @@ pub fn fold_name(name: &str) -> String {
 /// Authors, each with the greatest time of issue among their tokens that were seen, or else zero.
 pub type Names = BTreeMap<String, u64>;
 
+pub(crate) fn recover(blobs: &BTreeMap<String, Vec<u8>>) -> Names {
+    blobs.get(BLOB).and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()
+}
+
 impl Node {
-    /// Remembers, until this peer stops, that a good token with these claims was shown.
-    pub fn note_bearer(&mut self, token_id: &str, author: &str, issued_ms: u64) {
+    /// Remembers that a good token with these claims was shown: until this peer stops, or its date has come if that is later.
+    /// Says whether that left something to store.
+    pub fn note_bearer(&mut self, now: Time, token_id: &str, author: &str, issued_ms: u64) -> bool {
         if self.tokens.len() < MAX_BEARERS && !self.tokens.contains_key(token_id) {
             self.tokens.insert(token_id.to_owned(), author.to_owned());
         }
-        if let Some(latest) = self.bearers.get_mut(author) {
-            *latest = issued_ms.max(*latest);
-        } else if self.bearers.len() < MAX_BEARERS {
-            self.bearers.insert(author.to_owned(), issued_ms);
+        if !self.bearers.get(author).map_or(self.bearers.len() < MAX_BEARERS, |latest| *latest < issued_ms) {
+            return false;
         }
+        self.bearers.insert(author.to_owned(), issued_ms);
+        let now_ms = self.clocks.earliest_now(now).unwrap_or(u64::MAX).min(now.unix_ms);
+        if issued_ms > now_ms {
+            let ahead = BTreeMap::from_iter(self.bearers.iter().filter(|(_, issued_ms)| **issued_ms > now_ms));
+            let bytes = postcard::to_stdvec(&ahead).expect("a vector takes any length");
+            self.actions.push_back(Action::Disk(Request::PutBlob { name: BLOB.into(), bytes }));
+        }
+        issued_ms > now_ms
     }
 
     /// Whether exactly this name has signed in here.

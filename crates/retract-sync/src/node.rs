@@ -18,6 +18,7 @@ use crate::gossip::Gossip;
 use crate::holders;
 use crate::knowledge::{Knowledge, Order};
 use crate::links::Links;
+use crate::names;
 use crate::provenance::{self, Keeping, Notary};
 use crate::replica::{Clock, Context, DiskState, Loaded, Pushed, Replica, Reply};
 use crate::requests::Requests;
@@ -112,7 +113,7 @@ impl Node {
             knowledge: Knowledge::recover(&recovered.blobs),
             requests: Requests::default(),
             surveys: Surveys::default(),
-            bearers: Names::new(),
+            bearers: names::recover(&recovered.blobs),
             tokens: BTreeMap::new(),
             notary: None,
             endings: Endings::default(),
@@ -130,6 +131,7 @@ impl Node {
         for entry in node.roster.revoked() {
             node.endings.hear(entry, None);
         }
+        node.recover_undated(&recovered.blobs);
         node.note_laptops_at_start();
         node.review_clock();
         node.examine_some();
@@ -482,6 +484,7 @@ impl Node {
             DocMessage::BarredPin { laptop, is_released } => self.on_barred_pin(from, doc, laptop, is_released),
             DocMessage::Key(key, message) => self.on_key_message(from, doc, key, *message),
             DocMessage::AskAccord | DocMessage::Accord(_) => {}
+            DocMessage::Readers(readers) => self.on_readers(from, doc, readers),
             DocMessage::Warm => _ = self.document(doc),
             DocMessage::Presence(bytes) => {
                 if self.docs.get(&doc).is_some_and(Replica::is_watched) {

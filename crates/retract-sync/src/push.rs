@@ -68,6 +68,9 @@ impl Node {
         // If the document is not in any digest, nothing else keeps these links up.
         let needs_links = !replica.is_in_digests();
         for peer in replica.others.clone() {
+            if self.is_owner_being_removed(doc, peer) {
+                continue;
+            }
             let spare = confirmers.as_ref().is_some_and(|two| !two.contains(&peer));
             let urgency = if spare { Urgency::Spare } else { Urgency::Needed };
             let push = DocMessage::Push { stamp, urgency, changes };

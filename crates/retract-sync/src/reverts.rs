@@ -142,13 +142,13 @@ impl Node {
         })
     }
 
-    /// Whether enough holders have answered. A saved change is on two machines, so one may be silent.
+    /// Whether enough holders have answered. A saved change is on two machines, so one may be silent unless another has lost data.
     fn has_all_saved(&mut self, doc: DocId, request: &Request) -> bool {
         let mut silent = self.possible_holders(doc);
         silent.retain(|&peer| {
             peer != self.me && !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_))
         });
-        self.count_machines(&silent) <= 1
+        !self.may_hide_saved_work(&silent)
     }
 
     fn step_select(&mut self, doc: DocId, request: &Request, target: &RevertScope) -> Step {

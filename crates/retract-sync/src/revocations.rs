@@ -5,12 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use retract_store::Request;
+
 use crate::clocks::Instant;
 use crate::contacts::Reach;
 use crate::endings::{Date, Ending, Endings};
 use crate::wire::{Message, Stamp};
 use crate::{Action, Credential, Error, Member, Node, PeerId, Time};
 
+/// The revocations that this server took without knowing the cluster's time, each with its date's mark and the wall clock then.
+const UNDATED_BLOB: &str = "undated";
 const MAX_REVOCATIONS: usize = 200_000;
 const MAX_REVOCATION_BYTES: usize = 200;
 /// The first repeat of a question, in case it was lost. Later ones back off, since the answer may be large.
@@ -37,6 +41,8 @@ pub(crate) struct Revocations {
     unchecked: Vec<String>,
     /// Their revocations, each with its date's mark, until it does.
     undated: Vec<(String, u32, Instant)>,
+    /// The roster's store that will have their new dates.
+    dated_by: Option<u64>,
     questions: BTreeMap<PeerId, Question>,
     /// From a start or a sleep until the neighbours have been heard: since when, and who has answered.
     returning: Option<(u64, BTreeSet<PeerId>)>,
@@ -84,6 +90,7 @@ impl Node {
         if let Some(date) = date.clone().filter(|_| self.clocks.time_at(now.steady_ms).is_none()) {
             self.gossip.revocations.unchecked.push(date);
             self.gossip.revocations.undated.push((credential.to_owned(), mark, self.clocks.instant(now)));
+            self.store_undated();
         }
         self.merge_revocations(date.into_iter().chain([credential.to_owned()]).collect());
         self.follow_roster();
@@ -95,8 +102,38 @@ impl Node {
         let date = |(credential, mark, then): (String, u32, Instant)| {
             Endings::date(&credential, Date { peer: self.me, mark, ms: self.clocks.earliest_at(then)? })
         };
-        let dates = std::mem::take(&mut self.gossip.revocations.undated).into_iter().filter_map(date).collect();
+        let dates = Vec::from_iter(std::mem::take(&mut self.gossip.revocations.undated).into_iter().filter_map(date));
+        if !dates.is_empty() {
+            self.gossip.revocations.dated_by = Some(self.gossip.next_store());
+            self.gossip.hasten_store();
+        }
         self.merge_revocations(dates);
+    }
+
+    fn store_undated(&mut self) {
+        let undated = self.gossip.revocations.undated.iter();
+        let stored = Vec::from_iter(undated.map(|(name, mark, then)| (name, mark, then.unix_ms)));
+        let bytes = postcard::to_stdvec(&stored).expect("a vector takes any length");
+        self.actions.push_back(Action::Disk(Request::PutBlob { name: UNDATED_BLOB.into(), bytes }));
+    }
+
+    /// Call it when a roster has been stored.
+    pub(crate) fn note_dates_stored(&mut self) {
+        if self.gossip.revocations.dated_by.take_if(|store| *store <= self.gossip.stores).is_some() {
+            self.store_undated();
+        }
+    }
+
+    pub(crate) fn recover_undated(&mut self, blobs: &BTreeMap<String, Vec<u8>>) {
+        let stored = blobs.get(UNDATED_BLOB).and_then(|it| postcard::from_bytes::<Vec<(String, u32, u64)>>(it).ok());
+        for (credential, mark, unix_ms) in stored.into_iter().flatten() {
+            let end = format!("/{}/{mark}:{credential}", self.me);
+            // With none, the revocation was never stored. With two, it has its date.
+            if let [date] = Vec::from_iter(self.roster.revoked().iter().filter(|it| it.ends_with(&end)))[..] {
+                self.gossip.revocations.unchecked.push(date.clone());
+                self.gossip.revocations.undated.push((credential, mark, self.clocks.instant_before_start(unix_ms)));
+            }
+        }
     }
 
     pub fn is_revoked(&self, credential: &str) -> bool {
@@ -262,9 +299,9 @@ impl Node {
         // that has fewer was away, and must not hold up this one's clients unless this one was too.
         let is_answered =
             |peer: &PeerId| self.links.is_server(*peer) && !self.gossip.revocations.questions.contains_key(peer);
-        let was_alone = !self.links.open.keys().any(is_answered);
+        let was_away = !self.links.open.keys().any(is_answered) || self.is_returning();
         let (own_digest, own_count) = self.own_revocations();
-        let has_more = (count >= own_count || (was_alone && count > 0)) && digest != own_digest;
+        let has_more = (count >= own_count || (was_away && count > 0)) && digest != own_digest;
         self.gossip.revocations.questions.entry(from).and_modify(|question| question.has_more = has_more);
         let revoked = self.revoked_unless(digest);
         self.links.send(from, &Message::Revocations { stamp, revoked });

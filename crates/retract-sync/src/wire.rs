@@ -11,7 +11,7 @@ use serde_bytes::{ByteBuf, Bytes};
 use crate::agreement::{KeyMessage, List};
 use crate::fitness::Shape;
 use crate::holders::Rest;
-use crate::knowledge::{Lack, Notices};
+use crate::knowledge::{Lack, Notices, Readers};
 use crate::placement::Epoch;
 use crate::provenance::{Evidence, Saved, Seal};
 use crate::survey::{Offer, Wanted};
@@ -190,6 +190,8 @@ pub(crate) enum DocMessage<'a> {
     /// Only release e710879b sends these two. Unanswered, it asks a whole quorum about each key.
     AskAccord,
     Accord(List),
+    /// Between servers, ahead of a long answer to a pull.
+    Readers(Readers),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

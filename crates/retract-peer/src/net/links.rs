@@ -237,7 +237,7 @@ async fn carry(shell: &Shell, stream: Stream, link: Link, dialled: Option<&str>)
         return;
     }
     if let Some(claims) = &link.laptop {
-        shell.with(|node, _| node.note_bearer(&claims.id, &claims.author, claims.issued_ms));
+        shell.with(|node, now| node.note_bearer(now, &claims.id, &claims.author, claims.issued_ms));
     }
     shell.with(|node, _| node.note_handshake(peer, link.handshake.as_millis() as u64));
     let bad_frames = || shell.peek(|node| node.counters().bad_frames);

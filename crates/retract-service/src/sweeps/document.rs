@@ -122,7 +122,9 @@ impl Visit<'_> {
     fn progress(&self, node: &mut Node, now: Time) -> Result<Progress> {
         let (doc, keys) = (self.handle.doc, self.plan.keys());
         let is_restricted = node.summary(doc).is_some_and(|summary| !summary.access.is_empty());
-        let site = Site { holders: node.servers_holding(doc), is_restricted };
+        let holders = node.servers_holding(doc);
+        let unharmed = holders.iter().copied().filter(|peer| node.has_lost_nothing(*peer)).collect();
+        let site = Site { holders, unharmed, is_restricted };
         node.read(now, doc, |document| {
             let is_over = match document.written_with(keys.of(0))? {
                 Some(first) => last_toggle(document, first.run)?.1,
@@ -237,7 +239,7 @@ impl Visit<'_> {
 
     /// Lists what the sweep would have taken, or asked about.
     async fn called_off(&self, note: ChangeId) -> Result<SweptDoc> {
-        let (handle, site) = (self.handle, Site { holders: Vec::new(), is_restricted: false });
+        let (handle, site) = (self.handle, Site::default());
         let spared = |document: &mut Document| {
             let Left { take, unsure, .. } = Left::find(document, &self.plan.work(), &[], &self.scope, &site);
             Ok(SweptDoc { relies_on: Vec::new(), ..describe_left(handle.doc, document, &[take, unsure].concat()) })

@@ -100,9 +100,12 @@ pub fn may_select(scope: &Scope) -> bool {
 }
 
 /// What a replica knows of a document besides its changes.
+#[derive(Default)]
 pub struct Site {
-    /// The servers that hold it.
+    /// The servers that hold it, or once did.
     pub holders: Vec<PeerId>,
+    /// Those of them that have never lost data.
+    pub unharmed: Vec<PeerId>,
     pub is_restricted: bool,
 }
 
@@ -178,10 +181,10 @@ impl Judge<'_> {
         }
     }
 
-    /// Work is on the peer where it began. Once that has passed it on, it is on two holders, or on a laptop and one.
+    /// Work is on the peer where it began, unless that has lost it. Once that has passed it on, it is on two holders, or on a laptop and one.
     fn may_lack(&self, Reading { sighting, is_behind, silent_holders, .. }: &Reading, name: RunId) -> bool {
         let origin = self.document.signature(name).and_then(|begun| begun.origin.parse::<PeerId>().ok());
-        let is_holders = origin.is_some_and(|origin| self.site.holders.contains(&origin));
+        let is_holders = origin.is_some_and(|origin| self.site.unharmed.contains(&origin));
         *is_behind
             || sighting.blind == Blind::Everywhere
             || (sighting.blind == Blind::IfRestricted && self.site.is_restricted)

@@ -18,7 +18,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_text::{AuthorKind, ChangeId, Document, Key, Signature, Written};
+use retract_text::{AuthorKind, ChangeId, Document, Key, Signature, Version, Written};
 use serde::{Deserialize, Serialize};
 
 use self::lists::Lists;
@@ -214,6 +214,25 @@ impl Access {
             }
         }
         grants.into_iter().filter_map(|at| self.write_of(document, at)).collect()
+    }
+
+    /// The document's latest changes that shut anyone out.
+    pub(crate) fn last_narrowings(&self, document: &Document) -> Version {
+        let mut last = Vec::new();
+        (0..self.changes.len())
+            .filter(|&at| self.changes[at].narrows())
+            .for_each(|at| self.order.keep_latest(&mut last, at));
+        last.into_iter().filter_map(|at| Some(self.write_of(document, at)?.head())).collect()
+    }
+
+    /// Others' recorded changes that none of the author's own had seen.
+    pub fn news_to(&self, author: &str) -> Vec<&AccessChange> {
+        let recorded = (0..self.changes.len()).filter(|&at| !self.changes[at].after.is_empty());
+        let (own, others): (Vec<_>, Vec<_>) = recorded.partition(|&at| self.changes[at].author == author);
+        let mut last = Vec::new();
+        own.into_iter().for_each(|at| self.order.keep_latest(&mut last, at));
+        let unseen = others.into_iter().filter(|&at| !last.iter().any(|&own| self.order.saw(own, at)));
+        unseen.map(|at| &self.changes[at]).collect()
     }
 
     fn write_of(&self, document: &Document, at: usize) -> Option<ChangeId> {

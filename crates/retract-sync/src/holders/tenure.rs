@@ -63,7 +63,7 @@ impl Tenure {
 }
 
 /// Every stage that any tenure has reached.
-pub(super) fn all_stages(document: &Document) -> impl Iterator<Item = Tenure> {
+pub(crate) fn all_stages(document: &Document) -> impl Iterator<Item = Tenure> {
     document.attributes(attribute::HOLDER).filter_map(|(name, _)| Tenure::parse(name))
 }
 

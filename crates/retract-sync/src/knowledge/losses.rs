@@ -74,6 +74,11 @@ impl Losses {
         }
     }
 
+    /// The folder has taken a backup, and not all of that is known to be on another machine.
+    pub fn is_restored(&self) -> bool {
+        self.inquest.is_restored
+    }
+
     pub fn is_showing(&self, doc: DocId) -> bool {
         self.showing.as_ref().is_some_and(|showing| showing.docs.contains_key(&doc))
     }
@@ -232,6 +237,12 @@ impl Node {
     /// Whether a member that it may have saved a change with has lost data since this member last had its copies confirmed.
     pub(crate) fn may_hold_only_copies(&self, member: &Member) -> bool {
         member.state != MemberState::Left && self.losses_unshown_by(member).next().is_some()
+    }
+
+    /// Whether a saved change may be on these servers alone.
+    pub(crate) fn may_hide_saved_work(&self, silent: &[PeerId]) -> bool {
+        self.count_machines(silent) > 1
+            || silent.iter().filter_map(|peer| self.member(*peer)).any(|member| self.may_hold_only_copies(member))
     }
 
     /// Those losses, each as its number and its member.

@@ -7,6 +7,7 @@
 //! | `dues` | What it told of and is not here yet | While that lasts |
 //! | `copy` | Whether a copy is whole, and has caught up | Per copy |
 //! | `returning` | Whether it has heard the others since a sleep or a partition | Per copy in memory |
+//! | `removals` | Whom a backlog that is on its way will shut out | While that lasts |
 //! | `losses` | Who may hold the only copy of what a server has lost | In the roster |
 //! | `alarms` | The lost edits that no copy of their document can tell of | On every server's disk |
 //! | `ends` | On a laptop, which closed runs it has all of | On disk, as a version of each document |
@@ -19,6 +20,7 @@ mod copy;
 mod dues;
 mod ends;
 mod losses;
+mod removals;
 mod returning;
 mod roll_call;
 
@@ -33,6 +35,7 @@ pub(crate) use self::dues::Order;
 use self::dues::{Due, Ledger};
 use self::ends::Ends;
 pub(crate) use self::losses::Verdict;
+pub(crate) use self::removals::Readers;
 pub(crate) use self::roll_call::{Calls, Lack};
 use crate::catalog::CopyRole;
 use crate::contacts::{DIALLED_MS, Reach};
@@ -85,6 +88,7 @@ pub(crate) struct Knowledge {
     /// How long the machine has slept, during which the steady clock stands still.
     slept_ms: u64,
     returned: Option<returning::Return>,
+    removals: removals::Removals,
     /// Documents that the disk may hold more of than their summaries say.
     pub unread: Vec<DocId>,
     pub damage: BTreeMap<DocId, Damage>,
@@ -120,6 +124,7 @@ impl Knowledge {
     /// This peer holds all of the document that the server had at `stamp`.
     pub fn note_answer(&mut self, doc: DocId, peer: PeerId, stamp: Stamp) {
         self.dues.settle(doc, peer, stamp);
+        self.removals.remove(&(doc, peer));
     }
 
     /// Says whether that is news.
@@ -215,6 +220,7 @@ impl Node {
         self.knowledge.summons.retain(|doc| self.agenda.lags.has_any_of(*doc));
         self.knowledge.refusals.retain(|(doc, _)| self.docs.contains_key(doc));
         self.review_ends();
+        self.review_removals();
         self.gather_unchecked();
     }
 
@@ -419,10 +425,17 @@ impl Node {
         Moment(self.stamp())
     }
 
-    /// The servers that hold a document which is open here. A sweep that missed some of them may have missed its work.
+    /// The servers that hold a document which is open here, or once did. A sweep that missed some of them may have missed its work.
     pub fn servers_holding(&self, doc: DocId) -> Vec<PeerId> {
         let others = if self.docs.contains_key(&doc) { self.possible_holders(doc) } else { Vec::new() };
-        others.into_iter().chain((!self.own_entry().is_laptop()).then_some(self.me)).collect()
+        let former = self.loaded(doc).into_iter().flat_map(|it| holders::all_stages(&it.document)).map(|it| it.peer);
+        let all = others.into_iter().chain(former).chain((!self.own_entry().is_laptop()).then_some(self.me));
+        BTreeSet::from_iter(all).into_iter().collect()
+    }
+
+    /// It is a server of this cluster that has never lost data, so it has kept or handed on all the work that began there.
+    pub fn has_lost_nothing(&self, peer: PeerId) -> bool {
+        self.member(peer).is_some_and(|member| member.marks.lost == 0)
     }
 
     /// The servers that may hold a change saved before `since` which the open copy here lacks.

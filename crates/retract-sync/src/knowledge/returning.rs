@@ -49,6 +49,11 @@ impl Node {
         }
     }
 
+    /// Its links are coming back after it was away from two machines, which can have saved anything.
+    pub(crate) fn is_returning(&self) -> bool {
+        self.knowledge.returned.is_some_and(|it| self.elapsed_ms() - it.at_ms < RETURNING_MS)
+    }
+
     fn is_waking(&self) -> bool {
         let is_early = |at_ms| self.elapsed_ms() - at_ms < self.tuning.patience_ms;
         self.knowledge.returned.is_some_and(|it| it.has_slept && is_early(it.at_ms))

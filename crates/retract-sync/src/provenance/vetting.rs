@@ -130,7 +130,15 @@ impl Node {
             opened.extend(label.signature.map(|signature| (run, signature)));
             row = rest;
         }
+        self.note_source(doc);
         row.is_empty()
+    }
+
+    /// Call it before taking changes from a laptop.
+    fn note_source(&mut self, doc: DocId) {
+        if let Some(loaded) = self.loaded_mut(doc) {
+            loaded.vigil.is_from_laptop |= !loaded.document.is_created();
+        }
     }
 
     /// Takes what it can of one slice from a laptop. `evidence` comes with the first and the last.
@@ -216,6 +224,9 @@ impl Node {
         // Without its restriction, what came before it would be shown to those whom that shuts out.
         believed.retain(|head| !would_widen || sealed.contains(head));
         let (taken, left): (Vec<_>, _) = changes.into_iter().partition(|it| believed.contains(&it.id().head()));
+        if !taken.is_empty() {
+            self.note_source(doc);
+        }
         self.with(doc, |replica, cx| replica.receive(cx, taken));
         (suspects.bytes, suspects.changes) = (size(&left), left);
         // A lost slice can have held the link to a seal, so the pull is repeated.

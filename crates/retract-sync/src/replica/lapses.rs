@@ -31,6 +31,8 @@ pub(crate) struct Vigil {
     readmissions: BTreeMap<String, Vec<ChangeId>>,
     /// The runs whose present stint is known to come after those.
     renewed: BTreeSet<RunId>,
+    /// A laptop brought its first change, so no server has judged what it came with.
+    pub is_from_laptop: bool,
 }
 
 impl Vigil {
@@ -101,6 +103,9 @@ impl Replica {
         if self.summary.growth().is_none() {
             self.summary.growth_mut().note(cx.clocks, vigil.grown_ms, operations);
         }
+        if std::mem::take(&mut vigil.is_from_laptop) && !cx.endings.is_empty() {
+            self.summary.growth_mut().disown_from(0);
+        }
         if has_nothing_ended || self.summary.is_record() || cx.is_on_laptop() {
             return;
         }
@@ -127,6 +132,15 @@ impl Replica {
         let is_altered = growth.backdate(ending.at_ms, vouched_until_ms(ending)) | growth.disown_from(ending.at_ms);
         if cx.is_writable() {
             if is_altered { self.store_summary(cx) } else { self.store_summary_if_due(cx) }
+        }
+    }
+
+    /// Call it before taking changes from a server. A restored record ends at its backup, and would pass for what the servers held
+    /// at any later revocation. So once it has served to judge the backup, the copy counts as one that came from the others.
+    pub fn end_restored_record(&mut self, cx: &Context) {
+        let is_judged = self.loaded().is_some_and(|it| it.vigil.revocations == Some(cx.endings.len()));
+        if cx.knowledge.losses.is_restored() && !self.state.is_caught_up() && is_judged && !cx.endings.is_empty() {
+            *self.summary.growth_mut() = Growth::default();
         }
     }
 

@@ -112,13 +112,18 @@ impl Replica {
         let is_short = |operations: u64| !takes_bulk || operations < bulky;
         let backlog = is_short(document.operations_after(known)).then(|| document.backlog(known));
         let Some(backlog) = backlog.filter(|backlog| is_short(backlog.operations())) else {
+            self.tell_of_removals(cx, from);
             cx.tell(from, DocMessage::Bulky(document.version()));
             return true;
         };
-        let (end, now_ms) = (document.version(), cx.now.steady_ms);
+        let (end, now_ms, is_behind) = (document.version(), cx.now.steady_ms, !backlog.is_empty());
         let mut cursor = Cursor { stamp, next: Vec::new(), backlog, end, began_ms: now_ms, used_ms: now_ms, taken: 0 };
         cursor.prepare(cx, from, document);
-        if cursor.next.iter().map(|change| change.bytes().len()).sum::<usize>() > OFFER_SLICES * cx.tuning.slice_bytes {
+        let bytes: usize = cursor.next.iter().map(|change| change.bytes().len()).sum();
+        if is_behind {
+            self.tell_of_removals(cx, from);
+        }
+        if bytes > OFFER_SLICES * cx.tuning.slice_bytes {
             cx.tell(
                 from,
                 DocMessage::Slice(Slice {

@@ -32,6 +32,27 @@ fn a_peer_that_was_cut_off_opens_nothing_old_once_it_is_back_and_holds_up_no_oth
 }
 
 #[test]
+fn the_side_with_more_revocations_waits_for_the_others_too() {
+    let (near, far) = (["a1", "a2"], ["b1", "b2"]);
+    let mut cluster = Cluster::in_offices(&["a1", "a2", "b1", "b2"]);
+    near.into_iter().for_each(|one| far.into_iter().for_each(|other| cluster.cut(one, other)));
+    cluster.pass(4_000);
+    let now = cluster.now();
+    ["one", "two", "three"].into_iter().for_each(|name| cluster.node("a1").revoke(now, name).unwrap());
+    cluster.node("b1").revoke(now, "eve").unwrap();
+    cluster.pass(1_000);
+    cluster.heal();
+    let mut let_in_ms = 0;
+    while !cluster.node("a1").is_revoked("eve") {
+        let (now, node) = (cluster.now(), cluster.node("a1"));
+        let_in_ms += u64::from(node.status().links > 1 && node.is_briefed(now));
+        cluster.pass(1);
+    }
+    // Nothing has come from the other side until then.
+    assert!(let_in_ms <= crate::cluster::OFFICE_ROUND_TRIP_MS / 2 + 1, "{let_in_ms}");
+}
+
+#[test]
 fn peers_that_have_met_only_each_other_are_not_in_touch_with_the_cluster() {
     let mut cluster = Cluster::of(&TRIO);
     let doc = cluster.create("ada", "Old.");

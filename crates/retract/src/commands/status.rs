@@ -99,7 +99,7 @@ fn verdict(status: &api::ClusterStatus) -> String {
 fn explain(doubt: api::PeerDoubt) -> &'static str {
     match doubt {
         api::PeerDoubt::Joining => "has not reached its cluster",
-        api::PeerDoubt::Alone => "knows no other machine",
+        api::PeerDoubt::Alone => "has yet to meet another machine",
         api::PeerDoubt::ReadingDisk => "reading its disk",
         api::PeerDoubt::CountingCopies => "counting its copies",
         api::PeerDoubt::OtherRoster => "knows other servers",
@@ -233,6 +233,11 @@ fn advise_on_doubts(peers: &[api::PeerStatus]) {
     }
     if peers.iter().any(|peer| peer.refused > 0) {
         say!("\nA laptop's edits are refused until each of their authors has used a valid token on it.");
+    }
+    if peers.iter().any(|peer| peer.doubt == Some(api::PeerDoubt::Alone)) {
+        say!(
+            "\nA new cluster waits for every address in its founder's `--join`. Start those, or restart it without them."
+        );
     }
     if peers.iter().any(|peer| peer.doubt == Some(api::PeerDoubt::Joining)) {
         say!(

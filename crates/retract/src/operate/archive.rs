@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use retract_peer::{DocId, Level, Node};
+use retract_peer::{DocId, Level, Membership, Node};
 use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store};
 
 use crate::draft::write_whole;
@@ -34,11 +34,12 @@ impl Backup {
         let blobs = retract_store::read_blobs(&folder)?;
         retract_peer::check_readable(&self.dir, &blobs, Level::NEWEST)?;
         let fill = |file: &File| Ok(Node::back_up(&folder, BufWriter::new(file))?);
-        let copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
+        let mut copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
             .with_context(|| format!("cannot back up to {path}"))?;
         println!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
         report_moved(copied.moved);
         report_unneeded(&copied.mended);
+        copied.problems.extend(missing_roster(&folder, copied.documents)?);
         report(&copied.problems, "the backup holds only what could be read")
     }
 }
@@ -88,6 +89,15 @@ fn open_store(dir: &Path) -> Result<Store<Folder>> {
 fn check_readable(dir: &Path, folder: &Folder) -> Result<()> {
     let blobs = retract_store::read_blobs(folder).with_context(|| cannot_use(dir))?;
     Ok(retract_peer::check_readable(dir, &blobs, Level::NEWEST)?)
+}
+
+/// A peer stores a roster before any document, so only a restore leaves documents without one.
+fn missing_roster(folder: &Folder, documents: u64) -> Result<Option<String>> {
+    let blobs = retract_store::read_blobs(folder)?;
+    let is_restored = blobs.get(retract_store::RESTORED).is_some_and(|mark| !mark.is_empty());
+    let is_missing = documents > 0 && !is_restored && Membership::of(&blobs, Level::NEWEST) == Membership::None;
+    Ok(is_missing
+        .then(|| "the roster is missing, and with it the revoked tokens; a peer that joins fetches it again".into()))
 }
 
 fn cannot_use(dir: &Path) -> String {
@@ -180,6 +190,7 @@ impl Verify {
         }
         println!("Checked {}.", amount(verified.documents, verified.operations));
         report_unneeded(&verified.mended);
+        verified.problems.extend(missing_roster(&Folder::read_only(&self.dir)?, verified.documents)?);
         report(&verified.problems, "the folder is damaged")?;
         println!("Every {}checksum and hash is right.", if verified.mended.is_empty() { "" } else { "other " });
         Ok(())
