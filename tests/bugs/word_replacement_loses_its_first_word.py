@@ -1,7 +1,5 @@
 """In an automatically numbered paragraph, a replacement's first word is dropped if it reads as that number."""
 
-# open: clients-14
-
 from _peers import verdict
 from _word import LEVEL, Doc, clause, control, word_file
 

@@ -1,7 +1,5 @@
 """Rewriting a Word clause as `2. [Reserved]` takes its number away, so every later clause gets another."""
 
-# open: clients-15
-
 from _peers import token, verdict
 from _user import Mcp
 from _word import Doc, P, clause, control, p, word_file

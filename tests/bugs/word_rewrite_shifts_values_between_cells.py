@@ -1,7 +1,5 @@
 """A rewrite that changes two cells of a Word table puts both values in one cell, and empties the other."""
 
-# open: clients-13
-
 from _peers import token, verdict
 from _user import Mcp
 from _word import Doc, P, clause, control, p, row, shape, table, word_file

@@ -1,7 +1,5 @@
 """A number in a replacement is taken for the cross-reference that it replaced, so `2 days` later turns into `3 days`."""
 
-# open: clients-22
-
 from _peers import verdict
 from _word import Doc, bookmark, clause, control, field, lines, p, word_file
 

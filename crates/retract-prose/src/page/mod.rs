@@ -6,6 +6,7 @@
 
 mod adding;
 mod objects;
+mod pairing;
 mod restating;
 mod spelling;
 
@@ -147,8 +148,7 @@ impl Page {
         if !self.is_word() {
             return crate::replace_match(&self.text, span, quote, replacement);
         }
-        let new = self.without_numbers(span, replacement).map_err(QuoteError::Numbered)?;
-        Ok(self.restate(span, &new, quote.contains(OBJECT)))
+        self.restate_numbered(span, replacement, Some(quote), quote.contains(OBJECT)).map_err(QuoteError::Numbered)
     }
 
     /// The steps to a whole new text, which takes the style of this one.
@@ -158,9 +158,9 @@ impl Page {
         }
         let all = Ruler::new(&self.text).span(0..self.text.len());
         if new.contains(OBJECT) || !self.is_numbered(new) {
-            return Ok(self.restate(&all, new, true));
+            return Ok(self.restate(&all, new, &[], true));
         }
-        Ok(self.restate(&all, &self.without_numbers(&all, new).map_err(RewriteError::Numbered)?, false))
+        self.restate_numbered(&all, new, None, false).map_err(RewriteError::Numbered)
     }
 
     /// Lets `look` have the page as Markdown, its outline, and in that the clause that is `clause` in `clauses`.
@@ -196,11 +196,7 @@ impl Page {
         let line_end = self.text[end..].find('\n').map_or(self.text.len(), |by| end + by + 1);
         let is_lines = whole.is_empty() && (start == 0 || self.text[..start].ends_with('\n'));
         let span = Ruler::new(&self.text).span(start..if is_lines { line_end } else { end });
-        Ok(self.restate(
-            &span,
-            &self.without_numbers(&span, &whole).map_err(RewriteError::Numbered)?,
-            new.contains(OBJECT),
-        ))
+        self.restate_numbered(&span, &whole, None, new.contains(OBJECT)).map_err(RewriteError::Numbered)
     }
 
     /// As [`crate::doubtful_parts`].

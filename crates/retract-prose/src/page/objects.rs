@@ -7,7 +7,7 @@ use super::OBJECT;
 use crate::has_whole_ends;
 use crate::outline::is_citing;
 
-/// How many characters on each side tell one place from another, and how many must agree for a bare number to be an object.
+/// How many characters on each side tell one place from another, and how many must agree for an object to be in its place.
 const CONTEXT: usize = 40;
 const LEAST_AGREEMENT: usize = 4;
 /// How many places are weighed for all objects together.
@@ -23,6 +23,21 @@ fn name(index: usize) -> char {
 /// Which of so many objects a character names.
 pub fn named(c: char, count: usize) -> Option<usize> {
     (c as u32).checked_sub(NAMES.start).map(|index| index as usize).filter(|&index| index < count)
+}
+
+/// Whether a number between two new texts is the one that stood between two old ones: it has one of the same words beside it,
+/// or cites a clause, and no `of the …` has come to name another text.
+fn means_the_same(old: [&str; 2], new: [&str; 2]) -> bool {
+    fn beside([before, after]: [&str; 2]) -> [Option<&str>; 3] {
+        let (is_gap, is_word) = (|c: char| !c.is_alphanumeric() && c != '§', |word: &&str| !word.is_empty());
+        let before = &before[before.floor_char_boundary(before.len().saturating_sub(CONTEXT))..];
+        let mut later = after[..after.floor_char_boundary(CONTEXT)].split(is_gap).filter(is_word);
+        [before.rsplit(is_gap).find(is_word), later.next(), later.next()]
+    }
+    let [old, new] = [old, new].map(beside);
+    let is_foreign = new[1..] == [Some("of"), Some("the")] && old[1..] != new[1..];
+    let is_same = |side: usize| old[side].is_some() && old[side] == new[side];
+    !is_foreign && (is_same(0) || is_same(1) || old == [None; 3] || new[0].is_some_and(is_citing))
 }
 
 /// Both texts with a name in the place of each object. `shown` is what those of `old` show.
@@ -48,10 +63,10 @@ pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
             let same = |(a, b): &(char, char)| a == b;
             let left = seen[..own].chars().rev().zip(before.chars().rev()).take(CONTEXT).take_while(same).count();
             let right = seen[own + form.len()..].chars().zip(after.chars()).take(CONTEXT).take_while(same).count();
-            let is_cited = before.split_whitespace().next_back().is_some_and(is_citing);
             let is_in_place = left + right >= LEAST_AGREEMENT.min(seen.len() - form.len());
             let is_as_it_was = (left > 0 || own + at == 0) && (right > 0 || after.is_empty());
-            if (is_in_place || is_cited || !form.chars().all(char::is_numeric))
+            let is_number = form.chars().all(|c| c.is_numeric() || c == '.');
+            if (!is_number || means_the_same([&seen[..own], &seen[own + form.len()..]], [before, after]))
                 && (is_as_it_was && is_in_place && !after.starts_with('.') || is_whole(at))
             {
                 candidates.push((Reverse(left + right), index, *at));

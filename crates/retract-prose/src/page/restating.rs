@@ -1,5 +1,7 @@
 //! The steps that give a stretch of a Word document a new text, and keep its numbers, objects and paragraphs' formats.
 
+use std::ops::Range;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::objects::{named, with_names};
@@ -52,8 +54,14 @@ impl Page {
         2 * new.lines().filter(|line| unnumbered(line, &mut numbers).is_some()).count() > all
     }
 
-    /// New lines for a stretch, without the numbers that its lines have now. The error is any other number.
-    pub(super) fn without_numbers(&self, span: &Span, new: &str) -> Result<String, String> {
+    /// Restates a stretch by new lines, without the numbers that its lines have now. The error is any other number.
+    pub(super) fn restate_numbered(
+        &self,
+        span: &Span,
+        new: &str,
+        quote: Option<&str>,
+        seen_objects: bool,
+    ) -> Result<Vec<Difference>, String> {
         let (mut numbers, old) = (self.numbers(span), &self.text[span.bytes.clone()]);
         let is_automatic =
             !numbers.is_empty() || self.mark_at(span.chars.end).is_some_and(|mark| mark.number.is_some());
@@ -62,19 +70,29 @@ impl Page {
         let kept = FxHashSet::from_iter(old.lines().chain(seen.lines()));
         let typed = FxHashSet::from_iter(kept.iter().copied().filter_map(number_of));
         let starts_line = span.bytes.start == 0 || self.text[..span.bytes.start].ends_with('\n');
+        // Whoever quotes `6 routers` without its number means no number by the `2` of `2 routers`.
+        let has_number = |line: &str| !seen.contains(line) && number_at(line, &numbers).is_some();
+        let saw_numbers = quote.is_none_or(|quote| quote.lines().any(has_number));
+        let is_word =
+            |line: &str| line.split_whitespace().next().is_some_and(|it| it.chars().all(char::is_alphanumeric));
         let line = |(index, line): (usize, &str)| match line.strip_suffix('\r').unwrap_or(line) {
-            line if index == 0 && !starts_line || kept.contains(line) => Ok(line.to_owned()),
-            line if let Some(rest) = unnumbered(line, &mut numbers) => Ok(rest.to_owned()),
+            line if index == 0 && !starts_line || kept.contains(line) => Ok((line.to_owned(), None)),
+            line if (saw_numbers || !is_word(line))
+                && let Some((number, rest)) = unnumbered(line, &mut numbers) =>
+            {
+                Ok((rest.to_owned(), Some(number)))
+            }
             line => match number_of(line).filter(|number| is_automatic && !typed.contains(number)) {
                 Some(number) => Err(number.to_owned()),
-                None => Ok(line.to_owned()),
+                None => Ok((line.to_owned(), None)),
             },
         };
-        Ok(new.split('\n').enumerate().map(line).collect::<Result<Vec<_>, _>>()?.join("\n"))
+        let (lines, numbers): (Vec<_>, Vec<_>) = new.split('\n').enumerate().map(line).collect::<Result<_, _>>()?;
+        Ok(self.restate(span, &lines.join("\n"), &numbers, seen_objects))
     }
 
     /// A writer who has not `seen_objects` as U+FFFC knows nothing of those that show nothing, so they stay.
-    pub(super) fn restate(&self, span: &Span, new: &str, seen_objects: bool) -> Vec<Difference> {
+    pub(super) fn compare_words(&self, span: &Span, new: &str, seen_objects: bool) -> Vec<Difference> {
         let old = &self.text[span.bytes.clone()];
         let shown = self.shown_in(span);
         let ([old, new], count) = (with_names(old, &shown, new), shown.len());
@@ -100,18 +118,25 @@ impl Page {
     }
 }
 
-/// A line without one of the numbers, which is then used up.
-fn unnumbered<'a>(line: &'a str, numbers: &mut FxHashMap<&str, usize>) -> Option<&'a str> {
+/// The one of the numbers that a line begins with, and the rest of the line.
+fn number_at<'a, 'b>(line: &'a str, numbers: &FxHashMap<&'b str, usize>) -> Option<(&'b str, &'a str)> {
     let line = line.trim_start_matches(' ');
     let ends = line.match_indices(char::is_whitespace).map(|(at, _)| at).chain([line.len()]).take(4);
     Vec::from_iter(ends).into_iter().rev().find_map(|end| {
         let (bare, mut rest) = (line[..end].trim_end_matches('.'), line[end..].chars());
-        let known = [bare.to_owned(), format!("{bare}.")].into_iter().find(|it| numbers.get(&it[..]) > Some(&0))?;
-        // A bullet stands before any number of lines.
-        *numbers.get_mut(&known[..])? -= usize::from(known.chars().count() > 1 || known.contains(char::is_numeric));
+        let unused = |form: String| numbers.get_key_value(&form[..]).filter(|(_, count)| **count > 0);
+        let (known, _) = [bare.to_owned(), format!("{bare}.")].into_iter().find_map(unused)?;
         rest.next();
-        Some(rest.as_str())
+        Some((*known, rest.as_str()))
     })
+}
+
+/// The same, and that number is then used up.
+fn unnumbered<'a, 'b>(line: &'a str, numbers: &mut FxHashMap<&'b str, usize>) -> Option<(&'b str, &'a str)> {
+    let (known, rest) = number_at(line, numbers)?;
+    // A bullet stands before any number of lines.
+    *numbers.get_mut(known)? -= usize::from(known.chars().count() > 1 || known.contains(char::is_numeric));
+    Some((known, rest))
 }
 
 /// Splices that lead to `wanted` and insert no object. Those that stand in another order there are first moved.
@@ -153,10 +178,10 @@ impl Tidy<'_> {
     /// The same splices in the form that leaves each paragraph its own mark, and without deleting what `stays` in a line that does.
     fn splices(&self, splices: Vec<Splice>, stays: impl Fn(char) -> bool) -> Vec<Splice> {
         let (mut growth, chars) = (0usize, self.chars);
-        let hunks = Vec::from_iter(splices.into_iter().map(|Splice { at, delete, insert }| {
+        let hunks = Vec::from_iter(splices.into_iter().flat_map(|Splice { at, delete, insert }| {
             let start = at.wrapping_sub(growth);
             growth = growth.wrapping_add(insert.chars().count()).wrapping_sub(delete);
-            (start..start + delete, insert)
+            self.by_line(start..start + delete, insert)
         }));
         let (mut tidied, mut growth, mut done) = (Vec::new(), 0usize, 0);
         for (index, (mut gone, mut insert)) in hunks.iter().cloned().enumerate() {
@@ -186,6 +211,34 @@ impl Tidy<'_> {
             done = gone.end;
         }
         tidied
+    }
+
+    /// A replacement of unlike paragraphs, in parts that leave each new line the mark of the old one in its place.
+    fn by_line(&self, mut gone: Range<usize>, insert: String) -> Vec<(Range<usize>, String)> {
+        let (chars, mut rest, mut parts) = (self.chars, &insert[..], Vec::new());
+        let look = |at: usize| self.page.mark_at(at).map(|mark| (mark.look, mark.number.is_some()));
+        let mut ends = gone.clone().filter(|&at| chars[at] == '\n');
+        if insert.is_empty() || ends.clone().all(|end| look(end) == look(gone.end)) {
+            return vec![(gone, insert)];
+        }
+        while let Some((line, below)) = rest.split_once('\n')
+            && let Some(end) = ends.next()
+        {
+            // Further lines are like the last that is replaced.
+            let more = below.strip_suffix('\n').filter(|_| end + 1 == gone.end);
+            parts.push((gone.start..end, more.map_or(line.to_owned(), |more| format!("{line}\n{more}"))));
+            (gone.start, rest) = (end + 1, if more.is_some() { "" } else { below });
+        }
+        let stop = String::from_iter(chars[gone.end..].iter().take_while(|c| c.is_ascii_punctuation()));
+        match ends.next().filter(|_| !rest.is_empty() && chars.get(gone.end + stop.len()) == Some(&'\n')) {
+            Some(end) => parts.extend([
+                (gone.start..end, [rest, &stop].concat()),
+                (end + 1..gone.end + stop.len() + 1, String::new()),
+            ]),
+            None => parts.push((gone, rest.to_owned())),
+        }
+        parts.retain(|(gone, insert)| !gone.is_empty() || !insert.is_empty());
+        parts
     }
 
     /// Whether new lines between two others are to be like the one above. They are like the one below if that was named, or

@@ -1,0 +1,70 @@
+//! A rewrite of a Word document leaves each line in its cell, and each clause its number.
+
+use retract_prose::{Difference, Mark, Note, Page};
+
+/// Each line has a look of its own, by which its mark is known again.
+fn page(lines: &[(&str, u32, Option<&str>)]) -> Page {
+    let (mut text, mut notes) = (String::new(), Vec::new());
+    for (look, &(words, flow, number)) in (0..).zip(lines) {
+        text.extend([words, "\n"]);
+        let mark = Mark { flow, look, number: number.map(Into::into), ..Mark::default() };
+        notes.push((text.chars().count() - 1, Note::Mark(mark)));
+    }
+    Page::of_word(text, notes)
+}
+
+/// The new text, and for each of its lines the old one whose mark it has.
+fn rewritten(page: &Page, steps: &[Difference]) -> (String, Vec<usize>) {
+    let (text, ends) = (page.after(steps).text, |text: &str| Vec::from_iter(text.match_indices('\n').map(|it| it.0)));
+    let follow = |at: usize| steps.iter().try_fold(at, |at, step| step.follow(at));
+    let staying =
+        Vec::from_iter(ends(&page.text).into_iter().map(follow).zip(0..).filter_map(|(at, line)| Some((at?, line))));
+    let marks = ends(&text).into_iter().map(|end| staying.iter().filter(|it| it.0 >= end).min().unwrap().1).collect();
+    (text, marks)
+}
+
+#[test]
+fn seeded_values_stay_in_their_cells() {
+    let mut refused = 0;
+    for seed in 0..2_000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let value =
+            |rng: &mut fastrand::Rng| rng.choice(["Nil", "$20", "$30", "Buyer pays", "Seller pays", ""]).unwrap();
+        let mut lines = vec![("Costs. These apply.", 0, Some("1."))];
+        lines.extend((1..=6).map(|flow| (value(&mut rng), flow, None)));
+        lines.extend([("Tax is extra.", 0, None), ("Law. English.", 0, Some("2."))]);
+        let old = page(&lines);
+        (0..rng.usize(1..5)).for_each(|_| lines[rng.usize(1..=6)].0 = value(&mut rng));
+        let wanted = page(&lines).text;
+        let clause = format!("1. {}", wanted.strip_suffix("\nLaw. English.\n").unwrap());
+        let outline = old.outline();
+        let by_clause = old.rewrite_clause(&outline, &outline[0], &clause, 0..old.text.len());
+        refused += usize::from(by_clause.is_err());
+        for steps in by_clause.into_iter().chain([old.rewrite(&wanted).unwrap()]) {
+            assert_eq!(rewritten(&old, &steps), (wanted.clone(), Vec::from_iter(0..9)), "seed {seed}: {:?}", old.text);
+        }
+    }
+    // A cell can read like a lost heading, which no rewrite drops unasked.
+    assert!(refused < 400, "{refused} were refused");
+}
+
+#[test]
+fn only_the_line_that_was_written_with_a_number_gets_one() {
+    let old = page(&[
+        ("Fees", 0, Some("1.")),
+        ("Exclusivity", 0, Some("2.")),
+        ("The Buyer buys from nobody else during the term.", 0, None),
+        ("Law", 0, Some("3.")),
+    ]);
+    for new in [
+        "[Reserved]",
+        "Reserved.",
+        "The Buyer buys from anybody during the term.",
+        "Freedom\nEach side may deal with others.\nAlways.",
+        "Freedom\nEach side may deal with others",
+    ] {
+        let (text, marks) = rewritten(&old, &old.rewrite(&format!("1. Fees\n2. {new}\n3. Law\n")).unwrap());
+        let wanted = [vec![0, 1], vec![2; new.lines().count() - 1], vec![3]].concat();
+        assert_eq!((text, marks), (format!("Fees\n{new}\nLaw\n"), wanted));
+    }
+}
