@@ -20,6 +20,9 @@ Cancelling lifts no colleague's equal revert. A redo brings back the copies that
 
 Both copies are listed, since either name may be on a saved receipt. We first let a retry get whichever copy its peer had first. That changed with a restart, so every peer now gives the latest.
 
+Comments and acceptances stay agreed, since a released peer would show both copies of a comment. Where they get copies all the same, the latest shows, with the replies and flags of all,
+and a write that has seen one copy has seen each.
+
 ## What it costs
 
 A keyed revert takes one commit in place of two, and one round trip from any peer. The pairs that had made one round trip possible among more than three holders are gone,

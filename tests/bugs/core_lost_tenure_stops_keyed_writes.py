@@ -1,6 +1,6 @@
 """One machine is down past the grace period, and its documents have three homes again. Later another gets a new disk, and refills.
 The old disk's tenure cannot be struck without the dead machine, and still counts in the quorum. So although three homes are well,
-no peer takes a keyed revert in those documents any more.
+no peer takes a keyed write in those documents any more.
 
 The control restarts that server with the disk that it had."""
 # needs: time
@@ -32,8 +32,13 @@ def trial(key, restart):
             give_up("an edit without a key is not saved")
         replies = [call(p, ada, doc + "/reverts?resent=true", {"run": edit["run"], "key": key}) for p in P]
         print("  ", [code if code < 300 else reply["error"]["code"] for code, reply in replies])
-        stuck += all(code >= 300 for code, _ in replies)
-    print(f"{key}: no peer takes the revert in {stuck} of {len(docs)} documents; at risk:", status(P[0])["at_risk"])
+        bare = {"edits": [{"find": "days", "replace": f"days, {key}"}], "key": f"edit on {key}"}
+        is_saved = any(call(p, ada, doc + "/edits?resent=true", bare)[0] == 200 for p in P)
+        stuck += not is_saved or all(code >= 300 for code, _ in replies)
+    print(
+        f"{key}: no peer takes the revert or the edit in {stuck} of {len(docs)} documents; at risk:",
+        status(P[0])["at_risk"],
+    )
     return stuck
 
 

@@ -1,23 +1,27 @@
 """The retry of a keyed export gives another file under the same stamp, if a change was accepted or a comment shared meanwhile."""
 
-# open: record-5
+import _word as word
+from _known import cluster, give_up
+from _peers import ok, token, verdict
 
-from _peers import verdict
-from _word import Doc, control, deleted, holders, inserted, p, word_file
+peer, ada, bob = cluster()[0], token("ada"), token("bob")
 
 
 def trial(meanwhile):
-    doc = Doc(
-        word_file(p("Pay in 30 days."), p(deleted("English"), inserted("Irish"), " law applies.")), **{"from": "Acme"}
+    file = word.word_file(
+        word.p("Pay in 30 days."), word.p(word.deleted("English"), word.inserted("Irish"), " law applies.")
     )
-    files = [doc.send(since="received", key="k")]
+    made = ok(peer, ada, "/docs", {"title": "t", "docx": file, "from": "Acme"})
+    doc, body = "/docs/" + made["id"], {"to": "Acme", "since": "received", "key": "k"}
+    files = [ok(peer, ada, doc + "/exports", body)["docx"]]
     if meanwhile:
-        doc.post(f"/runs/{doc.made['runs'][0]['run']}/accept", previewed=doc.get()["version"])
-        doc.post("/comments", find="30 days", text="For the next round", shared=True)
-    files.append(doc.send(since="received", key="k"))
-    print([(holders(it, "Bob"), holders(it, "next round")) for it in files])
-    return files[0] != files[1]
+        ok(peer, bob, f"{doc}/runs/{made['runs'][0]['run']}/accept", {"previewed": made["version"]})
+        ok(peer, bob, doc + "/comments", {"find": "30 days", "text": "For the next round", "shared": True})
+    files.append(ok(peer, ada, doc + "/exports", body)["docx"])
+    first, second = map(word.parts, files)
+    return "<w:ins " not in first[word.BODY] or first != second
 
 
-control(not trial(False))
-verdict(trial(True))
+if trial(meanwhile=False):
+    give_up("the control failed")
+verdict(trial(meanwhile=True))

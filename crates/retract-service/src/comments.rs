@@ -86,7 +86,17 @@ pub fn is_anothers(document: &Document, thread: &str, comment: &str, party: &str
     let stored = document.attribute_of(run, THREADS).or_else(|| document.attribute_of(run, &attribute(thread, REPLY)));
     let from = stored.and_then(|stored| serde_json::from_str::<Note>(stored).ok()?.from);
     from.is_some_and(|from| !crate::versions::is_same_party(&from, party))
-        && document.writes_of(&attribute(run, SHARED)).is_empty()
+        && writes_about(document, run, SHARED).is_empty()
+}
+
+/// Under any of the comment's names, if its request was made on several peers.
+fn writes_about<'a>(document: &'a Document, comment: RunId, part: &str) -> Vec<AttributeWrite<'a>> {
+    document.writes_of_any(document.names_of(comment).into_iter().map(|name| attribute(name, part)))
+}
+
+/// Of a request's copies, the latest shows.
+fn is_shown(document: &Document, write: &AttributeWrite) -> bool {
+    document.names_of(write.run).last() == Some(&write.run)
 }
 
 pub fn attribute(comment: RunId, part: &str) -> String {
@@ -101,12 +111,11 @@ fn is_persons(document: &Document, write: RunId) -> bool {
 fn comment(document: &Document, AttributeWrite { run, value }: AttributeWrite) -> Option<Comment> {
     let (by, note) = (document.signature(run)?, serde_json::from_str::<Note>(value).ok()?);
     let (created_ms, Note { text, shared, outside, .. }) = (note.created_ms(document, run), note);
-    let mut deleters =
-        document.writes_of(&attribute(run, DELETED)).into_iter().filter_map(|it| document.signature(it.run));
+    let mut deleters = writes_about(document, run, DELETED).into_iter().filter_map(|it| document.signature(it.run));
     if deleters.any(|deleter| deleter.author == by.author || deleter.kind == AuthorKind::Admin) {
         return None;
     }
-    let shared = match &document.standing(document.writes_of(&attribute(run, SHARED)))[..] {
+    let shared = match &document.standing(writes_about(document, run, SHARED))[..] {
         [] => shared && is_persons(document, run),
         standing => standing.iter().all(|write| write.value == YES && is_persons(document, write.run)),
     };
@@ -123,16 +132,17 @@ fn placed(document: &Document) -> Vec<Placed<'_>> {
         let AttributeWrite { value, .. } = write;
         Some((document.range_of(&Note::anchors(value)?)?, write))
     };
-    let mut all = Vec::from_iter(document.writes_of(THREADS).into_iter().filter_map(place));
+    let mut all =
+        Vec::from_iter(document.writes_of(THREADS).into_iter().filter(|it| is_shown(document, it)).filter_map(place));
     all.sort_by_key(|(range, _)| range.start);
     all
 }
 
 fn thread(document: &Document, (range, write): &Placed, unit: Unit) -> Option<Thread> {
     let Comment { comment: name, author, kind, outside, text, created_ms, shared } = comment(document, *write)?;
-    let written = document.writes_of(&attribute(write.run, REPLY)).into_iter();
+    let written = writes_about(document, write.run, REPLY).into_iter().filter(|it| is_shown(document, it));
     let (runs, replies): (Vec<RunId>, _) = written.filter_map(|it| Some((it.run, comment(document, it)?))).unzip();
-    let verdicts = document.standing(document.writes_of(&attribute(write.run, RESOLVED)));
+    let verdicts = document.standing(writes_about(document, write.run, RESOLVED));
     let resolved = verdicts.iter().all(|verdict| verdict.value == YES)
         && verdicts.iter().any(|verdict| runs.iter().all(|&reply| document.has_seen(verdict.run, reply)));
     let (start, at, len) = (range.start.chars as usize, range.start.get(unit), (range.end - range.start).get(unit));

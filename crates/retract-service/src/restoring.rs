@@ -34,7 +34,7 @@ pub async fn restore(
     key: Option<Key>,
     wait: u64,
 ) -> Result<Reply<EditReply>> {
-    let outcome = match handle.earlier_try(key, wait).await? {
+    let outcome = match handle.earlier_copy(key, wait).await? {
         Some(first) => Outcome::repeat(first),
         None => {
             handle.await_named((run, Some(&base)), wait).await?;
@@ -53,17 +53,15 @@ async fn write(handle: &Handle, restore: &Restore, key: Option<Key>, wait: u64) 
     let (doc, writer) = (handle.doc, handle.caller.writer());
     let write = |node: &mut Node, now| {
         if let Some(first) = node.read(now, doc, |it| key.map_or(Ok(None), |key| it.written_with(key)))?? {
-            return Ok(Err(first));
+            return Ok(Outcome::repeat(first));
         }
         restore.run.map(|run| node.check_author(now, doc, &writer, run)).transpose()?;
         let label = node.read(now, doc, |document| permitted(handle, document, restore))??;
         let signature = node.sign(now, &writer, &label);
-        handle.make(node, now, key, |document| document.restore(restore, &signature, key)).map(Ok)
+        let change = node.write_revert(now, doc, |document| document.restore(restore, &signature, key))?;
+        Ok(Outcome { repeated: false, ..Outcome::repeat(change) })
     };
-    Ok(match handle.with(write).await? {
-        Ok(made) => Outcome { repeated: false, ..Outcome::repeat(handle.conclude(made, wait).await?) },
-        Err(first) => Outcome::repeat(first),
-    })
+    handle.with(write).await
 }
 
 /// The base may lie between two keys of a colleague's, which only the next one shows.

@@ -60,10 +60,22 @@ impl Wording<'_> {
     }
 
     /// History does not say whether the `first` copy was restyled, so the edits are placed again. If they have no place
-    /// at `base`, that copy was `adjusted`.
+    /// at `base`, that copy was placed in the text that it was made on.
     pub async fn repeat(&self, first: ChangeId, base: Option<&Version>) -> Outcome {
-        let Some(base) = base.filter(|_| is_worded(&self.edits)) else { return Outcome::repeat(first) };
-        let placed = async { self.place(self.page_at(base).await?, base.clone()).await }.await;
+        if !is_worded(&self.edits) {
+            return Outcome::repeat(first);
+        }
+        let place_at = async |version: Version| self.place(self.page_at(&version).await?, version).await;
+        let placed = async {
+            if let Some(base) = base {
+                match place_at(base.clone()).await {
+                    Err(failure) if may_be_new(&failure) => {}
+                    placed => return placed,
+                }
+            }
+            place_at(self.handle.read(|document| Ok(document.base_of(&first)?)).await?).await
+        };
+        let placed = placed.await;
         let is_unknown = |failure: Failure| (!may_be_new(&failure), Vec::new());
         let (restyled, warnings) = placed.map_or_else(is_unknown, |(_, it)| (it.is_restyled, it.warnings));
         Outcome { restyled, warnings, ..Outcome::repeat(first) }

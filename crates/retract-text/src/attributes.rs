@@ -13,9 +13,16 @@ pub struct AttributeWrite<'a> {
 impl Document {
     /// By Lamport time, and so each after those that it has seen. Costs in proportion to their number.
     pub fn writes_of(&self, name: &str) -> Vec<AttributeWrite<'_>> {
-        let history = &self.history;
-        let earlier = history.earlier_attributes.get(name).into_iter().flatten();
-        let mut all = Vec::from_iter(earlier.chain(history.latest_attributes.get(name)).copied());
+        self.writes_of_any([name])
+    }
+
+    /// The same for several attributes together.
+    pub fn writes_of_any(&self, names: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<AttributeWrite<'_>> {
+        let (history, mut all) = (&self.history, Vec::new());
+        for name in names {
+            let earlier = history.earlier_attributes.get(name.as_ref()).into_iter().flatten();
+            all.extend(earlier.chain(history.latest_attributes.get(name.as_ref())).copied());
+        }
         all.sort_unstable();
         let write = |((_, run), index): (_, u32)| AttributeWrite { run, value: &history.attributes[index as usize].1 };
         all.into_iter().map(write).collect()
@@ -29,7 +36,11 @@ impl Document {
                 standing.push(write);
             }
         }
-        standing
+        // A write can have seen one copy of another, and come before a second.
+        let has_passed = |one: RunId, other| self.has_seen(one, other) && !self.has_seen(other, one);
+        let stands =
+            |write: &AttributeWrite| !self.has_copies() || !standing.iter().any(|it| has_passed(it.run, write.run));
+        standing.iter().copied().filter(stands).collect()
     }
 
     /// The first attribute that a run wrote, as its name and its value.
@@ -41,10 +52,11 @@ impl Document {
         })
     }
 
-    /// Whether the first change of one run builds on that of another.
+    /// Whether the first change of one run builds on that of another. Any copy of either's request will do.
     pub fn has_seen(&self, run: RunId, other: RunId) -> bool {
-        let openings = self.opening_of(run).zip(self.opening_of(other));
-        openings.is_some_and(|(run, other)| self.history.graph.reaches(&[run], other))
+        let openings = |run| Vec::from_iter(self.names_of(run).into_iter().filter_map(|it| self.opening_of(it)));
+        let own = openings(run);
+        openings(other).into_iter().any(|other| self.history.graph.reaches(&own, other))
     }
 
     /// Whether a write of attributes was made after its writer's access had ended.

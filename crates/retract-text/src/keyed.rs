@@ -2,8 +2,9 @@
 
 use crate::change::Role;
 use crate::checkout::Watch;
+use crate::history::cut_of;
 use crate::local::{Effect, Lv, Op, RunIx};
-use crate::{ChangeId, Document, Edit, Error, Key, KeyName, RunId, Written};
+use crate::{ChangeId, Document, Edit, Error, Key, KeyName, RunId, Version, Written};
 
 impl Document {
     /// The change that an edit has made before, for a caller that would refuse a new one.
@@ -50,6 +51,33 @@ impl Document {
         let mut all = self.key_of(run).map_or_else(|| vec![history.id(own)], |key| self.all_written_with(key));
         all.sort_by_key(|copy| self.signature(copy.run).map(|begun| begun.time_ms));
         all
+    }
+
+    /// The runs that those changes opened, or the run itself if it is unknown.
+    pub fn names_of(&self, run: RunId) -> Vec<RunId> {
+        let has_copies =
+            self.has_copies() && self.key_of(run).is_some_and(|key| self.history.copies.contains_key(&key.name));
+        if has_copies { self.copies_of(run).into_iter().map(|copy| copy.run).collect() } else { vec![run] }
+    }
+
+    /// The version that a change was made on.
+    pub fn base_of(&self, change: &ChangeId) -> Result<Version, Error> {
+        let history = &self.history;
+        Ok(history.graph.parents(history.find_change(change)?.1).iter().map(|&it| history.id(it).head()).collect())
+    }
+
+    /// Makes [`Self::writes_of`] answer as it did at a version. That is only for a copy which is then thrown away.
+    pub fn forget_attributes_after(&mut self, version: &Version) -> Result<(), Error> {
+        let (cuts, history) = (self.cuts_at(version)?, &mut self.history);
+        for (name, latest) in std::mem::take(&mut history.latest_attributes) {
+            let earlier = history.earlier_attributes.remove(&name).into_iter().flatten();
+            let is_held = |run| history.find_run(run).is_ok_and(|it| cut_of(&cuts, history.opening(it).chain) > 0);
+            let mut writes = Vec::from_iter(earlier.chain([latest]).filter(|&((_, run), _)| is_held(run)));
+            writes.sort_unstable();
+            history.latest_attributes.extend(writes.pop().map(|latest| (name.clone(), latest)));
+            history.earlier_attributes.insert(name, writes);
+        }
+        Ok(())
     }
 
     /// The run whose write of an attribute has the highest Lamport time.

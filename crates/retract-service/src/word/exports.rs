@@ -105,6 +105,10 @@ fn warning(kind: WarningKind, message: impl Into<String>) -> FileWarning {
 
 impl Job {
     fn run(mut self, document: &mut Document) -> Result<Exported> {
+        // A retry must give the file that went out under this stamp.
+        if let Some(sent) = self.stamp.and_then(|stamp| document.version_of(stamp)) {
+            document.forget_attributes_after(&sent)?;
+        }
         let all_threads = comments::threads_at(document, &self.at)?;
         self.warn_of_review(document);
         let (senders, to) = (Senders::of(document), self.to.clone());

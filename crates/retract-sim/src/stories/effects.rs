@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use futures_util::future::join_all;
-use retract_api::{Doc, Places, RevertReply};
+use retract_api::{CommentList, Doc, Places, RevertReply};
 use retract_service::access::Kind;
 use retract_sync::DocId;
 use serde_json::{Value, json};
@@ -63,15 +63,18 @@ fn a_revert_and_its_undo_are_saved_with_three_of_five_holders_dead() {
     });
 }
 
-/// The stranded copy names a run that only its side has, or has a higher level, or is a settlement.
+/// The stranded copy names a run that only its side has, or has a higher level, or is a settlement or a restore.
 #[test]
 fn undoing_one_copy_of_a_step_cancels_the_other_whenever_that_arrives() {
-    for (kind, is_late) in (0..3).flat_map(|kind| [(kind, false), (kind, true)]) {
+    for (kind, is_late) in (0..4).flat_map(|kind| [(kind, false), (kind, true)]) {
         play(async move |sim, ada| {
             let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
             let of_run = json!({"run": edited(sim, doc).await.run});
             let mut request = keyed(doc, "/reverts", "k", json!({"author": "agent"}));
-            if kind == 2 {
+            if kind == 3 {
+                let Doc { version, .. } = ada.require(0, &Request::get_in(doc, "")).await.unwrap();
+                request = keyed(doc, "/edits", "k", json!({"base": version, "edits": [{"restore": "original"}]}));
+            } else if kind == 2 {
                 post(&Client::new(sim, "ben", Kind::Person), 0, doc, "/edits", quote("45", "60")).await;
                 let revert = post(ada, 0, doc, "/reverts", of_run.clone()).await;
                 let rest = format!("/places/{}/settle", revert["kept"][0]["id"].as_str().unwrap());
@@ -85,8 +88,9 @@ fn undoing_one_copy_of_a_step_cancels_the_other_whenever_that_arrives() {
                 1 => drop(undo(ada, 0, doc, &post(ada, 0, doc, "/reverts", of_run).await).await),
                 _ => {}
             }
-            let undone = ["Remit in 45 days.", EDITED, "Pay in 60 days."][kind];
+            let undone = ["Remit in 45 days.", EDITED, "Pay in 60 days.", EDITED][kind];
             assert_eq!(ask(ada, 0, &request, "").await.result.unwrap()["saved"], false);
+            sim.world().allow_copies_of_open_keys();
             let retry = ask(ada, 1, &request, "resent=true").await.result.unwrap();
             if !is_late {
                 heal(sim, 0).await;
@@ -156,6 +160,53 @@ fn keyed_edits_are_saved_with_a_machine_dead_that_has_several_tenures() {
             }
         });
     }
+}
+
+#[test]
+fn keyed_edits_are_saved_after_a_new_disk_while_another_machine_is_marked_down() {
+    play_on(4, with_grace(3_000), async |sim, ada| {
+        let docs = join_all((0..12).map(|_| create(ada, json!({"title": "Terms", "text": TERMS})))).await;
+        pass(sim, 3).await;
+        sim.world().stop(3, true);
+        pass(sim, 20).await;
+        replace_disk(sim, 2);
+        pass(sim, 20).await;
+        for (doc, _) in docs {
+            save(ada, 0, &keyed(doc, "/edits", "k", quote("days", "working days")), "resent=true", 1).await;
+            assert_eq!(text(ada, 0, doc).await, "Pay in 30 working days.");
+        }
+    });
+}
+
+#[test]
+fn the_copies_of_a_comment_are_one_thread_and_those_of_a_verdict_one_decision() {
+    play(async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        cut_off(sim, &[0], 1);
+        let on_both_sides = async |request: Request| {
+            let first = ask(ada, 0, &request, "alone=true").await.result.unwrap();
+            sim.world().allow_copies_of_open_keys();
+            [first, ask(ada, 1, &request, "").await.result.unwrap()]
+        };
+        let copies = on_both_sides(keyed(doc, "/comments", "k", json!({"find": "30", "text": "Why?"}))).await;
+        let thread = |peer: usize, rest| format!("/comments/{}/{rest}", copies[peer]["comment"].as_str().unwrap());
+        for peer in 0..2 {
+            post(ada, peer, doc, &thread(peer, "replies"), json!({"text": "So."})).await;
+        }
+        heal(sim, 0).await;
+        cut_off(sim, &[0], 1);
+        for word in ["full", "clear", "working"] {
+            post(ada, 0, doc, "/edits", quote("days", &format!("{word} days"))).await;
+        }
+        on_both_sides(keyed(doc, &thread(0, "resolve"), "l", json!({"resolved": false}))).await;
+        post(ada, 1, doc, &thread(1, "resolve"), json!({"resolved": true})).await;
+        heal(sim, 0).await;
+        for peer in 0..3 {
+            let CommentList { comments, .. } = ada.require(peer, &Request::get_in(doc, "/comments")).await.unwrap();
+            let seen = Vec::from_iter(comments.iter().map(|it| (json!(it.comment), it.replies.len(), it.resolved)));
+            assert_eq!(seen, [(copies[1]["comment"].clone(), 2, true)]);
+        }
+    });
 }
 
 #[test]

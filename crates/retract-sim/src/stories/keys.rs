@@ -293,6 +293,20 @@ fn new_holders_do_not_outvote_the_two_that_have_chosen() {
 }
 
 #[test]
+fn nor_do_they_once_one_of_the_two_has_lost_its_disk() {
+    for is_lost_first in [false, true] {
+        after_a_half_known_choice(5, false, async move |sim, [a, _, c]| {
+            cut_off(sim, &[a], 1);
+            pass(sim, if is_lost_first { 0 } else { 15 }).await;
+            replace_disk(sim, a);
+            cut_off(sim, &[a], -1);
+            pass(sim, 15).await;
+            c
+        });
+    }
+}
+
+#[test]
 fn a_holder_with_an_open_plan_stays_although_it_is_drained() {
     after_a_half_known_choice(6, false, async |sim, [a, _, c]| {
         cut_off(sim, &[c], 1);

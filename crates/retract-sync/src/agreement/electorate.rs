@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::holders::anchors;
 use crate::placement::Peers;
 use crate::replica::Replica;
 use crate::roster::Roster;
@@ -16,6 +17,8 @@ pub(super) struct Electorate {
     /// The servers that may answer.
     pub voters: Peers,
     entries: Vec<Entry>,
+    /// Sets of those that were in the list of every plan which may be chosen and is not written here.
+    anchors: Vec<Vec<Entry>>,
 }
 
 /// One tenure.
@@ -43,8 +46,15 @@ impl Electorate {
         } else if machines(&self.entries) == 1 {
             absent.len() == 1 && present.len() >= 2
         } else {
-            machines(&absent) == 1 && machines(&present) >= 2
+            (machines(&absent) == 1 && machines(&present) >= 2) || self.may_ignore_the_lost(absent, has)
         }
+    }
+
+    /// Every earlier quorum lacked one machine at most that had its disk, so it had one of any two anchors.
+    fn may_ignore_the_lost(&self, mut absent: Vec<Entry>, has: impl Fn(&PeerId) -> bool) -> bool {
+        absent.retain(|it| it.stage != Stage::Lost);
+        let present = |all: &[Entry]| Vec::from_iter(all.iter().copied().filter(|it| it.has_disk && has(&it.peer)));
+        machines(&absent) <= 1 && self.anchors.iter().any(|all| machines(&present(all)) >= 2)
     }
 
     /// How many of a quorum's votes are one too, whichever they are.
@@ -64,6 +74,10 @@ impl Electorate {
 }
 
 impl Node {
+    pub(crate) fn is_quorum(&self, doc: DocId, has: impl Fn(&PeerId) -> bool) -> bool {
+        self.electorate(doc).is_quorum(has)
+    }
+
     pub(super) fn electorate(&self, doc: DocId) -> Electorate {
         self.docs.get(&doc).map(|replica| replica.electorate(&self.roster)).unwrap_or_default()
     }
@@ -86,7 +100,23 @@ impl Replica {
         let entries = Vec::from_iter(tenures.iter().map(entry));
         let mut voters: Peers = entries.iter().filter(|it| it.has_disk).map(|it| it.peer).collect();
         voters.dedup();
-        Electorate { digest, seats: entries.iter().filter(|it| it.stage != Stage::Lost).count(), voters, entries }
+        let among = |some: Vec<Tenure>| {
+            let is_among = |(tenure, _): &(&&Tenure, _)| some.iter().any(|it| it.is_same_spell(tenure));
+            tenures.iter().zip(&entries).filter(is_among).map(|(_, entry)| *entry).collect()
+        };
+        let anchors = match self.loaded() {
+            _ if entries.iter().all(|it| it.has_disk) => Vec::new(),
+            Some(loaded) => anchors(&loaded.document).map(among).collect(),
+            // This only decides whether a plan is worth loading its document for.
+            None => vec![entries.clone()],
+        };
+        Electorate {
+            digest,
+            anchors,
+            seats: entries.iter().filter(|it| it.stage != Stage::Lost).count(),
+            voters,
+            entries,
+        }
     }
 }
 

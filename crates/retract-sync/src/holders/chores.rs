@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use retract_text::{Signature, Written};
 
-use super::tenure::all_stages;
+use super::tenure::{all_stages, anchoring};
 use super::{Stage, Tenure};
 use crate::catalog::CopyRole;
 use crate::placement::Peers;
@@ -87,7 +87,7 @@ impl Replica {
     pub fn draft_first_list(&mut self, cx: &Context, is_keyed: bool) -> Option<Written> {
         let may_hold = if is_keyed { self.homes_elsewhere(cx) } else { Peers::new() };
         let tenures = if cx.is_on_laptop() { Vec::new() } else { self.first_list(cx, &may_hold) };
-        self.draft_list(tenures)
+        self.draft_list(tenures, None)
     }
 
     pub fn found_list(&mut self, cx: &mut Context, unheard: &[PeerId]) {
@@ -98,8 +98,10 @@ impl Replica {
         self.write_list(cx, self.entries_for(cx, &[cx.me]).collect());
     }
 
-    pub(super) fn take_seat(&mut self, cx: &mut Context) {
-        self.write_list(cx, Vec::from_iter(self.own_tenure(cx).map(|own| own.at(Stage::Seated))));
+    pub(super) fn take_seat(&mut self, cx: &mut Context, anchors: &[Tenure]) {
+        let Some(seat) = self.own_tenure(cx).map(|own| own.at(Stage::Seated)) else { return };
+        let drafted = self.draft_list(vec![seat], (!anchors.is_empty()).then(|| anchoring(seat, anchors)));
+        self.spread_list(cx, drafted);
     }
 
     pub(super) fn stop_confirming(&mut self, cx: &mut Context) {
@@ -142,19 +144,25 @@ impl Replica {
 
     /// In the import's name and with its time, so that no list of documents changes, and so that servers which write the same
     /// on the same version write one change.
-    fn draft_list(&mut self, tenures: Vec<Tenure>) -> Option<Written> {
+    fn draft_list(&mut self, tenures: Vec<Tenure>, note: Option<(String, String)>) -> Option<Written> {
         let document = &mut self.loaded_mut()?.document;
         let (_, import) = document.runs().next()?;
         let (author, (label, origin)) = (import.author.clone(), Default::default());
         let signature = Signature { author, label, origin, nonce: 0, automatic: false, token: None, ..*import };
         let mut names = BTreeSet::from_iter(tenures.iter().map(Tenure::name));
         names.retain(|name| document.attribute(name).is_none());
-        let attributes = Vec::from_iter(names.iter().map(|name| (&name[..], "")));
+        let note = note.as_ref().map(|(name, value)| (&name[..], &value[..]));
+        let attributes = Vec::from_iter(names.iter().map(|name| (&name[..], "")).chain(note));
         (!attributes.is_empty()).then(|| document.set_attributes(&attributes, &signature, None).ok())?
     }
 
     fn write_list(&mut self, cx: &mut Context, tenures: Vec<Tenure>) {
-        match self.draft_list(tenures) {
+        let drafted = self.draft_list(tenures, None);
+        self.spread_list(cx, drafted);
+    }
+
+    fn spread_list(&mut self, cx: &mut Context, drafted: Option<Written>) {
+        match drafted {
             // The next edit builds on it, and must not have to wait for it.
             Some(written) if self.in_memory().used_ms.is_some() => _ = self.publish(cx, written),
             // A push would make every holder load the document at once, whatever its room.

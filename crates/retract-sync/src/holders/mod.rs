@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::departures::{BLOB, Departures};
 pub(crate) use self::rounds::Seating;
 pub use self::tenure::{Stage, Tenure};
-pub(crate) use self::tenure::{all_stages, read_tenures};
+pub(crate) use self::tenure::{all_stages, anchors, read_tenures};
 use crate::catalog::CopyRole;
 use crate::placement::Peers;
 use crate::replica::{Context, Replica};

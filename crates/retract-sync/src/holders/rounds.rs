@@ -28,6 +28,10 @@ struct Round {
     began_ms: u64,
     next_ms: u64,
     confirmed: Peers,
+    /// The list when it began.
+    listed: Vec<Tenure>,
+    /// Those of `confirmed` that had no plan open, and when the last said so.
+    at_rest: (Peers, Stamp),
 }
 
 #[derive(Default)]
@@ -112,7 +116,8 @@ impl Node {
             }
             Chore::Seat => {
                 self.gather_witnesses(doc)?;
-                self.with(doc, Replica::take_seat);
+                let anchors = self.gather_anchors(doc)?;
+                self.with(doc, |replica, cx| replica.take_seat(cx, &anchors));
             }
             Chore::Leave => {
                 let is_at_rest = self.with(doc, |replica, cx| replica.state_of_rest(cx) == Rest::Complete)?;
@@ -175,6 +180,19 @@ impl Node {
         (is_sure || self.catch_up(doc, began) == CatchUp::CaughtUp).then_some(())
     }
 
+    /// No lost holder is struck while another is down, so keys could not be agreed after one more loss. A holder that is seated
+    /// meanwhile shows that those two have chosen nothing by themselves, if a quorum has no plan open.
+    fn gather_anchors(&mut self, doc: DocId) -> Option<Vec<Tenure>> {
+        let (at_rest, since) = self.round(doc, Chore::Seat).at_rest.clone();
+        let is_any_down = self.other_seated(doc).iter().any(|peer| self.is_down(*peer));
+        if !is_any_down || !self.is_quorum(doc, |peer| *peer == self.me || at_rest.contains(peer)) {
+            return Some(Vec::new());
+        }
+        let poll = self.poll_peers(doc, &at_rest, since);
+        let listed = poll.unreachable.is_empty().then(|| self.round(doc, Chore::Seat).listed.clone());
+        (!poll.waiting).then(|| listed.unwrap_or_default())
+    }
+
     fn strike(&mut self, doc: DocId, lost: Tenure) -> Option<()> {
         let seated = self.other_seated(doc);
         self.with(doc, |replica, cx| replica.state_of_rest(cx) == Rest::Complete)?.then_some(())?;
@@ -208,9 +226,19 @@ impl Node {
 
     /// It begins anew with each chore and each ring.
     fn round(&mut self, doc: DocId, chore: Chore) -> &mut Round {
+        let listed = self.tenures(doc);
         let (epoch, began_ms, rounds) = (self.ring.epoch(), self.now.steady_ms, &mut self.agenda.seating.rounds);
         let known = rounds.remove(&doc).filter(|it| (it.chore, it.epoch) == (chore, epoch));
-        let new = || Round { chore, epoch, began: self.clock.stamp(), began_ms, next_ms: 0, confirmed: Peers::new() };
+        let new = || Round {
+            chore,
+            epoch,
+            began: self.clock.stamp(),
+            began_ms,
+            next_ms: 0,
+            confirmed: Peers::new(),
+            listed,
+            at_rest: Default::default(),
+        };
         rounds.entry(doc).or_insert(known.unwrap_or_else(new))
     }
 
@@ -239,6 +267,10 @@ impl Node {
         };
         if counts && !round.confirmed.contains(&from) {
             round.confirmed.push(from);
+            if rest == Rest::Complete {
+                round.at_rest.0.push(from);
+                round.at_rest.1 = self.clock.stamp();
+            }
             self.agenda.seating.wake(doc);
         }
     }

@@ -22,6 +22,9 @@ pub enum Stage {
 const STAGES: [(Stage, &str); 4] =
     [(Stage::In, "in"), (Stage::Seated, "seated"), (Stage::Lost, "lost"), (Stage::Gone, "gone")];
 
+/// Follows a stage's name, so that it is no stage.
+const ANCHORS: &str = "-anchors";
+
 /// One spell of one disk as a holder of one document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tenure {
@@ -42,6 +45,10 @@ impl Tenure {
         (self.cluster, self.peer, self.disk) == (other.cluster, other.peer, other.disk)
     }
 
+    pub(crate) fn is_same_spell(&self, other: &Self) -> bool {
+        self.is_of_same_disk(other) && self.number == other.number
+    }
+
     /// The list says so, or the roster does. A server that the roster lacks may only be new.
     pub(crate) fn is_lost(&self, roster: &Roster) -> bool {
         self.stage == Stage::Lost
@@ -53,13 +60,33 @@ impl Tenure {
         format!("{}{cluster:x}/{peer}/{disk:x}/{number}/{}", attribute::HOLDER, STAGES[*stage as usize].1)
     }
 
-    pub(crate) fn parse(name: &str) -> Option<Self> {
+    /// The tenure that any attribute of a list is about.
+    pub(crate) fn of_attribute(name: &str, value: &str) -> Option<Self> {
+        Self::parse(if value.is_empty() { name } else { name.strip_suffix(ANCHORS)? })
+    }
+
+    fn parse(name: &str) -> Option<Self> {
         let mut parts = name.strip_prefix(attribute::HOLDER)?.split('/');
         let mut next_hex = || u64::from_str_radix(parts.next()?, 16).ok();
         let (cluster, peer, disk) = (ClusterId(next_hex()?), PeerId(next_hex()?), DiskId(next_hex()?));
         let (number, stage) = (parts.next()?.parse().ok()?, parts.next()?);
         Some(Self { cluster, peer, disk, number, stage: STAGES.iter().find(|(_, name)| *name == stage)?.0 })
     }
+}
+
+/// The attribute by which a newly seated holder says that every plan which was chosen without some of these tenures in its
+/// list is written, and that this change builds on it.
+pub(super) fn anchoring(own: Tenure, listed: &[Tenure]) -> (String, String) {
+    (format!("{}{ANCHORS}", own.name()), Vec::from_iter(listed.iter().map(Tenure::name)).join(" "))
+}
+
+/// The tenures of each [`anchoring`].
+pub(crate) fn anchors(document: &Document) -> impl Iterator<Item = Vec<Tenure>> {
+    let all = document.attributes(attribute::HOLDER).filter(|(name, _)| name.ends_with(ANCHORS));
+    all.filter_map(|(name, listed)| {
+        let own = Tenure::of_attribute(name, listed)?;
+        Some(listed.split(' ').filter_map(Tenure::parse).filter(|it| it.cluster == own.cluster).collect())
+    })
 }
 
 /// Every stage that any tenure has reached.
@@ -71,6 +98,6 @@ pub(crate) fn all_stages(document: &Document) -> impl Iterator<Item = Tenure> {
 pub(crate) fn read_tenures(document: &Document) -> Box<[Tenure]> {
     let mut all = Vec::from_iter(all_stages(document));
     all.sort_unstable();
-    let tenures = all.chunk_by(|one, other| one.is_of_same_disk(other) && one.number == other.number);
+    let tenures = all.chunk_by(Tenure::is_same_spell);
     tenures.filter_map(<[Tenure]>::last).filter(|latest| latest.stage != Stage::Gone).copied().collect()
 }

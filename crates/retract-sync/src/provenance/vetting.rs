@@ -86,8 +86,8 @@ impl Node {
         let known = (link.owner() == Some(&by.author) && suffices(AuthorKind::Person))
             || grants().any(|grant| grant.author == by.author && suffices(grant.kind));
         // What the servers of a lost cluster wrote. Its holders mean nothing here, and an admin may end any mark or alarm.
-        let is_harmless = |(name, value): &(&str, &str)| match Tenure::parse(name) {
-            Some(tenure) => Some(tenure.cluster) != self.cluster() && value.is_empty() && by.time_ms == 0,
+        let is_harmless = |(name, value): &(&str, &str)| match Tenure::of_attribute(name, value) {
+            Some(tenure) => Some(tenure.cluster) != self.cluster() && by.time_ms == 0,
             None => {
                 (name.starts_with(LAPSE) || name.starts_with(attribute::LOST))
                     && grants().any(|grant| grant.kind == AuthorKind::Admin)
