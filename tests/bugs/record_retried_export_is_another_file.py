@@ -1,10 +1,9 @@
 """The retry of a keyed export gives another file under the same stamp, if a change was accepted or a comment shared meanwhile."""
 
 import _word as word
-from _known import cluster, give_up
 from _peers import ok, token, verdict
 
-peer, ada, bob = cluster()[0], token("ada"), token("bob")
+peer, ada, bob = word.P, word.ADA, token("bob")
 
 
 def trial(meanwhile):
@@ -22,6 +21,5 @@ def trial(meanwhile):
     return "<w:ins " not in first[word.BODY] or first != second
 
 
-if trial(meanwhile=False):
-    give_up("the control failed")
+word.control(not trial(meanwhile=False))
 verdict(trial(meanwhile=True))

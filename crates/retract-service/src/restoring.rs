@@ -40,7 +40,7 @@ pub async fn restore(
             handle.await_named((run, Some(&base)), wait).await?;
             let version = versions::resolve_at(handle, named, &base, wait).await;
             let version = version.map_err(|failure| failure.with(|error| error.edit = Some(0)))?;
-            write(handle, &Restore { version, base, run }, key, wait).await?
+            write(handle, &Restore { version, base, run }, key).await?
         }
     };
     let revert = outcome.change.run;
@@ -48,7 +48,7 @@ pub async fn restore(
     Ok(Reply(status, EditReply { run: run.unwrap_or(revert).to_string(), revert: Some(revert.to_string()), ..receipt }))
 }
 
-async fn write(handle: &Handle, restore: &Restore, key: Option<Key>, wait: u64) -> Result<Outcome> {
+async fn write(handle: &Handle, restore: &Restore, key: Option<Key>) -> Result<Outcome> {
     await_pause(handle, restore).await?;
     let (doc, writer) = (handle.doc, handle.caller.writer());
     let write = |node: &mut Node, now| {
