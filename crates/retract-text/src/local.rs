@@ -249,6 +249,8 @@ pub(crate) enum Aside {
     Pin,
     /// A claim on the words of a sentence that a paste has supplied.
     Supplied,
+    /// A claim on another run's words that a cut has left in the place of equal, older ones.
+    Twin,
 }
 
 impl Aside {

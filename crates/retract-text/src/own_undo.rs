@@ -92,12 +92,17 @@ impl Document {
         };
         let Some(ended) = operation.effects.iter().map(ended).collect::<Option<Vec<_>>>() else { return Vec::new() };
         // Ending the very last edits leads back to a text that has stood.
-        let are_last = |ops: &Ops| {
-            let [first, last] = [ops.start, ops.end - 1].map(|seq| Op { chain: ops.chain, seq });
+        let mut spans = Ops::normalize(ended.iter().flat_map(|it| it.edits.clone()));
+        spans.sort_unstable_by_key(|ops| ops.start);
+        let are_last = |(first, last): (&Ops, &Ops)| {
+            let (first, last) =
+                (Op { chain: first.chain, seq: first.start }, Op { chain: last.chain, seq: last.end - 1 });
             footing.map_or(&history.graph.heads, |it| &it.parents)[..] == [history.lv(last)]
-                && history.clock(last) - history.clock(first) == ops.len() - 1
+                && history.clock(last) - history.clock(first) == last.seq - first.seq
         };
-        if matches!(&Ops::normalize(ended.iter().flat_map(|it| it.edits.clone()))[..], [ops] if are_last(ops)) {
+        // Another replica may hold these spans as one.
+        let is_row = spans.windows(2).all(|pair| history.follows(pair[0], pair[1]));
+        if is_row && spans.first().zip(spans.last()).is_some_and(are_last) {
             return Vec::new();
         }
         let turn = if ended == edits { [edits, &[]] } else { [&[], edits] };

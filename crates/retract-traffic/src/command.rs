@@ -45,6 +45,9 @@ pub struct Count {
     /// Prints cases of these kinds only.
     #[arg(long, value_delimiter = ',')]
     kind: Vec<FaultKind>,
+    /// Prints every failing seed with its kind, to compare two engines seed by seed.
+    #[arg(long)]
+    list: bool,
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
 }
@@ -103,6 +106,9 @@ fn count(engine: NewEngine, options: &Count) -> Result<bool> {
     };
     let cases: Vec<_> = shown.collect::<Vec<_>>().into_par_iter().flat_map(shortest).collect();
     cases.iter().for_each(|case| println!("{case}"));
+    for (kind, seeds) in tally.faults.iter().filter(|_| options.list) {
+        seeds.iter().for_each(|seed| println!("seed {seed} {kind:?}"));
+    }
     print!("{tally}");
     Ok(tally.faults.is_empty())
 }

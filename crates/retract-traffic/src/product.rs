@@ -1,5 +1,6 @@
 //! The product's text engine, as the judge plays it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -9,7 +10,7 @@ use retract_text::{self as text, AuthorKind, Document, KeptKind, Selection, Sign
 use crate::engine::{
     Action, ChangeNo, Choice, Edit, Engine, Kept, Passage, Peer, REPLICAS, Refusal, Request, Revert, Settlement,
 };
-use crate::pen::Move;
+use crate::pen::{Move, Way, apply};
 use crate::words::{chars, spell};
 
 /// A signature without a clock or chance, so that the same history gets the same names every time.
@@ -23,6 +24,8 @@ pub fn signature(author: &str, kind: AuthorKind, nonce: u64) -> Signature {
 pub struct Product {
     replicas: [Rc<Document>; REPLICAS],
     made: Vec<Rc<Written>>,
+    /// The change that a peer adds to an edit which has outgrown some claims. It travels with that edit.
+    follow_ups: BTreeMap<ChangeNo, Rc<Written>>,
     runs: u64,
 }
 
@@ -50,6 +53,23 @@ impl Product {
             Choice::Original => text::Choice::Original,
         };
         (selection, text::Choices { contested, ..text::Choices::default() })
+    }
+
+    /// Does what a peer does after such an edit. The edit itself must have changed the text `before` it by its splices alone.
+    fn follow_up(&mut self, peer: Peer, edit: &Edit, before: &text::Version) -> Result<(), Refusal> {
+        let (change, replica) = (self.made.len() - 1, Rc::make_mut(&mut self.replicas[peer]));
+        let mut wanted = chars(&replica.text_at(before).map_err(refused)?);
+        match edit {
+            Edit::Typed(splices) => splices.iter().for_each(|splice| apply(&mut wanted, splice)),
+            Edit::Move(asked) => asked.splices(&wanted, Way::Select).iter().for_each(|half| apply(&mut wanted, half)),
+            Edit::Compared(text) => wanted = chars(text),
+        }
+        if replica.text() != spell(&wanted) {
+            return Err(format!("an edit gave {:?}, and not {:?}", replica.text(), spell(&wanted)));
+        }
+        let written = replica.release_outgrown(&signature("peer", AuthorKind::Person, change as u64));
+        self.follow_ups.insert(change, Rc::new(written.map_err(refused)?));
+        Ok(())
     }
 
     fn write(&self, replica: &mut Document, request: &Request) -> Result<Written, Refusal> {
@@ -101,14 +121,17 @@ impl Engine for Product {
     fn make(&mut self, peer: Peer, request: &Request) -> Result<(), Refusal> {
         self.runs += u64::from(matches!(request, Request::Open { .. }));
         let mut replica = std::mem::take(&mut self.replicas[peer]);
-        let written = self.write(Rc::make_mut(&mut replica), request);
+        let (before, written) = (replica.version(), self.write(Rc::make_mut(&mut replica), request));
         self.replicas[peer] = replica;
         self.made.push(Rc::new(written?));
-        Ok(())
+        match request {
+            Request::Edit { edit, .. } if self.replicas[peer].has_outgrown() => self.follow_up(peer, edit, &before),
+            _ => Ok(()),
+        }
     }
 
     fn receive(&mut self, peer: Peer, change: ChangeNo) -> Result<(), Refusal> {
-        let mut change = self.made[change].change.iter();
+        let mut change = [&self.made[change]].into_iter().chain(self.follow_ups.get(&change)).flat_map(|it| &it.change);
         change.try_for_each(|change| Rc::make_mut(&mut self.replicas[peer]).receive(change).map(drop)).map_err(refused)
     }
 
@@ -117,7 +140,8 @@ impl Engine for Product {
     }
 
     fn is_adjusted(&self, peer: Peer, change: ChangeNo) -> Option<bool> {
-        Some(self.replicas[peer].is_adjusted(&self.made[change].id))
+        let has_let_go = self.follow_ups.get(&change).is_some_and(|written| !written.patches.is_empty());
+        Some(has_let_go || self.replicas[peer].is_adjusted(&self.made[change].id))
     }
 
     fn text(&self, peer: Peer) -> String {

@@ -6,7 +6,7 @@ use crate::{AuthorKind, Error, RunId, Signature, TokenId};
 
 /// Numbers the rules by which a request becomes operations: `rules/`, and all that it and the peer use of
 /// `retract_prose`. Raise it whenever one request could give another change than before.
-pub(crate) const RULES: u32 = 3;
+pub(crate) const RULES: u32 = 5;
 
 /// The rules of [`crate::words`], under which an edit stores only its splice.
 pub(crate) const WORD_RULES: u32 = 4;

@@ -6,6 +6,7 @@
 
 use std::cell::OnceCell;
 use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
@@ -241,7 +242,12 @@ impl<'a> Namer<'a> {
         if target.edits.is_empty() {
             return WireTarget::Run(self.history.run(target.run).id);
         }
-        let edits = in_wire_order(self.history, self.run, &target.edits);
+        let mut edits = in_held_order(self.history, self.run, &target.edits);
+        let is_format_1 = self.history.runs.get(self.run as usize).is_some_and(|run| run.opening.format == 1);
+        if self.path.is_some() && edits.len() > 1 && !is_format_1 {
+            let held = std::mem::replace(&mut edits, in_agreed_order(self.history, &target.edits));
+            self.irregular |= held != edits;
+        }
         let (mut spans, mut rest) = (Vec::new(), &edits[..]);
         while let [first, after @ ..] = rest {
             let (span, taken) = self.span(*first, after.iter().copied());
@@ -252,8 +258,30 @@ impl<'a> Namer<'a> {
     }
 }
 
-/// A target's edits as a change of `run` lists them. Format 1 went by the writer's own numbering of chains.
-fn in_wire_order(history: &History, run: RunIx, edits: &[Ops]) -> SmallVec<[Ops; 1]> {
+/// A target's edits in an order that does not depend on how this replica has cut and numbered their run's chains. Each
+/// stretch between two forks comes whole, and those that start at one number come in the order of their forks.
+fn in_agreed_order(history: &History, edits: &[Ops]) -> SmallVec<[Ops; 1]> {
+    let before = |ops: &Ops| history.prev(Op { chain: ops.chain, seq: ops.start });
+    let forks: BTreeSet<Op> = edits.iter().filter_map(before).collect();
+    let mut pieces = Vec::new();
+    for &Ops { chain, mut start, end } in edits {
+        let inside = forks.range(Op { chain, seq: start }..Op { chain, seq: end - 1 }).map(|fork| fork.seq + 1);
+        pieces.extend(inside.chain([end]).map(|end| Ops { chain, start: std::mem::replace(&mut start, end), end }));
+    }
+    let mut after = BTreeMap::<Option<Op>, Vec<Ops>>::new();
+    pieces.iter().for_each(|piece| after.entry(before(piece)).or_default().push(*piece));
+    let next = |ops: &Ops| match after.get(&Some(Op { chain: ops.chain, seq: ops.end - 1 }))?[..] {
+        [only] => Some(only),
+        _ => None,
+    };
+    let later: BTreeSet<Ops> = pieces.iter().filter_map(next).collect();
+    pieces.retain(|piece| !later.contains(piece));
+    pieces.sort_by(|a, b| a.start.cmp(&b.start).then_with(|| history.fork_order(a.chain, b.chain)));
+    pieces.into_iter().flat_map(|first| std::iter::successors(Some(first), next)).collect()
+}
+
+/// A target's edits as a regular change of `run` lists them, which is by this replica's numbering of chains.
+fn in_held_order(history: &History, run: RunIx, edits: &[Ops]) -> SmallVec<[Ops; 1]> {
     let mut edits = SmallVec::<[Ops; 1]>::from_slice(edits);
     if history.runs.get(run as usize).is_some_and(|run| run.opening.format > 1 && run.opening.role.edits_text()) {
         edits.sort_by_key(|ops| ops.start);
@@ -436,7 +464,7 @@ impl<'a> Resolver<'a> {
             named.extend(self.span(*span)?);
         }
         let edits = Ops::normalize(named.iter().copied());
-        self.irregular |= in_wire_order(self.history, self.path.run, &edits)[..] != named[..];
+        self.irregular |= in_held_order(self.history, self.path.run, &edits)[..] != named[..];
         let target = Target { run: self.run(spans[0].last)?, edits, own };
         Ok(self.history.intern(target))
     }

@@ -19,6 +19,8 @@ pub(super) struct Claim {
     pub needs: OpList,
     /// The cuts whose pastes end it.
     unless: OpList,
+    /// It acts only while this edit is taken back.
+    sleeps_with: Option<Op>,
     pub judges: Option<Op>,
     pub replaces: OpList,
 }
@@ -31,6 +33,7 @@ impl Claim {
             inherits: OpList::new(),
             needs: OpList::new(),
             unless: OpList::new(),
+            sleeps_with: None,
             judges: None,
             replaces: OpList::new(),
         }
@@ -122,6 +125,23 @@ impl Claim {
         self.effects.extend(excused.into_iter().map(Effect::Excuse));
     }
 
+    /// Shows a slot although this run has deleted it.
+    pub fn bring_back(&mut self, sight: Sight, slot: Slot) {
+        let deleters = sight.markers(sight.marks_of(slot), slot.n, MarkKind::Delete);
+        let mut own: OpList = deleters.filter(|op| sight.is_own(op.chain)).collect();
+        in_agreed_order(sight, &mut own);
+        self.effects.push(Effect::Keep(slot.into()));
+        self.effects.extend(own.into_iter().map(Effect::Excuse));
+    }
+
+    /// Makes it act only once an edit has been taken back, or if it stands so now, brought back.
+    pub fn wait_for_turn(&mut self, sight: Sight, edit: Op) {
+        match sight.view.standing(edit) {
+            Standing::InEffect => self.sleeps_with = Some(edit),
+            _ => self.needs.push(edit),
+        }
+    }
+
     /// Shares the covers of an earlier claim, if it has any.
     pub fn inherit(&mut self, sight: Sight, op: Op) {
         if sight.view.history.effects(op).iter().any(|effect| matches!(effect, Effect::Cover(_) | Effect::Inherit(_))) {
@@ -194,6 +214,25 @@ impl Claim {
 }
 
 impl<'a> Sight<'a> {
+    /// The edit for whose [turn](Claim::wait_for_turn) a claim waits, unless it has been released for good.
+    pub fn awaited_by(self, claim: Op) -> Option<Op> {
+        let (view, history) = (self.view, self.view.history);
+        let needed = |op: Op| {
+            history
+                .effects(op)
+                .iter()
+                .find_map(|it| if let Effect::Op(Link::Needs, on) = *it { Some(on) } else { None })
+        };
+        let releases = || history.releasing(claim).filter(|&op| view.standing(op) == Standing::InEffect);
+        match view.standing(claim) {
+            Standing::Reverted => needed(claim),
+            Standing::Withdrawn if releases().all(|op| needed(op).is_some()) => {
+                releases().min_by(|a, b| history.by_age(a, b)).and_then(needed)
+            }
+            _ => None,
+        }
+    }
+
     /// What a claim covers, but for the slots that a keep shows in spite of it. That keep excuses no later cover.
     fn unexcused_covers(self, claim: Op) -> impl Iterator<Item = Slots> + 'a {
         let view = self.view;
@@ -221,6 +260,16 @@ impl Draft<'_> {
         Sight { view: self.view(), run: self.run() }
     }
 
+    /// Writes an operation that is withdrawn for as long as an edit is in effect.
+    pub(super) fn write_sleeping(&mut self, operation: &Operation, edit: Option<Op>) -> Op {
+        let (op, _) = self.write(operation);
+        if let Some(edit) = edit {
+            let links = [Effect::Op(Link::Release, op), Effect::Op(Link::Needs, edit)];
+            self.write(&Operation::with([Aside::Upkeep.effect()].into_iter().chain(links)));
+        }
+        op
+    }
+
     /// Writes the claims that differ from those they replace, and releases those, unless the page relies on them.
     /// Returns whether it wrote anything.
     pub(super) fn claim(&mut self, claims: impl IntoIterator<Item = Claim>) -> bool {
@@ -228,10 +277,10 @@ impl Draft<'_> {
         for mut claim in claims {
             let mut replaced = std::mem::take(&mut claim.replaces);
             in_agreed_order(self.sight(), &mut replaced);
-            let until_pasted = claim.split_off_cuts(self.sight());
+            let (until_pasted, sleeps_with) = (claim.split_off_cuts(self.sight()), claim.sleeps_with);
             for operation in [claim, until_pasted].map(|claim| claim.operation(self.sight())).into_iter().flatten() {
                 let same = replaced.iter().find(|&&op| self.view().history.effects(op) == &operation.effects[..]);
-                upheld.push(same.copied().unwrap_or_else(|| self.write(&operation).0));
+                upheld.push(same.copied().unwrap_or_else(|| self.write_sleeping(&operation, sleeps_with)));
             }
             ended.extend(replaced);
         }

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::claim::Claim;
 use super::sight::State;
 use super::window::{Cell, Focus, Window};
-use super::{bearing, line_ends, place, spaces, steady, value};
+use super::{bearing, line_ends, place, spaces, steady, twins, value};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Slot};
 
@@ -40,11 +40,16 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
         && len == 0
         && deleted.is_some_and(|(first, last)| first == last && draft.view().history.char(first) == ' ')
         && cells().all(|cell| cell.state != State::Own);
-    let held = if is_idle {
+    let mut held = if is_idle {
         Vec::new()
     } else {
         judge_replacements(draft, range, deleted, windows.iter().flat_map(Window::words_beside))
     };
+    if deleted.is_some() {
+        let claims = twins::claims(draft.sight(), &written);
+        held.extend(claims.iter().flat_map(|claim| claim.ends(draft.sight())));
+        claim(draft, claims);
+    }
     if deleted.is_some() && len == 0 {
         claim(draft, steady::needless_covers(draft.sight(), written.start));
     }

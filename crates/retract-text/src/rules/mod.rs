@@ -33,6 +33,7 @@ mod site;
 mod spaces;
 mod splice;
 mod steady;
+mod twins;
 mod value;
 mod walk;
 mod window;

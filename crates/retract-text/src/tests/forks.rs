@@ -4,7 +4,7 @@
 use fastrand::Rng;
 
 use super::replica::{created, signed, typed};
-use crate::{Document, Edit, RunId, Selection, Splice, Unit};
+use crate::{Document, Edit, OwnUndo, RunId, Selection, Splice, Unit};
 
 const TEXT: &str = "Pay the fee in 30 days. Tax is extra!\nNotices go by post.\n";
 const WORDS: [&str; 10] =
@@ -79,5 +79,37 @@ fn an_edit_is_planned_alike_wherever_its_runs_have_forked() {
 fn so_is_a_claim_on_a_replacement() {
     for seed in [101_226, 300_834, 302_711, 400_577, 403_645] {
         assert_eq!(play(seed), Ok(()), "seed {seed}");
+    }
+}
+
+/// Three replicas each write in one run, and hear of the others' edits in an order of their own.
+#[test]
+fn so_are_a_ctrl_z_and_a_redo_of_edits_that_fork() {
+    for seed in 0..300 {
+        let (mut rng, mut origin) = (Rng::with_seed(seed), created(TEXT));
+        let run = origin.open_run(&signed("ann", 1), None).unwrap().id.run;
+        let (mut replicas, mut edits) = ([(); 3].map(|()| origin.clone()), Vec::new());
+        for word in WORDS {
+            let (to, from) = (rng.usize(..3), replicas[rng.usize(..3)].clone());
+            replicas[to].pull(&from);
+            edits.push(replicas[to].splice(run, rng.usize(..TEXT.len()), rng.usize(..2), word).id);
+        }
+        for (to, from) in [(0, 1), (0, 2), (1, 2), (1, 0), (2, 0)] {
+            let from = replicas[from].clone();
+            replicas[to].pull(&from);
+        }
+        let [last, ..] = replicas.each_mut().map(|replica| replica.splice(run, 0, 0, "Now ").id);
+        let first = edits[rng.usize(..edits.len())];
+        for redo in [false, true] {
+            let undo = OwnUndo { run, base: None, first, last, redo, key: None };
+            let ids = replicas.each_mut().map(|replica| replica.undo_own(&undo).unwrap().id);
+            assert_eq!(ids, [ids[0]; 3], "seed {seed}");
+            assert_eq!(replicas[0].text().starts_with("Now "), redo);
+        }
+        for replica in &replicas {
+            let mut copy = Document::new();
+            copy.pull(replica);
+            assert_eq!((copy.version(), copy.text()), (replicas[0].version(), replicas[0].text()), "seed {seed}");
+        }
     }
 }

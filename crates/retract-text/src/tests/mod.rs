@@ -26,6 +26,7 @@ mod review;
 mod rules;
 mod spans;
 mod splices;
+mod twins;
 mod words;
 mod work;
 
