@@ -1,7 +1,5 @@
 """A sentence that is added to a line while the last key of a word is typed there can land inside that word, with no mark."""
 
-# open: append-races-last-key
-
 from _peers import ok
 from _user import Cases, Firm
 

@@ -39,4 +39,4 @@ CASES = [
     (*ASSIGN, "sublicense and shall not "),
     (*ASSIGN, "shall not sublicense and "),
 ]
-verdict(any([wrong(*case, strike) for case in CASES for strike in (by_offset, by_quote, by_backspaces)]))
+verdict(any(wrong(*case, strike) for case in CASES for strike in (by_offset, by_quote, by_backspaces)))

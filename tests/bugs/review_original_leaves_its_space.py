@@ -1,7 +1,5 @@
 """The space that `original` writes between two sentences stays when the second is reverted later."""
 
-# open: choices-form-words
-
 from _peers import new, ok, token, up, verdict
 
 peer = up(1)[0]

@@ -210,7 +210,7 @@ test("a number that two racing edits formed is marked without any revert", async
   await ben.network.setDown(true);
   for (const tab of [ben, ana]) await overwrite(tab, "30", "45");
   await ben.network.setDown(false);
-  await ana.shows("formed “4545”, which nobody wrote", ".review");
+  await ana.shows("formed “45 45”, which nobody wrote", ".review");
   await press(ana, "Leave it");
   await hasNoMarks(ana);
 });

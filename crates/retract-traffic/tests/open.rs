@@ -121,7 +121,7 @@ heal
 }
 
 #[test]
-#[should_panic(expected = "! WordFormed")]
+#[should_panic(expected = "! RaceMatters")]
 fn a_suffix_that_was_parted_from_its_word_does_not_stay_alone() {
     play(
         r#"text "Insurance. Include.\n"
@@ -195,22 +195,6 @@ lee1 splice "[|non-]secure"
 agent1 send "construe[| third]"
 lee1 backspace "[non-secure|327]"
 revert agent1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordStays")]
-fn erasing_ones_own_word_holds_none_that_a_race_put_beside_it() {
-    play(
-        r#"text "Collateral merger upon.\n"
-kim1 splice "[merger|destroy]"
-split
-kim1 backspace "[|mortgage software ]upon"
-agent2 send "[Collateral destroy upon|Relevant]"
-heal
-kim1 splice "[software |]"
-revert agent2
 "#,
     );
 }
@@ -353,22 +337,6 @@ split
 lee2 backspace "[|-]671"
 kim1 splice "[discount $442,150 goods|redeem goods]"
 heal
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! NotExact")]
-fn a_slip_does_not_part_what_an_undo_joins_again() {
-    play(
-        r#"text "Except. Client present.\n"
-split
-agent1 send "[Client present|Bankrupt]"
-kim1 backspace "present[|s]"
-heal
-revert kim1
-kim2 backspace slip "[|]Bankrupt"
-undo kim1
 "#,
     );
 }

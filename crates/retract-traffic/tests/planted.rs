@@ -172,16 +172,6 @@ fn the_engines_own_faults_in_live_work_are_noticed() {
         assert_eq!(failure.fault.kind, kind, "{failure}");
     };
     fails(
-        r#"lee1 select "[|business ]days" / kim1 select "[|calendar ]business" / meanwhile 5 lee1 ctrl-z"#,
-        WordStays,
-    );
-    fails(
-        r#"agent1 send "[Fees are paid in 30 days.|]" / agent1 send "due. [|Fees]" / agent1 send "Fees[| may]" / agent1 send "may[| rise]" / agent1 send "rise[| yearly.]" / lee1 select "Fees [|and costs ]" / revert agent1"#,
-        Intrudes,
-    );
-    fails(r#"agent1 quote "[30|60]" / revert agent1 / lee1 select "[30|45]" / undo agent1"#, Unlisted);
-    fails(r#"lee1 select "days.[| Payment.]" / meanwhile aaaaaaa-ba- bot1 send "days.[| Refunds.]""#, Garbled);
-    fails(
         r#"lee1 select slip-space "[|oldest ]days" / meanwhile aaaabbb-ab- kim1 select slip-space "[|5000 ]days""#,
         Garbled,
     );
@@ -193,5 +183,4 @@ fn the_engines_own_faults_in_live_work_are_noticed() {
         r#"try choices / kim1 select "[paid |]" / bot1 quote "[30 days|nine weeks]" / lee1 select "[ Fees are in nine weeks.|]" / revert bot1"#,
         ChoiceWrong,
     );
-    fails(r#"split / lee1 select "[paid|owed]" / kim1 select "[paid|settled]" / heal"#, RivalsJoined);
 }

@@ -10,7 +10,7 @@ use super::scene::{Scene, Zone};
 use super::survey::{Survey, Traced};
 use crate::checkout::{Form, OpSet, Standing, View};
 use crate::history::{History, cut_of};
-use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Target};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Target};
 use crate::rules::gaps::origins_after;
 use crate::{AuthorKind, Choice, Choices, Document, Error, Signature};
 
@@ -245,6 +245,13 @@ impl Survey<'_> {
         }
         let slots =
             OpSet::of_slots(self.window(passage).cells[passage.reach.clone()].iter().map(|cell| cell.slot.into()));
+        // The spaces that the default would leave side by side may have words between them now.
+        let window = self.window(passage);
+        let near = window.cells[window.around(&passage.reach, 1, &window.all())].iter().map(|cell| cell.slot.into());
+        let near = OpSet::of_slots(near);
+        repairs.retain(|repair| {
+            repair.effects.first() != Some(&Aside::Pin.effect()) || !repair.repaired().any(|slot| near.wrote(slot))
+        });
         let is_letter = |slot: Slot| !self.scene.view.history.char(slot).is_whitespace();
         repairs
             .retain(|repair| repair.text == " " || !repair.repaired().any(|slot| slots.wrote(slot) && is_letter(slot)));

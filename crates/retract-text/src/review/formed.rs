@@ -299,6 +299,24 @@ impl<'a> Trial<'a> {
         }
     }
 
+    /// The mark for the two words at a soft space, if their writers overwrote one word at the same time.
+    pub fn rivals(&self) -> Option<Mark> {
+        let (Self { past, window, now, cells, .. }, view) = (self, self.past.view);
+        let (chars, cell) = (now.chars_in(cells), |at: usize| now.cells[at] as usize);
+        let space = (chars.start + 1..chars.end.saturating_sub(1)).find(|&at| window.cells[cell(at)].soft)?;
+        let writers @ [left, right] = [space - 1, space + 1].map(|at| window.cells[cell(at)].writer);
+        let is_overwritten = |old: &Cell| {
+            let run = |op: Op| view.history.chain(op.chain).run;
+            let deleters = || view.marks().of_kind(old.marks, old.slot.n, MarkKind::Delete);
+            let deleted = |writer| deleters().any(|op| run(op) == run(writer) && view.acts(MarkKind::Delete, op));
+            writers.into_iter().all(deleted)
+        };
+        let start = window.cells[..cell(chars.start)].iter().rposition(|it| it.visible).unwrap_or(0);
+        let have_raced = !past.includes(left, right) && !past.includes(right, left);
+        (have_raced && window.cells[start..cell(space + 1)].iter().any(is_overwritten))
+            .then(|| Mark::new(Why::Merged, window.extent(&now.cells_of(&chars)), view.earliest(writers)))
+    }
+
     /// The sentences in which a soft space shows between concurrent edits, unless someone has typed there since.
     pub fn unread(&self) -> Vec<Mark> {
         let (Self { past, window, now, cells, .. }, racers) = (self, self.racers(&self.edits(&self.cells)));

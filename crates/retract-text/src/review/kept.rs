@@ -119,7 +119,7 @@ impl Scene<'_> {
             }
             by.extend(acting(MarkKind::Delete).filter(|&op| !self.scope.owns(op)));
             if comes {
-                acting(MarkKind::Cover).for_each(|op| by.push(blame.upholder(op)));
+                by.extend(acting(MarkKind::Cover).filter(|&op| !view.history.softens(op)).map(|op| blame.upholder(op)));
                 if view.standing(view.history.writer(slot)) != Standing::InEffect {
                     by.extend(blame.holders(view.history.writer(slot)));
                 }

@@ -16,6 +16,7 @@ use crate::change::Role;
 use crate::checkout::{MarkKind, MarkList, OpSet, Standing, View};
 use crate::history::Lanes;
 use crate::local::{ChainIx, Effect, Link, Op, Target};
+use crate::rules::key_before;
 
 /// Asking the graph costs this much, besides its walk.
 const SAW_STEPS: usize = 8;
@@ -156,6 +157,7 @@ pub(super) struct Lens<'a> {
     when: When<'a>,
     /// The operations that depend on others.
     standings: RefCell<FxHashMap<Op, Standing>>,
+    begun: RefCell<FxHashMap<Op, bool>>,
     /// Neighbouring characters mostly share their writer and their marks.
     last: Memo<Option<(Op, MarkList, bool)>>,
 }
@@ -168,7 +170,7 @@ pub(super) fn holds(view: View, target: &Target, op: Op) -> bool {
 
 impl<'a> Lens<'a> {
     pub fn new(past: &'a Past<'a>, when: When<'a>) -> Self {
-        Self { past, when, standings: RefCell::default(), last: Memo::new(None) }
+        Self { past, when, standings: RefCell::default(), begun: RefCell::default(), last: Memo::new(None) }
     }
 
     pub fn view(&self) -> View<'a> {
@@ -227,11 +229,35 @@ impl<'a> Lens<'a> {
         false
     }
 
+    /// Whether some edits saw the start of a colleague's row of keys that an operation goes on with. Nobody wrote half a word.
+    fn was_begun(&self, edits: &[Op], op: Op) -> bool {
+        let (view, run) = (self.past.view, |op: &Op| self.past.view.history.chain(op.chain).run);
+        if view.standing(op) == Standing::Absent || edits.iter().any(|edit| run(edit) == run(&op)) {
+            return false;
+        }
+        let (mut begun, mut keys) = (self.begun.borrow_mut(), Edits::from_elem(op, 1));
+        let is_begun = loop {
+            let key = keys[keys.len() - 1];
+            if let Some(&known) = begun.get(&key) {
+                break known;
+            }
+            match affords(2).then(|| key_before(view, key)).flatten() {
+                Some(before) if self.past.all_saw(edits, before) => break true,
+                Some(before) => keys.push(before),
+                None => break false,
+            }
+        };
+        begun.extend(keys.into_iter().map(|key| (key, is_begun)));
+        is_begun
+    }
+
     fn has(&self, op: Op) -> bool {
         match &self.when {
             When::Before(edits) => self.past.all_saw(edits, op),
             When::After(edits) => edits.iter().any(|&edit| self.past.includes(edit, op)),
-            When::Base(edits, scope) => !scope.named.holds(op) && self.past.all_saw(edits, op),
+            When::Base(edits, scope) => {
+                !scope.named.holds(op) && (self.past.all_saw(edits, op) || self.was_begun(edits, op))
+            }
             When::Now | When::Standing | When::With(_) | When::Without(_) | When::Decided(_) => {
                 op.seq < self.past.view.cut(op.chain)
             }

@@ -223,7 +223,7 @@ impl<'a> Sieve<'a> {
         let both = spaced.map(|before| Token { parts: [&before.parts[..], &token.parts].concat(), ..before });
         let both = both.filter(|both| self.may_be_raced(both));
         let trial = both.as_ref().and_then(|it| Trial::new(&self.past, it.start..end, SENTENCE_CONTEXT, nothing));
-        marks.extend(trial.iter().flat_map(Trial::unread));
+        marks.extend(trial.iter().flat_map(|trial| trial.rivals().map_or_else(|| trial.unread(), |mark| vec![mark])));
         is_suspect || both.is_some()
     }
 

@@ -88,7 +88,8 @@ impl Document {
         const FEW_REVERTS: usize = 256;
         let view = self.view();
         self.history.revert_runs.len() > FEW_REVERTS
-            || view.standing_reverts().map(|revert| view.weight(revert)).sum::<u64>() > HEAVY.into()
+            || view.standing_reverts().chain(view.undone_reverts()).map(|revert| view.weight(revert)).sum::<u64>()
+                > HEAVY.into()
     }
 
     /// The same for the passages of a run, or the report of a revert.
@@ -211,13 +212,22 @@ impl<'v> View<'v> {
 
     /// The reverts that hold edits now, oldest first. Of those with the same targets, only the first.
     fn standing_reverts(self) -> impl Iterator<Item = RunIx> {
+        self.reverts_with(move |target| self.level(target) % 2 == 1)
+    }
+
+    /// The same for those whose edits are back.
+    fn undone_reverts(self) -> impl Iterator<Item = RunIx> {
+        self.reverts_with(move |target| self.level(target).is_multiple_of(2))
+    }
+
+    fn reverts_with(self, is_wanted: impl Fn(u32) -> bool) -> impl Iterator<Item = RunIx> {
         let (history, mut seen) = (self.history, FxHashSet::default());
         let all = history.revert_runs.iter().filter_map(move |&(_, revert)| history.find_run(revert).ok());
         all.filter(move |&revert| {
             let levels = self.selected_levels(revert);
             let targets: Vec<u32> =
                 levels.iter().filter(|(_, level)| level % 2 == 1).map(|&(target, _)| target).collect();
-            targets.iter().any(|&target| self.level(target) % 2 == 1) && seen.insert(targets)
+            targets.iter().any(|&target| is_wanted(target)) && seen.insert(targets)
         })
     }
 
@@ -238,17 +248,29 @@ impl<'v> View<'v> {
         [revert].into_iter().chain(self.steps_lifted(revert)).collect()
     }
 
-    /// All that standing reverts found.
+    /// All that standing reverts found, and then where undos were not exact.
     fn marking(self, past: Past<'v>) -> impl Iterator<Item = Findings<'v>> {
-        let all = self
-            .standing_reverts()
-            .take_while(|_| !is_spent() && !self.history.has_words)
-            .flat_map(move |revert| self.findings(&past, revert));
-        all.filter(|findings| findings.survey.scene.taken)
+        let all = self.standing_reverts().map(|it| (it, true)).chain(self.undone_reverts().map(|it| (it, false)));
+        all.take_while(|_| !is_spent() && !self.history.has_words).filter_map(move |(revert, stands)| {
+            let findings = self.findings(&past, revert).into_iter().find(|it| it.survey.scene.taken == stands)?;
+            Some(if stands { findings } else { findings.left_by_undo() })
+        })
     }
 }
 
 impl Findings<'_> {
+    /// For edits that are back, only the places that someone made while they stood taken back.
+    fn left_by_undo(mut self) -> Self {
+        let (scene, history) = (&self.survey.scene, self.survey.scene.view.history);
+        let saw_revert = |&op: &Op| {
+            let mut targets = scene.scope.runs.keys().flat_map(|&run| &history.run(run).targets);
+            targets.any(|&target| history.level_among(target, |write| scene.past.saw(op, write)) % 2 == 1)
+        };
+        self.kept.retain(|entry| entry.mark.by.iter().any(saw_revert));
+        self.check.clear();
+        self
+    }
+
     /// Each mark's name, and who has settled it.
     fn names(&self) -> impl Iterator<Item = (&String, &Option<String>)> {
         let kept = self.kept.iter().map(|it| (&it.id, &it.settled_by));

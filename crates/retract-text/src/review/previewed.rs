@@ -100,7 +100,8 @@ impl Previewed {
             let rewrite = survey.restoring(passage, &sides, &|cell| is_unseen(cell.writer) || kept.wrote(cell.slot));
             let is_others = |cell: &Cell| !cell.soft && !survey.touched(cell).is_some_and(|it| it.wrote);
             let is_excess = |cell: &&Cell| is_others(cell) && !self.hidden.wrote(cell.slot) && !kept.wrote(cell.slot);
-            let excess = rewrite.hides.iter().map(|&cell| &cells[cell]).filter(is_excess);
+            let spaces = rewrite.blanks.iter().filter(|&&cell| cells[cell].char == ' ');
+            let excess = rewrite.hides.iter().chain(spaces).map(|&cell| &cells[cell]).filter(is_excess);
             let excess: Vec<Slots> = excess.map(|cell| cell.slot.into()).collect();
             if excess.is_empty() {
                 return rewrite;

@@ -277,7 +277,25 @@ impl Survey<'_> {
                 || with.has_pair(pair)
                 || ((base.has_pair(pair) || as_edited()) && is_as_arranged())
         };
-        let rewrite = Rewrite { hides, shows, blanks, anew, ..Rewrite::default() };
+        let mut rewrite = Rewrite { hides, shows, blanks, anew, ..Rewrite::default() };
+        // Of two spaces that meet for the first time, the one goes that the text did not have before.
+        let result = rewrite.read(window, &passage.margin, shown);
+        let is_doubled = |pair: &&[u32]| {
+            pair.iter().all(|&cell| window.cells[cell as usize].char == ' ')
+                && passage.reach.start <= pair[1] as usize
+                && pair[0] as usize <= passage.reach.end
+                && !base.has_pair(pair)
+                && !with.has_pair(pair)
+        };
+        for pair in result.cells.windows(2).filter(is_doubled) {
+            let loose = pair[usize::from(base.has(pair[0] as usize) || !base.has(pair[1] as usize))] as usize;
+            if !leave(&window.cells[loose]) {
+                rewrite.shows.retain(|&cell| cell != loose);
+                rewrite.blanks.push(loose);
+            }
+        }
+        rewrite.blanks.sort_unstable();
+        rewrite.blanks.dedup();
         rewrite.finish(window, &passage.margin, shown, stood).parting_rows(window, sides)
     }
 

@@ -413,9 +413,14 @@ impl<'v> Scene<'v> {
         let Slots { chain, start, end } = fragment.slots;
         let from = self.first_aware(chain).clamp(start, end);
         let is_ours = |mark: Mark| {
-            self.scope.runs.contains_key(&self.view.history.chain(mark.chain).run) || self.is_choice(mark.op(start))
+            self.scope.runs.contains_key(&self.view.history.chain(mark.chain).run)
+                || self.is_choice(mark.op(start))
+                || (mark.kind == MarkKind::Cover && self.view.history.softens(mark.op(start)))
         };
-        if from == end || self.view.marks().iter(fragment.marks()).any(is_ours) { end } else { from }
+        let waits = || {
+            fragment.form() != Form::Text && self.view.history.softens(self.view.history.writer(fragment.slots.first()))
+        };
+        if from == end || waits() || self.view.marks().iter(fragment.marks()).any(is_ours) { end } else { from }
     }
 
     /// Whether only old runs, and runs that are wholly under review, wrote and marked some slots.

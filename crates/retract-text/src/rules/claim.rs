@@ -17,8 +17,8 @@ pub(super) struct Claim {
     effects: Vec<Effect>,
     pub inherits: OpList,
     pub needs: OpList,
-    /// The cuts whose pastes end it.
-    unless: OpList,
+    /// The cuts whose pastes end it, and the keys whose row may.
+    pub unless: OpList,
     /// It acts only while this edit is taken back.
     sleeps_with: Option<Op>,
     pub judges: Option<Op>,
@@ -287,7 +287,7 @@ impl Draft<'_> {
         ended.retain(|op| !upheld.contains(op));
         in_agreed_order(self.sight(), &mut ended);
         for op in ended {
-            let target = Target { run: self.run(), edits: [Ops::from(op)].into(), own: true };
+            let target = Target { run: self.sight().run_of(op.chain), edits: [Ops::from(op)].into(), own: true };
             if self.can_do_without(&target) {
                 self.write(&Operation::with([Aside::Upkeep.effect(), Effect::Op(Link::Release, op)]));
             } else {

@@ -3,15 +3,16 @@
 //! The state is judged, not the keys: each edit works out what its run should claim there now, and writes the
 //! difference. So a slip, a backspace and a Ctrl-Z need no rule of their own.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use retract_prose::is_line_end;
 use smallvec::SmallVec;
 
-use super::claim::Claim;
-use super::sight::State;
+use super::claim::{Claim, OpList};
+use super::rows::{self, Row};
+use super::sight::{Sight, State};
 use super::window::{Cell, Focus, Window};
-use super::{bearing, line_ends, place, spaces, steady, twins, value};
+use super::{bearing, blanks, line_ends, place, spaces, steady, twins, value};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Slot};
 
@@ -22,15 +23,22 @@ const SHORT_TEXT: u32 = 48;
 pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<((Slot, Slot), usize)>) {
     let (deleted, cut_len) = (cut.map(|(ends, _)| ends), cut.map_or(0, |(_, len)| len));
     let (len, written) = (range.len() as u32, range.clone());
-    draft.relied_on.clear();
     let at = |offset, behind| Focus { offset, behind, deleted, cut_len };
     let edges: SmallVec<[Focus; 2]> = match len <= SHORT_TEXT {
         true => [at(range.end, len)].into_iter().collect(),
         false => [at(range.start, 0), at(range.end, 0)].into(),
     };
     let (mut windows, mut changes_words) = (SmallVec::<[Window; 2]>::new(), false);
+    let (row, mut outgrown) = (draft.sight().row(edit, range.start), OpList::new());
+    draft.claim(draft.sight().leftovers(edit, row, range.end));
+    draft.relied_on.clear();
     for &focus in &edges {
-        let (window, has_changed) = judge_values(draft, edit, focus);
+        let mut window = Window::new(draft.sight(), focus);
+        if len <= SHORT_TEXT && rows::parts_value(draft.sight(), &window, edit, &written) {
+            outgrown = rows::end_passing(draft, edit, row, written.end);
+            window = Window::new(draft.sight(), focus);
+        }
+        let (window, has_changed) = judge_values(draft, (edit, row), focus, window);
         windows.push(window);
         changes_words |= has_changed;
     }
@@ -62,7 +70,14 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
     }
     held.into_iter().for_each(|slot| set_apart(draft, draft.sight().offset_of(slot)));
     draft.claim(line_ends::claim(draft.sight(), [written.start, written.end], deleted.map(|(first, _)| first)));
-    steady::note_outgrown(draft, written, deleted);
+    let mut offsets = SmallVec::from_buf([row.start, written.start, written.end]);
+    offsets.dedup();
+    blanks::soften(draft, &offsets, edit);
+    if outgrown.is_empty() {
+        steady::note_outgrown(draft, written, deleted);
+    } else {
+        rows::note_outgrown(draft, edit, outgrown);
+    }
 }
 
 /// Writes claims, and withdraws them if they hide text that shows. What is judged next goes by the edit's offsets.
@@ -75,20 +90,35 @@ fn claim(draft: &mut Draft, claims: impl IntoIterator<Item = Claim>) -> bool {
     has_written
 }
 
+/// The cells of an edit, with the one that shows on each side.
+fn edited(window: &Window, focus: Focus) -> RangeInclusive<usize> {
+    let first = (0..=focus.behind).try_fold(window.gap.start, |index, _| window.shown_before(index));
+    first.unwrap_or(0)..=window.gap.end
+}
+
+/// The claims of some spots. If a colleague's caret is inside one, they yield to the key that parts the value there, and come
+/// with those that its two parts need then.
+fn with_passing(sight: Sight, window: &Window, key: (Op, Row), focus: Focus, spots: &[value::Spot]) -> Vec<Claim> {
+    let (cells, mut claims) = (edited(window, focus), Vec::from_iter(spots.iter().flat_map(value::Spot::claims)));
+    let claimed = spots.iter().filter(|_| claims.iter().any(|claim| !claim.is_empty()));
+    let caret = claimed.into_iter().find_map(|spot| sight.caret_among(window, spot.extent.clone()));
+    if let Some(caret) = caret {
+        claims.iter_mut().for_each(|claim| claim.unless.push(caret.name));
+        let parted = Window { parted_at: Some(caret.cell), ..window.clone() };
+        claims.extend(value::spots(sight, &parted, cells, key, false).iter().flatten().flat_map(value::Spot::claims));
+    }
+    claims
+}
+
 /// Returns the window as it is afterwards, and whether the edit has changed a value there.
-fn judge_values(draft: &mut Draft, edit: Op, focus: Focus) -> (Window, bool) {
+fn judge_values(draft: &mut Draft, key @ (edit, _): (Op, Row), focus: Focus, mut window: Window) -> (Window, bool) {
     let read = |draft: &Draft| Window::new(draft.sight(), focus);
-    let edited = |window: &Window| {
-        let first = (0..=focus.behind).try_fold(window.gap.start, |index, _| window.shown_before(index));
-        first.unwrap_or(0)..=window.gap.end
-    };
-    let mut window = read(draft);
     // A line that has just been ended may belong before hidden sentences that its first words did not.
     let last = window.shown_before(window.gap.start).filter(|_| focus.behind > 0);
     let whole_line = last
         .filter(|&last| is_line_end(window.cells[last].char))
         .map(|_| Window::new(draft.sight(), Focus { behind: place::burst(draft.sight(), focus.offset), ..focus }));
-    let spots = value::spots(draft.sight(), &window, edited(&window), edit, true);
+    let spots = value::spots(draft.sight(), &window, edited(&window, focus), key, true);
     let (has_changed, spots) = (spots.is_some(), spots.unwrap_or_default());
     let claims_of = |spots: &[value::Spot]| spots.iter().flat_map(value::Spot::claims).collect::<Vec<_>>();
     let mending =
@@ -96,7 +126,7 @@ fn judge_values(draft: &mut Draft, edit: Op, focus: Focus) -> (Window, bool) {
     let hop = || place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window), edit);
     let (hop, start) = (mending.is_none().then(hop).flatten(), draft.progress());
     let claims = if mending.is_none() && hop.is_none() {
-        claims_of(&spots)
+        with_passing(draft.sight(), &window, key, focus, &spots)
     } else {
         // The keys may have been part of another value until now.
         let ended: Vec<Claim> = if hop.is_some() { claims_of(&spots) } else { Vec::new() };
@@ -109,7 +139,8 @@ fn judge_values(draft: &mut Draft, edit: Op, focus: Focus) -> (Window, bool) {
         hop.into_iter().for_each(|hop| hop.write(draft));
         draft.confirm_unseen(start);
         window = read(draft);
-        claims_of(&value::spots(draft.sight(), &window, edited(&window), edit, false).unwrap_or_default())
+        let spots = value::spots(draft.sight(), &window, edited(&window, focus), key, false).unwrap_or_default();
+        with_passing(draft.sight(), &window, key, focus, &spots)
     };
     (if claim(draft, claims) { read(draft) } else { window }, has_changed)
 }

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::bearing::beside;
 use super::gaps::origins_after;
+use super::place::is_repeat;
 use super::replacement::parts_items;
 use super::sight::{NOBODY, Sight, State, in_order};
 use crate::Splice;
@@ -130,10 +131,17 @@ impl Caret<'_> {
         ops.take(MOST_ASIDES).find(|&op| !history.is_aside(op))
     }
 
+    /// Whether the last edit has left a space that may turn soft, which this key may make needless.
+    fn has_just_softened(&self) -> bool {
+        let history = self.sight.view.history;
+        let ops = std::iter::successors(self.path.prev, |&op| history.prev(op)).take(MOST_ASIDES);
+        ops.take_while(|&op| history.is_aside(op)).any(|op| history.softens(op))
+    }
+
     /// `None` unless the key is plain. Otherwise it adds the erasure, and says whether more letters will be plain too.
     fn judge(&self, was_calm: bool, operation: &mut Operation) -> Option<()> {
         let (left, right, erases) = (self.side(false)?, self.side(true)?, self.text.is_empty());
-        if left.own == 0 || (erases && right.own == 0) {
+        if left.own == 0 || (erases && right.own == 0) || self.has_just_softened() {
             return None;
         }
         let typed: SmallVec<[char; LONGEST_KEY]> = self.text.chars().collect();
@@ -238,6 +246,7 @@ impl Caret<'_> {
                 State::Dead if stretch.form == Form::Text => {}
                 _ if rejoins => return None,
                 State::Taken if changes_value => return None,
+                State::Taken if erased == 0 && is_repeat(sight, self.left, stretch.slots.first()) => return None,
                 State::Taken if erased == 0 && !is_latest && !goes_on => {
                     (sight.deleted_at(&stretch) <= Some(sight.written_at(self.left))).then_some(())?;
                 }

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod bearing;
+mod blanks;
 mod claim;
 mod copies;
 mod cuts;
@@ -28,6 +29,7 @@ mod place;
 mod races;
 mod replacement;
 mod rivals;
+mod rows;
 mod sight;
 mod site;
 mod spaces;
@@ -38,10 +40,12 @@ mod value;
 mod walk;
 mod window;
 
+pub(crate) use blanks::softening;
 pub(crate) use halves::deleted;
 pub(crate) use keystroke::plain_keystroke;
 pub(crate) use races::Reconciling;
 pub(crate) use rivals::{possible_scraps_of, scraps_of};
+pub(crate) use rows::key_before;
 pub(crate) use steady::pin_gaps;
 
 use attempt::Wanted;

@@ -176,7 +176,7 @@ impl Sight<'_> {
         earlier.find(|&op| view.standing(op) != Standing::Withdrawn && (self.deletes(op) || writes(op) || moves(op)))
     }
 
-    fn edit_before(&self, op: Op) -> Option<Op> {
+    pub fn edit_before(&self, op: Op) -> Option<Op> {
         self.edit_up_to(self.view.history.prev(op)?)
     }
 

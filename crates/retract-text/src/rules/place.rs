@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use retract_prose::{Grain, VALUE_CONTEXT, grain_at, is_letter, is_line_end, joins};
 
-use super::gaps::{origins_after, slot_before};
+use super::gaps::{origins_after, origins_of, slot_before};
 use super::halves::is_movable;
 use super::leans::{CLOSES, Choice, Kind, among_markers, opens};
 use super::moves::write_markers;
@@ -52,7 +52,7 @@ pub(super) fn origins(sight: Sight, offset: u32, text: &str, earlier: Op) -> Ori
         window = Window::new(sight, Focus { offset, deleted, ..Focus::default() });
     }
     let gap = Gap::new(sight, &window, window.gap.clone());
-    let place = || gap.after_repeated(text).unwrap_or_else(|| gap.place(text));
+    let place = || gap.after_repeated(text).or_else(|| gap.past_cut(text)).unwrap_or_else(|| gap.place(text));
     gap.origins(if gap.range.is_empty() { gap.range.start } else { place() }, text)
 }
 
@@ -85,6 +85,16 @@ fn hidden_ending(sight: Sight, last: Slot, cells: &[Cell]) -> usize {
 pub(super) fn is_ending(sight: Sight, left: Slot, next: char, text: &str) -> bool {
     let is_word = text.starts_with(char::is_alphabetic) && sight.view.history.char(left).is_alphabetic();
     is_word && next == ' ' && !sight.is_own(left.chain)
+}
+
+/// Whether a slot is of words that [repeat](Gap::after_repeated) the start of its run's cut, which goes on with `rest`.
+pub(super) fn is_repeat(sight: Sight, slot: Slot, rest: Slot) -> bool {
+    let (history, writer) = (sight.view.history, sight.view.history.writer(slot));
+    let words = history.written(writer.into());
+    let cuts = |it: Slot| sight.markers(sight.marks_of(it), it.n, MarkKind::Delete).filter(|op| sight.is_own(op.chain));
+    let is_one_cut =
+        |left| history.is_row(left, rest) && cuts(left).any(|op| op != writer && cuts(rest).any(|it| it == op));
+    words.len() > 1 && origins_of(sight.view, words.first()).left.is_some_and(is_one_cut)
 }
 
 fn own_deleter(sight: Sight, cell: &Cell) -> Option<Op> {
@@ -269,7 +279,18 @@ impl<'a> Gap<'a> {
         let before: Vec<char> = self.before.iter().copied().chain(hidden.map(|cell| cell.char)).collect();
         let sides = [self.range.start.wrapping_sub(1), self.range.end].map(|index| Some(self.cells.get(index)?.slot));
         let (kind, follows_hidden) = (Kind::of(&before, text), before.len() > self.before.len());
-        among_markers(self.sight, Choice { origins, kind, follows_hidden, sides })
+        let chosen = among_markers(self.sight, Choice { origins, kind, follows_hidden, sides });
+        // Whatever others add to a word at the same time sorts first: their next key, or an ending if this is none.
+        let is_ending = self.joins(text).0 || self.joins(&format!("{text:.1}0")).0;
+        let may_grow = |left: &&Cell| {
+            let (history, writer) = (self.sight.view.history, self.sight.view.history.writer(left.slot));
+            (is_letter(left.char) && !is_ending)
+                || (history.written(writer.into()).last() == left.slot && self.sight.is_last_edit(writer))
+        };
+        match left.filter(|left| left.state == State::Shown && chosen == origins).filter(may_grow) {
+            Some(_) => Origins { lean: 1, replaces: is_ending, ..origins },
+            None => chosen,
+        }
     }
 
     /// What this run itself replaced by the words after the gap counts too.
@@ -281,7 +302,9 @@ impl<'a> Gap<'a> {
                 .any(|op| sight.is_own(op.chain) && sight.clock(op) <= written_at)
         };
         let overwritten = self.overwritten.filter(|&(at, _)| at > index).map(|(_, time)| time);
-        state == State::Returnable
+        // Typing has its place among the words that a revert or an undo has taken away since it began.
+        let went_since = |typed_at| sight.has_turned_since(slot, marks, typed_at);
+        (state == State::Returnable && !self.is_typed_at.is_some_and(went_since))
             || (state == State::Taken && self.right_written_at.max(overwritten).is_some_and(is_replaced))
     }
 
@@ -310,6 +333,25 @@ impl<'a> Gap<'a> {
         };
         let end = sight.offset_of(left.slot) + 1;
         self.raced(sight.view.slot_at(end - burst(sight, end).max(1)).0, hider)
+    }
+
+    /// Whether this run was typing the word before the gap when a colleague deleted what followed.
+    fn is_overtaken(&self) -> bool {
+        let (sight, history) = (self.sight, self.sight.view.history);
+        let left = self.cells[..self.range.start].last().filter(|left| left.state == State::Own);
+        left.zip(self.returnable(self.range.clone()).next()).is_some_and(|(left, next)| {
+            let key = history.writer(left.slot);
+            let row = sight.row(key, sight.offset_of(history.written(key.into()).first()));
+            !sight.is_own(self.cells[next].slot.chain) && sight.went_during(row, &self.cells[next])
+        })
+    }
+
+    /// Whether another run's last key is one of a row that has erased the blank at the end of the gap.
+    fn is_erasing_through(&self, key: Op) -> bool {
+        let (left, last) = (self.cells[..self.range.start].last(), self.returnable(self.range.clone()).next_back());
+        left.is_some_and(|left| left.state == State::Shown)
+            && last.is_some_and(|last| self.cells[last].char == ' ')
+            && self.sight.is_last_edit(key)
     }
 
     /// The run that hides a cell.
@@ -383,6 +425,16 @@ impl<'a> Gap<'a> {
         cut.next().filter(|&next| !joins(&[last], &[cells[next].char]) && cut.any(|index| is_letter(cells[index].char)))
     }
 
+    /// The words after such a repeat go after the rest of the cut, and so does what others put among them.
+    fn past_cut(&self, text: &str) -> Option<usize> {
+        let cells = &self.cells[..self.range.end];
+        let left = cells[..self.range.start].last().filter(|left| left.state == State::Own && !self.joins(text).0)?;
+        let rest = self.range.clone().find(|&index| cells[index].state != State::Dead)?;
+        (cells[rest].state == State::Taken && is_repeat(self.sight, left.slot, cells[rest].slot)).then_some(())?;
+        end_of_cut(self.sight, cells, Some(rest), ' ')
+            .map(|last| if cells[last].is_cut { cells.len() } else { last + 1 })
+    }
+
     /// The cell that `text` goes before.
     fn place(&self, text: &str) -> usize {
         let Range { start, end } = self.range;
@@ -413,6 +465,9 @@ impl<'a> Gap<'a> {
         let side = match self.last_hider() {
             None => start,
             Some(hider) if is_space_again || self.is_inside_cut(hider) => start,
+            // The word before a colleague's backspace is on its way out, and new text belongs with the next.
+            Some(hider) if joins_right && self.sight.is_erasure(hider) && self.is_erasing_through(hider) => end,
+            Some(_) if joins_left && self.is_overtaken() => start,
             Some(_) if joins_left != joins_right => {
                 if joins_left {
                     start

@@ -80,7 +80,7 @@ impl View<'_> {
     /// The slot that hops in effect have written for one, or else itself.
     pub(crate) fn after_hops(self, slot: Slot) -> Slot {
         let deleters =
-            self.marks().of_kind(self.fragment(self.point_before(slot).at).marks(), slot.n, MarkKind::Delete);
+            self.marks().live_of_kind(self.fragment(self.point_before(slot).at).marks(), slot.n, MarkKind::Delete);
         let hops = deleters.filter(|&op| self.acts(MarkKind::Delete, op) && self.is_upkeep(op));
         let new = hops.filter_map(|op| Some((op, self.rewritten_by(op)?.into_iter().find(|&(old, _)| old == slot)?.1)));
         new.min_by(|(a, _), (b, _)| self.history.by_age(a, b)).map_or(slot, |(_, new)| self.after_hops(new))

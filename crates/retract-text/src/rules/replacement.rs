@@ -214,11 +214,23 @@ impl<'a> Site<'a> {
             }
         }
         claim.inherits.retain(|_| stays_away);
+        claim.unless.extend(overwritten.is_none().then(|| self.passing_with()).flatten());
         if let Some(Overwritten { letter, .. }) = overwritten.filter(|_| claim.lacks_subject()) {
             claim.keep(sight, letter);
         }
         let earlier_deletion = overwritten.into_iter().flat_map(|it| self.deleters(it.letter));
         claim.needs = self.one_a_run(if short { earlier_deletion.collect() } else { self.helpers().collect() });
+    }
+
+    /// The key to whose veto all of this run's claims on the site's values yield, if there is one.
+    fn passing_with(&self) -> Option<Op> {
+        let shown = self.new_parts().filter(|part| part.state.shows());
+        let claims = shown.flat_map(|part| self.holders(part)).filter(|op| self.sight.is_own(op.chain));
+        let mut keys = claims.map(|claim| match self.sight.view.history.effects(claim).last() {
+            Some(&Effect::Op(Link::Unless, key)) => Some(key),
+            _ => None,
+        });
+        keys.next()?.filter(|&first| keys.all(|key| key == Some(first)))
     }
 
     /// Whether one of the edits that deleted the original took a whole sentence as it then read, with the run's own words.
@@ -250,7 +262,7 @@ impl<'a> Site<'a> {
         let mut old: Vec<Slot> = old.collect();
         let (new, text) = (self.spell(self.new_parts(), old.len()), old.iter().map(char).collect::<Vec<_>>());
         let same = values(&text).zip(values(&new)).take_while(|(a, b)| a == b && text[..a.end] == new[..a.end]);
-        let goes_on = self.parts.iter().rfind(|part| part.touch.is_some()).is_some_and(Part::is_old);
+        let goes_on = self.parts.iter().skip_while(|part| !part.is_new()).any(Part::is_old);
         old.truncate(same.last().filter(|_| goes_on).map_or(0, |(word, _)| word.end));
         old
     }
@@ -497,7 +509,9 @@ impl<'a> Site<'a> {
                 return false;
             }
         }
-        deleters.iter().any(|op| self.sight.is_own(op.chain))
+        // Within a sentence, two runs that each took one neighbour have left the place between those.
+        let own = deleters.iter().filter(|op| self.sight.is_own(op.chain)).count();
+        own > 0 && (at_edge != [false; 2] || own == deleters.len())
     }
 
     /// Whether the original is letters of a value whose others nobody has deleted. Those would return without them.

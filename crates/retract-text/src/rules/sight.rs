@@ -93,8 +93,11 @@ impl<'a> Sight<'a> {
     /// Whether nobody has deleted, covered or kept a slot in this version.
     #[inline]
     pub fn is_unmarked(&self, marks: MarkList, n: u32) -> bool {
-        let is_absent =
-            |mark: Mark| mark.kind == MarkKind::Excuse || self.view.standing(mark.op(n)) == Standing::Absent;
+        let is_absent = |mark: Mark| match mark.kind {
+            MarkKind::Excuse => true,
+            MarkKind::Cover if self.view.history.softens(mark.op(n)) => true,
+            _ => self.view.standing(mark.op(n)) == Standing::Absent,
+        };
         marks == 0 || self.view.marks().iter(marks).all(is_absent)
     }
 
@@ -123,6 +126,7 @@ impl<'a> Sight<'a> {
         let is_sure = |op: Op| {
             self.is_own(op.chain)
                 && self.view.standing(op) == Standing::InEffect
+                && !self.view.history.softens(op)
                 && !self.view.history.effects(op).iter().any(|effect| matches!(effect, Effect::Op(Link::Needs, _)))
         };
         self.markers(marks, 0, MarkKind::Cover)
@@ -269,6 +273,19 @@ impl<'a> Sight<'a> {
         let writes = |&target: &u32| history.uses(target).levels.iter().filter(move |it| it.1 == view.level(target));
         let reverts = targets.filter(holds).flat_map(writes).filter(|it| view.standing(it.0) != Standing::Absent);
         reverts.map(|&(revert, _)| self.clock(revert) + 1).min().unwrap_or_else(|| self.clock(op))
+    }
+
+    /// Whether a slot was there at some time, and an edit that wrote or deleted it has been taken back or brought back since.
+    pub fn has_turned_since(&self, slot: Slot, marks: MarkList, time: u32) -> bool {
+        let (view, history) = (self.view, self.view.history);
+        let hiders = self.touches(slot, marks).into_iter().filter(|it| !it.shows_it && self.clock(it.op) < time);
+        let targets = hiders.flat_map(|touch| history.run(touch.run).targets.iter().map(move |&it| (it, touch.op)));
+        let holds = |&(target, op): &(u32, Op)| {
+            let edits = &history.targets[target as usize].edits;
+            edits.is_empty() || edits.iter().any(|ops| ops.overlap(op.into()) > 0)
+        };
+        let is_earlier = |write: Op| view.standing(write) != Standing::Absent && self.clock(write) < time;
+        targets.filter(holds).any(|(target, _)| history.level_among(target, is_earlier) % 2 != view.level(target) % 2)
     }
 
     /// When the latest deletion in effect of a stretch's first slot was made.

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::gaps::origins_after;
+use super::gaps::{origins_after, origins_of};
 use super::sight::{LONGEST_WORD, Sight, State};
 use super::window::{Cell, Window};
 use crate::change::Role;
@@ -21,7 +21,13 @@ impl Space {
     /// It sorts outside what others type against the word at the same time, so that it never parts that from it.
     pub fn operation(self, sight: Sight) -> Operation<'static> {
         let origins = origins_after(sight.view, Some(self.after), self.leads);
-        Operation::soft_space(Origins { lean: u16::from(!self.leads), ..origins })
+        // As the child of a word's first letter, and not its sibling, it would come after a key that races that.
+        let word =
+            origins.right.filter(|next| self.leads && sight.is_own(next.chain)).map(|it| origins_of(sight.view, it));
+        Operation::soft_space(match word.filter(|word| !word.replaces && word.left == origins.left) {
+            Some(word) => Origins { replaces: true, ..word },
+            None => Origins { lean: u16::from(!self.leads), ..origins },
+        })
     }
 }
 
@@ -188,7 +194,7 @@ impl Reader<'_> {
         // What its author erased comes back with a Ctrl-Z.
         let is_erased =
             |cell: &Cell| cell.state == State::Dead && cell.form == Form::Text && !sight.is_own(cell.slot.chain);
-        let is_firm = is_firm && !between.iter().any(is_erased);
+        let is_firm = is_firm && !between.iter().any(is_erased) && !self.ends_new_spelling(before);
         let has_one = |cell: &Cell| cell.is_soft() && (cell.form == Form::Ready || cell.shows()) && self.wrote(cell);
         let sides = [self.window.shown_before(before + 1), self.window.shown_from(index)];
         let would_show = !between.iter().any(Cell::shows)
@@ -199,6 +205,9 @@ impl Reader<'_> {
         let ours = [left, right].map(|cell| self.holds(cell));
         // A cell at the edge of what is left out may be in the middle of a word.
         if (left.elides && !ours[1] && !right.shows()) || !self.is_needed(left, right, ours, between) {
+            return None;
+        }
+        if ours[0] && self.awaits_its_space(left, right) {
             return None;
         }
         // A space here would part a changed value, whose first letters lie beyond those of another spelling.
@@ -212,7 +221,34 @@ impl Reader<'_> {
         let last_shown = between.iter().rposition(Cell::shows).filter(|_| !ours[0]);
         let after =
             if ours[1] || left.elides { index - 1 } else { last_shown.map_or(before, |shown| before + 1 + shown) };
-        Some(Space { after: cells[after].slot, leads: ours[1] })
+        // Whoever types before the one word that ours replaces types before ours.
+        let is_of_word = |cell: &Cell| {
+            !cell.shows() && !cell.elides && (cell.is_soft() || (cell.form == Form::Text && !cell.char.is_whitespace()))
+        };
+        let replaces_word = ours[1] && left.char.is_whitespace() && !left.elides && between.iter().all(is_of_word);
+        Some(Space { after: cells[if replaces_word { before } else { after }].slot, leads: ours[1] })
+    }
+
+    /// Whether a cell ends a word that we wrote in the place of a whole one, as someone else may be doing too.
+    fn ends_new_spelling(&self, last: usize) -> bool {
+        let word = self.window.cells[..=last].rsplit(|cell| cell.shows() && cell.char.is_whitespace()).next();
+        let mut text = word.into_iter().flatten().filter(|cell| cell.shows() || cell.state == State::Taken).peekable();
+        self.window.cells[last].state == State::Own
+            && text.peek().is_some_and(|first| first.state == State::Taken)
+            && text.all(|cell| cell.state != State::Shown && !cell.char.is_whitespace())
+    }
+
+    /// Whether our last key goes on with letters that were typed against a word which a colleague has since erased. Our own
+    /// space is still to come, and would double one that showed before their new word.
+    fn awaits_its_space(&self, left: &Cell, right: &Cell) -> bool {
+        let (sight, key) = (self.sight, self.sight.view.history.writer(left.slot));
+        let is_last =
+            self.window.shown_before(self.window.gap.start).is_some_and(|it| self.window.cells[it].slot == left.slot);
+        let are_words = !left.char.is_whitespace() && !right.char.is_whitespace();
+        (left.state, right.state) == (State::Own, State::Returnable) && are_words && is_last && {
+            let row = sight.row(key, sight.offset_of(sight.view.history.written(key.into()).first()));
+            !sight.deletes(row.first) && sight.went_during(row, right)
+        }
     }
 
     fn is_needed(&self, left: &Cell, right: &Cell, ours: [bool; 2], between: &[Cell]) -> bool {

@@ -138,7 +138,14 @@ impl Document {
     /// Lets go of a word that a revert left only because someone was typing against it, once their key has set it apart.
     /// An edit changes the text by its splice alone, so this is a change of its own.
     pub fn release_outgrown(&mut self, signature: &Signature) -> Result<Written, Error> {
-        let operation = Operation::with(self.outgrown().map(|claim| Effect::Op(Link::Release, claim)));
-        self.open(Role::Attributes, signature, &[operation], None)
+        let (claims, history): (OpList, _) = (self.outgrown().collect(), &self.history);
+        let ended = history.by_run(Ops::normalize(claims.iter().map(|&op| op.into())).to_vec(), true);
+        let repairs = self.present.repairs_if(history, [&ended, &[]], [&ended, &[]]);
+        let release = Operation::with(claims.into_iter().map(|claim| Effect::Op(Link::Release, claim)));
+        // The typist is at that seam, and will type what it lacks.
+        let repairs = repairs.into_iter().filter(|it| it.operation.effects[0] == Aside::Pin.effect());
+        let repairs = repairs.map(|repair| repair.intern(&mut self.history));
+        let operations: Vec<_> = [release].into_iter().chain(repairs).collect();
+        self.open(Role::Attributes, signature, &operations, None)
     }
 }

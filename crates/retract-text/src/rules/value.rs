@@ -9,6 +9,7 @@ use retract_prose::is_letter;
 use smallvec::SmallVec;
 
 use super::claim::{Claim, OpList, in_agreed_order};
+use super::rows::Row;
 use super::sight::{NOBODY, Sight, State};
 use super::window::{Cell, Reading, Window};
 use crate::checkout::{Form, MarkKind, Standing, Stretch};
@@ -43,9 +44,11 @@ fn widen<'a>(extent_so_far: &mut Extent, values: impl IntoIterator<Item = &'a &'
 pub(super) struct Spot<'a> {
     sight: Sight<'a>,
     window: &'a Window,
-    extent: Extent,
+    pub extent: Extent,
     /// When another run last touched it. This run's later operations are its *recent* ones.
     since: u32,
+    /// When this run's row of keys first claimed something. All of that is recent, whatever others have done between its keys.
+    began: u32,
     was: Vec<Vec<usize>>,
     now: Vec<Vec<usize>>,
 }
@@ -56,7 +59,7 @@ pub(super) fn spots<'a>(
     sight: Sight<'a>,
     window: &'a Window,
     edited: Extent,
-    edit: Op,
+    (edit, row): (Op, Row),
     is_fresh: bool,
 ) -> Option<Vec<Spot<'a>>> {
     let written = sight.view.history.written(edit.into());
@@ -86,8 +89,11 @@ pub(super) fn spots<'a>(
         }
         let since =
             |extent: &Extent| window.cells[extent.clone()].iter().filter_map(|cell| last_touch(sight, cell)).max();
-        let Some(first) = since(&seed) else { continue };
-        let mut spot = Spot { sight, window, extent: seed.clone(), since: first, was: Vec::new(), now: Vec::new() };
+        // The words that a colleague's key came into are finished.
+        let Some(first) = since(&seed).map(|time| time.max(row.parted_at)) else { continue };
+        let began = sight.claiming_since(edit, row);
+        let mut spot =
+            Spot { sight, window, extent: seed.clone(), since: first, began, was: Vec::new(), now: Vec::new() };
         // What the value was may take in letters that were touched later, and then it is judged from that time.
         let was = loop {
             let was = window.read(&spot.extent, |cell| {
@@ -146,11 +152,11 @@ fn last_touch(sight: Sight, cell: &Cell) -> Option<u32> {
 
 impl Spot<'_> {
     fn is_recent(&self, op: Op) -> bool {
-        self.sight.is_own(op.chain) && self.sight.clock(op) > self.since
+        self.sight.is_own(op.chain) && self.sight.clock(op) >= self.began.min(self.since + 1)
     }
 
     fn is_new(&self, cell: &Cell) -> bool {
-        self.sight.is_own(cell.slot.chain) && self.sight.written_at(cell.slot) > self.since
+        self.sight.is_own(cell.slot.chain) && self.is_recent(self.sight.view.history.writer(cell.slot))
     }
 
     fn recent_deleters(&self, cell: &Cell) -> impl Iterator<Item = Op> {
@@ -246,7 +252,9 @@ impl Spot<'_> {
             let here = &cells[self.extent.clone()];
             let kept = sight.kept(*op).flat_map(|slots| sight.view.stretches_in(slots, NOBODY));
             let mut shown = kept.filter(|stretch| stretch.visible).flat_map(|stretch| stretch.slots.each());
-            shown.all(|slot| here.iter().any(|cell| cell.slot == slot))
+            // Or it was, until a colleague's key parted the value.
+            (self.began..=self.since).contains(&sight.clock(*op))
+                || shown.all(|slot| here.iter().any(|cell| cell.slot == slot))
         };
         let mut own: OpList = cells[self.extent.clone()].iter().flat_map(|cell| sight.own_claims(cell.marks)).collect();
         in_agreed_order(sight, &mut own);

@@ -54,12 +54,15 @@ pub(super) struct Focus {
     pub cut_len: usize,
 }
 
+#[derive(Clone)]
 pub(super) struct Window {
     pub cells: Vec<Cell>,
     /// The hidden cells at the offset that the window is around.
     pub gap: Range<usize>,
     /// It reaches the start of the text.
     pub starts_text: bool,
+    /// No value goes on across the place before this cell.
+    pub parted_at: Option<usize>,
 }
 
 /// Some of a window's cells, read as a text.
@@ -85,14 +88,14 @@ impl Window {
         let offset = focus.offset;
         let mut cells = Vec::with_capacity(128);
         let Some(start) = sight.gap_start(offset) else {
-            return Self { cells, gap: 0..0, starts_text: true };
+            return Self { cells, gap: 0..0, starts_text: true, parted_at: None };
         };
         let starts_text = read(sight, start, focus, false, &mut cells);
         cells.reverse();
         let first = cells.len();
         read(sight, start, focus, true, &mut cells);
         let hidden = cells[first..].iter().take_while(|cell| !cell.shows()).count();
-        Self { cells, gap: first..first + hidden, starts_text }
+        Self { cells, gap: first..first + hidden, starts_text, parted_at: None }
     }
 
     /// The cells that `shows` accepts, from `around` outwards as far as they can have a say in a value there.
@@ -118,6 +121,11 @@ impl Window {
         side(&mut (end..cells.len()), &mut reading.cells);
         // A hidden word that borders on what the window leaves out may be cut short, so it reads as a blank.
         reading.chars = reading.cells.iter().map(|&at| if cells[at].is_cut { ' ' } else { cells[at].char }).collect();
+        if let Some(cell) = self.parted_at {
+            let at = reading.cells.partition_point(|&index| index < cell);
+            reading.cells.insert(at, cell);
+            reading.chars.insert(at, '\n');
+        }
         reading
     }
 

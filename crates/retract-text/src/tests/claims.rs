@@ -59,7 +59,7 @@ fn an_insertion_hides_nothing_that_a_choice_has_brought_back() {
     document.send_on(ann, &fork, (0, 0, "1,500 "));
     document.send_on(ann, &fork, (26, 0, "e"));
     document.send(agent, None, &[(25, 0, "2."), (27, 0, " shall eeal"), (38, 13, "")].map(splice).map(Step::Compared));
-    document.send_each(ann, &[(0, 37, "\nThe pay 1,500.")]);
+    document.send_each(ann, &[(0, 37, ";the pay 1,500,")]);
     document.send_each(agent, &[(12, 1, "600")]);
     document.send_each(ann, &[(13, 5, " 1. 600")]);
     document.undo(revert, &reviewer(69), None).unwrap();

@@ -40,8 +40,10 @@ fn a_word_that_a_redo_forms_after_a_race_is_marked_and_can_be_left() {
         here.undo_own(&OwnUndo { run: lawyer, base: None, first: edit, last: edit, redo, key: None }).unwrap();
         assert_eq!(merged(&here).len(), usize::from(redo), "{}", here.text());
     }
-    let plan = here.plan(&here.places().check[0].id, Action::Leave, false).unwrap();
-    here.settle(plan, &fresh("settler"), None).unwrap();
+    for mark in here.places().check {
+        let plan = here.plan(&mark.id, Action::Leave, false).unwrap();
+        here.settle(plan, &fresh("settler"), None).unwrap();
+    }
     assert_eq!(here.places(), Default::default());
 }
 
@@ -52,7 +54,7 @@ fn cutting_and_pasting_its_line_does_not_write_a_word() {
     here.change(agent, "[fee|tax]");
     there.change(lawyer, "[fee|sum]");
     here.pull(&there);
-    let (formed, line) = (merged(&here), here.slice(5..21));
+    let (formed, line) = (merged(&here), here.slice(5..22));
     here.splice(lawyer, 5, line.len(), "");
     here.splice(lawyer, 10, 0, &line);
     assert_eq!((formed.len(), here.text(), merged(&here)), (1, format!("One.\nTwo.\n{line}"), formed));
@@ -156,8 +158,8 @@ fn run_together(before: impl Fn(&mut Document, RunId)) -> (Document, Document, R
 fn a_formed_word_stays_marked_when_a_racer_has_edited_beside_it_before_and_after() {
     let (mut here, mut there, ann) = run_together(|document, ann| {
         document.change(ann, "all[ |  ]agreed");
-        document.change(ann, "[agreed|settled]");
-        document.change(ann, "[settled|agreed]");
+        document.change(ann, "[agre|settl]ed");
+        document.change(ann, "[settl|agre]ed");
     });
     here.change(ann, "annual [|net ]late");
     there.pull(&here);

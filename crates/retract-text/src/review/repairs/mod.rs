@@ -21,12 +21,13 @@ use self::strip::{CLOSE_LOOK, GLANCE, Shows, Strip, Unit, is_wordless, words_at,
 use self::tiling::Repair;
 use super::blame::Blame;
 use super::choices::Decision;
-use super::lens::{Past, holds};
+use super::lens::{Edits, Lens, Past, When, holds};
 use super::meter::affords;
 use crate::checkout::{Checkout, Form, MarkKind, OpSet, Standing, View, Watch};
 use crate::history::{History, Level};
 use crate::local::{Aside, Effect, Link, Op, Operation, Origins, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
+use crate::rules::softening;
 use crate::{Document, Patches};
 
 /// What looking at one seam costs, besides the readings that count themselves.
@@ -214,6 +215,9 @@ impl View<'_> {
                 repair = repairer.judge(&mut strip);
             }
             repair.into_iter().for_each(|repair| repairer.write(&strip, repair));
+            if !is_quiet {
+                repairer.single_spaces(&mut strip);
+            }
             if needs_guards {
                 repairer.guard(&mut strip);
             }
@@ -272,6 +276,33 @@ impl Repairer<'_> {
                 let mut operation = Operation::soft_space(origins);
                 operation.effects.extend(needs);
                 self.repairs.push(Decision { operation, links });
+            }
+        }
+    }
+
+    /// Turns the second of two spaces soft, if the turn has brought them together for the first time.
+    fn single_spaces(&mut self, strip: &mut Strip) {
+        self.update(strip);
+        let (view, cells) = (self.view, &strip.cells);
+        let shown: Vec<usize> = strip.focus.clone().filter(|&index| cells[index].shows == Shows::Yes).collect();
+        for pair in shown.windows(2).filter(|pair| pair.iter().all(|&index| cells[index].char == ' ')) {
+            let (span, edits) = (pair[0]..pair[1] + 1, strip.edits(pair[0]..=pair[1]));
+            let stood = |when: When| {
+                let lens = Lens::new(&self.past, when);
+                span.clone()
+                    .filter(|&index| strip.shows_then(&cells[index], &lens) == Shows::Yes)
+                    .eq(pair.iter().copied())
+            };
+            let one = |op: Op| Edits::from_elem(op, 1);
+            let mut turned = edits.iter().copied().filter(|&op| self.turned.holds(op));
+            let claims = span.clone().flat_map(|index| strip.marking(&cells[index], MarkKind::Keep));
+            let Some(first) = turned.clone().chain(claims).find(|&op| self.turned.holds(op)) else { continue };
+            let latest = edits.iter().copied().rfind(|&op| view.standing(op) == Standing::InEffect);
+            let after = latest.into_iter().chain(turned.next_back()).map(one).map(When::After);
+            if !after.chain([first].into_iter().chain(self.turn.undone).map(one).map(When::Before)).any(stood) {
+                self.decided.insert(cells[pair[1]].slot, Shows::No);
+                let repair = Repair { grounds: span.collect(), ..Repair::default() };
+                self.add(strip, &repair, [softening(view, cells[pair[1]].slot)].into_iter());
             }
         }
     }
@@ -351,8 +382,12 @@ impl Repairer<'_> {
             true => Operation::soft_space(after(index)),
             false => Operation { text: " ".into(), origins: after(index), ..Operation::with([Aside::Upkeep.effect()]) },
         };
-        let operations = operations.chain(repair.spaces.iter().map(space));
-        let (needs, links) = self.conditions(strip, &repair);
+        self.add(strip, &repair, operations.chain(repair.spaces.iter().map(space)));
+    }
+
+    /// Adds the operations of a repair, each with its conditions.
+    fn add(&mut self, strip: &Strip, repair: &Repair, operations: impl Iterator<Item = Operation<'static>>) {
+        let (needs, links) = self.conditions(strip, repair);
         for mut operation in operations {
             operation.effects.extend(needs.iter().map(|&op| Effect::Op(Link::Needs, op)));
             self.repairs

@@ -207,17 +207,17 @@ impl<'v> Strip<'v> {
 
     /// Where a move stood otherwise then, other text was there.
     pub fn then(&self, lens: &Lens) -> Vec<Unit> {
-        let marks = self.view.marks();
-        let shows = |cell: &Cell| {
-            let written = lens.standing(cell.writer) == Standing::InEffect;
-            let is_kept = || marks.of_kind(cell.marks, 0, MarkKind::Keep).any(|op| lens.acts(MarkKind::Keep, op));
-            match marks.shows(cell.marks, cell.slot.n, written, |kind, op| lens.acts(kind, op)) {
-                false => Shows::No,
-                true if cell.form == Form::Text || is_kept() => Shows::Yes,
-                true => Shows::IfNeeded,
-            }
-        };
-        self.read(shows, |marker| lens.differs_on(marker.writer))
+        self.read(|cell| self.shows_then(cell, lens), |marker| lens.differs_on(marker.writer))
+    }
+
+    pub fn shows_then(&self, cell: &Cell, lens: &Lens) -> Shows {
+        let (marks, written) = (self.view.marks(), lens.standing(cell.writer) == Standing::InEffect);
+        let is_kept = || marks.of_kind(cell.marks, 0, MarkKind::Keep).any(|op| lens.acts(MarkKind::Keep, op));
+        match marks.shows(cell.marks, cell.slot.n, written, |kind, op| lens.acts(kind, op)) {
+            false => Shows::No,
+            true if cell.form == Form::Text || is_kept() => Shows::Yes,
+            true => Shows::IfNeeded,
+        }
     }
 
     /// The units in order, but for those that may go on in what the strip leaves out.

@@ -250,15 +250,30 @@ impl<'v> Survey<'v> {
             [When::Base(passage.first.clone(), &scene.scope), When::With(&scene.scope), When::Without(&scene.scope)]
                 .map(|when| window.read(&passage.margin, &scene.lens(when)));
         let is_theirs = |cell: usize| !base.has(cell) && self.is_later(passage, window.cells[cell].writer);
-        let is_their_blank = |&at: &usize| with.chars[at].is_whitespace() && is_theirs(with.cells[at] as usize);
-        let mut spared = Vec::new();
-        let own = LazyCell::new(|| own_sentences(&base, &passage.core));
-        let is_new = |sentence: &_| !own.as_ref().is_some_and(|own| restates((&base, own), (&with, sentence)));
-        for Range { start, end } in with.sentences().filter(|it| window.is_whole(&with, it, is_theirs) && is_new(it)) {
-            let start = (0..start).rev().take_while(is_their_blank).last().unwrap_or(start);
-            let end = (end..with.chars.len()).take_while(is_their_blank).last().map_or(end, |at| at + 1);
-            spared.push(with.cells_of(&(start..end)));
+        let (own, mut spared) = (LazyCell::new(|| own_sentences(&base, &passage.core)), Vec::<Cells>::new());
+        // A sentence is theirs also if the run has since changed words in it, and if a correction holds those.
+        for text in [&with, &without] {
+            let cell = |at: usize| text.cells[at] as usize;
+            let is_their_blank = |&at: &usize| text.chars[at].is_whitespace() && is_theirs(cell(at));
+            let is_spared = |sentence: &Range<usize>| {
+                let is_later = |at: usize| {
+                    !base.has(at) && scene.scope.owns(window.cells[at].writer) && {
+                        scene.past.saw(window.cells[at].writer, window.cells[cell(sentence.end - 1)].writer)
+                    }
+                };
+                !sentence.is_empty()
+                    && (is_theirs(cell(sentence.end - 1)) || window.cells[cell(sentence.end - 1)].soft)
+                    && window.is_whole(text, sentence, |at| is_theirs(at) || is_later(at))
+                    && !own.as_ref().is_some_and(|own| restates((&base, own), (text, sentence)))
+            };
+            for Range { start, end } in text.sentences().filter(is_spared) {
+                let start = (0..start).rev().take_while(is_their_blank).last().unwrap_or(start);
+                let end = (end..text.chars.len()).take_while(is_their_blank).last().map_or(end, |at| at + 1);
+                spared.push(text.cells_of(&(start..end)));
+            }
         }
+        spared.sort_unstable_by_key(|cells| cells.start);
+        spared.dedup_by(|next, last| (next.start < last.end).then(|| last.end = last.end.max(next.end)).is_some());
         Sides { base, with, without, spared }
     }
 

@@ -1,0 +1,284 @@
+//! A run's keys in a row at one caret are one edit, whatever a colleague or a reviewer does between them.
+//!
+//! The `n` of `net ` makes one value with the `days` that it is typed before, and claims that. So does a colleague's key in
+//! `ndays`. Those claims are *passing*: the key that parts the two words ends them.
+
+use std::ops::{Range, RangeInclusive};
+
+use retract_prose::{VALUE_CONTEXT, joins};
+
+use super::claim::{Claim, OpList, in_agreed_order};
+use super::cuts::can_move;
+use super::gaps::{origins_after, origins_of, slot_before};
+use super::halves::{deleted, is_movable};
+use super::sight::{Sight, State};
+use super::window::{Cell, Window};
+use crate::change::Role;
+use crate::checkout::{Form, MarkKind, Standing, View, would_touch};
+use crate::draft::Draft;
+use crate::local::{Aside, Effect, Link, Op, Operation, Slot};
+
+/// A row is followed back for so many keys.
+const MOST_KEYS: usize = 96;
+
+/// The keys of a row since the last blank that it typed.
+#[derive(Clone, Copy)]
+pub(super) struct Row {
+    pub first: Op,
+    /// The offset at which their letters start.
+    pub start: u32,
+    /// The first of them since one parted a value. Colleagues know the caret by it.
+    name: Op,
+    /// When the key before them parted a value, if it did.
+    pub parted_at: u32,
+}
+
+/// Where another run's last key has left its caret, inside a value.
+#[derive(Clone, Copy)]
+pub(super) struct Caret {
+    /// The cell that it is before.
+    pub cell: usize,
+    /// The key that parts the value there vetoes this one.
+    pub name: Op,
+}
+
+impl Sight<'_> {
+    /// The first and the last slot that an edit deleted.
+    fn cut_ends(&self, edit: Op) -> Option<[Slot; 2]> {
+        let mut ends = None::<[Slot; 2]>;
+        self.view.history.chain(edit.chain).each_effect(edit.seq..edit.seq + 1, |_, effect| {
+            ends = deleted(&effect).map(|slots| [ends.map_or(slots.first(), |it| it[0]), slots.last()]).or(ends);
+        });
+        ends
+    }
+
+    /// Where an edit's text stands now, or if it has none, what it deleted.
+    fn place_of(&self, edit: Op) -> Option<Range<u32>> {
+        let written = self.view.history.written(edit.into());
+        let [first, last] = match written.is_empty() {
+            true => self.cut_ends(edit)?,
+            false => [written.first(), written.last()].map(|slot| self.view.after_hops(slot)),
+        };
+        Some(self.offset_of(first)..self.offset_of(last) + u32::from(self.shows(last)))
+    }
+
+    /// The row that an edit is the last of. That starts at the offset `start`.
+    pub fn row(&self, edit: Op, start: u32) -> Row {
+        let (history, mut row, mut caret) =
+            (self.view.history, Row { first: edit, start, name: edit, parted_at: 0 }, start);
+        let (mut has_parted, end) = (false, start + history.written(edit.into()).len());
+        for _ in 0..MOST_KEYS {
+            let Some(key) = self.edit_before(row.first) else { break };
+            // A slip lies after the keys that were typed in its place.
+            let goes_on =
+                |place: &Range<u32>| (row.start..=if place.is_empty() { end } else { caret }).contains(&place.end);
+            let Some(place) = self.place_of(key).filter(goes_on) else { break };
+            let mut asides = self.ops_back(row.first, key).skip(1).flat_map(|op| history.effects(op));
+            let parts =
+                asides.any(|effect| matches!(effect, Effect::Op(Link::Vetoes, name) if self.is_own(name.chain)));
+            if !place.is_empty() && history.char(self.view.slot_at(place.end - 1).0).is_whitespace() {
+                row.parted_at = if parts || history.is_aside(key) { self.clock(key) } else { 0 };
+                break;
+            }
+            let written = history.written(key.into());
+            let is_changed = |slot: Slot| {
+                self.markers(self.marks_of(slot), slot.n, MarkKind::Delete).any(|op| !self.is_own(op.chain))
+            };
+            // Whoever erases what has been written since their last key begins anew.
+            let is_news = |slot: Slot| !self.is_own(slot.chain) && self.written_at(slot) > self.clock(key);
+            if self.view.standing(key) != Standing::InEffect
+                || written.each().rev().take(MOST_KEYS).any(is_changed)
+                || self.cut_ends(row.first).is_some_and(|ends| ends.into_iter().any(is_news))
+            {
+                break;
+            }
+            // The keys before a hop end among the letters that it wrote for them.
+            if !place.is_empty() {
+                caret = if history.is_aside(key) { place.end } else { place.start };
+            }
+            has_parted |= parts;
+            if has_parted && self.cut_ends(key).is_some_and(|[slot, _]| !self.is_own(slot.chain)) {
+                break;
+            }
+            let name = if has_parted || history.is_aside(key) { row.name } else { key };
+            row = Row { first: key, start: row.start.min(place.start), name, ..row };
+        }
+        row
+    }
+
+    /// A run's operations from one back to an earlier one.
+    fn ops_back(&self, last: Op, first: Op) -> impl Iterator<Item = Op> + Clone {
+        std::iter::successors(Some(last), move |&op| self.view.history.prev(op).filter(|_| op != first))
+    }
+
+    /// Whether a row has erased nothing but its own slips, up to an `edit`.
+    fn only_types(&self, edit: Op, row: Row) -> bool {
+        let is_slip = |slot: Slot| self.is_own(slot.chain) && self.written_at(slot) >= self.clock(row.first);
+        let mut keys = self.ops_back(edit, row.first).filter(|&op| !self.view.history.is_aside(op));
+        keys.all(|key| self.cut_ends(key).is_none_or(|ends| ends.into_iter().all(is_slip)))
+    }
+
+    /// A row's name, unless a veto of that would speak of a cut or a copy.
+    fn name_of(&self, row: Row) -> Option<Op> {
+        let text: String = self.chars(self.view.history.written(row.name.into())).take(MOST_KEYS).collect();
+        let is_key = text.len() < MOST_KEYS && !can_move(&text) && !is_movable(self.view, row.name);
+        (is_key && !self.view.is_vetoed(self.view.history, row.name)).then_some(row.name)
+    }
+
+    /// Ends the soft spaces and pins of a row whose last `edit` has erased all that it typed.
+    pub fn leftovers(&self, edit: Op, row: Row, caret: u32) -> Option<Claim> {
+        (row.start == caret && self.is_erasure(edit) && self.only_types(edit, row)).then_some(())?;
+        let is_soft = |op: &Op| self.view.history.effects(*op).contains(&Effect::Number(Link::Soft, 1));
+        let spaces = self.ops_back(edit, row.first).filter(|op| is_soft(op) || self.is_claim(*op, Aside::Pin));
+        let mut claim = Claim::new(Aside::Pin);
+        claim.replaces = spaces.filter(|&op| self.view.standing(op) == Standing::InEffect).collect();
+        Some(claim)
+    }
+
+    /// The time of the first key in the row of an `edit` that claimed a value, or else of that edit.
+    pub fn claiming_since(&self, edit: Op, row: Row) -> u32 {
+        let history = self.view.history;
+        let first = self.ops_back(edit, row.first).filter(|&op| self.is_claim(op, Aside::Value)).last().unwrap_or(edit);
+        self.clock(Op { seq: history.whole_edits(first.into()).start, ..first })
+    }
+
+    /// Whether a cell was there when a row began, and others have deleted it since.
+    pub fn went_during(&self, row: Row, cell: &Cell) -> bool {
+        let (history, mut erasures) =
+            (self.view.history, self.markers(cell.marks, cell.slot.n, MarkKind::Delete).peekable());
+        let is_later = |op: Op| self.clock(op) >= self.clock(row.first) || history.are_concurrent(op, row.first);
+        self.written_at(cell.slot) < self.clock(row.first) && erasures.peek().is_some() && erasures.all(is_later)
+    }
+
+    /// Whether the text before one offset would make a value with the text after another.
+    fn join(&self, before: u32, after: u32) -> bool {
+        let read = |offset, forward| self.shown_from(offset, forward).take(VALUE_CONTEXT).map(|(c, ..)| c);
+        let mut left: Vec<char> = read(before, false).collect();
+        left.reverse();
+        joins(&left, &read(after, true).collect::<Vec<_>>())
+    }
+
+    /// Whether an edit is its run's last, so that the next key may be on its way.
+    pub fn is_last_edit(&self, edit: Op) -> bool {
+        let run = self.run_of(edit.chain);
+        self.view.history.run(run).opening.role == Role::Edits && self.edit_up_to(self.view.tip(run)) == Some(edit)
+    }
+
+    /// The caret of another run inside a value among some cells. Of several, that of the latest key.
+    pub fn caret_among(&self, window: &Window, cells: RangeInclusive<usize>) -> Option<Caret> {
+        let (view, history) = (self.view, self.view.history);
+        let keys = cells.filter(|&index| window.cells[index].form == Form::Text).flat_map(|index| {
+            let Cell { slot, marks, state, .. } = window.cells[index];
+            let is_last = |&key: &Op| history.written(key.into()).last() == slot;
+            let typed = (state == State::Shown).then(|| history.writer(slot)).filter(is_last);
+            let erased = self.markers(marks, slot.n, MarkKind::Delete).filter(|&key| self.is_erasure(key));
+            erased.chain(typed).filter(|key| !self.is_own(key.chain)).map(move |key| (key, index + 1))
+        });
+        let carets = keys.filter_map(|(key, cell)| {
+            let theirs = Sight { view, run: self.run_of(key.chain) };
+            let place = self.is_last_edit(key).then(|| theirs.place_of(key))??;
+            let name = self.join(place.end, place.end).then(|| theirs.name_of(theirs.row(key, place.start)))??;
+            Some((key, Caret { cell, name }))
+        });
+        carets.max_by(|a, b| history.by_age(&a.0, &b.0)).map(|(_, caret)| caret)
+    }
+}
+
+/// Whether an `edit` that has just `written` a range has parted a value, or erased the last of one side of it.
+pub(super) fn parts_value(sight: Sight, window: &Window, edit: Op, written: &Range<u32>) -> bool {
+    let (cells, own) = (&window.cells, sight.view.history.written(edit.into()));
+    let erased = sight.cut_ends(edit).map(|[first, _]| first);
+    let key = cells.iter().position(|cell| cell.slot == erased.unwrap_or(own.first()));
+    let Some(key) = key.filter(|_| erased.is_none() || sight.is_erasure(edit)) else { return false };
+    let (before, after) = cells.split_at(key + usize::from(erased.is_some()));
+    let is_older = |cell: &&Cell| own.overlap(cell.slot.into()) == 0;
+    let spell = |cells: &[Cell]| -> Vec<char> {
+        cells.iter().filter(is_older).filter(|it| it.shows() || Some(it.slot) == erased).map(|it| it.char).collect()
+    };
+    let (left, right) = (spell(before), spell(after));
+    // A colleague may have erased the word that it was typed against.
+    let is_claimed = |cell: &Cell| cell.state == State::Returnable && sight.own_claims(cell.marks).next().is_some();
+    let was_one = joins(&left, &right)
+        || left.last().zip(right.first()).is_some_and(|(&left, &right)| would_touch(left, right))
+        || after.iter().filter(is_older).take_while(|it| !it.shows()).any(is_claimed);
+    // A comma or a stop after a digit may be part of a number that is being corrected.
+    let parts = |offset: u32| {
+        let mut typed = sight.shown_from(offset, false).map(|(c, ..)| c);
+        let last = typed.next().unwrap_or(' ');
+        (last.is_whitespace() || (!last.is_alphanumeric() && typed.next().is_some_and(char::is_alphabetic)))
+            && !sight.join(offset, offset)
+    };
+    was_one && (written.start..=written.end).any(parts)
+}
+
+/// Ends the passing claims of such an edit, which has left its `caret` at an offset. Returns those that the page relies on.
+pub(super) fn end_passing(draft: &mut Draft, edit: Op, row: Row, caret: u32) -> OpList {
+    let (sight, history) = (draft.sight(), draft.view().history);
+    let name = sight.name_of(row).filter(|&name| name != edit);
+    let yielding = name.into_iter().flat_map(|name| {
+        history.needing(name.into()).filter(move |&op| history.effects(op).contains(&Effect::Op(Link::Unless, name)))
+    });
+    let (theirs, own): (OpList, _) = (yielding.collect(), own_claims(sight, edit, row, caret));
+    let mut ended = Claim::new(Aside::Value);
+    ended.replaces = own.iter().chain(&theirs).copied().collect();
+    ended.replaces.retain(|op| matches!(sight.view.standing(*op), Standing::InEffect | Standing::Reverted));
+    draft.claim([ended]);
+    let outgrown: OpList = std::mem::take(&mut draft.relied_on).into();
+    if let Some(name) = name.filter(|_| !theirs.iter().any(|op| outgrown.contains(op))) {
+        draft.write(&Operation::with([Aside::Upkeep.effect(), Effect::Op(Link::Vetoes, name)]));
+    }
+    // The space before the word may go with those.
+    if !outgrown.is_empty() && row.start < caret {
+        let before = slot_before(draft.view(), draft.view().slot_at(row.start).0);
+        draft.write(&Operation::soft_space(origins_after(draft.view(), before, true)));
+    }
+    outgrown
+}
+
+/// Leaves those to a change of their own, with the holds that the `edit` has written for their sake.
+pub(super) fn note_outgrown(draft: &mut Draft, edit: Op, mut claims: OpList) {
+    let sight = draft.sight();
+    claims.extend(sight.ops_back(draft.last(), edit).filter(|&op| sight.is_claim(op, Aside::Replacement)));
+    claims.retain(|op| sight.view.standing(*op) == Standing::InEffect);
+    in_agreed_order(sight, &mut claims);
+    let notes = claims.into_iter().map(|op| Effect::Op(Link::Outgrown, op));
+    draft.write(&Operation::with([Aside::Upkeep.effect()].into_iter().chain(notes)));
+}
+
+/// A row's claims, if it has only put a whole word between others.
+fn own_claims(sight: Sight, edit: Op, row: Row, caret: u32) -> OpList {
+    if sight.join(row.start, row.start) || sight.join(row.start, caret) || !sight.only_types(edit, row) {
+        return OpList::new();
+    }
+    // Those that have taken the place of earlier ones hold more than the row's word.
+    let is_new = |&kind: &Aside| {
+        let is_earlier = |op: Op| sight.clock(op) < sight.clock(row.first) && sight.is_claim(op, kind);
+        let mut effects = sight.ops_back(edit, row.first).flat_map(|op| sight.view.history.effects(op));
+        !effects.any(|effect| matches!(*effect, Effect::Op(Link::Release, op) if is_earlier(op)))
+    };
+    let of_kind = |kind| sight.ops_back(edit, row.first).filter(move |&op| sight.is_claim(op, kind));
+    [Aside::Value, Aside::Replacement].into_iter().filter(is_new).flat_map(of_kind).collect()
+}
+
+/// The key before the one that an operation belongs to, if the two are in a row.
+pub(crate) fn key_before(view: View, op: Op) -> Option<Op> {
+    let (history, sight) = (view.history, Sight { view, run: view.history.chain(op.chain).run });
+    // Whether an edit of one character typed it, and its slot.
+    let single = |edit: Op| match history.written(edit.into()) {
+        _ if sight.is_erasure(edit) => Some((false, sight.cut_ends(edit)?[0])),
+        written => (written.len() == 1).then(|| (true, written.first())),
+    };
+    let edit_of = |op: Op| Op { seq: history.whole_edits(op.into()).start, ..op };
+    let key = Some(edit_of(op)).filter(|key| history.chain(key.chain).edits_text)?;
+    let (this, before) = (single(key).filter(|it| !it.0 || !sight.deletes(key))?, sight.edit_before(key)?);
+    let left = |slot: Slot| origins_of(view, slot).left;
+    let goes_on = match (single(edit_of(before))?, this) {
+        ((true, typed), (true, next)) => left(next) == Some(view.after_hops(typed)) || left(next) == Some(typed),
+        ((true, typed), (false, erased)) => typed == erased,
+        ((false, erased), (types, next)) => {
+            let (one, other) = sight.place_of(edit_of(before)).zip(sight.place_of(key))?;
+            (types && left(erased) == left(next)) || (one.start <= other.end && other.start <= one.end)
+        }
+    };
+    goes_on.then(|| edit_of(before))
+}
