@@ -134,13 +134,16 @@ def word_file(*body, links=(), **others):
 def packed(all):
     out = io.BytesIO()
     with zipfile.ZipFile(out, "w") as file:
-        [file.writestr(zipfile.ZipInfo(name), data, zipfile.ZIP_DEFLATED) for name, data in all.items()]
+        [
+            file.writestr(zipfile.ZipInfo(name), data.encode(errors="surrogateescape"), zipfile.ZIP_DEFLATED)
+            for name, data in all.items()
+        ]
     return base64.b64encode(out.getvalue()).decode()
 
 
 def parts(docx):
     file = zipfile.ZipFile(io.BytesIO(base64.b64decode(docx)))
-    return {name: file.read(name).decode() for name in file.namelist()}
+    return {name: file.read(name).decode(errors="surrogateescape") for name in file.namelist()}
 
 
 def altered(docx, *swaps):
@@ -170,6 +173,8 @@ def settled(docx, accept):
                 it.remove(change)
                 if not accept:
                     it[:] = [*change[0], *(own for own in it if own.tag in (W + "rPr", W + "sectPr"))]
+            if it.tag == W + "tcPr" and (change := it.find(W + "tcPrChange")) is not None:
+                it[:] = [own for own in it if own is not change] if accept else list(change[0])
             settle(it)
             it.tag = {W + "delText": W + "t", W + "delInstrText": W + "instrText"}.get(it.tag, it.tag)
             if joins:

@@ -1,7 +1,5 @@
 """`retract export --to` cannot write its file, but the version is `sent`, so the repeated redline hides the change."""
 
-# open: clients-21
-
 import base64
 import resource
 import signal

@@ -1,8 +1,6 @@
 """A clause ends with a table whose last cell is a small number, or empty. Moving the clause leaves that cell behind, a clause that
 is moved or added after it lands inside the table, and reading it omits the number. In the control the cell has a dollar sign."""
 
-# open: word-3
-
 from _peers import verdict
 from _word import Doc, clause, control, row, shape, table, word_file
 

@@ -1,7 +1,5 @@
 """A document has lost a saved edit and says so, but its Word export goes out with no warning. That of text warns."""
 
-# open: clients-27
-
 import glob
 import subprocess
 

@@ -1,7 +1,5 @@
 """A Markdown list with `1.` on every item has clauses 1, 2 and 3, but goes out to Word as 1, 1 and 1."""
 
-# open: clients-20
-
 from _peers import verdict
 from _word import Doc, control, lines
 

@@ -1,8 +1,6 @@
 """A clause that a cross-reference cites is moved. In the redline its bookmark is only at the new place, so with all rejected the
 reference leads to another clause. In the control another clause is moved past it."""
 
-# open: word-18
-
 import xml.etree.ElementTree as ET
 
 from _peers import verdict

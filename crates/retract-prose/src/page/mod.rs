@@ -94,11 +94,40 @@ impl Page {
             return crate::outline(&self.text);
         }
         let (spelling, mut ruler) = (Spelling::new(self, With::HEADINGS), Ruler::new(&self.text));
+        let spelt = crate::outline(spelling.body());
+        let starts = Vec::from_iter(spelt.iter().map(|clause| spelling.own(&clause.span.bytes).start));
         let own = |clause: Clause| {
             let [name, title] = [clause.name, clause.title].map(|words| undisguised(&words));
-            Clause { name, title, span: ruler.span(spelling.own(&clause.span.bytes)), is_word: true, ..clause }
+            let span = ruler.span(spelling.own(&clause.span.bytes));
+            let next = starts.get(starts.partition_point(|&start| start < span.bytes.end)).copied();
+            Clause {
+                name,
+                title,
+                span: self.with_its_table(span, next.unwrap_or(self.text.len())),
+                is_word: true,
+                ..clause
+            }
         };
-        crate::outline(spelling.body()).into_iter().map(own).collect()
+        spelt.into_iter().map(own).collect()
+    }
+
+    /// A clause with the rest of a table that ends before the byte `next`, if that is cells without words. In a text those
+    /// would be blank lines and the numbers of pages.
+    fn with_its_table(&self, span: Span, next: usize) -> Span {
+        let is_in_table = |at: usize| self.mark_at(at).is_some_and(|mark| mark.flow != 0 && !mark.is_aside);
+        let (mut whole, mut bytes, mut chars) = (span.clone(), span.bytes.end, span.chars.end);
+        for (index, line) in self.text[bytes..next].split_terminator('\n').enumerate() {
+            if !is_in_table(chars) && !line.trim().is_empty() {
+                return whole;
+            } else if line.contains(char::is_alphabetic) {
+                return span;
+            }
+            (bytes, chars) = (bytes + line.len() + 1, chars + line.chars().count() + 1);
+            if index > 0 && is_in_table(chars - 1) {
+                (whole.bytes.end, whole.chars.end) = (bytes - 1, chars - 1);
+            }
+        }
+        if is_in_table(chars) { span } else { whole }
     }
 
     /// The spellings to try for some words: a number is no part of the text, unless the words are found only with it.
@@ -195,7 +224,8 @@ impl Page {
         let Range { start, end } = clause.span.bytes;
         let line_end = self.text[end..].find('\n').map_or(self.text.len(), |by| end + by + 1);
         let is_lines = whole.is_empty() && (start == 0 || self.text[..start].ends_with('\n'));
-        let span = Ruler::new(&self.text).span(start..if is_lines { line_end } else { end });
+        let span = Ruler::new(&self.text)
+            .span(start..if is_lines { line_end } else { self.text[..end].trim_end_matches('\n').len() });
         self.restate_numbered(&span, &whole, None, new.contains(OBJECT)).map_err(RewriteError::Numbered)
     }
 
@@ -221,7 +251,9 @@ impl Page {
             return crate::relocate(text, clauses, passage, (side, target));
         }
         let lines_of = |Span { bytes, .. }: &Span| {
-            let end = bytes.end - usize::from(text[bytes.clone()].ends_with('\n'));
+            // A quote may take in its line's end, but a clause ends so only in an empty cell.
+            let has_its_end = text[bytes.clone()].ends_with('\n') && clauses.iter().all(|it| it.span.bytes != *bytes);
+            let end = bytes.end - usize::from(has_its_end);
             text[..bytes.start].rfind('\n').map_or(0, |at| at + 1)
                 ..text[end..].find('\n').map_or(text.len(), |by| end + by + 1)
         };

@@ -5,7 +5,7 @@
 
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
-use retract_api::{ExportRequest, Exported, ExportedComments, FileWarning, WarningKind};
+use retract_api::{Code, ExportRequest, Exported, ExportedComments, FileWarning, WarningKind};
 use retract_text::{AuthorKind, Document, Review, RunId, Unit, Version};
 use retract_word::{Author, Bulk, Comment, Export, Layout, Thread};
 use rustc_hash::FxHashMap;
@@ -16,7 +16,7 @@ use super::parties::{Senders, has_had, is_a_partys};
 use super::source::Stored;
 use crate::attributes::to_value;
 use crate::extract::{Body, Reply};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::handle::Handle;
 use crate::message::{IntoResponse, Response};
 use crate::schedule::room::reserve;
@@ -38,13 +38,15 @@ struct Job {
     to: Option<String>,
     stamp: Option<RunId>,
     is_dry: bool,
+    /// It is refused if it would tell the party what that has never had.
+    is_wary: bool,
     unit: Unit,
     warnings: Vec<FileWarning>,
     saved: bool,
 }
 
 pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Result<Response> {
-    let ExportRequest { at, since, to, comments, confirm: _, dry_run, key, wait_ms } = request;
+    let ExportRequest { at, since, to, comments, confirm, dry_run, key, wait_ms } = request;
     if let Some(to) = &to {
         super::check_party("to", to)?;
         handle.caller.require_writer()?;
@@ -63,10 +65,15 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
         to: to.clone(),
         stamp: None,
         is_dry: dry_run,
+        is_wary: false,
         unit: handle.unit,
         warnings: Vec::from_iter((!away.is_empty()).then(|| warning(WarningKind::OutOfTouch, out_of_touch))),
         saved: true,
     };
+    if handle.with(|node, _| Ok(node.lacks_stored_changes(handle.doc))).await? {
+        let message = "Some of this document's saved edits were lost to a damaged disk, so the file may lack them.";
+        job.warnings.push(warning(WarningKind::OutOfTouch, message));
+    }
     let resolve = async {
         let at = handle.version_at(at.as_deref()).await?;
         let Some(since) = &since else { return Ok((at, None)) };
@@ -78,7 +85,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
         let prepare = async {
             let (at, since) = resolve.await?;
             // Only a file that can go out is recorded as sent.
-            let trial = Job { at: at.clone(), since: since.clone(), ..job.clone() };
+            let trial = Job { at: at.clone(), since: since.clone(), is_wary: !confirm, ..job.clone() };
             handle.study_in_turn(move |copy| trial.run(copy).map(drop)).await?;
             Ok((
                 Named { version: at.to_string(), to: to.clone(), from: None },
@@ -178,6 +185,28 @@ impl Job {
             }
             (None, false) => retract_word::export_text(&export).map(|it| (Some(it.file), it.warnings))?,
         };
+
+        if let Some(to) = to.filter(|_| self.is_wary) {
+            let is_hidden = |it: &retract_word::Warning| it.kind == retract_word::WarningKind::HiddenText;
+            let mut secrets = Vec::from_iter(of_file.iter().filter(|it| is_hidden(it)).map(|it| it.message.clone()));
+            if let Some([file, _]) =
+                document.attachment().filter(|_| !secrets.is_empty() && senders.sent_first_file(&to))
+            {
+                let theirs = retract_word::open(file)?.warnings;
+                secrets.retain(|secret| theirs.iter().all(|own| own.message != *secret));
+            }
+            let deletes = |base: &retract_word::State| {
+                retract_prose::diff(base.text(), state.text()).iter().any(|it| it.delete > 0)
+            };
+            if is_unsent && base.as_ref().is_some_and(deletes) {
+                secrets.insert(0, format!("The redline shows deleted words of a version that {to} never had."));
+            }
+            if !secrets.is_empty() {
+                let message =
+                    format!("nothing was sent. {:.1000} To send it all the same, `confirm` that", secrets.join(" "));
+                return Err(Failure::new(Code::Conflict, message));
+            }
+        }
 
         let text = Text::new(now.text);
         let offset = |chars: u32| Some(text.offset(chars as usize, self.unit));

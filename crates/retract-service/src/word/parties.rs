@@ -25,6 +25,10 @@ impl Senders {
         Self { first: first.as_ref().and_then(versions::party_of), of_returns }
     }
 
+    pub fn sent_first_file(&self, party: &str) -> bool {
+        self.first.as_ref().is_some_and(|first| versions::is_same_party(first, party))
+    }
+
     /// Whether an outside run came from another party than this.
     pub fn is_anothers(&self, run: RunId, party: &str) -> bool {
         self.of_returns.get(&run).unwrap_or(&self.first).as_ref().is_some_and(|it| !versions::is_same_party(it, party))

@@ -3,6 +3,8 @@
 use std::mem::take;
 use std::ops::Range;
 
+use rustc_hash::FxHashMap;
+
 use super::inline::CODE;
 use super::literal;
 use crate::layout::MOST_COLUMNS;
@@ -66,6 +68,8 @@ pub struct Poured<'a> {
     /// It is no Markdown, so every sign goes out.
     pub is_plain: bool,
     notes: Vec<Range<usize>>,
+    /// By the first byte of an item's typed number, its end and the number that Markdown shows in its place.
+    numbers: FxHashMap<usize, (usize, u32)>,
 }
 
 fn is_made_of(line: &str, sign: char) -> bool {
@@ -77,11 +81,25 @@ fn is_amount(words: &str) -> bool {
     words.trim_start().starts_with(|c: char| c.is_numeric() || "=$€£¥".contains(c))
 }
 
+/// Those of a list that has one number on all its items.
+fn shown_numbers(text: &str) -> FxHashMap<usize, (usize, u32)> {
+    let shown = |clause: retract_prose::Clause| {
+        let is_digit = |c: char| c.is_ascii_digit();
+        let own = text[clause.span.bytes.start..].trim_start_matches([' ', '\t', '\u{feff}']);
+        let (rest, shown) = (own.trim_start_matches(is_digit), clause.number?);
+        let shown = shown.trim_end_matches(')').rsplit(|c| !is_digit(c)).next()?.parse().ok()?;
+        let is_item = rest.strip_prefix(['.', ')'])?.starts_with([' ', '\t']);
+        (is_item && own[..own.len() - rest.len()].parse::<u32>().ok()? != shown)
+            .then_some((text.len() - own.len(), (text.len() - rest.len(), shown)))
+    };
+    retract_prose::outline(text).into_iter().filter_map(shown).collect()
+}
+
 impl<'a> Poured<'a> {
     fn empty(text: &'a str, is_plain: bool) -> Self {
         let (glyphs, blocks, marks, links) = Default::default();
         let notes = if is_plain { Vec::new() } else { literal::notes(text) };
-        Self { text, glyphs, blocks, marks, links, is_plain, notes }
+        Self { text, glyphs, blocks, marks, links, is_plain, notes, numbers: FxHashMap::default() }
     }
 
     /// Counts without making them. Each row of a table is filled up to the widest.
@@ -103,6 +121,9 @@ impl<'a> Poured<'a> {
     pub fn new(text: &'a str, is_plain: bool) -> Self {
         let (mut poured, mut fence) = (Self::empty(text, is_plain), None);
         let mut at = if is_plain { 0 } else { retract_prose::front_matter(text) };
+        if !is_plain {
+            poured.numbers = shown_numbers(text);
+        }
         poured.glyphs.reserve(text.chars().count() + 1);
         while at < text.len() {
             let mut line = poured.line(at);
@@ -185,6 +206,9 @@ impl<'a> Poured<'a> {
         let start = end - rest.trim_start().len();
         if self.is_plain {
             self.verbatim(start..end, 0, None);
+        } else if let Some(&(after, number)) = self.numbers.get(&start) {
+            self.glyphs.extend(number.to_string().chars().map(|digit| Glyph::new(digit, start..after, 0, None)));
+            self.inline(after..end, 0);
         } else {
             self.inline(start..end, 0);
         }

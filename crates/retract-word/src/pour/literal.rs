@@ -63,23 +63,30 @@ pub fn masked(line: &str) -> Vec<u8> {
 }
 
 fn is_blank(before: &str, len: usize, after: &str) -> bool {
-    let is_alone = !before.ends_with(|c: char| !c.is_whitespace() && !"[($".contains(c))
-        && !after.starts_with(|c: char| c.is_alphanumeric() || "*\"“[($€£".contains(c));
-    let is_edge = |c: char| !c.is_alphanumeric();
-    (len > 2 || is_alone || before.ends_with('/') || after.starts_with('/'))
-        || matches!(before.rsplit(is_edge).next(), Some("19" | "20"))
-        || matches!(after.split(is_edge).next(), Some("st" | "nd" | "rd" | "th"))
+    let is_alone = (!before.ends_with(|c: char| !c.is_whitespace() && !"([{“$£€/-".contains(c))
+        || before.strip_suffix(['.', ':', ',']).is_some_and(|rest| rest.ends_with('_')))
+        && after.starts_with([']', ')', '}', '”', '%', ',', '.', ':', ';', '-']);
+    let is_amount = before.ends_with(|c: char| c.is_ascii_digit() || "$£€([".contains(c))
+        || before.ends_with(['.', ':', '#', '"', '\''])
+            && after.starts_with([']', ')', '%', ',', '.', ':', ';', '"', '\'']);
+    (len > 3 || len == 3 && is_amount || is_alone || after.starts_with('/'))
+        || matches!(after.split(|c: char| !c.is_alphanumeric()).next(), Some("st" | "nd" | "rd" | "th"))
 }
 
-/// As in `12*30` and `L*W`.
+/// As in `12*30`, and among three factors that begin with capitals.
 fn is_product(before: &str, after: &str) -> bool {
-    let is_letter = |chars: &mut dyn Iterator<Item = char>| {
-        chars.next().is_some_and(char::is_alphabetic) && !chars.next().is_some_and(char::is_alphanumeric)
-    };
+    let is_edge = |c: char| !c.is_alphanumeric();
+    let is_factor = |word: &&str| word.starts_with(char::is_uppercase);
+    let [left, right] = [before.rsplit(is_edge).next(), after.split(is_edge).next()].map(|word| word.filter(is_factor));
+    let is_long = left.zip(right).is_some_and(|(left, right)| {
+        let first = before[..before.len() - left.len()].strip_suffix('*').and_then(|rest| rest.rsplit(is_edge).next());
+        let last = after[right.len()..].strip_prefix('*').and_then(|rest| rest.split(is_edge).next());
+        first.iter().chain(&last).any(is_factor)
+    });
     let is_digit = |c: char| c.is_ascii_digit();
     before.ends_with(|c: char| c.is_ascii_alphanumeric() || c == ')') && after.starts_with(is_digit)
         || before.ends_with(is_digit) && after.starts_with(|c: char| c.is_ascii_alphabetic() || c == '(')
-        || is_letter(&mut before.chars().rev()) && is_letter(&mut after.chars())
+        || is_long
 }
 
 /// Tells the bracket of a link from that of `[4](b)`.

@@ -56,11 +56,19 @@ impl Reader {
         self.properties.details.echoes.extend(found.map(|found| (frame, found)));
     }
 
+    /// That of a paragraph's or a run's properties, with all that they inherit.
+    fn digest_of(&self, owner: Node, name: &'static str, style: Option<u32>) -> u64 {
+        let (details, story) = (&self.properties.details, self.map.stories.len() as u32 - 1);
+        let own = child(owner, name).and_then(|props| details.of_props(story, xml::inside(props)));
+        let styles = style.and_then(|it| details.styles.get(it as usize)).into_iter().chain(details.styles.last());
+        digest(details.resolved(own.into_iter().chain(styles.map(|layers| layers[usize::from(name == "rPr")]))))
+    }
+
     /// Notes what the object that is about to be added is made of.
     pub fn note_inside(&mut self, object: Node) {
         let (mut links, mut shape, mut unseen, mut hidden) =
             (Vec::<u64>::new(), Vec::new(), String::new(), String::new());
-        let mut skipped_to = 0;
+        let (mut looks, mut skipped_to) = (Vec::new(), 0);
         for node in object.descendants().filter(Node::is_element) {
             let name = node.tag_name().name();
             if name == "Fallback" || cuts::is_deleted(node) {
@@ -74,11 +82,17 @@ impl Reader {
             );
             match name {
                 "r" if !xml::name(node).is_empty() => {
-                    let base = node
-                        .ancestors()
-                        .find(|&it| xml::name(it) == "p")
-                        .map_or(0, |it| self.styles.paragraph(it).format);
-                    let format = self.styles.run(child(node, "rPr")).over(base);
+                    let paragraph = node.ancestors().find(|&it| xml::name(it) == "p").unwrap_or(node);
+                    let look = self.styles.paragraph(paragraph);
+                    let format = self.styles.run(child(node, "rPr")).over(look.format);
+                    if child(node, "t").is_some_and(|words| !objects::text_of(words).trim().is_empty()) {
+                        looks.push((
+                            format,
+                            look.indent,
+                            [(paragraph, "pPr"), (node, "rPr")]
+                                .map(|(owner, name)| self.digest_of(owner, name, look.style)),
+                        ));
+                    }
                     let words = || xml::children(node, "t").map(objects::text_of);
                     unseen.extend(words().filter(|_| format & (HIDDEN | ILLEGIBLE | STRUCK) != 0));
                     hidden.extend(words().filter(|_| format & HIDDEN != 0));
@@ -91,7 +105,8 @@ impl Reader {
                 _ => {}
             }
         }
-        let (atom, digest) = (self.next_atom(), digest((links, shape, essence(unseen.chars()))));
+        looks.dedup();
+        let (atom, digest) = (self.next_atom(), digest((links, shape, looks, essence(unseen.chars()))));
         let details = &mut self.properties.details;
         details.objects.insert(atom, Inside { digest, size: object.descendants().find_map(size) });
         details.hidden.extend((!hidden.trim().is_empty()).then_some((atom, hidden)));

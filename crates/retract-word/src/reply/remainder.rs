@@ -38,29 +38,39 @@ fn code(map: &Map, showing: &Showing) -> Vec<String> {
     words.map(str::to_owned).collect()
 }
 
+fn is_computed(code: &[String]) -> bool {
+    code.first().is_some_and(|name| COMPUTED.split(' ').any(|it| it == name))
+}
+
+/// Whether an object is words with a format of their own. Editors choose that of the others.
+fn is_worded(map: &Map, showing: &Showing) -> bool {
+    showing.object.kind == ObjectKind::Field && showing.object.reference.is_none() && !is_computed(&code(map, showing))
+}
+
 fn letters(words: &str) -> String {
     words.chars().filter(|c| !c.is_whitespace()).collect()
 }
 
 impl Outcome<'_> {
-    /// Whether two objects at one place differ in more than what an editor works out for itself. `sent` is what ours showed
-    /// in the base.
-    fn differ(&self, ours: &Showing, theirs: &Showing, sent: Option<&str>) -> bool {
+    /// Whether two objects at one place differ in more than what an editor works out for itself. `sent` is ours in the base.
+    fn differ(&self, ours: &Showing, theirs: &Showing, sent: Option<(&Layout, &Showing)>) -> bool {
         let (layouts, [old, new]) = ([&self.ours.layout, self.theirs], [ours.object, theirs.object]);
         let [old_code, new_code] = [code(layouts[0].map, ours), code(layouts[1].map, theirs)];
         if let Some((own, other)) = old.reference.as_ref().zip(new.reference.as_ref()) {
             let values = [layouts[0].value(ours, own), layouts[1].value(theirs, other)];
             let [own_value, value] = values.map(|it| if let Value::Is(value) = it { Some(value) } else { None });
+            let was_broken = sent.is_some_and(|(base, it)| !matches!(base.value(it, own), Value::Is(_)));
             let bare = |words: &str| letters(words).trim_end_matches('.').to_owned();
-            let is_explained = [sent, Some(ours.shown()), own_value.as_deref()]
+            let is_explained = [sent.map(|(_, it)| it.shown()), Some(ours.shown()), own_value.as_deref()]
                 .into_iter()
                 .flatten()
                 .any(|it| bare(it) == bare(&new.shown));
-            return !is_explained || own_value != value && (own.target != other.target || own_value.is_none());
+            return !is_explained
+                || own_value != value && (own.target != other.target || own_value.is_none() && !was_broken);
         }
         let [old_words, new_words] = [old, new].map(|object| match object.kind {
             ObjectKind::Contents => essence(object.shown.chars().filter(|c| !c.is_numeric())),
-            _ if old_code.first().is_some_and(|name| COMPUTED.split(' ').any(|it| it == name)) => {
+            _ if is_computed(&old_code) => {
                 // Such a result is a number or a date, and never a sentence.
                 String::from(if object.shown.split_whitespace().count() > 5 { &object.shown[..] } else { "" })
             }
@@ -99,19 +109,27 @@ impl Comparer<'_> {
         let (mut is_joined, mut follows_deleted_mark, mut is_renumbered, mut shown) = (false, false, false, 0);
         for theirs in 0..file.chars.len() {
             let (c, is_deleted) = (file.chars[theirs], file.track(theirs).deleted.is_some());
-            is_joined = follows_deleted_mark || is_joined && file.chars[theirs - 1] != '\n';
+            let is_like_last =
+                || file.layout.mark(file.line_at(theirs - 1)).look == file.layout.mark(file.line_at(theirs)).look;
+            is_joined = follows_deleted_mark && is_like_last() || is_joined && file.chars[theirs - 1] != '\n';
             follows_deleted_mark = c == '\n' && is_deleted;
             shown += u32::from(!is_deleted);
             let Some(own) = outcome.landed[theirs].filter(|_| !is_deleted) else { continue };
             let accepted = || outcome.theirs.token_at(shown - 1);
             if let Some(old) = ours.object(own)
                 && let [new] = outcome.theirs.objects_in(&(accepted()..accepted() + 1))
-                && outcome.differ(old, new, self.origin(theirs).and_then(|at| self.base.object(at)).map(Showing::shown))
+                && outcome.differ(
+                    old,
+                    new,
+                    self.origin(theirs).and_then(|at| self.base.object(at)).map(|it| (&self.base.layout, it)),
+                )
             {
                 let text = if new.object.reference.is_some() { &new.object.shown } else { new.shown() };
                 self.list(Unapplied::Object(new.object.kind), theirs, text.trim().to_owned());
                 continue;
             }
+            let is_joined =
+                is_joined && (c == '\n' || kind(ours, ours.line_at(own)).0 != kind(file, file.line_at(theirs)).0);
             let has_other_look = !file.looks[theirs].contains(&ours.looks[own][0]) && !is_joined;
             if c == '\n' {
                 let (line, own_line) = (file.line_at(theirs), ours.line_at(own));
@@ -142,7 +160,7 @@ impl Comparer<'_> {
                     (ours.formats[own] ^ file.formats[theirs]) & (ours.formats[own] ^ file.joined_formats[theirs]);
                 let kind = if switched & (HIDDEN | ILLEGIBLE) != 0 && (!file.floats(theirs) || switched & HIDDEN != 0) {
                     Unapplied::HiddenText
-                } else if c == crate::OBJECT {
+                } else if c == crate::OBJECT && !ours.object(own).is_some_and(|it| is_worded(ours.layout.map, it)) {
                     if switched & crate::map::STRUCK == 0 { continue } else { Unapplied::Format }
                 } else if ours.link(own) != file.link(theirs) {
                     LINK
@@ -182,9 +200,16 @@ impl Comparer<'_> {
                 format!("{} sections in place of {}", new.len(), old.len()),
             );
         }
-        // A file that says nothing of its pages gets those of its editor.
-        for (_, (end, _)) in old.iter().zip(&new).filter(|((_, old), (_, new))| old != new && !old.is_empty()) {
-            self.list(Unapplied::Format, end.saturating_sub(1), says.to_owned());
+        for ((_, old), (end, mut new)) in old.into_iter().zip(new) {
+            // A file that says nothing of its pages gets those of its editor.
+            new.retain(|path, _| {
+                old.contains_key("pgSz.w")
+                    || !path.starts_with("pgSz") && !path.starts_with("pgMar")
+                    || old.contains_key(path)
+            });
+            if old != new {
+                self.list(Unapplied::Format, end.saturating_sub(1), says.to_owned());
+            }
         }
     }
 

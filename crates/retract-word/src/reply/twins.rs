@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::changes::kind;
 use super::side::Side;
 use super::{Comparer, Insertion, words};
 use crate::layout::{Block, Flow};
@@ -92,12 +93,37 @@ impl Comparer<'_> {
 
     /// Runs once the two bodies have been compared.
     pub(super) fn find_twins(&mut self) {
+        self.part_marks();
         let mut gone = FxHashSet::from_iter(self.deleted.keys().copied());
         self.twins.values().for_each(|(ours, _)| _ = gone.remove(ours));
         let come = self.inserted.values().flatten().filter(|one| !one.is_struck && !self.twins.contains_key(&one.from));
         let come = FxHashMap::from_iter(come.map(|one| (one.from, one.flow)));
         self.twin_lines(&mut gone, &come);
         self.twin_objects(&gone, &come);
+    }
+
+    /// All marks are alike to the comparison of words. So one may have been kept for a paragraph of another kind, which has
+    /// none of its words.
+    fn part_marks(&mut self) {
+        let (base, file) = (self.base, self.file);
+        for index in file.layout.flows[0].lines.clone() {
+            let chars = file.chars_of(&(index..index + 1));
+            let Some((from, Some(Ok(mark)))) = chars.clone().last().map(|at| (at, self.places[at])) else { continue };
+            let (line, is_inner) = (base.line_at(mark), mark + 1 < base.layout.state.chars() as usize);
+            let (flow, start) = (base.layout.flow_of(line), base.layout.tokens[line.tokens.start].at as usize);
+            let mut letters = file.showing(chars).filter(|&at| file.chars[at].is_alphanumeric()).peekable();
+            if (is_inner && base.layout.flow_of(base.line_at(mark + 1)) == flow && !base.ends_section(mark))
+                && kind(base, line) != kind(file, &file.layout.lines[index])
+                && letters.peek().is_some()
+                && letters.all(|at| !matches!(self.places[at], Some(Ok(own)) if (start..mark).contains(&own)))
+            {
+                let by = self.inserted.get(&mark).and_then(|all| all.last()).map(|it| it.by);
+                let by = by.or_else(|| self.deleted.get(&mark.wrapping_sub(1)).copied()).flatten();
+                self.deleted.insert(mark, by);
+                self.inserted.entry(mark).or_default().push(Insertion { from, by, flow, is_struck: false });
+                self.places[from] = Some(Err(mark));
+            }
+        }
     }
 
     fn twin_lines(&mut self, gone: &mut FxHashSet<usize>, come: &FxHashMap<usize, FrameIx>) {

@@ -20,6 +20,11 @@ pub enum Anchor {
         site: Site,
         is_end: bool,
     },
+    /// The start or the end of the second copy of a bookmark.
+    Alias {
+        bookmark: u32,
+        is_end: bool,
+    },
     /// For the comments with these IDs.
     CommentStart(Range<usize>),
     CommentEnd(Range<usize>),
@@ -33,10 +38,12 @@ pub struct Anchors<'a> {
     pub left: FxHashMap<usize, Vec<Bytes>>,
     /// Those that have a place. Their comments are numbered from 0 on.
     pub threads: Vec<&'a Thread>,
+    /// In order, the bookmarks that have a second copy in the base.
+    pub doubled: Vec<u32>,
 }
 
 impl<'a> Anchors<'a> {
-    pub fn new(versions: Versions, threads: &'a [Thread]) -> Self {
+    pub fn new(versions: Versions, threads: &'a [Thread], doubled: Vec<u32>) -> Self {
         let (now, mut anchors, mut pins) = (versions.0[NEW], Self::default(), Vec::new());
         for bookmark in &now.map.bookmarks {
             let found = [NEW, OLD].into_iter().find_map(|side| Some((side, versions.0[side].locate(bookmark)?)));
@@ -57,6 +64,14 @@ impl<'a> Anchors<'a> {
         for ((story, xml), side, Place { token, site }, is_end) in pins {
             anchors.before[side].entry(token).or_default().push(Anchor::Pin { story, xml, site, is_end });
         }
+        for &bookmark in &doubled {
+            for (place, is_end) in
+                versions.0[OLD].locate(&now.map.bookmarks[bookmark as usize]).into_iter().flatten().zip([false, true])
+            {
+                anchors.before[OLD].entry(place.token).or_default().push(Anchor::Alias { bookmark, is_end });
+            }
+        }
+        anchors.doubled = doubled;
         let mut ids = 0..0;
         for (thread, tokens) in threads.iter().filter_map(|thread| Some((thread, commented(now, &thread.range)?))) {
             ids = ids.end..ids.end + thread.comments.len();

@@ -2,6 +2,7 @@
 
 mod anchors;
 mod blocks;
+mod cited;
 mod comments;
 mod paragraph;
 mod parcel;
@@ -67,9 +68,10 @@ pub fn export(file: &[u8], map: &Map, export: &Export) -> Result<Exported, Error
     let mut parcel = Parcel::new(Package::open(file)?);
     let source = |name: &String| parcel.package.text(name)?.ok_or_else(|| Error::in_part(name, "the part is missing"));
     let sources = map.stories.iter().map(|story| source(&story.name)).collect::<Result<Vec<_>, _>>()?;
-    let (now, base) = (Layout::to_write(map, export.now), export.base.map(|base| Layout::to_write(map, base)));
+    let (now, mut base) = (Layout::to_write(map, export.now), export.base.map(|base| Layout::to_write(map, base)));
+    let doubled = base.as_mut().map(|base| cited::part_moved(base, &now)).unwrap_or_default();
     let versions = Versions([base.as_ref().unwrap_or(&now), &now]);
-    let anchors = Anchors::new(versions, export.threads);
+    let anchors = Anchors::new(versions, export.threads, doubled);
     let mut job = Job {
         map,
         versions,

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use super::anchors::Anchor;
 use super::blocks::{Item, Wrapper, Writer, copy_id};
+use super::cited::alias;
 use super::redline::{NEW, OLD, Unit};
 use crate::LINE_BREAK;
 use crate::layout::{Kind, Line, Token};
-use crate::map::{FrameIx, Leaf, ObjectKind, Site, Span, Spans};
+use crate::map::{Embedded, FrameIx, Leaf, ObjectKind, Site, Span, Spans};
 use crate::xml::{self, Bytes};
 
 /// The side that has something alone, and the author of that change.
@@ -236,13 +237,32 @@ impl<'a> Writer<'a, '_> {
             Leaf::Text | Leaf::Mark => self.sheet.put(if token.ch == '\t' { "<w:tab/>" } else { "<w:br/>" }),
             Leaf::InRun(xml) | Leaf::Bare(xml) => self.sheet.copy(run.0, *xml),
             Leaf::Begin => self.sheet.put("<w:fldChar w:fldCharType=\"begin\"/>"),
-            Leaf::Code(code) => self.code(code, open.is_deleted()),
+            Leaf::Code(code) => {
+                let renamed = field.filter(|_| open.is_deleted()).and_then(|field| self.code_in_base(field, token));
+                self.code(renamed.as_ref().unwrap_or(code), open.is_deleted())
+            }
             Leaf::Separate => self.sheet.put("<w:fldChar w:fldCharType=\"separate\"/>"),
             Leaf::End => self.sheet.put("<w:fldChar w:fldCharType=\"end\"/>"),
         }
         if field.is_some() {
             self.end_run(open);
         }
+    }
+
+    /// A piece of the code of a reference whose bookmark has a second copy. The first piece has all of it.
+    fn code_in_base(&self, field: &Embedded, piece: &Token) -> Option<String> {
+        let (map, reference) = (self.job.map, field.reference.as_ref()?);
+        let bookmark = reference.bookmark.filter(|it| self.job.anchors.doubled.binary_search(it).is_ok())?;
+        let is_code = |atom| matches!(map.span(atom).leaf, Leaf::Code(_)) && map.silent.binary_search(&atom).is_err();
+        if (field.atoms.start..piece.atom).any(is_code) {
+            return (piece.atom < reference.result.start).then(String::new);
+        }
+        let mut code = map.code(field);
+        let (lower, target) = (code.to_ascii_lowercase(), &reference.target);
+        let from = lower.find("ref")? + "ref".len();
+        let at = from + lower[from..].find(target)?;
+        code.replace_range(at..at + target.len(), &alias(bookmark).1);
+        Some(code)
     }
 
     fn anchors(&mut self, item: Item, open: &mut Open) {
@@ -258,6 +278,14 @@ impl<'a> Writer<'a, '_> {
                     self.sheet.copy(story, xml);
                 }
                 Anchor::Pin { .. } => {}
+                &Anchor::Alias { bookmark, is_end } => {
+                    let (id, name) = alias(bookmark);
+                    self.end_change(open);
+                    self.sheet.put(&match is_end {
+                        true => format!("<w:bookmarkEnd w:id=\"{id}\"/>"),
+                        false => format!("<w:bookmarkStart w:id=\"{id}\" w:name=\"{name}\"/>"),
+                    });
+                }
                 Anchor::CommentStart(ids) => {
                     self.end_change(open);
                     self.sheet.put(&each(ids, "<w:commentRangeStart w:id=\"#\"/>"));

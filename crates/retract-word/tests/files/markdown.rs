@@ -135,7 +135,8 @@ fn front_matter_stays_at_home() {
     assert_eq!(Draft::read(&clean(&state(&["---\nnote: walk away\n---\n# Terms\n"]))).text(), "Terms\n");
 }
 
-const SIGNS: [&str; 9] = [
+const SIGNS: [&str; 10] = [
+    "Rate*Hours*Uplift at __:__ on __.__.2027 or __-__-2027, called “__” or “__”.",
     "Fee = 12*30*5 dollars. Price [***] and rebate [***].",
     "The crate is 2*3*4 feet, as L*W*H, or 2*(a+b)*3.",
     "See Section [4](b) and [5](a)(ii).",
@@ -152,8 +153,11 @@ fn sums_blanks_and_brackets_are_no_marks() {
     for line in SIGNS {
         assert_eq!(Draft::read(&clean(&state(&[line]))).text(), format!("{line}\n"));
     }
-    let marked = "**12*30*5** [Terms](https://a.example/4_5) [Annex [1]](annex.md) _$5_ un*believ*able";
-    assert_eq!(Draft::read(&clean(&state(&[marked]))).text(), "12*30*5 Terms Annex [1] $5 unbelievable\n");
+    let marked = "**12*30*5** [Terms](https://a.example/4_5) [Annex [1]](annex.md) _$5_ un*believ*able m*a*y _clause 20_ ___all___";
+    assert_eq!(
+        Draft::read(&clean(&state(&[marked]))).text(),
+        "12*30*5 Terms Annex [1] $5 unbelievable may clause 20 all\n"
+    );
 }
 
 #[test]

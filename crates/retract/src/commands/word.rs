@@ -1,5 +1,7 @@
 //! What `import` and `export` do with Word files.
 
+use std::fs::File;
+use std::io::Write as _;
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -22,6 +24,20 @@ pub fn warn(warnings: &[api::FileWarning]) {
     }
 }
 
+/// A version must not be named `sent` for a file that has nowhere to go, so this first writes one of its size.
+async fn rehearse(doc: &Doc, request: &api::ExportRequest, path: &Path) -> Result<()> {
+    let since = doc.export(api::ExportRequest { dry_run: true, ..request.clone() }).await?.since;
+    let like = doc.export(api::ExportRequest { since, to: None, ..request.clone() }).await?.docx.unwrap_or_default();
+    let write = || {
+        if path.is_file() || path.is_dir() {
+            File::options().write(true).open(path)?;
+        }
+        let mut trial = tempfile::tempfile_in(path.parent().filter(|folder| *folder != "").unwrap_or(Path::new(".")))?;
+        trial.write_all(like.as_bytes()).and_then(|()| trial.sync_all())
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
 pub async fn send(
     context: &Context,
     doc: &Doc,
@@ -29,12 +45,17 @@ pub async fn send(
     (path, force): (&Path, bool),
 ) -> Result<ExitCode> {
     let (name, to) = (path.display().to_string(), request.to.clone());
-    // A version must not be named `sent` for a file that has nowhere to go.
-    let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
-    tempfile::tempfile_in(folder).with_context(|| format!("cannot write {name}"))?;
+    if to.is_some() {
+        rehearse(doc, &request, path).await?;
+    }
     let mut exported = doc.export(request).await?;
     let file = BASE64_STANDARD.decode(exported.docx.take().unwrap_or_default())?;
-    write_file(path, &file, force).with_context(|| format!("cannot write {name}"))?;
+    write_file(path, &file, force).with_context(|| match to.as_ref().and(exported.since.as_ref()) {
+        Some(since) => {
+            format!("this version is now `sent`, so repeat the command with --since {since}; cannot write {name}")
+        }
+        None => format!("cannot write {name}"),
+    })?;
     warn(&exported.warnings);
     context.receipt(&exported, exported.saved, |exported| {
         say!("Wrote a {} to {}", if exported.since.is_some() { "redline" } else { "clean copy" }, line(&name));
