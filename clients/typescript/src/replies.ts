@@ -486,6 +486,10 @@ export interface Thread {
   resolved: boolean;
   shared: boolean;
   text: string;
+  /**
+   * How many replies are left out, since the thread is far past its limit. Each author's latest are listed.
+   */
+  unlisted?: number;
 }
 export interface Comment {
   author: string;

@@ -113,6 +113,10 @@ pub struct Thread {
     pub quote: String,
     /// Oldest first.
     pub replies: Vec<Comment>,
+    /// How many replies are left out, since the thread is far past its limit. Each author's latest are listed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub unlisted: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -14,6 +14,8 @@ pub const EDITS_PER_REQUEST: usize = 100_000;
 pub const NAME_CHARS: usize = 1_000;
 /// The characters in a comment, and in the `quote` that is given with one.
 pub const COMMENT_CHARS: usize = 10_000;
+/// The bytes in the replies of one thread. Each counts 1 KiB besides its words.
+pub const THREAD_BYTES: usize = 16 << 20;
 /// The authors that a document can be restricted to.
 pub const READERS: usize = 5_000;
 /// The entries on one page of a list.

@@ -9,6 +9,8 @@
 //!
 //! Rights are checked again as these are read, since a laptop writes its own changes.
 
+mod sizes;
+
 use retract_api::{
     AddComment, AddReply, Code, Comment, CommentList, Commented, PlainPage, Receipt, ResolveThread, ShareComment,
     Thread, Write, limits,
@@ -20,6 +22,8 @@ use super::attributes::to_value;
 use super::extract::{Body, Name, Params, Reply, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::message::{IntoResponse, Response};
+use super::schedule::room;
 use super::word::Outside;
 use super::{resolve, rights, views};
 
@@ -31,6 +35,8 @@ const DELETED: &str = "deleted";
 pub const YES: &str = "1";
 /// A page ends early once its words take this many bytes.
 const PAGE_BYTES: usize = 8 << 20;
+/// What is made of a comment takes so many times its stored bytes.
+const COPIES: usize = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Note {
@@ -62,9 +68,11 @@ impl Note {
     }
 }
 
-/// The threads that a document has now, where they are in its text at a version. Offsets are in characters.
+/// The threads that a document has now, where they are in its text at a version. Offsets are in characters, and quotes empty.
 pub fn threads_at(document: &mut Document, version: &Version) -> Result<Vec<Thread>> {
-    let with_anchors = |placed: &Placed| thread(document, placed, Unit::Scalar).zip(Note::anchors(placed.1.value));
+    room::reserve(COPIES * sizes::of_threads(document).sum::<usize>())?;
+    let unquoted = |placed| Some(Thread { quote: String::new(), ..thread(document, placed, Unit::Scalar)? });
+    let with_anchors = |placed| unquoted(placed).zip(Note::anchors(placed.1.value));
     let (threads, anchors): (Vec<_>, Vec<_>) = placed(document).iter().filter_map(with_anchors).unzip();
     let then = |(thread, range): (Thread, std::ops::Range<u32>)| Thread {
         at: range.start,
@@ -141,7 +149,9 @@ fn placed(document: &Document) -> Vec<Placed<'_>> {
 fn thread(document: &Document, (range, write): &Placed, unit: Unit) -> Option<Thread> {
     let Comment { comment: name, author, kind, outside, text, created_ms, shared } = comment(document, *write)?;
     let written = writes_about(document, write.run, REPLY).into_iter().filter(|it| is_shown(document, it));
-    let (runs, replies): (Vec<RunId>, _) = written.filter_map(|it| Some((it.run, comment(document, it)?))).unzip();
+    let (written, unlisted) = sizes::shortened(document, written.collect());
+    let (runs, replies): (Vec<RunId>, _) =
+        written.into_iter().filter_map(|it| Some((it.run, comment(document, it)?))).unzip();
     let verdicts = document.standing(writes_about(document, write.run, RESOLVED));
     let resolved = verdicts.iter().all(|verdict| verdict.value == YES)
         && verdicts.iter().any(|verdict| runs.iter().all(|&reply| document.has_seen(verdict.run, reply)));
@@ -162,24 +172,28 @@ fn thread(document: &Document, (range, write): &Placed, unit: Unit) -> Option<Th
         len,
         quote,
         replies,
+        unlisted,
     })
 }
 
-pub async fn list(handle: Handle, Params(page): Params<PlainPage>) -> Result<Reply<CommentList>> {
+pub async fn list(handle: Handle, Params(page): Params<PlainPage>) -> Result<Response> {
     let (limit, last) = handle.page_start(&page).await?;
-    let list = handle.read(|document| {
+    let unit = handle.unit;
+    let list = move |document: &mut Document| {
+        room::reserve(COPIES * (PAGE_BYTES + sizes::of_threads(document).max().unwrap_or(0)))?;
         let all = placed(document);
         let start = all.iter().position(|(_, write)| Some(write.run) == last).map_or(0, |at| at + 1);
-        let mut threads = all[start..].iter().filter_map(|placed| thread(document, placed, handle.unit));
+        let mut threads = all[start..].iter().filter_map(|placed| thread(document, placed, unit));
         let (mut comments, mut bytes) = (Vec::<Thread>::new(), 0);
         while let Some(one) = (comments.len() < limit && bytes < PAGE_BYTES).then(|| threads.next()).flatten() {
             bytes += one.text.len() + one.quote.len() + one.replies.iter().map(|it| it.text.len()).sum::<usize>();
             comments.push(one);
         }
         let next = threads.next().and(comments.last()).map(|last| last.comment.clone());
-        Ok(CommentList { version: document.version().to_string(), comments, next })
-    });
-    Reply::ok(list.await?)
+        Ok(Reply::ok(CommentList { version: document.version().to_string(), comments, next }).into_response())
+    };
+    let is_small = handle.read(|document| Ok(sizes::are_few(document))).await?;
+    if is_small { handle.read(list).await } else { handle.study_in_turn(list).await }
 }
 
 fn check_note(handle: &Handle, text: &str, shared: bool) -> Result<()> {
@@ -271,6 +285,7 @@ pub async fn reply(handle: Handle, name: Name, Body(request): Body<AddReply>) ->
     let key = handle.caller.key(key.as_deref(), &(REPLY, to, &text, shared))?;
     let prepare = async {
         let (thread, _) = find(&handle, to, wait_ms).await?;
+        handle.read(|document| sizes::check_room(document, thread, handle.caller.author())).await?;
         Ok((attribute(thread, REPLY), to_value(&Note { text, shared, ..Note::default() })))
     };
     write_note(&handle, (key, wait_ms), prepare).await

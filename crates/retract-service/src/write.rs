@@ -14,7 +14,7 @@ use super::docs::{check_size, check_wide_rows};
 use super::extract::wait_ms;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::taken_back;
+use super::{taken_back, word};
 
 /// Planning a step takes about as long as copying so many operations. A copy is never made for few, and always for many.
 const COPIED_PER_STEP: usize = 1_000;
@@ -32,7 +32,21 @@ const KEYSTROKE_BYTES: usize = 3;
 pub struct Draft {
     /// That of an automatic run which has yet to begin.
     opening: Option<Signature>,
-    change: Change,
+    /// `None` leaves the planning to the document. All that is known is that a Word document allows the edit.
+    change: Option<Change>,
+}
+
+/// Whether a Word document has yet to be asked about an edit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Guard {
+    Due,
+    Passed,
+}
+
+impl Guard {
+    fn without_change(self) -> Option<Box<Draft>> {
+        (self == Self::Passed).then(|| Box::new(Draft { opening: None, change: None }))
+    }
 }
 
 impl Handle {
@@ -110,7 +124,54 @@ pub async fn draft(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box
     if !is_keystroke && (replaced > LONG_REPLACEMENT || handle.read(is_heavy).await?) {
         return Box::pin(draft_on_copy(handle, edit, &[])).await;
     }
-    Ok(None)
+    Ok(guard_on_copy(handle, edit).await?.without_change())
+}
+
+/// Asks a large Word document off the event loop. Its answer follows from the request and its base, so it still holds later.
+async fn guard_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Guard> {
+    if edit.base.is_none() || !handle.read(|document| Ok(word::is_slow_to_check(document, edit))).await? {
+        return Ok(Guard::Due);
+    }
+    Box::pin(async {
+        handle.caller.require_writer()?;
+        handle.await_named((edit.run, edit.base), wait_ms(None)).await?;
+        if handle.first_copy(edit.key).await?.is_none() {
+            let writer = handle.caller.writer();
+            let run = handle.with(|node, now| Ok(destined(node, now, handle.doc, &writer, edit))).await?;
+            let owned = OwnedEdit::of(edit);
+            let ask = move |copy: &mut Document| {
+                let edit = &EditRequest { base: owned.base.as_ref(), steps: &owned.steps(), ..owned.rest };
+                word::check_steps(copy, edit, Some(run)).or_else(|no| unless_retry(copy, edit, no).map(drop))
+            };
+            handle.study_in_turn(ask).await?;
+        }
+        Ok(Guard::Passed)
+    })
+    .await
+}
+
+fn destined(node: &mut Node, now: Time, doc: DocId, writer: &Writer, edit: &EditRequest) -> word::Destined {
+    edit.run.or_else(|| node.automatic_run(now, doc, writer)).ok_or_else(|| node.sign_automatic(now, writer))
+}
+
+/// A request that can go to another thread.
+#[derive(Clone)]
+struct OwnedEdit {
+    steps: Vec<(Step<'static>, String)>,
+    base: Option<Version>,
+    rest: EditRequest<'static>,
+}
+
+impl OwnedEdit {
+    fn of(&EditRequest { run, base, steps, unit, key }: &EditRequest) -> Self {
+        let text = |step: &Step| step.splice().map_or("", |splice| splice.insert).to_owned();
+        let steps = steps.iter().map(|step| (step.inserting(""), text(step))).collect();
+        Self { steps, base: base.cloned(), rest: EditRequest { run, base: None, steps: &[], unit, key } }
+    }
+
+    fn steps(&self) -> Vec<Step<'_>> {
+        self.steps.iter().map(|(step, insert)| step.inserting(insert)).collect()
+    }
 }
 
 pub async fn draft_on_copy(
@@ -121,12 +182,12 @@ pub async fn draft_on_copy(
     handle.caller.require_writer()?;
     handle.await_named((edit.run, edit.base), wait_ms(None)).await?;
     let (doc, writer) = (handle.doc, handle.caller.writer());
+    let guard = guard_on_copy(handle, edit).await?;
     let choose_run = |node: &mut Node, now| {
-        let is_new = check(node, now, doc, &writer, edit)?.is_none();
-        let run = edit.run.or_else(|| node.automatic_run(now, doc, &writer));
-        Ok(is_new.then(|| run.ok_or_else(|| node.sign_automatic(now, &writer))))
+        let is_new = check(node, now, doc, &writer, (edit, guard))?.is_none();
+        Ok(is_new.then(|| destined(node, now, doc, &writer, edit)))
     };
-    let Some(run) = handle.with(choose_run).await? else { return Ok(None) };
+    let Some(run) = handle.with(choose_run).await? else { return Ok(guard.without_change()) };
     let (is_automatic, edit) = (edit.run.is_none(), for_copy(edit, modelled));
     let make = move |copy: &mut Document| {
         let (run, opening) = match run {
@@ -138,7 +199,7 @@ pub async fn draft_on_copy(
             Err(ended @ Error::RunClosed(_)) if is_automatic => return Err(ended.into()),
             written => written.ok().and_then(|written| written.change),
         };
-        Ok(change.map(|change| Box::new(Draft { opening, change })))
+        Ok(if change.is_some() { Some(Box::new(Draft { opening, change })) } else { guard.without_change() })
     };
     handle.study(make).await
 }
@@ -148,11 +209,9 @@ fn for_copy(
     edit: &EditRequest,
     modelled: &[Modelled],
 ) -> impl FnOnce(&mut Document, RunId) -> Result<Result<Written, Error>> + Send + use<> {
-    let text = |step: &Step| step.splice().map_or("", |splice| splice.insert).to_owned();
-    let owned: Vec<_> = edit.steps.iter().map(|step| (step.inserting(""), text(step))).collect();
-    let (base, unit, key, modelled) = (edit.base.cloned(), edit.unit, edit.key, modelled.to_vec());
+    let (owned, EditRequest { unit, key, .. }, modelled) = (OwnedEdit::of(edit), *edit, modelled.to_vec());
     move |copy, run| {
-        let steps: Vec<_> = owned.iter().map(|(step, insert)| step.inserting(insert)).collect();
+        let (steps, base) = (owned.steps(), &owned.base);
         let (edit, markers) = (Edit { run, base: base.as_ref(), steps: &steps, unit, key }, copy.markers());
         try_moves(copy, &edit)?;
         let written = copy.edit_modelled(&edit, &modelled);
@@ -169,7 +228,8 @@ pub async fn agree(
 ) -> Result<(ChangeId, bool)> {
     let writer = handle.caller.writer();
     let old_run = handle.await_old_run(edit.run, wait).await?;
-    match (handle.with(|node, now| check(node, now, handle.doc, &writer, edit)).await?, old_run) {
+    let guard = guard_on_copy(handle, edit).await?;
+    match (handle.with(|node, now| check(node, now, handle.doc, &writer, (edit, guard))).await?, old_run) {
         (Some(first), _) => Ok((first, false)),
         (None, Some(run)) => Err(Error::RunClosed(run).into()),
         (None, None) => handle.agree_in_run((edit.run, key), wait, for_copy(edit, modelled)).await,
@@ -219,7 +279,13 @@ fn try_moves(document: &Document, edit: &Edit) -> Result<()> {
 }
 
 /// All that can refuse an edit before it is planned. Gives its first copy if it is a retry.
-fn check(node: &mut Node, now: Time, doc: DocId, writer: &Writer, edit: &EditRequest) -> Result<Option<ChangeId>> {
+fn check(
+    node: &mut Node,
+    now: Time,
+    doc: DocId,
+    writer: &Writer,
+    (edit, guard): (&EditRequest, Guard),
+) -> Result<Option<ChangeId>> {
     if let Some(first) =
         node.read(now, doc, |document| edit.key.map_or(Ok(None), |key| document.written_with(key)))??
     {
@@ -229,10 +295,8 @@ fn check(node: &mut Node, now: Time, doc: DocId, writer: &Writer, edit: &EditReq
         node.check_author(now, doc, writer, run)?;
     }
     let has_object = || edit.steps.iter().filter_map(Step::splice).any(|it| it.insert.contains(retract_word::OBJECT));
-    let run = has_object().then(|| {
-        edit.run.or_else(|| node.automatic_run(now, doc, writer)).ok_or_else(|| node.sign_automatic(now, writer))
-    });
-    if let Some(first) = node.read(now, doc, |document| check_limits(document, writer, edit, run))?? {
+    let run = has_object().then(|| destined(node, now, doc, writer, edit));
+    if let Some(first) = node.read(now, doc, |document| check_limits(document, writer, (edit, guard), run))?? {
         return Ok(Some(first));
     }
     if edit.run.is_none() {
@@ -250,12 +314,13 @@ pub fn commit(
     edit: &EditRequest,
     draft: Option<&Draft>,
 ) -> Result<ChangeId> {
-    if let Some(first) = check(node, now, doc, writer, edit)? {
+    let guard = if draft.is_some() && edit.base.is_some() { Guard::Passed } else { Guard::Due };
+    if let Some(first) = check(node, now, doc, writer, (edit, guard))? {
         return Ok(first);
     }
     let written = match draft {
-        Some(draft) => adopt(node, now, doc, writer, draft),
-        None => node.edit(now, doc, writer, edit),
+        Some(Draft { opening, change: Some(change) }) => adopt(node, now, doc, writer, (opening.as_ref(), change)),
+        _ => node.edit(now, doc, writer, edit),
     };
     written.map_err(|error| taken_back::explain_on(node, now, doc, error))
 }
@@ -266,12 +331,12 @@ fn adopt(
     now: Time,
     doc: DocId,
     writer: &Writer,
-    draft: &Draft,
+    (opening, change): (Option<&Signature>, &Change),
 ) -> Result<ChangeId, retract_sync::Error> {
-    if let Some(opening) = &draft.opening {
+    if let Some(opening) = opening {
         node.begin_automatic_run(now, doc, opening)?;
     }
-    node.write_in_run(now, doc, writer, |document| take_drafted(document, &draft.change, None))
+    node.write_in_run(now, doc, writer, |document| take_drafted(document, change, None))
 }
 
 pub fn take_drafted(document: &mut Document, change: &Change, key: Option<Key>) -> Result<Written, Error> {
@@ -286,12 +351,17 @@ pub fn take_drafted(document: &mut Document, change: &Change, key: Option<Key>) 
 fn check_limits(
     document: &mut Document,
     writer: &Writer,
-    edit: &EditRequest,
-    run: Option<super::word::Destined>,
+    (edit, guard): (&EditRequest, Guard),
+    run: Option<word::Destined>,
 ) -> Result<Option<ChangeId>> {
     let checked = check_growth(document, edit).and_then(|()| Ok(document.check_quota(&writer.author, edit.steps)?));
-    let checked = checked.and_then(|()| super::word::check_steps(document, edit, run));
-    let (Err(refusal), EditRequest { run, base, steps, unit, key }) = (checked, *edit) else { return Ok(None) };
+    let checked =
+        checked.and_then(|()| if guard == Guard::Due { word::check_steps(document, edit, run) } else { Ok(()) });
+    checked.map_or_else(|refusal| unless_retry(document, edit, refusal), |()| Ok(None))
+}
+
+fn unless_retry(document: &mut Document, edit: &EditRequest, refusal: Failure) -> Result<Option<ChangeId>> {
+    let EditRequest { run, base, steps, unit, key } = *edit;
     match run {
         Some(run) => document.first_copy_of(&Edit { run, base, steps, unit, key })?.map(Some).ok_or(refusal),
         None => Err(refusal),

@@ -155,7 +155,7 @@ impl Document {
                 Effect::Attribute(index) => Some(&history.attributes[index as usize]).filter(|it| it.0 == name),
                 _ => None,
             })?;
-            Some(((history.clock(op), history.run(run).id), history.id(history.lv(op)), value.1.as_str()))
+            Some(((history.clock(op), history.run(run).id), history.id(history.lv(op)), &*value.1))
         };
         let is_only = history.attributes.iter().filter(|(other, _)| other == name).nth(1).is_none();
         let mut writes: Vec<_> = match self.attribute_writer(name) {
@@ -171,7 +171,7 @@ impl Document {
         let from_prefix = self.history.latest_attributes.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         from_prefix
             .take_while(move |(name, _)| name.starts_with(prefix))
-            .map(|(name, &(_, index))| (name.as_str(), self.history.attributes[index as usize].1.as_str()))
+            .map(|(name, &(_, index))| (name.as_str(), &*self.history.attributes[index as usize].1))
     }
 
     /// Panics unless the text and every cache of it follow from the history. For tests: it replays everything.

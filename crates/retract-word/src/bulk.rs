@@ -82,6 +82,11 @@ impl Bulk {
         own + Self::of_version(&opened.map, &whole)
     }
 
+    /// The least that so many lines come to.
+    pub fn of_lines(paragraphs: usize) -> Self {
+        Self { paragraphs, ..Self::default() }
+    }
+
     /// A version of a Word document.
     pub fn of_version(map: &Map, state: &State) -> Self {
         let in_objects: usize = map.objects.iter().map(|object| object.atoms.len()).sum();

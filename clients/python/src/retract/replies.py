@@ -296,6 +296,7 @@ class Thread:
     quote: str
     replies: list[Comment]
     outside: str | None
+    unlisted: int | None
 
 
 @dataclass(frozen=True)

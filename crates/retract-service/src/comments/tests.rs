@@ -134,3 +134,22 @@ fn check(document: &Document, run: RunId, held: &[(usize, &(Act, BTreeSet<usize>
     let whole = [Review::Open, Review::Accepted].into_iter().find(|it| wanted.contains(it));
     assert_eq!(document.review_of(run), whole.unwrap_or(Review::TakenBack), "seed {seed}");
 }
+
+#[test]
+fn a_flood_of_replies_neither_shuts_out_nor_hides_anothers() {
+    let (mut document, ..) = contract();
+    let name = document.writes_of(THREADS)[0].run;
+    let reply = |document: &mut Document, signature: Signature, text: String| {
+        let note = to_value(&Note { text, ..Note::default() });
+        document.set_attributes(&[(&attribute(name, REPLY), &note)], &signature, None).unwrap();
+    };
+    reply(&mut document, by("ada", AuthorKind::Person, 10), "Mine.".to_owned());
+    for n in 0..1_000 {
+        assert_eq!(sizes::check_room(&document, name, "bot").is_ok(), n < 69);
+        assert_eq!(sizes::check_room(&document, name, "ada").is_ok(), n < 275);
+        reply(&mut document, by("bot", AuthorKind::Agent, 11 + n), format!("{n:\u{1}<10000}"));
+    }
+    let Thread { replies, unlisted, .. } = thread(&document, &placed(&document)[0], Unit::Scalar).unwrap();
+    assert_eq!((replies.len(), unlisted), (138, Some(863)));
+    assert!(replies[0].text == "Mine." && replies[137].text.starts_with("999"));
+}

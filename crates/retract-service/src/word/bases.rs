@@ -6,7 +6,7 @@ use retract_word::{Reply as Differences, State};
 
 use super::imports::{RECORD, Record, Returned, element};
 use super::outside::{has_new_comments, with_open_changes};
-use super::source::Stored;
+use super::source::{Stored, reserve_tracing};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
 use crate::schedule::room::reserve;
@@ -96,6 +96,7 @@ impl Returned {
     fn read_against(&self, copy: &mut Document, base: Version) -> Result<Reading> {
         let stored = Stored::of(copy);
         let map = Stored::reread(copy)?.map(|first| first.map).unwrap_or_default();
+        reserve_tracing(copy, &base)?;
         let state = with_open_changes(copy, &stored, &map, &base, &self.opened.authors)?;
         reserve(match copy.attachment() {
             Some(_) => self.bulk.to_compare(&map, &state),

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::Outside;
 use super::outside::NOBODY;
 use super::parties::{Senders, has_had, is_a_partys};
-use super::source::Stored;
+use super::source::{Stored, reserve_tracing};
 use crate::attributes::to_value;
 use crate::extract::{Body, Reply};
 use crate::failure::{Failure, Result};
@@ -152,6 +152,7 @@ impl Job {
         }
 
         let (stored, mut authors, mut indices) = (Stored::of(document), Vec::new(), FxHashMap::default());
+        self.since.iter().chain([&self.at]).try_for_each(|version| reserve_tracing(document, version))?;
         let (now, base) = match &self.since {
             Some(since) => {
                 document.traced_pair([since, &self.at], &stored.runs()).map(|[base, now]| (now, Some(base)))?

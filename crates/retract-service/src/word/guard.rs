@@ -11,6 +11,18 @@ use crate::failure::{Failure, Result};
 /// The run that an edit would go in, or the opening of that if it has yet to begin.
 pub type Destined = Result<RunId, Signature>;
 
+/// Laying out more characters and bytes of a map holds up typing.
+const SMALL_DOCUMENT: usize = 200_000;
+
+/// Whether [`check_steps`] may have to lay out a large document.
+pub fn is_slow_to_check(document: &mut Document, edit: &EditRequest) -> bool {
+    let Some([_, map]) = document.attachment() else { return false };
+    document.size().chars as usize + map.len() > SMALL_DOCUMENT
+        && (Map::encodes_locks(map)
+            || edit.steps.iter().filter_map(Step::splice).any(|it| it.insert.contains(OBJECT))
+            || document.may_join_lines(edit.base, edit.steps, edit.unit) != Ok(false))
+}
+
 /// `run` is needed only if a step inserts U+FFFC. A keystroke that joins no lines costs no pass over the text, unless some of
 /// that is locked.
 pub fn check_steps(document: &mut Document, edit: &EditRequest, run: Option<Destined>) -> Result<()> {

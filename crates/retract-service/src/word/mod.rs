@@ -26,7 +26,7 @@ use retract_api::{Code, Element, FileWarning, Unsupported, WarningKind};
 use retract_word::{Bulk, Error, ObjectKind, Opened};
 
 pub use creating::Incoming;
-pub use guard::{Destined, check_steps};
+pub use guard::{Destined, check_steps, is_slow_to_check};
 pub use outside::{Outside, kind_of};
 pub use reading::{page_of, paragraphs};
 pub use source::Source;

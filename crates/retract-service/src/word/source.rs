@@ -1,5 +1,7 @@
 //! What is taken from a document to read one version of it. The work on that is done off the event loop.
 
+use std::sync::LazyLock;
+
 use retract_api::Code;
 use retract_text::{Document, Kinship, RunId, Trace, Traced, Version};
 use retract_word::{Bulk, Map, Opened, State};
@@ -10,15 +12,30 @@ use crate::failure::{Failure, Result};
 use crate::handle::Handle;
 use crate::schedule::room::reserve;
 
-/// Tracing a longer history may hold up typing.
+/// Tracing a longer history, or more lines, may hold up typing.
 const FEW_OPERATIONS: u64 = 20_000;
+const FEW_LINES: usize = 20_000;
 /// A line costs as much as so many bytes of plain text, and laying a text out so many times more.
 const LINE_WORK: usize = 40;
 const LAYOUT_WORK: usize = 5;
 
 pub enum Source {
     Text(String),
-    Word(Stored, Traced),
+    Word(Stored, String, LazyLock<Tracing, Box<dyn FnOnce() -> Tracing + Send>>),
+}
+
+type Tracing = Result<Traced, retract_text::Error>;
+
+fn lines(text: &str) -> usize {
+    text.bytes().filter(|&byte| byte == b'\n').count()
+}
+
+/// Reserves the memory for tracing a version, in which each new line of a Word document stands apart.
+pub fn reserve_tracing(document: &mut Document, version: &Version) -> Result<()> {
+    if document.attachment().is_none() {
+        return Ok(());
+    }
+    reserve(Bulk::of_lines(lines(&document.text_at(version)?)).to_read())
 }
 
 /// A document's source map, and the sources of what its outside runs wrote, as they are stored.
@@ -30,34 +47,41 @@ pub struct Stored {
 }
 
 impl Source {
-    /// The text now or at a version.
+    /// The text now or at a version. A large Word document is copied, and traced only once it is opened.
     pub fn of(document: &mut Document, version: Option<&Version>) -> Result<Self> {
+        let text = if let Some(version) = version { document.text_at(version)? } else { document.text() };
         if document.attachment().is_none() {
-            return Ok(Self::Text(if let Some(version) = version {
-                document.text_at(version)?
-            } else {
-                document.text()
-            }));
+            return Ok(Self::Text(text));
         }
         let stored = Stored::of(document);
-        let traced = document.traced(version, &stored.runs())?;
-        Ok(Self::Word(stored, traced))
+        let (runs, version) = (stored.runs(), version.cloned());
+        let trace: Box<dyn FnOnce() -> Tracing + Send> =
+            if document.operations() > FEW_OPERATIONS || lines(&text) > FEW_LINES {
+                let mut copy = document.clone();
+                Box::new(move || copy.traced(version.as_ref(), &runs))
+            } else {
+                let traced = document.traced(version.as_ref(), &runs);
+                Box::new(|| traced)
+            };
+        Ok(Self::Word(stored, text, LazyLock::new(trace)))
     }
 
     pub fn text(&self) -> &str {
-        let (Self::Text(text) | Self::Word(_, Traced { text, .. })) = self;
+        let (Self::Text(text) | Self::Word(_, text, _)) = self;
         text
     }
 
     /// About how many bytes reading it passes over.
     pub fn work(&self) -> usize {
-        let plain = self.text().len() + LINE_WORK * self.text().bytes().filter(|&byte| byte == b'\n').count();
-        if let Self::Word(stored, _) = self { LAYOUT_WORK * plain + stored.map.len() } else { plain }
+        let plain = self.text().len() + LINE_WORK * lines(self.text());
+        if let Self::Word(stored, ..) = self { LAYOUT_WORK * plain + stored.map.len() } else { plain }
     }
 
     /// `None` unless it is a Word document.
     pub fn open(&self) -> Result<Option<(Map, State)>> {
-        let Self::Word(stored, traced) = self else { return Ok(None) };
+        let Self::Word(stored, text, traced) = self else { return Ok(None) };
+        reserve(Bulk::of_lines(lines(text)).to_read())?;
+        let traced = traced.as_ref().map_err(Clone::clone)?;
         let map = stored.map()?;
         let state = stored.state(&map, traced, |_| None);
         reserve(Bulk::of_version(&map, &state).to_read())?;
@@ -139,14 +163,13 @@ impl Handle {
     }
 
     pub async fn source_at(&self, version: &Version) -> Result<Source> {
-        let (is_word, operations) = self.read(|it| Ok((it.attachment().is_some(), it.operations()))).await?;
-        if !is_word {
+        if self.read(|it| Ok(it.attachment().is_none())).await? {
             return self.text_at(version).await.map(Source::Text);
         }
         self.read(|document| self.hold_text(document)).await?;
         let at = version.clone();
         let take = move |document: &mut Document| Source::of(document, Some(&at));
-        if operations > FEW_OPERATIONS { self.on_copy(take).await } else { self.look_back(version, take).await }
+        self.look_back(version, take).await
     }
 
     /// The past version that a request names, or else the present one.

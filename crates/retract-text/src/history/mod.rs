@@ -94,7 +94,7 @@ pub(crate) struct History {
     /// The other writes, in the same way and in no order.
     pub earlier_attributes: BTreeMap<String, Vec<AttributeEntry>>,
     /// Every attribute write, as a name and a value.
-    pub attributes: Vec<(String, String)>,
+    pub attributes: Vec<(String, std::sync::Arc<str>)>,
     /// The changes that carry a key, in order.
     pub keys: Vec<(Lv, Key)>,
     key_index: FxHashMap<[u8; 12], u32>,
@@ -195,7 +195,7 @@ impl History {
 
     /// Adds to the log of attribute writes, and returns the entry's index.
     pub fn log(&mut self, name: &str, value: &str) -> u32 {
-        self.attributes.push((name.to_owned(), value.to_owned()));
+        self.attributes.push((name.to_owned(), value.into()));
         self.attributes.len() as u32 - 1
     }
 

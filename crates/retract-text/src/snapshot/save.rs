@@ -37,7 +37,11 @@ impl Columns<Vec<u8>> {
                 .for_each(|value| out.varint(value.into()));
         }
         out.varint(history.attributes.len() as u64);
-        history.attributes.iter().flat_map(|(name, value)| [name, value]).for_each(|text| out.bytes(text.as_bytes()));
+        history
+            .attributes
+            .iter()
+            .flat_map(|(name, value)| [&name[..], value])
+            .for_each(|text| out.bytes(text.as_bytes()));
         out.varint(history.chains.len() as u64);
     }
 
