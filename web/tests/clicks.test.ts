@@ -39,6 +39,8 @@ function reviewers(): Promise<[Tab, Tab]> {
 
 async function visit(tabs: Tab[], route: Record<string, string>): Promise<void> {
   for (const { page } of tabs) {
+    // A reload before the peer has taken the link's token would lose that.
+    await page.getByRole("button", { name: /^Account/ }).waitFor();
     await page.mouse.move(0, 0);
     await page.goto(`${new URL(page.url()).origin}/#${new URLSearchParams(route).toString()}`);
     await page.reload();

@@ -91,3 +91,12 @@ test("wordui-13: each draft stays with its words, also when a colleague moves th
     .poll(async () => (await threads()).sort())
     .toEqual(["30 days: Too short.", "English law: Which courts?"]);
 });
+
+test("a draft that two tabs show goes from both when one sends it", async () => {
+  const { ana, threads } = await opened();
+  await begin(ana, "30 days", "Too short.");
+  const other = await ana.sibling();
+  await other.button("Comment").click();
+  await ana.button("Comment").waitFor({ state: "detached" });
+  expect(await threads()).toEqual(["30 days: Too short."]);
+});

@@ -8,7 +8,7 @@ const world = World.forEachTest();
 
 async function opened(text: string, title = "Hire") {
   const doc = await world.cluster.author("Ines").create(title, text);
-  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
+  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc }, true)]);
   ana.network.delayMs = 100;
   return { ana, ben, agreeOn: (text: string) => world.agreeOn(text, doc, [ana, ben]) };
 }
@@ -31,6 +31,31 @@ test("writing-1: a caret or a selection goes with the word that a colleague rety
     }
     await ana.type(hers);
     await agreeOn((text = text.replace(word, result)));
+  }
+});
+
+test("writing-1: keys that begin while a colleague is retyping the word follow all of it", async () => {
+  let text = "The Supplier acts.\nThe Supplier pays.";
+  const { ana, ben, agreeOn } = await opened(text);
+  // Both ways round, since the names of the two runs decide a tie.
+  for (const [typist, colleague] of [
+    [ana, ben],
+    [ben, ana],
+  ] as const) {
+    // The clock stands still, or a busy machine's pause would end the colleague's word.
+    await typist.page.evaluate(() => {
+      const now = performance.now();
+      performance.now = () => now;
+    });
+    await typist.place("Supplier");
+    await colleague.place("Supplier", "select");
+    await colleague.type("V");
+    await colleague.saved();
+    await typist.page.waitForTimeout(300);
+    await typist.network.setDown(true);
+    await Promise.all([colleague.type("endor"), typist.type(" promptly")]);
+    await typist.network.setDown(false);
+    await agreeOn((text = text.replace("Supplier", "Vendor promptly")));
   }
 });
 

@@ -109,6 +109,9 @@ test("reviewing-1: a comparison follows what colleagues change before the restor
   await ana.shows("eleven", ".changes");
   await ana.button(/^Restore it/).click();
   await world.agreeOn(CONTRACT, doc, [ana, ben]);
+  await ana.shows("Took back the changes since", ".receipt");
+  await ana.button("Undo").click();
+  await ben.shows("eleven", ".cm-content");
 });
 
 test("reviewing-3, 8: a sweep tells of accepted edits and can spare them, and is found again", async () => {

@@ -67,6 +67,7 @@ export class Comments {
     this.places = this.drafts.load(view.state.doc);
     if (this.places.size) this.mark();
     addEventListener("pagehide", this.storePlaces);
+    addEventListener("storage", this.dropSent);
     this.doc.onMessage.add((message) => this.hear(message));
     this.loading.poke(true);
   }
@@ -75,7 +76,17 @@ export class Comments {
     this.loading.stop();
     this.storePlaces();
     removeEventListener("pagehide", this.storePlaces);
+    removeEventListener("storage", this.dropSent);
   }
+
+  /** Every tab that opens the document shows its drafts, so one that another tab has sent must go. */
+  private readonly dropSent = (event: StorageEvent): void => {
+    const id = this.drafts.endedBy(event);
+    if (!id || !this.drafts.delete(id)) return;
+    if (this.isNew(id)) this.places.delete(id);
+    this.threads.value = [...this.threads.peek()];
+    this.activate(this.active.peek() === id ? undefined : this.active.peek());
+  };
 
   private readonly storePlaces = (): void => {
     for (const id of this.drafts.keys()) if (this.drafts.isStored(id)) this.write(id, {});

@@ -52,6 +52,13 @@ export class Drafts extends Map<string, Draft> {
     return local.text(this.prefix + id) !== undefined;
   }
 
+  /** The draft that another tab has sent or cancelled, unless it reads otherwise here. */
+  endedBy({ key, oldValue, newValue }: StorageEvent): string | undefined {
+    if (!key?.startsWith(this.prefix) || newValue || !oldValue) return undefined;
+    const id = key.slice(this.prefix.length);
+    return (JSON.parse(oldValue) as Stored).text === this.get(id)?.text ? id : undefined;
+  }
+
   override delete(id: string): boolean {
     local.remove(this.prefix + id);
     return super.delete(id);

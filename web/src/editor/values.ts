@@ -68,7 +68,7 @@ export function isBound(earlier: string, later: string, start: boolean): boolean
   const [outside, around] = [start ? left : right, `${before.join("")}\0${after.join("")}`];
   if (isMark(right) || (isIdeographicNumeral(left) && isIdeographicNumeral(right))) return false;
   // A time, a date or a fraction is one number, and so are digits in groups.
-  if (/\p{N}(?:\0[:/]|[:/]\0)\p{N}|(?<![\d.])\d{1,3}(?: \0|\0 )\d{3}(?!\d)/u.test(around)) return false;
+  if (/\p{N}(?:\0[:/']|[:/']\0)\p{N}|(?<![\d.])\d{1,3}(?: \0|\0 )\d{3}(?!\d)/u.test(around)) return false;
   if (/[\p{L}\p{N}\p{M}](?:\0_|_\0)[\p{L}\p{N}]/u.test(around)) return false;
   if (isJamo(right) && (!start || !isJamo(left))) return right < "\u1160";
   if (!start && right === "'" && after.length > 1) return after[1] !== "t" || left !== "n";

@@ -202,6 +202,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       extensions,
     ],
   });
+  doc.session.retyping.caret = ({ empty, head } = view.state.selection.main) => (empty ? head : undefined);
   doc.onChange.add((changes, own, follow, step) => {
     const before = view.state.doc;
     showChanges(view, changes, own, follow);

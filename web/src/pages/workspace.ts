@@ -76,6 +76,7 @@ export class Workspace {
     ])
       part.stop();
     dialect.isMarkdown = true;
+    this.doc.session.retyping.caret = () => undefined;
     this.doc.onChange.clear();
     this.doc.onMessage.clear();
     this.view.destroy();

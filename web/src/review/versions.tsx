@@ -26,14 +26,17 @@ function restore({ doc, review }: Workspace, name: string, { since, version: bas
   review.actions.act(since, async () => {
     const { run } = await client.write<RunOpened>(`${route}/runs`, { label: `Restore “${shorten(name, 200)}”` });
     const close = () => client.post(route + path`/runs/${run}/close`, {}).catch(() => undefined);
-    const { saved, revert } = await client
+    const { saved, changed, revert } = await client
       .write<EditReply>(`${route}/edits`, { run, base, edits: [{ restore: since }] })
       .finally(() => void close());
     done();
     notify(`Restored “${name}”${saved ? "" : ", on one machine only so far"}.`);
     const report = revert && (await client.get<Report>(route + path`/reverts/${revert}`).catch(() => undefined));
     if (report)
-      review.actions.receipts.issue({ subject: `the changes since “${name}”`, reverting: true }, { ...report, saved });
+      review.actions.receipts.issue(
+        { subject: `the changes since “${name}”`, reverting: true },
+        { ...report, saved, changed },
+      );
   });
 }
 

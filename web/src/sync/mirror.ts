@@ -151,7 +151,7 @@ export class Mirror {
   }
 
   /** Texts are compared only where no peer has the version on screen, or can reach it in reasonable time. */
-  private way(): ChangeSet {
+  way(): ChangeSet {
     if (this.rest) return compose(this.rest, this.sent);
     return narrowed(this.ahead.invert(this.shown).compose(compose(this.behind, this.shown)), this.sent);
   }

@@ -13,6 +13,7 @@ import type { LinkEvents, Wire } from "./link";
 import { Mirror } from "./mirror";
 import { carry, type Follow, hasMoves, takenBy } from "./moves";
 import { isEdit, markOf, type Outbox, patchesOf, type Request, type UndoStep } from "./outbox";
+import { Retyping } from "./retyping";
 import { type Manner, UndoStack } from "./undo";
 import { wordsTaken, written } from "./words";
 
@@ -42,6 +43,7 @@ export class Session implements LinkEvents {
   /** The present connection settles for a peer that cannot catch up. */
   acceptsStale = false;
   history: UndoStack;
+  readonly retyping = new Retyping(() => this.advance());
   private readonly wire: Wire;
   private mirror?: Mirror;
   /** The screen shows the mirror. Not so while an outbox from storage is replayed without its text. */
@@ -455,6 +457,8 @@ export class Session implements LinkEvents {
     const unsent = outbox.unsent(mirror.sent.length);
     // Rebased, they would pass for a correction of words that their author has not seen.
     if (mirror.touchesLinesOf(unsent)) return true;
+    const caret = this.reverted || this.recovering || this.stop !== undefined ? undefined : this.retyping.caret();
+    if (caret !== undefined && this.retyping.goesOn(mirror.way(), unsent.invertedDesc.mapPos(caret))) return true;
     // Keys that are typed on into text that a colleague has just cut arrive with their paste.
     const at = this.isTyping && !this.reverted ? this.history.typingAt : undefined;
     return at !== undefined && mirror.cutsLineAt(unsent.invertedDesc.mapPos(at));
@@ -465,6 +469,7 @@ export class Session implements LinkEvents {
     const mirror = this.mirror!;
     this.recovering = this.reverted = false;
     this.obstacle = undefined;
+    this.retyping.shown();
     this.wire.settle();
     const stop = mirror.isPlain ? this.stop : undefined;
     const follow = stop === undefined && !this.outbox.drafts.length ? mirror.follow() : undefined;

@@ -2,7 +2,7 @@
 
 import type { EditorState, Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import { perTab } from "../storage";
+import { local } from "../storage";
 import { OBJECT } from "../sync/changes";
 import type { LiveDocument } from "../sync/document";
 import { markOf } from "../sync/outbox";
@@ -21,18 +21,20 @@ interface Clip {
   objects: [from: number, to: number][];
 }
 
-let clip = perTab.read<Clip>(KEY);
+let clip: Clip | undefined;
 
 function copied(state: EditorState, from: number, text: string): string {
   const objects: Clip["objects"] = [];
+  // An image alone would leave the clipboard empty.
+  const isWordless = !shownIn(state, from, from + text.length);
   let growth = 0;
   const shown = text.replaceAll(OBJECT, (_object, at: number) => {
-    const words = shownIn(state, from + at, from + at + 1);
+    const words = isWordless ? OBJECT : shownIn(state, from + at, from + at + 1);
     objects.push([at + growth, at + growth + words.length]);
     growth += words.length - 1;
     return words;
   });
-  if (objects.length) perTab.write(KEY, JSON.stringify((clip = { mark: markOf(shown), objects })));
+  if (objects.length) local.write(KEY, JSON.stringify((clip = { mark: markOf(shown), objects })));
   return shown;
 }
 
@@ -53,7 +55,7 @@ export function pasting({ session }: LiveDocument): Extension {
   let lacksObjects = false;
   return [
     EditorView.clipboardInputFilter.of((text) => {
-      const own = clip?.mark === markOf(text) ? clip : undefined;
+      const own = [clip, local.read<Clip>(KEY)].find((it) => it?.mark === markOf(text));
       const cut = own && cutText(text, own, session.history.unpasted);
       lacksObjects = own !== undefined && !cut;
       return cut ?? text.replaceAll("\v", "\u2028").replace(UNWRITABLE, "");

@@ -31,10 +31,12 @@ function styled(format: Format): Decoration {
 function drawn({ kind, shown }: Embedded): Decoration {
   const name = NAMES[kind];
   const text = name && shown ? `${name}: ${shown}` : (name ?? shown);
-  return Decoration.replace({
+  const object = Decoration.replace({
     widget: new Words("span", `word-object ${name ? "word-named " : ""}word-${kind}`, text || "…"),
     shown,
   });
+  // So a mark that ends with the object, as a match of Find may, takes it in.
+  return Object.assign(object, { endSide: locked.endSide });
 }
 
 function rangesOf(paragraph: Paragraph): Range<Decoration>[] {

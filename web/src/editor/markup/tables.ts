@@ -43,6 +43,12 @@ function rowsFrom(doc: Text, number: number, step: 1 | -1, most: number): { line
   return rows;
 }
 
+/** Without a line under its headings it may be no table, as in `|a| + |b|`, and its bars must show. */
+function isTable(doc: Text, upwards: { line: Line }[]): boolean {
+  const second = (upwards.at(-1)?.line.number ?? Infinity) + 1;
+  return upwards.length === REACH || (second <= doc.lines && UNDER_HEADINGS.test(doc.line(second).text));
+}
+
 /** Draws the rows among some lines. */
 export function styleTables(
   { doc, selection }: EditorState,
@@ -53,7 +59,10 @@ export function styleTables(
   for (let { number } = doc.lineAt(from); number <= last; number++) {
     const rows = rowsFrom(doc, number, 1, last + 1 - number);
     if (!rows.length) continue;
-    const columns = Math.max(...[...rowsFrom(doc, number, -1, REACH), ...rows].map(({ cells }) => cells.length));
+    const above = rowsFrom(doc, number, -1, REACH);
+    const columns = Math.max(...[...above, ...rows].map(({ cells }) => cells.length));
+    number += rows.length;
+    if (!isTable(doc, above)) continue;
     for (const [index, { line, cells }] of rows.entries()) {
       const isRule = UNDER_HEADINGS.test(line.text) && rowsFrom(doc, line.number, -1, 3).length === 2;
       const isHead =
@@ -64,13 +73,12 @@ export function styleTables(
       );
       for (const [column, { from, to, words }] of cells.entries()) {
         // Marks with equal attributes would become one element.
-        const attributes = { style: `width: ${100 / columns}%`, "data-column": `${column}` };
+        const attributes = { style: `width: ${99.9 / columns}%`, "data-column": `${column}` };
         boxes.push(Decoration.mark({ class: "md-cell", attributes }).range(from, to));
         ranges.push(bar.range(from, from + 1));
         if (doc.sliceString(words.to, to).includes("|")) ranges.push(bar.range(words.to, to));
       }
     }
-    number += rows.length;
   }
   return boxes;
 }
@@ -79,6 +87,7 @@ export function styleTables(
 function toCell(step: 1 | -1): StateCommand {
   return ({ state, dispatch }) => {
     const { head } = state.selection.main;
+    if (!isTable(state.doc, rowsFrom(state.doc, state.doc.lineAt(head).number, -1, REACH))) return false;
     const rows = rowsFrom(state.doc, state.doc.lineAt(head).number, step, 3);
     const cells = rows.flatMap(({ line, cells }) =>
       UNDER_HEADINGS.test(line.text) ? [] : step > 0 ? cells : cells.toReversed(),
