@@ -28,6 +28,7 @@ mod outline;
 mod page;
 mod pieces;
 mod quote;
+mod ranks;
 mod relocate;
 mod renumber;
 mod replacing;
@@ -48,6 +49,7 @@ pub use numbers::{after_doubtful_number, around_number, clause_number, same_but_
 pub use outline::{Clause, MOST_OUTLINED_LINES, can_outline, front_matter, outline};
 pub use page::{AddError, Mark, Modelled, Note, Page, can_put_back, outline_with};
 pub use quote::{QuoteError, find_quote, replace_quote};
+pub use ranks::Rank;
 pub use relocate::{RelocateError, Side, relocate};
 pub use renumber::{Doubt, RenumberError};
 pub use replacing::replace_match;

@@ -213,6 +213,7 @@ fn for_copy(
     move |copy, run| {
         let (steps, base) = (owned.steps(), &owned.base);
         let (edit, markers) = (Edit { run, base: base.as_ref(), steps: &steps, unit, key }, copy.markers());
+        super::word::learn_edges(copy)?;
         try_moves(copy, &edit)?;
         let written = copy.edit_modelled(&edit, &modelled);
         check_markers(markers, copy).map(|()| written)
@@ -354,6 +355,7 @@ fn check_limits(
     (edit, guard): (&EditRequest, Guard),
     run: Option<word::Destined>,
 ) -> Result<Option<ChangeId>> {
+    super::word::learn_edges(document)?;
     let checked = check_growth(document, edit).and_then(|()| Ok(document.check_quota(&writer.author, edit.steps)?));
     let checked =
         checked.and_then(|()| if guard == Guard::Due { word::check_steps(document, edit, run) } else { Ok(()) });

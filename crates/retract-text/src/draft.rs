@@ -7,7 +7,7 @@ use crate::checkout::{Checkout, Rewrites, Trail, Unsettled, View, Watch};
 use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
-use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots, Target};
+use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
 use crate::rules::{pin_gaps, plain_keystroke};
 use crate::words::How;
 use crate::{Change, Hash, Key, Splice};
@@ -45,6 +45,10 @@ pub(crate) struct Draft<'a> {
     pub relied_on: Vec<Op>,
     /// What kind of splice is in hand.
     pub how: How,
+    /// The line end that the lines in hand were put before, and go after.
+    pub turned_past: Option<Slot>,
+    /// New slots of a Word document, each with the one that they are to look like.
+    pub models: Vec<(Slots, Slot)>,
 }
 
 impl<'a> Draft<'a> {
@@ -65,6 +69,8 @@ impl<'a> Draft<'a> {
             is_adjusted: false,
             relied_on: Vec::new(),
             how: How::Typed,
+            turned_past: None,
+            models: Vec::new(),
         }
     }
 
@@ -180,7 +186,12 @@ impl<'a> Draft<'a> {
         let (Footing { path: start, parents, .. }, key, mut bytes) = (self.footing, key(self.view()), Bytes::new());
         self.footing.write_header(self.history, key, &mut bytes);
         bytes.raw(&self.operations);
-        let change = Change::seal(bytes, Some((self.history.run(start.run).id, start.seq)), self.path.seq - start.seq);
+        let mut change =
+            Change::seal(bytes, Some((self.history.run(start.run).id, start.seq)), self.path.seq - start.seq);
+        if !self.models.is_empty() {
+            let field = String::from_iter(self.models.iter().map(|&(new, model)| self.history.model_line(new, model)));
+            (change, self.irregular) = (change.with_models(key, field.as_bytes()), true);
+        }
         self.history.seal(start, parents, &change.id(), key, self.irregular.then(|| change.bytes()));
         change
     }

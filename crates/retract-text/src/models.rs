@@ -27,16 +27,22 @@ impl Document {
                 let own =
                     Vec::from_iter(new.filter_map(slot).filter(|&it| history.lv(history.writer(it)) >= first_new));
                 for row in own.chunk_by(|one, next| one.n + 1 == next.n) {
-                    field += &format!("{} {} {}\n", row[0].n, row.len(), history.anchor(model, Side::Before));
+                    field += &history.model_line(Slots { end: row[0].n + row.len() as u32, ..row[0].into() }, model);
                 }
             }
             field
         })?;
-        self.take_over(plain.with_models(edit.key, field.as_bytes()), edit.key)
+        let field = [models_in(plain.bytes()).unwrap_or_default(), field.as_bytes()].concat();
+        self.take_over(plain.with_models(edit.key, &field), edit.key)
     }
 }
 
 impl History {
+    /// One line of the field.
+    pub(crate) fn model_line(&self, new: Slots, model: Slot) -> String {
+        format!("{} {} {}\n", new.start, new.len(), self.anchor(model, Side::Before))
+    }
+
     /// All slots that have a model, in order.
     pub(crate) fn models(&self) -> Vec<(Slots, Slot)> {
         let fields =

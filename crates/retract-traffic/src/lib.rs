@@ -9,6 +9,7 @@ pub mod engine;
 mod generate;
 mod judge;
 mod ledger;
+pub mod paragraphs;
 mod peers;
 mod pen;
 mod player;

@@ -3,6 +3,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Parser;
+use retract_traffic::paragraphs::Stories;
 use retract_traffic::trace::Trace;
 use retract_traffic::{Command, Product};
 
@@ -14,6 +15,14 @@ enum Arguments {
     /// Judges the engine under the rules for words.
     #[command(subcommand)]
     Words(Command),
+    /// Judges reverts among whole paragraphs that are added, deleted and moved. Fails unless no story has a flaw.
+    Paragraphs {
+        #[command(flatten)]
+        stories: Stories,
+        /// Prints this many stories with each kind of flaw, the shortest first.
+        #[arg(long, default_value_t = 0)]
+        cases: usize,
+    },
     /// Replays recordings of typing (.json.gz), and checks their final text.
     Replay {
         #[arg(required = true)]
@@ -25,6 +34,10 @@ fn main() -> Result<ExitCode> {
     match Arguments::parse() {
         Arguments::Judge(command) => command.run(&Product::boxed),
         Arguments::Words(command) => command.run(&Product::on_words),
+        Arguments::Paragraphs { stories, cases } => {
+            let engine = if stories.word { Product::with_file } else { Product::boxed };
+            Ok(if stories.report(&engine, cases) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        }
         Arguments::Replay { recordings } => {
             for path in recordings {
                 let edits = Trace::read(&path)?.replay().with_context(|| format!("replaying {}", path.display()))?;

@@ -27,6 +27,7 @@ pub struct Product {
     /// The change that a peer adds to an edit which has outgrown some claims. It travels with that edit.
     follow_ups: BTreeMap<ChangeNo, Rc<Written>>,
     runs: u64,
+    has_file: bool,
 }
 
 fn refused(error: text::Error) -> Refusal {
@@ -41,6 +42,11 @@ impl Product {
     /// The same under the rules for words.
     pub fn on_words() -> Box<dyn Engine> {
         Box::new(Self { replicas: std::array::from_fn(|_| Rc::new(Document::new().on_words())), ..Self::default() })
+    }
+
+    /// The same for a document that came from a Word file.
+    pub fn with_file() -> Box<dyn Engine> {
+        Box::new(Self { has_file: true, ..Self::default() })
     }
 
     fn selection(&self, revert: &Revert) -> (Selection, text::Choices) {
@@ -79,6 +85,12 @@ impl Product {
             signature("reviewer", AuthorKind::Person, changes as u64)
         };
         match request {
+            Request::Create(text) if self.has_file => replica.create_attached(
+                &signature("import", AuthorKind::Person, 0),
+                (text, [b"file", b"map"]),
+                &[],
+                None,
+            ),
             Request::Create(text) => replica.create(&signature("import", AuthorKind::Person, 0), text, &[], None),
             Request::Open { author, agent } => {
                 let kind = if *agent { AuthorKind::Agent } else { AuthorKind::Person };

@@ -8,7 +8,7 @@ const ENGINE: NewEngine = &Product::boxed;
 /// passes must be taken out, and none may be added for a change to the engine.
 type Open = [(FaultKind, &'static [u64])];
 
-const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[12, 72])];
+const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[72])];
 const OPEN_IN_TURN: &Open = &[];
 const OPEN_IN_ALL: &Open =
     &[(WordFormed, &[18, 23]), (MergedUnmarked, &[27]), (TypingMatters, &[31]), (ChoiceWrong, &[7]), (Spacing, &[2])];

@@ -12,6 +12,7 @@
 
 mod bases;
 mod creating;
+mod edges;
 pub mod exports;
 mod guard;
 pub mod imports;
@@ -26,6 +27,7 @@ use retract_api::{Code, Element, FileWarning, Unsupported, WarningKind};
 use retract_word::{Bulk, Error, ObjectKind, Opened};
 
 pub use creating::Incoming;
+pub use edges::learn_edges;
 pub use guard::{Destined, check_steps, is_slow_to_check};
 pub use outside::{Outside, kind_of};
 pub use reading::{page_of, paragraphs};

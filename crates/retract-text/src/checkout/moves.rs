@@ -103,6 +103,18 @@ impl View<'_> {
         Owner(owned.map_or(NOBODY, |(all, slot)| all.owners[self.tree.piece_of(self.tree.find(slot)) as usize]))
     }
 
+    /// The marker that follows a slot in the slot order, if a move has parted the two.
+    pub fn marker_parted_from(&self, slot: Slot) -> Option<Slot> {
+        let at = self
+            .arrangement
+            .as_ref()
+            .map(|_| self.tree.find(slot))
+            .filter(|&at| self.tree.get(at).slots.last() == slot)?;
+        let mut later = std::iter::successors(self.tree.next(at), |&at| self.tree.next(at)).map(|at| self.tree.get(at));
+        let next = later.find(|it| it.slots.start < self.standings[it.slots.chain as usize].cut_char)?.slots.first();
+        (self.owner(Some(next)) != self.owner(Some(slot))).then_some(next)
+    }
+
     /// The markers that are not absent between two characters, or the ends of the text.
     #[inline]
     pub fn markers_between(&self, left: Option<Slot>, right: Option<Slot>) -> Vec<Marker> {

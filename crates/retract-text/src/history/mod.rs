@@ -105,6 +105,7 @@ pub(crate) struct History {
     /// How many reverts there were when [`crate::Document::has_new_reverts`] last asked.
     pub reverts_noted: usize,
     pub reconciling: crate::rules::Reconciling,
+    pub edges: Option<std::sync::Arc<crate::Edges>>,
     /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
     /// a file or parts that a later release wrote.
     pub verbatim: FxHashMap<Lv, std::sync::Arc<[u8]>>,

@@ -8,9 +8,10 @@ use retract_prose::{after_doubtful_number, around_number, holds_sentence, is_lin
 use super::copies::move_to_copy;
 use super::halves::{self, Half};
 use super::pasting::paste;
-use super::splice;
+use super::{splice, turns};
 use crate::checkout::View;
 use crate::draft::Draft;
+use crate::local::Aside;
 use crate::{AuthorKind, Splice};
 
 /// An agent's lines are looked for in so many of its run's last edits.
@@ -55,6 +56,43 @@ pub(super) fn complete(draft: &mut Draft, splice: &Splice, deleted: &str, may_ad
         _ if is_paste && delete > 0 => false,
         _ => agents_lines(draft, at, text, is_paste),
     }
+}
+
+/// Writes a paste that begins with line ends as a move, if its cut took those, or the ones after its text instead.
+pub(super) fn complete_with_other_ends(draft: &mut Draft, splice: &Splice, may_adjust: bool) -> bool {
+    let Splice { at, delete, insert } = *splice;
+    if delete > 0 || !insert.starts_with(is_line_end) || insert.trim().is_empty() || draft.is_on_words() {
+        return false;
+    }
+    let cut = turns::spellings(insert)
+        .filter(|(_, text)| can_move(text))
+        .find_map(|(ends, text)| Some((halves::own(draft.sight(), draft.last(), true, &text)?, ends)));
+    cut.is_some_and(|(cut, ends)| paste_turned(draft, cut, at, ends, may_adjust))
+}
+
+/// Pastes a cut so that its last line `ends` come first. If it fails, the text is as it was.
+pub(super) fn paste_turned(draft: &mut Draft, cut: Half, at: usize, ends: &str, may_adjust: bool) -> bool {
+    let (start, len) = (draft.progress(), ends.chars().count());
+    let to = (at + len) as u32;
+    if len == 0 || turns::can_bring_own_end(draft.sight(), at as u32, ends) {
+        draft.turned_past = (len > 0).then(|| draft.view().slot_at(to - 1).0);
+        let has_moved = paste(draft, cut, to, may_adjust);
+        draft.turned_past = None;
+        return has_moved;
+    }
+    // A new line is opened for the words, and their own end goes.
+    turns::write(draft, &Splice { at, delete: 0, insert: ends }, splice::write);
+    let last = cut.slots(draft.view()).last().expect("a cut is not empty").last();
+    if paste(draft, cut, to, may_adjust) && draft.sight().shows(last) {
+        let at = (draft.sight().offset_of(last) as usize + 1).saturating_sub(len);
+        if draft.view().slice(at..at + len) == ends {
+            splice::write_bare(draft, &Splice { at, delete: len, insert: "" }, Some(Aside::Upkeep));
+            return true;
+        }
+    }
+    draft.give_up(start);
+    draft.is_adjusted = false;
+    false
 }
 
 /// Moves those of an agent's lines that its run has deleted or inserted elsewhere, the same but for their numbers.

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::claim::{Claim, OpList};
 use super::rows::{self, Row};
 use super::sight::{Sight, State};
+use super::struck::Struck;
 use super::window::{Cell, Focus, Window};
 use super::{bearing, blanks, line_ends, place, spaces, steady, twins, value};
 use crate::draft::Draft;
@@ -20,7 +21,7 @@ use crate::local::{Aside, Effect, Link, Op, Slot};
 const SHORT_TEXT: u32 = 48;
 
 /// Brings this run's claims up to date around `range`, which `edit` has written. A `cut` has its ends and its length.
-pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<((Slot, Slot), usize)>) {
+pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<((Slot, Slot), usize)>, may_hop: bool) {
     let (deleted, cut_len) = (cut.map(|(ends, _)| ends), cut.map_or(0, |(_, len)| len));
     let (len, written) = (range.len() as u32, range.clone());
     let at = |offset, behind| Focus { offset, behind, deleted, cut_len };
@@ -38,7 +39,7 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
             outgrown = rows::end_passing(draft, edit, row, written.end);
             window = Window::new(draft.sight(), focus);
         }
-        let (window, has_changed) = judge_values(draft, (edit, row), focus, window);
+        let (window, has_changed) = judge_values(draft, (edit, row), focus, window, may_hop);
         windows.push(window);
         changes_words |= has_changed;
     }
@@ -58,6 +59,10 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
         held.extend(claims.iter().flat_map(|claim| claim.ends(draft.sight())));
         claim(draft, claims);
     }
+    if let Some(lines) = cut.and_then(|cut| Struck::by(draft.sight(), edit, written.start, cut)) {
+        claim(draft, [lines.claim(draft.sight(), edit)]);
+        lines.await_moved_text(draft);
+    }
     if deleted.is_some() && len == 0 {
         claim(draft, steady::needless_covers(draft.sight(), written.start));
     }
@@ -70,6 +75,7 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
     }
     held.into_iter().for_each(|slot| set_apart(draft, draft.sight().offset_of(slot)));
     draft.claim(line_ends::claim(draft.sight(), [written.start, written.end], deleted.map(|(first, _)| first)));
+    draft.claim(line_ends::against_undo(draft.sight(), written.end));
     let mut offsets = SmallVec::from_buf([row.start, written.start, written.end]);
     offsets.dedup();
     blanks::soften(draft, &offsets, edit);
@@ -111,7 +117,13 @@ fn with_passing(sight: Sight, window: &Window, key: (Op, Row), focus: Focus, spo
 }
 
 /// Returns the window as it is afterwards, and whether the edit has changed a value there.
-fn judge_values(draft: &mut Draft, key @ (edit, _): (Op, Row), focus: Focus, mut window: Window) -> (Window, bool) {
+fn judge_values(
+    draft: &mut Draft,
+    key @ (edit, _): (Op, Row),
+    focus: Focus,
+    mut window: Window,
+    may_hop: bool,
+) -> (Window, bool) {
     let read = |draft: &Draft| Window::new(draft.sight(), focus);
     // A line that has just been ended may belong before hidden sentences that its first words did not.
     let last = window.shown_before(window.gap.start).filter(|_| focus.behind > 0);
@@ -124,7 +136,7 @@ fn judge_values(draft: &mut Draft, key @ (edit, _): (Op, Row), focus: Focus, mut
     let mending =
         spots.iter().find_map(value::Spot::mending).or_else(|| value::own_mending(draft.sight(), &window, edit));
     let hop = || place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window), edit);
-    let (hop, start) = (mending.is_none().then(hop).flatten(), draft.progress());
+    let (hop, start) = ((may_hop && mending.is_none()).then(hop).flatten(), draft.progress());
     let claims = if mending.is_none() && hop.is_none() {
         with_passing(draft.sight(), &window, key, focus, &spots)
     } else {

@@ -71,6 +71,11 @@ pub(super) fn opens(grain: Grain, len: u32) -> u16 {
     before - len.clamp(1, u32::from(before - after - 1)) as u16
 }
 
+/// Whether a marker with this lean opens less than whole lines.
+pub(super) fn opens_sentence(lean: u16) -> bool {
+    (NEXT_LINE + 1..STARTS).contains(&lean)
+}
+
 /// What a marker stands at the edge of.
 pub(super) fn grain_of(view: View, marker: &Marker) -> Grain {
     let Some((link, opening)) = marker.role else { return Grain::Word };
@@ -130,6 +135,13 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
         return Origins { lean: kind.lean(), ..origins };
     }
     Origins { replaces: origins.replaces && kind == Kind::Joins, ..leaning_after(view, left, kind.lean()) }
+}
+
+/// The origins of whole lines directly after a slot, but outside any moved text that ends between it and the `right` one.
+pub(super) fn lines_after(view: View, left: Slot, right: Option<Slot>) -> Origins {
+    let ends_earlier_text = |it: &&Marker| it.bounds.is_some_and(|bounds| !bounds.opens && bounds.other.is_none());
+    let last = view.markers_between(Some(left), right).iter().rfind(ends_earlier_text).map_or(left, |it| it.slot);
+    leaning_after(view, Some(last), LINE)
 }
 
 /// Whether a slot is text that shows and was typed on its own.

@@ -1,4 +1,5 @@
-//! A word that someone has put into another run's new line keeps that line's end.
+//! A word that someone has put into another run's new line keeps that line's end. So does one in a line that a revert has
+//! brought back.
 //!
 //! Otherwise the word would run into the next line when the rest of its own is taken back, and a clause there would lose
 //! its number.
@@ -8,7 +9,7 @@ use retract_prose::{is_letter, is_line_end};
 use super::claim::Claim;
 use super::sight::{LONGEST_WORD, Sight, in_order};
 use crate::change::Role;
-use crate::checkout::Form;
+use crate::checkout::{Form, MarkKind, Standing};
 use crate::local::{Aside, RunIx, Slot};
 
 /// How far a line is read on each side of an edit, and a run's lines are followed back.
@@ -68,6 +69,28 @@ pub(super) fn claim(sight: Sight, edges: [u32; 2], deleted: Option<Slot>) -> Opt
         ends.sort_unstable_by_key(|slot| slot.n);
         ends.into_iter().for_each(|slot| claim.keep(sight, slot));
     }
+    Some(claim)
+}
+
+/// The claim on the end of the line at an offset, if an undo would delete all that was in that line, and leave this run's words.
+pub(super) fn against_undo(sight: Sight, offset: u32) -> Option<Claim> {
+    let view = sight.view;
+    view.standing_targets().next()?;
+    let deletions = |slot| sight.marking(slot, MarkKind::Delete).filter(|&op| view.standing(op) == Standing::Reverted);
+    let side = |forward| sight.shown_from(offset, forward).take(LONGEST_LINE).take_while(|&(c, ..)| !is_line_end(c));
+    let ends = sight.shown_from(offset + side(true).count() as u32, true).take(LONGEST_WORD);
+    let mut ends = ends.take_while(|&(c, ..)| is_line_end(c)).map(|(_, slot, _)| slot).peekable();
+    let first = *ends.peek()?;
+    let cut = deletions(first).min_by(|a, b| view.history.by_age(a, b))?;
+    let would_go = |slot: Slot| deletions(slot).any(|op| sight.run_of(op.chain) == sight.run_of(cut.chain));
+    let (mut claim, mut has_word) = (Claim::new(Aside::Pin), false);
+    for (c, slot, stretch) in side(false).chain(side(true)).filter(|(.., stretch)| stretch.form == Form::Text) {
+        (would_go(slot) || sight.written_at(slot) >= sight.clock(cut)).then_some(())?;
+        let is_held = || is_letter(c) && sight.own_claims(stretch.marks).next().is_some();
+        has_word = has_word || (sight.is_own(slot.chain) && !would_go(slot)) || is_held();
+    }
+    claim.replaces.extend(sight.own_claims(sight.marks_of(first)).filter(|&op| sight.is_claim(op, Aside::Pin)));
+    ends.take_while(|&slot| has_word && would_go(slot)).for_each(|slot| claim.keep(sight, slot));
     Some(claim)
 }
 

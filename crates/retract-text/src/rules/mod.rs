@@ -16,6 +16,7 @@ mod halves;
 mod holes;
 mod judging;
 mod keystroke;
+mod late_turns;
 mod leans;
 mod line_ends;
 mod moves;
@@ -30,11 +31,14 @@ mod races;
 mod replacement;
 mod rivals;
 mod rows;
+mod sections;
 mod sight;
 mod site;
 mod spaces;
 mod splice;
 mod steady;
+mod struck;
+mod turns;
 mod twins;
 mod value;
 mod walk;
@@ -70,8 +74,17 @@ pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
     }
 }
 
-/// Writes a splice plainly if a key, a move or a comparison would change the text by anything else.
 fn write_splice(draft: &mut Draft, splice: &Splice, is_typed: bool, may_adjust: bool) {
+    let is_alone = is_typed || (may_adjust && draft.is_empty());
+    if !is_alone && turns::may_share_ends(draft.sight(), splice) {
+        write_as_it_is(draft, splice, is_typed, may_adjust);
+    } else if !cuts::complete_with_other_ends(draft, splice, may_adjust) {
+        turns::write(draft, splice, |draft, splice| write_as_it_is(draft, splice, is_typed, may_adjust));
+    }
+}
+
+/// Writes a splice plainly if a key, a move or a comparison would change the text by anything else.
+fn write_as_it_is(draft: &mut Draft, splice: &Splice, is_typed: bool, may_adjust: bool) {
     let (start, removed) = (draft.progress(), draft.view().slice(splice.at..splice.at + splice.delete));
     let wanted = [Wanted { at: splice.at as u32, removed: &removed, inserted: splice.insert }];
     if draft.write_if_plain(splice) && draft.confirm(start, &wanted) {

@@ -7,7 +7,7 @@ use retract_prose::{Grain, is_line_end};
 use super::attempt::Wanted;
 use super::gaps::{leaning_after, origins_after, slot_before};
 use super::parts::Part;
-use super::{judging, leans, parts, place, splice};
+use super::{judging, leans, parts, splice, turns};
 use crate::Splice;
 use crate::change::Role;
 use crate::checkout::{View, takes_space_after, takes_space_before, would_touch};
@@ -25,6 +25,16 @@ pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32, is_asked: boo
     if range.is_empty() || (range.start..=range.end).contains(&to) {
         return;
     }
+    let sight = draft.sight();
+    let ends = turns::ends_left(sight, range.start, range.len() as u32);
+    let is_turned = !draft.is_on_words() && turns::can_bring_own_end(sight, to, &ends);
+    let by = if is_turned { ends.chars().count() as u32 } else { 0 };
+    draft.turned_past = is_turned.then(|| draft.view().slot_at(to + by - 1).0);
+    write_as_it_is(draft, range.start + by..range.end + by, to + by, is_asked);
+    draft.turned_past = None;
+}
+
+fn write_as_it_is(draft: &mut Draft, range: Range<u32>, to: u32, is_asked: bool) {
     let (start, at, len) = (draft.progress(), range.start, range.len());
     let (text, arrives) =
         (draft.view().slice(at as usize..range.end as usize), if to < at { to } else { to - len as u32 });
@@ -54,7 +64,7 @@ pub(super) struct Plan {
 
 /// A destination goes where its text would, and leans as that does.
 pub(super) fn destination(draft: &Draft, to: u32, text: &str) -> Origins {
-    let origins = place::origins(draft.sight(), to, text, draft.last());
+    let origins = splice::origins(draft, to, text);
     Origins { replaces: origins.replaces && origins.lean == 0, ..origins }
 }
 

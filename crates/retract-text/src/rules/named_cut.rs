@@ -1,9 +1,10 @@
 //! A paste that names the change that was its cut. It brings what that change deleted, whatever its own text says.
 
-use super::cuts::can_move;
+use retract_prose::is_line_end;
+
+use super::cuts::{can_move, paste_turned};
 use super::halves::{Half, deleted, flows_on};
-use super::pasting::paste;
-use super::splice;
+use super::{splice, turns};
 use crate::checkout::View;
 use crate::draft::Draft;
 use crate::local::{Op, Ops, RunIx};
@@ -21,11 +22,15 @@ pub(super) fn write(draft: &mut Draft, pasted: &Splice, cut: &Head) -> bool {
     if delete > 0 {
         splice::write(draft, &Splice { at, delete, insert: "" });
     }
-    let has_moved = moves && paste(draft, cut, at as u32, true);
+    // The cut may have taken the line ends after its text for those that the clipboard has before it.
+    let [lead, its_lead] = [insert, &text].map(|it| it.len() - it.trim_start_matches(is_line_end).len());
+    let ends = insert.get(..lead.saturating_sub(its_lead)).filter(|&ends| text.ends_with(ends)).unwrap_or_default();
+    let text = [ends, &text[..text.len() - ends.len()]].concat();
+    let has_moved = moves && paste_turned(draft, cut, at, ends, true);
     // The size of the document was checked with the request's text.
     let arrives = if has_moved || text.len() < insert.len() { &text } else { insert };
     if !has_moved {
-        splice::write(draft, &Splice { at, delete: 0, insert: arrives });
+        turns::write(draft, &Splice { at, delete: 0, insert: arrives }, splice::write);
     }
     draft.is_adjusted |= arrives != insert;
     true

@@ -7,6 +7,7 @@ use retract_prose::{Grain, grain_at};
 use super::gaps::{origins_of, slot_before};
 use super::leans::{CONTEXT, grain_of};
 use super::rivals::cut_behind;
+use super::sections::end_of_section;
 use super::sight::{NOBODY, Sight, State, in_order};
 use crate::checkout::{Form, MarkKind, Marker, Stretch, View};
 use crate::local::{Link, Ops, Slot};
@@ -41,6 +42,8 @@ pub(super) fn parts(sight: Sight, range: Range<u32>, ends: Option<[Slot; 2]>, gr
         start(sight, range.start, from.expect("a range is not empty"), &markers[..enclosed.start], grain);
     let closing = if enclosed.end > inner.end { Some(markers[enclosed.end - 1].slot) } else { last };
     let closing = closing.map(|last| with_replacement(view, last, |stretch| !stretch.visible));
+    let closing =
+        closing.filter(|_| grain == Grain::Line).and_then(|last| end_of_section(sight, &range, last)).or(closing);
 
     let (mut parts, mut part) = (Vec::new(), (opening, view.owner(opening)));
     // A part of nothing but the bounds of earlier moves is left out, or each move would repeat all those before it.

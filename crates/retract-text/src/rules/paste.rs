@@ -6,7 +6,7 @@ use retract_prose::{Difference, Span, Styles, compare_in, is_letter, is_line_end
 
 use super::claim::Claim;
 use super::sight::{Sight, State};
-use super::{bearing, judging, moves, splice};
+use super::{bearing, judging, moves, splice, turns};
 use crate::Splice;
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing};
@@ -46,7 +46,10 @@ pub(super) fn write(draft: &mut Draft, splice: &Splice) -> bool {
             Difference::Splice(one) => {
                 let splice = Splice { at: start + one.at, delete: one.delete, insert: &one.insert };
                 let altered = altered_runs(draft.sight(), &splice);
-                splice::write(draft, &splice);
+                match turns::may_share_ends(draft.sight(), &splice) {
+                    true => splice::write(draft, &splice),
+                    false => turns::write(draft, &splice, splice::write),
+                }
                 // These claims belong to this edit, and go when its passage is taken back.
                 for run in altered {
                     sentence_at(draft.sight(), splice.at as u32).into_iter().for_each(|at| supply(draft, at, run));

@@ -4,17 +4,14 @@ use retract_prose::{VALUE_CONTEXT, is_line_end};
 
 use super::attempt::Wanted;
 use super::gaps::{origins_after, origins_of};
-use super::sight::{LONGEST_WORD, Sight, joined_len};
-use super::{judging, place};
+use super::sight::{LONGEST_WORD, joined_len};
+use super::{judging, late_turns, place};
 use crate::Splice;
-use crate::change::Role;
 use crate::checkout::{Standing, would_touch};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Operation, Origins, Slot, Slots};
 use crate::words::{self, How};
 
-/// How far another run's text is followed, to see whether it ends a line.
-const LONGEST_PASSAGE: usize = 20_000;
 /// A splice of more lines is not written line by line.
 const MOST_LINES: usize = 2_000;
 
@@ -25,37 +22,10 @@ pub(super) fn write(draft: &mut Draft, splice: &Splice) {
         return write_lines(draft, splice);
     }
     let (start, removed) = (draft.progress(), draft.view().slice(splice.at..splice.at + splice.delete));
-    write_with_claims(draft, splice);
+    write_lines(draft, &without_mended_letters(draft, splice));
     if !draft.confirm(start, &[Wanted { at: splice.at as u32, removed: &removed, inserted: splice.insert }]) {
         write_bare(draft, splice, None);
     }
-}
-
-fn write_with_claims(draft: &mut Draft, splice: &Splice) {
-    if let Some((at, insert)) = past_line_ends(draft.sight(), splice) {
-        return write_lines(draft, &Splice { at, delete: 0, insert: &insert });
-    }
-    write_lines(draft, &without_mended_letters(draft, splice));
-}
-
-/// The same insertion after the line ends that it begins with, if those close whole lines of another run. A new line
-/// then has its own end, and does not run into the next when that run is taken back.
-fn past_line_ends(sight: Sight, splice: &Splice) -> Option<(usize, String)> {
-    if splice.delete > 0 || !splice.insert.starts_with(is_line_end) {
-        return None;
-    }
-    let (at, run_of) = (splice.at as u32, |&(_, slot, _): &(char, Slot, _)| sight.run_of(slot.chain));
-    let run = run_of(&sight.shown_from(at, false).next()?);
-    if run == sight.run || sight.view.history.run(run).opening.role == Role::Import {
-        return None;
-    }
-    let theirs = || sight.shown_from(at, true).take_while(|next| run_of(next) == run).map(|(c, ..)| c);
-    let ends: String = theirs().take_while(|&c| is_line_end(c)).take(LONGEST_WORD).collect();
-    // Each line end that is passed must be the next character of the insertion, turned round.
-    let turned = [splice.insert, &ends].concat();
-    let passed: String = ends.chars().zip(turned.chars()).take_while(|(a, b)| a == b).map(|(c, _)| c).collect();
-    let closes = !passed.is_empty() && theirs().take(LONGEST_PASSAGE).last().is_some_and(is_line_end);
-    closes.then(|| (splice.at + passed.chars().count(), [splice.insert, &passed].concat()[passed.len()..].to_owned()))
 }
 
 fn write_lines(draft: &mut Draft, splice: &Splice) {
@@ -154,10 +124,15 @@ pub(super) fn operation<'a>(draft: &Draft, splice: &Splice<'a>) -> (Operation<'a
                 let end = place::end_of_replaced(sight, at + splice.delete as u32, last, draft.last());
                 origins_after(sight.view, Some(end), true)
             }
-            None => place::origins(sight, at, splice.insert, draft.last()),
+            None => origins(draft, at, splice.insert),
         };
     }
     (operation, ends)
+}
+
+/// The origins of text that replaces none.
+pub(super) fn origins(draft: &Draft, at: u32, text: &str) -> Origins {
+    draft.origins_of_lines(at, text).unwrap_or_else(|| place::origins(draft.sight(), at, text, draft.last()))
 }
 
 /// Writes a splice with the pins that it needs, and nothing else.
@@ -188,18 +163,23 @@ fn write_one(draft: &mut Draft, splice: &Splice, note: Option<Effect>) {
     if draft.is_on_words() {
         return words::write_splice(draft, splice, draft.how, note);
     }
+    if splice.delete == 0 && !splice.insert.is_empty() {
+        late_turns::fetch_own_end(draft, splice.at as u32, splice.insert);
+    }
     let (mut operation, deleted) = operation(draft, splice);
+    let may_hop = deleted.is_some() || draft.origins_of_lines(splice.at as u32, splice.insert).is_none();
     operation.effects.extend(note);
     operation.origins = out_of_row(draft, &operation).unwrap_or(operation.origins);
     draft.holding_spaces(|draft| {
         let (edit, written) = draft.write(&operation);
-        if !written.is_empty() || deleted.is_some() {
-            judging::judge(
-                draft,
-                edit,
-                splice.at as u32..splice.at as u32 + written.len(),
-                deleted.zip(Some(splice.delete)),
-            );
+        let (mut at, mut cut) = (splice.at as u32, deleted.zip(Some(splice.delete)));
+        if let Some(((_, last), len)) = cut.as_mut().filter(|_| written.is_empty())
+            && let Some((count, end)) = late_turns::give_back_ends(draft, at)
+        {
+            (at, *last, *len) = (at + count, end, *len + count as usize);
+        }
+        if !written.is_empty() || cut.is_some() {
+            judging::judge(draft, edit, at..at + written.len(), cut, may_hop);
         }
     });
 }

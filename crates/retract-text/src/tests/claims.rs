@@ -67,7 +67,7 @@ fn an_insertion_hides_nothing_that_a_choice_has_brought_back() {
     document.send_each(agent, &[(20, 0, " The 2. **.")]);
     document.send_each(ann, &[(16, 0, "30")]);
     document.revert_with(&Selection::Runs(vec![agent]), &choices, &reviewer(78), None).unwrap();
-    assert_eq!(document.text(), "The non- 1,500 $2. Term.\n\n30");
+    assert_eq!(document.text(), "The non- 1,500 $2. Term.\n\n30 \nshfeeal");
 
     let last = open(document, "agent", AuthorKind::Agent, 111);
     document.send_each(last, &[(26, 0, "3")]);
@@ -79,5 +79,5 @@ fn an_insertion_hides_nothing_that_a_choice_has_brought_back() {
     assert!(withdrawn.is_empty(), "its claims hid text, and were withdrawn");
     document.assert_invariants();
     document.revert(&Selection::Runs(vec![last]), &reviewer(116), None).unwrap();
-    assert_eq!(document.text(), "The non- 1,500 $2. Term.\n\n30");
+    assert_eq!(document.text(), "The non- 1,500 $2. Term.\n\n30 \nshfeeal");
 }

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::{Kind, Layout, Line, Showing, tokens};
-use crate::OBJECT;
-use crate::map::{FrameIx, FrameKind};
+use crate::map::{FrameIx, FrameKind, Mark};
+use crate::{Map, OBJECT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadOnly {
@@ -94,6 +94,28 @@ impl Layout<'_> {
             }
         }
         guard
+    }
+}
+
+impl Map {
+    /// The offsets in the first text of the last line end of each cell, note, header and footer.
+    pub fn flow_ends(&self) -> Vec<u32> {
+        let flow = |mark: &Mark| self.around(mark.frame).find(|&it| self.frame(it).kind.is_flow());
+        self.line_ends(|mark| flow(mark).is_some_and(|it| it != 0 && self.frame(it).atoms.end == mark.atoms.end))
+    }
+
+    /// The same for those that hold a section's break.
+    pub fn section_ends(&self) -> Vec<u32> {
+        self.line_ends(|mark| !mark.section.is_empty())
+    }
+
+    fn line_ends(&self, is_wanted: impl Fn(&Mark) -> bool) -> Vec<u32> {
+        let offset = |mark: &Mark| {
+            let (before, after) = self.original.split_at(self.original.partition_point(|it| it.atom < mark.atoms.end));
+            let at = before.last().map(|stride| stride.at + (mark.atoms.end - 1 - stride.atom))?;
+            after.first().is_none_or(|next| at < next.at).then_some(at)
+        };
+        self.paragraphs.iter().filter(|mark| is_wanted(mark)).filter_map(offset).collect()
     }
 }
 

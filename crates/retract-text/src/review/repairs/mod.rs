@@ -5,6 +5,7 @@
 //! place stand as they did when it was written, so it goes with an undo and comes back with the next.
 
 mod guards;
+mod lines;
 mod lives;
 mod quiet;
 mod strip;
@@ -200,8 +201,11 @@ impl View<'_> {
         };
         let has_moves = self.has_moves() && turned.ops.iter().any(|&ops| !self.moves_of(ops).is_empty());
         let needs_guards = has_moves || turn.parts_open_run(self.history);
-        for offset in seams.into_iter().take_while(|_| affords(SEAM_STEPS)).filter(|&offset| !is_wordless(self, offset))
-        {
+        for offset in seams.into_iter().take_while(|_| affords(SEAM_STEPS)) {
+            repairer.part_lines(offset);
+            if is_wordless(self, offset) {
+                continue;
+            }
             let words = words_at(self, offset);
             let is_quiet = calm.is_quiet(words.clone());
             if is_quiet && !needs_guards {
@@ -388,11 +392,13 @@ impl Repairer<'_> {
     /// Adds the operations of a repair, each with its conditions.
     fn add(&mut self, strip: &Strip, repair: &Repair, operations: impl Iterator<Item = Operation<'static>>) {
         let (needs, links) = self.conditions(strip, repair);
-        for mut operation in operations {
-            operation.effects.extend(needs.iter().map(|&op| Effect::Op(Link::Needs, op)));
-            self.repairs
-                .push(Decision { operation, links: links.iter().map(|it| (Link::While, it.clone())).collect() });
-        }
+        operations.for_each(|operation| self.decide(operation, &needs, &links));
+    }
+
+    /// Adds an operation that acts while some others do, and some targets stand taken back.
+    fn decide(&mut self, mut operation: Operation<'static>, needs: &[Op], targets: &[Target]) {
+        operation.effects.extend(needs.iter().map(|&op| Effect::Op(Link::Needs, op)));
+        self.repairs.push(Decision { operation, links: targets.iter().map(|it| (Link::While, it.clone())).collect() });
     }
 
     /// The operations that must be in effect for a repair to be right, and the targets that must stand taken back.
@@ -403,6 +409,23 @@ impl Repairer<'_> {
         if !edits.iter().any(|&op| self.turned.holds(op)) {
             edits.extend(strip.edits(strip.focus.clone()).into_iter().rfind(|&op| self.turned.holds(op)));
         }
+        let (mut needs, targets) = self.conditions_of(edits, repair.holder);
+        // The rest of a word may be away only for as long as someone's claim keeps it so.
+        let (mut blame, mut claims) = (Blame::new(view), Vec::new());
+        for cell in repair.grounds.iter().map(|&index| &strip.cells[index]).filter(|cell| cell.form == Form::Text) {
+            let covers = strip.marking(cell, MarkKind::Cover).filter(|&op| view.acts(MarkKind::Cover, op));
+            claims.extend(covers.filter(|&op| history.is_claim(op, Aside::Replacement)).map(|op| blame.upholder(op)));
+        }
+        claims.sort_by(|a, b| history.by_age(a, b));
+        needs.extend(claims);
+        let mut seen = FxHashSet::default();
+        needs.retain(|&op| seen.insert(op));
+        (needs, targets)
+    }
+
+    /// The same for a repair that is right while some edits stand as they do. Its cause is the `holder`, or the latest.
+    fn conditions_of(&self, mut edits: Vec<Op>, holder: Option<Op>) -> (Vec<Op>, Vec<Target>) {
+        let (view, history) = (self.view, self.view.history);
         // It must go when the turn is undone, although what came back may be far away and act here only through a repair.
         let is_lifted = |&op: &Op| self.turned.holds(op) && view.standing(op) == Standing::InEffect;
         if self.turn.held.is_empty() && !edits.iter().any(is_lifted) {
@@ -413,7 +436,7 @@ impl Repairer<'_> {
         }
         let latest =
             || edits.iter().copied().rfind(|&op| view.standing(op) == Standing::InEffect && !self.turned.holds(op));
-        let mut needs: Vec<Op> = repair.holder.or_else(latest).into_iter().collect();
+        let mut needs: Vec<Op> = holder.or_else(latest).into_iter().collect();
         let mut targets: Vec<Target> = self.turn.held.iter().filter(|it| !it.own).take(1).cloned().collect();
         for op in edits {
             let names = |target: &&Target| holds(view, target, op);
@@ -443,16 +466,6 @@ impl Repairer<'_> {
                 Standing::Absent => {}
             }
         }
-        // The rest of a word may be away only for as long as someone's claim keeps it so.
-        let (mut blame, mut claims) = (Blame::new(view), Vec::new());
-        for cell in repair.grounds.iter().map(|&index| &strip.cells[index]).filter(|cell| cell.form == Form::Text) {
-            let covers = strip.marking(cell, MarkKind::Cover).filter(|&op| view.acts(MarkKind::Cover, op));
-            claims.extend(covers.filter(|&op| history.is_claim(op, Aside::Replacement)).map(|op| blame.upholder(op)));
-        }
-        claims.sort_by(|a, b| history.by_age(a, b));
-        needs.extend(claims);
-        let mut seen = FxHashSet::default();
-        needs.retain(|&op| seen.insert(op));
         (needs, targets)
     }
 }

@@ -101,7 +101,7 @@ pub(super) fn gap_start(view: View, offset: u32) -> Option<Point> {
     offset.checked_sub(1).map(|left| view.point_after(view.slot_at(left).0)).or_else(|| view.start())
 }
 
-fn cells_from(view: View<'_>, point: Option<Point>, forward: bool) -> impl Iterator<Item = Cell> {
+pub(super) fn cells_from(view: View<'_>, point: Option<Point>, forward: bool) -> impl Iterator<Item = Cell> {
     point.into_iter().flat_map(move |point| view.stretches(point, forward, NOBODY)).flat_map(move |stretch| {
         let (slots, marks, form) = (stretch.slots, stretch.marks, stretch.form);
         let shows = match (form, stretch.visible) {

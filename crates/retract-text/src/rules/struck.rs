@@ -1,0 +1,100 @@
+//! While a run's deletion of a whole paragraph stands, all the text of that paragraph stays away.
+//!
+//! What others had deleted from it has no line to return to, and would become the start of the next paragraph. What they
+//! had moved out of it must not be lost, so it returns with the paragraph's end.
+
+use retract_prose::is_line_end;
+
+use super::claim::{Claim, OpList, in_agreed_order};
+use super::gaps::{origins_of, slot_before};
+use super::halves::deleted;
+use super::leans::opens_sentence;
+use super::sight::{Sight, State};
+use super::turns::{Hidden, MOST_ENDS, hidden, starts_line};
+use crate::checkout::MarkKind;
+use crate::draft::Draft;
+use crate::local::{Aside, Effect, Link, Op, Operation, Slot};
+
+/// How far a paragraph is followed beyond what an edit has deleted of it, and beyond a cut inside a line.
+const LONGEST_PARAGRAPH: usize = 100_000;
+const WITHIN_LINE: usize = 64;
+
+/// The paragraphs that an edit has left deleted with their ends, and some of whose words its run has deleted.
+pub(super) struct Struck(Vec<Vec<Hidden>>);
+
+fn ends_line(it: &Hidden) -> bool {
+    it.state != State::Dead && is_line_end(it.char)
+}
+
+fn is_taken_word(it: &Hidden) -> bool {
+    it.state == State::Taken && !it.char.is_whitespace()
+}
+
+impl Struck {
+    /// The edit took `len` slots at an offset, from `first` to `last`.
+    pub fn by(sight: Sight, edit: Op, offset: u32, ((first, last), len): ((Slot, Slot), usize)) -> Option<Self> {
+        let (from, mut is_whole) = (Some(sight.view.point_before(first)), starts_line(sight, offset));
+        let mut cut = sight.view.history.effects(edit).iter().filter_map(deleted).flat_map(|slots| sight.chars(slots));
+        let reach = if is_whole || (len > 1 && cut.any(is_line_end)) { LONGEST_PARAGRAPH } else { WITHIN_LINE };
+        let (mut text, mut beyond) = (Vec::new(), None);
+        for it in hidden(sight, from, true, len + LONGEST_PARAGRAPH) {
+            text.push(it);
+            beyond = beyond.map(|count| count + 1).or((it.slot == last).then_some(0));
+            if beyond.is_some_and(|count| count == reach || ends_line(&it)) {
+                break;
+            }
+        }
+        let end = text.iter().rposition(|it| ends_line(it) && it.state == State::Taken)?;
+        let before = hidden(sight, from, false, reach).inspect(|it| is_whole |= ends_line(it));
+        let mut all = Vec::from_iter(before.take_while(|it| !ends_line(it)));
+        all.reverse();
+        all.extend(&text[..=end]);
+        let lines = all.split_inclusive(ends_line).skip(usize::from(!is_whole));
+        Some(Self(lines.filter(|line| line.iter().any(is_taken_word)).map(<[_]>::to_vec).collect()))
+    }
+
+    pub fn claim(&self, sight: Sight, edit: Op) -> Claim {
+        let mut claim = Claim::new(Aside::Replacement);
+        for line in self.0.iter().filter(|line| line.iter().any(|it| it.state == State::Returnable)) {
+            line.iter().filter(|it| it.state == State::Returnable).for_each(|it| claim.cover(it.slot.into()));
+            // The words may have been cut before their line end, and a paste then brings all of them.
+            let own = line.iter().find(|it| is_taken_word(it)).expect("only such lines are listed").slot;
+            let cuts = sight.markers(sight.marks_of(own), own.n, MarkKind::Delete);
+            claim.needs.extend(cuts.filter(|&cut| sight.is_own(cut.chain) && cut != edit));
+        }
+        claim
+    }
+
+    /// Keeps the end of each paragraph that others have moved sentences out of, and releases that while those moves stand.
+    pub fn await_moved_text(&self, draft: &mut Draft) {
+        for line in self.0.iter().take(if draft.view().has_moves() { usize::MAX } else { 0 }) {
+            let (sight, end) = (draft.sight(), line[line.len() - 1].slot);
+            let moves = moves_out(sight, line[0].slot, end);
+            if moves.is_empty() {
+                continue;
+            }
+            let mut keep = Operation::with([Aside::Pin.effect()]);
+            let ends = hidden(sight, Some(sight.view.point_before(end)), true, MOST_ENDS);
+            for Hidden { slot, .. } in ends.take_while(|it| ends_line(it) && it.state == State::Taken) {
+                let mut cuts: OpList = sight.markers(sight.marks_of(slot), slot.n, MarkKind::Delete).collect();
+                in_agreed_order(sight, &mut cuts);
+                keep.effects.push(Effect::Keep(slot.into()));
+                keep.effects.extend(cuts.into_iter().map(Effect::Excuse));
+            }
+            let release = [Aside::Upkeep.effect(), Effect::Op(Link::Release, draft.write(&keep).0)];
+            draft.write(&Operation::with(
+                release.into_iter().chain(moves.iter().map(|&op| Effect::Op(Link::Needs, op))),
+            ));
+        }
+    }
+}
+
+/// An operation of each move by which another run has taken sentences from a hidden line.
+fn moves_out(sight: Sight, first: Slot, end: Slot) -> OpList {
+    let view = sight.view;
+    let line = sight.walk(view.point_before(first), true).flat_map(|(stretch, _)| stretch.slots.each());
+    let slots = slot_before(view, first).into_iter().chain(line.take_while(|&slot| slot != end));
+    let markers = slots.filter_map(|slot| view.marker_parted_from(slot));
+    let openings = markers.filter(|&it| !sight.is_own(it.chain) && opens_sentence(origins_of(view, it).lean));
+    openings.map(|marker| view.history.writer(marker)).collect()
+}

@@ -1,0 +1,191 @@
+//! Which of several equal line ends an edit takes. A paragraph owns the line ends after it.
+//!
+//! `\nP` at the end of a line and `P\n` at the start of the next give one text, so a writer cannot tell them apart. The first
+//! is *turned* into the second. Then no revert, move or race parts a paragraph from its end, or takes another's along.
+
+use retract_prose::is_line_end;
+
+use super::sight::{Sight, State, in_order};
+use crate::change::Role;
+use crate::checkout::{Form, Point};
+use crate::draft::Draft;
+use crate::local::Slot;
+use crate::{Edges, Splice};
+
+/// How many line ends in a row are passed.
+pub(super) const MOST_ENDS: usize = 40;
+/// How far a line is read, and hidden text.
+pub(super) const LONGEST_LINE: usize = 2_000;
+/// How much new text is passed in search of a line from the file.
+const LONGEST_FLOW: usize = 20_000;
+
+/// A splice that only inserts or only deletes, after the line ends that follow it.
+struct Turned {
+    at: usize,
+    delete: usize,
+    insert: String,
+}
+
+impl Turned {
+    /// `None` if a splice is right as it is.
+    fn of(sight: Sight, splice: &Splice) -> Option<Self> {
+        let Splice { at, delete, insert } = *splice;
+        let passed = match (delete, insert) {
+            (0, _) => ends_passed(sight, at as u32, insert),
+            (_, "") => ends_left(sight, at as u32, delete as u32),
+            _ => String::new(),
+        };
+        (!passed.is_empty()).then(|| Self {
+            at: at + passed.chars().count(),
+            delete,
+            insert: if delete == 0 { [insert, &passed].concat().split_off(passed.len()) } else { String::new() },
+        })
+    }
+}
+
+/// Has a splice written, turned if it is to be.
+pub(super) fn write(draft: &mut Draft, splice: &Splice, write: impl FnOnce(&mut Draft, &Splice)) {
+    let turned = (!draft.is_on_words()).then(|| Turned::of(draft.sight(), splice)).flatten();
+    let Some(Turned { at, delete, insert }) = turned else { return write(draft, splice) };
+    let (start, end) = (draft.progress(), draft.view().slot_at(at as u32 - 1).0);
+    draft.turned_past = (delete == 0).then_some(end);
+    write(draft, &Splice { at, delete, insert: &insert });
+    let written = draft.view().history.written(draft.ops_since(start));
+    if draft.turned_past.take().is_some() && is_word(draft.sight()) && !written.is_empty() {
+        draft.models.push((written, end));
+    }
+}
+
+/// Whether another step of a comparison may need the line ends that a splice would be turned past. It does so around
+/// blank lines, and in a text whose last line has no end of its own.
+pub(super) fn may_share_ends(sight: Sight, splice: &Splice) -> bool {
+    let from = |at: usize| sight.shown_from(at as u32, true).map(|(c, ..)| c);
+    let mut text = splice.insert.chars().chain(from(splice.at).take(splice.delete));
+    let last = || sight.shown_from(sight.view.size().chars, false).next().map(|(c, ..)| c);
+    text.next().is_some_and(is_line_end) && (text.all(is_line_end) || !last().is_some_and(is_line_end))
+}
+
+/// Whether a key types or erases a line end before another, and so may have to be turned.
+pub(super) fn is_beside_line_end(sight: Sight, key: &Splice) -> bool {
+    let next = sight.shown_from(key.at as u32, true).map(|(c, ..)| c);
+    key.insert.chars().take(1).chain(next).take(2).take_while(|&c| is_line_end(c)).count() == 2
+}
+
+/// Each way to turn a text: the line ends that it begins with, and the text with those last.
+pub(super) fn spellings(text: &str) -> impl Iterator<Item = (&str, String)> {
+    let ends = text.char_indices().take(MOST_ENDS).take_while(|&(_, c)| is_line_end(c));
+    let cuts = [0].into_iter().chain(ends.map(|(at, c)| at + c.len_utf8()));
+    cuts.map(|at| (&text[..at], [&text[at..], &text[..at]].concat()))
+}
+
+/// There each line end has properties of its own, and the next may be in another cell or part.
+pub(super) fn is_word(sight: Sight) -> bool {
+    sight.view.history.attachment().is_some()
+}
+
+/// Whether a slot is one of some edges. `None` if it is not from a file.
+pub(super) fn is_edge(sight: Sight, slot: Slot, kind: fn(&Edges) -> &Vec<u32>) -> Option<bool> {
+    let history = sight.view.history;
+    let edges = history.edges.as_deref().filter(|_| history.run_of(slot.chain).opening.role == Role::Import)?;
+    Some(kind(edges).binary_search(&slot.n).is_ok())
+}
+
+/// Whether the line end at an offset is the file's last of a cell or a part, or has been added after that.
+pub(super) fn may_end_flow(sight: Sight, offset: u32) -> bool {
+    let ends = sight.shown_from(offset + 1, false).take(LONGEST_FLOW).filter(|&(c, ..)| is_line_end(c));
+    sight.view.history.edges.is_some() && { ends }.find_map(|(_, slot, _)| is_edge(sight, slot, |it| &it.flows))
+        == Some(true)
+}
+
+/// The line ends from an offset on that a text before it can change places with. A section's break is equal to no other.
+fn equal_ends(sight: Sight, offset: u32, text: impl Iterator<Item = char>) -> Vec<char> {
+    let is_plain =
+        |&(c, slot, _): &(char, Slot, _)| is_line_end(c) && is_edge(sight, slot, |it| &it.sections) != Some(true);
+    let next = sight.shown_from(offset, true).take_while(is_plain).map(|(c, ..)| c);
+    let mut ends: Vec<char> = next.take(if is_word(sight) { 1 } else { MOST_ENDS }).collect();
+    ends.truncate(ends.iter().zip(text.chain(ends.iter().copied())).take_while(|(a, b)| *a == b).count());
+    ends
+}
+
+pub(super) fn starts_line(sight: Sight, offset: u32) -> bool {
+    sight.shown_from(offset, false).next().is_none_or(|(c, ..)| is_line_end(c))
+}
+
+/// The line ends that new text goes after. Not those that lead later text, which would take them along.
+pub(super) fn ends_passed(sight: Sight, at: u32, text: &str) -> String {
+    if !text.starts_with(is_line_end) || (is_word(sight) && starts_line(sight, at)) {
+        return String::new();
+    }
+    let run_from = |skipped: fn(char) -> bool| {
+        let mut next = sight.shown_from(at, true).take(MOST_ENDS);
+        next.find(|&(c, ..)| !skipped(c)).map(|(_, slot, _)| sight.run_of(slot.chain))
+    };
+    let leads =
+        || run_from(|_| false) == run_from(is_line_end) && parts_older_line(sight, at, sight.view.slot_at(at).0);
+    let ends = equal_ends(sight, at, text.chars());
+    if ends.is_empty() || leads() { String::new() } else { String::from_iter(ends) }
+}
+
+/// Whether moved lines that begin with some line `ends` can go after those at an offset, and have their own last. In Word
+/// they would then leave a cell that they are put at the end of.
+pub(super) fn can_bring_own_end(sight: Sight, to: u32, ends: &str) -> bool {
+    !ends.is_empty() && ends_passed(sight, to, ends).starts_with(ends) && !may_end_flow(sight, to)
+}
+
+/// The line ends at the start of a range that stay when it is deleted or moved, since those after it go instead.
+pub(super) fn ends_left(sight: Sight, at: u32, len: u32) -> String {
+    let taken = || sight.shown_from(at, true).take(len as usize).map(|(c, ..)| c);
+    if !taken().next().is_some_and(is_line_end) || (is_word(sight) && starts_line(sight, at)) {
+        return String::new();
+    }
+    let mut ends = equal_ends(sight, at + len, taken());
+    if taken().all(is_line_end) {
+        // The end of a line that has lost its words, or else the newest.
+        let claim = |&passed: &u32| match is_emptied(sight, at + passed) {
+            true => u32::MAX,
+            false => sight.written_at(sight.view.slot_at(at + passed).0),
+        };
+        ends.truncate((0..=ends.len() as u32).rev().max_by_key(claim).unwrap_or(0) as usize);
+    } else if parts_older_line(sight, at, sight.view.slot_at(at).0) {
+        ends.clear();
+    }
+    String::from_iter(ends)
+}
+
+/// Whether the `end` of the line before an offset was put into the text of another run, or after it.
+pub(super) fn parts_older_line(sight: Sight, offset: u32, end: Slot) -> bool {
+    let before = sight.shown_from(offset, false).take(LONGEST_LINE).skip_while(|&(c, ..)| is_line_end(c));
+    before.take_while(|&(c, ..)| !is_line_end(c)).any(|(_, slot, _)| {
+        sight.run_of(slot.chain) != sight.run_of(end.chain) && sight.written_at(slot) < sight.written_at(end)
+    })
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Hidden {
+    pub slot: Slot,
+    pub char: char,
+    pub state: State,
+}
+
+/// The text among so many hidden slots from a point on, nearest first.
+pub(super) fn hidden(
+    sight: Sight<'_>,
+    from: Option<Point>,
+    forward: bool,
+    most: usize,
+) -> impl Iterator<Item = Hidden> {
+    let gap = from.into_iter().flat_map(move |from| sight.walk(from, forward)).take_while(|(it, _)| !it.visible);
+    let slots = gap.flat_map(move |(stretch, _)| {
+        let (state, is_text) = (sight.state(&stretch), stretch.form == Form::Text);
+        in_order(stretch.slots, forward)
+            .map(move |slot| is_text.then(|| Hidden { slot, char: sight.view.history.char(slot), state }))
+    });
+    slots.take(most).flatten()
+}
+
+/// Whether the line end at an offset is all that shows of its paragraph.
+fn is_emptied(sight: Sight, offset: u32) -> bool {
+    let mut before = hidden(sight, sight.gap_end(offset), false, LONGEST_LINE);
+    let last = before.find(|it| !is_line_end(it.char) || it.state == State::Returnable);
+    starts_line(sight, offset) && last.is_some_and(|it| !is_line_end(it.char))
+}
