@@ -84,6 +84,9 @@ for title, docx, rng in contracts(25):
             faults.append(differs(f"{title}, returned", [answer["hunks"] + answer["not_applied"]], [[]]))
         if only_moves:
             doc.take(settled(redline, False))
-            faults.append(differs(f"{title}, rejected by them", doc.view().split("\n"), view.split("\n")))
+            # Editors add and drop empty paragraphs as they save, so a reply leaves those alone.
+            faults.append(
+                differs(f"{title}, rejected by them", *(re.findall(r".*\S.*", it) for it in (doc.view(), view)))
+            )
 print(f"{sum(faults)} of {len(faults)} were wrong")
 verdict(any(faults))

@@ -15,6 +15,9 @@ use crate::xml::Bytes;
 
 const FORMAT: u8 = 1;
 
+/// Those of footnotes and of endnotes.
+pub(crate) const NOTE_FORMATS: [&str; 2] = ["decimal", "lowerRoman"];
+
 pub(crate) type Atom = u32;
 pub(crate) type FrameIx = u32;
 
@@ -54,7 +57,9 @@ pub(crate) struct More {
     pub merges: BTreeMap<FrameIx, FrameIx>,
     /// What the letters show that are in a font of symbols.
     pub symbols: BTreeMap<Atom, String>,
-    /// By object, the references to notes' numbers, which that release would misread. They are here only while stored.
+    /// The format and the first number of footnotes and of endnotes, unless they are the usual ones.
+    pub notes: [Option<(String, u32)>; 2],
+    /// By object, the counts and the references to notes' numbers, which that release would misread. They are here only while stored.
     references: Vec<(usize, Box<Reference>)>,
 }
 
@@ -145,6 +150,11 @@ pub(crate) struct Control {
 }
 
 impl FrameKind {
+    /// How many of its table's grid a cell takes.
+    pub fn columns(&self) -> u32 {
+        if let Self::Cell { columns } = *self { columns } else { 1 }
+    }
+
     /// Whether it only wraps what could stand there without it.
     pub fn is_wrapper(&self) -> bool {
         matches!(self, Self::Control(_) | Self::Link | Self::LinkField(_) | Self::Other)
@@ -303,6 +313,8 @@ pub(crate) enum Shows {
     FullNumber,
     /// It is a `NOTEREF`.
     NoteNumber,
+    /// It is a `SEQ`, which counts those with its `target`.
+    Count,
 }
 
 /// A bookmark or a permitted range. With no end it is an element without words that is only preserved.
@@ -355,12 +367,15 @@ impl Map {
     pub fn encode(&self) -> Vec<u8> {
         let mut map = self.clone();
         for (index, object) in map.objects.iter_mut().enumerate() {
-            map.more
-                .references
-                .extend(object.reference.take_if(|it| it.shows == Shows::NoteNumber).map(|it| (index, it)));
+            map.more.references.extend(
+                object
+                    .reference
+                    .take_if(|it| matches!(it.shows, Shows::NoteNumber | Shows::Count))
+                    .map(|it| (index, it)),
+            );
         }
-        let (More { merges, symbols, references }, head) = (&map.more, vec![FORMAT, self.has_locks().into()]);
-        match merges.is_empty() && symbols.is_empty() && references.is_empty() {
+        let (More { merges, symbols, notes, references }, head) = (&map.more, vec![FORMAT, self.has_locks().into()]);
+        match merges.is_empty() && symbols.is_empty() && *notes == [None, None] && references.is_empty() {
             true => postcard::to_extend(&map, head),
             false => postcard::to_extend(&(&map, &map.more), head),
         }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use retract_api::{Code, Element, FileWarning, ImportRequest, Imported, NotApplied, WarningKind, limits};
 use retract_text::{Change, ChangeId, Document, Key, RunId, Signature, Unit, Version};
 use retract_word::{Bulk, Opened, Reply as Differences, Unapplied};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::bases::{Base, Reading};
@@ -20,7 +21,7 @@ use crate::docs::{check_size, check_wide_rows};
 use crate::extract::{Body, Reply, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
-use crate::versions::{Named, RECEIVED};
+use crate::versions::{Named, RECEIVED, SENT};
 use crate::views::{self, Side, Text};
 
 pub(super) const RECORD: &str = "received/file";
@@ -170,12 +171,16 @@ impl Returned {
     fn write(
         &self,
         copy: &mut Document,
-        Reading { base, state, found, earlier, .. }: Reading,
+        Reading { base, state, mut found, earlier, .. }: Reading,
         signature: Signature,
         [given_key, key]: [Option<Key>; 2],
     ) -> Result<(Record, Vec<Change>)> {
         let size_before = copy.size().chars as usize;
         check_wide_rows(found.changes.iter().map(|change| &change.insert[..]))?;
+        let is_ours = self.our_authors(copy);
+        for change in found.changes.iter_mut().filter(|it| it.by.is_some_and(|by| is_ours[by as usize])) {
+            (change.by, change.struck) = Default::default();
+        }
         let mut scribe = Scribe { document: copy, signature, changes: Vec::new() };
         let (runs, version) = scribe.runs(&base, &self.stretches(state.text(), &found))?;
         check_size(size_before, scribe.document.size().chars as usize)?;
@@ -216,6 +221,20 @@ impl Returned {
         let run = scribe.record(&[(RECEIVED, &to_value(&named)), (RECORD, &to_value(&record))], given_key)?;
         scribe.record(&[(SAME, &run.to_string())], key)?;
         check_bulk(&scribe.changes).map(|()| (record, scribe.changes))
+    }
+
+    /// Which of the file's authors have a name and a time that an export gave them. What differs under those was silent.
+    fn our_authors(&self, document: &Document) -> Vec<bool> {
+        let own = || document.runs().filter(|&(run, _)| super::Outside::of(document, run).is_none());
+        let senders = document.writes_of(SENT).into_iter().filter_map(|write| document.signature(write.run));
+        let names = FxHashSet::from_iter(own().map(|(_, by)| by).chain(senders).map(|by| &by.author));
+        // Word keeps only the minute.
+        let times =
+            own().map(|(run, _)| views::started_ms(document, run)).flat_map(|ms| [ms - ms % 1_000, ms - ms % 60_000]);
+        let times = FxHashSet::from_iter(times);
+        let is_ours =
+            |it: &retract_word::Author| names.contains(&it.name) && it.time_ms.is_some_and(|ms| times.contains(&ms));
+        self.opened.authors.iter().map(is_ours).collect()
     }
 
     /// Opens a comment wherever they deleted words that we have edited since the base, or added what we added too.

@@ -79,6 +79,7 @@ pub struct Layout<'a> {
     unwrapped: OnceCell<FxHashSet<FrameIx>>,
     /// How many of the objects are references.
     references: OnceCell<usize>,
+    counts: OnceCell<FxHashMap<usize, u32>>,
     has_locks: bool,
 }
 
@@ -111,6 +112,7 @@ impl<'a> Layout<'a> {
                 objects,
                 flows: Vec::new(),
                 by_atom: OnceCell::new(),
+                counts: OnceCell::new(),
                 unwrapped: OnceCell::new(),
                 references: OnceCell::new(),
                 has_locks: map.has_locks(),

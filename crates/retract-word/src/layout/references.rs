@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::numbers::spell;
 use super::{Layout, Showing};
-use crate::map::{FrameKind, ObjectKind, Reference, Shows};
+use crate::map::{FrameKind, NOTE_FORMATS, ObjectKind, Reference, Shows};
 use crate::{Map, State};
 
 /// A reference to more words than this keeps its stored result.
@@ -31,6 +31,11 @@ impl Layout<'_> {
     }
 
     fn whole_value(&self, showing: &Showing, reference: &Reference) -> Value {
+        if reference.shows == Shows::Count {
+            // One that was wrong at first follows fields that are not read, or that start the count anew.
+            let count = self.counts().get(&showing.token).filter(|_| reference.stale_for.is_empty());
+            return count.map_or(Value::Unknown, |count| Value::Is(count.to_string()));
+        }
         let Some(bookmark) = reference.bookmark else { return Value::Broken };
         let Some([start, end]) = self.locate(&self.map.bookmarks[bookmark as usize]) else { return Value::Broken };
         let side = if start.token < showing.token { "above" } else { "below" };
@@ -41,7 +46,8 @@ impl Layout<'_> {
             Shows::Words if words.len() > LONGEST_TARGET || end.token > line.tokens.end => return Value::Unknown,
             Shows::Words if words.contains(&showing.token) => return Value::Unknown,
             Shows::Words => {
-                let (words, stored) = (self.words(words).trim_end_matches('\n').to_owned(), &showing.object.shown);
+                let (words, stored) =
+                    (self.with_counts(words).trim_end_matches('\n').to_owned(), &showing.object.shown);
                 return Value::Is(if words.to_lowercase() == stored.to_lowercase() { stored.clone() } else { words });
             }
             Shows::NoteNumber => {
@@ -55,7 +61,7 @@ impl Layout<'_> {
                 };
             }
             Shows::OwnNumber => usize::MAX,
-            Shows::FullNumber => 0,
+            Shows::FullNumber | Shows::Count => 0,
             Shows::RelativeNumber => {
                 let both = line.number.zip(self.line_of(showing.token).number);
                 both.map_or(0, |(target, own)| target.shared_levels(&own, self.map))
@@ -68,11 +74,37 @@ impl Layout<'_> {
         Value::Is(if reference.has_side { format!("{cited} {side}") } else { cited })
     }
 
+    /// Those of the body's `SEQ` fields, by their tokens.
+    fn counts(&self) -> &FxHashMap<usize, u32> {
+        self.counts.get_or_init(|| {
+            let mut last = FxHashMap::<_, u32>::default();
+            FxHashMap::from_iter(self.objects.iter().filter_map(|it| {
+                let reference = it.object.reference.as_ref().filter(|own| own.shows == Shows::Count)?;
+                let count =
+                    (self.line_of(it.token).path[0] == 0).then(|| last.entry(&reference.target).or_default())?;
+                *count += 1;
+                Some((it.token, *count))
+            }))
+        })
+    }
+
+    /// The words of some tokens, with what their counts show now.
+    fn with_counts(&self, mut tokens: std::ops::Range<usize>) -> String {
+        let mut words = String::new();
+        for count in
+            self.objects_in(&tokens).iter().filter(|it| it.changed.is_some() && self.counts().contains_key(&it.token))
+        {
+            words += &(self.words(tokens.start..count.token) + count.shown());
+            tokens.start = self.token_at(self.tokens[count.token].at + 1).min(tokens.end);
+        }
+        words + &self.words(tokens)
+    }
+
     pub(super) fn work_out_objects(&mut self) {
         let (mut counts, mut numbers) = ([0, 0], FxHashMap::default());
-        // A reference may cite a note that comes later.
-        let (references, others): (Vec<_>, Vec<_>) =
-            (0..self.objects.len()).partition(|&it| self.objects[it].object.reference.is_some());
+        // A reference may cite a note or a count that comes later.
+        let (references, others): (Vec<_>, Vec<_>) = (0..self.objects.len())
+            .partition(|&it| self.objects[it].object.reference.as_ref().is_some_and(|it| it.shows != Shows::Count));
         for index in others.into_iter().chain(references) {
             let showing @ Showing { object, token, .. } = &self.objects[index];
             self.objects[index].changed = match (object.kind, &object.reference) {
@@ -83,8 +115,10 @@ impl Layout<'_> {
                 // In brackets, since after an amount a bare number would read as another amount.
                 (ObjectKind::Footnote | ObjectKind::Endnote, _) if !object.shown.is_empty() => {
                     let which = usize::from(object.kind == ObjectKind::Endnote);
+                    let own = self.map.more.notes[which].as_ref();
+                    let (format, first) = own.map_or((NOTE_FORMATS[which], 1), |(format, first)| (format, *first));
+                    let number = format!("[{}]", spell(first.saturating_add(counts[which]), format));
                     counts[which] += 1;
-                    let number = format!("[{}]", spell(counts[which], ["decimal", "lowerRoman"][which]));
                     numbers.insert(object.atoms.start, number.clone());
                     Some(number)
                 }

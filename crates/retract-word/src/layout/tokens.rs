@@ -62,7 +62,7 @@ pub fn of<'a>(
 ) -> (Vec<Token>, Vec<Showing<'a>>) {
     let (mut tokens, mut objects) = (Vec::with_capacity(state.chars().max(map.atoms()) as usize + 64), Vec::new());
     let (mut chars, mut start, last_atom) = (state.text().chars(), 0, map.atoms() - 1);
-    let mut at_edges = Vec::new();
+    let (mut at_edges, mut seen) = (Vec::new(), vec![false; map.atoms() as usize]);
     for stretch in &state.stretches {
         let (first, atom) = (tokens.len(), stretch.source.atom().min(last_atom));
         let (kind, step, atom) = match stretch.source {
@@ -73,13 +73,18 @@ pub fn of<'a>(
         for (by, ch) in (0..stretch.end - start).zip(&mut chars) {
             let id = stretch.slot.map_or(NO_ID, |slot| slot + by);
             let token = Token { ch, id, atom: (atom + by * step).min(last_atom), at: start + by, kind };
+            // Half of a move in a returned file can be taken back, and a note or a paragraph must still go out only once.
+            let is_copy = kind == Kind::Own && std::mem::replace(&mut seen[token.atom as usize], true);
             if ch != OBJECT {
-                tokens.push(token);
+                tokens.push(if is_copy { Token { kind: Kind::Like, ..token } } else { token });
             } else if let Some(object) =
                 map.object(token.atom).filter(|_| kind == Kind::Own && left_out.binary_search(&token.at).is_err())
+                && !(is_copy && (object.kind.is_note() || object.chars.contains('\n')))
             {
-                objects.push(Showing { object, token: tokens.len(), changed: None });
+                let first = tokens.len();
+                objects.push(Showing { object, token: first, changed: None });
                 spell(object, token, results.get(&token.atom), &mut tokens);
+                tokens[first..].iter_mut().skip(1).filter(|_| is_copy).for_each(|piece| piece.id = NO_ID);
             }
         }
         if kind == Kind::Like && map.inline_frames(atom).next().is_some() {

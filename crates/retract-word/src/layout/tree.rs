@@ -113,7 +113,7 @@ impl Builder<'_> {
             let inner = (next < lines.end).then(|| self.next_frame(next, depth)).flatten();
             let inner = inner.filter(|&inner| self.lines[next].path[inner] == frame);
             let own = inner.map_or(next..next, |inner| self.alike(next..lines.end, inner));
-            let span = if let FrameKind::Cell { columns } = map.frame(frame).kind { columns } else { 1 };
+            let span = map.frame(frame).kind.columns();
             next = own.end;
             let first = map.more.merges.get(&frame).copied();
             let is_written = |line: &Line| {

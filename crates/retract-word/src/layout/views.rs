@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{Format, Kind, Layout, Object, Paragraph};
+use super::{Block, Cell, Format, Kind, Layout, Object, Paragraph};
 use crate::{LINE_BREAK, OBJECT, ObjectKind};
 
 /// Word has no wider table.
@@ -37,7 +37,11 @@ impl Layout<'_> {
             }
             return out;
         }
-        let table = |paragraph: &Paragraph| paragraph.cell.map(|cell| cell.table);
+        let outermost = self.outermost_cells();
+        let outer = |paragraph: &Paragraph| {
+            outermost[self.line_index(self.token_at(paragraph.at + paragraph.len))].or(paragraph.cell)
+        };
+        let table = |paragraph: &Paragraph| outer(paragraph).map(|cell| cell.table);
         for block in paragraphs.chunk_by(|a, b| table(a).is_some() && table(a) == table(b)) {
             match block {
                 [only] if only.cell.is_none() && only.len == 0 && only.number.is_none() => continue,
@@ -45,25 +49,50 @@ impl Layout<'_> {
                     let signs = only.heading.map(|level| "#".repeat(level.min(6).into()) + " ");
                     out += &format!("{}{}\n", signs.unwrap_or_default(), line(only).trim_start());
                 }
-                _ => out += &grid(block, line),
+                _ => out += &grid(block, outer, line),
             }
             out.push('\n');
         }
         out.pop();
         out
     }
+
+    /// By line. Each table's number is above those that [`Paragraph`]s have.
+    fn outermost_cells(&self) -> Vec<Option<Cell>> {
+        let mut all = vec![None; self.lines.len()];
+        for (block, table) in self.flows.iter().flat_map(|flow| &flow.blocks).zip(u32::MAX / 2..) {
+            let Block::Table(own) = block else { continue };
+            for (cells, row) in own.rows.iter().map(|row| &row.cells).zip(0..) {
+                for (cell, column) in cells.iter().zip(0..) {
+                    let (span, is_covered) = (self.map.frame(cell.frame).kind.columns(), cell.is_covered);
+                    all[cell.lines.clone()].fill(Some(Cell { table, row, column, span, is_covered }));
+                }
+            }
+        }
+        all
+    }
 }
 
-fn grid(paragraphs: &[Paragraph], line: impl Fn(&Paragraph) -> String) -> String {
+/// Each row of a table within a cell is one line of that cell.
+fn grid(
+    paragraphs: &[Paragraph],
+    outer: impl Fn(&Paragraph) -> Option<Cell>,
+    line: impl Fn(&Paragraph) -> String,
+) -> String {
     let mut rows = Vec::new();
-    for row in paragraphs.chunk_by(|a, b| a.cell.map(|cell| cell.row) == b.cell.map(|cell| cell.row)) {
+    for row in paragraphs.chunk_by(|a, b| outer(a).map(|cell| cell.row) == outer(b).map(|cell| cell.row)) {
         let mut cells = Vec::<(Vec<String>, usize)>::new();
-        for (paragraph, cell) in row.iter().filter_map(|paragraph| Some((paragraph, paragraph.cell?))) {
+        let is_beside = |a: &Paragraph, b: &Paragraph| {
+            outer(a) == outer(b)
+                && a.cell.zip(b.cell).is_some_and(|(a, b)| (a.table, a.row) == (b.table, b.row) && a != b)
+        };
+        for (beside, cell) in row.chunk_by(is_beside).filter_map(|beside| Some((beside, outer(&beside[0])?))) {
+            let words = Vec::from_iter(beside.iter().map(&line)).join(" \\| ");
             cells.resize_with(cells.len().max(cell.column as usize + 1), Default::default);
             let (lines, further) = &mut cells[cell.column as usize];
             match cell.is_covered {
                 true => *lines = vec!["(merged with above)".to_owned()],
-                false => lines.extend(Some(line(paragraph)).filter(|line| !line.trim().is_empty())),
+                false => lines.extend(Some(words).filter(|line| !line.trim().is_empty())),
             }
             *further = (cell.span as usize).clamp(1, MOST_COLUMNS) - 1;
         }

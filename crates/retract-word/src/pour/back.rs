@@ -9,7 +9,7 @@ use super::literal::escaped;
 use crate::{Change, LINE_BREAK};
 
 /// A text with some changes, and the bytes that each has inserted there.
-fn applied(mut text: impl Iterator<Item = char>, changes: &[Change]) -> (String, Vec<Range<usize>>) {
+pub fn applied(mut text: impl Iterator<Item = char>, changes: &[Change]) -> (String, Vec<Range<usize>>) {
     let (mut out, mut inserted, mut done) = (String::new(), Vec::new(), 0);
     for Change { at, delete, insert, .. } in changes {
         out.extend(text.by_ref().take((at - done) as usize));

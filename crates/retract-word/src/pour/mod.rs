@@ -13,7 +13,7 @@ pub(crate) use blocks::Poured;
 use blocks::Shape;
 
 use crate::map::FrameKind;
-use crate::{Error, Export, Exported, Map, Opened, Reply, Source, State, Thread};
+use crate::{Error, Export, Exported, Map, NotApplied, Opened, Reply, Source, State, Thread, Unapplied};
 
 /// One version of the text, as it goes out.
 struct Version<'a> {
@@ -108,6 +108,34 @@ pub fn export_text(export: &Export) -> Result<Exported, Error> {
 
 /// [`crate::compare`] for such a document.
 pub fn compare_text(base: &State, returned: &Opened) -> Result<Reply, Error> {
+    let mut reply = compare_poured(base, returned)?;
+    if reply.changes.is_empty() {
+        return Ok(reply);
+    }
+    // Their words come in without marks, so only the new text tells which of their formats it has.
+    let mut result = State::default();
+    result.is_plain = base.is_plain;
+    result.push(&back::applied(base.text().chars(), &reply.changes).0, None, Source::Like(0), None);
+    let mut growth = 0u32;
+    let ends = Vec::from_iter(reply.changes.iter().map(|change| {
+        growth = growth.wrapping_add(change.insert.chars().count() as u32).wrapping_sub(change.delete);
+        [change.at + change.delete, (change.at + change.delete).wrapping_add(growth)]
+    }));
+    let in_base = |entry: NotApplied| {
+        let passed = ends.partition_point(|[_, new]| *new <= entry.at);
+        let at = ends[..passed].last().map_or(entry.at, |[old, new]| old + entry.at - new);
+        NotApplied { at: reply.changes.get(passed).map_or(at, |next| at.min(next.at)), ..entry }
+    };
+    let is_of_format = |it: &NotApplied| matches!(it.kind, Unapplied::Format | Unapplied::HiddenText);
+    reply.not_applied.retain(|it| !is_of_format(it));
+    reply
+        .not_applied
+        .extend(compare_poured(&result, returned)?.not_applied.into_iter().filter(is_of_format).map(in_base));
+    reply.not_applied.sort_by_key(|entry| entry.at);
+    Ok(reply)
+}
+
+fn compare_poured(base: &State, returned: &Opened) -> Result<Reply, Error> {
     pour(&[base], |_, map, versions| {
         let (version, state) = &versions[0];
         let mut reply = crate::compare(map, state, returned);

@@ -66,7 +66,7 @@ impl Reader {
             kind: if name == "TOC" { ObjectKind::Contents } else { ObjectKind::Field },
             chars: self.chars[atoms.start as usize..].iter().collect(),
             shown: field.form_value.unwrap_or_else(|| self.shown(result.clone(), &inner)),
-            reference: (matches!(&name[..], "REF" | "NOTEREF") && field.result.is_some())
+            reference: (matches!(&name[..], "REF" | "NOTEREF" | "SEQ") && field.result.is_some())
                 .then(|| reference(&field.code, result))
                 .flatten(),
             pictures: 0,
@@ -132,7 +132,13 @@ fn reference(code: &str, result: Range<Atom>) -> Option<Box<Reference>> {
     let code = code.to_lowercase();
     let has = |switch: &str| code.split('\\').skip(1).any(|rest| rest.trim() == switch);
     let numbers = [("w", Shows::FullNumber), ("r", Shows::RelativeNumber), ("n", Shows::OwnNumber)];
-    let plain = if code.trim_start().starts_with("noteref") { Shows::NoteNumber } else { Shows::Words };
+    let is_plain_count =
+        || code.split_whitespace().skip(2).all(|word| matches!(word, "\\*" | "arabic" | "mergeformat"));
+    let plain = match code.split_whitespace().next()? {
+        "noteref" => Shows::NoteNumber,
+        "seq" => is_plain_count().then_some(Shows::Count)?,
+        _ => Shows::Words,
+    };
     Some(Box::new(Reference {
         target: code.split([' ', '\\']).filter(|word| !word.is_empty()).nth(1)?.trim_matches('"').to_owned(),
         bookmark: None,

@@ -27,7 +27,7 @@ pub(crate) use symbols::bullet;
 pub use tracking::{Author, Track};
 
 use crate::details::digest;
-use crate::map::{Atom, Part, Stride};
+use crate::map::{Atom, NOTE_FORMATS, Part, Stride};
 use crate::package::{CONTENT_TYPES, Package, Relationship};
 use crate::{Error, Map, OBJECT, Source, State, Warning, WarningKind, layout, xml};
 
@@ -174,6 +174,7 @@ impl Parts<'_> {
             let is_strict = root.tag_name().namespace().is_some_and(|uri| uri.contains("purl.oclc.org"));
             let body = xml::child(root, "body").ok_or(if is_strict { Error::Strict } else { Error::NotWord })?;
             parts.story(reader, main, Part::Body, body, true)?;
+            reader.map.more.notes = [0, 1].map(|which| numbering_of_notes(body, which));
             Ok(printed_margins(body, has_even))
         })?;
         let kinds = [
@@ -214,6 +215,12 @@ const MOST_ATOMS: usize = 10_000_000;
 
 fn target<'a>(links: &'a [Relationship], kind: &str) -> &'a str {
     links.iter().find(|link| link.kind == kind && !link.is_external).map_or("", |link| &link.target)
+}
+
+fn numbering_of_notes(body: Node, which: usize) -> Option<(String, u32)> {
+    let props = body.descendants().find(|&node| xml::name(node) == ["footnotePr", "endnotePr"][which])?;
+    let own = (xml::value(props, "numFmt").unwrap_or(NOTE_FORMATS[which]), xml::number(props, "numStart").unwrap_or(1));
+    (own != (NOTE_FORMATS[which], 1)).then(|| (format!("{:.40}", own.0), own.1))
 }
 
 /// The relationships of the headers and footers that some page has.

@@ -7,7 +7,7 @@ use crate::details::{Details, Layer, LayerIx, Section};
 use crate::xml::{self, Bytes, R, child, children};
 
 /// The elements and attributes that saving alone changes, or that are compared in another way. All others count.
-const IGNORED: &str = "pStyle rStyle tblStyle numPr rPr sectPr ins del moveFrom moveTo cellIns cellDel cellMerge \
+const IGNORED: &str = "pStyle rStyle tblStyle numPr rPr sectPr ins del moveFrom moveTo cellIns \
     lang noProof webHidden kern cs bCs iCs szCs rtl snapToGrid ligatures cnfStyle divId \
     b i u strike dstrike vanish ind.left ind.start ind.hanging ind.firstLine outlineLvl tabs \
     widowControl suppressAutoHyphens overflowPunct autoSpaceDE autoSpaceDN adjustRightInd textAlignment kinsoku \

@@ -21,7 +21,7 @@ use side::Side;
 use words::Fate;
 
 use crate::layout::{Flow, Row};
-use crate::map::{FrameIx, FrameKind, ObjectKind, Part};
+use crate::map::{FrameIx, ObjectKind, Part};
 use crate::{Map, Opened, Source, State, Thread};
 
 /// One of their edits.
@@ -344,8 +344,10 @@ impl Comparer<'_> {
 /// A digest of where a cell stands in its table's grid, how it is merged, and all else that it, its row and its table say.
 fn shape(side: &Side, cell: &Flow) -> u64 {
     let map = side.layout.map;
-    let span = if let FrameKind::Cell { columns } = map.frame(cell.frame).kind { columns } else { 1 };
+    let span = map.frame(cell.frame).kind.columns();
     let frames = map.around(cell.frame).filter(|&it| !map.frame(it).kind.is_wrapper()).take(3);
-    let props = map.details.resolved(frames.filter_map(|it| map.layer_of(it)));
+    let mut props = map.details.resolved(frames.filter_map(|it| map.layer_of(it)));
+    // No export has the tracked deletions and merges of the first file's cells.
+    props.retain(|path, _| !(side.tracks.is_empty() && path.starts_with("cell")));
     crate::details::digest((map.details.columns.get(&cell.frame), span, cell.is_covered, props))
 }

@@ -31,11 +31,13 @@ fn number(map: &Map, line: &Line) -> [String; 2] {
     number.map(|number| [number.printed(map), number.cited(map, 0)]).unwrap_or_default()
 }
 
-/// A field's name and arguments, without the switches, which each editor spells in its own way.
+/// The words of a field's code, without the switches that each editor spells in its own way.
 fn code(map: &Map, showing: &Showing) -> Vec<String> {
     let code = map.code(showing.object).to_uppercase();
-    let words = code.split([' ', '"']).filter(|word| !word.is_empty()).take_while(|word| !word.starts_with('\\'));
-    words.map(str::to_owned).collect()
+    let pieces = code.split('\\').enumerate().filter(|(index, it)| {
+        *index == 0 || showing.object.kind == ObjectKind::Field && it.starts_with(['#', 'B', 'F'])
+    });
+    pieces.flat_map(|(_, it)| it.split([' ', '"'])).filter(|word| !word.is_empty()).map(str::to_owned).collect()
 }
 
 fn is_computed(code: &[String]) -> bool {

@@ -2,7 +2,7 @@
 
 use retract_word::{Export, Source, State, View, compare_text, export_text, open};
 
-use crate::build::{File, MAIN};
+use crate::build::{File, MAIN, styled};
 use crate::drafting::Draft;
 use crate::seeded::{applied, assert_sound, each_seed};
 use crate::writing::marked_up;
@@ -206,4 +206,16 @@ fn notes_stay_at_home_wherever_they_stand() {
         assert_eq!(view(note, &format!("{note}\n")), view("", ""));
     }
     assert_eq!(view("", "[//]: # (low | 6)\n"), view("", ""));
+}
+
+#[test]
+fn a_format_that_their_new_words_lose_is_listed() {
+    let base = state(&["Pay **now**.\n\nEnd\n"]);
+    let theirs = File::unpack(&clean(&base)).replace(
+        MAIN,
+        "End</w:t></w:r>",
+        &("End</w:t></w:r>".to_owned() + &styled("<w:b/>", " for good")),
+    );
+    let listed = compare_text(&base, &open(&theirs.pack()).unwrap()).unwrap().not_applied;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| (&it.text[..], it.at))), [("for good", 17)]);
 }

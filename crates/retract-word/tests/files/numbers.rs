@@ -112,3 +112,23 @@ fn a_table_of_contents_is_one_object_and_is_marked_once_the_headings_change() {
     assert_eq!(is_marked(draft.clone().replace("words", "more")), (false, vec![]));
     assert_eq!(is_marked(draft.replace("First", "Last")), (true, vec![WarningKind::StaleContents]));
 }
+
+#[test]
+fn counts_and_lettered_notes_follow_a_deletion_in_a_stored_map() {
+    let title = |number: &str| run("Schedule ") + &field(r"SEQ Schedule \* ARABIC", number);
+    let body = [
+        p(&(run("See ") + &field("REF _Ref1", "Schedule 2"))),
+        p(&(title("1") + &noted(1))),
+        p(&(marked(1, &title("2")) + &noted(2))),
+        r#"<w:sectPr><w:footnotePr><w:numFmt w:val="lowerLetter"/><w:numStart w:val="3"/></w:footnotePr></w:sectPr>"#
+            .into(),
+    ];
+    let first = Draft::of(&File::new(&body.concat()).part("footnotes", &(note(1, "One") + &note(2, "Two"))));
+    assert!(first.numbered().starts_with("See Schedule 2\nSchedule 1[c]\nSchedule 2[d]\n"));
+    let (stored, now) =
+        (retract_word::Map::decode(&first.opened.map.encode()).unwrap(), first.replace("Schedule ￼￼\n", ""));
+    let view = retract_word::Layout::new(&stored, &now.state()).view(retract_word::View::Numbered, 0..u32::MAX);
+    for view in [view, Draft::read(&now.clean()).numbered()] {
+        assert!(view.starts_with("See Schedule 1\nSchedule 1[c]\n"), "{view}");
+    }
+}

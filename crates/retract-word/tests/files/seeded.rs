@@ -155,3 +155,20 @@ fn their_tracked_and_silent_edits_are_told_apart() {
         assert_eq!(applied(&sent.text(), &silent), tampered.text());
     });
 }
+
+/// Taking back only the deletion of what they moved leaves characters that have the same source.
+#[test]
+fn any_characters_can_show_twice() {
+    each_seed(|rng| {
+        let base = Draft::of(&contract(rng));
+        let (mut now, len) = (base.clone(), base.chars.len());
+        let (start, to) = (rng.usize(..len), rng.usize(..len));
+        let again =
+            base.chars[start..rng.usize(start..len)].iter().map(|&(c, slot, source)| (c, slot + (1 << 20), source));
+        now.chars.splice(to..to, again);
+        for file in [now.clean(), now.redline(&base, "Ann")] {
+            assert_sound(&file);
+            compare(&now.opened.map, &now.state(), &open(&file).unwrap());
+        }
+    });
+}
