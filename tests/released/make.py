@@ -7,7 +7,9 @@ The script follows the newest release. An earlier archive was made by the script
 
 from __future__ import annotations
 
+import contextlib
 import json
+import signal
 import subprocess
 import sys
 import tarfile
@@ -24,6 +26,7 @@ from typing import Any
 Json = dict[str, Any]
 
 SERVERS, LAPTOP = (0, 1, 2), 3
+READS = {"/comments": "comments", "/versions": "versions", "?view=numbered": "text"}
 TEXT = (
     "1. Fees. Customer will pay $2,500 within 30 days after the invoice date. Late sums bear interest.\n"
     "2. Liability. Provider is not liable for delay. Liability is capped at the fees paid.\n"
@@ -53,6 +56,7 @@ class Cluster:
         self.binary, self.folder = binary, folder
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.command("init", "key")
+        self.command("found", "--dir", "peer0")
         self.token = cache(self.make_token)
         self.laptop_token = self.command("laptop", "--author", "lee", "--expires", "100y", "--key", "key", "laptop.key")
 
@@ -100,8 +104,8 @@ class Cluster:
 class Doc:
     """A document, and every version that it has had."""
 
-    def __init__(self, cluster: Cluster, title: str) -> None:
-        made = cluster.call("/docs", {"title": title, "text": TEXT}, "importer")
+    def __init__(self, cluster: Cluster, title: str, content: Json | None = None) -> None:
+        made = cluster.call("/docs", {"title": title} | (content or {"text": TEXT}), "importer")
         self.cluster, self.id, self.versions = cluster, made["id"], [made["version"]]
         self.runs: dict[str, str] = {}
         self.reverts: list[str] = []
@@ -144,7 +148,11 @@ class Doc:
         return self.runs.pop(by)
 
     def revert(self, **selection: object) -> str:
-        self.reverts.append(self.call("/reverts", selection | {"reason": "Not agreed"}, "rae")["revert"])
+        self.reverts.append(
+            self.call("/reverts", selection | {"reason": "Not agreed", "previewed": self.call()["version"]}, "rae")[
+                "revert"
+            ]
+        )
         return self.reverts[-1]
 
     def undo(self, revert: str) -> str:
@@ -184,6 +192,7 @@ class Doc:
             "reverts": self.call("/reverts")["reverts"],
             "authorship": self.call("/authorship")["stretches"],
             "access": {key: self.call("/access")[key] for key in ("authors", "creator", "changes")},
+            "reads": {path: {field: self.call(path)[field]} for path, field in READS.items()},
             "keyed": self.keyed,
             "has_places": bool(self.call("/places")["places"]),
         }
@@ -303,7 +312,9 @@ def settled(action: str) -> Callable[[Doc], None]:
         doc.revert(run=contested(doc))
         while places := doc.call("/places")["places"]:
             try:
-                doc.call(f"/places/{places[0]['id']}/settle", {"action": action}, "sam")
+                doc.call(
+                    f"/places/{places[0]['id']}/settle", {"action": action, "previewed": doc.call()["version"]}, "sam"
+                )
             except OSError:  # The place has nothing to remove.
                 doc.call(f"/places/{places[0]['id']}/settle", {"action": "leave"}, "sam")
 
@@ -325,7 +336,7 @@ def lifts(doc: Doc) -> None:
 
 
 def only_lifts(doc: Doc) -> None:
-    revert = doc.revert_as("vic", run=contested(doc), contested="original")
+    revert = doc.revert_as("vic", run=contested(doc), contested="original", previewed=doc.call()["version"])
     doc.revert(author="vic")
     assert doc.call(f"/reverts/{revert}")["state"] == "restored"
 
@@ -337,6 +348,48 @@ def joins(doc: Doc) -> None:
     doc.quote("English", "Irish")
     doc.close("agent")
     doc.revert(author="agent")
+
+
+def reviewing(doc: Doc) -> None:
+    """Comments, acceptances, a named version and a restore."""
+    doc.quote("30 days", "60 days")
+    doc.with_key("/versions", {"name": "First"}, "kim")
+    doc.with_key(f"/runs/{doc.run('agent')}/accept", {"previewed": doc.call()["version"]}, "kim")
+    doc.quote("English", "Irish")
+    thread = doc.with_key("/comments", {"find": "Irish law", "text": "Why?", "shared": True}, "kim")["comment"]
+    doc.call(f"/comments/{thread}/replies", {"text": "Their wish."}, "lee")
+    doc.call(f"/comments/{thread}/resolve", {"resolved": True}, "kim")
+    doc.close("agent")
+    doc.edit("sam", {"restore": "name:First"})
+    doc.revert(run=doc.close("sam"))
+
+
+def word_document(cluster: Cluster) -> Doc:
+    """A Word document that was sent, came back changed, and was then reviewed."""
+    ours, theirs = (
+        Doc(cluster, "Source", {"text": text}).call("/exports", {})["docx"]
+        for text in (TEXT, TEXT.replace("2,5", "9,0"))
+    )
+    doc = Doc(cluster, "Word", {"docx": ours})
+    doc.call("/exports", {"to": "Acme"}, "kim")
+    doc.call("/imports", {"docx": theirs, "from": "Acme", "base": "sent"}, "kim")
+    reviewing(doc)
+    return doc
+
+
+def open_plan(cluster: Cluster, doc: Doc) -> Json:
+    """A keyed edit that peer 0 has offered to the others, which hear nothing more."""
+    request: Json = {"edits": [{"find": "interest.", "replace": "interest. No set-off applies."}], "key": "plan"}
+    for peer in (1, 2):
+        cluster.processes[peer].send_signal(signal.SIGSTOP)
+    with contextlib.suppress(OSError):
+        raise AssertionError(cluster.call(f"/docs/{doc.id}/edits", request | {"wait_ms": 200}, "sam"))
+    return {
+        "doc": doc.id,
+        "by": "sam",
+        "request": request,
+        "text": TEXT.replace("interest.", "interest. No set-off applies."),
+    }
 
 
 STORIES = {
@@ -353,6 +406,7 @@ STORIES = {
     "Lifts": lifts,
     "Only lifts": only_lifts,
     "Joins": joins,
+    "Reviewing": reviewing,
 }
 
 
@@ -432,7 +486,8 @@ def make(cluster: Cluster, archive: tarfile.TarFile) -> Json:
     sweep = cluster.call("/sweeps", {"author": "bot", "reason": "A bad release"}, "rae")
     assert sweep["complete"] and len(sweep["docs"]) == 3, sweep
     swept, sweeps = more_sweeps(cluster)
-    docs += [*swept, marked]
+    docs += [*swept, marked, word_document(cluster)]
+    planned = Doc(cluster, "An open plan")
     cluster.call(f"/pins/{docs[0].id}", {}, peer=LAPTOP, method="PUT")
     wait_for(
         "the laptop has its pin",
@@ -454,6 +509,7 @@ def make(cluster: Cluster, archive: tarfile.TarFile) -> Json:
     record |= {"pin": docs[0].id, "laptop_token": cluster.laptop_token, "revoked": revoked, "spared": [spared]}
 
     # The last requests reach peer 0 alone.
+    record["plans"] = [open_plan(cluster, planned)]
     cluster.kill(1, 2)
     for by, doc, request in waiting:
         assert not doc.call("/edits", request | {"wait_ms": 200}, by)["saved"]

@@ -30,6 +30,11 @@ macro_rules! for_each_release {
             async fn of_ff5ea87e() {
                 super::$test("ff5ea87e").await;
             }
+
+            #[tokio::test(flavor = "multi_thread")]
+            async fn of_e710879b() {
+                super::$test("e710879b").await;
+            }
         }
     )*};
 }
@@ -47,6 +52,9 @@ for_each_release!(
 struct Record {
     docs: Vec<Stored>,
     in_flight: Vec<InFlight>,
+    /// Keyed requests that the holders had yet to agree on.
+    #[serde(default)]
+    plans: Vec<InFlight>,
     pin: String,
     laptop_token: String,
     /// Tokens that were revoked, and others of the same authors that were not.
@@ -79,6 +87,9 @@ struct Stored {
     access: Option<Value>,
     #[serde(default)]
     keyed: Vec<Keyed>,
+    /// Parts of further replies, by their paths.
+    #[serde(default)]
+    reads: BTreeMap<String, Value>,
     has_places: bool,
     undos: Vec<Undo>,
 }
@@ -180,6 +191,10 @@ async fn is_as_recorded(cluster: &Cluster, peer: usize, stored: &Stored) {
         (&get("/authorship").await["stretches"], &stored.authorship),
     ] {
         assert!(says(now, then), "{title} on peer {peer} has\n{now}\nand had\n{then}");
+    }
+    for (path, then) in &stored.reads {
+        let now = get(path).await;
+        assert!(says(&now, then), "{title} on peer {peer} has\n{now}\nand had\n{then}");
     }
     for (version, text) in &stored.versions {
         assert_eq!(get(&format!("?at={version}")).await["text"], *text, "{title} on peer {peer} at {version}");
@@ -328,6 +343,17 @@ async fn it_shows_once_also_when_the_old_copy_turns_up_after_the_new(release: &s
     }
     cluster.spawn(0);
     cluster.ready(0).await;
+    each_request_shows_once(&cluster, &record).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_that_the_old_release_left_open_has_one_effect() {
+    let (mut cluster, mut record) = unpacked("e710879b").await;
+    record.in_flight = std::mem::take(&mut record.plans);
+    cluster.start_all().await;
+    for peer in [1, 0, 2] {
+        resend(&cluster, peer, &record).await;
+    }
     each_request_shows_once(&cluster, &record).await;
 }
 
