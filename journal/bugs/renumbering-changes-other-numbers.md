@@ -10,7 +10,9 @@ Fixed. The tester of the clients found them.
 | A colleague's saved citation was passed over | The request relied only on the numbers that it replaced | It relies on all clause numbers and citations |
 | A new clause kept straight quotation marks | Only line ends were adapted | It is styled as other new prose is |
 
-**Tests.** `citations_follow_unless_they_may_mean_another_text`, `a_seeded_citation_means_the_same_clauses_or_is_left_and_listed`, and the scripts `clients_new_clause_*`, `clients_citations_follow_in_part.py` and `clients_renumbered_range_drops_clause.py`.
+The tester of that fix found names after the number that it missed, such as `section 3 Sale of Goods Act` and `Article 3, GDPR` (reviewing-r3).
+
+**Tests.** `reviewing_new_clause_changes_a_law_named_after_it.py`, `citations_follow_unless_they_may_mean_another_text`, `a_seeded_citation_means_the_same_clauses_or_is_left_and_listed`, and the scripts `clients_new_clause_*`, `clients_citations_follow_in_part.py` and `clients_renumbered_range_drops_clause.py`.
 
 **Cost.** More citations are left and listed, such as one after `payable by Customer,` or a range that gains the new clause. A stale request reads both texts' citations once.
 

@@ -3,7 +3,6 @@ Ada's Ctrl-Z of her restore brings the agent's words back, against the reviewer'
 
 In the control Ada presses Ctrl-Z before the reviewer acts.
 """
-# open: reviewing-r5
 
 from _known import cluster, give_up, text
 from _peers import call, new, ok, token, verdict

@@ -3,7 +3,6 @@ At the heal the first try takes the run back again, so one key acts twice and a 
 
 In the control the cut-off server gets no try.
 """
-# open: reviewing-r1
 
 from _known import cluster, cut, give_up, heal, settle, text, until
 from _peers import call, new, ok, token, verdict

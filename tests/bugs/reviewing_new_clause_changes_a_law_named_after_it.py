@@ -1,5 +1,4 @@
 """`add_clause` renumbers a citation of a law whose name comes after the number, and gives no warning."""
-# open: reviewing-r3
 
 from _known import cluster, give_up, text
 from _peers import new, ok, token, verdict

@@ -3,7 +3,6 @@ if the restore arrives after the revert, or if the run is named by its `first` a
 
 In the controls the agent deletes the sentence by a quote.
 """
-# open: reviewing-r4
 
 from _known import cluster, cut, give_up, heal, settle, text, until
 from _peers import call, new, ok, token, verdict

@@ -99,7 +99,7 @@ fn permitted(handle: &Handle, document: &Document, restore: &Restore) -> Result<
     Ok(label.filter(|label| !label.is_empty()).unwrap_or_else(|| "Restore a version".to_owned()))
 }
 
-/// Ctrl-Z or redo of one's own restore.
+/// Ctrl-Z or redo of one's own restore. It lifts nobody else's revert.
 pub async fn toggle(handle: &Handle, restore: ChangeId, redo: bool, key: Option<Key>, wait: u64) -> Result<Outcome> {
     let look = |document: &mut Document| {
         if document.signature(restore.run).is_none_or(|it| it.author != handle.caller.author()) {
@@ -111,6 +111,6 @@ pub async fn toggle(handle: &Handle, restore: ChangeId, redo: bool, key: Option<
     if is_undone != redo {
         return Ok(Outcome::repeat(latest));
     }
-    let change = reverts::write_undo(handle, (latest.run, false), "", key, wait).await?;
+    let change = reverts::write_undo(handle, (latest.run, latest == restore), "", key, wait).await?;
     Ok(Outcome { repeated: false, ..Outcome::repeat(change) })
 }

@@ -54,7 +54,7 @@ pub fn lifted_by(document: &Document, revert: RunId) -> Vec<RunId> {
 /// Cancels a revert that turned up after the undo that was meant for it. That overrules nobody who has made an equal one.
 pub(crate) fn undo_late_revert(document: &mut Document) -> Option<Written> {
     let orders = document.attributes(attribute::CALLED_OFF).count();
-    if (orders == 0 && !document.has_copies()) || !document.has_new_reverts(orders) {
+    if !document.has_new_reverts(orders) {
         return None;
     }
     let Some((late, signature)) = called_off_part(document) else { return document.cancel_late_copy() };

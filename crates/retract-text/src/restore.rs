@@ -67,8 +67,29 @@ impl Document {
         match selection {
             Selection::Runs(runs) => runs.iter().flat_map(of_run).collect(),
             Selection::Span { first, last } if first == last && self.is_restore(first.run) => vec![first.run],
+            Selection::Span { first, last } => {
+                let is_inside = |&step: &RunId| {
+                    let Some((run, own)) = self.run(first.run).zip(self.version_of(step)) else { return false };
+                    (run.first == Some(*first) || self.includes(&own, &(*first).into()) == Ok(true))
+                        && (run.last == Some(*last) || self.includes(&(*last).into(), &own) == Ok(true))
+                };
+                of_run(&first.run).filter(is_inside).collect()
+            }
             _ => Vec::new(),
         }
+    }
+
+    /// A restore that nothing has ever cancelled, and the revert that holds its whole run.
+    pub(crate) fn late_restore(&self) -> Option<(RunId, RunId)> {
+        let history = &self.history;
+        self.attributes(ATTRIBUTES).find_map(|(name, _)| {
+            let run = history.find_run(name[ATTRIBUTES.len()..].parse().ok()?).ok()?;
+            let holders = self.view().holding(history.find_target(&Target::whole(run))?);
+            let revert = holders.map(|op| history.run_of(op.chain).id).find(|&it| !self.is_restore(it))?;
+            let mut asked = self.writes_of(name).into_iter().map(|write| write.run);
+            let is_late = |&step: &RunId| !self.has_seen(revert, step) && self.reverts_of(step).is_empty();
+            Some((asked.find(|step| self.is_restore(*step) && is_late(step))?, revert))
+        })
     }
 
     /// The runs and steps that a restore takes back, wholly or in part.

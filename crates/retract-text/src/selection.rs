@@ -32,7 +32,7 @@ impl Document {
                 let all = self.select(&Selection::Author(work.clone()))?;
                 Ok(all.into_iter().filter_map(|target| self.unaccepted(target)).collect())
             }
-            Selection::Span { .. } if !self.restores_in(selection).is_empty() => Ok(Vec::new()),
+            Selection::Span { first, last } if first == last && self.is_restore(first.run) => Ok(Vec::new()),
             Selection::Span { first, last } => {
                 Ok(vec![self.known_as(self.with_restatement(self.edits_between(first, last)?))])
             }

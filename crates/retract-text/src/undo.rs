@@ -55,9 +55,10 @@ impl Document {
         std::mem::replace(&mut self.history.reverts_noted, count) != count
     }
 
-    /// Cancels a copy that still has some effect, although another has been undone. That undo had not seen it.
+    /// Cancels a copy that still has some effect, although another has been undone. That undo had not seen it. The same
+    /// goes for a restore that the revert of its run had not seen.
     pub fn cancel_late_copy(&mut self) -> Option<Written> {
-        let (late, undo) = self.view().late_copy()?;
+        let (late, undo) = self.view().late_copy().or_else(|| self.late_restore())?;
         let signature = self.signature(undo)?.clone();
         self.cancel(late, &signature, None).ok()
     }
@@ -161,7 +162,7 @@ impl View<'_> {
         all
     }
 
-    /// With the undo of another copy.
+    /// With the undo, the take-back or the restore that has ended another copy.
     fn late_copy(&self) -> Option<(RunId, RunId)> {
         let history = self.history;
         let counts = |name: &RunId| self.find_revert(*name).is_ok_and(|it| self.counts(history, history.opening(it)));
@@ -184,7 +185,13 @@ impl View<'_> {
                 Some(Vec::from_iter(all.filter(|it| counts(it) && seen.insert(*it)))).filter(|it| !it.is_empty())
             };
             let line = Vec::from_iter(std::iter::successors(Some(copies), next));
-            let undo = line.last().filter(|_| line.len().is_multiple_of(2))?[0];
+            let taken_back_by = |copy: &RunId| {
+                let holder =
+                    self.holding(history.step_target(history.opening(self.find_revert(*copy).ok()?))?).next()?;
+                Some(history.run_of(holder.chain)).filter(|it| it.opening.role == Role::Revert).map(|it| it.id)
+            };
+            let undo = line.last().filter(|_| line.len().is_multiple_of(2)).map(|undos| undos[0]);
+            let undo = undo.or_else(|| line[0].iter().find_map(taken_back_by))?;
             let is_late = |copy: &&RunId| {
                 !undos.contains_key(copy) && counts(copy) && self.find_revert(**copy).is_ok_and(|it| self.tells(it))
             };

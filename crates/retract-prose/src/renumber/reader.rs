@@ -22,6 +22,8 @@ const CONJUNCTIONS: [&str; 4] = ["and", "or", "nor", "&"];
 const RANGES: [&str; 7] = ["-", "‑", "–", "—", "to", "through", "thru"];
 /// Words after a number that say that it is one of this text.
 const HERE: [&str; 5] = ["above", "below", "hereof", "herein", "hereto"];
+/// What may stand between a number and the name of its text.
+const ASIDES: [&str; 8] = [",", "as", "amended", "respectively", "inclusive", "et", "seq", "ff"];
 const THIS: [&str; 2] = ["this", "these"];
 /// Words that name another text, also in lower case.
 const TEXTS: [&str; 18] = [
@@ -106,7 +108,7 @@ impl Reader<'_> {
             let gap = &self.0[std::mem::replace(&mut at, token.end)..token.start];
             Some(token).filter(|token| !token.is_empty() && !gap.contains(&'\n'))
         };
-        std::iter::from_fn(next).take(NEARBY)
+        std::iter::from_fn(next).take(2 * NEARBY)
     }
 
     /// The same backwards.
@@ -235,8 +237,7 @@ impl Reader<'_> {
             }
             chain.extend(list);
         }
-        let end = self.end_of(chain.last()?);
-        if self.follows_name(token) || self.precedes_name(token, end) {
+        if self.follows_name(token) || self.precedes_name(token, chain.last()?) {
             chain.iter_mut().for_each(|citation| citation.is_in_doubt |= !citation.says_here);
         }
         chain.extend(self.stray(chain.last()?));
@@ -291,19 +292,39 @@ impl Reader<'_> {
         is_name && !self.is_one_of(last, &THIS) && !rest.next().is_some_and(|it| self.is_one_of(it, &THIS))
     }
 
-    /// Whether one comes after the numbers, as in `Section 3 of the Act` and `Article 28 GDPR`.
-    fn precedes_name(&self, word: &Range<usize>, end: usize) -> bool {
+    /// Whether one comes after the numbers, as in `Section 3, as amended, of the Act` and `section 3 Sale of Goods Act`.
+    fn precedes_name(&self, word: &Range<usize>, last: &Citation) -> bool {
+        let is_capitalised = |token: &Range<usize>| self.0[token.start].is_uppercase() && !self.is_capitals(word);
+        let is_acronym = |token: &Range<usize>| is_capitalised(token) && self.is_capitals(token);
+        if let [_, title, close] = &Vec::from_iter(self.after(last.end).take(3))[..]
+            && is_acronym(title)
+            && self.is_one_of(close, &[")"])
+        {
+            return true;
+        }
+        let (mut end, mut is_set_off) = (self.end_of(last), false);
+        for aside in self.after(end).take_while(|it| self.is_one_of(it, &ASIDES) || self.abbreviates(it)) {
+            (end, is_set_off) = (aside.end, true);
+        }
         let next = self.token(end);
         if self.is_one_of(&next, &["of"]) {
             return !self.is_one_of(&self.token(next.end), &THIS);
         }
-        let is_capitalised = |token: &Range<usize>| self.0[token.start].is_uppercase() && !self.is_capitals(word);
-        let is_lead = |token: &Range<usize>| self.is_one_of(token, &["in", "under", "from", "to", "the"]);
-        let says_where = self.is_one_of(&next, &["in", "under"]);
-        let is_name = |token: &Range<usize>| {
-            self.is_one_of(token, &TEXTS) || is_capitalised(token) && (says_where || self.is_capitals(token))
+        // After a comma, `the Agreement` is more likely the subject of the sentence.
+        let is_lead =
+            |token: &Range<usize>| !is_set_off && self.is_one_of(token, &["in", "under", "from", "to", "the"]);
+        let says_where = is_lead(&next) && self.is_one_of(&next, &["in", "under"]);
+        let is_in_name = |(index, token): &(usize, Range<usize>)| {
+            let joins = self.0[token.start].is_ascii_digit() || self.is_one_of(token, &["of", "and", "(", ")"]);
+            is_capitalised(token) || self.is_one_of(token, &TEXTS) || *index > 0 && (joins || self.abbreviates(token))
         };
-        let mut tokens = self.after(end).skip_while(is_lead);
-        tokens.find(|token| is_name(token) || !is_capitalised(token)).is_some_and(|token| is_name(&token))
+        let mut name = self.after(end).skip_while(is_lead).enumerate().take_while(is_in_name);
+        name.any(|(_, token)| says_where || self.is_one_of(&token, &TEXTS) || is_acronym(&token))
+    }
+
+    /// Whether it is the stop of `et seq.` or `Abs.`.
+    fn abbreviates(&self, token: &Range<usize>) -> bool {
+        self.0[token.start] == '.'
+            && self.before(token.start).next().is_some_and(|it| self.is_one_of(&it, &["seq", "ff", "abs"]))
     }
 }
