@@ -9,17 +9,19 @@
 //!
 //! Rights are checked again as these are read, since a laptop writes its own changes.
 
+mod places;
 mod sizes;
 
 use retract_api::{
     AddComment, AddReply, Code, Comment, CommentList, Commented, PlainPage, Receipt, ResolveThread, ShareComment,
     Thread, Write, limits,
 };
-use retract_text::{AnchorRange, AttributeWrite, AuthorKind, Document, Key, RunId, Size, Unit, Version};
+use retract_text::{AnchorRange, AttributeWrite, AuthorKind, Document, Key, RunId, Unit, Version};
 use serde::{Deserialize, Serialize};
 
+use self::places::{Cursor, Placed, placed};
 use super::attributes::to_value;
-use super::extract::{Body, Name, Params, Reply, parse_version, wait_ms};
+use super::extract::{Body, Name, Params, Reply, page_size, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::message::{IntoResponse, Response};
@@ -72,7 +74,7 @@ impl Note {
 pub fn threads_at(document: &mut Document, version: &Version) -> Result<Vec<Thread>> {
     room::reserve(COPIES * sizes::of_threads(document).sum::<usize>())?;
     let unquoted = |placed| Some(Thread { quote: String::new(), ..thread(document, placed, Unit::Scalar)? });
-    let with_anchors = |placed| unquoted(placed).zip(Note::anchors(placed.1.value));
+    let with_anchors = |placed| unquoted(placed).zip(places::anchored(&placed.1));
     let (threads, anchors): (Vec<_>, Vec<_>) = placed(document).iter().filter_map(with_anchors).unzip();
     let then = |(thread, range): (Thread, std::ops::Range<u32>)| Thread {
         at: range.start,
@@ -132,18 +134,13 @@ fn comment(document: &Document, AttributeWrite { run, value }: AttributeWrite) -
     Some(Comment { comment: run.to_string(), author, kind, outside, text, created_ms, shared })
 }
 
-type Placed<'a> = (std::ops::Range<Size>, AttributeWrite<'a>);
-
 /// Every thread, deleted or not, in the text's order.
-fn placed(document: &Document) -> Vec<Placed<'_>> {
-    let place = |write| {
-        let AttributeWrite { value, .. } = write;
-        Some((document.range_of(&Note::anchors(value)?)?, write))
-    };
-    let mut all =
-        Vec::from_iter(document.writes_of(THREADS).into_iter().filter(|it| is_shown(document, it)).filter_map(place));
-    all.sort_by_key(|(range, _)| range.start);
-    all
+pub fn threads(document: &Document) -> Vec<AttributeWrite<'_>> {
+    placed(document).into_iter().map(|(_, write)| write).collect()
+}
+
+pub fn is_deleted(document: &Document, run: RunId) -> bool {
+    document.attribute_of(run, THREADS).is_some_and(|value| comment(document, AttributeWrite { run, value }).is_none())
 }
 
 fn thread(document: &Document, (range, write): &Placed, unit: Unit) -> Option<Thread> {
@@ -177,19 +174,20 @@ fn thread(document: &Document, (range, write): &Placed, unit: Unit) -> Option<Th
 }
 
 pub async fn list(handle: Handle, Params(page): Params<PlainPage>) -> Result<Response> {
-    let (limit, last) = handle.page_start(&page).await?;
-    let unit = handle.unit;
+    let (limit, unit) = (page_size(page.limit)?, handle.unit);
+    let cursor = Cursor::read(&handle, page.cursor.as_deref()).await?;
     let list = move |document: &mut Document| {
         room::reserve(COPIES * (PAGE_BYTES + sizes::of_threads(document).max().unwrap_or(0)))?;
-        let all = placed(document);
-        let start = all.iter().position(|(_, write)| Some(write.run) == last).map_or(0, |at| at + 1);
-        let mut threads = all[start..].iter().filter_map(|placed| thread(document, placed, unit));
+        let rest = cursor.as_ref().map(|cursor| cursor.rest(document)).transpose()?;
+        let all = rest.map_or_else(|| placed(document), |rest| places::listed(document, &rest));
+        let mut threads = all.iter().filter_map(|placed| thread(document, placed, unit));
         let (mut comments, mut bytes) = (Vec::<Thread>::new(), 0);
         while let Some(one) = (comments.len() < limit && bytes < PAGE_BYTES).then(|| threads.next()).flatten() {
             bytes += one.text.len() + one.quote.len() + one.replies.iter().map(|it| it.text.len()).sum::<usize>();
             comments.push(one);
         }
-        let next = threads.next().and(comments.last()).map(|last| last.comment.clone());
+        let first = cursor.map_or_else(|| document.version(), |cursor| cursor.version);
+        let next = threads.next().and(comments.last()).map(|last| format!("{}-{first}", last.comment));
         Ok(Reply::ok(CommentList { version: document.version().to_string(), comments, next }).into_response())
     };
     let is_small = handle.read(|document| Ok(sizes::are_few(document))).await?;

@@ -77,6 +77,31 @@ impl Document {
         let start = self.offset_of(&range.start)?;
         Some(start..self.offset_of(&range.end)?.max(start))
     }
+
+    /// Where some stretches are, each of which a run has named. Of one whose ends a move has parted since, that is the
+    /// longer of the two pieces at its ends.
+    pub fn stretches_of(&self, ranges: &[(AnchorRange, RunId)]) -> Vec<Option<Range<Size>>> {
+        let (view, history) = (self.view(), &self.history);
+        let moves = Vec::from_iter(view.applied_moves().into_iter().map(|one| (one.op, view.ends_of(&one))));
+        let stretch = |(range, run): &(AnchorRange, RunId)| {
+            let (start, end) = (self.offset_of(&range.start)?, self.offset_of(&range.end)?);
+            let naming = history.opening(history.find_run(*run).ok()?);
+            let parting = moves.iter().filter(|&&(op, ((at, len), _))| {
+                let holds = [at <= start && start < at + len, at < end && end <= at + len];
+                start != end && holds[0] != holds[1] && !history.saw(naming, op)
+            });
+            let seams = Vec::from_iter(parting.flat_map(|&(_, ((at, len), from))| [at, at + len, from]));
+            let head = seams.iter().filter(|&&seam| seam > start).min().map(|&seam| start..seam);
+            let tail = seams.iter().filter(|&&seam| seam < end).max().map(|&seam| seam..end);
+            Some(
+                tail.into_iter()
+                    .chain(head)
+                    .max_by_key(|piece| piece.end - piece.start)
+                    .unwrap_or(start..end.max(start)),
+            )
+        };
+        ranges.iter().map(stretch).collect()
+    }
 }
 
 impl View<'_> {

@@ -51,10 +51,13 @@ impl Document {
     }
 
     /// Where some stretches are at a version. One whose words were written later is empty there.
-    pub fn ranges_at(&mut self, version: &Version, ranges: &[AnchorRange]) -> Result<Vec<Range<u32>>, Error> {
+    pub fn ranges_at(&mut self, version: &Version, ranges: &[(AnchorRange, RunId)]) -> Result<Vec<Range<u32>>, Error> {
         self.present.look_at(&self.history, self.cuts_at(version)?, &mut Watch::Nothing);
-        let found =
-            ranges.iter().map(|range| self.range_of(range).map_or(0..0, |it| it.start.chars..it.end.chars)).collect();
+        let found = self
+            .stretches_of(ranges)
+            .into_iter()
+            .map(|range| range.map_or(0..0, |it| it.start.chars..it.end.chars))
+            .collect();
         self.look_at_present();
         Ok(found)
     }

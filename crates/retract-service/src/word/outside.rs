@@ -190,7 +190,7 @@ impl Scribe<'_> {
     /// Adds the comments that the document lacks, and returns how many those are.
     pub fn comments(&mut self, text: (&Version, u32), threads: &[Thread], from: Option<&str>) -> Result<u32> {
         check_count("comments", threads.iter().map(|thread| thread.comments.len()).sum(), limits::FILE_COMMENTS)?;
-        let (mut known_threads, before) = (Known::of(self.document, comments::THREADS), self.changes.len());
+        let (mut known_threads, before) = (Known::threads(self.document), self.changes.len());
         let note = |Comment { author, text }: &Comment| Note {
             text: text.clone(),
             shared: from.is_some(),
@@ -202,9 +202,11 @@ impl Scribe<'_> {
             let known = known_threads.take(&comments[0]);
             let thread = known.map_or_else(|| self.thread(text, range, note(&comments[0])), Ok)?;
             let replies = comments::attribute(thread, comments::REPLY);
-            let mut known_replies = known_threads.replies(self.document, thread);
-            for reply in comments[1..].iter().filter(|reply| known_replies.take(reply).is_none()) {
-                self.record(&[(&replies, &to_value(&note(reply)))], None)?;
+            for reply in known_threads.new_replies(self.document, thread, &comments[1..]) {
+                match comments::is_deleted(self.document, thread) {
+                    true => self.thread(text, range, note(reply))?,
+                    false => self.record(&[(&replies, &to_value(&note(reply)))], None)?,
+                };
             }
             if *resolved && known.is_none() {
                 self.record(&[(&comments::attribute(thread, comments::RESOLVED), comments::YES)], None)?;
@@ -220,10 +222,9 @@ fn check_count(things: &str, count: usize, most: usize) -> Result<()> {
 
 /// Whether a file has a comment that the document lacks.
 pub fn has_new_comments(document: &Document, threads: &[Thread]) -> bool {
-    let mut known = Known::of(document, comments::THREADS);
+    let mut known = Known::threads(document);
     threads.iter().any(|Thread { comments, .. }| {
-        let replies = known.take(&comments[0]).map(|thread| known.replies(document, thread));
-        replies.is_none_or(|mut replies| comments[1..].iter().any(|reply| replies.take(reply).is_none()))
+        known.take(&comments[0]).is_none_or(|thread| !known.new_replies(document, thread, &comments[1..]).is_empty())
     })
 }
 
@@ -239,9 +240,14 @@ struct Trace {
 }
 
 impl Known {
-    fn of(document: &Document, attribute: &str) -> Self {
+    /// In the text's order, as a file has them, which tells those with the same words apart.
+    fn threads(document: &Document) -> Self {
+        Self::of(document, comments::threads(document))
+    }
+
+    fn of(document: &Document, writes: Vec<retract_text::AttributeWrite>) -> Self {
         let mut known = FxHashMap::<_, Vec<_>>::default();
-        for retract_text::AttributeWrite { run, value } in document.writes_of(attribute) {
+        for retract_text::AttributeWrite { run, value } in writes {
             let Ok(note) = serde_json::from_str::<Note>(value) else { continue };
             let was_shared = || !document.writes_of(&comments::attribute(run, comments::SHARED)).is_empty();
             if note.shared || note.outside.is_some() || was_shared() {
@@ -256,11 +262,18 @@ impl Known {
 
     /// Those of a thread. An editor that knows no replies saves each as a thread, so they now also stand for theirs.
     fn replies(&mut self, document: &Document, thread: RunId) -> Self {
-        let replies = Self::of(document, &comments::attribute(thread, comments::REPLY));
+        let replies = Self::of(document, document.writes_of(&comments::attribute(thread, comments::REPLY)));
         for (words, all) in &replies.0 {
             self.0.entry(words.clone()).or_default().extend(all.iter().map(|it| Trace { run: thread, ..it.clone() }));
         }
         replies
+    }
+
+    /// Those of a file's replies that a thread lacks. In a deleted one nothing shows, so there each becomes a thread.
+    fn new_replies<'a>(&mut self, document: &Document, thread: RunId, replies: &'a [Comment]) -> Vec<&'a Comment> {
+        let mut own = self.replies(document, thread);
+        let known = if comments::is_deleted(document, thread) { self } else { &mut own };
+        replies.iter().filter(|reply| known.take(reply).is_none()).collect()
     }
 
     fn words(text: &str) -> String {
