@@ -15,6 +15,7 @@ known-5, 6 and 7. The tester of the known bugs showed them on real peers.
 | Each side has three homes for a keyed create | The other side's machines are dead, and were never asked |
 
 **Fix.** `review/doubled.rs` marks the edits of one key while several are in effect. It is a function of the changes, so all replicas mark alike. No copy is hidden, since a colleague's saved words may stand in either.
+A returned Word file's key is on its record, so the runs that were signed with that are marked (`word_return_on_both_sides_of_a_cut_is_unmarked.py`).
 The API says `why: "merged"` with `repeated: true`, because released Rust clients reject an unknown `why`.
 
 **Tests.** `both_edits_stand_and_are_marked_if_a_caller_breaks_its_word`, and the scripts `known_key_on_both_copies_…`, `known_old_disk_gives_a_key_…` and `known_retry_with_a_new_base_…`. They demand one copy, or the mark on each.

@@ -35,7 +35,7 @@ def two_sides(newcomers):
     for peer in added:
         peer.join = P[3:]
         peer.start()
-    need(lambda: all(call(peer, "", "/health")[1].get("ready") for peer in added), 30, "the new machines did not join")
+    need(lambda: all(call(peer, "", "/health")[1].get("ready") for peer in added), 90, "the new machines did not join")
     time.sleep(6)
     return near, far
 

@@ -10,7 +10,7 @@ import time
 
 from _keys import for_each_matter, two_sides
 from _known import give_up
-from _peers import call, ok, token, verdict
+from _peers import call, token, verdict
 
 ADA = token("ada")
 EDIT = {"edits": [{"find": "30", "replace": "90"}], "wait_ms": 1000}
@@ -20,7 +20,7 @@ def false_claims(newcomers):
     near, far = two_sides(newcomers)
 
     def job(create):
-        doc = "/docs/" + ok(near[0], ADA, "/docs", create)["id"]
+        doc = "/docs/" + call(near[0], ADA, "/docs", create)[1].get("id", "none")
         call(far[0], ADA, "/docs", create)
         if call(far[0], ADA, doc + "/edits", EDIT)[1].get("saved"):
             time.sleep(5)

@@ -53,6 +53,11 @@ impl Request {
         Self { doc: Some(doc), ..Self::post(&format!("/v1/docs/{doc}{rest}"), body) }
     }
 
+    /// Whether it is for a revert, a restore, an undo or a settlement.
+    pub fn is_step(&self) -> bool {
+        self.path.contains("/reverts") || self.path.contains("/settle") || self.body["edits"][0]["restore"].is_string()
+    }
+
     pub fn with_query(mut self, pair: &str) -> Self {
         self.path = format!("{}{}{pair}", self.path, if self.path.contains('?') { '&' } else { '?' });
         self
@@ -205,6 +210,9 @@ impl Client {
         let doc = request.doc.map(|doc| doc.to_string()).unwrap_or_default();
         let is_cut_off =
             status == 503 && serde_json::from_slice(body).is_ok_and(|it: ErrorReply| it.error.code == Code::CutOff);
+        if is_cut_off && request.is_step() {
+            sim.world().fail(format!("p{} wants a quorum for {path}", by.peer));
+        }
         Answer {
             result,
             by,

@@ -1,9 +1,10 @@
 //! One key, one change: every change that any peer hands its store is held against all that any has before.
+//! A revert, an undo or a settlement may have copies, which must count as one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_sync::{DocId, MIN_REPLICAS, attribute};
-use retract_text::{Change, ChangeId, Key, KeyName};
+use retract_text::{Change, ChangeId, Document, Key, KeyName, RunId, Signature};
 
 use crate::calls::Request;
 use crate::world::World;
@@ -22,15 +23,30 @@ struct Sent {
     change: Option<ChangeId>,
     logged_by: BTreeSet<usize>,
     may_double: bool,
+    is_step: bool,
 }
 
 impl World {
-    /// A run may be opened twice. The copies of a revert, an undo or a settlement are judged by their effect.
+    /// A run may be opened twice, and a sweep's reverts have keys of their own.
     pub fn note_key(&mut self, author: &str, request: &Request) {
-        let call = request.path.split('?').next().unwrap_or_default();
-        let is_copied = call.ends_with("/runs") || call.ends_with("/settle") || call.contains("/reverts");
-        if let (Some(doc), Some(key), false) = (request.doc, request.body["key"].as_str(), is_copied) {
-            self.carriers.sent.entry((doc, Key::new(author, key, b"").name())).or_default().key = key.to_owned();
+        let opens_a_run = request.path.split('?').next().is_some_and(|call| call.ends_with("/runs"));
+        if let (Some(doc), Some(key), false) = (request.doc, request.body["key"].as_str(), opens_a_run) {
+            let sent = self.carriers.sent.entry((doc, Key::new(author, key, b"").name())).or_default();
+            (sent.key, sent.is_step) = (key.to_owned(), request.is_step());
+        }
+    }
+
+    /// For a replica that has everything.
+    pub fn audit_copies_of_steps(&mut self, peer: usize, doc: DocId) {
+        let judge = |document: &mut Document| {
+            let steps = document.reverts().filter(|step| document.names_of(*step).len() > 1);
+            Vec::from_iter(steps.map(|step| (step, copy_that_outlasts(document, step))))
+        };
+        for (step, copy) in self.look(peer, doc, judge).into_iter().flatten() {
+            self.count("copies of steps judged", 1);
+            if let Some(copy) = copy {
+                self.fail(format!("in {doc} on p{peer}, {copy} has an effect once its copy {step} is undone"));
+            }
         }
     }
 
@@ -59,10 +75,33 @@ impl World {
             sent.may_double |= is_apart && sent.change != Some(change.id());
             sent.logged_by.insert(peer);
             let (first, second) = (*sent.change.get_or_insert(change.id()), change.id());
-            if first != second && !sent.may_double {
+            if first != second && !sent.may_double && !sent.is_step {
                 let why = format!("p{peer} gives key {} of {doc} the change {second}, beside {first}", sent.key);
                 self.fail(why);
             }
         }
     }
+}
+
+/// Once a step is undone, by a client or else here, cancelling any other copy must change nothing. A redo or a take-back of
+/// that undo leaves nothing to judge.
+fn copy_that_outlasts(document: &Document, step: RunId) -> Option<RunId> {
+    let undos_of = |step| document.reverts().filter(move |it| document.undone_by_undo(*it) == Some(step));
+    let (copies, mut undone) = (document.names_of(step), document.clone());
+    let (undos, by) = (Vec::from_iter(copies.iter().copied().flat_map(undos_of)), document.signature(step)?);
+    let judge = Signature { author: "judge".into(), ..by.clone() };
+    if undos.is_empty() {
+        undone.undo(step, &judge, None).expect("it is a step");
+    } else if undos.iter().any(|&undo| undos_of(undo).next().is_some() || document.is_taken_back(undo)) {
+        return None;
+    }
+    copies.into_iter().filter(|&copy| copy != step && undos_of(copy).next().is_none()).find(|&copy| {
+        let effect = |document: &Document| {
+            let settles = document.revert_info(copy).is_some_and(|it| it.settlement.is_some() && it.reverted);
+            (settles, Vec::from_iter(document.beneath(copy).into_iter().map(|it| document.holders_of(it).is_empty())))
+        };
+        let mut without = undone.clone();
+        without.cancel(copy, &judge, None).expect("it is a step");
+        effect(&without) != effect(&undone)
+    })
 }

@@ -395,6 +395,7 @@ async fn read_every_replica(sim: &Sim, desks: &[Rc<Desk>], firm: &Firm, docs: &[
         let replicas = sim.world().replicas(doc);
         for peer in replicas {
             admin.require::<Doc>(peer, &Request::get_in(doc, "?brief=true")).await;
+            sim.world().audit_copies_of_steps(peer, doc);
             let verified = sim.world().look(peer, doc, |document| document.verify());
             if verified != Some(Ok(())) {
                 sim.world().fail(format!("the history of {doc} on p{peer} does not rehash: {verified:?}"));

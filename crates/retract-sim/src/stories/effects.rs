@@ -90,7 +90,6 @@ fn undoing_one_copy_of_a_step_cancels_the_other_whenever_that_arrives() {
             }
             let undone = ["Remit in 45 days.", EDITED, "Pay in 60 days.", EDITED][kind];
             assert_eq!(ask(ada, 0, &request, "").await.result.unwrap()["saved"], false);
-            sim.world().allow_copies_of_open_keys();
             let retry = ask(ada, 1, &request, "resent=true").await.result.unwrap();
             if !is_late {
                 heal(sim, 0).await;
@@ -105,6 +104,7 @@ fn undoing_one_copy_of_a_step_cancels_the_other_whenever_that_arrives() {
             for expected in [undone, redone, undone, redone] {
                 pass(sim, 1).await;
                 assert_eq!(texts(ada, doc).await, [expected; 3], "{kind} {is_late}");
+                sim.world().audit_copies_of_steps(1, doc);
                 step = undo(ada, 1, doc, &step).await;
             }
         });

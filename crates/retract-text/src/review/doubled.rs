@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 
 use super::check::Mark;
 use super::meter::affords;
-use crate::Why;
+use crate::change::{Opening, Role};
 use crate::checkout::{Standing, View};
 use crate::local::{Lv, Ops, RunIx, Target};
+use crate::{RunId, Signature, Why};
 
 /// Looking at one copy costs as much as reading this many characters.
 const COPY_STEPS: usize = 50;
@@ -17,9 +18,10 @@ impl View<'_> {
     pub(super) fn doubled(self) -> Vec<Mark> {
         let mut by_run = BTreeMap::<RunIx, Vec<Ops>>::new();
         for copies in self.history.copies.values().take_while(|copies| affords(COPY_STEPS * copies.len())) {
-            let standing = copies.iter().filter_map(|&(change, key)| Some((key, self.edit_in_effect(change)?)));
-            let standing = Vec::from_iter(standing);
-            for &(_, ops) in standing.iter().filter(|own| standing.iter().filter(|it| it.0 == own.0).count() > 1) {
+            let standing = copies.iter().map(|&(change, key)| (key, self.edits_in_effect(change)));
+            let standing = Vec::from_iter(standing.filter(|(_, edits)| !edits.is_empty()));
+            let doubled = standing.iter().filter(|own| standing.iter().filter(|it| it.0 == own.0).count() > 1);
+            for &ops in doubled.flat_map(|(_, edits)| edits) {
                 by_run.entry(self.history.chain(ops.chain).run).or_default().push(ops);
             }
         }
@@ -27,11 +29,24 @@ impl View<'_> {
         self.marks_at(by_run.into_iter().flat_map(traces).collect(), Why::Repeated)
     }
 
-    fn edit_in_effect(self, change: Lv) -> Option<Ops> {
-        let all = self.history.graph.change_of(change);
-        let first = self.history.graph.op(all.start);
-        let ops = Ops { chain: first.chain, start: first.seq, end: first.seq + all.len() as u32 };
-        let is_edit = first != self.history.opening(self.history.chain(first.chain).run);
-        (is_edit && self.standings_of(ops).any(|(standing, _)| standing == Standing::InEffect)).then_some(ops)
+    /// A keyed edit, or the runs of the returned file that a keyed change records. Those were signed in the same moment.
+    fn edits_in_effect(self, change: Lv) -> Vec<Ops> {
+        let (history, all) = (self.history, self.history.graph.change_of(change));
+        let first = history.graph.op(all.start);
+        let Opening { role, signature: by, .. } = &*history.run_of(first.chain).opening;
+        let mut edits = Vec::new();
+        if *role == Role::Attributes {
+            let begun = history.edit_runs.range((by.time_ms, RunId(0))..=(by.time_ms, RunId(u64::MAX)));
+            for run in begun.filter_map(|&(_, run)| history.find_run(run).ok()) {
+                let Signature { author, origin, .. } = &history.run(run).opening.signature;
+                if (author, origin) == (&by.author, &by.origin) {
+                    edits.extend(self.edits_in(&Target::whole(run)));
+                }
+            }
+        } else if first != history.opening(history.chain(first.chain).run) {
+            edits.push(Ops { chain: first.chain, start: first.seq, end: first.seq + all.len() as u32 });
+        }
+        edits.retain(|&ops| self.standings_of(ops).any(|(standing, _)| standing == Standing::InEffect));
+        edits
     }
 }
