@@ -3,7 +3,6 @@ disk's threads without a limit. SIGKILL ends it at once.
 
 The control has a sound disk."""
 
-# open: core-10
 # needs: cc, time
 
 from _hung import ENV, FLAG

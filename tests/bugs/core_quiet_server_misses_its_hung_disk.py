@@ -3,7 +3,6 @@ and none begins before a load ends. So it stays `ready` and passes nothing on, a
 
 The control has one document in memory."""
 
-# open: core-9
 # needs: cc, time
 
 import signal

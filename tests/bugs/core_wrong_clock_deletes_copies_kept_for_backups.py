@@ -3,7 +3,6 @@ delete their `moved-` files, which are an hour old, and the set lacks the saved 
 
 A preloaded library moves their clocks on by the hour between two expiries, in place of waiting. The control does only that."""
 
-# open: core-11
 # needs: cc
 
 import importlib

@@ -15,6 +15,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 /// How often a job that cannot open or name a file tries again, and after how many tries the node is told.
 const RETRY: Duration = Duration::from_millis(50);
 const QUIET_TRIES: u64 = 5;
+const STOP_WITHIN: Duration = Duration::from_secs(4);
 
 enum Work {
     /// The sender is dropped when they have been committed.
@@ -69,11 +70,17 @@ impl Disk {
         }
     }
 
-    /// Commits what was submitted, and unlocks the folder.
+    /// Commits what was submitted, and unlocks the folder. A disk that hangs is left as a kill would leave it.
     pub fn stop(&self) {
         self.work.send(Work::Stop).ok();
-        for thread in self.threads.lock().expect("no holder of the lock panics").drain(..) {
-            thread.join().ok();
+        let threads = std::mem::take(&mut *self.threads.lock().expect("no holder of the lock panics"));
+        let (waiter, stopped) = mpsc::channel();
+        spawn("stop", move || {
+            threads.into_iter().for_each(|thread| _ = thread.join());
+            waiter.send(()).ok();
+        });
+        if stopped.recv_timeout(STOP_WITHIN).is_err() {
+            tracing::warn!("the disk does not answer; stopping without it");
         }
     }
 }

@@ -95,8 +95,7 @@ pub fn is_anothers(document: &Document, thread: &str, comment: &str, party: &str
     let (Ok(thread), Ok(run)) = (thread.parse(), comment.parse()) else { return false };
     let stored = document.attribute_of(run, THREADS).or_else(|| document.attribute_of(run, &attribute(thread, REPLY)));
     let from = stored.and_then(|stored| serde_json::from_str::<Note>(stored).ok()?.from);
-    from.is_some_and(|from| !crate::versions::is_same_party(&from, party))
-        && writes_about(document, run, SHARED).is_empty()
+    from.is_some_and(|from| !crate::versions::is_same_party(&from, party)) && sharings(document, run).is_empty()
 }
 
 /// Under any of the comment's names, if its request was made on several peers.
@@ -117,6 +116,13 @@ fn is_persons(document: &Document, write: RunId) -> bool {
     document.signature(write).is_some_and(|by| by.kind != AuthorKind::Agent)
 }
 
+/// Whoever shares after their access has ended shares nothing.
+fn sharings(document: &Document, comment: RunId) -> Vec<AttributeWrite<'_>> {
+    let mut writes = writes_about(document, comment, SHARED);
+    writes.retain(|write| write.value != YES || !document.has_lapsed(write.run));
+    writes
+}
+
 /// `None` if it is deleted.
 fn comment(document: &Document, AttributeWrite { run, value }: AttributeWrite) -> Option<Comment> {
     let (by, note) = (document.signature(run)?, serde_json::from_str::<Note>(value).ok()?);
@@ -125,8 +131,8 @@ fn comment(document: &Document, AttributeWrite { run, value }: AttributeWrite) -
     if deleters.any(|deleter| deleter.author == by.author || deleter.kind == AuthorKind::Admin) {
         return None;
     }
-    let shared = match &document.standing(writes_about(document, run, SHARED))[..] {
-        [] => shared && is_persons(document, run),
+    let shared = match &document.standing(sharings(document, run))[..] {
+        [] => shared && is_persons(document, run) && !document.has_lapsed(run),
         standing => standing.iter().all(|write| write.value == YES && is_persons(document, write.run)),
     };
     let kind = outside.as_ref().map_or(views::author_kind(by.kind), |_| retract_api::AuthorKind::Outside);

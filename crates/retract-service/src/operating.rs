@@ -9,6 +9,7 @@ use crate::Api;
 use crate::cluster::{peer_names, survey};
 use crate::extract::{Body, Caller, Reply, parse_doc};
 use crate::failure::{Failure, Result};
+use crate::tokens::STORE_WITHIN;
 
 pub(super) async fn health(api: Api) -> Result<Reply<Health>> {
     let (hindrance, peers) = api.core.peek(|node| (node.hindrance(), node.members().count() as u32));
@@ -53,6 +54,7 @@ pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) 
         api.core.recheck(&caller.0)?;
         api.core.with(|node, now| node.drain(now, &request.machine, &found.statuses, request.accept_loss))?
     };
+    api.core.until(STORE_WITHIN, |node, _| node.has_stored_orders() || !node.can_serve()).await;
     // A machine that has left may have joined again by way of a silent server.
     let has_left = || all_answered && api.core.peek(|node| !node.former_members(&request.machine).is_empty());
     if members.is_empty() && !has_left() {

@@ -16,7 +16,7 @@ use crate::sharing::check_author;
 /// A revocation cannot be withdrawn, and shuts out the author's new tokens until its date.
 const LONGEST_LEAD_MS: u64 = 7 * 24 * 3_600_000;
 
-const STORE_WITHIN: Duration = Duration::from_secs(5);
+pub(super) const STORE_WITHIN: Duration = Duration::from_secs(5);
 /// Once a revocation is saved, servers that answer but have yet to store it get this long.
 const STRAGGLERS: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);

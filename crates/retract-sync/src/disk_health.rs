@@ -1,9 +1,13 @@
 //! Whether this peer can use its disk: by what the store says, and by how long it has said nothing.
 
-use crate::Node;
+use retract_store::Request;
+
+use crate::{Action, Node};
 
 /// A commit that takes this long makes a server send its clients elsewhere, before a write's usual wait is over.
 const HUNG_MS: u64 = 4_000;
+/// Nothing is written to a document before it is loaded. So if no load ends for this long, the disk is tried.
+const PROBE_MS: u64 = 500;
 /// A longer gap between two ticks means that the process stood still, and the disk's thread with it.
 const LONGEST_TICK_MS: u64 = 400;
 
@@ -25,6 +29,15 @@ impl Node {
         if self.disk.synced < self.disk.appended {
             self.disk.silent_ms += since_last_tick_ms.min(LONGEST_TICK_MS);
             self.follow_disk();
+        } else if self.disk.loads > 0 {
+            self.disk.loading_ms += since_last_tick_ms.min(LONGEST_TICK_MS);
+            if self.disk.loading_ms >= PROBE_MS {
+                // A load may only be queued behind other jobs, so it takes a commit to tell. This one stores nothing.
+                (self.disk.loading_ms, self.disk.appended) = (0, self.disk.appended + 1);
+                let probe =
+                    Request::PutMemo { name: Default::default(), bytes: Vec::new(), ticket: self.disk.appended };
+                self.actions.push_back(Action::Disk(probe));
+            }
         }
     }
 
@@ -42,7 +55,7 @@ impl Node {
             self.agenda.saving.stop_confirming();
             self.advance_all_requests();
             let watched = self.docs.iter().filter(|(_, replica)| replica.is_watched());
-            watched.for_each(|(&doc, _)| self.actions.push_back(crate::Action::Moved { doc }));
+            watched.for_each(|(&doc, _)| self.actions.push_back(Action::Moved { doc }));
         } else {
             self.deny_being_down();
             // Pushes were dropped meanwhile, so every neighbour's documents are compared afresh.

@@ -203,8 +203,15 @@ impl Node {
 
     fn order(&mut self, entries: Vec<Member>) -> Vec<Member> {
         entries.iter().for_each(|entry| self.adopt(entry.clone()));
+        self.gossip.ordered_by = self.gossip.next_store();
+        self.gossip.hasten_store();
         self.follow_roster();
         entries
+    }
+
+    /// The orders that were given here would survive a power cut.
+    pub fn has_stored_orders(&self) -> bool {
+        self.gossip.stores >= self.gossip.ordered_by
     }
 
     pub(crate) fn check_may_give_orders(&self) -> Result<(), Error> {

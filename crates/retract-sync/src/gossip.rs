@@ -50,6 +50,8 @@ pub(crate) struct Gossip {
     next_store_ms: u64,
     /// How many times this process has stored the roster.
     pub stores: u64,
+    /// The store that has the operator's last order.
+    pub ordered_by: u64,
     /// Its own, as they are on the disk and on the way there.
     pub stored_marks: Marks,
     storing_marks: Marks,

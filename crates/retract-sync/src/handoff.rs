@@ -11,7 +11,7 @@ use crate::placement::{Epoch, Peers};
 use crate::replica::{Context, DiskState, HOLD_MS, Replica};
 use crate::roster::Roster;
 use crate::wire::Stamp;
-use crate::{Action, DocId, Node, PeerId};
+use crate::{Action, DocId, Node, PeerId, Time};
 
 /// An offer that is not met by then makes room for another, and comes round again.
 const OFFER_MS: u64 = 1_000;
@@ -57,6 +57,8 @@ pub(crate) struct Handoffs {
     /// Those that wait for it to finish the file before.
     to_keep: VecDeque<DocId>,
     expired_ms: u64,
+    /// An earlier reading of both clocks, if it is not that of the start.
+    landmark: Option<Time>,
 }
 
 impl Handoffs {
@@ -78,9 +80,23 @@ impl Node {
         self.make_offers(self.agenda.handoffs.queue.len());
         if now_ms - self.agenda.handoffs.expired_ms.max(self.started_ms) >= EXPIRE_EVERY_MS {
             self.agenda.handoffs.expired_ms = now_ms;
-            let before_day = (self.now.unix_ms / DAY_MS).saturating_sub(KEPT_DAYS);
+            let before_day = self.possible_days()[0].saturating_sub(KEPT_DAYS);
             self.actions.push_back(Action::Disk(Request::Expire { before_day }));
+            if now_ms - self.agenda.handoffs.landmark.unwrap_or(self.clocks.started).steady_ms >= KEPT_DAYS * DAY_MS {
+                self.agenda.handoffs.landmark = Some(self.now);
+            }
         }
+    }
+
+    /// Today by the wall clock, by the cluster's time, and by how long the process has run. The earliest comes first. A copy
+    /// is dated by the latest and expires by the earliest, so a clock that is wrong for a while only keeps it longer.
+    fn possible_days(&self) -> [u64; 3] {
+        let (Time { steady_ms, unix_ms }, then) =
+            (self.now, self.agenda.handoffs.landmark.unwrap_or(self.clocks.started));
+        let counted_ms = then.unix_ms + (steady_ms - then.steady_ms);
+        let mut days = [unix_ms, self.clocks.time_at(steady_ms).unwrap_or(unix_ms), counted_ms].map(|ms| ms / DAY_MS);
+        days.sort_unstable();
+        days
     }
 
     /// For when a copy has become a guest's, or has gone. With more than one each time, the offers under way regain their limit.
@@ -163,7 +179,7 @@ impl Node {
             });
         }
         if !docs.is_empty() {
-            let (id, day) = (self.new_doc_id().0, self.now.unix_ms / DAY_MS);
+            let (id, day) = (self.new_doc_id().0, self.possible_days()[2]);
             self.actions.push_back(Action::Disk(Request::Keep { docs, id, day }));
         }
     }

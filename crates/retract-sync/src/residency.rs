@@ -84,6 +84,7 @@ impl Node {
     }
 
     pub(crate) fn on_loaded(&mut self, doc: DocId, stored: Stored) {
+        (self.disk.loads, self.disk.loading_ms) = (self.disk.loads.saturating_sub(1), 0);
         if let Some((plan, version)) = self.agenda.residency.compacting.remove(&doc) {
             self.context(doc).start_job(Work::Compact { plan, version, stored });
         } else if let Some(replica) = self.docs.get(&doc).filter(|it| it.is_loading()) {

@@ -44,6 +44,7 @@ mod exact;
 mod finger;
 mod history;
 mod ids;
+mod inherited;
 mod keyed;
 mod local;
 mod models;

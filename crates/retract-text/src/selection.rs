@@ -22,7 +22,7 @@ impl Document {
                 if named.len() > 1 {
                     named.retain(|&run| !self.is_reverted(run));
                 }
-                Ok(named.into_iter().map(Target::whole).collect())
+                Ok(named.iter().copied().map(Target::whole).chain(self.stand_ins(&named)).collect())
             }
             Selection::Author(work) => {
                 let runs = Vec::from_iter(work.iter().copied().filter(|&it| !self.is_step(it)));
@@ -60,7 +60,9 @@ impl Document {
     /// the runs and steps that it finds taken back. It holds these too, in case whoever took them back is taken back.
     pub(crate) fn cancelled_and_found(&mut self, selection: &Selection) -> [Vec<Level>; 2] {
         let work = match selection {
-            Selection::Author(work) | Selection::Unaccepted(work) => work,
+            Selection::Author(work) | Selection::Unaccepted(work) => {
+                &[&work[..], &self.taken_back_in_silence(work)].concat()
+            }
             _ => &self.restores_in(selection),
         };
         let (mut cancelled, mut found) = (Vec::new(), Vec::new());

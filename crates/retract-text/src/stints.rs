@@ -98,6 +98,13 @@ impl History {
         is_setting.then(|| self.effects(self.opening(run)).iter().find_map(of_effect))?
     }
 
+    /// Acceptances, and the sharing of comments, get no mark. They count for nothing instead.
+    fn is_void_if_lapsed(&self, run: RunIx) -> bool {
+        let is_such =
+            |at: u32| ["accepted/", "comment"].iter().any(|it| self.attributes[at as usize].0.starts_with(it));
+        self.effects(self.opening(run)).iter().any(|effect| matches!(*effect, Effect::Attribute(at) if is_such(at)))
+    }
+
     fn first_stint(&self, run: RunIx) -> Stint {
         let opening = self.opening(run);
         Stint { by: self.run(run).opening.signature.clone(), first: opening, told: opening, ops: Vec::new() }
@@ -307,7 +314,7 @@ impl Document {
                 Opening { role: Role::Attributes, signature, .. } => {
                     // Another server's lapse may mark what this one held in time.
                     runs.extend(history.effects(op).iter().filter_map(|effect| named(effect, LAPSE)));
-                    let own = || history.setting(run).map(|_| run);
+                    let own = || (history.setting(run).is_some() || history.is_void_if_lapsed(run)).then_some(run);
                     history
                         .effects(op)
                         .iter()

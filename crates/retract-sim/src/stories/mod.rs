@@ -10,6 +10,7 @@ mod holders;
 mod keys;
 mod links;
 mod missing;
+mod orders;
 mod overload;
 mod paging;
 mod revoking;

@@ -56,6 +56,9 @@ pub(crate) struct DiskState {
     pub is_broken: bool,
     /// How long appends have waited since the last commit.
     pub silent_ms: u64,
+    /// How many loads the store has yet to answer, and how long it has answered none.
+    pub loads: usize,
+    pub loading_ms: u64,
 }
 
 impl DiskState {
@@ -131,6 +134,7 @@ impl Context<'_> {
     }
 
     pub fn ask_disk(&mut self, request: Request) {
+        self.disk.loads += usize::from(matches!(request, Request::Load { .. }));
         self.actions.push_back(Action::Disk(request));
     }
 

@@ -75,7 +75,7 @@ impl History {
     }
 
     /// The operations that withdraw or restate some edits.
-    fn links_to(&self, target: u32, link: Link) -> impl Iterator<Item = Op> {
+    pub fn links_to(&self, target: u32, link: Link) -> impl Iterator<Item = Op> {
         let names_edits = !self.targets[target as usize].edits.is_empty();
         let is_it = move |op: &Op| names_edits && self.effects(*op).contains(&Effect::Target(link, target));
         self.uses(target).links.iter().copied().filter(is_it)

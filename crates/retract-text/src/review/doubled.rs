@@ -30,7 +30,7 @@ impl View<'_> {
     }
 
     /// A keyed edit, or the runs of the returned file that a keyed change records. Those were signed in the same moment.
-    fn edits_in_effect(self, change: Lv) -> Vec<Ops> {
+    pub(crate) fn edits_in_effect(self, change: Lv) -> Vec<Ops> {
         let (history, all) = (self.history, self.history.graph.change_of(change));
         let first = history.graph.op(all.start);
         let Opening { role, signature: by, .. } = &*history.run_of(first.chain).opening;
