@@ -1,7 +1,5 @@
 """A replacement that begins with its clause's automatic number, printed with no full stop, types that number too."""
 
-# open: word3-4
-
 from _peers import verdict
 from _word import NUMBERING, Doc, clause, control, word_file
 

@@ -1,7 +1,5 @@
 """A rewrite that drops (b) and rewords 1.2 makes that clause (b), and renumbers those below."""
 
-# open: word3-6
-
 from _peers import verdict
 from _word import Doc, clause, control, word_file
 

@@ -1,7 +1,5 @@
 """Rewriting "Section 2 of this Agreement" to "of the Agreement" deletes the field, so it later cites the wrong clause."""
 
-# open: word3-2
-
 from _peers import verdict
 from _word import Doc, bookmark, clause, control, field, word_file
 

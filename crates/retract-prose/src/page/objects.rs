@@ -4,12 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::OBJECT;
+use crate::distance::references::LINKS;
 use crate::has_whole_ends;
 use crate::outline::is_citing;
 
 /// How many characters on each side tell one place from another, and how many must agree for an object to be in its place.
 const CONTEXT: usize = 40;
 const LEAST_AGREEMENT: usize = 4;
+/// What a contract calls itself.
+const OWN_NAMES: [&str; 3] = ["Agreement", "Contract", "Terms"];
 /// How many places are weighed for all objects together.
 const PATIENCE: usize = 400_000;
 
@@ -28,16 +31,19 @@ pub fn named(c: char, count: usize) -> Option<usize> {
 /// Whether a number between two new texts is the one that stood between two old ones: it has one of the same words beside it,
 /// or cites a clause, and no `of the …` has come to name another text.
 fn means_the_same(old: [&str; 2], new: [&str; 2]) -> bool {
-    fn beside([before, after]: [&str; 2]) -> [Option<&str>; 3] {
+    /// The nearest first.
+    fn beside([before, after]: [&str; 2]) -> [Vec<&str>; 2] {
         let (is_gap, is_word) = (|c: char| !c.is_alphanumeric() && c != '§', |word: &&str| !word.is_empty());
-        let before = &before[before.floor_char_boundary(before.len().saturating_sub(CONTEXT))..];
-        let mut later = after[..after.floor_char_boundary(CONTEXT)].split(is_gap).filter(is_word);
-        [before.rsplit(is_gap).find(is_word), later.next(), later.next()]
+        let before = &before[before.floor_char_boundary(before.len().saturating_sub(2 * CONTEXT))..];
+        let after = &after[..after.floor_char_boundary(CONTEXT)];
+        [before.rsplit(is_gap).filter(is_word).collect(), after.split(is_gap).filter(is_word).take(3).collect()]
     }
     let [old, new] = [old, new].map(beside);
-    let is_foreign = new[1..] == [Some("of"), Some("the")] && old[1..] != new[1..];
-    let is_same = |side: usize| old[side].is_some() && old[side] == new[side];
-    !is_foreign && (is_same(0) || is_same(1) || old == [None; 3] || new[0].is_some_and(is_citing))
+    let is_foreign = matches!(new[1][..], ["of", "the", name] if !OWN_NAMES.contains(&name) && !old[1].contains(&name));
+    let is_same = |side: usize| !old[side].is_empty() && old[side].first() == new[side].first();
+    let is_listed = |word: &&&str| LINKS.contains(word) || word.starts_with(char::is_numeric);
+    let cites = new[0].iter().find(|word| !is_listed(word)).is_some_and(|word| is_citing(word));
+    !is_foreign && (is_same(0) || is_same(1) || old.iter().all(Vec::is_empty) || cites)
 }
 
 /// Both texts with a name in the place of each object. `shown` is what those of `old` show.

@@ -125,12 +125,15 @@ fn in_cells(lines: &[Line], new_lines: usize) -> Vec<[usize; 2]> {
     tables.filter_map(paired).flatten().collect()
 }
 
-/// The numbered lines that would be deleted, each with a new line that bears its number and would get none.
+/// The numbered lines that would be deleted, each with a new line that bears its number and would get none of its level.
 fn by_number(lines: &[Line], numbers: &[Option<&str>]) -> Vec<[usize; 2]> {
     let deleted = lines.iter().zip(0..).filter(|(line, _)| line.end.is_none());
     let deleted = FxHashMap::from_iter(deleted.map(|(line, old)| (line.mark.number.as_deref(), old)));
-    let staying = BTreeMap::from_iter(lines.iter().filter_map(|line| Some((line.end?, line.mark.number.is_some()))));
-    let gets_none = |new: usize| staying.range(new..).next().is_some_and(|(_, is_numbered)| !is_numbered);
-    let wanting = numbers.iter().enumerate().filter(|(new, number)| number.is_some() && gets_none(*new));
-    wanting.filter_map(|(new, number)| Some([*deleted.get(number)?, new])).collect()
+    let staying = BTreeMap::from_iter(lines.iter().filter_map(|line| Some((line.end?, &line.mark))));
+    let rank = |mark: &Mark| mark.number.as_ref().map(|_| mark.level);
+    let is_unlike = |&[old, new]: &[usize; 2]| {
+        staying.range(new..).next().is_some_and(|(_, mark)| rank(mark) != rank(&lines[old].mark))
+    };
+    let written = numbers.iter().enumerate().filter(|(_, number)| number.is_some());
+    written.filter_map(|(new, number)| Some([*deleted.get(number)?, new])).filter(is_unlike).collect()
 }

@@ -73,11 +73,13 @@ impl Page {
         // Whoever quotes `6 routers` without its number means no number by the `2` of `2 routers`.
         let has_number = |line: &str| !seen.contains(line) && number_at(line, &numbers).is_some();
         let saw_numbers = quote.is_none_or(|quote| quote.lines().any(has_number));
-        let is_word =
-            |line: &str| line.split_whitespace().next().is_some_and(|it| it.chars().all(char::is_alphanumeric));
+        let may_be_word = |line: &str, (number, rest): (&str, &str)| {
+            let first = line[..line.len() - rest.len()].trim();
+            first.chars().all(char::is_alphanumeric) && (first != number || !rest.starts_with(char::is_uppercase))
+        };
         let line = |(index, line): (usize, &str)| match line.strip_suffix('\r').unwrap_or(line) {
             line if index == 0 && !starts_line || kept.contains(line) => Ok((line.to_owned(), None)),
-            line if (saw_numbers || !is_word(line))
+            line if (saw_numbers || !number_at(line, &numbers).is_some_and(|it| may_be_word(line, it)))
                 && let Some((number, rest)) = unnumbered(line, &mut numbers) =>
             {
                 Ok((rest.to_owned(), Some(number)))
