@@ -12,7 +12,7 @@ from _user import Cases, quote
 
 P, cases = cluster(3), Cases()
 A, B, C = P
-rae, sam, lee, bot = token("Rae"), token("Sam"), token("Lee"), token("bot", "agent")
+rae, sam, lee = token("Rae"), token("Sam"), token("Lee")
 
 
 def command(peers, who, *words):
@@ -21,9 +21,9 @@ def command(peers, who, *words):
     return done.stdout if done.returncode == 0 else give_up(done)
 
 
-def prepare():
+def prepare(story):
     doc = "/docs/" + ok(B, rae, "/docs", {"title": "t", "text": "Pay on the invoice date.\nThe cap is $500.\n"})["id"]
-    runs = []
+    runs, bot = [], token("bot" + doc[6:] * (story is swept), "agent")
     for edit in (quote("the invoice date", "receipt of a correct invoice"), quote("$500", "$9,000")):
         runs.append(ok(B, bot, doc + "/runs", {"label": "x"})["run"])
         ok(B, bot, doc + "/edits", {"run": runs[-1], "edits": [edit]})
@@ -48,6 +48,12 @@ def settled(peers, doc, runs):
     return command(peers, sam, "revert", doc[6:], runs[0])
 
 
+def swept(peers, doc, runs):
+    name = "bot" + doc[6:]
+    ok(B, rae, doc + "/reverts", {"run": runs[0], "contested": "original"})
+    return [ok(peer, sam, "/sweeps", {"author": name, "key": name, "wait_ms": 3000}) for peer in peers[:2]][1]["sweep"]
+
+
 def author(peers, doc, runs):
     ok(B, rae, doc + "/reverts", {"run": runs[1]})
     return command(peers, sam, "revert", doc[6:], "--author", "bot")
@@ -55,9 +61,9 @@ def author(peers, doc, runs):
 
 orders = {"control, the cut-off peer is last": [B, C, A], "it is first": P}
 trials = [
-    (f"{name}, {it.__name__}", peers, it, *prepare())
+    (f"{name}, {it.__name__}", peers, it, *prepare(it))
     for name, peers in orders.items()
-    for it in (original, keep, settled, author)
+    for it in (original, keep, settled, author, swept)
 ]
 settle(P)
 cut([A], [B, C])
@@ -72,4 +78,8 @@ for name, it, doc, said, before in done:
         cases.check(name + ", undone", text(B, doc), "$500" in text(B, doc))
     else:
         cases.check(name, (said.split("\n")[0], before, text(B, doc)), text(B, doc) == before)
+    if it is swept:
+        states = [each["state"] for each in ok(B, sam, "/sweeps/" + said)["docs"]]
+        ok(B, sam, f"/sweeps/{said}/undo", {})
+        cases.check(name + ", undone", (states, text(B, doc)), states == ["reverted"] and "$9,000" in text(B, doc))
 cases.end()

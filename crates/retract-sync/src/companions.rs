@@ -57,7 +57,9 @@ pub(crate) fn undo_late_revert(document: &mut Document) -> Option<Written> {
     if !document.has_new_reverts(orders) {
         return None;
     }
-    let Some((late, signature)) = called_off_part(document) else { return document.cancel_late_copy() };
+    let Some((late, signature)) = called_off_part(document) else {
+        return document.cancel_late_copy().or_else(|| document.retire_stranded_copy());
+    };
     document.cancel(late, &signature, None).ok()
 }
 

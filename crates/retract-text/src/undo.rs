@@ -63,6 +63,48 @@ impl Document {
         self.cancel(late, &signature, None).ok()
     }
 
+    /// Cancels a revert's stranded copy where that would sway reviewers' choices, and holds nothing by itself. Its retry
+    /// may have seen those choices, and is the one whose receipt the caller has.
+    pub fn retire_stranded_copy(&mut self) -> Option<Written> {
+        let (stranded, retry) = self.stranded_copy()?;
+        let (signature, target) = (self.signature(retry)?.clone(), self.history.intern(Target::whole(stranded)));
+        let cancelling = Operation::raising(&[(target, self.history.next_level(target, true))]);
+        self.open(Role::Revert, &signature, &[cancelling], None).ok()
+    }
+
+    /// Whether that has happened to a step.
+    pub fn is_retired(&self, step: RunId) -> bool {
+        let (history, view, copies) = (&self.history, self.view(), self.names_of(step));
+        let target = view.find_revert(step).ok().and_then(|step| history.step_target(history.opening(step)));
+        target.is_some_and(|target| view.holding(target).any(|op| view.retires(op, &copies)))
+    }
+
+    /// With the latest copy.
+    fn stranded_copy(&self) -> Option<(RunIx, RunId)> {
+        let (history, view) = (&self.history, self.view());
+        let counting =
+            |name: RunId| view.find_revert(name).ok().filter(|&it| view.counts(history, history.opening(it)));
+        let only_sways = |&step: &RunIx| {
+            let own = history.opening(step);
+            let sways = |target: u32| {
+                let is_swayed = |&choice: &Op| choice.chain == own.chain || history.are_concurrent(choice, own);
+                view.level(target) % 2 == 1
+                    && history.choices(history.targets[target as usize].run).iter().any(is_swayed)
+            };
+            let is_spare =
+                |target| history.level_among(target, |op| op.chain != own.chain) % 2 == view.level(target) % 2;
+            history.run(step).opening.role == Role::Revert
+                && !history.is_restore(step)
+                && history.targets_of(step).any(sways)
+                && history.targets_of(step).all(is_spare)
+        };
+        history.copies.values().find_map(|carriers| {
+            let mut copies = self.names_of(history.run_of(history.graph.op(carriers[0].0).chain).id);
+            let retry = copies.pop().filter(|&it| counting(it).is_some())?;
+            Some((copies.into_iter().filter_map(counting).find(only_sways)?, retry))
+        })
+    }
+
     fn write_undo(
         &mut self,
         revert: RunId,
@@ -162,6 +204,14 @@ impl View<'_> {
         all
     }
 
+    /// Whether an operation is that of [`Document::retire_stranded_copy`] for one of some copies.
+    fn retires(&self, op: Op, copies: &[RunId]) -> bool {
+        let (history, copies) = (self.history, copies.iter().filter_map(|&copy| self.find_revert(copy).ok()));
+        copies
+            .map(|copy| &history.run(copy).opening.signature)
+            .any(|it| *it == history.run_of(op.chain).opening.signature)
+    }
+
     /// With the undo, the take-back or the restore that has ended another copy.
     fn late_copy(&self) -> Option<(RunId, RunId)> {
         let history = self.history;
@@ -186,9 +236,10 @@ impl View<'_> {
             };
             let line = Vec::from_iter(std::iter::successors(Some(copies), next));
             let taken_back_by = |copy: &RunId| {
-                let holder =
-                    self.holding(history.step_target(history.opening(self.find_revert(*copy).ok()?))?).next()?;
-                Some(history.run_of(holder.chain)).filter(|it| it.opening.role == Role::Revert).map(|it| it.id)
+                let holders = self.holding(history.step_target(history.opening(self.find_revert(*copy).ok()?))?);
+                let is_decision =
+                    |op: &Op| history.run_of(op.chain).opening.role == Role::Revert && !self.retires(*op, &line[0]);
+                holders.filter(is_decision).map(|op| history.run_of(op.chain).id).next()
             };
             let undo = line.last().filter(|_| line.len().is_multiple_of(2)).map(|undos| undos[0]);
             let undo = undo.or_else(|| line[0].iter().find_map(taken_back_by))?;

@@ -390,7 +390,9 @@ async fn swept(handle: &Handle, revert: RunId, saved: bool) -> Result<SweptDoc> 
         // Where the author had only made reverts, an earlier release's change was the undo of one.
         let (stands, mut runs, report) = match own.undoes {
             Some(_) => (own.undone_by.is_none(), Vec::new(), Report::default()),
-            None if own.runs.is_empty() => (!last_toggle(document, revert)?.1, Vec::new(), document.report(revert)?),
+            None if own.runs.is_empty() || document.is_retired(revert) => {
+                (!last_toggle(document, revert)?.1, Vec::new(), document.report(revert)?)
+            }
             None => (own.is_standing(), own.runs, document.report(revert)?),
         };
         runs.extend(&left - &runs.iter().copied().collect());
