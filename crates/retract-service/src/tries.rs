@@ -76,6 +76,8 @@ impl Try {
             .then_some(())?;
         let handle =
             Handle::open(api.clone(), caller.clone(), doc, &Read { stale: true, ..Read::default() }).await.ok()?;
+        // The request was refused before its key was looked up, so that key is another request's.
+        handle.read(|document| Ok(document.carrier_of(key).is_none())).await.ok()?.then_some(())?;
         let since = api.core.with(|node, _| node.moment());
         if resent {
             handle.request(Need::CaughtUp { doc }, ASKING_MS).await.ok();
