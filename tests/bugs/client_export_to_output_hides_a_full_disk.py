@@ -1,7 +1,5 @@
 """`retract export DOC - > FILE` exits 0 although the text's last line found no room."""
 
-# open: clients-26
-
 import resource
 import signal
 import subprocess

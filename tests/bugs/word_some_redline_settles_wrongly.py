@@ -70,7 +70,7 @@ def differs(title: str, got: list[object], wanted: list[object]) -> bool:
 
 
 faults = []
-for title, docx, rng in contracts(25):
+for title, docx, rng in contracts(60):
     for only_moves in (False, True):
         doc = Doc(Doc(docx).export()["docx"], **{"from": "Acme"})
         base, view = doc.export()["docx"], doc.view()

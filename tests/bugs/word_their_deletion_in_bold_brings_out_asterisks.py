@@ -1,7 +1,5 @@
 """They delete the last words of a bold phrase of a Markdown document, and our next file shows its asterisks."""
 
-# open: clients-29
-
 from _peers import verdict
 from _word import Doc, altered, control, lines, told
 

@@ -1,7 +1,5 @@
 """A paragraph that they add at the end of a cell of a Markdown table comes in at the start of the next cell."""
 
-# open: clients-19
-
 from _peers import verdict
 from _word import Doc, altered, control, p, r, shape, told
 

@@ -27,6 +27,27 @@ impl Poured<'_> {
         self.blocks.partition_point(|block| block.glyphs.end <= glyph)
     }
 
+    /// The same change one character earlier or later, if Markdown can only say it so. New lines stay in their cell, and no
+    /// mark is left beside a space inside it.
+    fn shifted(&self, change: &Change) -> Change {
+        let Range { start, end } = change.at as usize..(change.at + change.delete) as usize;
+        let before = start.wrapping_sub(1);
+        if let Some(lines) = change.insert.strip_suffix('\n').filter(|_| start == end)
+            && change.sources.last().is_some_and(|(_, like)| like.atom() as usize == before)
+            && self.blocks.get(self.block_index(before)).is_some_and(|it| matches!(it.shape, Shape::Cell { .. }))
+        {
+            return Change { at: change.at - 1, insert: format!("\n{lines}"), ..change.clone() };
+        }
+        let marks = |at: usize| self.glyphs.get(at).filter(|it| it.ch == ' ').map(|it| it.format.count_ones());
+        let is_deeper = |kept, gone| marks(kept).zip(marks(gone)).is_some_and(|(kept, gone)| kept > gone);
+        let at = match change.insert.is_empty() && start < end {
+            true if is_deeper(before, end - 1) => change.at - 1,
+            true if is_deeper(end, start) => change.at + 1,
+            _ => change.at,
+        };
+        Change { at, ..change.clone() }
+    }
+
     /// The stretches of bytes that a change deletes, and the byte at which it inserts what.
     fn in_bytes(&self, change: &Change) -> (Vec<Range<usize>>, usize, String) {
         let gone = change.at as usize..(change.at + change.delete) as usize;
@@ -112,7 +133,7 @@ impl Poured<'_> {
     fn in_source(&self, changes: &[Change], chars_before: impl Fn(usize) -> u32) -> Vec<Change> {
         let mut all = Vec::<Change>::new();
         for change in changes {
-            let (mut deleted, at, mut insert) = self.in_bytes(change);
+            let (mut deleted, at, mut insert) = self.in_bytes(&self.shifted(change));
             let struck =
                 (!change.struck.0.is_empty()).then(|| Change { insert: change.struck.0.clone(), ..change.clone() });
             let mut struck = struck.map(|struck| self.in_bytes(&struck).2).unwrap_or_default();

@@ -96,7 +96,7 @@ fn begins_with_address(rest: &str) -> bool {
         scheme.len() > 1 && scheme.bytes().all(|byte| byte.is_ascii_alphabetic()) && !rest.is_empty()
     });
     let is_ending =
-        |it: &[u8]| it[0].is_ascii_alphanumeric() && it[1] == b'.' && it[2..].iter().all(u8::is_ascii_lowercase);
+        |it: &[u8]| it[0].is_ascii_alphanumeric() && it[1] == b'.' && it[2..].iter().all(u8::is_ascii_alphabetic);
     has_scheme
         || ["#", "/", "./", "../"].iter().any(|it| word.starts_with(it))
         || word.as_bytes().windows(4).any(is_ending)

@@ -30,7 +30,21 @@ fn unique<K: Hash + Eq, T: Clone>(old: &[(K, T)], new: &[(K, T)]) -> Vec<[T; 2]>
     new.iter().filter_map(pair).collect()
 }
 
+/// What tells an object from others: its kind, its pictures, and its target, its note's words or its own.
+type ObjectKey = (ObjectKind, u32, String);
+
 impl Side<'_> {
+    /// Those of the body, with their offsets.
+    fn objects(&self) -> Vec<(ObjectKey, usize)> {
+        let notes = FxHashMap::from_iter(self.notes().map(|(at, note)| (at, self.letters(self.chars_of(&note.lines)))));
+        let body = self.showing(self.chars_of(&self.layout.flows[0].lines)).filter(|&at| self.chars[at] == OBJECT);
+        Vec::from_iter(body.filter_map(|at| {
+            let object = self.object(at)?.object;
+            let words = object.reference.as_ref().map(|it| &it.target).or(notes.get(&at)).unwrap_or(&object.shown);
+            Some(((object.kind, object.pictures, words.clone()), at))
+        }))
+    }
+
     /// The offsets among some that are not deleted.
     fn showing(&self, chars: Range<usize>) -> impl Iterator<Item = usize> {
         chars.filter(|&at| self.track(at).deleted.is_none())
@@ -94,6 +108,7 @@ impl Comparer<'_> {
     /// Runs once the two bodies have been compared.
     pub(super) fn find_twins(&mut self) {
         self.part_marks();
+        self.part_objects();
         let mut gone = FxHashSet::from_iter(self.deleted.keys().copied());
         self.twins.values().for_each(|(ours, _)| _ = gone.remove(ours));
         let come = self.inserted.values().flatten().filter(|one| !one.is_struck && !self.twins.contains_key(&one.from));
@@ -112,18 +127,42 @@ impl Comparer<'_> {
             let (line, is_inner) = (base.line_at(mark), mark + 1 < base.layout.state.chars() as usize);
             let (flow, start) = (base.layout.flow_of(line), base.layout.tokens[line.tokens.start].at as usize);
             let mut letters = file.showing(chars).filter(|&at| file.chars[at].is_alphanumeric()).peekable();
-            if (is_inner && base.layout.flow_of(base.line_at(mark + 1)) == flow && !base.ends_section(mark))
+            if (is_inner && base.line_at(mark + 1).path.contains(&flow) && !base.ends_section(mark))
                 && kind(base, line) != kind(file, &file.layout.lines[index])
                 && letters.peek().is_some()
                 && letters.all(|at| !matches!(self.places[at], Some(Ok(own)) if (start..mark).contains(&own)))
             {
-                let by = self.inserted.get(&mark).and_then(|all| all.last()).map(|it| it.by);
-                let by = by.or_else(|| self.deleted.get(&mark.wrapping_sub(1)).copied()).flatten();
-                self.deleted.insert(mark, by);
-                self.inserted.entry(mark).or_default().push(Insertion { from, by, flow, is_struck: false });
-                self.places[from] = Some(Err(mark));
+                self.part(mark, from);
             }
         }
+    }
+
+    /// So are all objects. Two that differ are parted if either stands elsewhere on the other side.
+    fn part_objects(&mut self) {
+        let [old, new] = [self.base, self.file].map(Side::objects);
+        let keys = FxHashMap::from_iter(old.iter().map(|(key, at)| (*at, key)));
+        let partner =
+            |(key, at): &(ObjectKey, usize)| self.places[*at]?.ok().filter(|ours| keys.get(ours) == Some(&key));
+        let paired = FxHashSet::from_iter(new.iter().filter_map(partner));
+        let old_keys = FxHashSet::from_iter(old.iter().filter(|it| !paired.contains(&it.1)).map(|it| &it.0));
+        let new_keys = FxHashSet::from_iter(new.iter().filter(|it| partner(it).is_none()).map(|it| &it.0));
+        for (key, theirs) in new.iter().filter(|(_, at)| !self.file.floats(*at)) {
+            if let Some(Ok(ours)) = self.places[*theirs]
+                && keys.get(&ours).is_some_and(|&own| own != key && (old_keys.contains(key) || new_keys.contains(own)))
+            {
+                self.part(ours, *theirs);
+            }
+        }
+    }
+
+    /// Makes a deletion and an insertion of a character that was kept. They are by the author of the edit before them.
+    fn part(&mut self, ours: usize, from: usize) {
+        let by = self.inserted.get(&ours).and_then(|all| all.last()).map(|it| it.by);
+        let by = by.or_else(|| self.deleted.get(&ours.wrapping_sub(1)).copied()).flatten();
+        let flow = self.base.layout.flow_of(self.base.line_at(ours));
+        self.deleted.insert(ours, by);
+        self.inserted.entry(ours).or_default().push(Insertion { from, by, flow, is_struck: false });
+        self.places[from] = Some(Err(ours));
     }
 
     fn twin_lines(&mut self, gone: &mut FxHashSet<usize>, come: &FxHashMap<usize, FrameIx>) {
@@ -169,23 +208,13 @@ impl Comparer<'_> {
     /// Finds the objects that have moved without their line, and takes images and boxes to the paragraphs that they are in now.
     fn twin_objects(&mut self, gone: &FxHashSet<usize>, come: &FxHashMap<usize, FrameIx>) {
         let (base, file) = (self.base, self.file);
-        let objects = |side: &Side| {
-            let notes =
-                FxHashMap::from_iter(side.notes().map(|(at, note)| (at, side.letters(side.chars_of(&note.lines)))));
-            let body = side.showing(side.chars_of(&side.layout.flows[0].lines)).filter(|&at| side.chars[at] == OBJECT);
-            Vec::from_iter(body.filter_map(|at| {
-                let object = side.object(at)?.object;
-                let words = object.reference.as_ref().map(|it| &it.target).or(notes.get(&at)).unwrap_or(&object.shown);
-                Some(((object.kind, object.pictures, words.clone()), at))
-            }))
-        };
         let (mut left, strays) = (FxHashMap::<_, Vec<_>>::default(), FxHashSet::from_iter(self.strays.clone()));
-        objects(base)
+        base.objects()
             .into_iter()
             .rev()
             .filter(|it| gone.contains(&it.1))
             .for_each(|(key, at)| left.entry(key).or_default().push(at));
-        for (key, theirs) in objects(file) {
+        for (key, theirs) in file.objects() {
             let is_new = come.contains_key(&theirs);
             let partner = match self.places[theirs] {
                 _ if self.twins.contains_key(&theirs) => None,

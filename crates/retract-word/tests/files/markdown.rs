@@ -153,10 +153,10 @@ fn sums_blanks_and_brackets_are_no_marks() {
     for line in SIGNS {
         assert_eq!(Draft::read(&clean(&state(&[line]))).text(), format!("{line}\n"));
     }
-    let marked = "**12*30*5** [Terms](https://a.example/4_5) [Annex [1]](annex.md) _$5_ un*believ*able m*a*y _clause 20_ ___all___";
+    let marked = "**12*30*5** [Terms](https://a.example/4_5) [Annex [1]](annex.md) _$5_ un*believ*able m*a*y _clause 20_ ___all___ __Clause 19__ [t](Terms.PDF)";
     assert_eq!(
         Draft::read(&clean(&state(&[marked]))).text(),
-        "12*30*5 Terms Annex [1] $5 unbelievable may clause 20 all\n"
+        "12*30*5 Terms Annex [1] $5 unbelievable may clause 20 all Clause 19 t\n"
     );
 }
 

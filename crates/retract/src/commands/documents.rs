@@ -229,6 +229,7 @@ impl Action for Export {
         if self.file == Path::new("-") {
             ensure!(!std::io::stdout().is_terminal(), "exact bytes could upset the terminal; use `retract print`");
             std::io::stdout().write_all(text.as_bytes())?;
+            std::io::stdout().flush()?;
             return Ok(ExitCode::SUCCESS);
         }
         ensure!(self.force || !self.file.exists(), "{name} exists; pass --force to overwrite it");
