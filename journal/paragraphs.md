@@ -19,3 +19,4 @@ Nine bugs of plain use had two roots. Edits that give one text took different li
 - The repair first took the version after a line end's deletion as proof of a join. Backspace from the next line joins on its way, so the end of that run counts.
 - Covering only what no other claim of the run covered let words return when that claim was released.
 - A hop moved turned lines back behind the hidden ones. Lines that sections have placed do not hop.
+- A turned Enter arrives at the start of the next line, where a colleague's caret would stay in front of it. The editor keeps that caret with its line.

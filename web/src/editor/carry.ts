@@ -115,6 +115,17 @@ function trailing(state: EditorState, changes: ChangeSet): { selection?: EditorS
   return { trails, selection: EditorSelection.single(trails === "around" ? changes.mapPos(from, -1) : end, end) };
 }
 
+/** A colleague's Enter at the end of the line above arrives at the start of this one. A caret there stays with its line. */
+function pushedDown({ doc, selection }: EditorState, changes: ChangeSet): EditorSelection | undefined {
+  const { head, empty } = selection.main;
+  let pushed: EditorSelection | undefined;
+  if (!empty || head === 0 || doc.lineAt(head).from < head) return undefined;
+  changes.iterChanges((from, to, _start, end, inserted) => {
+    if (from === head && to === head && !inserted.line(inserted.lines).length) pushed = EditorSelection.single(end);
+  });
+  return pushed;
+}
+
 /** What a change from the peer does to the selection, beyond CodeMirror's own mapping. */
 export function carrySelection(
   state: EditorState,
@@ -128,7 +139,10 @@ export function carrySelection(
   if (found !== undefined) return { selection: EditorSelection.single(found), effects: carried.of({}) };
   if (follow) return { selection: followed(state, follow), effects: carried.of({ lost }) };
   const { selection, trails } = trailing(state, changes);
-  return { selection: grown(state, changes) ?? selection, effects: carried.of({ lost, trails }) };
+  return {
+    selection: grown(state, changes) ?? pushedDown(state, changes) ?? selection,
+    effects: carried.of({ lost, trails }),
+  };
 }
 
 /**

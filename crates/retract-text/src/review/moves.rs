@@ -229,7 +229,27 @@ impl Scene<'_> {
                 .then(|| Mark::new(Why::Unread, (at, Size::default()), vec![one.op]))
         };
         let moves = if self.taken { view.applied_moves() } else { Vec::new() };
-        moves.into_iter().take_while(|_| affords(STRETCH_STEPS)).filter_map(emptied).collect()
+        moves
+            .into_iter()
+            .take_while(|_| affords(STRETCH_STEPS))
+            .filter_map(emptied)
+            .chain(self.deleted_after_moves())
+            .collect()
+    }
+
+    /// Where the text of a move would be back, if someone had not deleted all of it at its new place.
+    fn deleted_after_moves(&self) -> impl Iterator<Item = Mark> {
+        let view = self.view;
+        let own = self.scope.edits.ops.iter().flat_map(move |&ops| view.moves_of(ops));
+        own.filter(|one| self.taken && one.fate == Fate::Resting && affords(STRETCH_STEPS)).filter_map(move |one| {
+            let (at, len) = view.ends_of(&one).0;
+            view.chars_from(at.chars, true).take(len.chars as usize).all(char::is_whitespace).then_some(())?;
+            let mut inside = view.stretches(view.point_after(one.parts.first()?.0), true, &NOTHING);
+            let text = inside.find(|it| it.form == Form::Text)?;
+            let cuts = view.marks().of_kind(text.marks, text.slots.start, MarkKind::Delete);
+            let by = Vec::from_iter(cuts.filter(|&op| view.acts(MarkKind::Delete, op) && !self.is_aware(op)));
+            (!by.is_empty()).then(|| Mark::new(Why::Unread, (at, Size::default()), by))
+        })
     }
 
     /// The moves that are skipped because the edits stand as they do, and their text that later moves keep elsewhere.

@@ -1,5 +1,5 @@
-//! The run's words that someone cut and pasted as too little, or too changed, to be a move. They are the paster's now, and
-//! outlast the revert.
+//! The run's words that someone cut and pasted as too little, or too changed, to be a move, or pasted over themselves. They
+//! are the paster's now, and outlast the revert.
 
 use std::ops::Range;
 
@@ -49,7 +49,7 @@ impl Scene<'_> {
         }
         let (history, own) = (self.view.history, OpSet::of_slots(entry.slots.iter().copied()));
         let mut cuts = entry.by.clone();
-        cuts.retain(|&op| history.chain(op.chain).edits_text && history.written(op.into()).is_empty());
+        cuts.retain(|&op| history.chain(op.chain).edits_text);
         cuts.sort_by(|a, b| history.by_age(a, b));
         cuts.dedup();
         cuts.into_iter().find_map(|cut| self.paste_of(cut, &own))

@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use retract_prose::{Grain, Rank, is_line_end};
 
+use super::gaps::origins_after;
 use super::leans::{grain_of, lines_after};
 use super::sight::{Sight, State};
-use super::turns::{LONGEST_LINE, may_end_flow, starts_line};
+use super::turns::{LONGEST_LINE, hidden, may_end_flow, starts_line};
 use crate::checkout::{Form, Marker};
 use crate::draft::Draft;
 use crate::local::{Origins, Slot};
@@ -63,12 +64,23 @@ pub(super) fn end_of_section(sight: Sight, range: &Range<u32>, last: Slot) -> Op
     lines.take_while(|it| it.rank > top && !it.is_past_bounds).last().map(|it| it.end)
 }
 
+/// For a new line that could not be turned, after a space that ends a line: the place behind that line's hidden last words.
+fn after_hidden_ending(sight: Sight, offset: u32) -> Option<Origins> {
+    let [left, right] = [false, true].map(|forward| sight.shown_from(offset, forward).next().map(|(c, ..)| c));
+    (left == Some(' ') && right.is_none_or(is_line_end)).then_some(())?;
+    let text = hidden(sight, sight.gap_start(offset), true, MOST_HIDDEN).filter(|it| it.state == State::Returnable);
+    Some(origins_after(sight.view, Some(text.take_while(|it| !is_line_end(it.char)).last()?.slot), false))
+}
+
 impl Draft<'_> {
     /// The origins of whole lines at an offset, where sections decide about them. They go as near as they can to the line
     /// that they were put against, without parting absent lines from their heading or going under an absent one.
     pub(super) fn origins_of_lines(&self, offset: u32, text: &str) -> Option<Origins> {
         let sight = self.sight();
-        (text.ends_with(is_line_end) && starts_line(sight, offset)).then_some(())?;
+        if !starts_line(sight, offset) {
+            return text.starts_with(is_line_end).then(|| after_hidden_ending(sight, offset))?;
+        }
+        text.ends_with(is_line_end).then_some(())?;
         let end = sight.view.slot_at(offset.checked_sub(1)?).0;
         let (lines, rank) = (Vec::from_iter(absent_lines(sight, end)), first_rank(text.chars()));
         // They take the place of like lines that their run has deleted.

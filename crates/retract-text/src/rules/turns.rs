@@ -122,7 +122,11 @@ pub(super) fn ends_passed(sight: Sight, at: u32, text: &str) -> String {
     };
     let leads =
         || run_from(|_| false) == run_from(is_line_end) && parts_older_line(sight, at, sight.view.slot_at(at).0);
-    let ends = equal_ends(sight, at, text.chars());
+    let mut ends = equal_ends(sight, at, text.chars());
+    // The words that follow an Enter must not land in an emptied line.
+    if text.chars().all(is_line_end) {
+        ends.truncate((1..ends.len()).find(|&passed| is_emptied(sight, at + passed as u32)).unwrap_or(ends.len()));
+    }
     if ends.is_empty() || leads() { String::new() } else { String::from_iter(ends) }
 }
 
