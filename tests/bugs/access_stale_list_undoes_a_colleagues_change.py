@@ -1,5 +1,7 @@
 """A whole list without `seen` drops a name that a colleague has just added, and `authors: null` lets in whom she has removed."""
 
+# open: K32
+
 from _peers import call_once, new, ok, token, up
 from _user import Cases
 

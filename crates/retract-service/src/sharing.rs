@@ -84,9 +84,8 @@ impl Wanted {
         }
     }
 
-    /// The list that it comes to. A whole list whose sender names no revision may be stale, so it readmits nobody, and undoes
-    /// nothing that a colleague has done since the sender's own last change.
-    fn list(&self, access: &Access, sender: &str, is_seen: bool) -> Result<Option<Vec<String>>> {
+    /// The list that it comes to. A whole list whose sender names no revision may be stale, so it readmits nobody.
+    fn list(&self, access: &Access, is_seen: bool) -> Result<Option<Vec<String>>> {
         let conflict = |message: String| Err(Failure::new(Code::Conflict, message));
         let ever = access.ever_listed();
         match (self, access.authors()) {
@@ -94,18 +93,7 @@ impl Wanted {
                 let is_out = |name: &&String| now.as_ref().is_some_and(|now| now.binary_search(name).is_err());
                 match self.admitted().iter().filter(is_out).find(|name| !is_seen && ever.contains(name)) {
                     Some(name) => conflict(format!("{name} was shut out; to let them in again, name them in `add`")),
-                    None if is_seen => Ok(wanted.clone()),
-                    None => match access
-                        .news_to(sender)
-                        .into_iter()
-                        .find(|it| undoes(it, now.as_deref(), wanted.as_deref()))
-                    {
-                        Some(AccessChange { author, .. }) => conflict(format!(
-                            "this would undo a change of access by {author}; if you mean to, give {} as `seen`",
-                            access.revision()
-                        )),
-                        None => Ok(wanted.clone()),
-                    },
+                    None => Ok(wanted.clone()),
                 }
             }
             (Self::Amendment { .. }, None) => conflict("this document is open to everyone; restrict it first".into()),
@@ -121,15 +109,6 @@ impl Wanted {
             }
         }
     }
-}
-
-/// Whether going from one list to another lets in a name that a change removed, or drops one that it added to the list.
-fn undoes(change: &AccessChange, now: Option<&[String]>, wanted: Option<&[String]>) -> bool {
-    let has = |list: Option<&[String]>, name| list.is_none_or(|list| list.binary_search(name).is_ok());
-    let drops = |name| has(now, name) && !has(wanted, name);
-    now.is_some()
-        && change.action == AccessAction::Amend
-        && (change.added.iter().any(drops) || change.removed.iter().any(|name| !has(now, name) && has(wanted, name)))
 }
 
 fn bytes_of(names: &[String]) -> usize {
@@ -236,8 +215,7 @@ fn write(
     let signature = node.sign(now, &handle.caller.writer(), "");
     let change = node.read(now, handle.doc, |document| {
         let access = Access::of(document);
-        let change =
-            access.change_to(wanted.list(&access, handle.caller.author(), seen.is_some())?.as_deref(), &signature);
+        let change = access.change_to(wanted.list(&access, seen.is_some())?.as_deref(), &signature);
         if let Some(change) = &change {
             check_seen(&access, seen)?;
             check_creator(document, change)?;

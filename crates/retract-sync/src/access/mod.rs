@@ -225,16 +225,6 @@ impl Access {
         last.into_iter().filter_map(|at| Some(self.write_of(document, at)?.head())).collect()
     }
 
-    /// Others' recorded changes that none of the author's own had seen.
-    pub fn news_to(&self, author: &str) -> Vec<&AccessChange> {
-        let recorded = (0..self.changes.len()).filter(|&at| !self.changes[at].after.is_empty());
-        let (own, others): (Vec<_>, Vec<_>) = recorded.partition(|&at| self.changes[at].author == author);
-        let mut last = Vec::new();
-        own.into_iter().for_each(|at| self.order.keep_latest(&mut last, at));
-        let unseen = others.into_iter().filter(|&at| !last.iter().any(|&own| self.order.saw(own, at)));
-        unseen.map(|at| &self.changes[at]).collect()
-    }
-
     fn write_of(&self, document: &Document, at: usize) -> Option<ChangeId> {
         match document.attribute_writer(&attribute_name(self.ids[at])) {
             Some(writer) => document.copies_of(writer).into_iter().find(|copy| copy.run == writer),

@@ -24,9 +24,6 @@ pub struct Share {
     /// Open it to everyone with a token
     #[arg(long, conflicts_with_all = ["add", "remove"])]
     everyone: bool,
-    /// The revision of its access that you saw. Needed to undo a colleague's change with --only or --everyone
-    #[arg(long, value_name = "REVISION")]
-    seen: Option<String>,
     /// List who added and removed whom, the newest first
     #[arg(long, conflicts_with_all = ["only", "add", "remove", "everyone"])]
     history: bool,
@@ -55,10 +52,10 @@ impl Action for Share {
 
 impl Share {
     fn request(self) -> Option<api::Share> {
-        let Self { only, add, remove, everyone, seen, .. } = self;
+        let Self { only, add, remove, everyone, .. } = self;
         let authors = (everyone || only.is_some()).then_some(only);
         let is_asked = authors.is_some() || !add.is_empty() || !remove.is_empty();
-        is_asked.then(|| api::Share { authors, add, remove, seen, ..Default::default() })
+        is_asked.then(|| api::Share { authors, add, remove, ..Default::default() })
     }
 }
 
