@@ -10,23 +10,25 @@ from _service import Watch, fail
 
 p = up()[0]
 ada, bot = token("ada"), token("bot", "agent")
-TERMS = "Pay.\n\n"
+TERMS, SCHEDULE = "Pay.\n\n", prose(260_000)
+SHORT_LINES = prose(55_000).replace(" b", ".\nB").replace(" c", ".\nC")
 
 
-def held(name, edit):
+def held(name, edit, schedule=SCHEDULE, runs=3):
     doc, version = new(p, ada, TERMS)
-    ok(p, ada, doc + "/edits", {"base": version, "edits": [{"at": len(TERMS), "delete": 0, "insert": prose(260_000)}]})
-    for _ in range(3):
+    ok(p, ada, doc + "/edits", {"base": version, "edits": [{"at": len(TERMS), "delete": 0, "insert": schedule}]})
+    for _ in range(runs):
         rework(p, bot, doc, 2000, 1)
     seen = ok(p, ada, doc)
     with Watch(p) as watch:
         request = {"base": seen["version"], "edits": [edit(len(seen["text"]) - len(TERMS))]}
         status, _ = call(p, ada, doc + "/edits", request)
     print(f"{name}: {status}, {watch}")
-    return watch.work > 1 or status == 0
+    return watch.work > 0.4 or status == 0
 
 
 if held("replaced by one letter", lambda size: {"at": len(TERMS), "delete": size, "insert": "x"}):
     fail("the control")
-deletion = held("deleted", lambda size: {"at": len(TERMS), "delete": size, "insert": ""})
+delete = lambda size: {"at": len(TERMS), "delete": size, "insert": ""}
+deletion = held("deleted", delete) | held("a shorter one deleted", delete, SHORT_LINES, 5)
 verdict(held("restored", lambda _: {"restore": "original"}) or deletion)

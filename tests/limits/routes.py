@@ -182,6 +182,15 @@ def lines_pasted_into_a_file(cluster: Cluster) -> None:
 
 
 @trial
+def longest_link(cluster: Cluster) -> None:
+    begin, middle, end = (f'<w:r><w:fldChar w:fldCharType="{kind}"/></w:r>' for kind in ("begin", "separate", "end"))
+    code = f'<w:r><w:instrText>HYPERLINK "https://{"x" * 1_000_000}"</w:instrText></w:r>'
+    doc, base = cluster.ada.create("", docx=word_file(f"<w:p>{begin}{code}{middle}{run('a b c')}{end}</w:p>"))
+    cluster.ada.edit(doc, base, [{"at": 2, "delete": 1, "insert": "d\n" * 5_000}])
+    exchange(cluster.ada, doc)
+
+
+@trial
 def most_comments(cluster: Cluster) -> None:
     doc, base = cluster.ada.create(START + contract(20_000))
     for _ in range(1_000):

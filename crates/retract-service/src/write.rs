@@ -118,7 +118,10 @@ pub async fn draft(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box
     let is_heavy = |document: &mut Document| {
         let many_steps = (document.operations() as usize / COPIED_PER_STEP).clamp(FEW_STEPS, MANY_STEPS);
         let spelt_out = edit.steps.iter().filter(|step| step.splice().is_none()).count();
-        Ok(steps > many_steps || spelt_out > FEW_MOVES || moves * document.markers() > FEW_MARKERS)
+        Ok(steps > many_steps
+            || spelt_out > FEW_MOVES
+            || moves * document.markers() > FEW_MARKERS
+            || document.is_slow_to_plan(edit.steps))
     };
     let is_keystroke = steps == 1 && moves == 0;
     if !is_keystroke && (replaced > LONG_REPLACEMENT || handle.read(is_heavy).await?) {

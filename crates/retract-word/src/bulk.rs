@@ -6,7 +6,7 @@ use std::io::Write;
 use std::ops::Add;
 
 use crate::layout::{LONGEST_TARGET, MOST_TARGETED};
-use crate::map::Shows;
+use crate::map::{FrameKind, Shows};
 use crate::package::{LARGEST_PART, LARGEST_UNPACKED, Package};
 use crate::{Error, Export, LINE_BREAK, Map, Opened, State};
 
@@ -102,7 +102,10 @@ impl Bulk {
     fn of_export(map: &Map, state: &State) -> Self {
         let own = Self::of_version(map, state);
         let props = map.paragraphs.iter().map(|it| it.props.len).chain(map.spans.iter().map(|it| it.props.len));
-        let wrappers = map.frames.iter().filter(|it| it.kind.is_wrapper()).map(|it| it.open.len);
+        let wrappers = map.frames.iter().filter(|it| it.kind.is_wrapper()).map(|it| match &it.kind {
+            FrameKind::LinkField(code) => code.len() as u32,
+            _ => it.open.len,
+        });
         let repeated = (own.paragraphs + state.stretches.len()) * props.chain(wrappers).max().unwrap_or(0) as usize;
         let stories = map.frames.iter().filter(|it| it.parent.is_none()).map(|it| it.close.end() as usize);
         Self {

@@ -285,6 +285,9 @@ impl<'a> Writer<'a, '_> {
     }
 
     pub fn code(&mut self, code: &str, is_deleted: bool) {
+        if self.sheet.is_overfull() {
+            return;
+        }
         let tag = if is_deleted { "w:delInstrText" } else { "w:instrText" };
         self.sheet.put(&format!("<{tag} xml:space=\"preserve\">"));
         self.sheet.out += &xml::escaped(code);
