@@ -1,7 +1,5 @@
 """Two people side by side each erase a space at once. A space that nobody typed then parts a word for good."""
 
-# open: soft-space-parts-a-resumed-word
-
 from _peers import ok, token
 from _user import Cases, Firm
 

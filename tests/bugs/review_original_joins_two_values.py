@@ -1,7 +1,5 @@
 """The choice `original` brings a value back against the one that was typed over it, as in `8.8%31.5%`."""
 
-# open: choices-form-words
-
 from _peers import new, ok, token, up, verdict
 
 peer = up()[0]

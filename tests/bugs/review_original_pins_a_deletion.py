@@ -1,7 +1,5 @@
 """A run that only deleted words, in a sentence that `original` brought back, does not get them back by its revert."""
 
-# open: original-pins-another-run
-
 from _operate import need
 from _peers import new, ok, token, up, verdict
 

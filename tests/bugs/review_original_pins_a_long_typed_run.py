@@ -1,7 +1,5 @@
 """Words that `original` brought back outlast the revert of their run, if they took over 512 edits to write."""
 
-# open: original-pins-another-run
-
 from _operate import need
 from _peers import new, ok, token, up, verdict
 

@@ -2,8 +2,6 @@
 the phrase for Kim's sake, yet the agent's words that `original` showed go, and the words they replaced do not return.
 """
 
-# open: original-drops-a-held-word
-
 from _peers import new, ok, token, up, verdict
 
 P = up()[0]

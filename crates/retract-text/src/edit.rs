@@ -101,24 +101,36 @@ impl Document {
 
     #[inline(never)]
     pub(crate) fn write_by_the_rules(&mut self, footing: &Footing, edit: &Edit) -> Written {
-        let (first, mut patches) = (Op { chain: footing.path.chain, seq: footing.path.seq }, Patches::new());
-        let base = self.base(footing);
+        let (first, base) = (Op { chain: footing.path.chain, seq: footing.path.seq }, self.base(footing));
         let splice = base.only_splice(edit).filter(|_| edit.key.is_none()).map(|splice| (splice, base.around(&splice)));
+        let write = |mut draft: Draft| {
+            for (index, &step) in edit.steps.iter().enumerate() {
+                let step = draft.view().in_scalars(step, edit.unit);
+                rules::write(&mut draft, step, index + 1 == edit.steps.len());
+            }
+            draft.seal(|view| {
+                let is_plain = splice.is_some_and(|(splice, around)| {
+                    spells(view.history, first, &splice) && view.is_sited(first, &splice, around)
+                });
+                edit.key.or_else(|| (!is_plain).then(|| footing.fingerprint(view.history, edit)))
+            })
+        };
+        self.write_drafted(footing, splice.map(|(splice, _)| splice), write)
+    }
+
+    /// Writes the change that a draft is sealed as, and returns to the present. If it is one `splice`, it may be held already.
+    pub(crate) fn write_drafted(
+        &mut self,
+        footing: &Footing,
+        splice: Option<crate::Splice>,
+        write: impl FnOnce(Draft) -> Change,
+    ) -> Written {
+        let (first, mut patches) = (Op { chain: footing.path.chain, seq: footing.path.seq }, Patches::new());
         let checkout = self.pool.checkout(footing.seat, &mut self.present);
         let mut at_present = checkout.cuts().is_empty() && footing.seat.is_none();
         let watch = if at_present { Watch::patches(&mut patches) } else { Watch::Nothing };
-        let mut draft = Draft::new(&mut self.history, checkout, footing, watch);
-        for (index, &step) in edit.steps.iter().enumerate() {
-            let step = draft.view().in_scalars(step, edit.unit);
-            rules::write(&mut draft, step, index + 1 == edit.steps.len());
-        }
-        let change = draft.seal(|view| {
-            let is_plain = splice.is_some_and(|(splice, around)| {
-                spells(view.history, first, &splice) && view.is_sited(first, &splice, around)
-            });
-            edit.key.or_else(|| (!is_plain).then(|| footing.fingerprint(view.history, edit)))
-        });
-        if splice.is_some_and(|(splice, _)| footing.has_second_copy(&self.history, &splice, change.id())) {
+        let change = write(Draft::new(&mut self.history, checkout, footing, watch));
+        if splice.is_some_and(|splice| footing.has_second_copy(&self.history, &splice, change.id())) {
             // A draft cannot be taken out, and a history with one change twice cannot be sent. A replay skips it.
             *self = self.replayed().expect("a held history can be replayed");
             return Written::retry(change.id());

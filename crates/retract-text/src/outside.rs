@@ -5,6 +5,7 @@ use crate::checkout::View;
 use crate::history::History;
 use crate::local::{Effect, Link, Operation, Slot, Slots};
 use crate::rules::gaps::origins_after;
+use crate::rules::write_with_claims_alone;
 use crate::{Change, Document, Edit, Error, Key, RunId, Signature, Size, Splice, Step, Unit, Version, Written};
 
 /// A stretch of a text in which some runs' edits are marked.
@@ -89,7 +90,7 @@ impl Document {
 
     /// Writes the edits that are marked in the text at `base`, and gives their changes and the version with them.
     ///
-    /// No rule has a say: nothing is compared or taken for a move. So each run's characters are just its insertions in
+    /// They hold what any edit does, but nothing is compared or moved. So each run's characters are just its insertions in
     /// order, and each stands where it is marked also among those that others deleted.
     pub fn write_marked(&mut self, base: &Version, marked: &[Marked]) -> Result<(Vec<Change>, Version), Error> {
         let mut shown = self.at(base, |view| Vec::from_iter(view.visible().map(|fragment| fragment.slots)))?;
@@ -163,7 +164,7 @@ fn lines(text: &str) -> Vec<&str> {
     }
 }
 
-/// Writes changes of one operation, each on the one before.
+/// Writes changes of one edit, each on the one before.
 struct Pen<'a> {
     document: &'a mut Document,
     version: Version,
@@ -177,8 +178,11 @@ impl Pen<'_> {
         if !operation.text.is_empty() {
             operation.origins = origins_after(document.base(&footing), left, operation.origins.replaces);
         }
-        let written = document.write_one(&footing, &operation, None, Ok(()))?;
-        let slots = document.history.written(document.history.find_change(&written.id)?.0.into());
+        let mut slots = Slots { chain: footing.path.chain, start: 0, end: 0 };
+        let written = document.write_drafted(&footing, None, |mut draft| {
+            slots = write_with_claims_alone(&mut draft, &operation);
+            draft.seal(|_| None)
+        });
         self.note(written);
         Ok(slots)
     }

@@ -11,7 +11,7 @@ type Open = [(FaultKind, &'static [u64])];
 const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[72])];
 const OPEN_IN_TURN: &Open = &[];
 const OPEN_IN_ALL: &Open =
-    &[(WordFormed, &[18, 23]), (MergedUnmarked, &[27]), (TypingMatters, &[31]), (ChoiceWrong, &[7]), (Spacing, &[2])];
+    &[(WordFormed, &[23]), (MergedUnmarked, &[27]), (TypingMatters, &[31]), (ChoiceWrong, &[7]), (Spacing, &[2])];
 
 fn no_new_fault_with(ingredients: &[Ingredient], stories: u64, open: &Open) -> Counts {
     let vocabulary = Vocabulary::built_in();

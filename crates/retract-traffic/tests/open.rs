@@ -137,25 +137,6 @@ revert agent1
 }
 
 #[test]
-#[should_panic(expected = "! TypedWordLost")]
-fn a_restored_sentence_is_not_short_for_the_words_that_have_returned_in_it() {
-    play(
-        r#"text "Advance, lien facility destroy elect patent.\n"
-agent1 quote "[|exercise $29,500 ]lien"
-agent1 quote "[$29,500 lien|$208,500]"
-lee1 select "[exercise $208,500 facility |]"
-agent1 quote "[Advance, destroy elect patent|Seize]"
-revert agent1
-undo agent1
-revert lee1 "exercise"
-undo agent1
-lee1 splice "el[e|i]ct"
-undo agent1
-"#,
-    );
-}
-
-#[test]
 #[should_panic(expected = "! OriginalMissing")]
 fn a_hyphen_before_a_long_replacement_does_not_keep_its_original_away() {
     play(
@@ -320,23 +301,6 @@ bot1 quote "[Deposit|Arise majority]"
 kim1 backspace "[|37.8% ]majority"
 heal
 revert bot1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! TypedWordLost")]
-fn a_soft_space_parts_no_sign_that_races_it_from_its_number() {
-    play(
-        r#"text "Regulate. Outside $442,150 business.\n"
-agent1 send "[business|goods]"
-agent1 send "goods[| ground]"
-agent1 send "ground[| unless]"
-agent2 quote "[|discount ]$442,150" "[unless|671]"
-split
-lee2 backspace "[|-]671"
-kim1 splice "[discount $442,150 goods|redeem goods]"
-heal
 "#,
     );
 }

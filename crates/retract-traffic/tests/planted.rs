@@ -175,12 +175,4 @@ fn the_engines_own_faults_in_live_work_are_noticed() {
         r#"lee1 select slip-space "[|oldest ]days" / meanwhile aaaabbb-ab- kim1 select slip-space "[|5000 ]days""#,
         Garbled,
     );
-    fails(
-        r#"try choices / kim1 select "[30 days|sixty working weeks]" / bot1 quote "[working|business]" / lee1 select "[sixty business weeks|one year]" / agent1 quote "[year|month]" / revert lee1"#,
-        ChoiceWrong,
-    );
-    fails(
-        r#"try choices / kim1 select "[paid |]" / bot1 quote "[30 days|nine weeks]" / lee1 select "[ Fees are in nine weeks.|]" / revert bot1"#,
-        ChoiceWrong,
-    );
 }

@@ -15,7 +15,7 @@ use super::window::Cell;
 use crate::change::Role;
 use crate::checkout::{MarkKind, MarkList, OpSet, Standing, View};
 use crate::history::Lanes;
-use crate::local::{ChainIx, Effect, Link, Op, Target};
+use crate::local::{Aside, ChainIx, Effect, Link, Op, Target};
 use crate::rules::key_before;
 
 /// Asking the graph costs this much, besides its walk.
@@ -232,7 +232,9 @@ impl<'a> Lens<'a> {
     /// Whether some edits saw the start of a colleague's row of keys that an operation goes on with. Nobody wrote half a word.
     fn was_begun(&self, edits: &[Op], op: Op) -> bool {
         let (view, run) = (self.past.view, |op: &Op| self.past.view.history.chain(op.chain).run);
-        if view.standing(op) == Standing::Absent || edits.iter().any(|edit| run(edit) == run(&op)) {
+        // The claims of those keys may be on the edits' own letters.
+        let is_claim = [Aside::Value, Aside::Replacement, Aside::Pin].iter().any(|&it| view.history.is_claim(op, it));
+        if is_claim || view.standing(op) == Standing::Absent || edits.iter().any(|edit| run(edit) == run(&op)) {
             return false;
         }
         let (mut begun, mut keys) = (self.begun.borrow_mut(), Edits::from_elem(op, 1));

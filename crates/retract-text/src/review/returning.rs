@@ -1,6 +1,6 @@
 //! How a choice brings back what others deleted. Other runs' edits in that text can still be taken back afterwards.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::survey::{Survey, Traced};
 use super::window::Cell;
@@ -8,8 +8,8 @@ use crate::change::Role;
 use crate::checkout::{Form, MarkKind, OpSet, Standing};
 use crate::local::{Effect, Link, Op, Slot, Slots};
 
-/// Each writer takes an operation, and replicas compare racing choices about a run with each other. A passage that would
-/// bring those operations over this many, or has over this many stretches of text, comes back for good.
+/// Each writer takes an operation, and replicas compare racing choices about a run with each other. Past this many, one edit
+/// speaks for its run. A passage that still has too many, or has over this many stretches of text, comes back for good.
 const MOST_OPERATIONS: usize = 512;
 const MOST_STRETCHES: usize = 4096;
 
@@ -40,14 +40,31 @@ impl Survey<'_> {
                 writer: self.revertible(writer),
             }
         };
-        let mut all: Vec<Kept> = shows.chunk_by(alike).map(kept).collect();
-        let is_few = |replaced: &Vec<Kept>| {
-            let writers: FxHashSet<Op> = all.iter().chain(replaced).filter_map(|it| it.writer).collect();
-            spent + writers.len() <= MOST_OPERATIONS
+        // What a correction holds stays with that, also when its writer is taken back.
+        let held = |row: &[usize]| {
+            let Cell { slot, marks, writer, .. } = cells[row[0]];
+            let keeps =
+                view.marks().of_kind(marks, slot.n, MarkKind::Keep).filter(|_| self.revertible(writer).is_some());
+            let mut claims: Vec<Op> =
+                keeps.filter_map(|op| self.revertible(op)).filter(|&op| !self.is_later(passage, op)).collect();
+            claims.sort_by(|a, b| view.history.by_age(a, b));
+            claims.dedup();
+            claims.into_iter().map(|claim| Kept { writer: Some(claim), ..kept(row) }).collect::<Vec<_>>()
         };
-        match self.replaced(passage, shows).filter(is_few) {
-            Some(replaced) => all.extend(replaced),
-            None => all.iter_mut().for_each(|it| it.writer = None),
+        let rows = || shows.chunk_by(alike);
+        let mut all: Vec<Kept> = rows().map(kept).chain(rows().flat_map(held)).collect();
+        let is_few = |all: &[Kept]| {
+            spent + all.iter().filter_map(|it| it.writer).collect::<FxHashSet<Op>>().len() <= MOST_OPERATIONS
+        };
+        let is_read = self.replaced(passage, shows).map(|replaced| all.extend(replaced)).is_some();
+        if !is_few(&all) {
+            let mut first = FxHashMap::default();
+            for writer in all.iter_mut().filter_map(|it| it.writer.as_mut()) {
+                *writer = *first.entry(view.history.chain(writer.chain).run).or_insert(*writer);
+            }
+        }
+        if !is_read || !is_few(&all) {
+            all.iter_mut().for_each(|it| it.writer = None);
         }
         let (mut firm, mut bound) = (Vec::new(), Vec::<Vec<Effect>>::new());
         for Kept { slots, mut hiders, writer } in all {
@@ -73,13 +90,13 @@ impl Survey<'_> {
         (is_edit && !self.scene.scope.owns(op) && view.standing(op) == Standing::InEffect).then_some(op)
     }
 
-    /// What the writers of some cells deleted in the gaps beside them, to be hidden by nothing newer than that. `None` if
-    /// there is too much to look at.
+    /// What earlier edits and the writers of some cells deleted in the gaps beside those, to be hidden by nothing newer.
+    /// `None` if there is too much to look at.
     fn replaced(&self, passage: &Traced, shows: &[usize]) -> Option<Vec<Kept>> {
         let (view, cells, nobody) = (self.scene.view, &self.window(passage).cells, OpSet::default());
         let run = |op: Op| view.history.chain(op.chain).run;
         let runs: FxHashSet<_> = shows.iter().filter_map(|&it| self.revertible(cells[it].writer)).map(run).collect();
-        if runs.is_empty() {
+        if shows.is_empty() {
             return Some(Vec::new());
         }
         let shown = OpSet::of_slots(shows.iter().map(|&it| cells[it].slot.into()));
@@ -98,7 +115,9 @@ impl Survey<'_> {
             let is_text = !stretch.visible && stretch.form == Form::Text;
             for slot in stretch.slots.each().filter(|&slot| is_text && !shown.wrote(slot)) {
                 let writer = view.history.writer(slot);
-                let is_theirs = |op: &Op| self.revertible(*op).is_some() && runs.contains(&run(*op));
+                let is_theirs = |op: &Op| {
+                    self.revertible(*op).is_some() && (runs.contains(&run(*op)) || !self.is_later(passage, *op))
+                };
                 let mut deleters = view.marks().of_kind(stretch.marks, slot.n, MarkKind::Delete).filter(is_theirs);
                 let Some(deleter) = deleters.next() else { continue };
                 let is_newer =

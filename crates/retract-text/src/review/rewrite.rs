@@ -10,7 +10,7 @@ use super::lens::{Edits, Lens, When};
 use super::meter::{affords, is_spent};
 use super::survey::{Sides, Survey, Traced};
 use super::window::{Cell, Cells, Reading, Window, whole_values};
-use crate::checkout::Standing;
+use crate::checkout::{MarkKind, Standing};
 
 /// A change to some cells of a window.
 #[derive(Default)]
@@ -259,6 +259,13 @@ impl Survey<'_> {
         }
         let shown = |_, cell: &Cell| standing.shows(cell).then(|| !cell.soft || standing.keeps(cell));
         let is_apart = |cell: &u32| apart.contains_key(&(*cell as usize));
+        let is_overwritten = |pair: &[u32]| {
+            let (view, [old, new]) = (self.scene.view, [pair[0], pair[1]].map(|cell| &window.cells[cell as usize]));
+            let mut deleters = view.marks().of_kind(old.marks, old.slot.n, MarkKind::Delete);
+            deleters.any(|op| {
+                view.acts(MarkKind::Delete, op) && self.is_later(passage, op) && self.scene.past.saw(new.writer, op)
+            })
+        };
         let stood = |pair: &[u32]| {
             // Old text that a later move has brought together never touched.
             let is_as_arranged =
@@ -267,6 +274,7 @@ impl Survey<'_> {
             let as_edited = || {
                 pair.iter().all(|cell| base.has(*cell as usize) || is_apart(cell))
                     && (pair[0]..=pair[1]).any(|cell| is_apart(&cell))
+                    && !is_overwritten(pair)
             };
             let is_beyond = (pair[1] as usize) < passage.reach.start || passage.reach.end <= pair[0] as usize;
             let is_frozen = pair.iter().all(|&cell| frozen.contains(&(cell as usize))) && sides.without.has_pair(pair);

@@ -13,9 +13,9 @@ use super::rows::{self, Row};
 use super::sight::{Sight, State};
 use super::struck::Struck;
 use super::window::{Cell, Focus, Window};
-use super::{bearing, blanks, line_ends, place, spaces, steady, twins, value};
+use super::{bearing, blanks, halves, line_ends, place, spaces, steady, twins, value};
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, Op, Slot};
+use crate::local::{Aside, Effect, Link, Op, Operation, Slot, Slots};
 
 /// One window holds both ends of an insertion up to this long.
 const SHORT_TEXT: u32 = 48;
@@ -24,11 +24,7 @@ const SHORT_TEXT: u32 = 48;
 pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<((Slot, Slot), usize)>, may_hop: bool) {
     let (deleted, cut_len) = (cut.map(|(ends, _)| ends), cut.map_or(0, |(_, len)| len));
     let (len, written) = (range.len() as u32, range.clone());
-    let at = |offset, behind| Focus { offset, behind, deleted, cut_len };
-    let edges: SmallVec<[Focus; 2]> = match len <= SHORT_TEXT {
-        true => [at(range.end, len)].into_iter().collect(),
-        false => [at(range.start, 0), at(range.end, 0)].into(),
-    };
+    let edges = edges(&range, deleted, cut_len);
     let (mut windows, mut changes_words) = (SmallVec::<[Window; 2]>::new(), false);
     let (row, mut outgrown) = (draft.sight().row(edit, range.start), OpList::new());
     draft.claim(draft.sight().leftovers(edit, row, range.end));
@@ -83,6 +79,36 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
         steady::note_outgrown(draft, written, deleted);
     } else {
         rows::note_outgrown(draft, edit, outgrown);
+    }
+}
+
+/// Writes an edit as it is given, with its claims and no text besides. Returns its slots.
+pub(crate) fn write_with_claims_alone(draft: &mut Draft, operation: &Operation) -> Slots {
+    let (edit, slots) = draft.write(operation);
+    let cut = || operation.effects.iter().filter_map(halves::deleted);
+    let deleted = cut().next().zip(cut().next_back()).map(|(first, last)| (first.first(), last.last()));
+    let first = slots.each().next().or(deleted.map(|(first, _)| first));
+    let Some(start) = first.filter(|_| !draft.is_on_words()).map(|it| draft.sight().offset_of(it)) else {
+        return slots;
+    };
+    let (written, cut_len) = (start..start + slots.len(), cut().map(|it| it.len() as usize).sum());
+    for focus in edges(&written, deleted, cut_len) {
+        let (sight, window) = (draft.sight(), Window::new(draft.sight(), focus));
+        let spots = value::spots(sight, &window, edited(&window, focus), (edit, sight.row(edit, start)), true);
+        let claims: Vec<Claim> = spots.iter().flatten().flat_map(value::Spot::claims).collect();
+        claim(draft, claims);
+    }
+    judge_replacements(draft, written.clone(), deleted, std::iter::empty());
+    claim(draft, twins::claims(draft.sight(), &written));
+    slots
+}
+
+/// What the windows at an edit are around.
+fn edges(written: &Range<u32>, deleted: Option<(Slot, Slot)>, cut_len: usize) -> SmallVec<[Focus; 2]> {
+    let (len, at) = (written.len() as u32, |offset, behind| Focus { offset, behind, deleted, cut_len });
+    match len <= SHORT_TEXT {
+        true => [at(written.end, len)].into_iter().collect(),
+        false => [at(written.start, 0), at(written.end, 0)].into(),
     }
 }
 

@@ -81,10 +81,20 @@ fn hidden_ending(sight: Sight, last: Slot, cells: &[Cell]) -> usize {
 }
 
 /// Whether `text` goes on with another run's word at `left`, where a cut that began with `next` took the words after it.
-/// It goes before that cut, or whatever others put among those words would part it from its own.
+/// It goes before that cut, or whatever others put among those words would part it from its own. So does text that takes the
+/// place of a stray space after the run's own word.
 pub(super) fn is_ending(sight: Sight, left: Slot, next: char, text: &str) -> bool {
-    let is_word = text.starts_with(char::is_alphabetic) && sight.view.history.char(left).is_alphabetic();
-    is_word && next == ' ' && !sight.is_own(left.chain)
+    let goes_on = |is_such: fn(char) -> bool| text.starts_with(is_such) && is_such(sight.view.history.char(left));
+    let is_slip = || {
+        let last = sight.edit_up_to(sight.view.tip(sight.run)).map(|key| sight.view.history.written(key.into()));
+        last.is_some_and(|typed| !typed.is_empty() && sight.view.history.is_row(left, typed.last()))
+    };
+    next == ' '
+        && if sight.is_own(left.chain) {
+            goes_on(char::is_alphanumeric) && is_slip()
+        } else {
+            goes_on(char::is_alphabetic)
+        }
 }
 
 /// Whether a slot is of words that [repeat](Gap::after_repeated) the start of its run's cut, which goes on with `rest`.

@@ -29,7 +29,7 @@ pub(super) struct Row {
     pub start: u32,
     /// The first of them since one parted a value. Colleagues know the caret by it.
     name: Op,
-    /// When the key before them parted a value, if it did.
+    /// When that blank was typed, if there is one.
     pub parted_at: u32,
 }
 
@@ -67,6 +67,7 @@ impl Sight<'_> {
         let (history, mut row, mut caret) =
             (self.view.history, Row { first: edit, start, name: edit, parted_at: 0 }, start);
         let (mut has_parted, end) = (false, start + history.written(edit.into()).len());
+        caret = if history.is_aside(edit) { end } else { caret };
         for _ in 0..MOST_KEYS {
             let Some(key) = self.edit_before(row.first) else { break };
             // A slip lies after the keys that were typed in its place.
@@ -77,7 +78,7 @@ impl Sight<'_> {
             let parts =
                 asides.any(|effect| matches!(effect, Effect::Op(Link::Vetoes, name) if self.is_own(name.chain)));
             if !place.is_empty() && history.char(self.view.slot_at(place.end - 1).0).is_whitespace() {
-                row.parted_at = if parts || history.is_aside(key) { self.clock(key) } else { 0 };
+                row.parted_at = self.clock(key);
                 break;
             }
             let written = history.written(key.into());

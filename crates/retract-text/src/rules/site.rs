@@ -5,6 +5,7 @@ use std::cell::OnceCell;
 use retract_prose::{is_letter, is_line_end};
 use smallvec::SmallVec;
 
+use super::halves::deleted;
 use super::sight::{Sight, State, Touch, in_order};
 use crate::checkout::{Form, MarkKind, Point, Standing, Stretch};
 use crate::local::{Aside, Op, RunIx, Slot, Slots, Target};
@@ -164,7 +165,19 @@ impl<'a> Site<'a> {
     }
 
     pub fn is_short(&self) -> bool {
-        self.words(true, true) <= SHORT
+        self.words(true, true) <= SHORT && !self.is_of_longer_cut()
+    }
+
+    /// Whether a revert has brought its words back with more of the same cut, on the other side of someone else's.
+    fn is_of_longer_cut(&self) -> bool {
+        let (sight, history) = (self.sight, self.sight.view.history);
+        let cuts = self.parts.iter().filter_map(|part| part.touch).filter(|touch| touch.shows_it && !touch.wrote);
+        cuts.filter(|cut| !sight.is_erasure(cut.op)).take(1).any(|cut| {
+            let slots =
+                history.effects(cut.op).iter().filter_map(deleted).flat_map(Slots::each).take(MOST_PASSED.1 as usize);
+            let shown: Vec<char> = slots.filter(|&slot| sight.shows(slot)).map(|slot| history.char(slot)).collect();
+            retract_prose::values(&shown).nth(SHORT).is_some()
+        })
     }
 
     /// The same without the words that the run has written over.

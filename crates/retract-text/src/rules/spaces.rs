@@ -226,7 +226,9 @@ impl Reader<'_> {
             !cell.shows() && !cell.elides && (cell.is_soft() || (cell.form == Form::Text && !cell.char.is_whitespace()))
         };
         let replaces_word = ours[1] && left.char.is_whitespace() && !left.elides && between.iter().all(is_of_word);
-        Some(Space { after: cells[if replaces_word { before } else { after }].slot, leads: ours[1] })
+        // What is typed between a hidden word and one that shows belongs to the second.
+        let leads = ours[1] || (!left.shows() && right.shows() && !right.char.is_whitespace());
+        Some(Space { after: cells[if replaces_word { before } else { after }].slot, leads })
     }
 
     /// Whether a cell ends a word that we wrote in the place of a whole one, as someone else may be doing too.

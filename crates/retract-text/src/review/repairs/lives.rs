@@ -133,7 +133,15 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
     keepers.retain(|&op| changes.iter().all(|places| change(places[0].1) != change(op)));
     let witnessed =
         keepers.into_iter().take(MOST_CHANGES).take_while(|_| !is_spent()).flat_map(|op| read(strip, past, op, false));
-    for unit in fresh.into_values().flatten().chain(witnessed).chain(released) {
+    // Where the last keys raced, a run's word first stood on the page that they left together.
+    let mut heads = Edits::new();
+    for op in changes.iter().rev().map(|places| places[0].1).take_while(|_| !is_spent()) {
+        heads.extend((!heads.iter().any(|&later| past.includes(later, op))).then_some(op));
+    }
+    let mut met = if heads.len() > 1 { strip.then(&Lens::new(past, When::After(heads))) } else { Vec::new() };
+    let run = |index: usize| history.chain(strip.cells[index].slot.chain).run;
+    met.retain(|unit| unit.cells().windows(2).all(|pair| run(pair[0]) == run(pair[1])));
+    for unit in fresh.into_values().flatten().chain(witnessed).chain(released).chain(met) {
         lives.entry(unit).or_default().lasted = true;
     }
     lives

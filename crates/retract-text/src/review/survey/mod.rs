@@ -266,7 +266,15 @@ impl<'v> Survey<'v> {
                     && window.is_whole(text, sentence, |at| is_theirs(at) || is_later(at))
                     && !own.as_ref().is_some_and(|own| restates((&base, own), (text, sentence)))
             };
-            for Range { start, end } in text.sentences().filter(is_spared) {
+            // It runs on from other words where the stop before it has gone.
+            let follows_stop = |&at: &usize| {
+                let mut before = window.cells[..cell(at)].iter().rev().filter(|it| !it.char.is_whitespace());
+                text.chars[at].is_uppercase() && before.next().is_some_and(|it| it.char == '.' && !it.visible)
+            };
+            let with_tails = |Range { start, end }| {
+                [start].into_iter().chain((start + 1..end).filter(follows_stop)).map(move |start| start..end)
+            };
+            for Range { start, end } in text.sentences().flat_map(with_tails).filter(is_spared) {
                 let start = (0..start).rev().take_while(is_their_blank).last().unwrap_or(start);
                 let end = (end..text.chars.len()).take_while(is_their_blank).last().map_or(end, |at| at + 1);
                 spared.push(text.cells_of(&(start..end)));
