@@ -15,7 +15,7 @@ pub(super) struct Remarks {
     said: Vec<String>,
     /// Each name with its version.
     versions: Vec<(String, String)>,
-    /// Each run with the passages that it had.
+    /// Each run with the passages that it had, but for those that were taken back, which nobody accepts.
     accepted: Vec<(String, Vec<String>)>,
 }
 
@@ -56,7 +56,8 @@ impl Matter {
                 let Redline { version, run, passages } =
                     self.get(client, client.any_server(), &format!("{path}/passages")).await?;
                 save("runs accepted", &format!("{path}/accept"), json!({"previewed": version})).await?;
-                self.remarks.borrow_mut().accepted.push((run.run, passages.into_iter().map(|it| it.id).collect()));
+                let standing = passages.into_iter().filter(|it| it.review != Review::TakenBack);
+                self.remarks.borrow_mut().accepted.push((run.run, standing.map(|it| it.id).collect()));
                 Some(())
             }
         }
