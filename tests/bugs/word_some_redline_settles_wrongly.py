@@ -2,6 +2,8 @@
 lists, cells, merges or references. Or the file that they reject does not bring the base back. The reader here shares no code
 with Retract's, and `tests/check_word.py` has those of others."""
 
+# needs: time
+
 import random
 import re
 import xml.etree.ElementTree as ET
