@@ -143,7 +143,9 @@ def exports_at_once(cluster: Cluster) -> None:
 
 @trial
 def most_lines(cluster: Cluster) -> None:
-    on_text(cluster, "a\n" * (ROOM // 2))
+    doc, base = cluster.ada.create(START + "a\n" * (ROOM // 2))
+    every_call(cluster, doc, base)
+    cluster.ada.call(f"{doc}/paragraphs?end=3900000", refusal=413)
 
 
 @trial

@@ -23,6 +23,8 @@ const BODY_SILENCE: Duration = Duration::from_secs(30);
 
 /// A reply of fewer bytes goes straight into the socket's buffer.
 const SMALL_REPLY: usize = 64 << 10;
+/// No wait would make room for more beside its request.
+const LARGEST_REPLY: usize = limits::BYTES_IN_FLIGHT - (1 << 20);
 
 /// What the MCP server makes of a body: so many more copies of its bytes, and this much memory and time for each value.
 const MCP_COPIES: usize = 3;
@@ -118,6 +120,10 @@ async fn hold_until_sent(response: Response, mut held: Held) -> Result<Response>
     let size = response.body().size_hint().lower() as usize;
     if size < SMALL_REPLY {
         return Ok(response);
+    }
+    if size > LARGEST_REPLY {
+        let message = format!("a reply may be {} MiB; ask for a part", LARGEST_REPLY >> 20);
+        return Err(Failure::new(Code::TooLarge, message));
     }
     held.grow(size)?;
     let (head, body) = response.into_parts();
