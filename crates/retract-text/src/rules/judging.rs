@@ -75,9 +75,7 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
     let mut offsets = SmallVec::from_buf([row.start, written.start, written.end]);
     offsets.dedup();
     blanks::soften(draft, &offsets, edit);
-    if outgrown.is_empty() {
-        steady::note_outgrown(draft, written, deleted);
-    } else {
+    if !outgrown.is_empty() {
         rows::note_outgrown(draft, edit, outgrown);
     }
 }

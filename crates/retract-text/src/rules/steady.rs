@@ -3,17 +3,14 @@
 //! A cover is for good. When a later key parts the words again, it writes a new soft space. Releasing covers would cost each
 //! key of a long row of backspaces all the soft spaces that the row has passed.
 
-use std::ops::Range;
-
 use retract_prose::is_line_end;
 
-use super::claim::{Claim, OpList, in_agreed_order};
-use super::place::burst;
+use super::claim::{Claim, OpList};
 use super::replacement::is_stop;
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
 use crate::change::Role;
-use crate::checkout::{Form, SoftGap, Standing, would_touch};
+use crate::checkout::{Form, SoftGap, would_touch};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots};
 use crate::{Document, Error, Signature, Written};
@@ -78,47 +75,6 @@ pub(super) fn needless_covers(sight: Sight, offset: u32) -> Option<Claim> {
         .replaces
         .extend(gap.flat_map(|(it, _)| sight.own_claims(it.marks)).filter(|&op| sight.is_claim(op, Aside::Pin)));
     Some(claim)
-}
-
-/// Notes the claims that hold the word after a key only because a revert came while letters were being typed against it.
-/// The key has parted those letters from it, or erased the last. It must not take the word away itself.
-pub(super) fn note_outgrown(draft: &mut Draft, written: Range<u32>, deleted: Option<(Slot, Slot)>) {
-    let relied_on = std::mem::take(&mut draft.relied_on);
-    let (sight, history) = (draft.sight(), draft.view().history);
-    let next = sight.shown_from(written.end, true).next();
-    let Some((.., next)) = next.filter(|(.., next)| next.writer == Standing::Reverted) else { return };
-    let frees_word = match deleted {
-        Some((first, last)) => {
-            written.is_empty() && first == last && sight.is_own(first.chain) && history.char(first).is_alphabetic()
-        }
-        None => {
-            let mut typed = sight.shown_from(written.end, false).map(|(c, ..)| c);
-            // A comma or a stop after a digit may be part of a number that is being corrected.
-            typed.next().is_some_and(|c| {
-                c.is_whitespace() || (!c.is_alphanumeric() && typed.next().is_some_and(char::is_alphabetic))
-            })
-        }
-    };
-    // A reverted replacement is not judged again, so its claim must be one that only this typing has brought about.
-    let came_with_a_key = |claim: Op| {
-        let Ops { chain, start, end } = history.whole_edits(claim.into());
-        let key = history.written(Op { chain, seq: start }.into());
-        let ends_another = |effect: &Effect| matches!(*effect, Effect::Op(Link::Release, op) if sight.is_claim(op, Aside::Replacement));
-        sight.is_claim(claim, Aside::Replacement)
-            && key.len() == 1
-            && history.effects(Op { chain, seq: start }).iter().all(|effect| !matches!(effect, Effect::Delete(_)))
-            && (written.end - burst(sight, written.end)..=written.end).contains(&sight.offset_of(key.first()))
-            && !(start..end).flat_map(|seq| history.effects(Op { chain, seq })).any(ends_another)
-    };
-    let mut claims: OpList = sight.own_claims(next.marks).collect();
-    let is_outgrown = |&claim: &Op| relied_on.contains(&claim) || came_with_a_key(claim);
-    let starts_word = || sight.rest_of_value(written.end, false).next().is_none();
-    if frees_word && !claims.is_empty() && claims.iter().all(is_outgrown) && starts_word() {
-        claims.extend(relied_on);
-        in_agreed_order(sight, &mut claims);
-        let notes = claims.into_iter().map(|op| Effect::Op(Link::Outgrown, op));
-        draft.write(&Operation::with([Aside::Upkeep.effect()].into_iter().chain(notes)));
-    }
 }
 
 impl Document {
