@@ -78,6 +78,13 @@ pub(super) async fn at_random(desk: Arc<Desk>, run: String, written: Vec<Receipt
     let mut part = span.map(|it| Request::span(&it[0], &it[it.len() - 1]));
     if finished {
         pause().await;
+    } else {
+        // A replica that has no time to ask the writer's peer cannot tell where an open run ends.
+        let key = desk.new_key();
+        let hasty = Request::revert(Action::Run, json!({"run": run, "key": key, "wait_ms": 0}));
+        if let Ok(receipt) = review.attempt(&desk.replica(), &key, &hasty, None).await {
+            desk.reverts.lock().expect("no task panics").push(receipt.name);
+        }
     }
     if finished && desk.is_prose && fastrand::u8(..4) == 0 {
         part = Request::passage(&desk, &run, &written).await;
