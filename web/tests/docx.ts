@@ -112,3 +112,14 @@ export async function downloaded(tab: Tab): Promise<Record<string, string>> {
   const [download] = await Promise.all([tab.page.waitForEvent("download"), tab.button("Download").click()]);
   return partsOf(await readFile(await download.path()));
 }
+
+export function withBody(file: Buffer, change: (xml: string) => string): Buffer {
+  const parts = partsOf(file);
+  return zipped({ ...parts, "word/document.xml": change(parts["word/document.xml"]!) });
+}
+
+export async function sentTo(tab: Tab, party: string): Promise<Buffer> {
+  await tab.button("Send").click();
+  await tab.page.getByRole("textbox", { name: /^To/ }).fill(party);
+  return zipped(await downloaded(tab));
+}

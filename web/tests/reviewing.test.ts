@@ -211,3 +211,19 @@ test("reviewing-10: a run opens on the present text, and closing the panel ends 
   await ana.type("Signed.");
   await world.agreeOn(`${replaced(CONTRACT, REWRITE)}Signed.`, doc, [ana, ben]);
 });
+
+test("reviewing-2: a restore that would cut a colleague's sentence in two is refused, and names her", async () => {
+  const { doc, ana, ben } = await rewritten();
+  await ben.press("Control+End");
+  await ben.type("Customer shall not");
+  await ben.saved();
+  await ana.page.getByRole("radio", { name: "Versions" }).check();
+  await ana.button("Compare").click();
+  await ana.shows("Customer shall not", ".changes");
+  const written = `${replaced(CONTRACT, REWRITE)}Customer shall not be liable.`;
+  await ana.overtake("/edits", () => ben.type(" be liable.").then(() => world.agreeOn(written, doc, [])));
+  await ana.button(/^Restore it/).click();
+  await ana.shows("Ben", ".refusal");
+  await ana.shows("be liable", ".changes");
+  await world.agreeOn(written, doc, [ana, ben]);
+});

@@ -3,7 +3,7 @@
 import { readFile } from "node:fs/promises";
 import { expect, test } from "vitest";
 import { type Content, type Tab, World } from "./browser";
-import { downloaded, drop, HIRE, openWord, partsOf, zipped } from "./docx";
+import { downloaded, drop, HIRE, openWord, partsOf, sentTo, withBody, zipped } from "./docx";
 import { inspect } from "./inspect";
 import { generator, pick, SEED } from "./seeded";
 
@@ -172,17 +172,6 @@ test("a redline goes out without an internal comment, and their silent edit come
   await ben.button("Take back 1 change").click();
   await world.agreeOn(ours, doc, [ana, ben]);
 });
-
-function withBody(file: Buffer, change: (xml: string) => string): Buffer {
-  const parts = partsOf(file);
-  return zipped({ ...parts, "word/document.xml": change(parts["word/document.xml"]!) });
-}
-
-async function sentTo(tab: Tab, party: string): Promise<Buffer> {
-  await tab.button("Send").click();
-  await tab.page.getByRole("textbox", { name: /^To/ }).fill(party);
-  return zipped(await downloaded(tab));
-}
 
 test("wordui-4: the preview of a reply has every change, whole", async () => {
   const lines = Array.from(

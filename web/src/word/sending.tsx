@@ -72,15 +72,9 @@ export function SendDialog({ space: { doc, comments }, onClose }: { space: Works
   }, [since.value]);
   const going = comments.threads.value.filter(({ shared, detached }) => shared && !detached);
   const shared = going.flatMap((thread) => [thread, ...thread.replies.filter(({ shared }) => shared)]);
-  const held = comments.threads.value.flatMap(({ shared, replies }) =>
-    shared ? [] : replies.filter((it) => it.shared),
+  const leftOut = notes.value.map(
+    (words) => `The note “${shorten(words, 200)}” is left out, because its reference was deleted.`,
   );
-  const leftOut = [
-    ...notes.value.map((words) => `The note “${shorten(words, 200)}” is left out, because its reference was deleted.`),
-    ...held.map(
-      ({ text }) => `The reply “${shorten(text, 200)}” is left out, because the comment that it answers is internal.`,
-    ),
-  ];
   const send = async (form: FormData) => {
     if (!trial.value) throw new Error("The file has not been checked yet.");
     const [{ version: at, since }, to] = [trial.value, (form.get("to") as string | null)?.trim() || undefined];
