@@ -1,7 +1,7 @@
 // Keys go where the user last put the caret, and every character that she typed shows.
 
 import { expect, test } from "vitest";
-import { World } from "./browser";
+import { type Tab, World } from "./browser";
 import { inspect } from "./inspect";
 
 const world = World.forEachTest();
@@ -166,4 +166,20 @@ test("a text file's stars and underscores are characters like any other", async 
   await ana.place("_rates_");
   await ana.type(" *apply*");
   expect(await ana.seen()).toBe("# 1 **Fees** and _rates_ *apply*");
+});
+
+test("writing-1: keys that cross with a colleague's last letters follow that word", async () => {
+  const doc = await world.cluster.author("Ines").create("Hire", "The .\nOur .");
+  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
+  const type = (tab: Tab, after: string, keys: string) => tab.place(after).then(() => tab.type(keys));
+  // Both ways round, since the names of the two runs decide a tie.
+  await Promise.all([type(ben, "The ", "Ven"), type(ana, "Our ", "Buy")]);
+  await world.agreeOn("The Ven.\nOur Buy.", doc, [ana, ben]);
+  await ana.network.setDown(true);
+  await Promise.all([type(ben, "Ven", "dor"), type(ana, "Buy", "er")]);
+  await Promise.all([type(ana, "Ven", " acts"), type(ben, "Buy", " pays")]);
+  await ana.network.setDown(false);
+  const wanted = "The Vendor acts.\nOur Buyer pays.";
+  await expect.poll(async () => (await ana.text()).length).toBeGreaterThanOrEqual(wanted.length);
+  expect(await ana.text()).toBe(wanted);
 });

@@ -2,7 +2,7 @@
 
 import { expect, test } from "vitest";
 import type { Redline } from "../src/api/types";
-import { type Tab, World } from "./browser";
+import { World } from "./browser";
 import { CONTRACT, REWRITE } from "./contract";
 import { drop, openWord, sentTo, withBody } from "./docx";
 
@@ -44,22 +44,6 @@ test.fails("reviewing-10: History names the clause of a partial revert", async (
   const ana = await world.open("Ana", 0, { doc });
   await ana.page.getByRole("radio", { name: "History" }).check();
   expect(await ana.page.locator(".review li.card").innerText()).toContain(clause);
-});
-
-test.fails("writing-1: keys that cross with a colleague's last letters follow that word", async () => {
-  const doc = await world.cluster.author("Ines").create("Hire", "The .\nOur .");
-  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
-  const type = (tab: Tab, after: string, keys: string) => tab.place(after).then(() => tab.type(keys));
-  // Both ways round, since the names of the two runs decide a tie.
-  await Promise.all([type(ben, "The ", "Ven"), type(ana, "Our ", "Buy")]);
-  await world.agreeOn("The Ven.\nOur Buy.", doc, [ana, ben]);
-  await ana.network.setDown(true);
-  await Promise.all([type(ben, "Ven", "dor"), type(ana, "Buy", "er")]);
-  await Promise.all([type(ana, "Ven", " acts"), type(ben, "Buy", " pays")]);
-  await ana.network.setDown(false);
-  const wanted = "The Vendor acts.\nOur Buyer pays.";
-  await expect.poll(async () => (await ana.text()).length).toBeGreaterThanOrEqual(wanted.length);
-  expect(await ana.text()).toBe(wanted);
 });
 
 test.fails("wordui-4: the preview of a reply says which changes were not tracked", async () => {

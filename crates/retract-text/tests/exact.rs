@@ -157,6 +157,29 @@ fn a_paste_brings_what_its_cut_deleted_and_what_lay_between_whatever_the_clipboa
 }
 
 #[test]
+fn any_cut_with_an_object_moves_to_any_place() {
+    let text: Vec<char> = "Pay 5%.\u{FFFC} See \u{FFFC}(a)\u{FFFC}\nEnd.".chars().collect();
+    let cuts = (0..text.len()).flat_map(|start| (start + 1..=text.len()).map(move |end| start..end));
+    for taken in cuts.filter(|taken| text[taken.clone()].contains(&'\u{FFFC}')) {
+        let mut desk = Desk::new(&String::from_iter(&text), 1);
+        let (ana, clipboard) = (desk.open("Ana"), String::from_iter(&text[taken.clone()]));
+        let cut = desk.write(ana, None, Step::Typed(splice(taken.start, taken.len(), "")));
+        let left = [&text[..taken.start], &text[taken.end..]].concat();
+        for to in 0..=left.len() {
+            let mut desk = desk.clone();
+            let id = desk.write(ana, None, Step::Pasted(splice(to, 0, &clipboard), cut.head()));
+            assert_eq!(
+                desk.document.text(),
+                String::from_iter([&left[..to], &text[taken.clone()], &left[to..]].concat())
+            );
+            let patches = desk.document.patches_at(&cut.into(), &id).unwrap();
+            let is_typed = |patch: &Patch| patch.writer == Some(ana) && patch.insert.contains('\u{FFFC}');
+            assert!(!patches.iter().any(is_typed), "{clipboard:?} to {to}");
+        }
+    }
+}
+
+#[test]
 fn a_paste_is_typed_if_its_cut_is_undone_spent_anothers_or_no_cut() {
     for case in ["undone", "spent", "another's", "no cut", "unseen"] {
         let mut desk = Desk::new(&[PAY, REST].concat(), 1);

@@ -56,7 +56,8 @@ export function readerPattern(words: string, mayBeObjects = false): string {
     return UNSPACED.test(before) && /\S/.test(after) ? `${unseen}(?:${WRAP})?` : unseen;
   };
   const bare = (piece: string) => (piece.trim() ? patternOf(piece) : `${BLANK}+`);
-  const orObject = (piece: string) => `(?:${bare(piece)}|${OBJECT}|(?<=${OBJECT}))`;
+  // An object goes on standing for later pieces only if it is within the match.
+  const orObject = (piece: string, at: number) => `(?:${bare(piece)}|${OBJECT}${at ? `|(?<=${OBJECT})` : ""})`;
   if (!dialect.isMarkdown) return pieces.map(mayBeObjects ? orObject : bare).join("\xAD?");
   const parts = pieces.map(
     (piece, at) => (at ? joint(pieces[at - 1]!, piece) + escapeOf(piece) : "") + patternOf(piece),

@@ -5,7 +5,7 @@ import { OBJECT } from "../sync/changes";
 import { shownIn } from "../word/inline";
 import { dialect } from "./dialect";
 import { readLine, type Stretch } from "./markup/read";
-import { replacementFor } from "./reading";
+import { isWholeAt, readerPattern, replacementFor } from "./reading";
 
 type Edit = Stretch & { insert: string };
 
@@ -56,14 +56,15 @@ function wordByWord(old: Edit[], { from, to, insert }: Edit): Edit[] {
   return [{ from, to, insert }];
 }
 
-/** Replace changes no note or reference, so there is nothing to do unless the new words have what each shows. */
+/** Replace changes no note or reference, so there is nothing to do unless the new words have just what each shows. */
 function aroundObjects(state: EditorState, { from, to, insert }: Edit): Edit[] | undefined {
   const at = from + state.sliceDoc(from, to).indexOf(OBJECT);
   if (at < from) return wordByWord(tokensIn(state, { from, to }), { from, to, insert });
   const shown = shownIn(state, at, at + 1);
   const index = insert.indexOf(shown);
-  const rest =
-    index < 0 ? undefined : aroundObjects(state, { from: at + 1, to, insert: insert.slice(index + shown.length) });
+  if (!shown || index < 0 || !isWholeAt(insert, index, true) || !isWholeAt(insert, index + shown.length, false))
+    return undefined;
+  const rest = aroundObjects(state, { from: at + 1, to, insert: insert.slice(index + shown.length) });
   return rest && [...aroundObjects(state, { from, to: at, insert: insert.slice(0, index) })!, ...rest];
 }
 
@@ -72,7 +73,8 @@ export function editsFor(state: EditorState, { from, to }: Stretch, typed: strin
   const [found, old] = [state.sliceDoc(from, to), tokensIn(state, { from, to })];
   const cased = casedLike(old.map(({ insert }) => insert).join(""), typed, words);
   const whole = { from, to, insert: replacementFor(found, typed, cased) };
-  if (!dialect.isMarkdown) return aroundObjects(state, whole);
+  const isExact = () => new RegExp(`^${readerPattern(typed)}$`, "iu").test(shownIn(state, from, to));
+  if (!dialect.isMarkdown) return isExact() ? aroundObjects(state, whole) : undefined;
   const crossesStyles = /[*_`]/.test(found) && !/[\n<]|\]\(/.test(found) && !/[*_`~[]/.test(typed + words);
   return crossesStyles ? wordByWord(old, whole) : [whole];
 }

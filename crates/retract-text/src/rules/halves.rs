@@ -56,7 +56,7 @@ impl Half {
         let (history, mut slots) = (view.history, Vec::new());
         for op in self.edits(view) {
             slots.extend(Some(history.written(op.into())).filter(|written| !written.is_empty()));
-            slots.extend(history.effects(op).iter().filter_map(deleted));
+            history.chain(op.chain).each_effect(op.seq..op.seq + 1, |_, effect| slots.extend(deleted(&effect)));
         }
         slots
     }

@@ -3,7 +3,7 @@
 use retract_prose::is_line_end;
 
 use super::cuts::{can_move, paste_turned};
-use super::halves::{Half, deleted, flows_on};
+use super::halves::{Half, flows_on};
 use super::{splice, turns};
 use crate::checkout::View;
 use crate::draft::Draft;
@@ -14,7 +14,8 @@ use crate::{Head, Splice};
 pub(super) fn write(draft: &mut Draft, pasted: &Splice, cut: &Head) -> bool {
     let Some(cut) = standing_cut(draft.view(), draft.run(), cut) else { return false };
     let (Splice { at, delete, insert }, text) = (*pasted, cut.text(draft.view()));
-    let moves = can_move(&text);
+    // An object of a Word file cannot be typed anew, so the fewest words move with it.
+    let moves = can_move(&text) || text.contains('\u{FFFC}');
     // A few words are typed anew. Some of those on the clipboard may have left before the cut reached them.
     if !moves && text.len() >= insert.len() {
         return false;
@@ -46,7 +47,7 @@ fn standing_cut(view: View, run: RunIx, cut: &Head) -> Option<Half> {
     let start = (end - history.change_of(last).len() as u32..end).find(|&seq| !history.is_aside(Op { chain, seq }))?;
     let cut = Half { ops: Ops { chain, start, end }, len: 0, goes_on: false };
     let only_deletes =
-        |op: Op| history.written(op.into()).is_empty() && history.effects(op).iter().any(|it| deleted(it).is_some());
+        |op: Op| history.written(op.into()).is_empty() && !Half { ops: op.into(), ..cut }.slots(view).is_empty();
     let stands = || cut.each_line(view).all(|line| line.stands(view) || line.has_yielded(view));
     (is_own && history.chain(chain).format > 1 && cut.edits(view).all(only_deletes) && stands())
         .then(|| Half { len: cut.each_line(view).map(|line| line.len).sum(), ..cut })
