@@ -1,8 +1,6 @@
 """In Markdown an agent moves a paragraph. A lawyer presses Enter twice at its end and types her own. The revert carries
 hers off to the first section, and drops the blank line that parts it from the next paragraph."""
 
-# open: reverts-6
-
 from _engine import differs, need
 from _lines import Text, listed
 from _peers import verdict

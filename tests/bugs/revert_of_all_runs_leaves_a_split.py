@@ -1,8 +1,6 @@
 """An agent splits a paragraph. A lawyer deletes the second half's words, and then its empty line. With both runs taken
 back, the agent's split still stands."""
 
-# open: reverts-7
-
 from _engine import differs, need
 from _lines import Text, listed
 from _peers import verdict

@@ -1,8 +1,6 @@
 """An agent deletes the unnumbered paragraph that closes a section. A lawyer moves the sub-clause above it to another
 section. The revert restores the paragraph in that other section, and reports nothing."""
 
-# open: reverts-2
-
 from _engine import differs, need
 from _lines import Text, listed
 from _peers import verdict

@@ -1,8 +1,6 @@
 """In a Word document an agent adds a paragraph at the end of a cell, and a lawyer deletes the cell's older paragraph.
 The revert leaves the cell with no paragraph, so that nobody can write in it again."""
 
-# open: reverts-3
-
 import base64
 import io
 import re

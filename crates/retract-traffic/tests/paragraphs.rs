@@ -10,7 +10,7 @@ type Open = [(Flaw, &'static [u64])];
 const OPEN_IN_MARKDOWN: &Open = &[
     (Joined, &[168, 232, 268, 283, 350, 504]),
     (Misplaced, &[392, 463, 498]),
-    (Blank, &[2, 11, 165, 205, 213, 359, 383, 451, 455, 496]),
+    (Blank, &[2, 11, 165, 205, 213, 359, 455]),
 ];
 const OPEN_IN_WORD: &Open = &[
     (Joined, &[172, 197, 251]),

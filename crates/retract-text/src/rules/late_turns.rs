@@ -8,7 +8,7 @@ use retract_prose::is_line_end;
 use super::gaps::origins_after;
 use super::halves::deleted;
 use super::sight::{Sight, State};
-use super::turns::{LONGEST_LINE, MOST_ENDS, hidden, is_edge, is_word, parts_older_line, starts_line};
+use super::turns::{LONGEST_LINE, MOST_ENDS, hidden, is_fixed, is_word, parts_older_line, starts_line};
 use crate::checkout::MarkKind;
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Target};
@@ -18,7 +18,7 @@ use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Target};
 fn erased_ends(sight: Sight, offset: u32) -> Option<Vec<(Slot, Op)>> {
     let (history, mut next) = (sight.view.history, sight.shown_from(offset, true).map(|(c, ..)| c).peekable());
     next.peek().filter(|&&c| is_line_end(c) && !(is_word(sight) && starts_line(sight, offset)))?;
-    (is_edge(sight, sight.view.slot_at(offset).0, |it| &it.sections) != Some(true)).then_some(())?;
+    (!is_fixed(sight, sight.view.slot_at(offset).0)).then_some(())?;
     let takes_only_ends = |&op: &Op| {
         let mut chars = history.effects(op).iter().filter_map(deleted).flat_map(|slots| sight.chars(slots));
         sight.is_own(op.chain)
@@ -63,7 +63,8 @@ pub(super) fn fetch_own_end(draft: &mut Draft, offset: u32, text: &str) {
     let ends = Vec::from_iter(sight.shown_from(offset, true).take(MOST_ENDS).take_while(|&(c, ..)| is_line_end(c)));
     let Some(enter) = ends.last().map(|&(_, slot, _)| sight.view.history.writer(slot)) else { return };
     let own = sight.view.history.written(enter.into());
-    if sight.edit_up_to(draft.last()) != Some(enter) || !ends[1..].iter().any(|&(_, slot, _)| slot == own.first()) {
+    let is_parted = !sight.is_own(ends[0].1.chain) && ends.iter().any(|&(_, slot, _)| slot == own.first());
+    if sight.edit_up_to(draft.last()) != Some(enter) || !is_parted {
         return;
     }
     let (left, start) = (sight.view.slot_at(offset - 1).0, draft.progress());

@@ -61,7 +61,9 @@ pub(super) fn end_of_section(sight: Sight, range: &Range<u32>, last: Slot) -> Op
     let mut lines = absent_lines(sight, last).peekable();
     lines.peek()?;
     let top = sight.view.slice(range.start as usize..range.end as usize).lines().map(Rank::of).min()?;
-    lines.take_while(|it| it.rank > top && !it.is_past_bounds).last().map(|it| it.end)
+    // Plain text after a numbered clause may close the whole section.
+    let belongs = |rank: Rank| rank > top && (rank < Rank::Text || top <= Rank::Title);
+    lines.take_while(|it| belongs(it.rank) && !it.is_past_bounds).last().map(|it| it.end)
 }
 
 /// For a new line that could not be turned, after a space that ends a line: the place behind that line's hidden last words.

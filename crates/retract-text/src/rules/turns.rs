@@ -84,10 +84,15 @@ pub(super) fn is_word(sight: Sight) -> bool {
 }
 
 /// Whether a slot is one of some edges. `None` if it is not from a file.
-pub(super) fn is_edge(sight: Sight, slot: Slot, kind: fn(&Edges) -> &Vec<u32>) -> Option<bool> {
+fn is_edge(sight: Sight, slot: Slot, kind: fn(&Edges) -> &Vec<u32>) -> Option<bool> {
     let history = sight.view.history;
     let edges = history.edges.as_deref().filter(|_| history.run_of(slot.chain).opening.role == Role::Import)?;
     Some(kind(edges).binary_search(&slot.n).is_ok())
+}
+
+/// Whether a line end is equal to no other, since it ends a cell, a part or a section.
+pub(super) fn is_fixed(sight: Sight, slot: Slot) -> bool {
+    is_edge(sight, slot, |it| &it.sections) == Some(true) || is_edge(sight, slot, |it| &it.flows) == Some(true)
 }
 
 /// Whether the line end at an offset is the file's last of a cell or a part, or has been added after that.
@@ -97,10 +102,9 @@ pub(super) fn may_end_flow(sight: Sight, offset: u32) -> bool {
         == Some(true)
 }
 
-/// The line ends from an offset on that a text before it can change places with. A section's break is equal to no other.
+/// The line ends from an offset on that a text before it can change places with.
 fn equal_ends(sight: Sight, offset: u32, text: impl Iterator<Item = char>) -> Vec<char> {
-    let is_plain =
-        |&(c, slot, _): &(char, Slot, _)| is_line_end(c) && is_edge(sight, slot, |it| &it.sections) != Some(true);
+    let is_plain = |&(c, slot, _): &(char, Slot, _)| is_line_end(c) && !is_fixed(sight, slot);
     let next = sight.shown_from(offset, true).take_while(is_plain).map(|(c, ..)| c);
     let mut ends: Vec<char> = next.take(if is_word(sight) { 1 } else { MOST_ENDS }).collect();
     ends.truncate(ends.iter().zip(text.chain(ends.iter().copied())).take_while(|(a, b)| *a == b).count());

@@ -46,7 +46,7 @@ impl Repairer<'_> {
             operation.effects.push(Effect::Keep(cell.slot.into()));
             operation.effects.extend(hiders.into_iter().map(Effect::Excuse));
         }
-        for cell in first.iter().chain(&sides) {
+        for cell in ends.iter().chain(&sides) {
             let deleters = hiders(view, cell).filter(|&(kind, _)| kind == MarkKind::Delete).map(|(_, op)| op);
             edits.extend(deleters.chain([cell.writer]).filter(|op| view.history.chain(op.chain).edits_text));
         }
