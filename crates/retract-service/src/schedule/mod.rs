@@ -39,6 +39,8 @@ const CROWD: usize = 8;
 const FLOOD: usize = 64;
 /// Then too, a request gets its answer before the clients take it for lost.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// Large jobs run one at a time, so a few of them make a long wait on a peer that is not overloaded.
+const LONGEST_WAIT_IF_LARGE: Duration = Duration::from_secs(60);
 /// A refusal costs the peer too, and a client may try again at once. So refusals leave this far apart, and the only thing
 /// that slows such a client is that its own is late, by up to so much.
 const REFUSAL_GAP: Duration = Duration::from_millis(2);
@@ -194,7 +196,7 @@ impl Schedule {
     ) -> Result<T> {
         let mut place = None;
         let turn = poll_fn(move |context| self.poll_turn(context, party, Stage::New, &mut place));
-        self.or_refuse(party.rank, turn, |state| &mut state.rounds.queues).await?;
+        self.or_refuse(party.rank, LONGEST_WAIT, turn, |state| &mut state.rounds.queues).await?;
         self.run_from(None, party, work).await
     }
 
@@ -249,7 +251,8 @@ impl Schedule {
     /// The same for a request that has done nothing yet which a refusal would leave behind.
     pub(crate) async fn worker_or_refuse(&self, party: Party, bytes: usize) -> Result<Worker> {
         let worker = self.worker_at(party, Stage::New, bytes);
-        self.or_refuse(party.rank, worker, |state| state.workers.queues_for(bytes)).await
+        let longest = if bytes > workers::LARGE_BYTES { LONGEST_WAIT_IF_LARGE } else { LONGEST_WAIT };
+        self.or_refuse(party.rank, longest, worker, |state| state.workers.queues_for(bytes)).await
     }
 
     async fn worker_at(&self, party: Party, stage: Stage, bytes: usize) -> Worker {
@@ -268,13 +271,14 @@ impl Schedule {
     async fn or_refuse<T>(
         &self,
         rank: Rank,
+        longest: Duration,
         turn: impl Future<Output = T>,
         queues: impl Fn(&mut State) -> &mut Queues,
     ) -> Result<T> {
         let is_crowded = |queues: &Queues| queues.authors(rank) >= CROWD || queues.waiting(rank) >= FLOOD;
         {
             let (mut turn, mut waited) = (pin!(turn), Duration::ZERO);
-            while waited.is_zero() || (waited < LONGEST_WAIT && !is_crowded(queues(&mut self.state()))) {
+            while waited.is_zero() || (waited < longest && !is_crowded(queues(&mut self.state()))) {
                 if let Some(turn) = self.0.clock.within(rank.patience(), &mut turn).await {
                     return Ok(turn);
                 }

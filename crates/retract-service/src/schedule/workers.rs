@@ -11,7 +11,7 @@ use super::{Party, Rank};
 /// Each job may hold a copy of a document, so a rank has only so many more jobs than there are workers.
 const LONG_JOBS: usize = 2;
 /// A job that may take more is large.
-const LARGE_BYTES: usize = 128 << 20;
+pub(super) const LARGE_BYTES: usize = 128 << 20;
 /// For all other jobs together.
 const SHARED_BYTES: usize = 256 << 20;
 /// A job that takes less never waits for memory.
