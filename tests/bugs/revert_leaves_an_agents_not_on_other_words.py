@@ -1,8 +1,6 @@
 """An agent adds `not transferable and `, and a lawyer strikes the older `not refundable, ` before it. The revert keeps
 the agent's `not` as a twin of the struck one, so the fee becomes `not payable in advance`."""
 
-# open: reverts-1
-
 from _engine import differs, need
 from _lines import Text, listed
 from _peers import verdict

@@ -8,7 +8,6 @@ use std::ops::Range;
 use retract_prose::{is_letter, is_line_end, values};
 
 use super::claim::{Claim, OpList};
-use super::replacement::is_stop;
 use super::sight::{Sight, State, Touch, in_order};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, Stretch};
@@ -115,14 +114,11 @@ fn claim(sight: Sight, at: u32, edge: u32, forward: bool) -> Option<Claim> {
     Some(claim)
 }
 
-/// Which of the `older` tokens of a cut the first of those `left` of a run's text repeat. Others' text goes on `beyond`.
+/// The last `older` tokens of a cut, if the first of those `left` of a run's text repeat them. Others' text goes on `beyond`.
+/// That the two only begin alike says nothing, since sentences and the items of a list often do.
 fn twins(older: &[&[char]], left: &[&[char]], beyond: &[&[char]]) -> Option<Range<usize>> {
-    let last = (1..=older.len().min(left.len())).rfind(|&count| older.ends_with(&left[..count]));
-    // Sentences, and the items of a list, often begin alike. Whoever cuts one whole has left nothing in its place.
-    let is_whole = older.last() == left.last() || older.iter().any(|token| matches!(token, [c] if is_stop(*c)));
-    let first = older.iter().zip(left).take_while(|(old, new)| !is_whole && old == new).count();
-    let tokens = last.filter(|&count| count >= first).map_or(0..first, |count| older.len() - count..older.len());
-    (!beyond.starts_with(&older[tokens.clone()])).then_some(tokens)
+    let count = (1..=older.len().min(left.len())).rfind(|&count| older.ends_with(&left[..count]))?;
+    (!beyond.starts_with(&left[..count])).then(|| older.len() - count..older.len())
 }
 
 /// When this run deleted a slot.

@@ -107,5 +107,8 @@ fn a_cut_of_a_whole_sentence_or_item_holds_nothing_of_the_next() {
     comes_to("The fee is due. Pay now.\n", "[|The tax is extra. ]Pay", "The fee is due. ", "Pay now.\n");
     comes_to("Pay the fee, all costs.\n", "[|the tax, ]all", "the fee, ", "Pay all costs.\n");
     comes_to("Pay the fee or the cost.\n", "[|the tax and ]the cost", "the fee or ", "Pay the cost.\n");
+    comes_to("It is not due, payable.\n", "[|not owed and ]payable", "not due, ", "It is payable.\n");
+    comes_to("We shall not sell and shall pay.\n", "[|not delay but ]pay", "not sell and shall ", "We shall pay.\n");
+    comes_to("It covers wilful harm or loss.\n", "[|gross harm or ]wilful", "wilful harm or ", "It covers loss.\n");
     comes_to("Pay the fee and a tax.\n", " [a|the] tax", "the fee and ", "Pay a tax.\n");
 }
