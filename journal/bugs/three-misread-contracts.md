@@ -1,6 +1,6 @@
 # Three contracts were misread
 
-Fixed. Users' reports of the last round found them.
+Fixed. The tester of real contracts found them.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
