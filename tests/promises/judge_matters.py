@@ -71,7 +71,9 @@ def keys(j: "Judge") -> None:
         ):
             if ok(first) and not first["reply"].get("repeated"):
                 j.check("S1", not first["reply"]["saved"], f"{j.said(first)}: {what} was saved while {m} was cut off")
-            if (
+            if what in ("revert", "undo", "settle", "restore"):
+                j.check("T6", code(first["reply"]) != "cut_off", f"{j.said(first)}: {what} waited for a quorum")
+            elif (
                 first["status"] > 0
                 and what not in ("create", "open", "close", "return")
                 and not {"run", "base"} <= set(first["body"])
