@@ -45,6 +45,21 @@ fn so_do_reverts_among_live_work_with_choices_settling_and_two_reviewers() {
     assert!(!asked.contains(&0), "something was never tried: {asked:?}");
 }
 
+/// Open bugs. Take out a seed once it passes.
+#[test]
+fn stories_that_lose_a_word_or_are_undone_inexactly_are_open() {
+    let (vocabulary, all) = (Vocabulary::built_in(), Ingredient::all());
+    for (ingredients, seed, kind) in [
+        (all, 126, TypedWordLost),
+        (all, 84_001_190, TypedWordLost),
+        (&[], 84_000_990, NotExact),
+        (&[], 84_000_245, NotExact),
+    ] {
+        let tally = Tally::of(ENGINE, &vocabulary, ingredients, seed..seed + 1);
+        assert!(tally.faults.contains_key(&kind), "seed {seed} no longer has its fault:\n{tally}");
+    }
+}
+
 #[test]
 fn what_is_tried_beside_a_story_leaves_it_as_it_is() {
     let vocabulary = Vocabulary::built_in();
