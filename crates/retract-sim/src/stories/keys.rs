@@ -327,6 +327,29 @@ fn a_holder_with_an_open_plan_stays_although_it_is_drained() {
     });
 }
 
+/// Three holders are enough to seat new homes, and too few to finish a plan.
+#[test]
+fn it_also_stays_once_its_successors_are_seated() {
+    play_on(9, with_grace(3_000), async |sim, ada| {
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "replicas": 5})).await;
+        pass(sim, 5).await;
+        let holders = Vec::from_iter(sim.world().replicas(doc));
+        let (drained, away) = (holders[0], &holders[3..]);
+        cut_off(sim, away, 1);
+        ask(ada, drained, &keyed(doc, "/edits", "k", quote("days", "working days")), "").await;
+        pass(sim, 10).await;
+        let drain = Request::post("/v1/cluster/drain", json!({"machine": format!("m{drained}")}));
+        Client::new(sim, "operator", Kind::Admin).require::<Value>(drained, &drain).await;
+        pass(sim, 40).await;
+        let state = sim.world().peers[drained].peek(|node| (node.open_plans().count(), node.is_seated(doc)));
+        assert_eq!(state, Some((1, true)));
+        cut_off(sim, away, -1);
+        pass(sim, 20).await;
+        let Doc { text, .. } = ada.require(away[0], &Request::get_in(doc, "")).await.unwrap();
+        assert_eq!(text, "Pay in 30 working days.");
+    });
+}
+
 #[test]
 fn a_plan_that_nobody_retries_is_finished_once_the_holders_meet() {
     play(async |sim, ada| {
