@@ -20,6 +20,7 @@ LIMIT_S = 600
 GIB_FOR_A_LARGE_SCRIPT = 12
 # Each need, and why this machine cannot meet it, if so.
 NEEDS = {
+    "build": None,
     "cc": not shutil.which("cc") and "there is no C compiler",
     "e710879b": not os.environ.get("RETRACT_E710879B") and "RETRACT_E710879B names no binary of that release",
     "faults": None,
@@ -145,7 +146,7 @@ def main() -> None:
     if unknown := [word for word in args.words if not any(word in path.name for path in paths)]:
         parser.error(f"no script has this in its name: {', '.join(unknown)}")
     named = [Script.read(path) for path in paths if not args.words or any(word in path.name for word in args.words)]
-    named = [script for script in named if args.words or "faults" not in script.needs]
+    named = [script for script in named if args.words or not script.needs & {"build", "faults"}]
     chosen = [script for script in named if args.part in (None, "long" if script.needs else "quick")]
     if args.part == "quick" and len(chosen) < len(named):
         print(f"Leaving out {len(named) - len(chosen)} slow or demanding scripts. `.ci/run long_bugs` runs them.")

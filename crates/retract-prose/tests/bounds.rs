@@ -23,6 +23,7 @@ fn the_table_that_the_editor_is_held_to_is_current() {
         "The cap is 1,500,000, the deposit $500.50 and the rate -3% of 2 million.",
         "See clause 4.1.2 and 2.4.1, by 10:30 on 1/2, for 1 500 € or 14.2 100 units.",
         "Buyer’s non-exclusive right—it can't go to l'acheteur or buyer_name.",
+        "Pay 12'500 now.",
     ];
     let drawn =
         (0..400).map(|_| format!("x {} x", String::from_iter((0..7).map(|_| pieces[rng.usize(..pieces.len())]))));
