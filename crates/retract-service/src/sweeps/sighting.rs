@@ -214,20 +214,20 @@ impl Judge<'_> {
     }
 
     /// An undo that came after the sweep began is someone's decision, which stands. But an author does not escape by
-    /// reverting a run and undoing that. `None` if the sweep's reverts have seen every undo.
-    fn verdict_of_undos(&self, name: RunId, author: &str) -> Option<Verdict> {
+    /// reverting a run and undoing that. `None` for another step, or an undo that the sweep's reverts have seen.
+    fn verdict_of_undo(&self, step: RunId, author: &str) -> Option<Verdict> {
         let document = self.document;
         let is_listed = self.readings.iter().any(|it| matches!(it.sighting.found, Some(Held::Listed(..))));
-        let undos = document.reverts_of(name).into_iter().filter(|&step| !document.is_taken_back(step));
-        let undos = undos.filter_map(|step| document.revert_info(step)).filter(|it| it.whole && !it.takes_back);
-        let unseen = undos.filter(|undo| !self.parts.iter().any(|&part| has_seen(document, part, undo.change)));
-        let verdict = |undo: retract_text::RevertInfo| match undo.signature.author == author {
-            true if !follows(document, undo.revert, self.parts) => Verdict::Take,
+        let undo = document.revert_info(step).filter(|it| it.whole && !it.takes_back)?;
+        if document.is_taken_back(step) || self.parts.iter().any(|&part| has_seen(document, part, undo.change)) {
+            return None;
+        }
+        Some(match undo.signature.author == author {
+            true if !follows(document, step, self.parts) => Verdict::Take,
             // The dry run listed the run as it stood then.
             _ if is_listed && self.parts.is_empty() => Verdict::Take,
-            _ => self.verdict(undo.revert),
-        };
-        unseen.map(verdict).min()
+            _ => self.verdict(step),
+        })
     }
 }
 
@@ -238,9 +238,12 @@ impl Left {
         let mut left = Self { is_behind: readings.iter().any(|it| it.is_behind), ..Self::default() };
         let (judge, named) = (Judge { document, site, parts, readings }, named_by(document, parts));
         let reverts = Vec::from_iter(parts.iter().map(|part| part.run));
+        // Judging a step takes time for each of its runs, so each is judged once.
+        let mut judged = BTreeMap::new();
+        let mut of_step = |step| *judged.entry(step).or_insert_with(|| judge.verdict_of_undo(step, &work.author));
         for name in work.all(document) {
             let stretches = || work.spares_accepted.then(|| document.unaccepted_beyond(name, &reverts))?;
-            let undos = || judge.verdict_of_undos(name, &work.author);
+            let mut undos = || document.reverts_of(name).into_iter().filter_map(&mut of_step).min();
             let verdict = match (document.is_taken_back(name), named.contains(&name)) {
                 (true, true) => continue,
                 (true, false) if matches!(judge.verdict(name), Verdict::Hold | Verdict::Take) => Verdict::Take,
