@@ -95,12 +95,9 @@ impl Node {
             None if changes.is_empty() => Progress::Offered,
             None => Progress::Partway { room: self.slices_in_flight(from).max(1) < self.links.stretch(from) },
         };
-        if self.links.is_server(from) && !changes.is_empty() {
-            self.with(doc, |replica, cx| replica.end_restored_record(cx));
-        }
         let changes = changes.iter().filter_map(|bytes| Change::decode(bytes).ok());
         if self.links.is_server(from) {
-            self.with(doc, |replica, cx| replica.receive(cx, changes));
+            self.with(doc, |replica, cx| replica.take_from_server(cx, |replica, cx| replica.receive(cx, changes)));
         } else if self.vet_slice(from, doc, (stamp, is_last), changes, evidence.map(|it| *it)) == Verdict::Refused {
             let end = if let Progress::Ended(end, _) = progress { Some(end) } else { None };
             self.links.open.entry(from).and_modify(|link| _ = link.refused.insert(doc, end));

@@ -1,11 +1,15 @@
 //! When a whole copy had how many operations. That is a server's only evidence that an edit came before a revocation.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::clocks::Clocks;
 
 /// Besides those that are pinned.
 const MOST_ENTRIES: usize = 16;
+/// Each of these pins three entries. The copy itself judges what comes after them.
+const MOST_BROUGHT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
@@ -17,7 +21,8 @@ struct Entry {
     is_pinned: bool,
 }
 
-/// Ever further apart, the longer ago. The first is the copy as it came.
+/// Ever further apart, the longer ago. The first is the copy as it came. An entry that stands twice tells of operations that
+/// servers brought to a restored copy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
 pub(crate) struct Growth(Vec<Entry>);
@@ -74,6 +79,24 @@ impl Growth {
         }
         entries.reserve_exact(1);
         entries.push(Entry { process, ms, operations, is_pinned: false });
+    }
+
+    /// As `note`, for what servers have brought since the last entry.
+    pub fn note_brought(&mut self, clocks: &Clocks, steady_ms: u64, operations: u64) {
+        let last = self.0.last().map(|entry| entry.operations.into());
+        if last.is_some() && self.brought().last().map(|it| it.end) == last {
+            self.0.truncate(self.0.len() - 2);
+        }
+        self.note(clocks, steady_ms, operations);
+        if self.brought().count() < MOST_BROUGHT {
+            self.0.iter_mut().rev().take(2).for_each(|entry| entry.is_pinned = true);
+            self.0.extend(self.0.last().copied());
+        }
+    }
+
+    pub fn brought(&self) -> impl Iterator<Item = Range<u64>> {
+        let doubled = self.0.windows(3).filter(|it| it[1].operations == it[2].operations);
+        doubled.map(|it| it[0].operations.into()..it[1].operations.into()).filter(|it| !it.is_empty())
     }
 
     pub fn forget_after(&mut self, operations: u64) {

@@ -284,6 +284,13 @@ fn lapse_value(history: &History, trusted: &[Op]) -> String {
 }
 
 impl Document {
+    /// Where the stint's first operation stands, in this replica's order, that is not among the first so many.
+    pub fn first_unheld(&self, stint: &Stint, operations: u64) -> Option<u64> {
+        let place = |op: Op| u64::from(self.history.lv(op));
+        let rest = stint.beyond(&self.history, &stint.last_where(|op| place(op) < operations), 0);
+        rest.iter().map(|ops| place(Op { chain: ops.chain, seq: ops.start })).min()
+    }
+
     /// The stints whose writers pass a test, of each run, revert or setting in which such a one has grown, begun or lapsed since this
     /// replica held so many operations.
     pub fn stints_since(&self, operations: u64, test: impl Fn(&Signature) -> bool) -> Vec<(RunId, Stint)> {

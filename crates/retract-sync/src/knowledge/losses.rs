@@ -60,6 +60,7 @@ impl Losses {
         let lost_log = mark.map(|&it| if it == LostLog::Announced as u8 { LostLog::Announced } else { LostLog::Found });
         let mut losses = Self { lost_log, ..Self::default() };
         losses.inquest.is_restored = blobs.get(RESTORED).is_some_and(|mark| !mark.is_empty());
+        losses.inquest.began_restored = losses.inquest.is_restored;
         if lost_log == Some(LostLog::Found) {
             losses.note_lost_disk();
         }
@@ -74,9 +75,9 @@ impl Losses {
         }
     }
 
-    /// The folder has taken a backup, and not all of that is known to be on another machine.
-    pub fn is_restored(&self) -> bool {
-        self.inquest.is_restored
+    /// When this process started, the folder had taken a backup, and not all of that was known to be on another machine.
+    pub fn began_restored(&self) -> bool {
+        self.inquest.began_restored
     }
 
     pub fn is_showing(&self, doc: DocId) -> bool {

@@ -33,6 +33,8 @@ pub(crate) struct Vigil {
     renewed: BTreeSet<RunId>,
     /// A laptop brought its first change, so no server has judged what it came with.
     pub is_from_laptop: bool,
+    /// What it gains just now comes from a server, and makes up for the age of a backup.
+    is_filling_gap: bool,
 }
 
 impl Vigil {
@@ -94,11 +96,16 @@ impl Replica {
             (self.state.is_whole(), self.summary.access.is_empty() && cx.endings.is_empty());
         let Some(loaded) = self.loaded.as_deref_mut() else { return };
         let (vigil, operations) = (&mut loaded.vigil, loaded.document.operations());
+        let held_ms = vigil.grown_ms;
         vigil.grown_ms = vigil.grown_ms(cx.now, &loaded.document);
         let held = std::mem::replace(&mut vigil.operations, operations);
         if !is_whole {
             vigil.note_access_changed();
             return self.summary.forget_growth_after(0);
+        }
+        if vigil.is_filling_gap && operations > held {
+            self.summary.growth_mut().note(cx.clocks, held_ms, held);
+            self.summary.growth_mut().note_brought(cx.clocks, vigil.grown_ms, operations);
         }
         if self.summary.growth().is_none() {
             self.summary.growth_mut().note(cx.clocks, vigil.grown_ms, operations);
@@ -135,13 +142,19 @@ impl Replica {
         }
     }
 
-    /// Call it before taking changes from a server. A restored record ends at its backup, and would pass for what the servers held
-    /// at any later revocation. So once it has served to judge the backup, the copy counts as one that came from the others.
-    pub fn end_restored_record(&mut self, cx: &Context) {
-        let is_judged = self.loaded().is_some_and(|it| it.vigil.revocations == Some(cx.endings.len()));
-        if cx.knowledge.losses.is_restored() && !self.state.is_caught_up() && is_judged && !cx.endings.is_empty() {
-            *self.summary.growth_mut() = Growth::default();
+    /// Lets `take` add what a server has sent. A restored record ends at its backup, and would pass for what the servers held at any
+    /// later revocation. So what such a copy catches up with is noted as brought.
+    pub fn take_from_server<T>(&mut self, cx: &mut Context, take: impl FnOnce(&mut Self, &mut Context) -> T) -> T {
+        if !cx.knowledge.losses.began_restored() || self.state.is_caught_up() {
+            return take(self, cx);
         }
+        self.loaded_mut().into_iter().for_each(|loaded| loaded.vigil.is_filling_gap = true);
+        let taken = take(self, cx);
+        self.loaded_mut().into_iter().for_each(|loaded| loaded.vigil.is_filling_gap = false);
+        if cx.is_writable() {
+            self.store_summary_if_due(cx);
+        }
+        taken
     }
 
     /// For when the process has come to know the cluster's time.
@@ -165,7 +178,7 @@ impl Replica {
             }
             if let Some(ending) = ending(&stint.by) {
                 summary.growth_mut().note(cx.clocks, loaded.vigil.grown_ms, document.operations());
-                let held = held_at(summary.growth_mut(), ending, &stint);
+                let held = held_at(summary.growth_mut(), ending, document, &stint);
                 found.extend(document.lapse_by_revocation(&stint, held).map(|lapse| (run, lapse)));
             }
         }
@@ -194,9 +207,15 @@ fn vouched_until_ms(Ending { at_ms, heard_ms }: Ending) -> u64 {
 
 /// A copy that came after its server had heard of a revocation leaves what it came with to the servers that it came from, which drop
 /// no copy unjudged. If a stint's own date is later, it marks that all the same, since an earlier release's backup has no record.
-fn held_at(growth: &mut Growth, ending: Ending, stint: &Stint) -> Held {
-    match growth.pin(ending.at_ms, vouched_until_ms(ending)) {
-        Some(operations) => Held::AtRevocation(operations),
-        None => Held::AtFirst(if stint.by.time_ms > ending.at_ms { 0 } else { growth.at_first() }),
+/// The same holds for what servers brought to a restored copy.
+fn held_at(growth: &mut Growth, ending: Ending, document: &Document, stint: &Stint) -> Held {
+    let held = growth.pin(ending.at_ms, vouched_until_ms(ending));
+    let came_with = growth.brought().fold(held.unwrap_or_else(|| growth.at_first()), |count, brought| {
+        if document.first_unheld(stint, count).is_some_and(|it| brought.contains(&it)) { brought.end } else { count }
+    });
+    if held == Some(came_with) {
+        Held::AtRevocation(came_with)
+    } else {
+        Held::AtFirst(if stint.by.time_ms > ending.at_ms { 0 } else { came_with })
     }
 }

@@ -113,7 +113,6 @@ impl Replica {
     /// Puts the durable copy in the document's place, with the changes that the document has gained meanwhile.
     pub(super) fn adopt_merged(&mut self, cx: &mut Context, merged: Merged) -> Option<()> {
         let Merged { mut document, copied_at, copied_operations, before, summary, gained } = merged;
-        self.end_restored_record(cx);
         let (doc, loaded) = (cx.doc, self.loaded.as_mut()?);
         take_changes(&mut document, &loaded.document, copied_at.heads()).ok()?;
         let patches = if self.watchers > 0 { Some(document.patches_from(&loaded.document).ok()?) } else { None };
@@ -142,7 +141,7 @@ impl Replica {
         cx.counters.transfers += 1;
         cx.agenda.changes.unsummed.insert(doc);
         self.ongoing().cursors.clear();
-        self.note_growth(cx);
+        self.take_from_server(cx, Self::note_growth);
         Some(())
     }
 }

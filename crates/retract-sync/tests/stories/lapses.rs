@@ -1,6 +1,6 @@
 //! Edits that had not seen their writer's removal, or their token's revocation, stay and are marked. No others are.
 
-use retract_store::Disk;
+use retract_store::{Disk, MemoryDisk, Store};
 use retract_sync::*;
 use retract_text::{Action, Document, RunId, Selection, Signature, Splice, Step, TokenId, Unit, Why, Written};
 
@@ -620,5 +620,39 @@ fn earlier_work_stays_unmarked_if_every_copy_moves_after_the_revocation_was_hear
         story.cluster.peer(name).disk.remove("blob-roster").unwrap();
         story.cluster.start(name);
         assert_eq!(story.marks(), [""; 0], "{name} hears of it a second time");
+    }
+}
+
+/// Replaces each disk in turn, and seeds the last from a backup.
+fn replace_disks(story: &mut Story, backup: &[u8]) {
+    for name in SERVERS {
+        let disk = MemoryDisk::default();
+        if name == "cyd" {
+            Node::restore(backup, &mut Store::open(disk.clone(), Default::default()).unwrap().0).unwrap();
+        }
+        story.cluster.restart_with(name, disk);
+        story.cluster.pass(10_000);
+    }
+}
+
+#[test]
+fn a_restored_copy_leaves_what_its_backup_lacks_to_the_servers_that_bring_it() {
+    for (is_open, is_abused) in [(false, false), (true, false), (true, true)] {
+        let (mut story, mut backup) = (Story::new(), Vec::new());
+        let run = is_open.then(|| story.open("ada", &eve())).flatten();
+        story.replace("ada", &eve(), run, "now", "soon");
+        story.cluster.pass(10_000);
+        Node::back_up(&story.cluster.peer("cyd").disk.durable_copy(), &mut backup).unwrap();
+        story.replace("ada", &eve(), run, "100", "200");
+        story.cluster.pass(2_000);
+        story.cluster.isolate("ben");
+        story.shut_out("token");
+        let marks =
+            Vec::from_iter(is_abused.then(|| story.replace("ben", &eve(), run, "Keep", "Burn")).map(|_| "eve: Burn"));
+        assert_eq!(story.marks(), marks);
+        replace_disks(&mut story, &backup);
+        assert_eq!(story.marks(), marks, "{is_open}");
+        story.restart("cyd");
+        assert_eq!(story.marks(), marks, "{is_open}, after a restart");
     }
 }

@@ -32,6 +32,8 @@ pub(super) struct Inquest {
     next_ms: u64,
     /// A restore has brought changes that may have been saved anywhere, and other machines may still lack them.
     pub is_restored: bool,
+    /// That was so when this process started.
+    pub began_restored: bool,
     /// When the homes were last asked about those.
     called: Option<(Stamp, u64)>,
     /// As the stored roster had them.
