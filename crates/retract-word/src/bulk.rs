@@ -26,6 +26,7 @@ const OPENING: Rates = [50, 800, 250, 3];
 const KEEPING: Rates = [2, 350, 100, 1];
 const READING: Rates = [50, 2_000, 200, 3];
 const WRITING: Rates = [100, 800, 200, 4];
+const UNLABELLING: Rates = [100, 1_500, 600, 5];
 const POURING: Rates = [90, 2_600, 420, 6];
 const RETURNING: Rates = [320, 1_500, 250, 5];
 const COMPARING: Rates = [100, 1_500, 250, 3];
@@ -136,7 +137,8 @@ impl Bulk {
 
     /// Those of [`crate::export`].
     pub fn to_export(map: &Map, export: &Export) -> usize {
-        [export.now].into_iter().chain(export.base).map(|state| Self::of_export(map, state).at(WRITING)).sum()
+        let rates = if export.is_for_stranger { UNLABELLING } else { WRITING };
+        [export.now].into_iter().chain(export.base).map(|state| Self::of_export(map, state).at(rates)).sum()
     }
 
     /// Those of [`crate::export_text`]. With nothing to mark, the file goes out as it was poured.

@@ -5,6 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use rustc_hash::FxHashMap;
 
+use crate::codes::Namer;
 use crate::map::{Atom, FrameIx};
 use crate::xml::Bytes;
 
@@ -57,8 +58,9 @@ pub(crate) struct Details {
     pub settings: Vec<String>,
     /// Digests of the addresses of which the map has only the start.
     pub long_addresses: FxHashMap<FrameIx, u64>,
-    /// The hidden words inside objects.
-    pub hidden: FxHashMap<Atom, String>,
+    /// What objects hold and do not show: hidden words, codes, and other files or their paths.
+    pub hidden: BTreeMap<Atom, String>,
+    pub namer: Namer,
     /// By link, control or tag: those of its words, as [`essence`], that its address or its properties repeat.
     pub echoes: FxHashMap<FrameIx, Vec<String>>,
     /// The column of its table's grid at which each cell begins.

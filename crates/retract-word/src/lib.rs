@@ -25,6 +25,7 @@
 //! ```
 
 mod bulk;
+mod codes;
 mod details;
 mod error;
 mod layout;

@@ -92,7 +92,7 @@ fn work_on_a_word_document_fits_its_estimate() {
         excesses.check(&format!("{name}: compare, deleted"), foreseen, || compare(&map.clone(), &first, &empty));
         now.push(&"New\n".repeat(1_000), Some(1 << 30), Source::Like(0), None);
         for (side, now) in [("same", &first), ("short", &now), ("other", &rewritten(&first))] {
-            let redline = Export { base: Some(&first), ..Export::clean(now) };
+            let redline = Export { base: Some(&first), is_for_stranger: true, ..Export::clean(now) };
             excesses.check(&format!("{name}: redline, {side}"), Bulk::to_export(map, &redline), || {
                 drop(export(&file, &map.clone(), &redline))
             });

@@ -170,8 +170,16 @@ impl Job {
         let (state, base) =
             (stored.state(&map, &now, &mut index), base.map(|base| stored.state(&map, &base, &mut index)));
         let stamp = self.stamp.map(|stamp| stamp.to_string());
-        let export =
-            Export { now: &state, base: base.as_ref(), authors: &authors, threads: &threads, stamp: stamp.as_deref() };
+        let is_for_stranger =
+            document.attachment().is_some() && to.as_ref().is_some_and(|to| !senders.sent_first_file(to));
+        let export = Export {
+            now: &state,
+            base: base.as_ref(),
+            authors: &authors,
+            threads: &threads,
+            stamp: stamp.as_deref(),
+            is_for_stranger,
+        };
         reserve(match (document.attachment(), self.is_dry) {
             (Some(_), true) => Bulk::of_version(&map, &state).to_read(),
             (None, true) => 0,

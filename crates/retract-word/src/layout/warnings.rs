@@ -71,7 +71,7 @@ impl Layout<'_> {
                 found.push((hidden[0].at, String::from_iter(hidden.iter().map(spelt))));
             }
             let inside = |it: &Showing| {
-                Some((self.tokens[it.token].at, map.details.hidden.get(&it.object.atoms.start)?.clone()))
+                Some((self.tokens[it.token].at, map.details.hidden.range(it.object.atoms.clone()).next()?.1.clone()))
             };
             found.extend(self.objects_in(&line.tokens).iter().filter_map(inside));
         }

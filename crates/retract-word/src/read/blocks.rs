@@ -49,6 +49,8 @@ pub struct Reader {
     pub addresses: FxHashMap<String, String>,
     /// Digests of all that they lead to.
     pub linked: FxHashMap<String, u64>,
+    /// What those of them carry that is not shown.
+    pub carried: FxHashMap<String, String>,
     pub properties: Properties,
     /// By a table and a column of its grid: the last cell there that continues no merge.
     cells_above: FxHashMap<(FrameIx, u32), FrameIx>,

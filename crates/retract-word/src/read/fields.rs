@@ -53,6 +53,9 @@ impl Reader {
         if name == "HYPERLINK" && self.make_link(&field, &result) {
             return;
         }
+        if crate::codes::says_more(&field.code) {
+            self.properties.details.hidden.insert(field.start, format!("{:.200}", field.code));
+        }
         // Words that outlast a field which is tracked as a whole must not come and go with it.
         let (own, mut inner) = (self.tracks[field.first_span], self.tracks[field.first_span..].iter());
         if inner

@@ -20,6 +20,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use blocks::Reader;
 pub use comments::{Comment, Thread};
 pub(crate) use cuts::{PRIVATE_PROPERTIES, private_bytes};
+pub(crate) use objects::chosen_entry;
 use properties::Properties;
 pub(crate) use styles::LONGEST_CHAIN;
 use styles::Styles;
@@ -158,6 +159,7 @@ impl Parts<'_> {
         let (targets, root) =
             (links.iter().map(|it| (&it.id[..], &it.target[..])).collect(), content.document().root_element());
         reader.properties.story(reader.map.stories.len() as u32, root, &targets, self.has_even_pages);
+        reader.carried = links.iter().filter_map(|link| Some((link.id.clone(), unseen::carried(link)?))).collect();
         reader.addresses = links.into_iter().filter(|link| link.is_external).map(|it| (it.id, it.target)).collect();
         reader.story(name, part, content, is_printed);
         if reader.chars.len() > MOST_ATOMS { Err(Error::TooLarge("10 million characters")) } else { Ok(()) }
@@ -277,6 +279,7 @@ pub fn open(file: &[u8]) -> Result<Opened, Error> {
     let Reader { mut map, styles, properties, revisions, accepted: changes, .. } = reader;
     (map.styles, map.levels, map.lists) = (styles.names, styles.levels, styles.lists);
     map.details = properties.details;
+    map.details.namer = crate::codes::Namer::of(file);
     let mut opened = Opened { map, pieces, authors: revisions.authors, threads, warnings: Vec::new(), stamp };
     let (accepted, original) = (opened.accepted(), (!opened.authors.is_empty()).then(|| opened.original()));
     layout::note_first_values(&mut opened.map, &accepted, original.as_ref());

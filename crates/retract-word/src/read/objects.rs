@@ -77,7 +77,9 @@ pub fn form_value(data: Node) -> Option<String> {
         let is_checked = child(check, "checked").or(child(check, "default")).is_some_and(xml::is_on);
         return Some(if is_checked { "☒" } else { "☐" }.to_owned());
     }
-    let list = child(data, "ddList")?;
-    let chosen = xml::children(list, "listEntry").nth(xml::number(list, "result").unwrap_or(0))?;
-    chosen.attribute("val").map(str::to_owned)
+    chosen_entry(child(data, "ddList")?)?.attribute("val").map(str::to_owned)
+}
+
+pub fn chosen_entry<'a, 'x>(list: Node<'a, 'x>) -> Option<Node<'a, 'x>> {
+    xml::children(list, "listEntry").nth(xml::number(list, "result").unwrap_or(0))
 }

@@ -13,7 +13,7 @@ const IGNORED: &str = "pStyle rStyle tblStyle numPr rPr sectPr ins del moveFrom 
     widowControl suppressAutoHyphens overflowPunct autoSpaceDE autoSpaceDN adjustRightInd textAlignment kinsoku \
     spacing.lineRule spacing.beforeAutospacing spacing.afterAutospacing shd.color \
     tcW tcBorders tcMar noWrap hideMark gridSpan vMerge gridAfter wAfter wBefore gridBefore trHeight.val \
-    tblW tblInd tblLayout tblLook tblCellMar tblCellSpacing tblBorders tblpPr tblOverlap \
+    tblW tblInd tblLayout tblLook tblCellMar tblCellSpacing tblBorders tblpPr tblOverlap tblCaption tblDescription \
     headerReference footerReference titlePg docGrid formProt noEndnote paperSrc pgSz.code cols.space cols.equalWidth \
     pgMar.header pgMar.footer framePr.hRule framePr.vAnchor framePr.hAnchor framePr.wrap";
 /// The values that mean the same as no property.

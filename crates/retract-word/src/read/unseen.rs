@@ -4,8 +4,10 @@ use roxmltree::Node;
 
 use super::blocks::Reader;
 use super::{cuts, objects};
+use crate::codes;
 use crate::details::{Inside, digest, essence};
 use crate::map::{Atom, FrameIx, FrameKind, HIDDEN, ILLEGIBLE, STRUCK};
+use crate::package::Relationship;
 use crate::xml::{self, R, child};
 
 /// Fewer letters are in many an address by chance, and more are in none.
@@ -20,6 +22,16 @@ fn size(node: Node) -> Option<[f32; 2]> {
     };
     let (width, height) = emu("cx").zip(emu("cy")).or_else(|| points("width:").zip(points("height:")))?;
     Some([width, height])
+}
+
+/// What goes out unseen with an object that has this relationship.
+pub fn carried(link: &Relationship) -> Option<String> {
+    match &link.kind[..] {
+        "hyperlink" => None,
+        _ if link.is_external => Some(format!("{:.200}", link.target)),
+        "oleObject" | "package" => Some("[all of an embedded file]".to_owned()),
+        _ => None,
+    }
 }
 
 impl Reader {
@@ -77,9 +89,11 @@ impl Reader {
             if node.range().start < skipped_to {
                 continue;
             }
-            links.extend(
-                node.attributes().filter(|it| it.namespace() == Some(R)).filter_map(|it| self.linked.get(it.value())),
-            );
+            for link in node.attributes().filter(|it| it.namespace() == Some(R)) {
+                links.extend(self.linked.get(link.value()));
+                hidden.extend(self.carried.get(link.value()).filter(|_| hidden.is_empty()).cloned());
+            }
+            hidden.extend(node.attribute("instr").filter(|code| codes::says_more(code)));
             match name {
                 "r" if !xml::name(node).is_empty() => {
                     let paragraph = node.ancestors().find(|&it| xml::name(it) == "p").unwrap_or(node);
@@ -106,6 +120,7 @@ impl Reader {
             }
         }
         looks.dedup();
+        hidden.extend(codes::within(object).into_iter().map(|(code, _)| code).filter(|code| codes::says_more(code)));
         let (atom, digest) = (self.next_atom(), digest((links, shape, looks, essence(unseen.chars()))));
         let details = &mut self.properties.details;
         details.objects.insert(atom, Inside { digest, size: object.descendants().find_map(size) });

@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::changes::kind;
 use super::side::Side;
 use super::{Comparer, NotApplied, Unapplied};
+use crate::codes::Namer;
 use crate::details::essence;
 use crate::layout::{Line, Showing, Value};
 use crate::map::{FrameKind, HIDDEN, ILLEGIBLE, ObjectKind};
@@ -32,8 +33,9 @@ fn number(map: &Map, line: &Line) -> [String; 2] {
 }
 
 /// The words of a field's code, without the switches that each editor spells in its own way.
-fn code(map: &Map, showing: &Showing) -> Vec<String> {
-    let code = map.code(showing.object).to_uppercase();
+/// Bookmarks have the names under which they may have gone out.
+fn code(map: &Map, showing: &Showing, namer: &Namer) -> Vec<String> {
+    let code = namer.code(&map.code(showing.object)).to_uppercase();
     let pieces = code.split('\\').enumerate().filter(|(index, it)| {
         *index == 0 || showing.object.kind == ObjectKind::Field && it.starts_with(['#', 'B', 'F'])
     });
@@ -46,7 +48,9 @@ fn is_computed(code: &[String]) -> bool {
 
 /// Whether an object is words with a format of their own. Editors choose that of the others.
 fn is_worded(map: &Map, showing: &Showing) -> bool {
-    showing.object.kind == ObjectKind::Field && showing.object.reference.is_none() && !is_computed(&code(map, showing))
+    showing.object.kind == ObjectKind::Field
+        && showing.object.reference.is_none()
+        && !is_computed(&code(map, showing, &map.details.namer))
 }
 
 fn letters(words: &str) -> String {
@@ -57,7 +61,8 @@ impl Outcome<'_> {
     /// Whether two objects at one place differ in more than what an editor works out for itself. `sent` is ours in the base.
     fn differ(&self, ours: &Showing, theirs: &Showing, sent: Option<(&Layout, &Showing)>) -> bool {
         let (layouts, [old, new]) = ([&self.ours.layout, self.theirs], [ours.object, theirs.object]);
-        let [old_code, new_code] = [code(layouts[0].map, ours), code(layouts[1].map, theirs)];
+        let namer = &layouts[0].map.details.namer;
+        let [old_code, new_code] = [code(layouts[0].map, ours, namer), code(layouts[1].map, theirs, namer)];
         if let Some((own, other)) = old.reference.as_ref().zip(new.reference.as_ref()) {
             let values = [layouts[0].value(ours, own), layouts[1].value(theirs, other)];
             let [own_value, value] = values.map(|it| if let Value::Is(value) = it { Some(value) } else { None });
@@ -67,8 +72,8 @@ impl Outcome<'_> {
                 .into_iter()
                 .flatten()
                 .any(|it| bare(it) == bare(&new.shown));
-            return !is_explained
-                || own_value != value && (own.target != other.target || own_value.is_none() && !was_broken);
+            let is_redirected = !namer.name(&own.target).eq_ignore_ascii_case(&namer.name(&other.target));
+            return !is_explained || own_value != value && (is_redirected || own_value.is_none() && !was_broken);
         }
         let [old_words, new_words] = [old, new].map(|object| match object.kind {
             ObjectKind::Contents => essence(object.shown.chars().filter(|c| !c.is_numeric())),

@@ -4,6 +4,7 @@ mod anchors;
 mod blocks;
 mod cited;
 mod comments;
+mod labels;
 mod paragraph;
 mod parcel;
 mod redline;
@@ -49,11 +50,13 @@ pub struct Export<'a> {
     /// With offsets into `now`.
     pub threads: &'a [Thread],
     pub stamp: Option<&'a str>,
+    /// It goes to someone who did not write the document's file, and so without what no view shows of that.
+    pub is_for_stranger: bool,
 }
 
 impl<'a> Export<'a> {
     pub fn clean(now: &'a State) -> Self {
-        Self { now, base: None, authors: &[], threads: &[], stamp: None }
+        Self { now, base: None, authors: &[], threads: &[], stamp: None, is_for_stranger: false }
     }
 }
 
@@ -99,6 +102,7 @@ pub fn export(file: &[u8], map: &Map, export: &Export) -> Result<Exported, Error
         }
     }
     parcel.shown_properties = shown_properties(&job);
+    parcel.namer = export.is_for_stranger.then_some(map.details.namer);
     let main = &map.stories[0].name;
     if !anchors.threads.is_empty() {
         let [comments, extended] = comments::parts(&anchors.threads);

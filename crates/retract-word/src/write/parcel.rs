@@ -9,7 +9,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
 
+use super::labels::without_labels;
 use crate::Error;
+use crate::codes::Namer;
 use crate::package::{CONTENT_TYPES, Package, Relationship, relationships_of};
 use crate::read::{PRIVATE_PROPERTIES, private_bytes};
 use crate::xml::{self, Bytes, DECLARATION, escaped};
@@ -40,6 +42,8 @@ pub struct Parcel<'a> {
     pub gained: FxHashMap<Option<usize>, Vec<Relationship>>,
     /// In lower case, the words by which fields and controls may name a property of the file.
     pub shown_properties: FxHashSet<String>,
+    /// Given if labels and building blocks stay behind.
+    pub namer: Option<Namer>,
 }
 
 pub fn pack<'a>(parts: impl IntoIterator<Item = (&'a str, &'a str)>) -> Vec<u8> {
@@ -84,7 +88,7 @@ fn amended(
 impl<'a> Parcel<'a> {
     pub fn new(package: Package<'a>) -> Self {
         let (changed, added, unused, gained, shown_properties) = Default::default();
-        Self { package, changed, added, unused, gained, shown_properties }
+        Self { package, changed, added, unused, gained, shown_properties, namer: None }
     }
 
     /// Gives a part new XML. `content_type` is empty if the file's own will do.
@@ -132,6 +136,18 @@ impl<'a> Parcel<'a> {
         Ok(())
     }
 
+    fn remove_labels(&mut self, name: &str) -> Result<(), Error> {
+        let is_xml = [".xml", ".rels"].iter().any(|end| name.to_ascii_lowercase().ends_with(end));
+        if let Some(namer) = self.namer.filter(|_| is_xml)
+            && let text = self.text(name)?
+            && !text.is_empty()
+            && let Some(bare) = without_labels(&xml::parse(name, &text)?, &namer)
+        {
+            self.set(name, bare, "");
+        }
+        Ok(())
+    }
+
     /// Puts a part's relationships right, and returns those that go out.
     fn relink(&mut self, part: &str) -> Result<Vec<Relationship>, Error> {
         let (index, mut links) = (self.package.find(part), self.package.relationships(part)?);
@@ -145,7 +161,8 @@ impl<'a> Parcel<'a> {
             text.split(['"', '\'']).for_each(|value| _ = unnamed.remove(value));
             lost.extend(unnamed.into_iter().map(str::to_owned));
         }
-        lost.extend(gained.iter().map(|link| link.id.clone()));
+        let blocks = links.iter().filter(|link| link.kind == "glossaryDocument" && self.namer.is_some());
+        lost.extend(gained.iter().chain(blocks).map(|link| link.id.clone()));
         let folder = &part[..part.rfind('/').map_or(0, |slash| slash + 1)];
         let spell = |Relationship { id, full_kind, target, is_external, .. }: &Relationship| {
             let near = target.strip_prefix(folder).map_or_else(|| format!("/{target}"), str::to_owned);
@@ -172,7 +189,10 @@ impl<'a> Parcel<'a> {
             for name in [&part, &relationships_of(&part), CONTENT_TYPES] {
                 self.package.find(name).into_iter().for_each(|index| goes[index] = true);
             }
-            for Relationship { kind, target, .. } in self.relink(&part)?.into_iter().filter(|link| !link.is_external) {
+            self.remove_labels(&part)?;
+            let links = self.relink(&part)?;
+            self.remove_labels(&relationships_of(&part))?;
+            for Relationship { kind, target, .. } in links.into_iter().filter(|link| !link.is_external) {
                 if !self.package.find(&target).is_some_and(|index| !replaced.contains(&index) && seen.insert(index)) {
                     continue;
                 }
