@@ -12,10 +12,12 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 
-use retract_sync::{DocId, Error, Need, Node, Time, Try};
+use retract_api::Code;
+use retract_sync::{DocId, Error, Moment, Need, Node, Time, Try};
 use retract_text::{Change, ChangeId, Document, Key, RunId, Written};
 
-use super::failure::Result;
+use super::cluster::peer_names;
+use super::failure::{Failure, Result};
 use super::handle::{Handle, written};
 use super::lane::{Lane, Permit};
 use super::taken_back;
@@ -68,13 +70,43 @@ impl Handle {
         }
     }
 
-    /// The same for a write whose copies count as one. Every peer gives the latest that did anything, since a caller
-    /// stops at the try that is saved. Only release e710879b can have left a plan for it.
+    /// The same for a write whose copies count as one. Only release e710879b can have left a plan for it.
     pub async fn earlier_copy(&self, key: Option<Key>, wait: u64) -> Result<Option<ChangeId>> {
         let mut alone = self.clone();
         alone.sender = Sender::Client(Try::Alone);
         let Some(any) = alone.earlier_try(key, wait).await? else { return Ok(None) };
-        self.read(|it| Ok(it.copies_of(any.run).into_iter().max_by_key(|copy| it.is_step(copy.run)))).await
+        self.read(|it| Ok(it.copy_for_receipt(any.run))).await
+    }
+
+    /// Comes before a copied write that selects by what this peer holds, so that its copies may differ. The holders have
+    /// been asked `since`. A retry waits if an earlier try may be saved on the silent ones, except on an offline laptop.
+    pub async fn guard_selection(&self, key: Key, since: Moment) -> Result<()> {
+        let (Sender::Client(which) | Sender::Relay(which), doc) = (self.sender, self.doc);
+        let guard = |node: &mut Node, now| {
+            if node.read(now, doc, |document| document.written_with(key))??.is_some() {
+                return Ok(Vec::new());
+            }
+            let (silent, is_alone) = (node.unheard(doc, since), node.has_heard_no_machine(doc, since));
+            let is_offline_laptop = is_alone && node.profile().owner.is_some();
+            if which == Try::Again && !is_offline_laptop && node.may_hide_saved_work(&silent) {
+                return Ok(silent);
+            }
+            if is_alone && !silent.is_empty() {
+                let signature = node.sign(now, &self.caller.writer(), "");
+                node.write(now, doc, |document| document.note_lone_try(key, &signature))?;
+            }
+            Ok(Vec::new())
+        };
+        let silent = peer_names(&self.api, &self.with(guard).await?);
+        if silent.is_empty() {
+            return Ok(());
+        }
+        let message = format!(
+            "an earlier try may be saved on {}, so its outcome is unknown; send this again later, or with a new key to \
+             take back what this peer holds now",
+            silent.join(" and ")
+        );
+        Err(Failure::new(Code::Unavailable, message).with(|it| (it.uncertain, it.unreachable) = (Some(true), silent)))
     }
 
     /// Writes some attributes, or plans that if there is a key.

@@ -100,12 +100,16 @@ async fn write(
     key: Option<Key>,
 ) -> Result<Option<ChangeId>> {
     let selected = async {
+        let since = handle.api.core.with(|node, _| node.moment());
         let selection =
             select(handle, target(handle, request).await?, choices.clone(), wait_ms(request.wait_ms)).await?;
         let choices = match &selection {
             Some(selection) => permitted(handle, selection, choices).await?,
             None => choices,
         };
+        if let Some(key) = key.filter(|_| request.author.is_some()) {
+            handle.guard_selection(key, since).await?;
+        }
         Ok((selection, choices))
     };
     let (selection, choices) = match selected.await {

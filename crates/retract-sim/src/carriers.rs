@@ -87,7 +87,9 @@ impl World {
 /// that undo leaves nothing to judge.
 fn copy_that_outlasts(document: &Document, step: RunId) -> Option<RunId> {
     let undos_of = |step| document.reverts().filter(move |it| document.undone_by_undo(*it) == Some(step));
-    let (copies, mut undone) = (document.names_of(step), document.clone());
+    let (mut copies, mut undone) = (document.names_of(step), document.clone());
+    // A try that selected nothing stored only its key.
+    copies.retain(|&copy| document.is_step(copy));
     let (undos, by) = (Vec::from_iter(copies.iter().copied().flat_map(undos_of)), document.signature(step)?);
     let judge = Signature { author: "judge".into(), ..by.clone() };
     if undos.is_empty() {

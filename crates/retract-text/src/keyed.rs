@@ -4,7 +4,12 @@ use crate::change::Role;
 use crate::checkout::Watch;
 use crate::history::cut_of;
 use crate::local::{Effect, Lv, Op, RunIx};
-use crate::{ChangeId, Document, Edit, Error, Key, KeyName, RunId, Version, Written};
+use crate::{ChangeId, Document, Edit, Error, Key, KeyName, RunId, Signature, Version, Written};
+
+/// The attribute of [`Document::note_lone_try`].
+fn lone(key: Key) -> String {
+    format!("lone/{:x}", key.name.iter().fold(0_u128, |name, &byte| name << 8 | u128::from(byte)))
+}
 
 impl Document {
     /// The change that an edit has made before, for a caller that would refuse a new one.
@@ -42,6 +47,22 @@ impl Document {
     /// Whether any request became several changes.
     pub fn has_copies(&self) -> bool {
         !self.history.copies.is_empty()
+    }
+
+    /// Comes before a keyed step on a peer that reaches no other machine. That copy gives way to any that was made elsewhere.
+    pub fn note_lone_try(&mut self, key: Key, signature: &Signature) -> Result<Written, Error> {
+        self.set_attributes(&[(&lone(key), "")], signature, None)
+    }
+
+    pub(crate) fn is_lone_try(&self, step: RunId) -> bool {
+        let origin = |run| self.signature(run).map(|begun| &begun.origin);
+        self.key_of(step).is_some_and(|key| self.writes_of(&lone(key)).iter().any(|it| origin(it.run) == origin(step)))
+    }
+
+    /// The copy whose receipt a retry gets. A caller stops at the try that is saved, so it is the latest that did anything,
+    /// and a lone one only if all are.
+    pub fn copy_for_receipt(&self, run: RunId) -> Option<ChangeId> {
+        self.copies_of(run).into_iter().max_by_key(|copy| (!self.is_lone_try(copy.run), self.is_step(copy.run)))
     }
 
     /// The change that opened a run, and any others that carry its key. The latest comes last.

@@ -64,7 +64,8 @@ impl Document {
     }
 
     /// Cancels a revert's stranded copy where that would sway reviewers' choices, and holds nothing by itself. Its retry
-    /// may have seen those choices, and is the one whose receipt the caller has.
+    /// may have seen those choices, and is the one whose receipt the caller has. A [lone](Self::note_lone_try) copy is
+    /// cancelled then whatever it holds, and also if it came later and selected more.
     pub fn retire_stranded_copy(&mut self) -> Option<Written> {
         let (stranded, retry) = self.stranded_copy()?;
         let (signature, target) = (self.signature(retry)?.clone(), self.history.intern(Target::whole(stranded)));
@@ -79,12 +80,12 @@ impl Document {
         target.is_some_and(|target| view.holding(target).any(|op| view.retires(op, &copies)))
     }
 
-    /// With the latest copy.
+    /// With the copy that counts.
     fn stranded_copy(&self) -> Option<(RunIx, RunId)> {
         let (history, view) = (&self.history, self.view());
         let counting =
             |name: RunId| view.find_revert(name).ok().filter(|&it| view.counts(history, history.opening(it)));
-        let only_sways = |&step: &RunIx| {
+        let gives_way = |step: RunIx, retry: RunId| {
             let own = history.opening(step);
             let sways = |target: u32| {
                 let is_swayed = |&choice: &Op| choice.chain == own.chain || history.are_concurrent(choice, own);
@@ -93,15 +94,20 @@ impl Document {
             };
             let is_spare =
                 |target| history.level_among(target, |op| op.chain != own.chain) % 2 == view.level(target) % 2;
+            let (sways, is_spare) = (|| history.targets_of(step).any(sways), || history.targets_of(step).all(is_spare));
+            let is_later =
+                self.signature(retry).is_some_and(|it| it.time_ms < history.run(step).opening.signature.time_ms);
+            let is_lone = self.is_lone_try(history.run(step).id) && !self.is_lone_try(retry);
             history.run(step).opening.role == Role::Revert
                 && !history.is_restore(step)
-                && history.targets_of(step).any(sways)
-                && history.targets_of(step).all(is_spare)
+                && if is_lone { sways() || (is_later && !is_spare()) } else { sways() && is_spare() }
         };
         history.copies.values().find_map(|carriers| {
-            let mut copies = self.names_of(history.run_of(history.graph.op(carriers[0].0).chain).id);
-            let retry = copies.pop().filter(|&it| counting(it).is_some())?;
-            Some((copies.into_iter().filter_map(counting).find(only_sways)?, retry))
+            let any = history.run_of(history.graph.op(carriers[0].0).chain).id;
+            let retry =
+                Some(self.copy_for_receipt(any)?.run).filter(|&it| !self.is_step(it) || counting(it).is_some())?;
+            let others = self.names_of(any).into_iter().filter(|&it| it != retry);
+            Some((others.filter_map(counting).find(|&it| gives_way(it, retry))?, retry))
         })
     }
 
@@ -206,7 +212,7 @@ impl View<'_> {
 
     /// Whether an operation is that of [`Document::retire_stranded_copy`] for one of some copies.
     fn retires(&self, op: Op, copies: &[RunId]) -> bool {
-        let (history, copies) = (self.history, copies.iter().filter_map(|&copy| self.find_revert(copy).ok()));
+        let (history, copies) = (self.history, copies.iter().filter_map(|&copy| self.history.find_run(copy).ok()));
         copies
             .map(|copy| &history.run(copy).opening.signature)
             .any(|it| *it == history.run_of(op.chain).opening.signature)

@@ -241,7 +241,7 @@ impl Node {
     }
 
     /// Whether a saved change may be on these servers alone.
-    pub(crate) fn may_hide_saved_work(&self, silent: &[PeerId]) -> bool {
+    pub fn may_hide_saved_work(&self, silent: &[PeerId]) -> bool {
         self.count_machines(silent) > 1
             || silent.iter().filter_map(|peer| self.member(*peer)).any(|member| self.may_hold_only_copies(member))
     }

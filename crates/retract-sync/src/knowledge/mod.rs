@@ -446,6 +446,13 @@ impl Node {
         peers
     }
 
+    /// Whether no other machine, not even a laptop, has said what it holds of a document `since` then.
+    pub fn has_heard_no_machine(&self, doc: DocId, since: Moment) -> bool {
+        let answers = self.loaded(doc).into_iter().flat_map(|loaded| &loaded.answers);
+        let heard = answers.filter(|(_, answer)| answer.stamp > since.0).map(|(peer, _)| *peer);
+        self.count_machines(&Vec::from_iter(heard.chain([self.me]))) == 1
+    }
+
     /// What arrives from the peer was sent many seconds ago, as behind a thin link whose queue has grown.
     pub(crate) fn hears_only_old_news(&self, peer: PeerId) -> bool {
         let sent_ms = self.links.open.get(&peer).and_then(|link| link.last_beat.echo_ms);
