@@ -1,8 +1,6 @@
 """One lawyer deletes a clause, selected from the end of the line above, while another adds a sentence to it. The
 sentence is glued to the start of the next line: another clause's number, a table's cell, or the page header."""
 
-# open: reverts-4
-
 from _engine import need
 from _lines import Text, Word, para, table
 from _peers import verdict

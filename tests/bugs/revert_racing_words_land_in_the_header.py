@@ -1,8 +1,6 @@
 """A lawyer adds a sentence to the last clause of a Word document while an agent deletes that clause. Her words have no line
 end left, and begin the page header. The place is marked."""
 
-# open: racing-words-join-the-next-line
-
 from _lines import Word, para
 from _peers import verdict
 

@@ -1,7 +1,5 @@
 """Their reply deletes a paragraph that we have edited since. Our words stay, joined to the next paragraph."""
 
-# open: K43
-
 from _peers import verdict
 from _word import Doc, altered, control, p, word_file
 

@@ -147,6 +147,17 @@ impl Engine for Product {
         change.try_for_each(|change| Rc::make_mut(&mut self.replicas[peer]).receive(change).map(drop)).map_err(refused)
     }
 
+    fn reconcile(&mut self, peers: usize) -> Result<(), Refusal> {
+        let mut changes = Vec::new();
+        for replica in self.replicas[..peers].iter_mut().map(Rc::make_mut) {
+            changes.extend(std::iter::from_fn(|| replica.reconcile()).filter_map(|written| written.change));
+        }
+        for replica in self.replicas[..peers].iter_mut().map(Rc::make_mut) {
+            changes.iter().try_for_each(|change| replica.receive(change).map(drop)).map_err(refused)?;
+        }
+        Ok(())
+    }
+
     fn mirror(&mut self, from: Peer, to: Peer) {
         self.replicas[to] = self.replicas[from].clone();
     }

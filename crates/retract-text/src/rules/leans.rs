@@ -86,6 +86,12 @@ pub(super) fn grain_of(view: View, marker: &Marker) -> Grain {
     }
 }
 
+/// The markers between two characters that stand at the edge of whole lines.
+pub(crate) fn line_markers(view: View, [left, right]: [Slot; 2]) -> Vec<Slot> {
+    let markers = view.markers_between(Some(left), Some(right));
+    markers.iter().filter(|it| grain_of(view, it) == Grain::Line).map(|it| it.slot).collect()
+}
+
 /// A place that was chosen among hidden text without regard to markers.
 pub(super) struct Choice {
     pub origins: Origins,

@@ -48,6 +48,7 @@ pub(crate) use blanks::softening;
 pub(crate) use halves::deleted;
 pub(crate) use judging::write_with_claims_alone;
 pub(crate) use keystroke::plain_keystroke;
+pub(crate) use leans::line_markers;
 pub(crate) use races::Reconciling;
 pub(crate) use rivals::{possible_scraps_of, scraps_of};
 pub(crate) use rows::key_before;

@@ -2,6 +2,7 @@
 //!
 //! A hop writes the word that is being typed again, and whoever deleted its letters meanwhile deletes the new ones too.
 //! A revert or a Ctrl-Z that holds a cut also holds a paste's deletion of that cut's scraps, by a *tie*.
+//! Edits that have joined two paragraphs between them get a repair, which `review/repairs/raced_lines.rs` works out.
 
 use std::collections::BTreeSet;
 
@@ -22,6 +23,8 @@ pub(crate) struct Reconciling {
     raced_hops: Vec<(Op, Op)>,
     /// The same check finds these runs, whose scraps may lack a tie.
     scraps_due: BTreeSet<RunIx>,
+    /// And these characters, before which an operation may have joined two paragraphs.
+    joints: Vec<(Op, Slot)>,
 }
 
 impl Reconciling {
@@ -121,6 +124,8 @@ impl Document {
             if has_raced {
                 let raced = self.view().raced_hops(ops);
                 self.history.reconciling.raced_hops.extend(raced);
+                let (last, joints) = (Op { seq: ops.end - 1, ..first }, self.view().joints_near(ops));
+                self.history.reconciling.joints.extend(joints.into_iter().map(|slot| (last, slot)));
             }
             if has_raced || self.history.is_of_reviewer(first) {
                 let runs = self.runs_with_scraps(ops);
@@ -185,7 +190,23 @@ impl View<'_> {
 impl Document {
     /// The next change that a race needs. Call it after each new change until it gives `None`.
     pub fn reconcile(&mut self) -> Option<Written> {
-        self.follow_hops().or_else(|| self.tie_scraps())
+        self.follow_hops().or_else(|| self.tie_scraps()).or_else(|| self.part_raced_lines())
+    }
+
+    fn part_raced_lines(&mut self) -> Option<Written> {
+        while let Some((racer, before)) = self.history.reconciling.joints.pop() {
+            let Some(repair) = self.view().raced_line(racer, before) else { continue };
+            let named = repair.operation.effects.iter().filter_map(|effect| match *effect {
+                Effect::Keep(slots) | Effect::Cover(slots) => Some(self.history.writer(slots.first())),
+                Effect::Excuse(op) | Effect::Op(_, op) => Some(op),
+                _ => None,
+            });
+            let basis = named.map(|op| self.history.change_at(op)).collect();
+            if let Some(written) = self.write_apart(repair.about, &[repair.operation], basis) {
+                return Some(written);
+            }
+        }
+        None
     }
 
     fn withdrawing(&mut self, ops: Vec<Ops>) -> impl Iterator<Item = Effect> + use<> {

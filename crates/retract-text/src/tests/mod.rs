@@ -11,6 +11,7 @@ mod heal;
 mod hops;
 mod lag;
 mod letters;
+mod lines;
 mod moves;
 mod oracle;
 mod originals;

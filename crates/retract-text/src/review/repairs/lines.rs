@@ -1,6 +1,8 @@
-//! A revert, an undo or a Ctrl-Z joins no two paragraphs, unless it reverses a split or brings back a join.
+//! Two paragraphs are on one line only if someone has joined them, or a revert has reversed the split between them.
 //!
 //! Where only hidden line ends part two texts that were never on one line, the first of those show again.
+
+use std::ops::Range;
 
 use retract_prose::is_line_end;
 
@@ -8,110 +10,187 @@ use super::Repairer;
 use super::strip::{Cell, Shows, cells_from, gap_start};
 use crate::checkout::{Form, MarkKind, Standing, View};
 use crate::local::{Aside, Effect, Op, Operation};
-use crate::review::lens::{Edits, Lens, When};
+use crate::review::lens::{Edits, Lens, Past, When};
+use crate::rules::line_markers;
 
-/// How many slots are read on each side of a seam, and so many line ends in it.
-const MOST_CELLS: usize = 20_000;
-const MOST_ENDS: usize = 16;
+/// How many slots are read on each side of a seam, and so many line ends and spaces in it.
+pub(super) const MOST_CELLS: usize = 20_000;
+pub(super) const MOST_ENDS: usize = 16;
 
 impl Repairer<'_> {
     /// Ends the line at a seam, if nobody has put the texts on its two sides together.
     pub(super) fn part_lines(&mut self, offset: u32) {
-        let view = self.view;
-        let is_in_line = |forward| view.chars_from(offset, forward).next().is_some_and(|c| !is_line_end(c));
-        if !(is_in_line(false) && is_in_line(true)) {
+        let Some(joint) = Joint::at(self.view, offset) else { return };
+        let graph = &self.view.history.graph;
+        let found = When::After(graph.heads.iter().map(|&head| graph.op(head)).collect());
+        let witnesses = [found].into_iter().chain(self.turn.undone.map(|op| When::Before(one(op))));
+        if self.decided.contains_key(&joint.ends[0].slot) || joint.was_one_line(&self.past, witnesses) {
             return;
         }
-        let gap = || {
-            let gap = cells_from(view, gap_start(view, offset), true).take_while(|it| it.shows != Shows::Yes);
-            gap.take(MOST_CELLS).filter(|it| it.form == Form::Text && !is_erased(view, it))
-        };
-        let ends = Vec::from_iter(gap().filter(|it| is_line_end(it.char)).take(MOST_ENDS));
-        if ends.is_empty() {
-            return;
-        }
-        let sides =
-            Vec::from_iter([false, true].into_iter().filter_map(|forward| beyond_gap(view, offset, forward).next()));
-        if self.witnesses(&ends, &sides).any(|when| were_on_one_line(&Lens::new(&self.past, when), offset)) {
-            return;
-        }
-        let first = gap().skip_while(|it| !is_line_end(it.char)).take_while(|it| is_line_end(it.char));
-        let first = Vec::from_iter(first.take(MOST_ENDS));
-        let (mut operation, mut edits) = (Operation::with([Aside::Pin.effect()]), Vec::new());
-        for cell in &first {
-            self.decided.insert(cell.slot, Shows::Yes);
-            let mut hiders = Vec::from_iter(hiders(view, cell).map(|(_, op)| op));
-            hiders.sort_by(|a, b| view.history.by_age(a, b));
-            hiders.dedup();
-            operation.effects.push(Effect::Keep(cell.slot.into()));
-            operation.effects.extend(hiders.into_iter().map(Effect::Excuse));
-        }
-        for cell in ends.iter().chain(&sides) {
-            let deleters = hiders(view, cell).filter(|&(kind, _)| kind == MarkKind::Delete).map(|(_, op)| op);
-            edits.extend(deleters.chain([cell.writer]).filter(|op| view.history.chain(op.chain).edits_text));
-        }
-        edits.sort_by(|a, b| view.history.by_age(a, b));
-        edits.dedup();
-        let (needs, targets) = self.conditions_of(edits, None);
-        self.decide(operation, &needs, &targets);
+        self.decided.extend(joint.first_ends().iter().map(|cell| (cell.slot, Shows::Yes)));
+        self.decided.extend(joint.joining_spaces().map(|cell| (cell.slot, Shows::No)));
+        let (needs, targets) = self.conditions_of(joint.edits(), None);
+        self.decide(joint.parting(), &needs, &targets);
+    }
+}
+
+/// A place in a line that has hidden line ends, and shows at most spaces.
+pub(super) struct Joint<'v> {
+    view: View<'v>,
+    spaces: Range<u32>,
+    ends: Vec<Cell>,
+    /// How many of those come first in a row.
+    in_a_row: usize,
+    pub sides: [Cell; 2],
+}
+
+/// The spaces around an offset, and the character beyond them on each side.
+pub(super) fn spaces_at(view: View, offset: u32) -> (Range<u32>, [Option<char>; 2]) {
+    let [before, after] = [false, true].map(|forward| {
+        let mut passed = 0;
+        let next = view.chars_from(offset, forward).take(MOST_ENDS).inspect(|&c| passed += u32::from(c == ' '));
+        ({ next }.find(|&c| c != ' '), passed)
+    });
+    (offset - before.1..offset + after.1, [before.0, after.0])
+}
+
+/// The cells of some spaces, with the hidden ones among and around them.
+pub(super) fn cells_among(view: View<'_>, spaces: Range<u32>) -> impl Iterator<Item = Cell> {
+    cells_from(view, gap_start(view, spaces.start), true).take_while(|it| !is_side(it)).take(MOST_CELLS)
+}
+
+fn is_side(cell: &Cell) -> bool {
+    cell.shows == Shows::Yes && cell.char != ' '
+}
+
+impl<'v> Joint<'v> {
+    /// Its spaces, if there can be one at an offset.
+    pub fn room_at(view: View, offset: u32) -> Option<Range<u32>> {
+        let (spaces, sides) = spaces_at(view, offset);
+        sides.iter().all(|side| side.is_some_and(|c| !is_line_end(c))).then_some(spaces)
     }
 
-    /// The versions in which someone may have put the two sides together, or found them so.
-    fn witnesses(&self, ends: &[Cell], sides: &[Cell]) -> impl Iterator<Item = When<'static>> + use<> {
-        let (view, graph, one) = (self.view, &self.view.history.graph, |op: Op| Edits::from_elem(op, 1));
-        let mut all = vec![When::After(graph.heads.iter().map(|&head| graph.op(head)).collect())];
-        all.extend(self.turn.undone.map(|op| When::Before(one(op))));
-        all.extend(sides.iter().map(|it| When::After(one(it.writer))));
-        let cuts = sides.iter().flat_map(|it| hiders(view, it)).filter(|&(kind, _)| kind == MarkKind::Delete);
-        all.extend(cuts.map(|(_, op)| When::Before(one(op))));
-        for end in ends {
-            let deleters = hiders(view, end).filter(|&(kind, op)| kind == MarkKind::Delete && view.acts(kind, op));
-            // Keys that erase a whole paragraph may join it to the next on their way, so their run's end counts.
-            all.extend(deleters.map(|(_, op)| When::After(one(view.tip(view.history.chain(op.chain).run)))));
-            all.extend((view.standing(end.writer) != Standing::InEffect).then(|| When::Before(one(end.writer))));
-        }
-        all.into_iter()
+    pub fn at(view: View<'v>, offset: u32) -> Option<Self> {
+        let spaces = Self::room_at(view, offset)?;
+        let gap = || cells_among(view, spaces.clone()).filter(|it| it.form == Form::Text && !is_erased(view, it));
+        let ends = cells_among(view, spaces.clone()).filter(|it| is_line_end(it.char) && !is_erased(view, it));
+        let ends = Vec::from_iter(ends.take(MOST_ENDS));
+        ends.first()?;
+        let row = gap().filter(|it| it.shows == Shows::No).skip_while(|it| !is_line_end(it.char));
+        let in_a_row = row.take_while(|it| is_line_end(it.char)).take(MOST_ENDS).count();
+        let left = cells_from(view, gap_start(view, spaces.start), false).next()?;
+        let right = cells_from(view, Some(view.slot_at(spaces.end).1), true).next()?;
+        Some(Self { view, spaces, ends, in_a_row, sides: [left, right] })
     }
+
+    fn first_ends(&self) -> &[Cell] {
+        &self.ends[..self.in_a_row]
+    }
+
+    /// The deletions that hide its line ends.
+    fn cuts(&self) -> impl Iterator<Item = Op> {
+        self.ends.iter().flat_map(|end| deleters(self.view, end)).filter(|&op| self.view.acts(MarkKind::Delete, op))
+    }
+
+    /// The spaces that were written in the place of its line ends.
+    fn joining_spaces(&self) -> impl Iterator<Item = Cell> {
+        let run = |op: Op| self.view.history.chain(op.chain).run;
+        let shown = cells_among(self.view, self.spaces.clone()).filter(|it| it.shows == Shows::Yes);
+        shown.filter(move |it| self.cuts().any(|cut| run(cut) == run(it.writer) && cut.seq <= it.writer.seq))
+    }
+
+    /// The operation that ends the line there.
+    pub fn parting(&self) -> Operation<'static> {
+        let mut operation = Operation::with([Aside::Pin.effect()]);
+        for cell in self.first_ends() {
+            operation.effects.push(Effect::Keep(cell.slot.into()));
+            let hiders = by_age(self.view, hiders(self.view, cell).map(|(_, op)| op));
+            operation.effects.extend(hiders.into_iter().map(Effect::Excuse));
+        }
+        operation.effects.extend(self.joining_spaces().map(|cell| Effect::Cover(cell.slot.into())));
+        operation
+    }
+
+    /// The edits that wrote or deleted its line ends and its sides.
+    pub fn edits(&self) -> Vec<Op> {
+        edits_of(self.view, self.ends.iter().chain(&self.sides))
+    }
+
+    /// Whether someone has put the two sides together, or found them so: in some versions, or at an edit there.
+    pub fn was_one_line(&self, past: &Past, versions: impl Iterator<Item = When<'static>>) -> bool {
+        let (view, mut all) = (self.view, Vec::from_iter(versions));
+        all.extend(self.sides.iter().map(|it| When::After(one(it.writer))));
+        all.extend(self.sides.iter().flat_map(|it| deleters(view, it)).map(|op| When::Before(one(op))));
+        // Keys that erase a whole paragraph may join it to the next on their way, so their run's end counts.
+        all.extend(self.cuts().map(|op| after_run(view, op)));
+        let unwritten = self.ends.iter().filter(|end| view.standing(end.writer) != Standing::InEffect);
+        all.extend(unwritten.map(|end| When::Before(one(end.writer))));
+        all.into_iter().any(|when| self.is_one_line(&Lens::new(past, when)))
+    }
+
+    /// Whether a version had text of this line on both sides, and no line end between the two.
+    fn is_one_line(&self, lens: &Lens) -> bool {
+        let (view, start) = (self.view, gap_start(self.view, self.spaces.start));
+        let of_lines = line_markers(view, self.sides.each_ref().map(|it| it.slot));
+        // Beyond the edge of a move that has been taken back since, or of lines that have moved, the text was elsewhere.
+        let was_elsewhere = |marker: &Cell| {
+            lens.differs_on(marker.writer)
+                && (view.standing(marker.writer) != Standing::InEffect || of_lines.contains(&marker.slot))
+        };
+        [false, true].into_iter().all(|forward| {
+            let (mut cells, mut is_past_gap) = (cells_from(view, start, forward).take(MOST_CELLS), false);
+            let verdict = cells.find_map(|cell| {
+                is_past_gap |= is_side(&cell);
+                match is_line_end(cell.char) {
+                    true => (cell.shows == Shows::Yes || showed(lens, &cell)).then_some(false),
+                    false if cell.form == Form::Marker => (!is_past_gap && was_elsewhere(&cell)).then_some(false),
+                    false => (is_past_gap && showed(lens, &cell)).then_some(true),
+                }
+            });
+            verdict.unwrap_or(!is_past_gap)
+        })
+    }
+}
+
+pub(super) fn one(op: Op) -> Edits {
+    Edits::from_elem(op, 1)
+}
+
+/// The version at the end of an operation's run, so far.
+pub(super) fn after_run(view: View, op: Op) -> When<'static> {
+    When::After(one(view.tip(view.history.chain(op.chain).run)))
+}
+
+pub(super) fn showed(lens: &Lens, cell: &Cell) -> bool {
+    let is_written = lens.standing(cell.writer) == Standing::InEffect;
+    cell.form == Form::Text
+        && lens.view().marks().shows(cell.marks, cell.slot.n, is_written, |kind, op| lens.acts(kind, op))
+}
+
+/// The edits that wrote or deleted some cells.
+pub(super) fn edits_of<'c>(view: View, cells: impl Iterator<Item = &'c Cell>) -> Vec<Op> {
+    let all = cells.flat_map(|cell| deleters(view, cell).chain([cell.writer]));
+    by_age(view, all.filter(|op| view.history.chain(op.chain).edits_text))
+}
+
+fn by_age(view: View, ops: impl Iterator<Item = Op>) -> Vec<Op> {
+    let mut ops = Vec::from_iter(ops);
+    ops.sort_by(|a, b| view.history.by_age(a, b));
+    ops.dedup();
+    ops
 }
 
 fn hiders<'v>(view: View<'v>, cell: &Cell) -> impl Iterator<Item = (MarkKind, Op)> + use<'v> {
     view.marks().hiders(cell.marks, cell.slot.n).filter(move |&(_, op)| view.standing(op) != Standing::Absent)
 }
 
+pub(super) fn deleters<'v>(view: View<'v>, cell: &Cell) -> impl Iterator<Item = Op> + use<'v> {
+    hiders(view, cell).filter(|&(kind, _)| kind == MarkKind::Delete).map(|(_, op)| op)
+}
+
 /// Whether a cell's own run has taken it out again.
-fn is_erased(view: View, cell: &Cell) -> bool {
+pub(super) fn is_erased(view: View, cell: &Cell) -> bool {
     let (run, standing) = (|op: Op| view.history.chain(op.chain).run, view.standing(cell.writer));
-    let is_own = |(kind, op)| kind == MarkKind::Delete && run(op) == run(cell.writer) && view.standing(op) == standing;
-    matches!(standing, Standing::Absent | Standing::Withdrawn) || hiders(view, cell).any(is_own)
-}
-
-/// The cells from the character on one side of an offset on.
-fn beyond_gap(view: View<'_>, offset: u32, forward: bool) -> impl Iterator<Item = Cell> {
-    cells_from(view, if forward { Some(view.slot_at(offset).1) } else { gap_start(view, offset) }, forward)
-}
-
-/// Whether a version had text of the line at an offset on both sides of that, and no line end between the two.
-fn were_on_one_line(lens: &Lens, offset: u32) -> bool {
-    let view = lens.view();
-    let showed = |cell: &Cell| {
-        let is_written = lens.standing(cell.writer) == Standing::InEffect;
-        cell.form == Form::Text
-            && view.marks().shows(cell.marks, cell.slot.n, is_written, |kind, op| lens.acts(kind, op))
-    };
-    [false, true].into_iter().all(|forward| {
-        let (mut cells, mut is_past_gap) = (cells_from(view, gap_start(view, offset), forward).take(MOST_CELLS), false);
-        let verdict = cells.find_map(|cell| {
-            is_past_gap |= cell.shows == Shows::Yes;
-            match is_line_end(cell.char) {
-                true => (cell.shows == Shows::Yes || showed(&cell)).then_some(false),
-                // Beyond the edge of a move that has been taken back since, the text was elsewhere.
-                false if cell.form == Form::Marker => {
-                    (!is_past_gap && lens.differs_on(cell.writer) && view.standing(cell.writer) != Standing::InEffect)
-                        .then_some(false)
-                }
-                false => (is_past_gap && showed(&cell)).then_some(true),
-            }
-        });
-        verdict.unwrap_or(!is_past_gap)
-    })
+    let is_own = |op| run(op) == run(cell.writer) && view.standing(op) == standing;
+    matches!(standing, Standing::Absent | Standing::Withdrawn) || deleters(view, cell).any(is_own)
 }

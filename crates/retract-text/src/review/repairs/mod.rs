@@ -8,6 +8,7 @@ mod guards;
 mod lines;
 mod lives;
 mod quiet;
+mod raced_lines;
 mod strip;
 mod tiling;
 

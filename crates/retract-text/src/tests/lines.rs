@@ -1,0 +1,81 @@
+//! Paragraphs that races and reverts must not join, or leave empty.
+
+use super::replica::created;
+use crate::Document;
+
+/// Offsets, deleted lengths and new text.
+type Splices = Vec<(usize, usize, String)>;
+
+fn keys(at: usize, text: &str) -> Splices {
+    (at..).zip(text.chars()).map(|(at, key)| (at, 0, key.into())).collect()
+}
+
+/// Each of two servers takes the other's edits one at a time. Gives the text then, and after a revert of either run.
+fn raced(text: &str, work: [&Splices; 2]) -> [String; 3] {
+    let mut first = created(text);
+    let runs = ["ann", "bob"].map(|author| first.start(author));
+    let states = [0, 1].map(|side| {
+        let mut document = first.clone();
+        Vec::from_iter(work[side].iter().map(|(at, delete, insert)| {
+            document.splice(runs[side], *at, *delete, insert);
+            document.clone()
+        }))
+    });
+    let [mut both, other] = [0, 1].map(|side| {
+        let mut server: Document = states[side].last().unwrap().clone();
+        for state in &states[1 - side] {
+            server.pull(state);
+            while server.reconcile().is_some() {}
+        }
+        server
+    });
+    assert_eq!(both.text(), other.text(), "{work:?}");
+    both.pull(&other);
+    assert!(both.reconcile().is_none());
+    both.assert_invariants();
+    both.verify().unwrap();
+    let [without_ann, without_bob] = runs.map(|run| {
+        let mut copy = both.clone();
+        copy.take_back(run);
+        copy.text()
+    });
+    [both.text(), without_ann, without_bob]
+}
+
+/// The ways to delete a line of `len` characters, after which come `gap` line ends.
+fn deletions(start: usize, len: usize, gap: usize) -> Vec<Splices> {
+    let cut = |at, len| (at, len, String::new());
+    let backspaces = |from: usize, len| Vec::from_iter((from..from + len).rev().map(|at| cut(at, 1)));
+    let ways = |from| {
+        let words_first = [vec![cut(start, len)], backspaces(from, gap)].concat();
+        [vec![cut(from, len + gap)], backspaces(from, len + gap), vec![cut(from, 1); len + gap], words_first]
+    };
+    [ways(start), ways(start - gap)].concat()
+}
+
+#[test]
+fn words_that_race_the_deletion_of_their_paragraph_keep_its_line() {
+    for gap in ["\n", "\n\n"] {
+        let text = |middle: &str| format!("Fees are due.{gap}{middle}{gap}Law applies.{gap}");
+        let (start, old) = ("Fees are due.".len() + gap.len(), "Tax is extra.");
+        for deletion in deletions(start, old.len(), gap.len()) {
+            for (at, hers) in [(old.len(), " Duty too."), ("Tax is ".len(), "not ")] {
+                for typing in [keys(start + at, hers), vec![(start + at, 0, hers.into())]] {
+                    let whole = text(&[&old[..at], hers, &old[at..]].concat());
+                    let wanted = [text(hers), whole, format!("Fees are due.{gap}Law applies.{gap}")];
+                    assert_eq!(raced(&text(old), [&deletion, &typing]), wanted, "{deletion:?} {typing:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_join_stands_against_racing_words_and_yields_to_a_racing_paragraph() {
+    let (text, join) = ("Fees are due.\nTax is extra.\n", vec![(13, 1, " ".into())]);
+    assert_eq!(raced(text, [&join, &keys(13, " Pay.")])[0], "Fees are due. Pay. Tax is extra.\n");
+    for typing in [keys(13, "\nPay."), keys(14, "Pay.\n"), vec![(13, 0, "\nPay.".into())]] {
+        let apart = "Fees are due.\nPay.\nTax is extra.\n";
+        assert_eq!(raced(text, [&join, &typing]), [apart, apart, "Fees are due. Tax is extra.\n"]);
+    }
+}
