@@ -10,3 +10,4 @@ Also `racing-words-join-the-next-line` and K43.
   The paragraph judge's `Joined` fell from 28 and 24 of 3,000 (Markdown, Word) to 1 and 2.
 - **Cost.** A few look-ups for each edit that raced another, and one small change for each such race. A laptop shows the joined line until a server's repair reaches it.
 - **Rejected.** Turning deletions the other way only joins the words to the line above.
+- **On the way.** The main job on five peers showed that a deleter whose run closed after her first space arrived counted as having joined the lines.

@@ -1,8 +1,6 @@
 """An agent joins two clauses, and is reverted. A lawyer deletes the second one's words and presses Backspace. The undo
 of the revert then adds an empty numbered clause, which shifts all later numbers."""
 
-# open: reverts-5
-
 from _engine import differs, need
 from _lines import Word, para
 from _peers import verdict

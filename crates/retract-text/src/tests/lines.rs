@@ -79,3 +79,20 @@ fn a_join_stands_against_racing_words_and_yields_to_a_racing_paragraph() {
         assert_eq!(raced(text, [&join, &typing]), [apart, apart, "Fees are due. Tax is extra.\n"]);
     }
 }
+
+#[test]
+fn a_deleter_who_has_only_received_racing_words_has_not_joined_them() {
+    for (arrived, closes) in [(" ", false), (" Duty", true)] {
+        let mut here = created("Fees are due.\nTax is extra.\nLaw applies.\n");
+        let [ann, bob] = ["ann", "bob"].map(|author| here.start(author));
+        let mut there = here.clone();
+        here.splice(ann, 14, 14, "");
+        there.splice(bob, 27, 0, arrived);
+        here.pull(&there);
+        _ = if closes { here.close_run(ann, 1).unwrap() } else { here.splice(ann, 0, 4, "Fees") };
+        there.splice(bob, 27 + arrived.len(), 0, &" Duty too."[arrived.len()..]);
+        here.pull(&there);
+        while here.reconcile().is_some() {}
+        assert_eq!(here.text(), "Fees are due.\n Duty too.\nLaw applies.\n");
+    }
+}

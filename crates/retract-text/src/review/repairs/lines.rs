@@ -144,7 +144,7 @@ impl<'v> Joint<'v> {
                 match is_line_end(cell.char) {
                     true => (cell.shows == Shows::Yes || showed(lens, &cell)).then_some(false),
                     false if cell.form == Form::Marker => (!is_past_gap && was_elsewhere(&cell)).then_some(false),
-                    false => (is_past_gap && showed(lens, &cell)).then_some(true),
+                    false => (is_past_gap && cell.char != ' ' && showed(lens, &cell)).then_some(true),
                 }
             });
             verdict.unwrap_or(!is_past_gap)
@@ -156,9 +156,11 @@ pub(super) fn one(op: Op) -> Edits {
     Edits::from_elem(op, 1)
 }
 
-/// The version at the end of an operation's run, so far.
+/// The version after the last edit of an operation's run. Its close is written on whatever its peer holds, unread.
 pub(super) fn after_run(view: View, op: Op) -> When<'static> {
-    When::After(one(view.tip(view.history.chain(op.chain).run)))
+    let history = view.history;
+    let mut back = std::iter::successors(Some(view.tip(history.chain(op.chain).run)), |&op| history.prev(op));
+    When::After(one(back.find(|&op| !matches!(history.effects(op), [Effect::Close { .. }])).unwrap_or(op)))
 }
 
 pub(super) fn showed(lens: &Lens, cell: &Cell) -> bool {
