@@ -42,11 +42,12 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     let run = request.run.as_deref().map(parse_run).transpose()?;
     let base = request.base.as_deref().map(|base| parse_version("base", base)).transpose()?;
     let (renumber, call) = (request.renumber, if request.renumber { "edit and renumber" } else { "edit" });
-    let content = (call, &request.edits, &base, run, request.unit);
     // Quotes mean the same at any base, so a retry may bring a newer one.
     let only_quotes = only_quotes(&request.edits);
     let keyed_base = base.as_ref().filter(|_| !only_quotes);
-    let key = handle.caller.key(request.key.as_deref(), &(call, &request.edits, keyed_base, run, request.unit))?;
+    let key_for =
+        |edits: &[Edit]| handle.caller.key(request.key.as_deref(), &(call, edits, keyed_base, run, request.unit));
+    let key = key_for(&request.edits)?;
     let (unit, wait) = (views::unit(request.unit), wait_ms(request.wait_ms));
     if base.is_none() && !only_quotes {
         return Err(Failure::bad(
@@ -62,9 +63,13 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     let asked = base.clone().filter(|_| only_quotes);
     let is_fixed = run.is_some() && base.is_some();
     // The first copy changes the very passage that a retry names, so only a key can tell it from a stale one.
-    let content_key = || is_fixed.then(|| Key::new("", &blake3::hash(&to_json(&content)).to_hex(), b""));
+    let content_key = |edits: &[Edit]| {
+        is_fixed.then(|| Key::new("", &blake3::hash(&to_json(&(call, edits, &base, run, request.unit))).to_hex(), b""))
+    };
     if let Some((named, base)) = restoring::version_named(&request.edits)?.zip(base.clone()) {
-        return Box::pin(restoring::restore(&handle, (named, base, run), key.or_else(content_key), wait)).await;
+        let key_for = |edits: &[Edit]| Ok(key_for(edits)?.or_else(|| content_key(edits)));
+        let key_for = (key.is_some() || is_fixed).then_some(key_for);
+        return Box::pin(restoring::restore(&handle, (named, base, run), key_for, wait)).await;
     }
     let turn = take_turn(&handle, key.is_some() && !is_fixed, (run, base.as_ref()), wait).await?;
     if let Some(first) = handle.earlier_try(key, wait).await? {
@@ -86,7 +91,7 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
             write(&handle, (&edit, &[]), is_fixed, wait).await?
         }
         None => {
-            let key = key.or_else(content_key);
+            let key = key.or_else(|| content_key(&request.edits));
             Wording { handle: &handle, edits: Arc::new(request.edits), run, renumber, unit, key, wait }
                 .write(base)
                 .await?

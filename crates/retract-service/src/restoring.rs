@@ -28,20 +28,24 @@ pub fn not_alone() -> Failure {
     Failure::bad("a restore goes alone in its request; send further edits with its reply's `version` as their `base`")
 }
 
+/// `key_for` gives the request's key from its edit, if it has one.
 pub async fn restore(
     handle: &Handle,
     (named, base, run): (&str, Version, Option<RunId>),
-    key: Option<Key>,
+    key_for: Option<impl FnOnce(&[Edit]) -> Result<Option<Key>>>,
     wait: u64,
 ) -> Result<Reply<EditReply>> {
+    handle.await_named((run, Some(&base)), wait).await?;
+    let version = versions::resolve_at(handle, named, &base, wait).await;
+    let version = version.map_err(|failure| failure.with(|error| error.edit = Some(0)))?;
+    // A key stands for the version's text, whatever that is called. Stored keys of release e710879b do so too.
+    let key = match key_for {
+        Some(key_for) => key_for(&[Edit::Restore(retract_api::Restore { restore: handle.text_at(&version).await? })])?,
+        None => None,
+    };
     let outcome = match handle.earlier_copy(key, wait).await? {
         Some(first) => Outcome::repeat(first),
-        None => {
-            handle.await_named((run, Some(&base)), wait).await?;
-            let version = versions::resolve_at(handle, named, &base, wait).await;
-            let version = version.map_err(|failure| failure.with(|error| error.edit = Some(0)))?;
-            write(handle, &Restore { version, base, run }, key).await?
-        }
+        None => write(handle, &Restore { version, base, run }, key).await?,
     };
     let revert = outcome.change.run;
     let Reply(status, receipt) = reply(handle, outcome, None, wait).await?;
@@ -108,8 +112,16 @@ pub async fn toggle(handle: &Handle, restore: ChangeId, redo: bool, key: Option<
         sweeps::last_toggle(document, restore.run)
     };
     let (latest, is_undone) = handle.read(look).await?;
+    if let Some(first) = handle.earlier_copy(key, wait).await? {
+        return Ok(Outcome::repeat(first));
+    }
     if is_undone != redo {
-        return Ok(Outcome::repeat(latest));
+        // The key alone is stored, or a retry would reverse what has been decided since.
+        let store = |node: &mut Node, now| {
+            let signature = node.sign(now, &handle.caller.writer(), "");
+            Ok(node.write_revert(now, handle.doc, |document| document.set_attributes(&[], &signature, key))?)
+        };
+        return Ok(Outcome::repeat(if key.is_some() { handle.with(store).await? } else { latest }));
     }
     let change = reverts::write_undo(handle, (latest.run, latest == restore), "", key, wait).await?;
     Ok(Outcome { repeated: false, ..Outcome::repeat(change) })

@@ -138,20 +138,12 @@ impl Document {
         Ok(Interval { edits: Ops::normalize(edits.into_iter().map(without_ends)).into_vec(), parents, ends, steps })
     }
 
-    /// Like a take-back, it also holds what it finds taken back, since it cancels the steps that hold that.
-    fn taking_back(&mut self, Interval { edits, steps, ends, .. }: &Interval) -> Vec<Operation<'static>> {
+    /// Like a take-back, it also holds what it finds taken back, since it cancels the steps that hold that. It names no
+    /// whole run, since even a closed one may have edits that its base lacks.
+    fn taking_back(&mut self, Interval { edits, steps, .. }: &Interval) -> Vec<Operation<'static>> {
         let history = &self.history;
-        let widened = |target: Target| {
-            let (run, whole) = (history.run(target.run), Target::whole(target.run));
-            let has_ended = run.closed_ms.is_some() && run.chains.iter().all(|&chain| cut_of(ends, chain) == u32::MAX);
-            let is_inside = |&chain: &_| {
-                let first = Op { chain, seq: history.chain(chain).first_seq.max(1) };
-                target.edits.iter().any(|ops| ops.covers(first.into()))
-            };
-            if has_ended && run.chains.iter().all(is_inside) { whole } else { target }
-        };
         let steps = history.by_run(steps.clone(), false).into_iter().map(|step| Target::whole(step.run));
-        let targets = Vec::from_iter(history.by_run(edits.clone(), false).into_iter().map(widened).chain(steps));
+        let targets = Vec::from_iter(history.by_run(edits.clone(), false).into_iter().chain(steps));
         let releases = Vec::from_iter(self.restating_older(edits).into_iter().map(|op| Effect::Op(Link::Release, op)));
         let (mut turned, mut found, mut found_in_part) = (Vec::<Level>::new(), Vec::new(), Vec::new());
         for target in targets {

@@ -218,6 +218,25 @@ impl View<'_> {
             .any(|it| *it == history.run_of(op.chain).opening.signature)
     }
 
+    /// Whether an undo is that of [`Document::cancel_late_copy`] for a take-back or a restore, and so no decision of its own.
+    fn follows_revert(&self, undo: RunIx) -> bool {
+        let (history, by) = (self.history, &self.history.run(undo).opening.signature);
+        let then = history.revert_runs.range((by.time_ms, RunId(0))..=(by.time_ms, RunId(u64::MAX)));
+        let mut openings = then.filter_map(|&(_, name)| Some(&history.run(history.find_run(name).ok()?).opening));
+        openings.any(|it| it.role == Role::Revert && it.signature == *by)
+    }
+
+    /// Whether a step is the restore of a version that holds a copy.
+    fn is_restore_with(&self, step: RunId, copy: RunId) -> bool {
+        let (history, Ok(step), Ok(copy)) = (self.history, self.find_revert(step), self.find_revert(copy)) else {
+            return false;
+        };
+        let is_cancelled = |target: u32| history.targets[target as usize].run == copy;
+        history.is_restore(step)
+            && history.saw(history.opening(step), history.opening(copy))
+            && !history.targets_of(step).any(is_cancelled)
+    }
+
     /// With the undo, the take-back or the restore that has ended another copy.
     fn late_copy(&self) -> Option<(RunId, RunId)> {
         let history = self.history;
@@ -225,7 +244,9 @@ impl View<'_> {
         let undos = LazyCell::new(|| {
             let mut undos = FxHashMap::<RunId, Vec<RunId>>::default();
             for run in history.revert_runs.iter().filter_map(|&(_, name)| history.find_run(name).ok()) {
-                if let Role::Undo(undone) = history.run(run).opening.role {
+                if let Role::Undo(undone) = history.run(run).opening.role
+                    && !self.follows_revert(run)
+                {
                     undos.entry(undone).or_default().push(history.run(run).id);
                 }
             }
@@ -245,7 +266,8 @@ impl View<'_> {
                 let holders = self.holding(history.step_target(history.opening(self.find_revert(*copy).ok()?))?);
                 let is_decision =
                     |op: &Op| history.run_of(op.chain).opening.role == Role::Revert && !self.retires(*op, &line[0]);
-                holders.filter(is_decision).map(|op| history.run_of(op.chain).id).next()
+                let mut decisions = holders.filter(is_decision).map(|op| history.run_of(op.chain).id);
+                decisions.find(|&step| !line[0].iter().any(|&copy| self.is_restore_with(step, copy)))
             };
             let undo = line.last().filter(|_| line.len().is_multiple_of(2)).map(|undos| undos[0]);
             let undo = undo.or_else(|| line[0].iter().find_map(taken_back_by))?;

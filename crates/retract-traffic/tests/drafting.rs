@@ -53,7 +53,6 @@ fn stories_that_lose_a_word_or_are_undone_inexactly_are_open() {
         (all, 126, TypedWordLost),
         (all, 84_001_190, TypedWordLost),
         (&[], 84_000_990, NotExact),
-        (&[], 84_000_245, NotExact),
     ] {
         let tally = Tally::of(ENGINE, &vocabulary, ingredients, seed..seed + 1);
         assert!(tally.faults.contains_key(&kind), "seed {seed} no longer has its fault:\n{tally}");

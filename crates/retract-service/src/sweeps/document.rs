@@ -282,7 +282,7 @@ async fn undo(handle: &Handle, revert: RunId, key: Option<&str>, wait: u64) -> R
         let (latest, is_undone) = last_toggle(document, revert)?;
         let own = key.map_or(Vec::new(), |key| document.all_written_with(key));
         // A redo that has seen this very undo is someone's decision. Any other was there first, unknown to that copy.
-        let is_overruled = own.iter().any(|&own| has_seen(document, latest, own));
+        let is_overruled = own.iter().any(|&own| has_seen(document, latest, own) || document.is_taken_back(own.run));
         // A part that a cut-off peer made too must not lift what its retry had found taken back, and left.
         let only_cancels = latest.run == revert && document.copies_of(revert).last() != Some(&latest);
         Ok((latest, only_cancels, is_undone || is_overruled, key.filter(|_| own.is_empty())))
@@ -308,7 +308,7 @@ fn info(document: &Document, revert: RunId) -> Result<RevertInfo> {
 /// The end of the line of undos that starts at a revert, and whether that leaves the revert undone.
 pub fn last_toggle(document: &Document, revert: RunId) -> Result<(ChangeId, bool)> {
     let mut undos: BTreeMap<RunId, Vec<RunId>> = BTreeMap::new();
-    for undo in document.reverts() {
+    for undo in document.reverts().filter(|&undo| !document.is_taken_back(undo)) {
         document.undone_by_undo(undo).into_iter().for_each(|undone| undos.entry(undone).or_default().push(undo));
     }
     // Undos of one revert that were made at once are the same step, and any of them can have been undone in turn.

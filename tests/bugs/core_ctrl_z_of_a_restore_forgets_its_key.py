@@ -1,0 +1,27 @@
+"""A keyed Ctrl-Z of a restore that a colleague has just undone gets 200, but its key is not stored. Its retry after a redo undoes that.
+
+In the control the colleague does nothing.
+"""
+
+from _known import cluster, give_up, text
+from _peers import new, ok, token, verdict
+
+ADA, KIM = token("ada"), token("kim")
+peer = cluster()[0]
+
+
+def acts_again(is_undone):
+    doc, first = new(peer, ADA, "Pay in 30 days.\n")
+    base = ok(peer, ADA, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})["version"]
+    restore = ok(peer, ADA, doc + "/edits", {"base": base, "edits": [{"restore": first}]})
+    if is_undone:
+        ok(peer, KIM, f"{doc}/reverts/{restore['revert']}/undo", {})
+    for more in ({"key": "z"}, {"key": "y", "redo": True}, {"key": "z"}):
+        ok(peer, ADA, doc + "/edits/undo", {"first": restore["change"], "last": restore["change"], **more})
+        print(more, repr(text(peer, doc)))
+    return "60" in text(peer, doc)
+
+
+if acts_again(False):
+    give_up("the control")
+verdict(acts_again(True))

@@ -1,0 +1,36 @@
+"""A keyed restore is saved on a server of release e710879b. Its retry on an upgraded one gets 409 `key_reused`, not the receipt.
+
+The control is a keyed quote.
+"""
+
+# needs: e710879b
+
+import os
+import signal
+
+import _known
+from _known import cluster, give_up, settle
+from _peers import call, new, ok, token, verdict
+
+ADA = token("ada")
+upgraded, _, old = P = cluster()
+old.stop(signal.SIGTERM)
+_known.R = os.environ["RETRACT_E710879B"]
+old.start()
+settle(P)
+
+
+def is_refused(edit, one=old, other=upgraded):
+    doc, _ = new(one, ADA, "Pay in 30 days.\n")
+    base = ok(one, ADA, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})["version"]
+    body = {"base": base, "edits": [edit], "key": "k"}
+    first = ok(one, ADA, doc + "/edits", body)
+    settle(P)
+    status, retry = call(other, ADA, doc + "/edits?resent=true", body)
+    print(edit, status, retry.get("error"))
+    return retry.get("change") != first["change"]
+
+
+if is_refused({"find": "60", "replace": "30"}):
+    give_up("the control")
+verdict(any(is_refused({"restore": "original"}, *pair) for pair in [(old, upgraded), (upgraded, old)]))
