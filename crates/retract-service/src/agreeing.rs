@@ -75,7 +75,9 @@ impl Handle {
         let mut alone = self.clone();
         alone.sender = Sender::Client(Try::Alone);
         let Some(any) = alone.earlier_try(key, wait).await? else { return Ok(None) };
-        self.read(|it| Ok(it.copy_for_receipt(any.run))).await
+        // That release made a restore as an edit.
+        self.read(|it| Ok(if it.is_step(any.run) || any.seq == 0 { it.copy_for_receipt(any.run) } else { Some(any) }))
+            .await
     }
 
     /// Comes before a copied write that selects by what this peer holds, so that its copies may differ. The holders have

@@ -49,7 +49,9 @@ pub async fn restore(
     };
     let revert = outcome.change.run;
     let Reply(status, receipt) = reply(handle, outcome, None, wait).await?;
-    Ok(Reply(status, EditReply { run: run.unwrap_or(revert).to_string(), revert: Some(revert.to_string()), ..receipt }))
+    let run = run.unwrap_or(revert).to_string();
+    let revert = handle.read(|document| Ok(document.is_step(revert).then(|| revert.to_string()))).await?;
+    Ok(Reply(status, EditReply { run, revert, ..receipt }))
 }
 
 async fn write(handle: &Handle, restore: &Restore, key: Option<Key>) -> Result<Outcome> {

@@ -49,11 +49,9 @@ fn so_do_reverts_among_live_work_with_choices_settling_and_two_reviewers() {
 #[test]
 fn stories_that_lose_a_word_or_are_undone_inexactly_are_open() {
     let (vocabulary, all) = (Vocabulary::built_in(), Ingredient::all());
-    for (ingredients, seed, kind) in [
-        (all, 126, TypedWordLost),
-        (all, 84_001_190, TypedWordLost),
-        (&[], 84_000_990, NotExact),
-    ] {
+    for (ingredients, seed, kind) in
+        [(all, 126, TypedWordLost), (all, 84_001_190, TypedWordLost), (&[], 84_000_990, NotExact)]
+    {
         let tally = Tally::of(ENGINE, &vocabulary, ingredients, seed..seed + 1);
         assert!(tally.faults.contains_key(&kind), "seed {seed} no longer has its fault:\n{tally}");
     }
