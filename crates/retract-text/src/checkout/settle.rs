@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use ecow::EcoVec;
 use smallvec::SmallVec;
 
 use super::rearrange::{Flip, Flips};
 use super::spaces::Stirred;
 use super::standings::Hold;
-use super::tree::insert_fragment;
+use super::tree::{insert_fragment, join_fragments};
 use super::{Checkout, Form, Fragment, MarkKind, Marks, OpSet, Standing, Stretch, Trail, View, Watch};
 use crate::Size;
 use crate::history::History;
@@ -285,7 +286,7 @@ impl View<'_> {
     #[inline(never)]
     fn revise(
         &self,
-        fragments: &mut Vec<Fragment>,
+        fragments: &mut EcoVec<Fragment>,
         mut chosen: u32,
         mut at: Size,
         (stirred, flips): (&mut Stirred, &mut Flips),
@@ -309,7 +310,7 @@ impl View<'_> {
                     alike = (Slots { chain: was.slots.chain, start: same.start, end: same.end }, writer);
                 }
                 if end < was.slots.end {
-                    let rest = fragments[index].split_off(end);
+                    let rest = fragments.make_mut()[index].split_off(end);
                     insert_fragment(fragments, index + 1, rest);
                     (was, added) = (fragments[index], added + 1);
                 } else {
@@ -317,7 +318,7 @@ impl View<'_> {
                 }
                 self.judged(was, writer, |kind, op| self.acts(kind, op))
             };
-            fragments[index].meta = part.meta;
+            fragments.make_mut()[index].meta = part.meta;
             if part.visible() != was.visible() {
                 while watch.is_on() && measured < index {
                     (at, measured) = (at + fragments[measured].size(), measured + 1);
@@ -342,7 +343,7 @@ impl View<'_> {
             stirred.note(self.history, fragments, changed);
         }
         if merges {
-            fragments.dedup_by(|next, last| last.join(*next));
+            join_fragments(fragments);
         }
         growth
     }

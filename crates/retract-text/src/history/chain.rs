@@ -206,7 +206,7 @@ impl Chain {
         let (written, continues, replaces) = (self.next_char() - n, op.continues, op.origins.replaces);
         let (left, right) = (op.origins.left.unwrap_or(NO_SLOT), op.origins.right.unwrap_or(NO_SLOT));
         let Strokes { list, effects, .. } = self.strokes.get_mut().expect("they were just unpacked");
-        let last = list.last_mut();
+        let last = list.make_mut().last_mut();
         let body = match (written, &op.effects[..]) {
             (1.., []) if op.origins.lean == 0 => {
                 let carries_on = written == 1 && !replaces && right == NO_SLOT && left.chain == own && left.n + 1 == n;

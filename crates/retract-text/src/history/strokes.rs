@@ -1,9 +1,12 @@
 //! A chain's operations by rows of keystrokes, and the packed form in which they are stored and lie idle.
 
+use ecow::EcoVec;
+
 use crate::Error;
 use crate::codec::{Reader, Sink, delta, undo_delta};
 use crate::finger::Finger;
 use crate::local::{Aside, ChainIx, Effect, Link, Op, Payload, Slot, Slots};
+use crate::snug::leave_room;
 
 /// Stands for a missing origin, since `Option<Slot>` would make every stroke larger.
 pub(crate) const NO_SLOT: Slot = Slot { chain: u32::MAX, n: 0 };
@@ -78,8 +81,8 @@ impl Stroke {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Strokes {
-    pub list: Vec<Stroke>,
-    pub effects: Vec<Effect>,
+    pub list: EcoVec<Stroke>,
+    pub effects: EcoVec<Effect>,
     pub finger: Finger,
 }
 
@@ -251,14 +254,14 @@ impl Strokes {
         let (mut from, mut near) = (Reader::new(bytes), Near::new(chain));
         let count = from.count()?;
         let mut strokes =
-            Self { list: Vec::with_capacity(count), effects: Vec::with_capacity(count / 2), ..Self::default() };
+            Self { list: EcoVec::with_capacity(count), effects: EcoVec::with_capacity(count / 2), ..Self::default() };
         for _ in 0..count {
             near.own = (seq, n);
             let (body, (ops, chars)) = strokes.unpack_stroke(&mut from, &mut near)?;
             strokes.list.push(Stroke { seq, n, body });
             (seq, n) = seq.checked_add(ops).zip(n.checked_add(chars)).ok_or(DAMAGED)?;
         }
-        strokes.effects.shrink_to_fit();
+        leave_room(&mut strokes.effects, 0);
         if count > 0 && (seq, n) == end && from.is_empty() { Ok(strokes) } else { Err(DAMAGED) }
     }
 

@@ -88,12 +88,12 @@ fn claim(sight: Sight, at: u32, edge: u32, forward: bool) -> Option<Claim> {
     let older = Words::new(sight, older.into_iter().rev(), forward);
     let goes = |slot: &Slot| is_blank(*slot) || touch(*slot).is_some_and(|touch| touch.shows_it);
     let left = Words::new(sight, beside().take_while(goes), forward);
-    let beyond = Words::new(sight, beside().skip(left.slots.len()), forward);
+    let beyond = || Words::new(sight, beside().skip(left.slots.len()), forward);
     let has = |shows_it: bool, state: fn(State) -> bool| {
         let is_such = |it: &&Stretch| touch(it.slots.first()).is_some_and(|touch| touch.shows_it == shows_it);
         gap.iter().filter(is_such).any(|it| state(sight.state(it)) && sight.chars(it.slots).any(is_letter))
     };
-    let tokens = twins(&older.spelt(), &left.spelt(), &beyond.spelt());
+    let tokens = twins(&older.spelt(), &left.spelt(), beyond);
     let typed = sight.view.slice(at as usize..edge.max(at) as usize);
     let is_typed_back = |token: &[char]| typed.split_whitespace().any(|word| word.chars().eq(token.iter().copied()));
     if let Some(tokens) = tokens.filter(|tokens| !is_typed_back(older.spelt()[tokens.end - 1])) {
@@ -116,9 +116,9 @@ fn claim(sight: Sight, at: u32, edge: u32, forward: bool) -> Option<Claim> {
 
 /// The last `older` tokens of a cut, if the first of those `left` of a run's text repeat them. Others' text goes on `beyond`.
 /// That the two only begin alike says nothing, since sentences and the items of a list often do.
-fn twins(older: &[&[char]], left: &[&[char]], beyond: &[&[char]]) -> Option<Range<usize>> {
+fn twins(older: &[&[char]], left: &[&[char]], beyond: impl FnOnce() -> Words) -> Option<Range<usize>> {
     let count = (1..=older.len().min(left.len())).rfind(|&count| older.ends_with(&left[..count]))?;
-    (!beyond.starts_with(&left[..count])).then(|| older.len() - count..older.len())
+    (!beyond().spelt().starts_with(&left[..count])).then(|| older.len() - count..older.len())
 }
 
 /// When this run deleted a slot.

@@ -1,5 +1,6 @@
 //! Finds the fragments that hold many scattered slots, and lends out their leaves to be revised.
 
+use ecow::EcoVec;
 use smallvec::SmallVec;
 
 use super::{Cursor, LEAF, Leaf, NONE, Tree};
@@ -78,14 +79,14 @@ impl Tree {
 
     /// A chosen leaf's fragments, and a bit for each that was chosen.
     #[inline]
-    pub(in crate::checkout) fn take_leaf(&mut self, leaf: u32) -> (Vec<Fragment>, u32) {
+    pub(in crate::checkout) fn take_leaf(&mut self, leaf: u32) -> (EcoVec<Fragment>, u32) {
         let Leaf { fragments, chosen, .. } = &mut self.leaves[leaf as usize];
         (std::mem::take(fragments), std::mem::take(chosen))
     }
 
     /// Gives a leaf its slots back, perhaps in other fragments. Other leaves stay as they are.
     #[inline]
-    pub(in crate::checkout) fn put_leaf(&mut self, leaf: u32, fragments: Vec<Fragment>, growth: Size) {
+    pub(in crate::checkout) fn put_leaf(&mut self, leaf: u32, fragments: EcoVec<Fragment>, growth: Size) {
         (self.leaves[leaf as usize].fragments, self.known) = (fragments, None);
         self.grow(leaf, growth);
         self.note_stops(leaf);

@@ -10,6 +10,7 @@ mod skipping;
 use std::borrow::Cow;
 
 pub(super) use by_slot::BySlot;
+use ecow::EcoVec;
 use homes::Homes;
 pub(super) use markers::count_markers;
 use packed::PackedLeaves;
@@ -17,7 +18,7 @@ use skipping::Stops;
 
 use super::{Form, Fragment};
 use crate::local::{Slot, Slots, count_step};
-use crate::snug::Snug;
+use crate::snug::{Snug, leave_room};
 use crate::{Size, Unit};
 
 // Tests use tiny nodes, so that short histories split them.
@@ -42,7 +43,7 @@ struct Up {
 #[derive(Clone, Debug)]
 struct Leaf {
     /// Empty until a loaded leaf first changes, and in an empty tree.
-    fragments: Vec<Fragment>,
+    fragments: EcoVec<Fragment>,
     /// A bit for each fragment that is waiting to be revised.
     chosen: u32,
     /// It may hold soft spaces or markers.
@@ -107,7 +108,7 @@ impl Default for Tree {
         let mut root = Inner::new(true);
         (root.children[0], root.count) = (0, 1);
         let leaf = Leaf {
-            fragments: Vec::new(),
+            fragments: EcoVec::new(),
             chosen: 0,
             mixed: false,
             has_markers: false,
@@ -131,7 +132,7 @@ impl Tree {
         tree.packed = PackedLeaves::new(parts.clone());
         tree.leaves.reserve_loaded(parts.len());
         for (index, part) in parts.clone().enumerate() {
-            let leaf = if index == 0 { 0 } else { tree.add_leaf_after(tree.last_leaf, Vec::new()) };
+            let leaf = if index == 0 { 0 } else { tree.add_leaf_after(tree.last_leaf, EcoVec::new()) };
             tree.grow(leaf, sum(part.iter().map(Fragment::size)));
             tree.note_forms(leaf, part);
         }
@@ -158,7 +159,7 @@ impl Tree {
     }
 
     #[inline(always)]
-    fn leaf_mut(&mut self, leaf: u32) -> &mut Vec<Fragment> {
+    fn leaf_mut(&mut self, leaf: u32) -> &mut EcoVec<Fragment> {
         let fragments = &mut self.leaves[leaf as usize].fragments;
         if fragments.is_empty() {
             *fragments = self.packed.take(leaf);
@@ -217,7 +218,7 @@ impl Tree {
         let (first, mut passed) = at.map_or((0, 0), |at| (at.leaf, at.index as usize + 1));
         self.leaves_from(first).flat_map(move |leaf| {
             let held = &self.leaves[leaf as usize].fragments;
-            let all = if held.is_empty() { Cow::Owned(self.packed.unpack(leaf)) } else { Cow::Borrowed(&held[..]) };
+            let all = if held.is_empty() { Cow::Owned(self.packed.unpack(leaf)) } else { Cow::Borrowed(held) };
             (std::mem::take(&mut passed)..all.len()).map(move |index| all[index])
         })
     }
@@ -335,7 +336,7 @@ impl Tree {
         self.known = self.known.filter(|(known, _)| known.index <= at.index);
         self.cut(at, slots.end);
         at.index += u32::from(self.cut(at, slots.start));
-        let fragment = &mut self.leaf_mut(at.leaf)[at.index as usize];
+        let fragment = &mut self.leaf_mut(at.leaf).make_mut()[at.index as usize];
         let before = fragment.size();
         change(fragment);
         let growth = fragment.size() - before;
@@ -359,7 +360,7 @@ impl Tree {
         }
         self.grow(at.leaf, fragment.size());
         let fragments = self.leaf_mut(at.leaf);
-        if let Some((before, _)) = after.filter(|(before, _)| fragments[before.index as usize].join(fragment)) {
+        if let Some((before, _)) = after.filter(|(before, _)| fragments.make_mut()[before.index as usize].join(fragment)) {
             at = before;
         } else {
             insert_fragment(fragments, at.index as usize, fragment);
@@ -370,7 +371,7 @@ impl Tree {
     /// Notes that the last slot of a fragment has a right child.
     #[inline]
     pub fn note_right_child(&mut self, at: Cursor) {
-        self.leaf_mut(at.leaf)[at.index as usize].set(Fragment::HAS_RIGHT, true);
+        self.leaf_mut(at.leaf).make_mut()[at.index as usize].set(Fragment::HAS_RIGHT, true);
     }
 
     pub fn add_chain(&mut self) {
@@ -381,7 +382,7 @@ impl Tree {
     #[inline(always)]
     fn cut(&mut self, at: Cursor, n: u32) -> bool {
         let fragments = self.leaf_mut(at.leaf);
-        let left = &mut fragments[at.index as usize];
+        let left = &mut fragments.make_mut()[at.index as usize];
         let inside = left.slots.start < n && n < left.slots.end;
         if inside {
             let right = left.split_off(n);
@@ -394,11 +395,11 @@ impl Tree {
     fn tidy(&mut self, mut at: Cursor) {
         let fragments = &mut self.leaves[at.leaf as usize].fragments;
         let index = at.index as usize;
-        if fragments.get(index + 1).copied().is_some_and(|next| fragments[index].join(next)) {
+        if fragments.get(index + 1).copied().is_some_and(|next| fragments.make_mut()[index].join(next)) {
             fragments.remove(index + 1);
         }
         let own = fragments[index];
-        if index > 0 && fragments[index - 1].join(own) {
+        if index > 0 && fragments.make_mut()[index - 1].join(own) {
             fragments.remove(index);
             at.index -= 1;
         }
@@ -420,9 +421,10 @@ impl Tree {
             self.known = None;
             let fragments = &mut self.leaves[at.leaf as usize].fragments;
             let kept = fragments.len() - LEAF / 2;
-            let moved = fragments.split_off(kept);
+            let moved = EcoVec::from(&fragments[kept..]);
+            fragments.truncate(kept);
             if kept <= LEAF {
-                fragments.shrink_to_fit();
+                leave_room(fragments, 0);
             }
             let leaf = self.leaves.len() as u32;
             moved.iter().for_each(|fragment| self.homes.assign(fragment.slots, leaf));
@@ -444,7 +446,7 @@ impl Tree {
     }
 
     /// Adds a leaf for fragments that were the end of `prev`.
-    fn add_leaf_after(&mut self, prev: u32, fragments: Vec<Fragment>) -> u32 {
+    fn add_leaf_after(&mut self, prev: u32, fragments: EcoVec<Fragment>) -> u32 {
         let (leaf, size) = (self.leaves.len() as u32, sum(fragments.iter().map(Fragment::size)));
         let Leaf { up, next, .. } = self.leaves[prev as usize];
         let mixed = fragments.iter().any(|fragment| fragment.form() != Form::Text);
@@ -527,9 +529,22 @@ impl Tree {
 
 /// Grows a leaf in small steps, since doubling would leave most leaves half empty.
 #[inline]
-pub(super) fn insert_fragment(fragments: &mut Vec<Fragment>, index: usize, fragment: Fragment) {
+pub(super) fn insert_fragment(fragments: &mut EcoVec<Fragment>, index: usize, fragment: Fragment) {
     if fragments.len() == fragments.capacity() {
-        fragments.reserve_exact(6.max(fragments.len() / 8));
+        leave_room(fragments, 6.max(fragments.len() / 8));
     }
     fragments.insert(index, fragment);
+}
+
+/// Merges all like neighbours in a leaf.
+pub(super) fn join_fragments(fragments: &mut EcoVec<Fragment>) {
+    let (all, mut last) = (fragments.make_mut(), 0);
+    for index in 1..all.len() {
+        let next = all[index];
+        if !all[last].join(next) {
+            last += 1;
+            all[last] = next;
+        }
+    }
+    fragments.truncate(last + 1);
 }

@@ -3,6 +3,8 @@
 use std::array::from_fn;
 use std::sync::OnceLock;
 
+use ecow::EcoVec;
+
 use crate::Error;
 use crate::checkout::Fragment;
 use crate::codec::{Reader, Sink};
@@ -12,7 +14,7 @@ use crate::local::Slots;
 pub(super) struct PackedLeaves {
     bytes: Vec<u8>,
     /// Where each starts, and its fragments once a reader has pointed into them.
-    leaves: Vec<(usize, OnceLock<Box<[Fragment]>>)>,
+    leaves: Vec<(usize, OnceLock<EcoVec<Fragment>>)>,
 }
 
 impl PackedLeaves {
@@ -34,20 +36,20 @@ impl PackedLeaves {
     /// A leaf's fragments, which stay unpacked from now on. None at all for the one leaf of an empty tree.
     #[cold]
     pub fn get(&self, leaf: u32) -> &[Fragment] {
-        self.leaves.get(leaf as usize).map_or(&[], |(_, kept)| kept.get_or_init(|| self.unpack(leaf).into()))
+        self.leaves.get(leaf as usize).map_or(&[], |(_, kept)| kept.get_or_init(|| self.unpack(leaf)))
     }
 
     /// A leaf's fragments, for an owner that is going to change them.
     #[cold]
-    pub fn take(&mut self, leaf: u32) -> Vec<Fragment> {
+    pub fn take(&mut self, leaf: u32) -> EcoVec<Fragment> {
         let kept = self.leaves.get_mut(leaf as usize).and_then(|(_, kept)| kept.take());
-        kept.map_or_else(|| self.unpack(leaf), Vec::from)
+        kept.unwrap_or_else(|| self.unpack(leaf))
     }
 
-    pub fn unpack(&self, leaf: u32) -> Vec<Fragment> {
+    pub fn unpack(&self, leaf: u32) -> EcoVec<Fragment> {
         self.leaves
             .get(leaf as usize)
-            .map_or_else(Vec::new, |&(start, _)| unpack(&self.bytes[start..]).expect("it was packed here"))
+            .map_or_else(EcoVec::new, |&(start, _)| unpack(&self.bytes[start..]).expect("it was packed here"))
     }
 }
 
@@ -84,12 +86,12 @@ fn pack(fragments: &[Fragment], out: &mut Vec<u8>) {
     out.truncate(next + filled.div_ceil(8));
 }
 
-fn unpack(bytes: &[u8]) -> Result<Vec<Fragment>, Error> {
+fn unpack(bytes: &[u8]) -> Result<EcoVec<Fragment>, Error> {
     let mut header = Reader::new(bytes);
     let (count, widths) = (header.byte()?, header.array::<FIELDS>()?.map(usize::from));
     let least = [header.u32()?, header.u32()?, header.u32()?, header.u32()?];
     let (masks, mut bit) = (widths.map(|width| ((1u64 << width) - 1) as u32), 8 * (bytes.len() - header.len()));
-    let mut fragments = Vec::with_capacity(count.into());
+    let mut fragments = EcoVec::with_capacity(count.into());
     for _ in 0..count {
         let [chain, start, len, meta] = from_fn(|field| {
             let window = u64::from_le_bytes(bytes[bit / 8..bit / 8 + WINDOW].try_into().expect("the length is right"));
