@@ -3,12 +3,10 @@
 //! A *step* is a revert, a settlement or an undo, and is a target like any run. At an odd level it is *cancelled*. Only
 //! later steps can name it, so the rule ends, and it is a function of the set of changes.
 
-use std::collections::BTreeSet;
-
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::History;
-use crate::local::{Effect, Op, RunIx, Target};
+use crate::local::{Effect, Op, RunIx, Target, count_step};
 
 /// A target, and the level that a change gives it.
 pub(crate) type Level = (u32, u32);
@@ -65,34 +63,50 @@ impl History {
         all
     }
 
-    /// The targets of the steps on which a target's level can depend, the latest step first.
-    fn targets_above(&self, target: u32) -> impl Iterator<Item = u32> {
-        let (mut all, mut next) = (BTreeSet::new(), smallvec::SmallVec::<[u32; 4]>::from_elem(target, 1));
-        while let Some(target) = next.pop() {
-            let steps = self.uses(target).levels.iter().filter_map(|&(op, _)| self.step_target(op));
-            next.extend(steps.filter(|&step| all.insert((self.targets[step as usize].run, step))));
-        }
-        all.into_iter().rev().map(|(_, target)| target)
-    }
-
-    /// The operations on which a target's level can depend.
+    /// The operations on which a target's level can depend, each once and in no order.
     pub fn deciders_of(&self, target: u32) -> impl Iterator<Item = Op> {
-        let targets = std::iter::once(target).chain(self.targets_above(target));
-        targets.flat_map(|target| &self.uses(target).levels).map(|&(op, _)| op)
+        let (mut writes, mut above, mut seen) = (self.uses(target).levels.iter(), Vec::new(), FxHashSet::default());
+        std::iter::from_fn(move || {
+            loop {
+                if let Some(&(op, _)) = writes.find(|(op, _)| seen.insert(*op)) {
+                    count_step();
+                    above.extend(self.step_target(op));
+                    return Some(op);
+                }
+                writes = self.uses(above.pop()?).levels.iter();
+            }
+        })
     }
 
     /// A target's level in the version that `has` the operations. A checkout keeps the same up to date.
+    ///
+    /// A restore names every step since its version, so only the steps that would raise a level are asked about.
     pub fn level_among(&self, target: u32, has: impl Fn(Op) -> bool) -> u32 {
-        let level = |target: u32, cancelled: &FxHashSet<u32>| {
-            self.greatest_level(target, |op| self.step_target(op).is_none_or(|it| !cancelled.contains(&it)) && has(op))
-        };
-        let mut cancelled = FxHashSet::default();
-        for step in self.targets_above(target) {
-            if level(step, &cancelled) % 2 == 1 {
-                cancelled.insert(step);
+        let asking = |target: u32| (target, &self.uses(target).levels[..], 0);
+        let ((mut target, mut writes, mut most), mut waiting) = (asking(target), Vec::new());
+        let mut levels = FxHashMap::<u32, u32>::default();
+        loop {
+            let Some((&(op, level), older)) = writes.split_last() else {
+                let Some(asker) = waiting.pop() else { return most };
+                levels.insert(target, most);
+                (target, writes, most) = asker;
+                continue;
+            };
+            count_step();
+            if level > most && has(op) {
+                match self.step_target(op).map(|step| (step, levels.get(&step))) {
+                    Some((step, None)) => {
+                        levels.insert(step, 0);
+                        waiting.push((target, writes, most));
+                        (target, writes, most) = asking(step);
+                        continue;
+                    }
+                    Some((_, Some(own))) if own % 2 == 1 => {}
+                    _ => most = level,
+                }
             }
+            writes = older;
         }
-        level(target, &cancelled)
     }
 
     /// Of the writes that count. The newest are nearly always the greatest, so few are asked about.

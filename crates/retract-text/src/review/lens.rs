@@ -158,6 +158,8 @@ pub(super) struct Lens<'a> {
     /// The operations that depend on others.
     standings: RefCell<FxHashMap<Op, Standing>>,
     begun: RefCell<FxHashMap<Op, bool>>,
+    /// Whether each target stood taken back.
+    odd: RefCell<FxHashMap<u32, bool>>,
     /// Neighbouring characters mostly share their writer and their marks.
     last: Memo<Option<(Op, MarkList, bool)>>,
 }
@@ -170,7 +172,8 @@ pub(super) fn holds(view: View, target: &Target, op: Op) -> bool {
 
 impl<'a> Lens<'a> {
     pub fn new(past: &'a Past<'a>, when: When<'a>) -> Self {
-        Self { past, when, standings: RefCell::default(), begun: RefCell::default(), last: Memo::new(None) }
+        let (standings, begun, odd, last) = Default::default();
+        Self { past, when, standings, begun, odd, last }
     }
 
     pub fn view(&self) -> View<'a> {
@@ -271,7 +274,8 @@ impl<'a> Lens<'a> {
         if !matches!(self.when, When::Before(_) | When::After(_)) {
             return view.level(target) % 2 == 1;
         }
-        view.history.level_among(target, |op| self.has(op)) % 2 == 1
+        let has = |op| affords(1) && self.has(op);
+        *self.odd.borrow_mut().entry(target).or_insert_with(|| view.history.level_among(target, has) % 2 == 1)
     }
 
     /// As [`crate::checkout::Checkout::standing`] would give it.

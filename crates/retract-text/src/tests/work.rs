@@ -90,6 +90,24 @@ fn a_revert_does_not_look_up_each_key_that_was_erased_between_its_words() {
     assert!(many < few + 200 * 20, "revert-reads-erased-keys: {few} steps, then {many}");
 }
 
+#[test]
+fn a_past_level_is_found_without_reading_what_each_restore_wrote_about_all_before_it() {
+    let mut document = created("Fees.");
+    let (version, mut first) = (document.version(), None);
+    for _ in 0..100 {
+        let run = document.start("agent");
+        document.splice(run, 5, 0, " Taxes.");
+        let restore = crate::Restore { version: version.clone(), base: document.version(), run: None };
+        document.restore(&restore, &super::replica::fresh("reviewer"), None).unwrap();
+        first = first.or(Some(run));
+    }
+    let history = &document.history;
+    let target = history.run(history.find_run(first.unwrap()).unwrap()).targets[0];
+    let is_early = |op| history.lv(op) < history.graph.len / 2;
+    let count = steps(|| assert_eq!(history.level_among(target, is_early), 1));
+    assert!(count < 1_000, "{count} steps");
+}
+
 /// Asserts that a job ten times as large takes no more than about ten times the steps.
 fn grows_linearly(job: impl Fn(usize)) {
     let (small, large) = (steps(|| job(1_000)), steps(|| job(10_000)));

@@ -360,7 +360,9 @@ impl Tree {
         }
         self.grow(at.leaf, fragment.size());
         let fragments = self.leaf_mut(at.leaf);
-        if let Some((before, _)) = after.filter(|(before, _)| fragments.make_mut()[before.index as usize].join(fragment)) {
+        if let Some((before, _)) =
+            after.filter(|(before, _)| fragments.make_mut()[before.index as usize].join(fragment))
+        {
             at = before;
         } else {
             insert_fragment(fragments, at.index as usize, fragment);
