@@ -7,6 +7,9 @@ use crate::Tuning;
 use crate::jobs::{SnapshotPlan, Work};
 use crate::wire::Stamp;
 
+/// Building a document from its stored bytes takes five times the memory of a copy, which shares most of its own.
+const LARGEST_REPLAYED_BYTES: usize = 96 << 20;
+
 #[derive(Default)]
 pub(super) struct Snapshots {
     /// The document is in the queue for one.
@@ -42,7 +45,8 @@ impl Loaded {
     /// Copying holds up the event loop. Replaying the tail does not, but costs as much as applying it did.
     fn is_worth_copying(&self, tuning: &Tuning) -> bool {
         let limit = self.snapshots.tail_bytes.clamp(tuning.copy_bytes, tuning.copy_bytes.saturating_mul(8));
-        self.document.memory_bytes() <= limit
+        let bytes = self.document.memory_bytes();
+        bytes <= limit || bytes > LARGEST_REPLAYED_BYTES
     }
 }
 
