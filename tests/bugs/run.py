@@ -137,7 +137,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("words", nargs="*", help="only the scripts with one of these in their name")
     parser.add_argument("--part", choices=["quick", "long"], help="only the scripts without needs, or with")
-    parser.add_argument("--jobs", type=int, default=max(2, len(os.sched_getaffinity(0)) // 3))
+    parser.add_argument("--jobs", type=int, default=max(2, len(os.sched_getaffinity(0)) // 2))
     parser.add_argument("-v", "--verbose", action="store_true", help="print the output of every script")
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
