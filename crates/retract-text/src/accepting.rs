@@ -45,6 +45,11 @@ fn attribute_name(run: RunId) -> String {
 }
 
 impl View<'_> {
+    /// The edits of a run that someone other than its author has taken back.
+    fn held_by_others(self, run: u32) -> Vec<Ops> {
+        self.history.edits_where(run, |it| !self.holding(it).all(|op| self.history.is_by_author_of(run, op)))
+    }
+
     /// Those of some edits that are withdrawn or taken back, each with its asides.
     fn out_of_effect(self, edits: &[Ops]) -> Vec<Ops> {
         let out = edits.iter().flat_map(|&ops| self.standings_of(ops)).filter(|it| it.0 != Standing::InEffect);
@@ -58,6 +63,16 @@ fn each(Ops { chain, start, end }: Ops) -> impl Iterator<Item = Op> {
 }
 
 impl History {
+    fn is_by_author_of(&self, run: u32, op: Op) -> bool {
+        self.run_of(op.chain).opening.signature.author == self.run(run).opening.signature.author
+    }
+
+    /// The edits of those targets in a run that pass a test.
+    fn edits_where(&self, run: u32, test: impl Fn(u32) -> bool) -> Vec<Ops> {
+        let targets = self.targets_in(run).filter(|&target| test(target));
+        Ops::normalize(targets.flat_map(|target| self.target_ops(&self.targets[target as usize]))).into_vec()
+    }
+
     /// What some edits wrote, and what they deleted.
     fn work_of(&self, edits: &[Ops]) -> [Vec<Slots>; 2] {
         let (mut written, mut deleted) = (Vec::new(), Vec::new());
@@ -94,6 +109,18 @@ impl Document {
         Ok(self.history.passage_id(&without(&seen, &unread)))
     }
 
+    /// Some edits that were read in effect, without each passage of which their author has withdrawn a part since.
+    fn still_as_read(&self, run: RunId, edits: &str) -> Result<String, Error> {
+        let (history, run) = (&self.history, self.find_edit_run(run)?);
+        let read = history.passage_edits([&edits.to_owned()]).unwrap_or_default();
+        let withdrawn = without(&self.view().out_of_effect(&read), &self.view().held_by_others(run));
+        if withdrawn.is_empty() {
+            return Ok(edits.to_owned());
+        }
+        let altered = self.edits_around(&withdrawn, &self.passages_of(Target::whole(run))?)?;
+        Ok(history.passage_id(&without(&without(&read, &withdrawn), &altered)))
+    }
+
     /// Accepts what [`Self::edits_to_accept`] named, or lifts that.
     pub fn accept(
         &mut self,
@@ -102,7 +129,8 @@ impl Document {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<Written, Error> {
-        let value = format!("{}{edits}", if accepted { ACCEPTS } else { LIFTS });
+        let value =
+            if accepted { format!("{ACCEPTS}{}", self.still_as_read(run, edits)?) } else { format!("{LIFTS}{edits}") };
         self.set_attributes(&[(&attribute_name(run), &value)], signature, key)
     }
 
@@ -139,36 +167,43 @@ impl Document {
         }));
         let passages = LazyCell::new(|| self.passages_of(Target::whole(self.find_edit_run(run)?)));
         let as_read = |(write, named): &Naming| {
+            let switched = self.switched_unseen(run, *write).unwrap_or_default();
+            let altered = if switched.is_empty() {
+                Vec::new()
+            } else {
+                self.edits_around(&switched, passages.as_ref().ok()?).ok()?
+            };
             let out = self.view().out_of_effect(named);
-            let ends = self.switched_at(run, *write, &out).unwrap_or_default();
-            let is_altered = |it: &&Passage| ends.range(it.at.chars..=(it.at + it.len).chars).next().is_some();
-            let passages = if ends.is_empty() { &[][..] } else { passages.as_ref().ok()? };
-            let altered = self.history.passage_edits(passages.iter().filter(is_altered).map(|it| &it.id)).ok()?;
-            Some(without(&without(named, &out), &altered))
+            let read_so =
+                without(&without(&out, &self.view().held_by_others(self.find_edit_run(run).ok()?)), &switched);
+            Some(without(&without(named, &without(&out, &read_so)), &altered))
         };
         Accepted { edits: without(&Ops::normalize(writes.iter().filter_map(as_read).flatten()), &lifted), writes }
     }
 
-    /// The offsets at which a run's author has withdrawn or brought back edits that an acceptance knew, unseen by that. Those
-    /// that it names and that are `out` of effect also count if that came between the reading and the acceptance.
-    fn switched_at(&self, run: RunId, acceptance: RunId, out: &[Ops]) -> Result<BTreeSet<u32>, Error> {
-        let (view, history, run) = (self.view(), &self.history, self.find_edit_run(run)?);
+    /// The edits that an acceptance knew, and that their author has withdrawn or brought back unseen by it.
+    fn switched_unseen(&self, run: RunId, acceptance: RunId) -> Result<Vec<Ops>, Error> {
+        let (history, run) = (&self.history, self.find_edit_run(run)?);
         let acceptance = history.opening(history.find_run(acceptance)?);
-        let author = |op: Op| &history.run_of(op.chain).opening.signature.author;
-        let is_authors = |op: Op| author(op) == author(history.opening(run));
-        let edits_of = |test: &dyn Fn(u32) -> bool| {
-            let targets = history.targets_in(run).filter(|&target| test(target));
-            Ops::normalize(targets.flat_map(|target| history.target_ops(&history.targets[target as usize])))
-        };
-        let switched = edits_of(&|target| {
+        let mut switched = history.edits_where(run, |target| {
             let links = history.uses(target).links.iter().flat_map(|&op| history.releasing(op).chain([op]));
-            history.deciders_of(target).chain(links).any(|op| is_authors(op) && !history.saw(acceptance, op))
+            history
+                .deciders_of(target)
+                .chain(links)
+                .any(|op| history.is_by_author_of(run, op) && !history.saw(acceptance, op))
         });
-        let known = switched.into_iter().filter(|ops| history.saw(acceptance, Op { chain: ops.chain, seq: ops.start }));
-        let withdrawn = without(out, &edits_of(&|target| !view.holding(target).all(is_authors)));
+        switched.retain(|ops| history.saw(acceptance, Op { chain: ops.chain, seq: ops.start }));
+        Ok(switched)
+    }
+
+    /// All edits of those passages in which some edits lie.
+    fn edits_around(&self, edits: &[Ops], passages: &[Passage]) -> Result<Vec<Ops>, Error> {
+        let view = self.view();
         let ends = |slots: Slots| [view.point_before(slots.first()), view.point_after(slots.last())];
-        let all = history.work_of(&Ops::normalize(known.chain(withdrawn))).concat();
-        Ok(all.into_iter().flat_map(ends).map(|point| view.offset_of(point).chars).collect())
+        let all = self.history.work_of(edits).concat().into_iter().flat_map(ends);
+        let ends = BTreeSet::from_iter(all.map(|point| view.offset_of(point).chars));
+        let is_around = |it: &&Passage| ends.range(it.at.chars..=(it.at + it.len).chars).next().is_some();
+        Ok(self.history.passage_edits(passages.iter().filter(is_around).map(|it| &it.id))?.into_vec())
     }
 
     /// Costs in proportion to the run if any of it has been accepted or taken back.
