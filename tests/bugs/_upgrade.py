@@ -38,7 +38,9 @@ def word_file(body):
     at, kind = "http://schemas.openxmlformats.org/", "application/vnd.openxmlformats-"
     types = f'<Default Extension="rels" ContentType="{kind}package.relationships+xml"/>'
     types += f'<Override PartName="/word/document.xml" ContentType="{kind}officedocument.wordprocessingml.document.main+xml"/>'
-    main = f'<Relationship Id="r" Type="{at}officeDocument/2006/relationships/officeDocument" Target="word/document.xml"/>'
+    main = (
+        f'<Relationship Id="r" Type="{at}officeDocument/2006/relationships/officeDocument" Target="word/document.xml"/>'
+    )
     return packed(
         {
             "[Content_Types].xml": f'<Types xmlns="{at}package/2006/content-types">{types}</Types>',

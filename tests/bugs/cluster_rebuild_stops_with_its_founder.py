@@ -3,7 +3,6 @@ serves a restored document for as long as the founder is down.
 
 In the control the founder dies after the last server has started."""
 
-# open: cluster-2
 # needs: time
 
 from _operate import TMP, cluster, end, init, kill, mint, need, ready, run, safe, server, start, until

@@ -19,6 +19,7 @@ import zipfile
 
 from _operate import ADA, OPS, cluster, end, mint, need, ready, run, safe, start, stop, text, until
 from _peers import call, ok
+from _upgrade import packed, word_file
 
 SEED, STEPS = int(os.environ.get("SEED", "1")), int(os.environ.get("STEPS", "12"))
 LINES = [f"{n}. Fee {n}. The buyer shall not pay more than sum{n}x0 within {n}5 days of notice." for n in range(1, 7)]
@@ -26,29 +27,12 @@ P = cluster(binary=os.environ["RETRACT_E710879B"])
 wrong, seen, done, over = [], {}, collections.Counter(), threading.Event()
 
 
-def packed(parts):
-    with zipfile.ZipFile(out := io.BytesIO(), "w") as file:
-        [file.writestr(name, data) for name, data in parts.items()]
-    return base64.b64encode(out.getvalue()).decode()
-
-
-def word_file():
-    at, kind = "http://schemas.openxmlformats.org/", "application/vnd.openxmlformats-"
-    body = "".join(f"<w:p><w:r><w:t>{line}</w:t></w:r></w:p>" for line in LINES)
-    types = f'<Default Extension="rels" ContentType="{kind}package.relationships+xml"/>'
-    types += f'<Override PartName="/word/document.xml" ContentType="{kind}officedocument.wordprocessingml.document.main+xml"/>'
-    main = f'<Relationship Id="r" Type="{at}officeDocument/2006/relationships/officeDocument" Target="word/document.xml"/>'
-    return packed(
-        {
-            "[Content_Types].xml": f'<Types xmlns="{at}package/2006/content-types">{types}</Types>',
-            "_rels/.rels": f'<Relationships xmlns="{at}package/2006/relationships">{main}</Relationships>',
-            "word/document.xml": f'<w:document xmlns:w="{at}wordprocessingml/2006/main"><w:body>{body}</w:body></w:document>',
-        }
-    )
-
-
 def create(is_word):
-    content = {"docx": word_file()} if is_word else {"text": "\n\n".join(LINES) + "\n"}
+    content = (
+        {"docx": word_file("".join(f"<w:p><w:r><w:t>{line}</w:t></w:r></w:p>" for line in LINES))}
+        if is_word
+        else {"text": "\n\n".join(LINES) + "\n"}
+    )
     made = ok(P[0], ADA, "/docs", {"title": "t", **content})
     return "/docs/" + made["id"], made["version"]
 
@@ -175,7 +159,10 @@ def work():
     for it in workers:
         it.restores = STEPS // 6
     goals = [it.steps + STEPS for it in workers]
-    need(until(lambda: wrong or all(it.steps >= goal for it, goal in zip(workers, goals)), 120), "the load stalls")
+    need(
+        until(lambda: wrong or all(it.steps >= goal for it, goal in zip(workers, goals, strict=True)), 120),
+        "the load stalls",
+    )
 
 
 def reread(peer):
@@ -201,7 +188,7 @@ over.set()
 safe(P[0], 3)
 for doc in {it.doc for it in workers}:
     for route, field in ("", "text"), ("/runs", "runs"), ("/reverts", "reverts"), ("/comments", "comments"):
-        if not until(lambda: len({str(ok(peer, OPS, doc + route)[field]) for peer in P}) == 1, 10):  # noqa: B023
+        if not until(lambda: len({str(ok(peer, OPS, doc + route)[field]) for peer in P}) == 1, 10):
             wrong.append(f"the peers differ in the {field} of {doc}")
 for peer in P:
     reread(peer)

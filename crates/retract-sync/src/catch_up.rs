@@ -51,6 +51,8 @@ pub(crate) struct Poll {
 pub(crate) struct Turns {
     docs: BTreeSet<DocId>,
     last: Option<DocId>,
+    /// Those that have been loaded or answered since. They would leave memory, and forget that, before their turn came round.
+    stirred: BTreeSet<DocId>,
     /// The document whose stored bytes were checked last, and when.
     scrubbed: Option<(DocId, u64)>,
     /// Guests with a loss need answers from after this, and when that was.
@@ -70,11 +72,17 @@ impl Turns {
         self.docs.contains(&doc)
     }
 
-    pub fn next_turn(&mut self) -> Vec<DocId> {
+    pub fn stir(&mut self, doc: DocId) {
+        if self.docs.contains(&doc) {
+            self.stirred.insert(doc);
+        }
+    }
+
+    pub fn next_turn(&mut self) -> BTreeSet<DocId> {
         let rest = self.docs.range((self.last.map_or(Unbounded, Excluded), Unbounded));
         let turn = Vec::from_iter(rest.chain(&self.docs).copied().take(DOCUMENTS_PER_TURN.min(self.docs.len())));
         self.last = turn.last().copied();
-        turn
+        std::mem::take(&mut self.stirred).into_iter().filter(|doc| self.docs.contains(doc)).chain(turn).collect()
     }
 }
 

@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 use retract_store::{Disk, Recovered, Store};
 use serde::{Deserialize, Serialize};
 
+use crate::ids::hash_bytes;
+use crate::member::GATHERING;
 use crate::roster::{self, Roster};
 use crate::wire::{self, Message};
 use crate::{DocId, Level, Member, Node, PeerId, Profile};
@@ -19,6 +21,12 @@ use crate::{DocId, Level, Member, Node, PeerId, Profile};
 /// A refused server dials again well within this time, if it still runs.
 const OUTSIDER_MS: u64 = 25_000;
 const MOST_OUTSIDERS: usize = 20;
+/// A founder's entry names the addresses that it awaits once they are so few.
+const MOST_NAMED: usize = 16;
+
+fn mark_of(address: &str) -> [u8; 8] {
+    hash_bytes(address.as_bytes()).to_le_bytes()
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
@@ -84,19 +92,34 @@ impl Node {
 
     pub(crate) fn review_gathering(&mut self) {
         let own = self.own_entry();
-        let is_listed = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
+        if !own.is_gathering() {
+            return;
+        }
+        let is_awaited = |seed: &&String| self.roster.iter().all(|member| member.profile.address != **seed);
+        let awaited = Vec::from_iter(self.contacts.seeds.iter().filter(is_awaited).take(MOST_NAMED + 1));
         let is_stranger = |peer: &PeerId| self.links.is_server(*peer) && self.member(*peer).is_none();
-        if own.is_gathering() && self.contacts.seeds.iter().all(is_listed) && !self.links.open.keys().any(is_stranger) {
-            let more = own.key_mark().into_iter().flatten().copied().collect();
+        if awaited.len() > MOST_NAMED || self.links.open.keys().any(is_stranger) {
+            return;
+        }
+        let mut more = Vec::from_iter(own.key_mark().into_iter().flatten().copied());
+        more.extend((!awaited.is_empty()).then_some(GATHERING));
+        more.extend(awaited.into_iter().flat_map(|address| mark_of(address)));
+        if more != own.more {
             self.adopt(Member { more, ..own.clone() }.raised(1));
         }
+    }
+
+    /// A founder that has died cannot say that the last server has come.
+    fn still_gathers(&self, founder: &Member) -> bool {
+        let has_come = |mark: &[u8; 8]| self.roster.iter().any(|member| mark_of(&member.profile.address) == *mark);
+        founder.is_gathering() && (founder.awaited().is_empty() || !founder.awaited().iter().all(has_come))
     }
 
     /// A server that has yet to join may have a later backup of this copy.
     pub(crate) fn awaits_backups_of(&self, doc: DocId) -> bool {
         self.docs[&doc].is_unlisted(&self.roster)
             && !self.own_entry().is_laptop()
-            && self.members().any(Member::is_gathering)
+            && self.members().any(|member| self.still_gathers(member))
     }
 
     pub(crate) fn is_outsider(&self, peer: PeerId, theirs: Option<ClusterId>) -> bool {

@@ -180,6 +180,11 @@ impl Member {
         self.more.get(size_of::<KeyMark>()) == Some(&GATHERING)
     }
 
+    /// The marks of those servers' addresses, unless they are many.
+    pub(crate) fn awaited(&self) -> &[[u8; 8]] {
+        self.more.get(size_of::<KeyMark>() + 1..).unwrap_or_default().as_chunks().0
+    }
+
     pub fn id(&self) -> PeerId {
         self.profile.id
     }

@@ -310,8 +310,8 @@ impl Node {
             self.review_members();
             self.review_level();
             self.review_knowledge();
-            self.review_memory();
             self.mend_some();
+            self.review_memory();
             self.scrub_one();
             self.resume_runs();
         }

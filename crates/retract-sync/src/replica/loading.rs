@@ -185,6 +185,7 @@ impl Replica {
             self.want_snapshot(cx);
         }
         self.mark_lapses(cx);
+        cx.agenda.mending.stir(cx.doc);
         inbox
     }
 

@@ -278,5 +278,6 @@ impl Replica {
         self.send_pulls(cx);
         self.wake_waiters(cx);
         cx.agenda.seating.wake(cx.doc);
+        cx.agenda.mending.stir(cx.doc);
     }
 }
