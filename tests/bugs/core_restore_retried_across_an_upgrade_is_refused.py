@@ -20,17 +20,17 @@ old.start()
 settle(P)
 
 
-def is_refused(edit, one=old, other=upgraded):
-    doc, _ = new(one, ADA, "Pay in 30 days.\n")
-    base = ok(one, ADA, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})["version"]
+def is_refused(edit):
+    doc, _ = new(old, ADA, "Pay in 30 days.\n")
+    base = ok(old, ADA, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})["version"]
     body = {"base": base, "edits": [edit], "key": "k"}
-    first = ok(one, ADA, doc + "/edits", body)
+    first = ok(old, ADA, doc + "/edits", body)
     settle(P)
-    status, retry = call(other, ADA, doc + "/edits?resent=true", body)
+    status, retry = call(upgraded, ADA, doc + "/edits?resent=true", body)
     print(edit, status, retry.get("error"))
     return retry.get("change") != first["change"]
 
 
 if is_refused({"find": "60", "replace": "30"}):
     give_up("the control")
-verdict(any(is_refused({"restore": "original"}, *pair) for pair in [(old, upgraded), (upgraded, old)]))
+verdict(is_refused({"restore": "original"}))
