@@ -36,4 +36,14 @@ for one, other in (peers[:2], peers[1::-1]):
     wrong += ["the note is lost"] * (not holders(ok(other, ada, doc + "/exports", {})["docx"], "Or less."))
 made = ok(peers[0], ada, "/docs", {"file": {"name": "a.txt", "data": base64.b64encode(b"2*3*4").decode()}})
 wrong += ["the text differs"] * (ok(peers[1], ada, f"/docs/{made['id']}?after={made['version']}")["text"] != "2*3*4")
+
+TEXT = "The fee is 12*30*5 dollars, under Section [4](b).\n\n1. Pay in 30 days.\n1. Pay __ in cash.\n\n> 5 is late.\n"
+made = ok(peers[1], ada, "/docs", {"title": "t", "text": TEXT})
+doc = "/docs/" + made["id"]
+sent = ok(peers[1], ada, doc + "/exports", {"to": "Acme"})
+body = {"docx": altered(sent["docx"], ("30 days", "45 days")), "from": "Acme"}
+listed = [it["text"] for it in ok(peers[0], ada, f"{doc}/imports?after={sent['after']}", body)["not_applied"]]
+print(listed, repr(now := ok(peers[0], ada, doc)["text"]))
+wrong += ["signs that were never sent are deleted in their name"] * (now != TEXT.replace("30 days", "45 days"))
+wrong += ["what they were sent is not listed"] * ("The fee is 12305 dollars, under Section 4." not in listed)
 end(", ".join(wrong))

@@ -79,8 +79,9 @@ for sender in ({}, {"from": "Other"}):
     again.cut("Fees are due.\n")
     faults.append(again.view() != doc.view())
 
-for code in ('IF 1 = 1 "900" "600 for Zenith"', r'INCLUDETEXT "C:\\Zenith\\fees.docx"'):
-    status, answer = Doc(word_file(p("Pay ", field(code, "900")))).attempt("/exports", to="Acme")
+CODES = ('IF 1 = 1 "900" "600 for Zenith"', r'INCLUDETEXT "C:\\Zenith\\fees.docx"')
+for piece in (*(p("Pay ", field(code, "900")) for code in CODES), '<w:altChunk r:id="more"/>' + p("Pay.")):
+    status, answer = Doc(word_file(piece)).attempt("/exports", to="Acme")
     print(status, answer.get("error"))
     faults.append(status != 409)
 print(faults)

@@ -18,11 +18,17 @@ pub struct Document {
     pub(crate) pool: Pool,
     /// It opens runs under the rules for words.
     pub(crate) on_words: bool,
+    pub(crate) is_importing: bool,
 }
 
 impl Document {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// An empty one, in which to draft a first change and all that comes in with it.
+    pub fn for_import() -> Self {
+        Self { is_importing: true, ..Self::default() }
     }
 
     /// The same replica, which from now on writes under the rules for words.

@@ -81,7 +81,7 @@ impl Document {
         let opening = &base.history.run(run).opening;
         let is_format_1 = opening.format == 1;
         let has_our_rules = if self.on_words { opening.rules == WORD_RULES } else { opening.has_present_rules() };
-        let allowed = if has_our_rules { allowed } else { by_other_rules(allowed, edit.run) };
+        let allowed = if has_our_rules || self.is_importing { allowed } else { by_other_rules(allowed, edit.run) };
         // Only a change that forks its run can be here already.
         let may_be_held = footing.path.forks() && edit.key.is_none();
         allowed.clone().or_else(|refusal| if may_be_held { Ok(()) } else { Err(refusal) })?;

@@ -62,6 +62,15 @@ impl Key {
     pub fn name(&self) -> KeyName {
         self.name
     }
+
+    /// For a write that names the key of another.
+    pub fn to_parts(self) -> (KeyName, [u8; 4]) {
+        (self.name, self.content)
+    }
+
+    pub fn from_parts((name, content): (KeyName, [u8; 4])) -> Self {
+        Self { name, content }
+    }
 }
 
 /// What offsets count.

@@ -100,7 +100,7 @@ impl Document {
         parents: Lvs,
     ) -> Result<Written, Error> {
         let history = &self.history;
-        let opening = Box::new(Opening::new(role, signature).on_words(self.on_words));
+        let opening = Box::new(Opening::new(role, signature).on_words(self.on_words).with_import(self.is_importing));
         let is_old = !role.edits_text() && parents != history.graph.heads;
         // They only tell the forks of a run apart.
         let cuts = if is_old && history.chains.len() > history.runs.len() {

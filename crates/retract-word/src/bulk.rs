@@ -67,7 +67,7 @@ impl Bulk {
 
     /// A text or Markdown document, as the file that it is poured into.
     fn of_text(state: &State) -> Self {
-        let (text, paragraphs) = (state.text(), crate::pour::Poured::most_blocks(state.text(), state.is_plain));
+        let (text, paragraphs) = (state.text(), crate::pour::Poured::most_blocks(state.text(), state.dialect));
         let signs = text.as_bytes().chunk_by(|a, b| a == b).filter(|same| b"*_`~[]<>".contains(&same[0])).count();
         let nodes = 3 * (signs + text.matches(['\t', LINE_BREAK]).count()) + state.stretches.len();
         Self { chars: state.chars() as usize, paragraphs, nodes, bytes: text.len() }

@@ -48,7 +48,7 @@ pub use package::{LARGEST_FILE, is_word};
 pub use pour::{compare_text, export_text};
 pub use read::{Author, Comment, Opened, Piece, Thread, Track, open};
 pub use reply::{Change, NotApplied, Reply, Unapplied, compare};
-pub use state::{LINE_BREAK, OBJECT, Source, State};
+pub use state::{Dialect, LINE_BREAK, OBJECT, Source, State};
 pub use warning::{Warning, WarningKind};
 pub use write::{Export, Exported, export};
 

@@ -364,7 +364,17 @@ pub(crate) struct Level {
 }
 
 impl Map {
+    /// As release e710879b did, if that knew all that it says.
     pub fn encode(&self) -> Vec<u8> {
+        self.encode_as(false)
+    }
+
+    /// Never as that release did, though it can read it.
+    pub fn encode_in_full(&self) -> Vec<u8> {
+        self.encode_as(true)
+    }
+
+    fn encode_as(&self, is_full: bool) -> Vec<u8> {
         let mut map = self.clone();
         for (index, object) in map.objects.iter_mut().enumerate() {
             map.more.references.extend(
@@ -375,7 +385,7 @@ impl Map {
             );
         }
         let (More { merges, symbols, notes, references }, head) = (&map.more, vec![FORMAT, self.has_locks().into()]);
-        match merges.is_empty() && symbols.is_empty() && *notes == [None, None] && references.is_empty() {
+        match !is_full && merges.is_empty() && symbols.is_empty() && *notes == [None, None] && references.is_empty() {
             true => postcard::to_extend(&map, head),
             false => postcard::to_extend(&(&map, &map.more), head),
         }

@@ -35,12 +35,22 @@ pub(crate) struct Stretch {
     pub by: Option<u32>,
 }
 
+/// How the signs of a text that has no file are read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Dialect {
+    #[default]
+    Markdown,
+    /// It came from a text file, so every sign goes out.
+    Plain,
+    /// As release e710879b sent it, which took sums and brackets for marks. Its files still come back.
+    Former,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct State {
     text: String,
     pub(crate) stretches: Vec<Stretch>,
-    /// It came from a text file, so nothing in it is Markdown.
-    pub is_plain: bool,
+    pub dialect: Dialect,
     /// The characters that each move has taken. The order alone cannot tell those from the ones that they have passed.
     pub moved: Vec<std::ops::Range<u32>>,
 }

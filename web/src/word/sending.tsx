@@ -15,6 +15,7 @@ import { nameOf } from "./authors";
 import { beginsDeletedNote } from "./paragraphs";
 
 const WORD_TYPE = "application/vnd.openxmlformats-officedocument.wordprocessingml.document";
+const TO_CONFIRM = ["hidden_text", "unread_content", "unsent_base"];
 
 export async function exportWord(client: Client, route: string, title: string, body: object = {}): Promise<void> {
   const exported = await client.write<Exported>(`${route}/exports`, body);
@@ -89,7 +90,7 @@ export function SendDialog({ space: { doc, comments }, onClose }: { space: Works
       at,
       since,
       to,
-      confirm: trial.value.warnings.some(({ kind }) => kind === "hidden_text" || kind === "unsent_base") || undefined,
+      confirm: trial.value.warnings.some(({ kind }) => TO_CONFIRM.includes(kind)) || undefined,
       comments: form.has("comments") ? "shared" : "none",
     });
   };

@@ -2,8 +2,9 @@
 
 use retract_api::{Code, NamedVersion};
 use retract_text::{Document, RunId, Version};
-use retract_word::{Reply as Differences, State};
+use retract_word::{Dialect, Reply as Differences, State};
 
+use super::exports::DIALECT;
 use super::imports::{RECORD, Record, Returned, element};
 use super::outside::{has_new_comments, with_open_changes};
 use super::source::{Stored, reserve_tracing};
@@ -97,7 +98,12 @@ impl Returned {
         let stored = Stored::of(copy);
         let map = Stored::reread(copy)?.map(|first| first.map).unwrap_or_default();
         reserve_tracing(copy, &base)?;
-        let state = with_open_changes(copy, &stored, &map, &base, &self.opened.authors)?;
+        let mut state = with_open_changes(copy, &stored, &map, &base, &self.opened.authors)?;
+        if let Some(sending) = self.opened.stamp.as_ref().and_then(|stamp| stamp.parse().ok())
+            && let [Some(_), None] = [SENT, DIALECT].map(|name| copy.attribute_of(sending, name))
+        {
+            state.dialect = Dialect::Former;
+        }
         reserve(match copy.attachment() {
             Some(_) => self.bulk.to_compare(&map, &state),
             None => self.bulk.to_compare_text(&state),

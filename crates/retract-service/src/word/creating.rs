@@ -75,10 +75,24 @@ impl Incoming {
         writer: &Writer,
         key: Option<Key>,
     ) -> Result<Arc<[Change]>> {
-        let (Opened { pieces, authors, threads, .. }, mut document) = (&self.opened, Document::new());
-        let (original, map) = (self.opened.original(), self.opened.map.encode());
+        let map = &self.opened.map;
+        let changes = self.changes_with(&map.encode(), (content, doc, writer, key))?;
+        // Release e710879b wrote one operation for each edit, and no claims. A retry there adds its edits to an equal import.
+        match changes[1..].iter().any(|edit| edit.id().seq > 1 && edit.operations() > 1) {
+            true => self.changes_with(&map.encode_in_full(), (content, doc, writer, key)),
+            false => Ok(changes),
+        }
+    }
+
+    fn changes_with(
+        &self,
+        map: &[u8],
+        (content, doc, writer, key): (&NewDocument, DocId, &Writer, Option<Key>),
+    ) -> Result<Arc<[Change]>> {
+        let (Opened { pieces, authors, threads, .. }, mut document) = (&self.opened, Document::for_import());
+        let original = self.opened.original();
         let (import, signature) = content.begin(doc, writer, |signature, attributes| {
-            let import = document.create_attached(signature, (original.text(), [&self.file, &map]), attributes, key);
+            let import = document.create_attached(signature, (original.text(), [&self.file, map]), attributes, key);
             import.map(|import| (import, Signature { time_ms: crate::views::WITH_IMPORT_MS, ..signature.clone() }))
         })?;
         let mut scribe = Scribe { document: &mut document, signature, changes: Vec::from_iter(import.change) };

@@ -25,6 +25,8 @@ use crate::views::{self, Text};
 use crate::{comments, rights};
 
 const SINCE: &str = "sent/since";
+/// Release e710879b wrote none, and read Markdown in another way.
+pub(super) const DIALECT: &str = "sent/dialect";
 /// Of one kind. More would not be read.
 const MOST_WARNINGS: usize = 100;
 
@@ -93,7 +95,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
             ))
         };
         let write = |document: &mut Document, (named, since): (Named, String), signature: &_| {
-            document.set_attributes(&[(SENT, &to_value(&named)), (SINCE, &since)], signature, key)
+            document.set_attributes(&[(SENT, &to_value(&named)), (SINCE, &since), (DIALECT, "2")], signature, key)
         };
         let (change, saved) = handle.record((key, wait_ms), prepare, write).await?;
         let recorded = |document: &mut Document| {
@@ -196,7 +198,8 @@ impl Job {
         };
 
         if let Some(to) = to.filter(|_| self.is_wary) {
-            let is_hidden = |it: &retract_word::Warning| it.kind == retract_word::WarningKind::HiddenText;
+            use retract_word::WarningKind::{HiddenText, UnreadContent};
+            let is_hidden = |it: &retract_word::Warning| matches!(it.kind, HiddenText | UnreadContent);
             let mut secrets = Vec::from_iter(of_file.iter().filter(|it| is_hidden(it)).map(|it| it.message.clone()));
             if let Some([file, _]) =
                 document.attachment().filter(|_| !secrets.is_empty() && senders.sent_first_file(&to))

@@ -1,8 +1,10 @@
 //! A file that has come back becomes runs on the version that it was made from.
 //!
-//! Its changes are one plan. The last but one carries the caller's key, writes `version/received`, and has a [`Record`] as
-//! `received/file`. The last names that as `received/same`, under a key of the file's words and its base. The holders agree on
-//! this key, so a file counts once whoever imports it. A repeat writes only `received/same`, under its caller's key.
+//! Its changes are one plan. The last carries a key, writes `version/received`, and has a [`Record`] as `received/file`.
+//!
+//! A file counts once whoever imports it, since the holders first agree on a *claim*: `received/key`, under a key of the file's
+//! words and its base. That names the first caller's key, under which all plans for the file then compete, as do those of that
+//! caller's retries on peers of release e710879b. A repeat writes only `received/same`, under its caller's key.
 
 use std::sync::Arc;
 
@@ -25,6 +27,7 @@ use crate::versions::{Named, RECEIVED, SENT};
 use crate::views::{self, Side, Text};
 
 pub(super) const RECORD: &str = "received/file";
+const CLAIM: &str = "received/key";
 const SAME: &str = "received/same";
 /// Further changes of format are only listed. A file that was restyled throughout would bury the other comments.
 const MOST_FORMAT_COMMENTS: usize = 50;
@@ -105,30 +108,36 @@ async fn write_once(
     given_key: Option<Key>,
     wait: u64,
 ) -> Result<(ChangeId, bool)> {
-    let [of_words, of_bytes] =
-        [&returned.words_hash, &returned.hash].map(|hash| Key::new("", &format!("\0{hash} {}", base.version), b""));
-    // Each turn but the last has lost one of the two keys to another import.
+    let of_file = |author, hash| Key::new(author, &format!("\0{hash} {}", base.version), b"");
+    let [of_words, of_bytes] = [&returned.words_hash, &returned.hash].map(|hash| of_file("", hash));
+    let own_key = given_key.unwrap_or(of_file(handle.caller.author(), &returned.hash));
+    // Each turn but the last has lost a claim or a key to another import.
     loop {
-        let key = if handle.earlier_try(Some(of_words), wait).await?.is_none() { of_words } else { of_bytes };
-        let (same_bytes, signature) = (handle.earlier_try(Some(of_bytes), wait).await?, sign(handle).await?);
-        if let Some(first) = handle.first_copy(given_key).await? {
-            return Ok((first, true));
+        let (mut claim, mut claimed) = (of_words, claimed_by(handle, of_words, wait).await?);
+        if handle.earlier_try(claimed, wait).await?.is_some() {
+            (claim, claimed) = (of_bytes, claimed_by(handle, of_bytes, wait).await?);
         }
+        let (same_bytes, signature) = (handle.earlier_try(claimed, wait).await?, sign(handle).await?);
+        let is_used = handle.first_copy(Some(own_key)).await?.is_some();
+        let key = claimed.unwrap_or(if is_used { of_file("\0", &returned.hash) } else { own_key });
         let (returned, base) = (returned.clone(), base.clone());
         let draft = move |copy: &mut Document| {
             let reading = returned.read(copy, &base)?;
             match reading.repeats {
                 Some(run) => Ok(Err(run)),
-                None => returned.write(copy, reading, signature, [given_key, Some(key)]).map(|(_, plan)| Ok(plan)),
+                None => returned.write(copy, reading, signature, Some(key)).map(|(_, plan)| Ok(plan)),
             }
         };
-        match (handle.study_in_turn(draft).await?, same_bytes) {
+        match (handle.study_in_turn(draft).await?, same_bytes.filter(|_| claim == of_bytes)) {
             (Ok(_), Some(first)) => return Ok((first, true)),
             (Ok(plan), None) => {
-                let own = plan.last().map(Change::id);
-                let change = handle.conclude(Made::Planned(key, plan), wait).await?;
-                if Some(change) == own {
-                    return Ok((change, false));
+                write_claim(handle, claim, key, wait).await?;
+                if claimed_by(handle, claim, wait).await? == Some(key) {
+                    let own = plan.last().map(Change::id);
+                    let change = handle.conclude(Made::Planned(key, plan), wait).await?;
+                    if Some(change) == own {
+                        return Ok((change, false));
+                    }
                 }
             }
             (Err(run), _) if given_key.is_some() => {
@@ -141,6 +150,28 @@ async fn write_once(
             }
         }
     }
+}
+
+/// The key that a claim names, if it has been made.
+async fn claimed_by(handle: &Handle, claim: Key, wait: u64) -> Result<Option<Key>> {
+    let Some(change) = handle.earlier_try(Some(claim), wait).await.map_err(not_pending)? else { return Ok(None) };
+    let named = |document: &mut Document| {
+        let parts = document.attribute_of(change.run, CLAIM).and_then(|it| serde_json::from_str(it).ok());
+        Ok(Some(Key::from_parts(parts.ok_or(retract_text::Error::KeyReused)?)))
+    };
+    handle.read(named).await
+}
+
+async fn write_claim(handle: &Handle, claim: Key, key: Key, wait: u64) -> Result<()> {
+    let (value, signature) = (to_value(&key.to_parts()), sign(handle).await?);
+    let write = |document: &mut Document| document.set_attributes(&[(CLAIM, &value)], &signature, Some(claim));
+    let made = handle.with(|node, now| handle.make(node, now, Some(claim), write)).await?;
+    handle.conclude(made, wait).await.map(drop).map_err(not_pending)
+}
+
+/// A claim that is written at the heal imports nothing.
+fn not_pending(failure: Failure) -> Failure {
+    failure.with(|error| error.pending = None)
 }
 
 /// All that a file brings travels between replicas in one message.
@@ -157,7 +188,7 @@ impl Returned {
     fn preview(&self, copy: &mut Document, base: &Base, signature: Signature, unit: Unit) -> Result<Imported> {
         let reading = self.read(copy, base)?;
         let (base, repeated) = (&reading.base.clone(), reading.repeats.is_some());
-        let (record, _) = self.write(copy, reading, signature, [None; 2])?;
+        let (record, _) = self.write(copy, reading, signature, None)?;
         let (found, text) = (copy.differences(base, &record.version.parse()?)?, Text::new(copy.text_at(base)?));
         let (hunks, by): (Vec<_>, Vec<_>) = found.into_iter().map(|it| (it.hunk, it.by)).unzip();
         let mut hunks = views::hunks(hunks, unit, Side::Older, &|chars| text.slice(chars));
@@ -173,7 +204,7 @@ impl Returned {
         copy: &mut Document,
         Reading { base, state, mut found, earlier, .. }: Reading,
         signature: Signature,
-        [given_key, key]: [Option<Key>; 2],
+        key: Option<Key>,
     ) -> Result<(Record, Vec<Change>)> {
         let size_before = copy.size().chars as usize;
         check_wide_rows(found.changes.iter().map(|change| &change.insert[..]))?;
@@ -218,8 +249,9 @@ impl Returned {
             not_applied,
         };
         let named = Named { version: version.to_string(), to: None, from: Some(self.from.clone()) };
-        let run = scribe.record(&[(RECEIVED, &to_value(&named)), (RECORD, &to_value(&record))], given_key)?;
-        scribe.record(&[(SAME, &run.to_string())], key)?;
+        // If `alone` has let two claims stand, this key is there twice, and so the words of both imports are marked.
+        scribe.record(&[(CLAIM, "")], Some(Key::new(CLAIM, &format!("\0{} {base}", self.words_hash), b"")))?;
+        scribe.record(&[(RECEIVED, &to_value(&named)), (RECORD, &to_value(&record))], key)?;
         check_bulk(&scribe.changes).map(|()| (record, scribe.changes))
     }
 

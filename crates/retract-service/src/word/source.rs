@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use retract_api::Code;
 use retract_text::{Document, Kinship, RunId, Trace, Traced, Version};
-use retract_word::{Bulk, Map, Opened, State};
+use retract_word::{Bulk, Dialect, Map, Opened, State};
 use rustc_hash::FxHashMap;
 
 use super::outside::{SOURCES, Sources};
@@ -121,7 +121,8 @@ impl Stored {
         use retract_word::Source::{Like, Own, Replacing};
         let outside = FxHashMap::from_iter(self.outside.iter().map(|(run, stored)| (*run, Sources::read(stored))));
         let mut state = State::default();
-        (state.is_plain, state.moved) = (self.is_plain, traced.moved.clone());
+        state.dialect = if self.is_plain { Dialect::Plain } else { Dialect::Markdown };
+        state.moved = traced.moved.clone();
         for Trace { bytes, slot, source, by } in &traced.traces {
             let (mut text, mut slot, by) = (&traced.text[bytes.clone()], *slot, by.and_then(&mut author));
             let Some((kinship, run, mut n)) = *source else {

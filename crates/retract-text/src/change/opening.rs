@@ -15,6 +15,9 @@ pub(crate) const WORD_RULES: u32 = 4;
 /// are one only if they are the same bytes, also across an upgrade.
 const RULES_OF_IMPORTS: u32 = 2;
 
+/// For the same reason, the runs and comments that come in with a file keep the number that release e710879b gave them.
+const RULES_WITH_IMPORTS: u32 = 3;
+
 const HAS_TOKEN: u8 = 64;
 
 fn rules_for(role: Role) -> u32 {
@@ -57,6 +60,10 @@ impl Opening {
 
     pub fn on_words(self, on_words: bool) -> Self {
         Self { rules: if on_words && self.role != Role::Import { WORD_RULES } else { self.rules }, ..self }
+    }
+
+    pub fn with_import(self, is_importing: bool) -> Self {
+        Self { rules: if is_importing && self.role != Role::Import { RULES_WITH_IMPORTS } else { self.rules }, ..self }
     }
 
     /// Whether this release plans the run's edits as the one that opened it did.

@@ -95,7 +95,7 @@ impl Poured<'_> {
     }
 
     fn spelt(&self, words: &str, block: &Block, at: usize) -> String {
-        let words = if self.is_plain { words.to_owned() } else { words.replace(LINE_BREAK, "<br>") };
+        let words = if self.is_plain() { words.to_owned() } else { words.replace(LINE_BREAK, "<br>") };
         let gap = &self.text[self.glyphs[block.glyphs.end - 1].bytes.clone()];
         let end = if gap.contains('\r') { "\r\n" } else { "\n" };
         match block.shape {
@@ -111,11 +111,12 @@ impl Poured<'_> {
     /// `chars_before` counts the characters before a byte.
     pub fn changes(&self, changes: &[Change], chars_before: impl Fn(usize) -> u32) -> Vec<Change> {
         let as_typed = self.in_source(changes, &chars_before);
-        if self.is_plain || changes.is_empty() {
+        if self.is_plain() || changes.is_empty() {
             return as_typed;
         }
         let source = applied(self.text.chars(), &as_typed).0;
-        let shown = String::from_iter(Poured::new(&source, false).glyphs.iter().map(|glyph| glyph.ch));
+        let shown =
+            String::from_iter(Poured::new(&source, crate::Dialect::Markdown).glyphs.iter().map(|glyph| glyph.ch));
         let shown = FxHashSet::from_iter(shown.lines().map(str::trim).chain([""]));
         let ((wanted, inserted), mut at) = (applied(self.glyphs.iter().map(|glyph| glyph.ch), changes), 0);
         let wrong = Vec::from_iter(wanted.split_inclusive('\n').filter_map(|line| {

@@ -9,7 +9,7 @@ use super::inline::CODE;
 use super::literal;
 use crate::layout::MOST_COLUMNS;
 use crate::map::BOLD;
-use crate::{OBJECT, xml};
+use crate::{Dialect, OBJECT, xml};
 
 /// A character that goes out. A `\n` is a paragraph's mark, and has all the bytes up to the next paragraph's line.
 #[derive(Clone, Debug)]
@@ -65,8 +65,7 @@ pub struct Poured<'a> {
     pub blocks: Vec<Block>,
     pub marks: Vec<Marks>,
     pub links: Vec<String>,
-    /// It is no Markdown, so every sign goes out.
-    pub is_plain: bool,
+    pub dialect: Dialect,
     notes: Vec<Range<usize>>,
     /// By the first byte of an item's typed number, its end and the number that Markdown shows in its place.
     numbers: FxHashMap<usize, (usize, u32)>,
@@ -96,18 +95,22 @@ fn shown_numbers(text: &str) -> FxHashMap<usize, (usize, u32)> {
 }
 
 impl<'a> Poured<'a> {
-    fn empty(text: &'a str, is_plain: bool) -> Self {
+    fn empty(text: &'a str, dialect: Dialect) -> Self {
         let (glyphs, blocks, marks, links) = Default::default();
-        let notes = if is_plain { Vec::new() } else { literal::notes(text) };
-        Self { text, glyphs, blocks, marks, links, is_plain, notes, numbers: FxHashMap::default() }
+        let notes = literal::notes(text, dialect);
+        Self { text, glyphs, blocks, marks, links, dialect, notes, numbers: FxHashMap::default() }
+    }
+
+    pub fn is_plain(&self) -> bool {
+        self.dialect == Dialect::Plain
     }
 
     /// Counts without making them. Each row of a table is filled up to the widest.
-    pub fn most_blocks(text: &'a str, is_plain: bool) -> usize {
-        let (poured, mut at, mut blocks, [mut rows, mut columns]) = (Self::empty(text, is_plain), 0, 0, [0; 2]);
+    pub fn most_blocks(text: &'a str, dialect: Dialect) -> usize {
+        let (poured, mut at, mut blocks, [mut rows, mut columns]) = (Self::empty(text, dialect), 0, 0, [0; 2]);
         while at < text.len() {
             let line = poured.line(at);
-            let bars = if is_plain { 0 } else { poured.bars(&line).count() };
+            let bars = if poured.is_plain() { 0 } else { poured.bars(&line).count() };
             if bars == 0 && poured.notes_in(&line).is_empty() {
                 blocks += take(&mut rows) * take(&mut columns) + usize::from(!text[line.clone()].trim().is_empty());
             } else {
@@ -118,10 +121,10 @@ impl<'a> Poured<'a> {
         blocks + rows * columns
     }
 
-    pub fn new(text: &'a str, is_plain: bool) -> Self {
-        let (mut poured, mut fence) = (Self::empty(text, is_plain), None);
-        let mut at = if is_plain { 0 } else { retract_prose::front_matter(text) };
-        if !is_plain {
+    pub fn new(text: &'a str, dialect: Dialect) -> Self {
+        let (mut poured, mut fence) = (Self::empty(text, dialect), None);
+        let mut at = if poured.is_plain() { 0 } else { retract_prose::front_matter(text) };
+        if dialect == Dialect::Markdown {
             poured.numbers = shown_numbers(text);
         }
         poured.glyphs.reserve(text.chars().count() + 1);
@@ -132,7 +135,12 @@ impl<'a> Poured<'a> {
                 .trim_start_matches(['`', '~', ' '])
                 .chars()
                 .all(|c| c.is_ascii_alphanumeric() || "+#-".contains(c));
-            let signs = ["```", "~~~"].into_iter().find(|it| !is_plain && is_language && words.starts_with(it));
+            let is_fence = |signs: &&str| match dialect {
+                Dialect::Markdown => is_language,
+                Dialect::Plain => false,
+                Dialect::Former => !words[signs.len()..].contains(signs),
+            };
+            let signs = ["```", "~~~"].into_iter().find(|it| words.starts_with(it)).filter(is_fence);
             if signs.is_some() && (fence.is_none() || fence == signs) {
                 fence = fence.xor(signs);
             } else if fence.is_some() {
@@ -181,8 +189,9 @@ impl<'a> Poured<'a> {
         let own = self.text[line.clone()].trim_end();
         let words = own.trim_start_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
         let quoted = words.trim_start_matches("> ").trim_start();
+        let is_amount = |words| self.dialect == Dialect::Markdown && is_amount(words);
         let words = match quoted {
-            _ if self.is_plain || is_amount(quoted) => words,
+            _ if self.is_plain() || is_amount(quoted) => words,
             ">" => "",
             _ => quoted,
         };
@@ -194,7 +203,7 @@ impl<'a> Poured<'a> {
         let level = words.bytes().take_while(|&byte| byte == b'#').count();
         let plain = (Shape::Plain(((indent + 2) / 4).min(8)), words);
         let (shape, rest) = match words.as_bytes() {
-            _ if self.is_plain || words.strip_prefix('+').is_some_and(is_amount) => plain,
+            _ if self.is_plain() || words.strip_prefix('+').is_some_and(is_amount) => plain,
             _ if ['-', '*', '='].into_iter().any(|sign| is_made_of(words, sign)) => (Shape::Rule, ""),
             _ if (1..=6).contains(&level) && words[level..].starts_with([' ', '\t']) => {
                 (Shape::Heading(level), &words[level..])
@@ -204,7 +213,7 @@ impl<'a> Poured<'a> {
         };
         let end = line.start + own.len();
         let start = end - rest.trim_start().len();
-        if self.is_plain {
+        if self.is_plain() {
             self.verbatim(start..end, 0, None);
         } else if let Some(&(after, number)) = self.numbers.get(&start) {
             self.glyphs.extend(number.to_string().chars().map(|digit| Glyph::new(digit, start..after, 0, None)));
@@ -231,7 +240,7 @@ impl<'a> Poured<'a> {
     /// Reads the table that starts with a line, if one does, and returns the end of its last line.
     fn table(&mut self, head: &Range<usize>) -> Option<usize> {
         let text = self.text;
-        let is_row = |line: &Range<usize>| !self.is_plain && self.bars(line).next().is_some();
+        let is_row = |line: &Range<usize>| !self.is_plain() && self.bars(line).next().is_some();
         let is_note = |line: &Range<usize>| {
             !self.notes_in(line).is_empty()
                 && line.clone().all(|at| text.as_bytes()[at].is_ascii_whitespace() || !self.goes_out(at))

@@ -21,7 +21,7 @@ const LEAD: &str = ". ";
 
 impl Poured<'_> {
     pub fn inline(&mut self, bytes: Range<usize>, base_format: u8) {
-        let mut line = literal::masked(&self.text[bytes.clone()]);
+        let mut line = literal::masked(&self.text[bytes.clone()], self.dialect);
         for note in self.notes_in(&bytes) {
             line[note.start.max(bytes.start) - bytes.start..note.end.min(bytes.end) - bytes.start].fill(literal::MASK);
         }

@@ -13,7 +13,7 @@ pub(crate) use blocks::Poured;
 use blocks::Shape;
 
 use crate::map::FrameKind;
-use crate::{Error, Export, Exported, Map, NotApplied, Opened, Reply, Source, State, Thread, Unapplied};
+use crate::{Dialect, Error, Export, Exported, Map, NotApplied, Opened, Reply, Source, State, Thread, Unapplied};
 
 /// One version of the text, as it goes out.
 struct Version<'a> {
@@ -82,7 +82,7 @@ impl<'a> Version<'a> {
 
 /// Pours texts into one file, and lets `then` have that, its map, and each text as it stands there.
 fn pour<T>(sources: &[&State], then: impl FnOnce(&[u8], &Map, &[(Version, State)]) -> T) -> Result<T, Error> {
-    let poured = Vec::from_iter(sources.iter().map(|source| Poured::new(source.text(), source.is_plain)));
+    let poured = Vec::from_iter(sources.iter().map(|source| Poured::new(source.text(), source.dialect)));
     let (file, mut first) = (package::build(&poured), 0);
     let with_state = |version| {
         let state = Version::state(&version, first);
@@ -108,13 +108,40 @@ pub fn export_text(export: &Export) -> Result<Exported, Error> {
 
 /// [`crate::compare`] for such a document.
 pub fn compare_text(base: &State, returned: &Opened) -> Result<Reply, Error> {
+    let mut reply = compare_words_and_formats(base, returned)?;
+    if base.dialect == Dialect::Former {
+        reply.not_applied.extend(missent_lines(base));
+        reply.not_applied.sort_by_key(|entry| entry.at);
+    }
+    Ok(reply)
+}
+
+/// The lines that went out with other words than the text has, as they were sent.
+fn missent_lines(base: &State) -> Vec<NotApplied> {
+    let [sent, meant] = [base.dialect, Dialect::Markdown].map(|dialect| Poured::new(base.text(), dialect));
+    let words = |poured: &Poured, block: &blocks::Block| {
+        String::from_iter(poured.glyphs[block.glyphs.clone()].iter().map(|it| it.ch)).trim().to_owned()
+    };
+    let (right, version) = (
+        rustc_hash::FxHashSet::from_iter(meant.blocks.iter().map(|it| words(&meant, it))),
+        Version::new((base, &sent)),
+    );
+    let entry = |block: &blocks::Block| NotApplied {
+        kind: Unapplied::Format,
+        text: words(&sent, block),
+        at: version.chars_before(block.prefix.end),
+    };
+    sent.blocks.iter().map(entry).filter(|entry| !right.contains(&entry.text)).collect()
+}
+
+fn compare_words_and_formats(base: &State, returned: &Opened) -> Result<Reply, Error> {
     let mut reply = compare_poured(base, returned)?;
     if reply.changes.is_empty() {
         return Ok(reply);
     }
     // Their words come in without marks, so only the new text tells which of their formats it has.
     let mut result = State::default();
-    result.is_plain = base.is_plain;
+    result.dialect = base.dialect;
     result.push(&back::applied(base.text().chars(), &reply.changes).0, None, Source::Like(0), None);
     let mut growth = 0u32;
     let ends = Vec::from_iter(reply.changes.iter().map(|change| {

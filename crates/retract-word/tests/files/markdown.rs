@@ -164,7 +164,7 @@ fn sums_blanks_and_brackets_are_no_marks() {
 fn a_text_file_goes_out_and_comes_back_with_every_sign() {
     let text = "---\nto: all\n---\n# 1 **a** _b_ `c` \\\\files\\_x\n- <b>&amp;<!-- d -->\na|b\n-|-\n```\n> e\n";
     let mut base = state(&[text]);
-    base.is_plain = true;
+    base.dialect = retract_word::Dialect::Plain;
     let sent = Draft::read(&clean(&base));
     assert_eq!(sent.text(), text);
     let theirs = open(&sent.clone().after("> e", " *f* `g`").redline(&sent, "Bob")).unwrap();

@@ -1,0 +1,6 @@
+# A file that was sent before the upgrade changed the text as it returned
+
+- **Found by** the tester of the operator's tools. e710879b sent `12*30*5` as `12305`, and the missing signs came back as the other side's silent deletion.
+- **Fix.** Sending now records how Markdown was read. A file whose stamp has no such record is compared by the old reading, and each line that went out wrongly is in `not_applied`.
+- **Not chosen.** Taking whichever reading gives fewer changes: a party that really deleted the signs would go unnoticed.
+- **Test.** `word_documents_in_a_mixed_cluster.py`.

@@ -1,0 +1,6 @@
+# `*Note*1` and `[terms](docs/terms)` showed and went out with their signs (word3-5)
+
+- **Found by** the tester of Word files, as a regression of the fix for sums and brackets.
+- **Fix,** in the editor and the export alike. A star after a letter is no product if it alone can end the italics that are open. An address may be a path that begins with a usual folder, ends with a slash, or ends in the link's own words.
+- **Not chosen.** Any word with a slash: `[date](dd/mm/yyyy)` and `[Buyer](and/or)` would lose words, which is worse than showing signs.
+- **Tests.** `word_export_prints_markdown_marks.py`, `web/tests/keys.test.ts`.
