@@ -110,11 +110,16 @@ export class Tab {
     return this.page.keyboard.type(text, { delay });
   }
 
+  /** Stops the page's date, or lets it go on. Playwright's clock would also put back the timer that measures round trips. */
+  setDate(time: number | undefined): Promise<void> {
+    return this.page.evaluate((time) => void (Date.now = () => time ?? new Date().getTime()), time);
+  }
+
   /** Types what one Ctrl-Z takes back. The date stands still, or a busy machine's pause would begin a new step. */
   async typeOneStep(text: string, delay = 0): Promise<void> {
-    await this.page.clock.setFixedTime(Date.now());
+    await this.setDate(Date.now());
     await this.type(text, delay);
-    await this.page.clock.setSystemTime(Date.now());
+    await this.setDate(undefined);
   }
 
   /** Presses keys and then types in one go, so that no answer of a peer can come between. */

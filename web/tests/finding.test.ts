@@ -113,3 +113,34 @@ test("replace all changes no part of a number, no address and no tag", async () 
   }
   await world.agreeOn(text("600", "Birch", `${opening}to the End`), doc, [ana]);
 });
+
+test("Replace leaves a name its own capitals, except in a passage that is all capitals", async () => {
+  const lines = [
+    [
+      "Supplier",
+      "John Smith",
+      "The Supplier or a supplier. NO SUPPLIER PAYS.",
+      "The John Smith or a John Smith. NO JOHN SMITH PAYS.",
+    ],
+    ["Hirer", "Acme", "Any hirer, at www.acme.com.", "Any Acme, at www.acme.com."],
+    ["market", "eBay", "Market sells. The market buys.", "eBay sells. The eBay buys."],
+    ["ibm", "Oracle", "So IBM pays.", "So Oracle pays."],
+    ["mailbox", "legal@tern.com", "Mailbox gets notices.", "legal@tern.com gets notices."],
+    ["Crane", "Hoist", "The Crane is a crane, or a hoist.", "The Hoist is a hoist, or a hoist."],
+    ["Costs", "Service Fees", "Costs and other costs.", "Service Fees and other service fees."],
+    ["driver", "crew", "Driver and driver, or a DRIVER too.", "Crew and crew, or a CREW too."],
+  ] as const;
+  const doc = await world.cluster.author("Ines").create("Names", lines.map((line) => line[2]).join("\n"));
+  const [[ana], ben] = await Promise.all([
+    world.openAfar("Ana", { roundTripMs: 100 }, { doc }),
+    world.open("Ben", 1, { doc }),
+  ]);
+  await ana.place("The");
+  await ana.press("Control+f");
+  for (const [find, words] of lines) {
+    await ana.page.getByRole("textbox", { name: "Find" }).fill(find);
+    await ana.page.getByRole("textbox", { name: "Replace" }).fill(words);
+    await ana.button(/^replace all$/i).click();
+  }
+  await world.agreeOn(lines.map((line) => line[3]).join("\n"), doc, [ana, ben]);
+});

@@ -98,12 +98,12 @@ test("editor-3: Ctrl-Z puts no colleague's words inside the word that it restore
   const { ana, ben, settled } = await opened("The Supplier shall pay");
   await ana.place("Supplier");
   // The date stands still, so that all this is one step.
-  await ana.page.clock.setFixedTime(Date.now());
+  await ana.setDate(Date.now());
   for (let letters = 0; letters < 6; letters++) await ana.press("Backspace").then(settled);
   await ana.place("Su", "select");
   await ana.type("V").then(settled);
   await ana.type("endor");
-  await ana.page.clock.setSystemTime(Date.now());
+  await ana.setDate(undefined);
   await ana.paste(" promptly");
   await ben.place("Vendor");
   await ben.type(" or its agent");

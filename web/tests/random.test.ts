@@ -112,7 +112,7 @@ test.for([SEED, 8])("Ctrl-Z and redo retrace random corrections step by step (se
   const texts = [await ana.text()];
   for (let step = 1; step <= 25; step++) {
     // A jump of the clock is a pause, which begins a new step.
-    await ana.page.clock.setFixedTime(step * 10_000);
+    await ana.setDate(step * 10_000);
     const [anchor, size] = [1 + random(texts.at(-1)!.length - 4), random(2) * random(4)];
     const select = ({ cmTile }: Content, selection: { anchor: number; head: number }) =>
       cmTile.view.dispatch({ selection });

@@ -101,6 +101,11 @@ test("on a phone the kept places can be read before a revert, and a double tap s
   expect(place!.y + place!.height).toBeLessThanOrEqual(button!.y);
 
   await ana.button("Take back 3 changes, keep 2").click();
+  // Each of these moves the button when it comes, and a tap at that moment is rightly refused.
+  await ana.shows("2 places kept", ".receipt");
+  await ana.shows(/2 places to settle[^]*Taken back/i);
+  // The tap follows a scroll, and something in the panel that moves nothing changes meanwhile.
+  await ana.page.locator(".receipt").evaluate((card) => void setInterval(() => card.appendChild(new Text()).remove()));
   await ana.button("Put the original back").first().click();
   await ana.shows(/1 place kept[^]*“two” does not come back/, ".receipt");
   await ana.shows(/1 place to settle/i);

@@ -74,7 +74,7 @@ class Lawyer {
   private async type(): Promise<void> {
     const [at, words] = [this.random(this.words.length + 1), pick(this.random, WORDS)];
     // A jump of the date is a pause, which begins a new step.
-    await this.tab.page.evaluate((now) => void (Date.now = () => now), Date.now() + 2000 * this.story.length);
+    await this.tab.setDate(Date.now() + 2000 * this.story.length);
     await this.edit("type", at, at, words, () => this.tab.type(words));
   }
 

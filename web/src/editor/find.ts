@@ -18,6 +18,7 @@ import { count } from "../ui/format";
 import { shownIn } from "../word/inline";
 import { dialect } from "./dialect";
 import { isWholeAt, markAround, readerPattern } from "./reading";
+import { casing } from "./capitals";
 import { editsFor } from "./replacing";
 
 /** Counting reads the whole text, so after others' edits it waits. */
@@ -185,7 +186,8 @@ export class FindPanel implements Panel {
 
   /** Returns how many had to stay. */
   private replace(places: { from: number; to: number }[]): number {
-    const edits = places.map((place) => editsFor(this.view.state, place, this.words.value, this.replacement.value));
+    const cased = casing(this.words.value, this.replacement.value, () => this.view.state.sliceDoc());
+    const edits = places.map((place) => editsFor(this.view.state, place, this.words.value, cased));
     this.view.dispatch({ changes: edits.flatMap((each) => each ?? []), userEvent: "input.replace" });
     return edits.filter((each) => !each).length;
   }

@@ -3,6 +3,7 @@
 import type { EditorState } from "@codemirror/state";
 import { OBJECT } from "../sync/changes";
 import { shownIn } from "../word/inline";
+import type { Match } from "./capitals";
 import { dialect } from "./dialect";
 import { readLine, type Stretch } from "./markup/read";
 import { isWholeAt, readerPattern, replacementFor } from "./reading";
@@ -10,19 +11,8 @@ import { isWholeAt, readerPattern, replacementFor } from "./reading";
 type Edit = Stretch & { insert: string };
 
 const TOKENS = /[\p{L}\p{N}\p{M}]+|\s+|./gsu;
-
-/** `words` with capitals that differ from their own as those of `found` do from `typed`. */
-export function casedLike(found: string, typed: string, words: string): string {
-  const isUpper = (text: string) => /\p{Lu}.*\p{Lu}/su.test(text) && !/\p{Ll}/u.test(text);
-  const startsUpper = (text: string) => /^\P{L}*\p{Lu}/u.test(text);
-  // Then the capitals are what is being replaced.
-  if (typed.toLowerCase() === words.toLowerCase()) return words;
-  if (isUpper(found) || isUpper(typed)) return isUpper(typed) ? words : words.toUpperCase();
-  if (startsUpper(found) === startsUpper(typed)) return words;
-  if (startsUpper(found)) return words.replace(/\p{L}/u, (first) => first.toUpperCase());
-  const capitals = /\p{Lu}/u.test(found) ? /^\P{L}*\p{Lu}\p{Ll}+(?!\p{L})/u : /(?<!\p{L})\p{Lu}\p{Ll}+(?!\p{L})/gu;
-  return words.replace(capitals, (word) => word.toLowerCase());
-}
+/** The word beside a match lies within so many characters. */
+const REACH = 40;
 
 /** The words, spaces and signs that a stretch of one line shows. */
 function tokensIn({ doc }: EditorState, { from, to }: Stretch): Edit[] {
@@ -68,11 +58,20 @@ function aroundObjects(state: EditorState, { from, to, insert }: Edit): Edit[] |
   return rest && [...aroundObjects(state, { from, to: at, insert: insert.slice(0, index) })!, ...rest];
 }
 
-/** Nothing if the match has to stay. `typed` is what found it. */
-export function editsFor(state: EditorState, { from, to }: Stretch, typed: string, words: string): Edit[] | undefined {
+/** Nothing if the match has to stay. `typed` is what found it, and `cased` gives its new words. */
+export function editsFor(
+  state: EditorState,
+  { from, to }: Stretch,
+  typed: string,
+  cased: (match: Match) => string,
+): Edit[] | undefined {
   const [found, old] = [state.sliceDoc(from, to), tokensIn(state, { from, to })];
-  const cased = casedLike(old.map(({ insert }) => insert).join(""), typed, words);
-  const whole = { from, to, insert: replacementFor(found, typed, cased) };
+  const words = cased({
+    before: state.sliceDoc(Math.max(state.doc.lineAt(from).from, from - REACH), from),
+    found: old.map(({ insert }) => insert).join(""),
+    after: state.sliceDoc(to, Math.min(state.doc.lineAt(to).to, to + REACH)),
+  });
+  const whole = { from, to, insert: replacementFor(found, typed, words) };
   const isExact = () => new RegExp(`^${readerPattern(typed)}$`, "iu").test(shownIn(state, from, to));
   if (!dialect.isMarkdown) return isExact() ? aroundObjects(state, whole) : undefined;
   const crossesStyles = /[*_`]/.test(found) && !/[\n<]|\]\(/.test(found) && !/[*_`~[]/.test(typed + words);

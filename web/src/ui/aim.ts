@@ -25,6 +25,7 @@ interface Watched extends Look {
   /** Earlier looks, each with when it ended. */
   past: (Look & { until: number })[];
   timer?: ReturnType<typeof setTimeout>;
+  layout?: number[];
 }
 
 const controls = new Map<HTMLElement, Watched>();
@@ -56,6 +57,14 @@ function boxOf(control: HTMLElement): DOMRect {
   return new DOMRect(own!.left, top, own!.width, Math.max(0, bottom - top));
 }
 
+/** What no scrolling alters: a control's place in its panel, and the lengths of all that can scroll it. */
+function layoutOf(control: HTMLElement): number[] {
+  const scrollers = [".panel-body", "aside, dialog, main"].flatMap((kind) => control.closest(kind) ?? []);
+  const { left, top } = control.getBoundingClientRect();
+  const lengths = scrollers.flatMap(({ scrollHeight, clientHeight }) => [scrollHeight, clientHeight]);
+  return [left, scrollers.reduce((sum, { scrollTop }) => sum + scrollTop, top), ...lengths];
+}
+
 function covers({ left, right, top, bottom }: DOMRect, { clientX: x, clientY: y }: Point): boolean {
   return x >= left - 1 && x <= right + 1 && y >= top - 1 && y <= bottom + 1 && bottom > top;
 }
@@ -83,7 +92,10 @@ function survey(isScroll = false): void {
     const [about, box, old] = [control.dataset.about, boxOf(control), watched.box];
     const isSeen = box.height > 0 || old.height > 0;
     const shift = Math.max(...(["left", "right", "top"] as const).map((side) => Math.abs(box[side] - old[side])));
-    const hasChanged = about !== watched.about || (!isScroll && isSeen && shift > NUDGE_PX);
+    const [earlier, layout] = [watched.layout, (watched.layout = layoutOf(control))];
+    // A scroll's event can come after this, or with a redrawing.
+    const isOnlyScrolled = isScroll || earlier?.every((px, index) => Math.abs(px - layout[index]!) <= 1);
+    const hasChanged = about !== watched.about || (!isOnlyScrolled && isSeen && shift > NUDGE_PX);
     if (hasChanged) retire(control, watched);
     if (hasChanged || isScroll) Object.assign(watched, { about, box });
     mark(control, watched);

@@ -127,6 +127,8 @@ export function Menu(props: { label: string; face: ComponentChildren; children: 
 export function Dialog(props: {
   title: string;
   action?: string;
+  /** What the action would do, if that can change while the dialog is open. */
+  about?: string;
   submit?: (form: FormData) => Promise<void>;
   onClose: () => void;
   children: ComponentChildren;
@@ -164,7 +166,7 @@ export function Dialog(props: {
             {props.action ? "Cancel" : "Close"}
           </button>
           {props.action && (
-            <Act class="primary" about={props.title} busy={busy.value}>
+            <Act class="primary" about={[props.title, props.about]} busy={busy.value}>
               {props.action}
             </Act>
           )}
