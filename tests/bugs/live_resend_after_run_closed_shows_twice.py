@@ -1,13 +1,12 @@
 """A resent live edit gets `run_closed` from a peer that lacks its first copy. Done as live.md says, it shows twice."""
 
-# open: live-5
-
-# needs: time
-from _known import Live, cluster, cut, give_up, heal, need, settle, text
-from _peers import new, ok, token, verdict
+from _known import Live, cluster, cut, give_up, heal, settle, text
+from _peers import new, ok, token
+from _user import Cases
 
 peers = a, b, c = cluster(3)
-ada = token("ada")
+ada, cases = token("ada"), Cases()
+TEXT = "Pay within 30 days.\n"
 
 
 def ask(socket, kind, **body):
@@ -18,31 +17,41 @@ def ask(socket, kind, **body):
             return answer
 
 
-def copies(is_long):
-    doc, base = new(a, ada, "Pay within 30 days.\n")
+def type_in(socket, n, **first):
+    return [
+        ask(socket, "edit", n=n, splices=[{"at": 0, "insert": "The fee "}], **first),
+        ask(socket, "edit", n=n + 1, splices=[{"at": 8, "insert": "is 500. "}]),
+    ]
+
+
+def trial(name, is_closed, is_taken):
+    doc, base = new(a, ada, TEXT)
     run = ask(Live(b, doc, ada), "open", n=1, automatic=True)["run"]
     settle(peers)
-    # Ada has moved to another peer, which is cut off and takes her edit.
-    socket, edit = Live(a, doc, ada), {"base": base, "splices": [{"at": 0, "insert": "The fee is 500. "}]}
-    socket.expect("welcome")
-    cut([a], [b, c])
-    if "id" not in ask(socket, "edit", n=1, run=run, **edit):
-        give_up("the edit was not taken")
-    a.stop(15)
-    if is_long:
-        need(lambda: not ok(b, ada, f"{doc}/runs/{run}")["open"], 100, "the run was not closed")
+    if is_taken:
+        # Ada has moved to another peer, which is cut off and takes her edits.
+        socket = Live(a, doc, ada)
+        socket.expect("welcome")
+        cut([a], [b, c])
+        if not all("id" in answer for answer in type_in(socket, 1, run=run, base=base)):
+            give_up("the edits were not taken")
+    if is_closed:
+        # As the peer does after a pause.
+        ok(b, ada, f"{doc}/runs/{run}/close", {})
     socket = Live(b, doc, ada)
-    code = ask(socket, "edit", n=1, run=run, **edit).get("code")
+    code = type_in(socket, 1, run=run, base=base)[0].get("code")
     if code == "run_closed":
-        ask(socket, "open", n=2, automatic=True)
-        ask(socket, "edit", n=3, **edit)
+        ask(socket, "open", n=3, automatic=True)
+        type_in(socket, 4, base=base)
+    if is_closed:
+        later = type_in(Live(b, doc, ada), 1, run=run, base=ok(b, ada, doc)["version"])[0].get("code")
+        cases.check(name + ", and an edit that has seen the close", later, later == "run_closed")
     heal()
-    a.start()
     settle(peers)
-    print(code, repr(text(c, doc)))
-    return text(c, doc).count("500")
+    cases.check(name, (code, text(c, doc)), text(c, doc) == "The fee is 500. " + TEXT)
 
 
-if copies(False) != 1:
-    give_up("a prompt resend did not show once")
-verdict(copies(True) != 1)
+trial("the run is open", False, True)
+trial("no peer has taken the edits", True, False)
+trial("a silent peer has", True, True)
+cases.end()

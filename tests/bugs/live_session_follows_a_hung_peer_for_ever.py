@@ -3,7 +3,6 @@
 Each call starts the count of the silence again, so the mirror stays stale, with no error.
 """
 
-# open, shows sometimes: live-3
 # needs: build
 
 # needs: time

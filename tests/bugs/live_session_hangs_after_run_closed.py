@@ -3,7 +3,6 @@
 The refused edit stays among the unsaved ones, and `open` and `flush` wait for its `saved` from a peer that is well.
 """
 
-# open: live-9
 # needs: build
 
 # needs: time

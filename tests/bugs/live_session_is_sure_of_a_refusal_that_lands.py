@@ -1,6 +1,5 @@
 """A Rust `Session` leaves a peer that took its edit. The next peer's refusal is not marked uncertain, yet the edit lands."""
 
-# open: live-8
 # needs: build
 
 # needs: time

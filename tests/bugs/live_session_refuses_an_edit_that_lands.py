@@ -3,7 +3,6 @@
 An edit that names its own base is taken by the peer all the same. The caller makes it again, and it shows twice.
 """
 
-# open: live-2
 # needs: build
 
 # needs: time

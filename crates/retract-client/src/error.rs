@@ -80,6 +80,7 @@ impl Error {
     pub(crate) fn in_doubt(self) -> Self {
         match self {
             Self::Unreachable { url, cause, .. } => Self::Unreachable { url, cause, sent: true },
+            Self::Uncertain(_) => self,
             last => Self::Uncertain(Box::new(last)),
         }
     }

@@ -23,7 +23,22 @@ impl Progress {
 
     /// Runs `work` until it ends, or nothing has passed for `limit`.
     pub async fn unless_quiet<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
-        let (mut since, mut work) = (Instant::now(), pin!(work));
+        self.unless_quiet_since(Instant::now(), limit, work).await
+    }
+
+    /// The same, counting from the last byte even if that passed before this call.
+    pub async fn unless_still_quiet<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let last = lock(&self.0).unwrap_or_else(Instant::now);
+        self.unless_quiet_since(last, limit, work).await
+    }
+
+    async fn unless_quiet_since<T>(
+        &self,
+        mut since: Instant,
+        limit: Duration,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut work = pin!(work);
         loop {
             if let Ok(result) = timeout_at(since + limit, &mut work).await {
                 return Some(result);

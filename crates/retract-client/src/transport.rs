@@ -305,7 +305,7 @@ impl Transport {
             }
             Err(error) if in_doubt && !error.rules_out_earlier_tries() => {
                 tried.base = base.or(tried.base.take());
-                Err(if matches!(error, Error::Uncertain(_)) { error } else { error.in_doubt() })
+                Err(error.in_doubt())
             }
             Err(error) => {
                 if !(tried.in_doubt || tried.is_pending) {

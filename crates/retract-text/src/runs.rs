@@ -158,12 +158,17 @@ impl Document {
         self.takes_edits(self.find_edit_run(run)?)
     }
 
+    /// Has a run take edits as a replica without its close would, until this is called with `None`.
+    pub fn overlook_close(&mut self, run: Option<RunId>) {
+        self.history.overlooked_close = run;
+    }
+
     #[inline]
     pub(crate) fn takes_edits(&self, run: RunIx) -> Result<(), Error> {
         let id = self.history.run(run).id;
         if self.is_reverted(run) {
             Err(Error::RunReverted(id))
-        } else if self.history.run(run).closed_ms.is_some() {
+        } else if self.history.run(run).closed_ms.is_some() && self.history.overlooked_close != Some(id) {
             Err(Error::RunClosed(id))
         } else {
             Ok(())

@@ -20,7 +20,9 @@ const SAVE_WITHIN: Duration = Duration::from_secs(2);
 /// Writes one run without waiting for answers. Each edit sees the text at the session's base with the session's own
 /// earlier edits, and no others. An edit is kept until it is saved, and shows once however often it is sent.
 ///
-/// After an error, unless it [is adjusted](Self::is_adjusted), the session is of no further use, and its unsaved edits may or may not have taken effect.
+/// A refusal ends one edit and those that build on it, and the edits before it go on to be saved. No later one takes effect,
+/// unless the error [is uncertain](Error::is_uncertain). To go on, [open](Self::open) a run or [name a base](Self::edit_at).
+/// After `missing_changes` every edit is kept for [`Self::move_on`].
 pub struct Session {
     doc: Doc,
     pub(super) sender: Sender,
@@ -30,10 +32,17 @@ pub struct Session {
     /// The version that the oldest unsaved edit builds on.
     base: String,
     unsaved: VecDeque<Unsaved>,
-    /// How many edits are saved, which is also the number of the last of them.
+    /// The numbers of the last request that was sent, and of the last that is saved.
+    sent: u64,
     saved: u64,
-    /// The number of an edit whose paste arrived with others' changes, so that later offsets would be wrong.
-    adjusted: Option<u64>,
+    /// A paste has arrived with others' changes, so that later offsets would be wrong.
+    is_adjusted: bool,
+    /// The first refused request. The caller is told once all that were sent behind it are answered.
+    refusal: Option<(u64, Error)>,
+    /// Why the last request was refused, if it was. Nothing can build on it.
+    broken: Option<Error>,
+    /// This peer lacks what the unsaved edits build on.
+    lacking: Option<Error>,
     pub(super) patience: Patience,
     /// Since when the peer has owed something and said nothing.
     quiet_since: Instant,
@@ -41,8 +50,10 @@ pub struct Session {
     owed_since: Instant,
 }
 
-#[derive(Default)]
 struct Unsaved {
+    n: u64,
+    /// It has been sent on an earlier connection.
+    is_resent: bool,
     /// Given if it opens a run, and is no edit.
     open: Option<Open>,
     splices: Vec<LiveStep>,
@@ -76,23 +87,27 @@ impl Session {
             base: welcome.version.clone(),
             mirror: Mirror::new(hello, welcome),
             unsaved: [].into(),
+            sent: 0,
             saved: 0,
-            adjusted: None,
+            is_adjusted: false,
+            refusal: None,
+            broken: None,
+            lacking: None,
             patience,
             quiet_since: Instant::now(),
             owed_since: Instant::now(),
         })
     }
 
-    /// How many of this session's edits are on two machines.
+    /// The number of the last request that is on two machines. So are all before it that were not refused.
     pub fn saved(&self) -> u64 {
         self.saved
     }
 
-    /// Whether a paste arrived with changes that others made since its cut. Later edits then fail with `conflict`, and
-    /// take no effect: read the text at the version that [`Self::flush`] gives, and start a new session there.
+    /// Whether a paste arrived with changes that others made since its cut. Edits that build on it, and all new ones, then
+    /// fail with `conflict`: read the text at the version that [`Self::flush`] gives, and start a new session there.
     pub fn is_adjusted(&self) -> bool {
-        self.adjusted.is_some()
+        self.is_adjusted
     }
 
     /// Sends the splices and moves as one change.
@@ -113,21 +128,30 @@ impl Session {
         if self.unsaved.is_empty() {
             (self.quiet_since, self.owed_since) = (Instant::now(), Instant::now());
         }
-        while self.unsaved.len() >= WINDOW || self.quiet_since.elapsed() >= self.half_limit() {
+        while self.unsaved.len() >= WINDOW
+            || self.refusal.is_some()
+            || self.lacking.is_some()
+            || self.quiet_since.elapsed() >= self.half_limit()
+        {
             self.listen().await?;
         }
         if self.is_adjusted() {
             return Err(Error::adjusted());
         }
+        self.broken.take_if(|_| open.is_some() || base.is_some());
+        self.broken.clone().map_or(Ok(()), Err)?;
+        self.sent += 1;
+        let n = self.sent;
         let inserted = |step: &LiveStep| if let LiveStep::Splice(splice) = step { splice.insert.len() } else { 0 };
         self.unsaved.push_back(Unsaved {
+            n,
+            is_resent: false,
             bytes: splices.iter().map(inserted).sum(),
             open,
             splices,
             base,
             version: None,
         });
-        let n = self.saved + self.unsaved.len() as u64;
         match self.sender.send([&self.message(self.unsaved.len() - 1)]).await {
             Ok(()) => Ok(n),
             Err(error) => self.recover(error).await.map(|()| n),
@@ -143,7 +167,7 @@ impl Session {
     }
 
     fn message(&self, index: usize) -> ClientMessage {
-        let (n, Unsaved { open, base, .. }) = (self.saved + index as u64 + 1, &self.unsaved[index]);
+        let &Unsaved { n, ref open, ref base, .. } = &self.unsaved[index];
         if let Some(open) = open {
             return ClientMessage::Open(Open { n, ..open.clone() });
         }
@@ -163,6 +187,7 @@ impl Session {
 
     /// Handles one message from the peer, or the lack of one.
     pub(super) async fn listen(&mut self) -> Result<()> {
+        self.lacking.clone().map_or(Ok(()), Err)?;
         let heard = self.hear().await;
         self.take(heard).await
     }
@@ -171,15 +196,11 @@ impl Session {
         self.quiet_since = Instant::now();
         match &heard {
             Ok(PeerMessage::Change(change)) => {
-                let index = change.n.and_then(|n| n.checked_sub(self.saved + 1));
-                if let Some(edit) = index.and_then(|index| self.unsaved.get_mut(index as usize)) {
-                    edit.version.clone_from(&change.id);
-                }
-                if let Some(index) = index.filter(|_| change.adjusted) {
-                    self.adjusted = change.n;
-                    // Sent again after a lost connection, they would name a base and be taken.
-                    if self.unsaved.drain(self.unsaved.len().min(index as usize + 1)..).count() > 0 {
-                        return Err(Error::adjusted());
+                if let Some(index) = self.position(change.n) {
+                    self.unsaved[index].version.clone_from(&change.id);
+                    self.is_adjusted |= change.adjusted;
+                    if change.adjusted && self.unsaved.get(index + 1).is_some_and(|next| next.base.is_none()) {
+                        self.refuse(index + 1, Error::adjusted());
                     }
                 }
             }
@@ -188,23 +209,55 @@ impl Session {
                 self.unsaved.front_mut().into_iter().for_each(|open| open.version = Some(self.base.clone()));
             }
             Ok(PeerMessage::Saved(saved)) => {
-                while self.saved < saved.n
-                    && let Some(version) = self.unsaved.front_mut().and_then(|edit| edit.version.take())
+                while let Some(edit) = self.unsaved.front_mut().filter(|edit| edit.n <= saved.n)
+                    && let Some(version) = edit.version.take()
                 {
+                    (self.base, self.saved) = (version, edit.n);
                     self.unsaved.pop_front();
-                    (self.base, self.saved) = (version, self.saved + 1);
                     self.owed_since = Instant::now();
                 }
             }
-            // These are the edits that were dropped above.
-            Ok(PeerMessage::Error(failure)) if self.adjusted.is_some_and(|last| failure.n > Some(last)) => {}
-            Ok(PeerMessage::Error(failure)) => self.recover(failure.error.clone().into()).await?,
+            Ok(PeerMessage::Error(failure)) => match Error::from(failure.error.clone()) {
+                error if failure.n.is_none() || error.is_transient() => self.recover(error).await?,
+                error => self.take_refusal(failure.n, error)?,
+            },
             Ok(PeerMessage::Leaving(fitter)) => Box::pin(self.hand_over(fitter)).await?,
             Ok(_) => {}
             Err(error) => self.recover(error.clone()).await?,
         }
         heard.into_iter().for_each(|message| self.mirror.hear(message, self.quiet_since));
+        let is_answered = self.unsaved.back().is_none_or(|last| last.version.is_some());
+        if let Some((n, error)) = self.refusal.take_if(|_| is_answered) {
+            let last_taken = self.unsaved.back().map_or(self.saved, |last| last.n);
+            return Err(if last_taken > n { error.in_doubt() } else { error });
+        }
         self.leave_if_stuck().await
+    }
+
+    fn position(&self, n: Option<u64>) -> Option<usize> {
+        self.unsaved.binary_search_by_key(&n?, |edit| edit.n).ok()
+    }
+
+    fn take_refusal(&mut self, n: Option<u64>, error: Error) -> Result<()> {
+        let Some(index) = self.position(n).filter(|_| self.lacking.is_none()) else { return Ok(()) };
+        let may_land = |edit: &Unsaved| error.is_lacking() && edit.base.is_some();
+        let is_in_doubt = self.unsaved[index].is_resent || self.unsaved.range(index + 1..).any(may_land);
+        let error = if is_in_doubt { error.in_doubt() } else { error };
+        if error.is_lacking() {
+            return Err(self.lacking.insert(error).clone());
+        }
+        self.refuse(index, error);
+        Ok(())
+    }
+
+    /// Drops a request and those that build on it. Sent again after a lost connection, they would name a base and be taken.
+    fn refuse(&mut self, index: usize, error: Error) {
+        let end = index + 1 + self.unsaved.range(index + 1..).take_while(|edit| edit.base.is_none()).count();
+        if end == self.unsaved.len() {
+            self.broken = Some(error.clone());
+        }
+        self.refusal.get_or_insert((self.unsaved[index].n, error));
+        self.unsaved.drain(index..end);
     }
 
     /// A peer that cannot save still answers pings. The session stays with it only if no other can.
@@ -244,7 +297,12 @@ impl Session {
     }
 
     /// Connects again, to another replica if there is one, and sends the unsaved edits as they were.
-    pub(super) async fn recover(&mut self, mut error: Error) -> Result<()> {
+    pub(super) async fn recover(&mut self, error: Error) -> Result<()> {
+        let outcome = self.reconnect(error).await;
+        outcome.map_err(|error| if self.unsaved.is_empty() { error } else { error.in_doubt() })
+    }
+
+    async fn reconnect(&mut self, mut error: Error) -> Result<()> {
         while error.is_transient() {
             if error.retry_after().is_none() {
                 self.doc.avoid(self.receiver.url());
@@ -274,7 +332,12 @@ impl Session {
         (self.sender, self.receiver) = (sender, receiver);
         self.patience.connected(self.receiver.round_trip());
         self.quiet_since = Instant::now();
-        let messages: Vec<_> = (0..self.unsaved.len()).map(|index| self.message(index)).collect();
-        self.sender.send(&messages).await
+        self.lacking = None;
+        self.unsaved.iter_mut().for_each(|edit| edit.is_resent = true);
+        // Together they might pass the limit on a frame.
+        for index in 0..self.unsaved.len() {
+            self.sender.send([&self.message(index)]).await?;
+        }
+        Ok(())
     }
 }

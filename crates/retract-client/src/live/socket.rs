@@ -177,7 +177,12 @@ impl Incoming {
 
     async fn next_frame(&mut self) -> Result<Utf8Bytes> {
         loop {
-            match self.read.unless_quiet(SILENCE, self.stream.next()).await.ok_or_else(|| Error::silent(&self.url))? {
+            match self
+                .read
+                .unless_still_quiet(SILENCE, self.stream.next())
+                .await
+                .ok_or_else(|| Error::silent(&self.url))?
+            {
                 Some(Ok(Message::Text(frame))) => return Ok(frame),
                 Some(Ok(_)) => {}
                 Some(Err(error)) => return Err(Error::lost(&self.url, &error)),

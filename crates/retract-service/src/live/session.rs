@@ -33,6 +33,17 @@ const OPEN_WAIT_MS: u64 = 300;
 const SINCE_WAIT_MS: u64 = 30;
 /// How long after its return a client's requests are taken for resends, which cost more than new ones.
 const RESENDING: Duration = Duration::from_secs(1);
+/// How long the replicas get to send what they have of a run that has been closed.
+const ASKING_MS: u64 = 500;
+/// How long after a client brings a run from another connection its requests in that run may be resends.
+const RESUMING: Duration = Duration::from_secs(60);
+
+/// A run that was opened on another connection.
+struct Resumed {
+    at: Duration,
+    /// It is closed here, and a peer that may have taken more of it is silent.
+    is_in_doubt: bool,
+}
 
 pub struct Session {
     handle: Handle,
@@ -44,6 +55,7 @@ pub struct Session {
     /// Given if the client asked for exact answers.
     exact: Option<Dialect>,
     run: Option<RunId>,
+    resumed: Option<Resumed>,
     /// The last edit, unless it failed or was adjusted.
     previous: Option<ChangeId>,
     /// The newest requests of this turn, whose saving nobody has asked for yet.
@@ -108,6 +120,7 @@ impl Session {
             shows_cursor: false,
             exact: (hello.exact && !hello.write_only).then(|| Dialect::of(&hello)),
             run: None,
+            resumed: None,
             previous: None,
             written: Vec::new(),
             returned,
@@ -213,7 +226,7 @@ impl Session {
         handle.caller.require_writer()?;
         let opening = handle.with(|node, now| runs::begin(node, now, handle.doc, &self.writer, label, None)).await?;
         let is_saved = saved(&handle.api, handle.doc, opening, OPEN_WAIT_MS).await?;
-        self.run = Some(opening.run);
+        (self.run, self.resumed) = (Some(opening.run), None);
         self.say(&PeerMessage::Opened(Opened { n: open.n, run: opening.run.to_string() }));
         if is_saved && self.written.is_empty() {
             let saved = Unsaved { n: open.n, change: opening, ticket: None };
@@ -272,8 +285,10 @@ impl Session {
         previous: Option<ChangeId>,
     ) -> Result<(RunId, Version)> {
         self.handle.caller.require_writer()?;
-        if let Some(run) = run {
-            self.run = Some(parse_run(run)?);
+        if let Some(run) = run.map(parse_run).transpose()?
+            && self.run.replace(run) != Some(run)
+        {
+            self.resumed = Some(Resumed { at: self.handle.api.core.clock().elapsed(), is_in_doubt: false });
         }
         let run = self.run.ok_or_else(|| Failure::bad("open a run first, or name one"))?;
         let broken = || {
@@ -300,6 +315,7 @@ impl Session {
         make: impl Fn(&mut Node, Time, &Writer) -> Result<ChangeId>,
     ) -> Result<()> {
         let (handle, writer, outbox) = (&self.handle, &self.writer, &self.outbox);
+        let (needs, doc) = ((Some(run), Some(base)), handle.doc);
         let make = |node: &mut Node, now| {
             let id = make(node, now, writer)?;
             let own = node.read(now, handle.doc, |document| {
@@ -313,7 +329,26 @@ impl Session {
             handle.api.core.rooms().answer(handle.doc, outbox, Answer::Change(own));
             Ok((id, adjusted))
         };
-        let (change, adjusted) = handle.write((Some(run), Some(base)), wait_ms(None), make).await?;
+        let mut written = handle.write(needs, wait_ms(None), make).await;
+        // A client that is told `run_closed` makes its edit again in another run, so no peer may have taken it in this one.
+        // If one is silent, this makes the change that it would have.
+        if written.as_ref().is_err_and(|failure| failure.code() == Code::RunClosed)
+            && let Some(resumed) =
+                self.resumed.as_mut().filter(|it| handle.api.core.clock().elapsed() < it.at + RESUMING)
+            && handle.read(|document| Ok(races_automatic_close(document, run, base))).await?
+        {
+            resumed.is_in_doubt = resumed.is_in_doubt
+                || Box::pin(handle.try_request(Need::WholeRun { doc, run }, ASKING_MS)).await?.is_err();
+            let overlooked = resumed.is_in_doubt.then_some(run);
+            let again = |node: &mut Node, now| {
+                node.read(now, doc, |document| document.overlook_close(overlooked))?;
+                let made = make(node, now);
+                node.read(now, doc, |document| document.overlook_close(None))?;
+                made
+            };
+            written = Box::pin(handle.write(needs, wait_ms(None), again)).await;
+        }
+        let (change, adjusted) = written?;
         self.previous = (!adjusted).then_some(change);
         // A change is saved only with all its ancestors, so one confirmation covers a chain.
         self.written.pop_if(|(_, last)| Some(*last) == builds_on);
@@ -333,6 +368,11 @@ impl Session {
         core.rooms().show(doc, &self.outbox, &line);
         core.with(|node, _| node.broadcast(doc, line.into_bytes()));
     }
+}
+
+fn races_automatic_close(document: &Document, run: RunId, base: &Version) -> bool {
+    let is_automatic = document.signature(run).is_some_and(|begun| begun.automatic);
+    is_automatic && !document.has_other_rules(run) && document.has_closed_in(base, run) != Ok(true)
 }
 
 /// `base` is given if the change did something else there than the request spelt out.

@@ -102,6 +102,8 @@ pub(crate) struct History {
     pub copies: BTreeMap<[u8; 12], Vec<(Lv, Key)>>,
     /// During [`crate::Document::planned`].
     pub is_planning: bool,
+    /// See [`crate::Document::overlook_close`].
+    pub overlooked_close: Option<RunId>,
     /// How many reverts there were when [`crate::Document::has_new_reverts`] last asked.
     pub reverts_noted: usize,
     pub reconciling: crate::rules::Reconciling,

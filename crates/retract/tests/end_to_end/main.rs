@@ -23,6 +23,7 @@ mod restoring;
 mod retries;
 mod revoking;
 mod safe;
+mod sessions;
 mod settings;
 mod sharing;
 mod slow_links;
