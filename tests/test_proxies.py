@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import json
 import os
 import select
 import socket
@@ -18,6 +19,7 @@ import pytest
 import urllib3
 from conftest import BINARY, Cluster
 from retract import Client
+from retract.pools import spares
 from websockets.sync.client import connect
 
 EXAMPLE = Path(__file__).parent.parent / "deploy/nginx.conf"
@@ -135,3 +137,8 @@ def test_clients_heed_https_proxy(
         shown.clear()
         assert "Pay." in nginx.command(url, token, "print", doc.id)
         assert set(shown) == expected
+
+
+def test_no_proxy_is_read_as_in_the_other_clients() -> None:
+    for case in json.loads((Path(__file__).parent.parent / "clients/no_proxy.json").read_text())["cases"]:
+        assert [it for it in case["spares"] + case["misses"] if spares(it, case["url"])] == case["spares"]

@@ -113,7 +113,7 @@ class NamesTheConnection(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_GET(self) -> None:
-        body = json.dumps({"text": str(self.client_address)}).encode()
+        body = json.dumps({"id": "d", "title": "t", "text": str(self.client_address)}).encode()
         self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()

@@ -84,12 +84,16 @@ def generate() -> str:
         reply.get("content", {}).get("application/json") for call in calls for reply in call["responses"].values()
     )
     module = Module(spec["components"]["schemas"])
+    shapes: set[str] = set()
     for source in sorted({body["schema"]["$ref"].rpartition("/")[2] for body in bodies if body}):
         # The spec is a reply too, but has no fixed fields.
         if source != "Spec":
             module.define(source)
+            shapes.add(json.dumps(list(module.fields(module.schemas[source]))[:2]))
     kinds = "\n".join(definition for _, definition in sorted(module.kinds.items()))
-    return "\n\n\n".join([f"{HEAD}\n\n{kinds}", *module.classes.values()]) + "\n"
+    listed = "".join(f"    {shape},\n" for shape in sorted(shapes - {'["error"]'}))
+    table = f"# A reply that is no error has all the fields of one of these.\nSHAPES = [\n{listed}]"
+    return "\n\n\n".join([f"{HEAD}\n\n{table}\n\n{kinds}", *module.classes.values()]) + "\n"
 
 
 if __name__ == "__main__":

@@ -3,7 +3,6 @@
 It runs in namespaces of its own, where a peer has a host name and an address that is not loopback's.
 """
 
-# open: live-10
 # needs: build
 
 # needs: openssl

@@ -1,7 +1,5 @@
 """The Python client takes a proxy's sign-in answer for a peer's reply, if that is JSON with status 200."""
 
-# open: live-6
-
 import http.server
 import sys
 import threading

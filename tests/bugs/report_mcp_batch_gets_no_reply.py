@@ -1,10 +1,9 @@
 """`retract mcp` agrees to MCP 2025-03-26, in which a server must take batches. It answers one with an error that has no ID, so neither call ever gets a reply."""
 
-# open: mcp-batch
-
 import json
 import select
 import subprocess
+from urllib.request import Request, urlopen
 
 from _peers import KIDS, R
 from _user import Cases, Firm, give_up
@@ -26,7 +25,7 @@ def send(message):
 
 
 def line():
-    return json.loads(server.stdout.readline()) if select.select([server.stdout], [], [], 5)[0] else None
+    return json.loads(server.stdout.readline()) if select.select([server.stdout], [], [], 60)[0] else None
 
 
 send(
@@ -39,9 +38,24 @@ send(
 )
 agreed = (line() or give_up("no MCP server"))["result"]["protocolVersion"]
 send({"jsonrpc": "2.0", "method": "notifications/initialized"})
-send([{"jsonrpc": "2.0", "id": n, "method": "ping"} for n in [1, 2]])
-replies = [each for got in iter(line, None) for each in (got if isinstance(got, list) else [got])]
-cases.check(
-    agreed, replies, agreed != "2025-03-26" or {reply.get("id") for reply in replies if "result" in reply} == {1, 2}
-)
+BATCH = [
+    {"jsonrpc": "2.0", "id": 1, "method": "ping"},
+    {"jsonrpc": "2.0", "method": "notifications/roots/list_changed"},
+    {"jsonrpc": "2.0", "id": "b", "method": "tools/call", "params": {"name": "list_documents", "arguments": {}}},
+    {"jsonrpc": "2.0", "id": 3},
+]
+HEADERS = {
+    "Authorization": "Bearer " + firm.agent,
+    "Accept": "application/json, text/event-stream",
+    "Content-Type": "application/json",
+}
+send(BATCH)
+over_http = json.load(urlopen(Request(firm.urls[0] + "/mcp", json.dumps(BATCH).encode(), HEADERS), timeout=60))
+for name, replies in (("standard input", line()), ("HTTP", over_http)):
+    outcomes = isinstance(replies, list) and {reply["id"]: "result" in reply for reply in replies}
+    cases.check(f"{agreed} over {name}", outcomes, outcomes == {1: True, "b": True, 3: False})
+send([BATCH[1]])
+send([])
+refusal = line()
+cases.check("notices get no answer, and an empty batch an error", refusal, "error" in (refusal or ()))
 cases.end()

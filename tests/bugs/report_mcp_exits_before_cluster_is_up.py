@@ -1,7 +1,5 @@
 """`retract mcp` exits if no peer answers as it starts. An agent's host that starts before `retract up`, or before the VPN, then has no tools until it is restarted."""
 
-# open: mcp-start
-
 import json
 import select
 import subprocess

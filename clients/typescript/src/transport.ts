@@ -2,7 +2,7 @@
 // The editor uses it too, so it needs nothing that a browser lacks, also on a page served without TLS.
 
 import { Incomplete, Overloaded, Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
-import type { Failure, Replica } from "./replies.js";
+import { type Failure, type Replica, SHAPES } from "./replies.js";
 
 /** A request may rightly take long, so a peer is judged by its health call, which is due within this time. */
 const PULSE_MS = 750;
@@ -23,6 +23,12 @@ const OVERDUE_MS = 2000;
 const UPLOAD_UNITS_PER_MS = 25;
 /** So many of the caller's own keys are remembered, in case it sends one again. */
 const MOST_KEYS = 10_000;
+/** A gateway refuses with these statuses too, but a peer has only one code for each. */
+const ONLY_CODES: Record<number, Failure["code"] | undefined> = {
+  401: "unauthorized",
+  403: "forbidden",
+  404: "not_found",
+};
 const PROXY_REFUSALS: Record<number, [Failure["code"], string] | undefined> = {
   413: ["too_large", "the request is too large"],
   429: ["rate_limited", "there are too many requests"],
@@ -449,8 +455,7 @@ async function textOf(response: Response, onPart: () => void): Promise<string> {
 function read(url: string, status: number, text: string): { status: number; reply: Reply } | Lost {
   try {
     const reply = JSON.parse(text) as Reply;
-    const isFailure = typeof reply.error?.code === "string" && typeof reply.error.message === "string";
-    if (status < 300 ? typeof reply === "object" && !reply.error : isFailure) return { status, reply };
+    if (isAPeers(status, reply)) return { status, reply };
   } catch {
     // Not a peer's answer, as below.
   }
@@ -459,6 +464,13 @@ function read(url: string, status: number, text: string): { status: number; repl
   // A proxy in front of a dead peer answers so.
   if (status >= 500) return new Lost(`status ${status}`, true);
   return new Stranger(url, status);
+}
+
+function isAPeers(status: number, reply: Reply): boolean {
+  const { error } = reply;
+  if (status < 300) return !error && SHAPES.some((shape) => shape.every((field) => field in reply));
+  const isFailure = status >= 400 && typeof error?.code === "string" && typeof error.message === "string";
+  return isFailure && error.code === (ONLY_CODES[status] ?? error.code);
 }
 
 /** How long a peer may rightly wait before it answers a request with these fields. */

@@ -1,8 +1,17 @@
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { Client } from "../src/index.js";
+import { spares } from "../src/proxy.js";
+
+test("NO_PROXY is read as in the other clients", () => {
+  const table = readFileSync(new URL("../../no_proxy.json", import.meta.url), "utf8");
+  for (const each of (JSON.parse(table) as { cases: { url: string; spares: string[]; misses: string[] }[] }).cases) {
+    expect([...each.spares, ...each.misses].filter((list) => spares(list, new URL(each.url)))).toEqual(each.spares);
+  }
+});
 
 test("HTTPS_PROXY is asked for a tunnel, but not to this machine or for plain HTTP", async () => {
   const tunnels = new Set<string>();

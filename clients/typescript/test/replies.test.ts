@@ -39,5 +39,12 @@ test("the reply types are those of the spec; if not, run `npm run generate`", as
     bannerComment: HEAD,
     style: { printWidth: 120, bracketSpacing: true },
   };
-  await expect(await compile({ anyOf, components }, "Reply", options)).toMatchFileSnapshot("../src/replies.ts");
+  const required = ({ $ref, allOf = [], required: own = [] }: JSONSchema): string[] =>
+    $ref ? required(components.schemas[$ref.split("/").pop()!]!) : [...allOf.flatMap(required), ...(own as string[])];
+  const shapes = new Set(anyOf.map((reply) => required(reply).slice(0, 2).join('", "')));
+  const listed = [...shapes].filter((shape) => shape && shape !== "error").map((shape) => `  ["${shape}"],\n`);
+  const about = "/** A reply that is no error has all the fields of one of these. */";
+  const table = `\n${about}\nexport const SHAPES = [\n${listed.sort().join("")}];\n`;
+  const types = await compile({ anyOf, components }, "Reply", options);
+  await expect(types + table).toMatchFileSnapshot("../src/replies.ts");
 });

@@ -133,7 +133,7 @@ test("on a long line a call outlasts its patience, and the next is sent once", {
   const asked: string[] = [];
   const far: RequestListener = (request, response) => {
     if (request.url !== "/v1/health") asked.push(request.url!);
-    setTimeout(() => response.end("{}"), 2000);
+    setTimeout(() => response.end('{"docs":[]}'), 2000);
   };
   const line = { roundTripMs: 0, lateMs: 60_000 };
   const transport = new Transport([await listen(far), await listen(far)], "token", { patienceMs: 100 }, line);
@@ -146,7 +146,7 @@ test("a reply that is still arriving outranks a failed health call", async () =>
   let probed = () => {};
   const slow = await listen((request, response) => {
     if (request.url === "/v1/health") return probed();
-    response.write('{"text":"');
+    response.write('{"id":"d","title":"t","text":"');
     const drip = setInterval(() => response.write("é"), 10);
     let probes = 0;
     // The first of the unanswered health calls has timed out by the third.

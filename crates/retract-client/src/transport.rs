@@ -614,24 +614,26 @@ async fn until_overdue(read: &Progress, limit: Duration) {
 pub(crate) async fn refusal(url: &str, response: Response) -> Error {
     let status = response.status();
     let from_proxy = |code, cause| api::Error::new(code, format!("{cause} for a proxy in front of {url}")).into();
-    match serde_json::from_slice::<api::ErrorReply>(&response.bytes().await.unwrap_or_default()) {
+    // A gateway refuses with these statuses too, but a peer has only one code for each.
+    let is_a_peers = |it: &api::ErrorReply| {
+        !matches!(status.as_u16(), 0..=399 | 401 | 403 | 404) || it.error.code.status() == status
+    };
+    match serde_json::from_slice(&response.bytes().await.unwrap_or_default()).ok().filter(is_a_peers) {
         // A code that is newer than this client reads as `Internal`, but with such a status it is final.
-        Ok(api::ErrorReply { error }) if error.code == api::Code::Internal && status.is_client_error() => {
+        Some(api::ErrorReply { error }) if error.code == api::Code::Internal && status.is_client_error() => {
             let code = if status == StatusCode::CONFLICT { api::Code::Conflict } else { api::Code::BadRequest };
             api::Error { code, ..error }.into()
         }
-        Ok(reply) => reply.error.into(),
-        Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => {
-            from_proxy(api::Code::TooLarge, "the request is too large")
-        }
-        Err(_) if status == StatusCode::TOO_MANY_REQUESTS => {
+        Some(reply) => reply.error.into(),
+        None if status == StatusCode::PAYLOAD_TOO_LARGE => from_proxy(api::Code::TooLarge, "the request is too large"),
+        None if status == StatusCode::TOO_MANY_REQUESTS => {
             from_proxy(api::Code::RateLimited, "there are too many requests")
         }
         // A proxy in front of a dead peer answers so.
-        Err(_) if status.is_server_error() => {
+        None if status.is_server_error() => {
             Error::Unreachable { url: url.into(), cause: status.to_string(), sent: true }
         }
-        Err(_) => Error::Invalid(format!("{url} is not a Retract peer: it answered {status}")),
+        None => Error::Invalid(format!("{url} is not a Retract peer: it answered {status}")),
     }
 }
 

@@ -35,6 +35,11 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Whether it names the cluster of `retract up`, and that is not running.
+    pub fn awaits_local_cluster(&self) -> bool {
+        self.url.is_empty() && running_in(&self.dir.clone().unwrap_or_else(operate::default_dir)).is_none()
+    }
+
     /// `kind` matters only where the token is made here.
     pub fn client(&self, kind: Kind) -> Result<Client> {
         if let (Some(token), false) = (&self.token, self.url.is_empty()) {

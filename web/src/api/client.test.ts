@@ -13,7 +13,7 @@ async function revertWith(healthy: boolean): Promise<string[]> {
   vi.stubGlobal("fetch", (url: string, { signal }: { signal: AbortSignal }) => {
     if (url.includes("/reverts")) asked.push(url);
     if (url === "http://a/v1/health" && !healthy) return Promise.reject(new Error("timed out"));
-    if (url !== "http://a/v1/docs/d/reverts") return Promise.resolve(new Response("{}"));
+    if (url !== "http://a/v1/docs/d/reverts") return Promise.resolve(new Response('{"docs":[]}'));
     return new Promise((_, reject) => signal.addEventListener("abort", () => reject(new Error("aborted"))));
   });
   const client = new Client("token", ["http://a", "http://b"]);

@@ -6,6 +6,49 @@ Generated from docs/openapi.json by generate.py. A newer peer may name a kind th
 from dataclasses import dataclass
 from typing import Literal
 
+# A reply that is no error has all the fields of one of these.
+SHAPES = [
+    ["author", "kind"],
+    ["authors", "revision"],
+    ["base", "version"],
+    ["change", "run"],
+    ["comment", "version"],
+    ["doc", "title"],
+    ["docs", "next"],
+    ["docs"],
+    ["hunks"],
+    ["id", "title"],
+    ["id", "version"],
+    ["name", "at"],
+    ["peers", "given_up"],
+    ["peers", "unreachable"],
+    ["ready", "peers"],
+    ["revert", "change"],
+    ["revert", "state"],
+    ["reverts", "next"],
+    ["review", "version"],
+    ["revoked"],
+    ["run", "author"],
+    ["run", "first"],
+    ["run", "version"],
+    ["runs", "next"],
+    ["safe", "uncounted"],
+    ["since", "version"],
+    ["sweep", "complete"],
+    ["token_id", "authors"],
+    ["version", "clause"],
+    ["version", "comments"],
+    ["version", "matches"],
+    ["version", "paragraphs"],
+    ["version", "places"],
+    ["version", "run"],
+    ["version", "saved"],
+    ["version", "since"],
+    ["version", "stretches"],
+    ["version", "title"],
+    ["versions", "next"],
+]
+
 AccessAction = Literal["restrict", "amend", "open"] | str
 Align = Literal["left", "center", "right", "justify"] | str
 AuthorKind = Literal["person", "agent", "admin", "outside"] | str

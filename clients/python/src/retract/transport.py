@@ -22,6 +22,7 @@ from urllib3.exceptions import ConnectTimeoutError, HTTPError, ProxyError, SSLEr
 
 from .errors import Incomplete, Overloaded, Refused, RetractError, Unreachable, Unsaved
 from .pools import Pools
+from .replies import SHAPES
 
 Json = dict[str, Any]
 
@@ -43,6 +44,8 @@ OVERDUE = 7
 PER_BYTE = 32e-6
 # So many of the caller's own keys are remembered, in case it sends one again.
 MOST_KEYS = 10_000
+# A gateway refuses with these statuses too, but a peer has only one code for each.
+ONLY_CODES = {401: "unauthorized", 403: "forbidden", 404: "not_found"}
 PROXY_REFUSALS = {413: ("too_large", "the request is too large"), 429: ("rate_limited", "there are too many requests")}
 
 
@@ -359,7 +362,7 @@ def _read(url: str, status: int, body: bytes) -> Json:
         reply = json.loads(body)
     except ValueError:
         reply = None
-    if isinstance(reply, dict) and (status < 300 or _is_failure(reply.get("error"))):
+    if isinstance(reply, dict) and _is_a_peers(status, reply):
         return reply
     if status in PROXY_REFUSALS:
         code, cause = PROXY_REFUSALS[status]
@@ -379,8 +382,13 @@ def _was_not_sent(error: Exception) -> bool:
     return distrusted or isinstance(error, ConnectTimeoutError | _Absent)
 
 
-def _is_failure(error: object) -> bool:
-    return isinstance(error, dict) and all(isinstance(error.get(field), str) for field in ("code", "message"))
+def _is_a_peers(status: int, reply: Json) -> bool:
+    if status < 300:
+        return any(all(field in reply for field in shape) for shape in SHAPES)
+    error = reply.get("error")
+    if not isinstance(error, dict) or error.get("code") != ONLY_CODES.get(status, error.get("code")):
+        return False
+    return status >= 400 and all(isinstance(error.get(field), str) for field in ("code", "message"))
 
 
 def _marked(error: RetractError, uncertain: bool) -> RetractError:

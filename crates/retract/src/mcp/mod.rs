@@ -1,6 +1,7 @@
 //! The MCP server: tools for agents, as a thin layer over the HTTP API. It keeps nothing between calls.
 
 mod arguments;
+mod batches;
 mod blanks;
 mod commenting;
 mod paging;
@@ -47,9 +48,7 @@ struct Tools {
 #[tool_handler(router = Self::all())]
 impl ServerHandler for Tools {
     fn get_info(&self) -> ServerConfig {
-        ServerConfig::new(ServerCapabilities::builder().enable_tools().build())
-            .with_server_info(Implementation::new("retract", env!("CARGO_PKG_VERSION")))
-            .with_instructions(INSTRUCTIONS)
+        Self::info()
     }
 
     /// A cancelled call sends nothing more. A write that it has sent already cannot be called back.
@@ -71,6 +70,12 @@ impl ServerHandler for Tools {
 }
 
 impl Tools {
+    fn info() -> ServerConfig {
+        ServerConfig::new(ServerCapabilities::builder().enable_tools().build())
+            .with_server_info(Implementation::new("retract", env!("CARGO_PKG_VERSION")))
+            .with_instructions(INSTRUCTIONS)
+    }
+
     fn all() -> ToolRouter<Self> {
         Self::reading() + Self::writing() + Self::reviewing() + Self::settling() + Self::commenting()
     }

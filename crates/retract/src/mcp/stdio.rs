@@ -11,6 +11,8 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream, Stdout};
 use tokio::sync::Mutex;
 
+use super::batches::{self, Batches};
+
 const PIPE_BYTES: usize = 64 << 10;
 /// The most that the library reads in one line.
 const LINE_BYTES: usize = rmcp::transport::async_rw::DEFAULT_MAX_LINE_LENGTH;
@@ -20,13 +22,33 @@ pub fn pipe() -> (DuplexStream, impl Future<Output = Result<()>>) {
     let (theirs, ours) = tokio::io::duplex(PIPE_BYTES);
     let carry = async {
         let ((replies, mut calls), output) = (tokio::io::split(ours), Mutex::new(tokio::io::stdout()));
+        let batches = Mutex::new(Batches::default());
+        let answer_batches = async || {
+            for answer in batches.lock().await.take_answers() {
+                write_line(&output, answer).await?;
+            }
+            Result::Ok(())
+        };
         let inward = async {
             let mut input = BufReader::new(tokio::io::stdin());
             while let Some(line) = next_line(&mut input).await? {
-                match refusal(&line) {
-                    Some(reply) => write_line(&output, reply.to_string().into()).await?,
-                    None => calls.write_all(&line).await?,
+                let lines = match batches::parts(json_of(&line)) {
+                    Some(mut messages) => {
+                        let (mut refusals, line_of) = (Vec::new(), |it: &Value| format!("{it}\n").into_bytes());
+                        messages.retain(|it| refusal(&line_of(it)).map(|reply| refusals.push(reply)).is_none());
+                        batches.lock().await.begin(&messages, refusals);
+                        messages.iter().map(line_of).collect()
+                    }
+                    None => match refusal(&line) {
+                        Some(reply) => write_line(&output, reply.to_string().into()).await.map(|()| Vec::new())?,
+                        None => vec![line],
+                    },
+                };
+                for line in lines {
+                    batches.lock().await.note(&line);
+                    calls.write_all(&line).await?;
                 }
+                answer_batches().await?;
             }
             calls.shutdown().await?;
             std::future::pending().await
@@ -34,7 +56,8 @@ pub fn pipe() -> (DuplexStream, impl Future<Output = Result<()>>) {
         let outward = async {
             let mut replies = BufReader::new(replies).split(b'\n');
             while let Some(reply) = replies.next_segment().await? {
-                write_line(&output, reply).await?;
+                let is_kept = batches.lock().await.keep(&reply);
+                if is_kept { answer_batches().await? } else { write_line(&output, reply).await? }
             }
             Ok(())
         };
@@ -63,9 +86,13 @@ async fn write_line(output: &Mutex<Stdout>, mut line: Vec<u8>) -> Result<()> {
     output.flush().await
 }
 
+fn json_of(line: &[u8]) -> &[u8] {
+    line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii()
+}
+
 /// The answer to a line that the library would drop, or answer without its ID.
 fn refusal(line: &[u8]) -> Option<Value> {
-    let json = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii();
+    let json = json_of(line);
     let error = match (line.len() <= LINE_BYTES).then(|| serde_json::from_slice::<Value>(json)) {
         _ if json.is_empty() => return None,
         None => ErrorData::invalid_request(format!("a message may be {} MiB", LINE_BYTES >> 20), None),
@@ -73,7 +100,9 @@ fn refusal(line: &[u8]) -> Option<Value> {
             ErrorData::parse_error(format!("nothing was done, as this is not valid JSON: {error}"), None)
         }
         Some(Ok(message)) => {
-            message.get("id")?;
+            if message.is_object() {
+                message.get("id")?;
+            }
             match serde_json::from_value(message) {
                 Ok(ClientJsonRpcMessage::Notification(_)) | Err(_) => {
                     ErrorData::invalid_request("this is not a JSON-RPC request", None)

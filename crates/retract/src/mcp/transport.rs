@@ -1,6 +1,7 @@
 //! The two ways to reach the tools: standard input and output, and `/mcp` on every peer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::body::{Body, Bytes};
@@ -9,13 +10,21 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use retract_client::{Client, api};
-use rmcp::ServiceExt as _;
+use retract_peer::access::Kind;
+use rmcp::model::{CallToolRequestParams, CallToolResponse, CallToolResult, ServerConfig};
+use rmcp::service::RequestContext;
 use rmcp::transport::streamable_http_server::session::never::NeverSessionManager;
 use rmcp::transport::{StreamableHttpServerConfig, StreamableHttpService};
+use rmcp::{ErrorData, RoleServer, ServerHandler, ServiceExt as _, tool_handler};
+use serde_json::{Value, json};
+use tokio::sync::OnceCell;
 use tower::ServiceExt as _;
 
-use super::Tools;
+use super::{Tools, batches};
 use crate::connect::Connection;
+
+/// How long the start waits to learn whether the cluster refuses the token.
+const FIRST_TRY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -25,12 +34,61 @@ pub struct Serve {
 
 impl Serve {
     pub async fn run(self) -> anyhow::Result<()> {
-        let client = self.connection.client(retract_peer::access::Kind::Agent)?;
-        let tools = Tools::new(client).await.context("cannot sign in to the cluster")?;
+        let tools = SigningIn { connection: self.connection, tools: OnceCell::new() };
+        if !tools.connection.awaits_local_cluster() {
+            tools.connection.client(Kind::Agent)?;
+            // Any other answer than a peer's may be the sign-in page of a network.
+            if let Ok(Err(error)) = tokio::time::timeout(FIRST_TRY, tools.signed_in()).await
+                && error.downcast_ref().and_then(retract_client::Error::code).is_some()
+            {
+                return Err(error);
+            }
+        }
         let (pipe, carry) = super::stdio::pipe();
         let serve = async { anyhow::Ok(tools.serve(pipe).await?.waiting().await?) };
         tokio::try_join!(serve, async { Ok(carry.await?) })?;
         Ok(())
+    }
+}
+
+/// An agent's host may start before the cluster or the VPN, and does not start a server again that has ended.
+struct SigningIn {
+    connection: Connection,
+    tools: OnceCell<Tools>,
+}
+
+impl SigningIn {
+    async fn signed_in(&self) -> anyhow::Result<&Tools> {
+        let sign_in = || async {
+            let client = self.connection.client(Kind::Agent)?;
+            Tools::new(client).await.context("cannot sign in to the cluster")
+        };
+        self.tools.get_or_try_init(sign_in).await
+    }
+}
+
+#[tool_handler(router = Tools::all())]
+impl ServerHandler for SigningIn {
+    fn get_info(&self) -> ServerConfig {
+        Tools::info()
+    }
+
+    async fn call_tool(
+        &self,
+        request: CallToolRequestParams,
+        context: RequestContext<RoleServer>,
+    ) -> Result<CallToolResponse, ErrorData> {
+        match self.signed_in().await {
+            Ok(tools) => tools.call_tool(request, context).await,
+            Err(error) => {
+                let code = error.downcast_ref().and_then(retract_client::Error::code).unwrap_or(api::Code::Unavailable);
+                let next = "Nothing was changed. Tell your user, and repeat this call once they have mended that.";
+                Ok(CallToolResult::structured_error(
+                    json!({"error": code, "message": format!("{error:#}"), "next": next}),
+                )
+                .into())
+            }
+        }
     }
 }
 
@@ -83,5 +141,21 @@ async fn serve(
     };
     let service =
         StreamableHttpService::new(move || Ok(tools.clone()), Arc::new(NeverSessionManager::default()), config);
-    service.handle(request).await.into_response()
+    let (head, body) = request.into_parts();
+    let Ok(body) = axum::body::to_bytes(body, api::limits::REQUEST_BYTES).await else {
+        return (StatusCode::PAYLOAD_TOO_LARGE, "the request is too large, or broke off").into_response();
+    };
+    let handle = |body: Body| service.handle(Request::from_parts(head.clone(), body));
+    let Some(messages) = batches::parts(&body) else { return handle(body.into()).await.into_response() };
+    let mut replies = Vec::new();
+    for message in messages {
+        let body = handle(message.to_string().into()).await.into_response().into_body();
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
+        let refusal = |_| {
+            let error = ErrorData::invalid_request(String::from_utf8_lossy(&body).into_owned(), None);
+            json!({ "jsonrpc": "2.0", "id": message["id"], "error": error })
+        };
+        replies.extend((!body.is_empty()).then(|| serde_json::from_slice::<Value>(&body).unwrap_or_else(refusal)));
+    }
+    if replies.is_empty() { StatusCode::ACCEPTED.into_response() } else { Json(replies).into_response() }
 }
