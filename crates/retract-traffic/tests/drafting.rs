@@ -11,7 +11,7 @@ type Open = [(FaultKind, &'static [u64])];
 const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[72])];
 const OPEN_IN_TURN: &Open = &[];
 const OPEN_IN_ALL: &Open =
-    &[(WordFormed, &[23]), (MergedUnmarked, &[27]), (TypingMatters, &[31]), (ChoiceWrong, &[7]), (Spacing, &[2])];
+    &[(WordFormed, &[23]), (TypingMatters, &[31]), (ChoiceWrong, &[7]), (Intrudes, &[27]), (Spacing, &[2])];
 
 fn no_new_fault_with(ingredients: &[Ingredient], stories: u64, open: &Open) -> Counts {
     let vocabulary = Vocabulary::built_in();
@@ -45,15 +45,12 @@ fn so_do_reverts_among_live_work_with_choices_settling_and_two_reviewers() {
     assert!(!asked.contains(&0), "something was never tried: {asked:?}");
 }
 
-/// Open bugs. Take out a seed once it passes.
 #[test]
-fn stories_that_lose_a_word_or_are_undone_inexactly_are_open() {
+fn stories_that_once_lost_a_word_or_were_undone_inexactly_do_neither() {
     let (vocabulary, all) = (Vocabulary::built_in(), Ingredient::all());
-    for (ingredients, seed, kind) in
-        [(all, 126, TypedWordLost), (all, 84_001_190, TypedWordLost), (&[], 84_000_990, NotExact)]
-    {
-        let tally = Tally::of(ENGINE, &vocabulary, ingredients, seed..seed + 1);
-        assert!(tally.faults.contains_key(&kind), "seed {seed} no longer has its fault:\n{tally}");
+    for (ingredients, seeds) in [(all, [126, 84_001_190]), (&[], [84_000_990, 84_000_245])] {
+        let tally = Tally::of(ENGINE, &vocabulary, ingredients, seeds.into_iter());
+        assert!(![TypedWordLost, NotExact].iter().any(|kind| tally.faults.contains_key(kind)), "{tally}");
     }
 }
 

@@ -127,6 +127,11 @@ impl Survey<'_> {
                 if hiders.is_empty() || view.standing(writer) != Standing::InEffect || self.scene.scope.owns(writer) {
                     continue;
                 }
+                // A correction's claim may excuse its deleter, and then only those hide it.
+                let counts = |kind, op| view.acts(kind, op) && (kind == MarkKind::Keep || !hiders.contains(&op));
+                if view.marks().shows(stretch.marks, slot.n, true, counts) {
+                    continue;
+                }
                 let (writer, slots) = (self.revertible(writer), slot.into());
                 if !replaced
                     .last_mut()

@@ -13,6 +13,7 @@ use super::window::Reading;
 use crate::checkout::{MarkKind, Standing, View};
 use crate::local::{Effect, Link, Op, Operation, Ops, Target};
 use crate::rules::gaps::origins_after;
+use crate::rules::softening;
 
 /// So many deletions are asked how a word once read.
 const MOST_WITNESSES: usize = 8;
@@ -76,7 +77,8 @@ impl Survey<'_> {
 
     /// The cells after which a settlement `keep` writes a soft space, since two whole words would touch there for the first
     /// time. The scraps of a race stay as they stood, and are marked.
-    pub fn parting(&self, passage: &Traced, keeping: &Supposal) -> Vec<usize> {
+    /// Then the spaces that it turns soft, since each would follow another for the first time.
+    pub fn parting(&self, passage: &Traced, keeping: &Supposal) -> [Vec<usize>; 2] {
         let window = self.window(passage);
         let [kept, now] =
             [When::Decided(keeping), When::Now].map(|when| window.read(&passage.margin, &self.scene.lens(when)));
@@ -95,17 +97,28 @@ impl Survey<'_> {
         };
         let ends: Vec<usize> = [0].into_iter().chain(seams).chain([kept.cells.len()]).collect();
         let parts = |it: &&[usize]| side(it[0]..it[1], true) && side(it[1]..it[2], false);
-        ends.windows(3).filter(parts).map(|it| kept.cells[it[1] - 1] as usize).collect()
+        let spaces = ends.windows(3).filter(parts).map(|it| kept.cells[it[1] - 1] as usize).collect();
+        let is_space = |&cell: &u32| window.cells[cell as usize].char == ' ' && !window.cells[cell as usize].soft;
+        let is_doubled = |pair: &&[u32]| {
+            pair.iter().all(is_space) && !now.has_pair(pair) && !self.stood(passage, pair, Reading::has_pair)
+        };
+        [spaces, kept.cells.windows(2).filter(is_doubled).map(|pair| pair[1] as usize).collect()]
     }
 
-    /// Those spaces.
+    /// What it writes for both.
     pub fn spacing(&self, passage: &Traced, keeping: &Supposal) -> Vec<Decision> {
         let (view, cells) = (self.scene.view, &self.window(passage).cells);
         let targets = self.edits_by_target(&passage.edits).into_iter().take(1);
         let links: Vec<_> = targets.map(|(_, target)| (Link::While, target.clone())).collect();
         let space = |cell: usize| Operation::soft_space(origins_after(view, Some(cells[cell].slot), false));
-        let spaces = self.parting(passage, keeping).into_iter().map(space);
-        spaces.map(|operation| Decision { operation, links: links.clone() }).collect()
+        let [spaces, doubled] = self.parting(passage, keeping);
+        let softened = doubled.into_iter().map(|cell| softening(view, cells[cell].slot));
+        spaces
+            .into_iter()
+            .map(space)
+            .chain(softened)
+            .map(|operation| Decision { operation, links: links.clone() })
+            .collect()
     }
 
     /// Whether some cells passed a test after one of the latest edits that wrote them, or deleted among or against them.

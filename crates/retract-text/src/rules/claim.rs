@@ -43,6 +43,10 @@ impl Claim {
         self.effects.is_empty() && self.inherits.is_empty()
     }
 
+    pub fn marks_as(&self, other: &Self) -> bool {
+        (&self.effects, &self.inherits) == (&other.effects, &other.inherits)
+    }
+
     pub fn has_needs(&self) -> bool {
         !self.needs.is_empty()
     }

@@ -133,9 +133,16 @@ fn with_passing(sight: Sight, window: &Window, key: (Op, Row), focus: Focus, spo
     let claimed = spots.iter().filter(|_| claims.iter().any(|claim| !claim.is_empty()));
     let caret = claimed.into_iter().find_map(|spot| sight.caret_among(window, spot.extent.clone()));
     if let Some(caret) = caret {
-        claims.iter_mut().for_each(|claim| claim.unless.push(caret.name));
         let parted = Window { parted_at: Some(caret.cell), ..window.clone() };
-        claims.extend(value::spots(sight, &parted, cells, key, false).iter().flatten().flat_map(value::Spot::claims));
+        let spots = value::spots(sight, &parted, cells, key, false);
+        let mut lasting = Vec::from_iter(spots.iter().flatten().flat_map(value::Spot::claims));
+        for claim in &mut claims {
+            match lasting.iter().position(|other| other.marks_as(claim)) {
+                Some(same) => claim.replaces.extend(lasting.remove(same).replaces),
+                None => claim.unless.push(caret.name),
+            }
+        }
+        claims.extend(lasting);
     }
     claims
 }

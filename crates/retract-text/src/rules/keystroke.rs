@@ -145,6 +145,9 @@ impl Caret<'_> {
         if left.own == 0 || (erases && right.own == 0) || self.has_just_softened() {
             return None;
         }
+        if self.text.contains(char::is_whitespace) && self.sight.types_claimed_word(self.path.prev?) {
+            return None;
+        }
         let typed: SmallVec<[char; LONGEST_KEY]> = self.text.chars().collect();
         let (key, skipped) = if erases { (&right.chars[..1], 1) } else { (&typed[..], 0) };
         let ahead = &right.chars[skipped..];
@@ -269,7 +272,9 @@ impl Caret<'_> {
         {
             match state {
                 // What it wrote before the text went is not that text typed back.
-                State::Own if !goes_on && hidden.went_after(sight.written_at(stretch.slots.last())) => {
+                State::Own
+                    if !goes_on && !key.changes_value && hidden.went_after(sight.written_at(stretch.slots.last())) =>
+                {
                     letters += usize::from(!has_taken);
                     break;
                 }

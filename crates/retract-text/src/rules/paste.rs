@@ -6,7 +6,7 @@ use retract_prose::{Difference, Span, Styles, compare_in, is_letter, is_line_end
 
 use super::claim::Claim;
 use super::sight::{Sight, State};
-use super::{bearing, judging, moves, splice, turns};
+use super::{bearing, judging, line_ends, moves, splice, turns};
 use crate::Splice;
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing};
@@ -123,6 +123,7 @@ fn supply(draft: &mut Draft, sentence: Range<u32>, run: RunIx) {
             let claims = bearing::claims(draft.sight(), offset..offset, None, &[]);
             draft.claim(claims);
             judging::set_apart(draft, offset);
+            draft.claim(line_ends::claim(draft.sight(), [offset; 2], None));
         }
     });
 }

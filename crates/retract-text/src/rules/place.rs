@@ -187,7 +187,10 @@ pub(super) fn hop(sight: Sight, window: &Window, edit: Op) -> Option<Hop> {
     let start = window.shown_before(first).map(|left| left + 1).or(window.starts_text.then_some(0))?;
     let mut gap = Gap::new(sight, window, start..window.gap.end);
     gap.is_typed_at = Some(sight.written_at(cells[first].slot));
-    let hider = gap.last_hider()?;
+    // Typing has its place after words that a revert or an undo has taken away since it began.
+    let went_since = |cell: &Cell| sight.has_turned_since(cell.slot, cell.marks, sight.written_at(cells[first].slot));
+    let nearest = cells[start..first].iter().rfind(|cell| cell.state == State::Returnable);
+    let hider = gap.last_hider().filter(|_| !nearest.is_some_and(went_since))?;
     let text: String = typed.iter().map(|&index| cells[index].char).collect();
     let mut place = gap.place(&text);
     let is_parted = |from: usize, to: usize| gap.returnable(from.min(to)..from.max(to)).next().is_some();
@@ -352,16 +355,36 @@ impl<'a> Gap<'a> {
         left.zip(self.returnable(self.range.clone()).next()).is_some_and(|(left, next)| {
             let key = history.writer(left.slot);
             let row = sight.row(key, sight.offset_of(history.written(key.into()).first()));
-            !sight.is_own(self.cells[next].slot.chain) && sight.went_during(row, &self.cells[next])
+            let is_typing = history.written(key.into()).len() == 1;
+            (is_typing || !sight.is_own(self.cells[next].slot.chain)) && sight.went_during(row, &self.cells[next])
         })
     }
 
     /// Whether another run's last key is one of a row that has erased the blank at the end of the gap.
     fn is_erasing_through(&self, key: Op) -> bool {
-        let (left, last) = (self.cells[..self.range.start].last(), self.returnable(self.range.clone()).next_back());
+        let (sight, left) = (self.sight, self.cells[..self.range.start].last());
+        let is_erased = |cell: &&Cell| {
+            let mut erasures = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete);
+            cell.form == Form::Text && erasures.any(|op| sight.run_of(op.chain) == sight.run_of(key.chain))
+        };
         left.is_some_and(|left| left.state == State::Shown)
-            && last.is_some_and(|last| self.cells[last].char == ' ')
-            && self.sight.is_last_edit(key)
+            && self.cells[self.range.clone()].iter().rfind(is_erased).is_some_and(|last| last.char == ' ')
+            && sight.is_last_edit(key)
+    }
+
+    /// The cell after the letters that another run has erased from the end of its word before the gap. A Ctrl-Z returns them.
+    fn past_erased_ending(&self) -> usize {
+        let mut place = self.range.start;
+        for index in self.range.clone().filter(|&index| self.cells[index].form == Form::Text) {
+            let (left, cell) = (self.cells[..place].last(), &self.cells[index]);
+            let is_row =
+                left.is_some_and(|it| is_letter(it.char) && self.sight.view.history.is_row(it.slot, cell.slot));
+            if !is_row || cell.state != State::Dead || !is_letter(cell.char) || self.sight.is_own(cell.slot.chain) {
+                break;
+            }
+            place = index + 1;
+        }
+        place
     }
 
     /// The run that hides a cell.
@@ -375,7 +398,8 @@ impl<'a> Gap<'a> {
 
     fn hiding_edit(&self, index: usize) -> Option<Op> {
         let Cell { slot, marks, .. } = self.cells[index];
-        Some(self.sight.touch(slot, marks, self.hider(index)?)?.op)
+        let touch = self.sight.touch(slot, marks, self.hider(index)?);
+        touch.map(|touch| touch.op).or_else(|| own_deleter(self.sight, &self.cells[index]))
     }
 
     /// Whether a cell shows because of a run.
@@ -472,12 +496,14 @@ impl<'a> Gap<'a> {
         if cut.zip(left).is_some_and(|(cut, left)| is_ending(self.sight, left, cut.char, text)) {
             return start;
         }
+        let first_taken = || (start..end).find(|&index| replaced_at(index).is_some());
+        let is_of_next = || joins_right || first_taken() > self.returnable(start..end).next_back();
         let side = match self.last_hider() {
             None => start,
             Some(hider) if is_space_again || self.is_inside_cut(hider) => start,
             // The word before a colleague's backspace is on its way out, and new text belongs with the next.
-            Some(hider) if joins_right && self.sight.is_erasure(hider) && self.is_erasing_through(hider) => end,
-            Some(_) if joins_left && self.is_overtaken() => start,
+            Some(hider) if is_of_next() && self.sight.is_erasure(hider) && self.is_erasing_through(hider) => end,
+            Some(_) if (joins_left || text.len() == 1) && self.is_overtaken() => start,
             Some(_) if joins_left != joins_right => {
                 if joins_left {
                     start
@@ -518,7 +544,12 @@ impl<'a> Gap<'a> {
             let last = (last + 1..to).take_while(is_erased).last().unwrap_or(last);
             last + 1 + hidden_ending(self.sight, self.cells[last].slot, &self.cells[last + 1..end])
         };
-        let place = taken(from..to).map_or(if joins_right && !joins_left { to } else { from }, after);
+        let free = || match (joins_left, joins_right) {
+            (true, _) => from,
+            (false, true) => to,
+            (false, false) => from.max(self.past_erased_ending()).min(to),
+        };
+        let place = taken(from..to).map_or_else(free, after);
         // Where the window leaves text out, what looks like the edge of a word may be its middle.
         let is_unsure = place > start && place < end && self.cells[place - 1].is_cut && self.cells[place].is_cut;
         if is_unsure { end } else { place }

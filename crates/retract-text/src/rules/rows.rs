@@ -33,7 +33,7 @@ pub(super) struct Row {
     pub parted_at: u32,
 }
 
-/// Where another run's last key has left its caret, inside a value.
+/// Where another run's last key has left its caret.
 #[derive(Clone, Copy)]
 pub(super) struct Caret {
     /// The cell that it is before.
@@ -136,11 +136,70 @@ impl Sight<'_> {
         Some(claim)
     }
 
-    /// The time of the first key in the row of an `edit` that claimed a value, or else of that edit.
-    pub fn claiming_since(&self, edit: Op, row: Row) -> u32 {
+    /// The time from which the row of an `edit` is judged as one: its start for a key, and else its first claim on a value.
+    pub fn judged_since(&self, edit: Op, row: Row) -> u32 {
         let history = self.view.history;
-        let first = self.ops_back(edit, row.first).filter(|&op| self.is_claim(op, Aside::Value)).last().unwrap_or(edit);
+        let first = match history.written(edit.into()).len() == 1 || self.is_erasure(edit) {
+            true => row.first,
+            false => {
+                self.ops_back(edit, row.first).filter(|&op| self.is_claim(op, Aside::Value)).last().unwrap_or(edit)
+            }
+        };
         self.clock(Op { seq: history.whole_edits(first.into()).start, ..first })
+    }
+
+    /// When this run finished the word that it was typing or erasing in a window at some `time`, before its present `row`.
+    pub fn end_of_word(&self, window: &Window, mut time: u32, row: Row) -> u32 {
+        let since = time + 1..self.clock(row.first);
+        let mut keys = Vec::new();
+        for cell in window.cells.iter().filter(|cell| cell.form == Form::Text && !since.is_empty()) {
+            let erased = self.markers(cell.marks, cell.slot.n, MarkKind::Delete).map(|key| (key, false));
+            let all = erased.chain([(self.view.history.writer(cell.slot), true)]);
+            let own = all.filter(|&(key, _)| self.is_own(key.chain) && since.contains(&self.clock(key)));
+            keys.extend(own.map(|(key, types)| (key, types, cell.char.is_whitespace())));
+        }
+        keys.sort_by(|a, b| self.view.history.by_age(&a.0, &b.0));
+        for (key, types, is_blank) in keys.into_iter().filter(|it| !self.view.history.is_aside(it.0)) {
+            if (is_blank && !types) || key_before(self.view, key).is_none_or(|before| self.clock(before) > time) {
+                break;
+            }
+            time = self.clock(key);
+            if is_blank {
+                break;
+            }
+        }
+        time
+    }
+
+    /// Whether the keys in a row up to an `edit` began directly before a word: after a blank, or by erasing one.
+    fn began_before_word(&self, edit: Op) -> bool {
+        let history = self.view.history;
+        let keys = std::iter::successors(key_before(self.view, edit), |&key| key_before(self.view, key));
+        keys.take(MOST_KEYS).last().is_some_and(|first| match (self.cut_ends(first), history.written(first.into())) {
+            (Some([erased, _]), typed) => typed.is_empty() && history.char(erased) == ' ' && self.is_erasure(edit),
+            (None, typed) => {
+                let before = self.shown_from(self.offset_of(self.view.after_hops(typed.first())), false).next();
+                history.char(typed.first()) != ' ' && before.is_none_or(|(c, ..)| c.is_whitespace())
+            }
+        })
+    }
+
+    /// Whether this run has been typing a word up to its operation `last`, and a claim speaks of those keys.
+    pub fn types_claimed_word(&self, last: Op) -> bool {
+        let (history, mut is_claimed) = (self.view.history, false);
+        for op in std::iter::successors(Some(last), |&op| history.prev(op)).take(MOST_KEYS) {
+            let written = history.written(op.into());
+            if history.is_aside(op) {
+                is_claimed |= self.is_claim(op, Aside::Value) && self.view.standing(op) == Standing::InEffect;
+            } else if self.is_erasure(op) {
+                continue;
+            } else if written.len() != 1 || history.char(written.first()).is_whitespace() {
+                return false;
+            } else if is_claimed || self.markers(self.marks_of(written.first()), 0, MarkKind::Keep).next().is_some() {
+                return true;
+            }
+        }
+        false
     }
 
     /// Whether a cell was there when a row began, and others have deleted it since.
@@ -165,7 +224,7 @@ impl Sight<'_> {
         self.view.history.run(run).opening.role == Role::Edits && self.edit_up_to(self.view.tip(run)) == Some(edit)
     }
 
-    /// The caret of another run inside a value among some cells. Of several, that of the latest key.
+    /// The caret of another run among some cells. Of several, one inside a value, and then that of the latest key.
     pub fn caret_among(&self, window: &Window, cells: RangeInclusive<usize>) -> Option<Caret> {
         let (view, history) = (self.view, self.view.history);
         let keys = cells.filter(|&index| window.cells[index].form == Form::Text).flat_map(|index| {
@@ -178,10 +237,11 @@ impl Sight<'_> {
         let carets = keys.filter_map(|(key, cell)| {
             let theirs = Sight { view, run: self.run_of(key.chain) };
             let place = self.is_last_edit(key).then(|| theirs.place_of(key))??;
-            let name = self.join(place.end, place.end).then(|| theirs.name_of(theirs.row(key, place.start)))??;
-            Some((key, Caret { cell, name }))
+            let name = theirs.name_of(theirs.row(key, place.start))?;
+            let is_inside = self.join(place.end, place.end);
+            Some((is_inside, key, Caret { cell, name }))
         });
-        carets.max_by(|a, b| history.by_age(&a.0, &b.0)).map(|(_, caret)| caret)
+        carets.max_by(|a, b| a.0.cmp(&b.0).then_with(|| history.by_age(&a.1, &b.1))).map(|(.., caret)| caret)
     }
 }
 
@@ -197,17 +257,18 @@ pub(super) fn parts_value(sight: Sight, window: &Window, edit: Op, written: &Ran
         cells.iter().filter(is_older).filter(|it| it.shows() || Some(it.slot) == erased).map(|it| it.char).collect()
     };
     let (left, right) = (spell(before), spell(after));
+    let is_joined = joins(&left, &right);
     // A colleague may have erased the word that it was typed against.
-    let is_claimed = |cell: &Cell| cell.state == State::Returnable && sight.own_claims(cell.marks).next().is_some();
-    let was_one = joins(&left, &right)
+    let was_one = is_joined
         || left.last().zip(right.first()).is_some_and(|(&left, &right)| would_touch(left, right))
-        || after.iter().filter(is_older).take_while(|it| !it.shows()).any(is_claimed);
+        || (erased.is_none() && sight.view.history.prev(edit).is_some_and(|last| sight.types_claimed_word(last)));
     // A comma or a stop after a digit may be part of a number that is being corrected.
     let parts = |offset: u32| {
         let mut typed = sight.shown_from(offset, false).map(|(c, ..)| c);
         let last = typed.next().unwrap_or(' ');
-        (last.is_whitespace() || (!last.is_alphanumeric() && typed.next().is_some_and(char::is_alphabetic)))
-            && !sight.join(offset, offset)
+        let is_before_blank = || is_joined && right.first().is_some_and(|c| c.is_whitespace());
+        let is_sign = !last.is_alphanumeric() && typed.next().is_some_and(char::is_alphabetic);
+        (last.is_whitespace() || is_sign || is_before_blank()) && !sight.join(offset, offset)
     };
     was_one && (written.start..=written.end).any(parts)
 }
@@ -240,6 +301,24 @@ pub(super) fn end_passing(draft: &mut Draft, edit: Op, row: Row, caret: u32) -> 
 pub(super) fn note_outgrown(draft: &mut Draft, edit: Op, mut claims: OpList) {
     let sight = draft.sight();
     claims.extend(sight.ops_back(draft.last(), edit).filter(|&op| sight.is_claim(op, Aside::Replacement)));
+    note(draft, claims);
+}
+
+/// The same for the pin of a soft space that has come to stand after the `caret` while its row was being typed. The row was
+/// to end against the next word, so its key `edit` has now put a blank there.
+pub(super) fn note_doubled_space(draft: &mut Draft, edit: Op, caret: u32) {
+    let sight = draft.sight();
+    let soft = sight.shown_from(caret, true).next().filter(|(.., stretch)| stretch.form != Form::Text);
+    let pins = soft.into_iter().flat_map(|(.., stretch)| sight.own_claims(stretch.marks));
+    let pins: OpList = pins.filter(|&pin| draft.has_written(pin)).collect();
+    let follows_blank = || sight.shown_from(caret, false).next().is_none_or(|(c, ..)| c.is_whitespace());
+    if !pins.is_empty() && follows_blank() && sight.began_before_word(edit) {
+        note(draft, pins);
+    }
+}
+
+fn note(draft: &mut Draft, mut claims: OpList) {
+    let sight = draft.sight();
     claims.retain(|op| sight.view.standing(*op) == Standing::InEffect);
     in_agreed_order(sight, &mut claims);
     let notes = claims.into_iter().map(|op| Effect::Op(Link::Outgrown, op));

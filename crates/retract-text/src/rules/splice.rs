@@ -5,7 +5,7 @@ use retract_prose::{VALUE_CONTEXT, is_line_end};
 use super::attempt::Wanted;
 use super::gaps::{origins_after, origins_of};
 use super::sight::{LONGEST_WORD, joined_len};
-use super::{judging, late_turns, place};
+use super::{judging, late_turns, place, rows};
 use crate::Splice;
 use crate::checkout::{Standing, would_touch};
 use crate::draft::Draft;
@@ -170,8 +170,10 @@ fn write_one(draft: &mut Draft, splice: &Splice, note: Option<Effect>) {
     let may_hop = deleted.is_some() || draft.origins_of_lines(splice.at as u32, splice.insert).is_none();
     operation.effects.extend(note);
     operation.origins = out_of_row(draft, &operation).unwrap_or(operation.origins);
+    let mut key = None;
     draft.holding_spaces(|draft| {
         let (edit, written) = draft.write(&operation);
+        key = (written.len() as usize + splice.delete == 1).then_some((edit, splice.at as u32 + written.len()));
         let (mut at, mut cut) = (splice.at as u32, deleted.zip(Some(splice.delete)));
         if let Some(((_, last), len)) = cut.as_mut().filter(|_| written.is_empty())
             && let Some((count, end)) = late_turns::give_back_ends(draft, at)
@@ -182,4 +184,5 @@ fn write_one(draft: &mut Draft, splice: &Splice, note: Option<Effect>) {
             judging::judge(draft, edit, at..at + written.len(), cut, may_hop);
         }
     });
+    key.into_iter().for_each(|(edit, caret)| rows::note_doubled_space(draft, edit, caret));
 }

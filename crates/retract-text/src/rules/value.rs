@@ -9,6 +9,7 @@ use retract_prose::is_letter;
 use smallvec::SmallVec;
 
 use super::claim::{Claim, OpList, in_agreed_order};
+use super::gaps::origins_of;
 use super::rows::Row;
 use super::sight::{NOBODY, Sight, State};
 use super::window::{Cell, Reading, Window};
@@ -47,7 +48,7 @@ pub(super) struct Spot<'a> {
     pub extent: Extent,
     /// When another run last touched it. This run's later operations are its *recent* ones.
     since: u32,
-    /// When this run's row of keys first claimed something. All of that is recent, whatever others have done between its keys.
+    /// When this run's row of keys began. All of that is recent, whatever others have done between its keys.
     began: u32,
     was: Vec<Vec<usize>>,
     now: Vec<Vec<usize>>,
@@ -91,7 +92,8 @@ pub(super) fn spots<'a>(
             |extent: &Extent| window.cells[extent.clone()].iter().filter_map(|cell| last_touch(sight, cell)).max();
         // The words that a colleague's key came into are finished.
         let Some(first) = since(&seed).map(|time| time.max(row.parted_at)) else { continue };
-        let began = sight.claiming_since(edit, row);
+        let began = sight.judged_since(edit, row);
+        let first = sight.end_of_word(window, first, row);
         let mut spot =
             Spot { sight, window, extent: seed.clone(), since: first, began, was: Vec::new(), now: Vec::new() };
         // What the value was may take in letters that were touched later, and then it is judged from that time.
@@ -106,7 +108,7 @@ pub(super) fn spots<'a>(
                 widen(&mut spot.extent, now.iter());
             }
             match since(&spot.extent) {
-                Some(later) if later > spot.since => spot.since = later,
+                Some(later) if later > spot.since => spot.since = sight.end_of_word(window, later, row),
                 _ => break was,
             }
         };
@@ -126,9 +128,9 @@ pub(super) fn own_mending(sight: Sight, window: &Window, edit: Op) -> Option<(Ta
     let (history, cells) = (sight.view.history, &window.cells);
     let typed = window.shown_before(window.gap.start)?;
     let left = window.shown_before(typed).filter(|_| history.written(edit.into()) == cells[typed].slot.into())?;
-    let mut between = cells[left + 1..typed].iter().filter(|cell| cell.form == Form::Text);
-    let old =
-        between.next().filter(|old| history.is_row(cells[left].slot, old.slot) && sight.is_own(old.slot.chain))?;
+    let mut between = cells[left + 1..window.gap.end].iter().filter(|cell| cell.form == Form::Text && !cell.shows());
+    let follows = |old: &&Cell| origins_of(sight.view, old.slot).left == Some(cells[left].slot);
+    let old = between.next().filter(|old| sight.is_own(old.slot.chain)).filter(follows)?;
     let erasure = sight.markers(old.marks, old.slot.n, MarkKind::Delete).find(|&op| sight.is_erasure(op))?;
     let is_same = old.char == cells[typed].char && is_letter(old.char) && is_letter(cells[left].char);
     let returns = || sight.view.shows_if(old.slot, old.marks, |kind, op| op != erasure && sight.view.acts(kind, op));
@@ -166,12 +168,12 @@ impl Spot<'_> {
     /// Whether a cell showed when the value was last touched by another run.
     fn showed(&self, cell: &Cell) -> bool {
         let (sight, view) = (self.sight, self.sight.view);
+        let is_there = || {
+            view.standing(view.history.writer(cell.slot)) == Standing::InEffect
+                || sight.markers(cell.marks, 0, MarkKind::Keep).next().is_some()
+        };
         let went_later = || {
             let mut deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).peekable();
-            let is_there = || {
-                view.standing(view.history.writer(cell.slot)) == Standing::InEffect
-                    || sight.markers(cell.marks, 0, MarkKind::Keep).next().is_some()
-            };
             deleters.peek().is_some() && deleters.all(|op| sight.clock(op) > self.since) && is_there()
         };
         let is_old = cell.form == Form::Text && sight.written_at(cell.slot) <= self.since;
@@ -179,7 +181,9 @@ impl Spot<'_> {
             cell.is_soft() && (cell.shows() || self.recent_deleters(cell).any(|op| !view.history.is_aside(op)));
         is_space
             || !self.is_new(cell)
-                && (cell.shows() || self.recent_deleters(cell).next().is_some() || (is_old && went_later()))
+                && (cell.shows()
+                    || (self.recent_deleters(cell).next().is_some() && is_there())
+                    || (is_old && went_later()))
     }
 
     fn cells<'b>(&'b self, value: &'b [usize]) -> impl Iterator<Item = &'b Cell> + Clone {
@@ -277,7 +281,10 @@ impl Spot<'_> {
         pieces.sort_unstable();
         pieces.dedup();
         for cell in self.cells(&pieces) {
-            let earlier = |op: &Op| !self.is_recent(*op) && !sight.is_claim(*op, Aside::Replacement);
+            // What a colleague has claimed between the keys of this row was about a passing word.
+            let earlier = |op: &Op| {
+                !self.is_recent(*op) && sight.clock(*op) < self.began && !sight.is_claim(*op, Aside::Replacement)
+            };
             sight.markers(cell.marks, 0, MarkKind::Keep).filter(earlier).for_each(|op| claim.inherit(sight, op));
         }
         for value in &changed {
@@ -384,9 +391,18 @@ impl Spot<'_> {
         let is_deleted_by = |cell: &Cell, run| {
             sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| sight.run_of(op.chain) == run)
         };
+        let has_turned_soft =
+            |cell: &Cell| sight.markers(cell.marks, 0, MarkKind::Cover).any(|op| sight.view.history.softens(op));
+        // The blank that finished a word belongs to that, although it was typed later.
+        let ends_word = |cell: &Cell, run| {
+            let left = origins_of(sight.view, cell.slot).left.filter(|_| sight.run_of(cell.slot.chain) != run);
+            self.showed(cell) && left.is_some_and(|left| sight.view.history.is_row(left, cell.slot))
+        };
         for (run, edit) in hiders {
             let time = sight.clock(edit);
-            let was_apart = |cell: &Cell| stood_at(cell, edit) || is_deleted_by(cell, run);
+            let was_apart = |cell: &Cell| {
+                stood_at(cell, edit) || is_deleted_by(cell, run) || has_turned_soft(cell) || ends_word(cell, run)
+            };
             // The text as that run found it or left it, as far as it still stands.
             let flipped: Reading = self.window.read(&self.extent, |cell| match cell.state {
                 _ if !beside.as_ptr_range().contains(&std::ptr::from_ref(cell)) && !cell.shows() => false,

@@ -136,6 +136,14 @@ impl Player {
         Ok((page, caret))
     }
 
+    /// The last key has left that text, unless its peer has followed it up with a change of its own.
+    fn expect_of_key(&mut self, peer: usize, wanted: &[char]) -> Result<(), Fault> {
+        match self.peers.engine.is_adjusted(peer, self.peers.made() - 1) {
+            Some(true) => Ok(()),
+            _ => self.expect(peer, wanted),
+        }
+    }
+
     /// Enters a typist's whole change in the ledger, for all peers at once. Gives its act, if it changes any word.
     fn enter(&mut self, typist: &Typist, page: &mut Vec<char>, at: usize) -> Result<Set, Fault> {
         let (run, mut view) = (self.open(&typist.name)?, self.views[0]);
@@ -183,7 +191,7 @@ impl Player {
                 let page = self.text(pair[who].peer());
                 let caret = self.caret(&text, &pair, who, heard[1 - who], &page, may_swap && lags)?;
                 let (wanted, _) = self.press(&mut pair[who], page, caret)?;
-                self.expect(pair[who].peer(), &wanted)?;
+                self.expect_of_key(pair[who].peer(), &wanted)?;
             }
             // From the text alone, neither could tell their own keys from the other's if those are the same.
             let are_alike = lags && !pair[0].stretch().is_empty() && is_one_spot && {
@@ -357,8 +365,8 @@ impl Player {
                 return Ok(false);
             }
             (page, caret) = self.press(&mut typist, shown, at)?;
-            if self.peers.engine.is_adjusted(peer, self.peers.made() - 1) == Some(false) {
-                self.expect(peer, &page)?;
+            if self.peers.engine.is_adjusted(peer, self.peers.made() - 1).is_some() {
+                self.expect_of_key(peer, &page)?;
             }
         }
         let run = self.open(&typist.name)?;

@@ -17,7 +17,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::guards::Guard;
-use self::lives::{lives, read};
+use self::lives::{heads, lives, read};
 use self::quiet::Calm;
 use self::strip::{CLOSE_LOOK, GLANCE, Shows, Strip, Unit, is_wordless, words_at, words_edge};
 use self::tiling::Repair;
@@ -29,7 +29,7 @@ use crate::checkout::{Checkout, Form, MarkKind, OpSet, Standing, View, Watch};
 use crate::history::{History, Level};
 use crate::local::{Aside, Effect, Link, Op, Operation, Origins, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
-use crate::rules::softening;
+use crate::rules::{key_before, softening};
 use crate::{Document, Patches};
 
 /// What looking at one seam costs, besides the readings that count themselves.
@@ -301,10 +301,11 @@ impl Repairer<'_> {
             let one = |op: Op| Edits::from_elem(op, 1);
             let mut turned = edits.iter().copied().filter(|&op| self.turned.holds(op));
             let claims = span.clone().flat_map(|index| strip.marking(&cells[index], MarkKind::Keep));
-            let Some(first) = turned.clone().chain(claims).find(|&op| self.turned.holds(op)) else { continue };
-            let latest = edits.iter().copied().rfind(|&op| view.standing(op) == Standing::InEffect);
-            let after = latest.into_iter().chain(turned.next_back()).map(one).map(When::After);
-            if !after.chain([first].into_iter().chain(self.turn.undone).map(one).map(When::Before)).any(stood) {
+            let first = turned.clone().chain(claims).find(|&op| self.turned.holds(op));
+            let acting = edits.iter().copied().filter(|&op| view.standing(op) == Standing::InEffect);
+            let met = Some(heads(&self.past, acting.clone())).filter(|heads| heads.len() > 1);
+            let after = acting.rev().take(1).chain(turned.next_back()).map(one).chain(met).map(When::After);
+            if !after.chain(first.into_iter().chain(self.turn.undone).map(one).map(When::Before)).any(stood) {
                 self.decided.insert(cells[pair[1]].slot, Shows::No);
                 let repair = Repair { grounds: span.collect(), ..Repair::default() };
                 self.add(strip, &repair, [softening(view, cells[pair[1]].slot)].into_iter());
@@ -327,6 +328,12 @@ impl Repairer<'_> {
         let edits = strip.edits(strip.focus.clone());
         let mut turned = edits.iter().copied().filter(|&op| self.turned.holds(op));
         let latest = edits.iter().copied().rfind(|&op| view.standing(op) == Standing::InEffect);
+        // It may have come between two of their keys, and found half a word.
+        let goes_past = |latest: Op| {
+            let next = turned.clone().find(|&key| !self.past.includes(latest, key));
+            next.and_then(|key| key_before(view, key)).is_some()
+        };
+        let latest = latest.filter(|&latest| !goes_past(latest));
         let witnesses = [(latest, true), (turned.clone().next(), false), (turned.next_back(), true)];
         // An undo gives back the words that its revert found, also those that nobody wrote.
         let witnesses = witnesses.into_iter().chain([(self.turn.undone, false)]);

@@ -64,6 +64,9 @@ pub(super) fn repair(strip: &Strip, lives: &Lives, now: &[Unit], formed: &[&Unit
     while let Some(word) = tiling.best(|word| tiling.is_free(word)) {
         tiling.choose(word);
     }
+    while let Some(word) = tiling.held_in_part() {
+        tiling.choose(word);
+    }
     // An original that stands against the rest of such a value, as in `fair,000`, has no place either.
     for pair in now.iter().filter(|unit| matches!(unit, Unit::Word(_))).collect::<Vec<_>>().windows(2) {
         let (word, next) = (pair[0], *pair[1].span().start());
@@ -106,6 +109,22 @@ impl<'a> Tiling<'a> {
         let has_loose = |word: &Unit| word.cells().iter().any(|&index| self.owners[index] == Owner::Loose);
         let words = self.words().filter(|(word, life)| has_loose(word) && self.may_show(word, life) && fits(word));
         words.map(|(word, _)| word).max_by_key(|word| self.rank(word))
+    }
+
+    /// A word that its run was typing or erasing when someone held the first letters with a replacement.
+    fn held_in_part(&self) -> Option<&'a Unit> {
+        let (strip, view) = (self.strip, self.strip.view);
+        let is_such = |(word, life): &(&Unit, &Life)| {
+            let (first, mut all) = (&strip.cells[word.cells()[0]], word.cells().iter().map(|&it| &strip.cells[it]));
+            let is_its = |op: Op| op.chain == first.slot.chain;
+            let holds = |op| view.acts(MarkKind::Keep, op) && view.history.is_claim(op, Aside::Replacement);
+            self.owners[word.cells()[0]] == Owner::Loose
+                && strip.marking(first, MarkKind::Keep).any(holds)
+                && all.all(|cell| is_its(cell.writer) && strip.marking(cell, MarkKind::Delete).all(is_its))
+                && life.is_written(view)
+                && self.is_free(word)
+        };
+        self.words().filter(is_such).map(|(word, _)| word).max_by_key(|word| word.cells().len())
     }
 
     /// A word that lacks letters shows only if its writer is in effect, and nobody has taken those out since.
