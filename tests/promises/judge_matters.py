@@ -72,7 +72,8 @@ def keys(j: "Judge") -> None:
             if ok(first) and not first["reply"].get("repeated"):
                 j.check("S1", not first["reply"]["saved"], f"{j.said(first)}: {what} was saved while {m} was cut off")
             if what in ("revert", "undo", "settle", "restore"):
-                j.check("T6", code(first["reply"]) != "cut_off", f"{j.said(first)}: {what} waited for a quorum")
+                if first["status"] > 0 and code(first["reply"]) not in matters.AGAIN:
+                    j.check("T6", ok(first), f"{j.said(first)}: a cut-off peer did not take {what}")
             elif (
                 first["status"] > 0
                 and what not in ("create", "open", "close", "return")

@@ -23,6 +23,8 @@ from typing import Any
 
 import drills
 import drills_clients
+import drills_keys
+import drills_steps
 import judge
 import matters
 import stories
@@ -252,7 +254,9 @@ def play_drills(args: argparse.Namespace, out: str, disks: str, context: ForkCon
     record(e="ended", t=world.began)
     threading.Thread(target=cluster.watch_noise, daemon=True).start()
     try:
-        for drill, machines in (drills.DRILLS | drills_clients.DRILLS).items():
+        for drill, machines in (
+            drills.DRILLS | drills_clients.DRILLS | drills_keys.DRILLS | drills_steps.DRILLS
+        ).items():
             if not args.drills or drill.__name__ in args.drills:
                 print(f"Drill: {drill.__name__}", flush=True)
                 guarded(world, lambda _: drill(Drill(cluster, world, f"{disks}/{drill.__name__}", machines)))

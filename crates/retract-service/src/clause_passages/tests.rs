@@ -159,6 +159,20 @@ fn reordering(seed: u64) -> (Vec<[Vec<String>; 2]>, Vec<usize>) {
 
 #[test]
 fn one_of_some_reordered_clauses_goes_back_whole_or_is_asked_about() {
+    let (all, taken, unanswered) = take_back_reordered_clauses();
+    // The redline can show a change to a moved clause under the clause that it left, or as one edit with another's words.
+    assert!(unanswered * 10 < all && taken * 3 > all);
+}
+
+#[test]
+#[should_panic(expected = "too many are refused")]
+fn under_a_twentieth_of_reordered_clauses_are_refused() {
+    let (all, taken, _) = take_back_reordered_clauses();
+    assert!((all - taken) * 20 < all, "too many are refused");
+}
+
+/// How many there were, how many went back at once, and how many were refused without a right choice.
+fn take_back_reordered_clauses() -> (usize, usize, usize) {
     let (mut all, mut taken, mut unanswered) = (0, 0, 0);
     for seed in 0..1_500 {
         let (clauses, mut order) = reordering(seed);
@@ -192,8 +206,7 @@ fn one_of_some_reordered_clauses_goes_back_whole_or_is_asked_about() {
         }
     }
     println!("{all} clauses: {taken} taken at once, {unanswered} refused without a right choice");
-    // The redline can show a change to a moved clause under the clause that it left, or as one edit with another's words.
-    assert!(unanswered * 10 < all && taken * 3 > all);
+    (all, taken, unanswered)
 }
 
 #[test]

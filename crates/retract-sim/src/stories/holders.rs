@@ -159,7 +159,7 @@ fn move_at_random(seed: u64) {
 /// `HOLDER_SEEDS=100..300` plays others.
 #[test]
 fn holders_that_move_at_random_leave_no_reader_a_false_claim() {
-    let seeds = std::env::var("HOLDER_SEEDS").unwrap_or("0..4".into());
+    let seeds = std::env::var("HOLDER_SEEDS").unwrap_or("0..8".into());
     let (from, to) = seeds.split_once("..").expect("a range");
     (from.parse().unwrap()..to.parse().unwrap()).for_each(move_at_random);
 }

@@ -27,8 +27,17 @@ fn pressure(sim: &Sim) -> Pressure {
 
 #[test]
 fn under_a_flood_people_go_first_and_each_agent_is_served_or_told_when_to_come_back() {
-    play(async |sim, ada| {
-        let (flooded, (own, _)) = (join_all((0..AGENTS).map(|_| terms(ada))).await, terms(ada).await);
+    flood(AGENTS);
+}
+
+#[test]
+fn so_it_is_if_all_the_agents_race_at_one_spot_of_one_document() {
+    flood(1);
+}
+
+fn flood(documents: usize) {
+    play(async move |sim, ada| {
+        let (flooded, (own, _)) = (join_all((0..documents).map(|_| terms(ada))).await, terms(ada).await);
         sim.world().set_slice_cost(0, MS);
         let (until, words, saved) = (sim.now() + 4 * SECOND, Cell::new(0), RefCell::new(Vec::new()));
         let flood = async |(agent, (doc, base)): (&Client, &(DocId, String))| {
@@ -56,7 +65,7 @@ fn under_a_flood_people_go_first_and_each_agent_is_served_or_told_when_to_come_b
             assert!(sim.now() - began < 100 * MS, "all of it takes less than an agent waits to be refused");
         };
         let agents = agents(sim);
-        join(join_all(agents.iter().zip(&flooded).map(flood)), review).await;
+        join(join_all(agents.iter().zip(flooded.iter().cycle()).map(flood)), review).await;
 
         let (mut saved, Pressure { waiting_for_loop, refused, .. }) = (saved.take(), pressure(sim));
         assert_eq!((waiting_for_loop, saved.len() + refused as usize), (0, words.get()));
