@@ -101,7 +101,7 @@ impl HttpServer {
 /// It has shown no token yet. Addresses take turns, so that a lawyer's laptop gets past a machine full of agents.
 fn newcomer(socket: &TcpStream) -> Party {
     let author = FxBuildHasher.hash_one(socket.peer_addr().ok().map(|address| address.ip()));
-    Party { rank: Rank::Newcomer, author }
+    Party { rank: Rank::Handshake, author }
 }
 
 async fn converse(

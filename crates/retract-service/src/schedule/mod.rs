@@ -56,13 +56,16 @@ pub enum Rank {
     /// A person's new socket and resends, an agent's reverts, loads that someone waits for, and merges after a partition.
     CatchUp,
     Agent,
-    /// A TLS handshake, or an agent's new socket.
+    /// An agent's new socket.
     Newcomer,
+    /// Of TLS. Nobody can be answered or refused before it, not even a person who reverts, so it has a share of its own.
+    Handshake,
     Background,
 }
 
 impl Rank {
-    const ALL: [Self; 6] = [Self::Revert, Self::Person, Self::CatchUp, Self::Agent, Self::Newcomer, Self::Background];
+    const ALL: [Self; 7] =
+        [Self::Revert, Self::Person, Self::CatchUp, Self::Agent, Self::Newcomer, Self::Handshake, Self::Background];
 
     /// How long a request waits in a crowd before it is refused.
     fn patience(self) -> Duration {

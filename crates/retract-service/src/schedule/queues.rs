@@ -80,6 +80,8 @@ impl Queue {
         });
         self.authors += usize::from(line.is_empty());
         self.len += 1;
+        // A handshake cannot be refused. In a long line the oldest would be served just as their callers give up.
+        let goes_first = goes_first || (ticket.party.rank, ticket.stage) == (Rank::Handshake, Stage::New);
         line.insert(if goes_first { 0 } else { line.len() }, (ticket, call));
         called
     }

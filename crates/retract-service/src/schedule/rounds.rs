@@ -14,6 +14,8 @@ const ROUND: Duration = Duration::from_millis(2);
 const FLOOR: u32 = 10;
 /// What a slice costs is known only afterwards. So a round calls as many as would have filled the last, and so many more.
 const SPARE_CALLS: usize = 2;
+/// Handshakes may take another [`ROUND`] after a spent one, which is enough for about so many of their slices.
+const HANDSHAKE_CALLS: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Rounds {
@@ -72,8 +74,13 @@ impl Rounds {
         let earned = (std::mem::take(&mut self.spent) / FLOOR).as_nanos() as i64;
         for rank in Rank::ALL {
             let credit = &mut self.credit[rank as usize];
+            let (earned, own_calls) = if rank == Rank::Handshake {
+                (ROUND.as_nanos() as i64, HANDSHAKE_CALLS)
+            } else {
+                (earned, SPARE_CALLS)
+            };
             *credit = earned + (*credit).min(0);
-            let mut own_calls = if *credit > 0 { SPARE_CALLS } else { 0 };
+            let mut own_calls = if *credit > 0 { own_calls } else { 0 };
             for stage in Stage::ALL {
                 while calls.max(own_calls) > 0
                     && !self.is_held(rank, stage)

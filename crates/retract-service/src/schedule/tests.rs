@@ -206,3 +206,22 @@ fn no_agent_begins_while_many_wait_for_a_worker() {
         [(21, None), (20, None)]
     );
 }
+
+#[test]
+fn a_new_handshake_waits_for_no_backlog_and_that_clears_although_people_fill_the_loop() {
+    const COST: Duration = Duration::from_micros(250);
+    let mut peer = Loop::new();
+    let count = |peer: &Loop, rank| peer.ended.borrow().iter().filter(|it| (it.1.rank, it.2) == (rank, None)).count();
+    (0..400).for_each(|author| peer.ask(Rank::Person, author, MS));
+    (0..700).for_each(|_| peer.ask(Rank::Handshake, 1, COST));
+
+    let (schedule, party) = (peer.schedule.clone(), Party { rank: Rank::Handshake, author: 1 });
+    let mut newest = pin!(schedule.run(party, std::future::ready(())));
+    assert!((&mut newest).now_or_never().is_none());
+    peer.schedule.state().rounds.begin();
+    assert!(newest.now_or_never().is_some());
+
+    (0..100).for_each(|_| peer.round());
+    assert_eq!(count(&peer, Rank::Handshake), 700);
+    assert!(count(&peer, Rank::Person) >= 200);
+}
