@@ -4,7 +4,6 @@ import { expect, test } from "vitest";
 import type { Redline } from "../src/api/types";
 import { World } from "./browser";
 import { CONTRACT, REWRITE } from "./contract";
-import { openWord } from "./docx";
 
 const world = World.forEachTest();
 
@@ -22,17 +21,6 @@ test.fails("K50: two italics of one word that meet late are italics", async () =
   await Promise.all([ana.saved(), ben.saved()]);
   await expect.poll(async () => (await ana.text()) === (await ben.text())).toBe(true);
   await expect.poll(() => ana.text(), { timeout: 2000 }).toBe("The _Fees_ apply.");
-});
-
-test.fails("wordui-7: a footnote that is cut in one tab can be pasted in another", async () => {
-  const { ana } = await openWord(world, { network: true });
-  await ana.place("interest.\uFFFC", "select");
-  await ana.press("Control+x");
-  await ana.saved();
-  const other = await ana.sibling();
-  await other.place("Signed by both.");
-  await other.press("Control+v");
-  expect(await other.text()).toContain("both.interest.\uFFFC");
 });
 
 test.fails("reviewing-10: History names the clause of a partial revert", async () => {

@@ -23,7 +23,9 @@ async function opened(delayMs = 0) {
 function selectFirstLine(tab: Tab): Promise<{ x: number; y: number }> {
   return tab.content.evaluate(({ cmTile: { view } }: Content) => {
     view.focus();
-    view.dispatch({ selection: { anchor: 0, head: view.state.doc.line(2).from } });
+    // Stray keys have a line of their own above it, which is taken along.
+    const { to } = view.state.doc.lineAt(view.state.sliceDoc().search(/[A-Z]/));
+    view.dispatch({ selection: { anchor: 0, head: to + 1 } });
     const { left, top, bottom } = view.coordsAtPos(2)!;
     return { x: Math.round(left), y: Math.round((top + bottom) / 2) };
   });
@@ -181,7 +183,7 @@ test("words that the answer to a paste takes out of a dragged line are not dropp
   await ben.place("within 30 days");
   await ben.type(" net");
   ben.network.hold(false);
-  await expect.poll(() => ana.text()).toBe(` net${NOTICE}${LAW}${END}`);
+  await expect.poll(() => ana.text()).toBe(` net\n${NOTICE}${LAW}${END}`);
   ana.network.hold(true);
   await pasteAtEnd(ana);
   await dragFirstLine(ana, async () => {
@@ -244,12 +246,13 @@ test.for(agains)("%s is cut before a raced paste is answered, and pasted before 
   await ana.saved();
   await ben.pressAndType([], "not ");
   ben.network.hold(false);
-  await world.agreeOn(drafted("not " + NOTICE + LAW + END), doc, [ana, ben]);
+  await world.agreeOn(drafted("not \n" + NOTICE + LAW + END), doc, [ana, ben]);
 
   ana.network.hold(true);
   await pasteAtEnd(ana);
   const [index, result] = AGAIN[line];
-  await ana.place((await ana.text()).split("\n")[index] + "\n", "select");
+  // His word is still a line of its own.
+  await ana.place((await ana.text()).split("\n")[index + 1] + "\n", "select");
   await ana.press("Control+x");
   const paste = async () => {
     await ana.press("Control+Home");

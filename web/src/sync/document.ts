@@ -10,12 +10,13 @@ import { Ahead, type OwnVersion } from "./ahead";
 import type { Courier } from "./courier";
 import { Barrier } from "./barrier";
 import { Currency } from "./currency";
+import type { Cut } from "./cuts";
 import { askToPersist } from "./database";
 import type { Obstacle, SessionEvents } from "./events";
 import { Link } from "./link";
-import type { Cut } from "./outbox";
 import { isLate, Safety, type SaveState, SAVING_MS } from "./safety";
 import { Session } from "./session";
+import { SharedCut } from "./sharedCut";
 import { Shelf } from "./shelf";
 import { Withdrawals } from "./withdrawals";
 
@@ -48,6 +49,7 @@ export class LiveDocument {
   readonly ahead: Ahead;
   readonly currency: Currency;
   readonly withdrawals: Withdrawals;
+  readonly sharedCut: SharedCut;
   readonly barrier = new Barrier();
   readonly onChange = new Set<SessionEvents["changed"]>();
   readonly onMessage = new Set<(message: PeerMessage) => void>();
@@ -102,6 +104,7 @@ export class LiveDocument {
       },
       cut?.mark,
     );
+    this.sharedCut = new SharedCut(this);
     shelf.source = () => this.copy(false);
     shelf.onFailure = () => this.refresh();
     this.unsubscribe = courier.heads.subscribe(() => this.refresh());
@@ -192,6 +195,7 @@ export class LiveDocument {
       .filter(({ doc, name, unsaved }) => doc === this.id && name !== shelf.name && unsaved);
     const late = others.map(({ unanswered }) => unanswered).filter(isLate);
     shelf.touch();
+    if (this.isWord) this.sharedCut.tell();
     if (isLate(outbox.unanswered) || (unreachable && !outbox.isEmpty) || ahead.versions.peek().length) askToPersist();
     if (!online) safety.lost();
     else if (safety.isInDoubt) session.askSoon();

@@ -95,13 +95,6 @@ export function redragged(drag: ChangeSet, text: Text, changes: ChangeSet): Chan
   return fromPatches([{ at: from, len: Math.max(0, end - from), to: changes.mapPos(to, to > at ? 1 : -1) }], after);
 }
 
-/** What a change takes out of `text`, if it does nothing but delete. */
-export function takenBy(changes: ChangeSet, text: Text): string | undefined {
-  let taken = "";
-  changes.iterChangedRanges((from, to) => (taken += text.sliceString(from, to)));
-  return taken && changes.length - changes.newLength === taken.length ? taken : undefined;
-}
-
 export function toPatches(edits: readonly Edit[]): Patch[] {
   return edits.map((edit) => ("move" in edit ? edit.move : edit));
 }

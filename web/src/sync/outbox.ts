@@ -5,8 +5,9 @@
 // relative to the text that the one before it left, so it can be replayed without the document's text.
 
 import { ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
-import { digestOf, type Edit, type Patch, type Span } from "../api/live";
-import { BLANK, composeAll, narrowed, replacement, textOf, toSplices, unwrittenWithin } from "./changes";
+import type { Edit, Patch, Span } from "../api/live";
+import { BLANK, composeAll, narrowed, replacement, textOf, unwrittenWithin } from "./changes";
+import { type Cut, isPasteOf, partsOfCut, partsOfPaste, spanOf } from "./cuts";
 import { fromPatches, redragged, toEdits, toPatches } from "./moves";
 
 /** A peer that is alone never saves. Past this many, the oldest requests are left to that peer's disk. */
@@ -35,28 +36,14 @@ export interface Keys {
   time: number;
 }
 
-/** `stored` says that the disk may hold it, in a form that would go out as a new edit. `cut` and `pastes` are its step's, and outlast that. */
+/**
+ * `stored` says that the disk may hold it, in a form that would go out as a new edit. `cut` and `pastes` are its step's, and outlast that.
+ * `part` numbers the drafts and requests of a cut or a paste that has pieces.
+ */
 export type Draft = Keys & { stored?: boolean } & (
-    | { changes: ChangeSet; step?: UndoStep; cut?: string; pastes?: boolean }
+    | { changes: ChangeSet; step?: UndoStep; cut?: string; pastes?: boolean; part?: number }
     | { undo: UndoStep; redo: boolean; done: number }
   );
-
-/** Tells the paste of a cut from any other, without keeping the words. */
-export function markOf(text: string): string {
-  return `${text.length}:${digestOf(text)}`;
-}
-
-export function isPasteOf(mark: string, changes: ChangeSet): boolean {
-  const [only, ...others] = toSplices(changes);
-  return only !== undefined && !others.length && markOf(only.insert!) === mark;
-}
-
-/** What this tab last cut, and the change that this became, or else why it was refused. */
-export interface Cut {
-  mark: string;
-  id?: string;
-  refusal?: string;
-}
 
 export interface Request extends Keys {
   run: string;
@@ -64,6 +51,7 @@ export interface Request extends Keys {
   body: { splices: Edit[]; cut?: string } | (Span & { redo: boolean });
   /** Marks what it cut. */
   cut?: string;
+  part?: number;
   /** It must not leave until the disk has it, since the disk has the same typing in another form. */
   withheld?: boolean;
   /** A peer has applied it. */
@@ -103,7 +91,8 @@ interface Stored {
   steps?: UndoStep[];
   requests: (Omit<Request, "inverse" | "later" | "time" | "step"> &
     StoredEntry & { inverse?: unknown; later?: unknown })[];
-  drafts: (StoredEntry & ({ changes: unknown; cut?: string; pastes?: boolean } | { redo: boolean; done: number }))[];
+  drafts: (StoredEntry &
+    ({ changes: unknown; cut?: string; pastes?: boolean; part?: number } | { redo: boolean; done: number }))[];
 }
 
 interface StoredEntry {
@@ -163,6 +152,11 @@ export class Outbox {
     return this.drafts.filter((draft) => "changes" in draft);
   }
 
+  /** Nothing while any of it, or a later one, waits for its answer. */
+  get lastCut(): Cut | undefined {
+    return this.flight?.cut || this.typing.some(({ cut }) => cut) ? undefined : this.cut;
+  }
+
   /** Rebasing a cut could split it, and a paste or a drag would carry an old copy of the text. */
   get mustKeepBase(): boolean {
     return this.typing.some(({ step }) => step?.alone);
@@ -205,15 +199,26 @@ export class Outbox {
       );
     }
     this.drafts.shift();
-    const { changes, step, cut, pastes = true, stored: withheld } = draft;
-    if (cut) this.cut = undefined;
+    const { changes, step, cut, pastes = true, part, stored: withheld } = draft;
+    if (cut && part === undefined) this.cut = undefined;
     if (changes.empty) return undefined;
+    const source = part === undefined && pastes && this.cut && isPasteOf(this.cut.mark, changes) ? this.cut : undefined;
+    const parts = source
+      ? partsOfPaste(source.mark, changes)
+      : cut && part === undefined
+        ? partsOfCut(cut, changes)
+        : [];
+    if (parts.length) {
+      this.drafts.unshift(...parts.map((changes, part) => ({ ...draft, changes, part })));
+      return this.freeze(run, text);
+    }
     if (step) step.sent = true;
     this.epoch++;
-    const { id, refusal } = (pastes && this.cut && isPasteOf(this.cut.mark, changes) && this.cut) || {};
+    const isPiece = part !== undefined && !cut;
+    const [id, refusal] = isPiece ? [this.cut?.parts?.[part + 1], this.cut?.refusal] : [source?.id, source?.refusal];
     const body = { splices: toEdits(changes, text), ...(id && { cut: id }) };
     const inverse = text && changes.invert(text);
-    return { request: this.push({ ...common, body, step, withheld, inverse, cut }), changes, refusal };
+    return { request: this.push({ ...common, body, step, withheld, inverse, cut, part }), changes, refusal };
   }
 
   private push(request: Request): Request {
@@ -228,7 +233,10 @@ export class Outbox {
     if (request.answered) return;
     request.answered = true;
     [this.base, this.undone] = isShown ? [id, undefined] : [this.base, id];
-    if (request.cut) this.cut = { mark: request.cut, id };
+    const { cut: mark, part } = request;
+    const parts = part === undefined ? undefined : Object.assign([], this.cut?.parts, { [part]: id });
+    if (mark) this.cut = { mark, id, parts };
+    else if (parts && this.cut) this.cut.pasted = { first: (part ? this.cut.pasted?.first : id) ?? id, last: id };
     const span = request.step?.spans.at(-1);
     if (span?.run === request.run) span.last = id;
     else request.step?.spans.push({ run: request.run, first: id, last: id });
@@ -262,19 +270,29 @@ export class Outbox {
 
   /**
    * Takes the last request out of the chain, with all that the drafts write inside its words. The undo of its cut stands in
-   * for it, or else an empty edit. Returns what that does to `sent` and to the screen.
+   * for it, or else an empty edit. The other parts of its step go too. Returns what that does to `sent` and to the screen.
    */
   withdraw(sent?: Text): { lift: ChangeSet; shown: ChangeSet } | undefined {
     const request = this.requests.at(-1)!;
     const before = this.textBefore(request, sent);
     const lift = before && fromPatches(patchesOf(request), before).invert(before);
-    const cut = "cut" in request.body && request.body.cut;
-    request.body = cut ? { first: cut, last: cut, redo: false } : { splices: [{ at: 0 }] };
+    const [{ part, run }, later] = [request, [] as ChangeSet[]];
+    while (part !== undefined && this.typing[0]?.part === part + later.length + 1) {
+      later.push(this.typing[0].changes);
+      this.drafts.shift();
+    }
+    if (part && !request.cut && this.cut?.pasted) {
+      const undo = { spans: [{ ...this.cut.pasted, run }], sent: true, at: 0 };
+      this.drafts.unshift({ undo, redo: false, done: 0, count: 1, time: request.time });
+    }
+    const cut = ("cut" in request.body || part !== undefined) && this.cut && spanOf(this.cut);
+    request.body = cut ? { ...cut, redo: false } : { splices: [{ at: 0 }] };
     request.inverse = cut || !sent ? undefined : ChangeSet.empty(before!.length);
-    request.step = request.cut = request.later = undefined;
+    request.step = request.cut = request.part = request.later = undefined;
     this.epoch++;
     if (!lift) return undefined;
-    let shown = lift;
+    const rest = composeAll(later, lift.length);
+    let shown = rest.empty ? lift : rest.invert(sent ?? textOf(BLANK.repeat(lift.length))).compose(lift);
     for (const draft of this.typing) {
       const unwritten = unwrittenWithin(draft.changes, shown);
       const rest = draft.changes.compose(unwritten);
@@ -310,10 +328,10 @@ export class Outbox {
    * a draft of its own, so that the peer can still tell a cut and a paste from the typing around them.
    */
   thaw(index: number, text: Text): ChangeSet {
-    const lifts: (Keys & { lift: ChangeSet; cut?: string; pastes: boolean })[] = [];
-    for (const { inverse, later, count, time, cut, body } of this.requests.splice(index)) {
-      if (inverse) lifts.unshift({ lift: inverse, count, time, cut, pastes: "cut" in body });
-      if (cut) this.cut = undefined;
+    const lifts: (Keys & { lift: ChangeSet; cut?: string; pastes: boolean; part?: number })[] = [];
+    for (const { inverse, later, count, time, cut, part, body } of this.requests.splice(index)) {
+      if (inverse) lifts.unshift({ lift: inverse, count, time, cut, part, pastes: "cut" in body });
+      if (cut && !part) this.cut = undefined;
       let others = later;
       for (const entry of others ? lifts : [])
         [entry.lift, others] = [entry.lift.map(others!), others!.mapDesc(entry.lift, true)];
@@ -368,6 +386,7 @@ export class Outbox {
             step: indexOf(draft.step),
             cut: draft.cut,
             pastes: draft.pastes,
+            part: draft.part,
             changes: draft.changes.toJSON() as unknown,
           },
     );
@@ -392,7 +411,7 @@ export class Outbox {
       })),
       drafts: stored.drafts.map(({ count, time = 0, step = -1, ...draft }) => ({
         ...("changes" in draft
-          ? { changes: ChangeSet.fromJSON(draft.changes), step: steps[step], cut: draft.cut, pastes: draft.pastes }
+          ? { ...draft, changes: ChangeSet.fromJSON(draft.changes), step: steps[step] }
           : { ...draft, undo: steps[step] }),
         count,
         time,

@@ -8,11 +8,12 @@ import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import { type Change, type Cursor, DIALECT, digestOf, type Patch, type PeerMessage, type Welcome } from "../api/live";
 import type { Failure } from "../api/types";
 import { textOf } from "./changes";
+import { markOfCut } from "./cuts";
 import type { Obstacle, SessionEvents } from "./events";
 import type { LinkEvents, Wire } from "./link";
 import { Mirror } from "./mirror";
-import { carry, type Follow, hasMoves, takenBy } from "./moves";
-import { isEdit, markOf, type Outbox, patchesOf, type Request, type UndoStep } from "./outbox";
+import { carry, type Follow, hasMoves } from "./moves";
+import { isEdit, type Outbox, patchesOf, type Request, type UndoStep } from "./outbox";
 import { Retyping } from "./retyping";
 import { type Manner, UndoStack } from "./undo";
 import { wordsTaken, written } from "./words";
@@ -29,8 +30,8 @@ const LULLS = 4;
 const LULL_MS = 250;
 /** A key goes at the version on screen, which costs the peer a step back over each edit since. This bounds that. */
 const MOST_UNSEEN = 50;
-/** Only the peer knows whether a Word file can say an edit. */
-const UNSAYABLE = new Set(["read_only", "bad_request"]);
+/** Only the peer knows whether a Word file can say an edit, and whether the document has room for it. */
+const UNSAYABLE = new Set(["read_only", "bad_request", "too_large"]);
 const PASSING = new Set(["catching_up", "unavailable", "internal", "rate_limited"]);
 
 function canWait({ change, presence, run, pong }: PeerMessage): boolean {
@@ -121,8 +122,8 @@ export class Session implements LinkEvents {
   }
 
   type(changes: ChangeSet, manner: Manner = {}): void {
-    const taken = manner.isCut ? takenBy(changes, this.text!) : undefined;
-    this.outbox.add(changes, this.history.stepFor(changes, Date.now(), manner, taken && markOf(taken)));
+    const cut = manner.isCut ? markOfCut(changes, this.text!) : undefined;
+    this.outbox.add(changes, this.history.stepFor(changes, Date.now(), manner, cut));
     this.awaitLulls(LULLS);
     // Later, since the editor is in the middle of an update. Catching up takes a timer, so that the key shows first.
     if (this.mirror && this.mirror.lag > MOST_UNSEEN) setTimeout(() => this.advance());
@@ -353,7 +354,9 @@ export class Session implements LinkEvents {
       const inDoubt = code === "run_closed" && request.holders.some((peer) => peer !== this.peer.name);
       if (ended && !inDoubt) return this.openRun();
       if (!ended && "redo" in request.body) return void this.outbox.requests.pop();
-      if (UNSAYABLE.has(code)) return this.withdraw(request, message);
+      // What stands in for a withdrawn edit does nothing, and would be refused for ever.
+      const doesAnything = patchesOf(request).some((patch) => patch.delete || patch.insert || patch.len);
+      if (UNSAYABLE.has(code) && doesAnything) return this.withdraw(request, message);
     }
     if (request) {
       Object.assign(request, { refused: true, sentTo: undefined });
@@ -370,9 +373,10 @@ export class Session implements LinkEvents {
   private withdraw(request: Request, why: string): void {
     const { outbox, sent, text = written(outbox) } = this;
     const [withCut, spelt] = ["cut" in request.body, patchesOf(request).flatMap(({ insert }) => insert || [])];
-    if (request.cut) outbox.cut = { mark: request.cut, refusal: why };
+    const mark = request.cut;
     this.history.withdraw(request.step, withCut);
     const changes = outbox.withdraw(sent);
+    if (mark) outbox.cut = { mark, refusal: why };
     if (changes && this.showing) {
       this.mirror!.predict(changes.lift);
       this.showChanges(changes.shown, true);

@@ -11,6 +11,7 @@ import { local } from "../storage";
 import { partsOf, prefixOf, startingWith, transact } from "./database";
 import { lock } from "./lock";
 import { type Keys, Outbox } from "./outbox";
+import { SHARED_CUT } from "./sharedCut";
 import { WITHDRAWN } from "./withdrawals";
 
 const OUTBOX = "retract.outbox.v1:";
@@ -157,7 +158,7 @@ export class Shelf {
   /** Forgets an author's texts, or those of one document. Unsaved keys stay. */
   static async dropCopies(...whose: [author: string, doc: string] | [author: string]): Promise<void> {
     const prefix = prefixOf(...whose);
-    for (const key of [COPY, WITHDRAWN].flatMap((kind) => local.keys(kind + prefix))) local.remove(key);
+    for (const key of [COPY, WITHDRAWN, SHARED_CUT].flatMap((kind) => local.keys(kind + prefix))) local.remove(key);
     await transact("readwrite", ({ copies, versions }) =>
       [copies, versions].map((table) => table.delete(startingWith(prefix))),
     ).catch(String);

@@ -2,8 +2,9 @@
 
 import { ChangeSet, type Text } from "@codemirror/state";
 import { narrowed } from "./changes";
+import { isPasteOf } from "./cuts";
 import type { Follow } from "./moves";
-import { isPasteOf, type Outbox, type UndoStep } from "./outbox";
+import type { Outbox, UndoStep } from "./outbox";
 
 /** A pause this long, or typing somewhere else, begins a new step. */
 const PAUSE_MS = 1000;
@@ -46,7 +47,12 @@ export class UndoStack {
     private readonly outbox: Outbox,
     unpasted?: string,
   ) {
-    if (unpasted) this.clip = { mark: unpasted };
+    if (unpasted) this.adopt(unpasted);
+  }
+
+  /** The next paste of this cut, which is none of these steps, moves it. */
+  adopt(mark: string): void {
+    this.clip = { mark };
   }
 
   /** Goes on with the steps of an earlier visit to the document, if a peer has answered them all. */

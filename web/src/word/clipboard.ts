@@ -4,9 +4,9 @@ import type { EditorState, Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { local } from "../storage";
 import { OBJECT } from "../sync/changes";
+import { isMarkOf, markOf } from "../sync/cuts";
 import type { LiveDocument } from "../sync/document";
-import { markOf } from "../sync/outbox";
-import { notify } from "../ui/notices";
+import { notify, warn } from "../ui/notices";
 import { shownIn } from "./inline";
 
 /** XML has no way to write these. Word's own copies have a line break as U+000B. */
@@ -44,23 +44,63 @@ export const copying: Extension = EditorView.clipboardOutputFilter.of((text, sta
   return text === state.sliceDoc(from, to) ? copied(state, from, text) : text;
 });
 
-/** The text of the cut that `unpasted` marks, if that is what the clipboard holds. */
-function cutText(shown: string, { objects }: Clip, unpasted?: string): string | undefined {
+/** The text of the cut that `mark` marks, if that is what the clipboard holds. */
+function cutText(shown: string, { objects }: Clip, mark: string): string | undefined {
   const text = objects.reduceRight((text, [from, to]) => text.slice(0, from) + OBJECT + text.slice(to), shown);
-  // With nothing selected, a cut takes its line's end too.
-  return [text, `${text}\n`].find((it) => markOf(it) === unpasted);
+  const [, lead, core, tail] = /^(\n*)([^]*[^\n])(\n*)$/.exec(text)!;
+  // The line ends around it may be those of cells, which stayed. With nothing selected, a cut takes its line's end too.
+  const upTo = (most: number) => Array.from({ length: most + 1 }, (_, count) => "\n".repeat(most - count));
+  const forms = upTo(lead!.length).flatMap((before) => upTo(tail!.length + 1).map((after) => before + core! + after));
+  return forms.find((it) => isMarkOf(mark, it));
 }
 
-export function pasting({ session }: LiveDocument): Extension {
+export function pasting({ sharedCut }: LiveDocument): Extension {
   let lacksObjects = false;
+  /** The places of pastes that wait for another tab's cut. What is typed there meanwhile comes after them. */
+  const waiting = new Set<{ from: number; to: number }>();
+  const read = (text: string) => {
+    const [own, { unpasted }] = [[local.read<Clip>(KEY), clip].find((it) => it?.mark === markOf(text)), sharedCut];
+    const cut = own && unpasted && cutText(text, own, unpasted.mark);
+    return { own, cut, awaits: cut && unpasted.isAnothers ? unpasted.mark : undefined };
+  };
+  const pasted = (text: string) => {
+    const { own, cut, awaits } = read(text);
+    lacksObjects = own !== undefined && (!cut || awaits !== undefined);
+    return cut && !awaits ? cut : text.replaceAll("\v", "\u2028").replace(UNWRITABLE, "");
+  };
+  const pasteOnceTaken = async (view: EditorView, text: string, mark: string) => {
+    const place = { from: view.state.selection.main.from, to: view.state.selection.main.to };
+    waiting.add(place);
+    const isTaken = await sharedCut.take(mark);
+    waiting.delete(place);
+    if (!isTaken || !view.dom.isConnected || view.state.readOnly)
+      return warn(
+        "Nothing was pasted, because the cut in your other tab had not arrived. Paste again once both are saved.",
+      );
+    const [insert, { main }] = [pasted(text), view.state.selection];
+    const selection =
+      main.from === place.from && main.to === place.to ? { anchor: main.from + insert.length } : undefined;
+    view.dispatch({ changes: { ...place, insert }, selection, userEvent: "input.paste", scrollIntoView: true });
+    sharedCut.tell();
+  };
   return [
-    EditorView.clipboardInputFilter.of((text) => {
-      const own = [clip, local.read<Clip>(KEY)].find((it) => it?.mark === markOf(text));
-      const cut = own && cutText(text, own, session.history.unpasted);
-      lacksObjects = own !== undefined && !cut;
-      return cut ?? text.replaceAll("\v", "\u2028").replace(UNWRITABLE, "");
+    EditorView.domEventHandlers({
+      paste({ clipboardData }, view) {
+        const text = (clipboardData?.getData("text/plain") ?? "").replace(/\r\n?/g, "\n");
+        const mark = view.state.readOnly ? undefined : read(text).awaits;
+        if (mark) void pasteOnceTaken(view, text, mark);
+        return mark !== undefined;
+      },
     }),
-    EditorView.updateListener.of(({ transactions }) => {
+    EditorView.clipboardInputFilter.of((text) => pasted(text.replace(/\r\n?/g, "\n"))),
+    EditorView.updateListener.of(({ changes, transactions }) => {
+      for (const place of waiting) {
+        // A selection that has been edited is no longer what its user meant to replace.
+        let isEdited = false;
+        changes.iterChangedRanges((from, to) => (isEdited ||= from < place.to && to >= place.from));
+        const from = changes.mapPos(place.from, -1);
+        Object.assign(place, { from, to: isEdited ? from : changes.mapPos(place.to, -1) });
+      }
       if (lacksObjects && transactions.some((tr) => tr.isUserEvent("input.paste")))
         notify("That copy has only the words. Its notes, references and images were not copied.");
     }),

@@ -8,7 +8,7 @@ import { packed } from "../pages/imports";
 import type { Workspace } from "../pages/workspace";
 import { Difference } from "../review/cards";
 import { OBJECT } from "../sync/changes";
-import { markOf } from "../sync/outbox";
+import { markOf } from "../sync/cuts";
 import { count, list, shorten } from "../ui/format";
 import { notify, warnIfUnsaved } from "../ui/notices";
 import { Dialog, Problem } from "../ui/parts";
