@@ -105,7 +105,8 @@ def fits(script: Script, running: list[Run], jobs: int) -> bool:
     needs = Counter(need for each in [script, *(run.script for run in running)] for need in each.needs)
     gib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 30
     most_large = max(1, min(jobs // 3, gib // GIB_FOR_A_LARGE_SCRIPT))
-    return len(running) < jobs and not needs["quiet"] and needs["memory"] <= most_large and needs["sockets"] <= 1
+    most = jobs // 8 if needs["quiet"] else jobs
+    return len(running) < most and needs["memory"] <= most_large and max(needs["sockets"], needs["quiet"]) <= 1
 
 
 def play(scripts: list[Script], jobs: int, is_verbose: bool) -> Counter[str]:
