@@ -1,7 +1,5 @@
 """After a cut, its paste and two Ctrl-Z the text is as before, and yet the run counts the characters as deleted."""
 
-# open: K52
-
 from _engine import Doc, need
 from _peers import verdict
 

@@ -1,7 +1,5 @@
 """After a revert by clause, an agent that has not seen it goes on in the clause's next paragraph, and is not stopped."""
 
-# open: K40
-
 from _engine import need, tok
 from _lines import Text
 from _peers import call, verdict
@@ -20,4 +18,4 @@ def goes_on(word: str) -> bool:
 
 
 need(not goes_on("bill"), "the control, on the same line")
-verdict(goes_on("interest"))
+verdict(goes_on("interest") or not goes_on("Notices") or not goes_on("2"))

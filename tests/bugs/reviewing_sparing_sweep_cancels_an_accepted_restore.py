@@ -3,7 +3,6 @@
 
 In the control the agent makes the same change by a quote.
 """
-# open: reviewing-r2
 
 from _known import cluster, give_up, text
 from _peers import new, ok, token, verdict
@@ -11,7 +10,7 @@ from _peers import new, ok, token, verdict
 peer, ada = cluster()[0], token("ada")
 
 
-def changes(name, edit):
+def is_wrong(name, edit, chosen, decision, wanted):
     bot = token(name, "agent", "--reviewer")
     doc, _ = new(peer, ada, "1. Fees. Pay in 30 days.\n\n2. Term. Two years.\n")
     ok(peer, token("bob"), doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})
@@ -20,13 +19,29 @@ def changes(name, edit):
     ok(peer, bot, doc + "/edits", {"run": run, "base": opened["version"], "edits": [edit]})
     ok(peer, bot, doc + "/edits", {"run": run, "edits": [{"find": "Two", "replace": "Ten"}]})
     read = ok(peer, ada, f"{doc}/runs/{run}/passages")
-    review = ok(peer, ada, f"{doc}/runs/{run}/accept", {"previewed": read["version"]})["review"]
-    accepted = text(peer, doc)
-    ok(peer, ada, "/sweeps", {"author": name, "spare_accepted": True})
-    print([it["written"] for it in read["passages"]], review, repr(accepted), "->", repr(text(peer, doc)))
-    return text(peer, doc) != accepted
+    shown = [(it["original"], it["written"]) for it in read["passages"]]
+    named = {"previewed": read["version"]}
+    if chosen:
+        named["passages"] = [it["id"] for it in read["passages"] if it["written"] == chosen]
+    if shown != [("60", "30"), ("Two", "Ten")]:
+        print("the redline has", shown)
+        return True
+    if decision == "revert":
+        ok(peer, ada, doc + "/reverts", {"run": run, **named})
+    else:
+        if ok(peer, ada, f"{doc}/runs/{run}/accept", named)["review"] != ("open" if chosen else "accepted"):
+            return True
+        ok(peer, ada, "/sweeps", {"author": name, "spare_accepted": True})
+    print(decision, chosen, repr(text(peer, doc)))
+    return text(peer, doc) != "1. Fees. Pay in {} days.\n\n2. Term. {} years.\n".format(*wanted.split())
 
 
-if changes("first", {"find": "60", "replace": "30"}):
+CASES = [
+    (None, "accept", "30 Ten"),
+    ("30", "accept", "30 Two"),
+    ("Ten", "accept", "60 Ten"),
+    ("30", "revert", "60 Ten"),
+]
+if any(is_wrong(f"first{n}", {"find": "60", "replace": "30"}, *case) for n, case in enumerate(CASES)):
     give_up("the control failed")
-verdict(changes("second", {"restore": "original"}))
+verdict(any(is_wrong(f"second{n}", {"restore": "original"}, *case) for n, case in enumerate(CASES)))

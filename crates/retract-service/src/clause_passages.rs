@@ -3,10 +3,13 @@
 //! A line that was moved and reworded is the same change as a deleted line and a new one, so no wording is compared. Where
 //! a line may have come into the clause or left it, the reviewer has to see the selection first.
 
+use std::ops::Range;
+
 use retract_api::Code;
 use retract_prose::is_line_end;
-use retract_text::{Clauses, Passage, RunId, Unit, Version};
+use retract_text::{AnchorRange, Clauses, Passage, RunId, Unit, Version};
 
+use super::extract::parse_version;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::reading::{Outlined, find_clause_to_write};
@@ -20,6 +23,8 @@ const LONGEST_PHRASE_CHARS: usize = 24;
 /// A run's passages, and how they stand to one clause.
 pub struct InClause {
     passages: Vec<Passage>,
+    /// The clause's characters, unless the run has deleted it.
+    shown: Option<Range<usize>>,
     /// Indexes of those in the clause.
     selected: Vec<usize>,
     /// Indexes of those outside it that may be the other half of a selected one.
@@ -28,12 +33,33 @@ pub struct InClause {
     is_in_doubt: bool,
 }
 
-/// The IDs of the passages that a revert by clause takes back. With `previewed` they are what its dry run showed.
-pub async fn select(handle: &Handle, run: RunId, clause: String, previewed: Option<Version>) -> Result<Vec<String>> {
+/// The IDs of the passages that a revert by clause takes back, and the clause's stretch if it shows. With `previewed` they are
+/// what its dry run showed.
+pub async fn select(
+    handle: &Handle,
+    run: RunId,
+    clause: String,
+    previewed: Option<Version>,
+) -> Result<(Vec<String>, Option<AnchorRange>)> {
+    let (shown, version, ids) = find(handle, run, clause, previewed).await?;
+    let anchors = |document: &mut retract_text::Document| {
+        Ok(shown.map(|chars| document.anchor_range_at(&version, chars, Unit::Scalar)).transpose()?)
+    };
+    Ok((ids, handle.read(anchors).await?))
+}
+
+async fn find(
+    handle: &Handle,
+    run: RunId,
+    clause: String,
+    previewed: Option<Version>,
+) -> Result<(Option<Range<usize>>, Version, Vec<String>)> {
     let unit = handle.unit;
     let Some(version) = previewed else {
-        let unseen =
-            move |text: Outlined, passages| InClause::find(&text, passages, &clause, unit)?.unseen(text.version);
+        let unseen = move |text: Outlined, passages| {
+            let found = InClause::find(&text, passages, &clause, unit)?;
+            Ok((found.shown.clone(), parse_version("version", &text.version)?, found.unseen(text.version)?))
+        };
         return Outlined::review(handle, run, move |document| Ok(document.passages(run)?), unseen).await;
     };
     let as_seen = move |copy: &mut retract_text::Document| {
@@ -43,7 +69,8 @@ pub async fn select(handle: &Handle, run: RunId, clause: String, previewed: Opti
         } else {
             text.into()
         };
-        Ok(InClause::find(&Outlined::new(version.to_string(), text), passages, &clause, unit)?.ids())
+        let found = InClause::find(&Outlined::new(version.to_string(), text), passages, &clause, unit)?;
+        Ok((found.shown.clone(), version, found.ids()))
     };
     handle.study(as_seen).await
 }
@@ -89,7 +116,7 @@ impl InClause {
         };
         let related: Vec<usize> = outside.into_iter().filter(is_related).collect();
         let crosses = standing().any(crosses);
-        Ok(Self { is_in_doubt: crosses || !related.is_empty(), passages, selected, related })
+        Ok(Self { is_in_doubt: crosses || !related.is_empty(), shown: shown.cloned(), passages, selected, related })
     }
 
     pub fn ids(&self) -> Vec<String> {

@@ -314,6 +314,7 @@ impl Handle {
     /// Whether planning a write, with nothing written, outlasts a glance. A refusal is left to the write, which may find the
     /// first copy of its key instead.
     pub async fn is_slow(&self, plan: impl FnOnce(&mut Document) -> Result<(), retract_text::Error>) -> Result<bool> {
+        self.read(crate::word::learn_edges).await?;
         Ok(self.glance(|_| false, |document| Ok(plan(document).is_ok())).await?.is_none())
     }
 

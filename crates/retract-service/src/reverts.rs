@@ -9,7 +9,8 @@ use retract_sync::{
     AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by, undo_request, undone_with,
 };
 use retract_text::{
-    ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
+    AnchorRange, ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version,
+    Written,
 };
 
 use super::clause_passages::InClause;
@@ -37,7 +38,7 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     }
     let named = request.choices.iter().map(|(id, choice)| (id.clone(), views::choice(*choice))).collect();
     let seen = previewed.clone().filter(|_| request.contested != Choice::Exact || !request.choices.is_empty());
-    let choices = Choices { contested: views::choice(request.contested), named, seen };
+    let choices = Choices { contested: views::choice(request.contested), named, seen, clause: None };
     // Any other selection names its edits, and is refused if they are out of reach.
     let by_author = request.author.is_some();
     let unreachable = || {
@@ -46,7 +47,8 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
         replicas.into_iter().filter(|replica| !replica.in_touch).map(|replica| replica.peer).collect()
     };
     if request.dry_run {
-        let reply = match (target(&handle, &request).await?, request.clause) {
+        handle.read(crate::word::learn_edges).await?;
+        let reply = match (target(&handle, &request).await?.0, request.clause) {
             (RevertScope::Passages { run, .. }, Some(clause)) => {
                 preview_clause(&handle, (run, clause), (choices, &request.reason), unit).await?
             }
@@ -64,7 +66,7 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     };
     let mut unreachable: Vec<String> = unreachable();
     if let Some(first) = first.filter(|_| by_author)
-        && let RevertScope::Author(work) = target(&handle, &request).await?
+        && let RevertScope::Author(work) = target(&handle, &request).await?.0
     {
         let missed = origins_missed_by(&handle, first, &work).await?;
         unreachable.extend(Vec::from_iter(missed.into_iter().filter(|name| !unreachable.contains(name))));
@@ -101,8 +103,9 @@ async fn write(
 ) -> Result<Option<ChangeId>> {
     let selected = async {
         let since = handle.api.core.with(|node, _| node.moment());
-        let selection =
-            select(handle, target(handle, request).await?, choices.clone(), wait_ms(request.wait_ms)).await?;
+        let (target, clause) = target(handle, request).await?;
+        let choices = Choices { clause, ..choices };
+        let selection = select(handle, target, choices.clone(), wait_ms(request.wait_ms)).await?;
         let choices = match &selection {
             Some(selection) => permitted(handle, selection, choices).await?,
             None => choices,
@@ -205,14 +208,14 @@ async fn draft_on_copy(
     handle.on_copy(move |copy| Ok(draft(copy, &signature)?)).await
 }
 
-/// The request's one selection.
-async fn target(handle: &Handle, request: &RevertRequest) -> Result<RevertScope> {
+/// The request's one selection, and the stretch of its clause.
+async fn target(handle: &Handle, request: &RevertRequest) -> Result<(RevertScope, Option<AnchorRange>)> {
     let RevertRequest { run, through, include_unseen, passages, clause, first, last, author, since, until, .. } =
         request;
     let narrowings = [through.is_some(), *include_unseen, passages.is_some(), clause.is_some()];
     let narrowings = narrowings.into_iter().filter(|&given| given).count();
     let timed = since.is_some() || until.is_some() || request.spare_accepted;
-    match (run, first, last, author) {
+    let scope = match (run, first, last, author) {
         (Some(run), None, None, None) if narrowings <= 1 && !timed => {
             let run = parse_run(run)?;
             Ok(match (through, passages, clause) {
@@ -223,17 +226,15 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<RevertScope>
                     handle.request(Need::Passages { doc: handle.doc, run }, wait).await?;
                     // A dry run selects in the moment that it shows.
                     if request.dry_run {
-                        return Ok(RevertScope::Passages { run, ids: Vec::new() });
+                        return Ok((RevertScope::Passages { run, ids: Vec::new() }, None));
                     }
                     let previewed =
                         request.previewed.as_deref().map(|it| parse_version("previewed", it)).transpose()?;
                     if let Some(version) = &previewed {
                         handle.await_version(version, wait).await?;
                     }
-                    RevertScope::Passages {
-                        run,
-                        ids: clause_passages::select(handle, run, clause.clone(), previewed).await?,
-                    }
+                    let (ids, stretch) = clause_passages::select(handle, run, clause.clone(), previewed).await?;
+                    return Ok((RevertScope::Passages { run, ids }, stretch));
                 }
                 _ if *include_unseen => RevertScope::IncludeUnseen(run),
                 _ => RevertScope::Run(run),
@@ -259,7 +260,8 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<RevertScope>
             "give one selection: {run}, {run, through}, {run, include_unseen}, {run, passages}, {run, clause}, \
              {first, last} or {author, since?, until?, spare_accepted?}",
         )),
-    }
+    };
+    Ok((scope?, None))
 }
 
 /// What a revert would name, once this peer holds all that it needs. `None` if the author has no such run.

@@ -125,7 +125,7 @@ pub async fn read(handle: Handle, name: Name) -> Result<Reply<Run>> {
 pub async fn passages(handle: Handle, name: Name) -> Result<Reply<Redline>> {
     let (run, unit) = (name.run()?, handle.unit);
     handle.await_run(run, wait_ms(None)).await?;
-    let redline = move |document: &mut Document| Ok((views::run(document, run)?, document.redline(run)?));
+    let redline = move |document: &mut Document| Ok((views::run(document, run)?, document.redline_with_restores(run)?));
     Outlined::review(&handle, run, redline, move |Outlined { version, text, outline }, (run, passages)| {
         let passages = text.passages(passages, &outline, unit);
         Reply::ok(Redline { version, run, passages })

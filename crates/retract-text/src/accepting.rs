@@ -95,7 +95,10 @@ impl Document {
     ) -> Result<String, Error> {
         let (history, cuts) = (&self.history, self.cuts_at(previewed)?);
         let named = match passages {
-            None => history.target_ops(&Target::whole(self.find_edit_run(run)?)),
+            None => {
+                let edits = history.target_ops(&Target::whole(self.find_edit_run(run)?));
+                edits.into_iter().chain(self.restores_of(run).into_iter().map(Ops::from)).collect()
+            }
             Some(ids) => {
                 self.select(&Selection::Passages { run, ids: ids.to_vec() })?;
                 let is_idle = |it: &Passage| it.original == it.written && it.moved_from.is_none() && !it.contested;
@@ -148,6 +151,15 @@ impl Document {
             passage.accepted_by = write.and_then(|(write, _)| Some(self.signature(*write)?.author.clone()));
         }
         passages
+    }
+
+    /// Who last accepted a restore or a copy of it, while it counts.
+    pub(crate) fn acceptor_of_restore(&self, restore: RunId) -> Option<String> {
+        let run = self.run_of_restore(restore).filter(|_| !self.is_taken_back(restore))?;
+        let (Accepted { edits, writes }, copies) = (self.accepted(run), self.names_of(restore));
+        let has_it = |edits: &[Ops]| edits.iter().any(|ops| copies.contains(&self.history.chain(ops.chain).name));
+        let (write, _) = writes.iter().rfind(|(_, named)| has_it(named) && has_it(&edits))?;
+        Some(self.signature(*write)?.author.clone())
     }
 
     fn accepted(&self, run: RunId) -> Accepted {
@@ -210,7 +222,10 @@ impl Document {
     pub fn review_of(&self, name: RunId) -> Review {
         let (history, accepted) = (&self.history, self.accepted(name));
         let Ok(run) = self.find_edit_run(name) else { return Review::Open };
-        if accepted.edits.is_empty() && self.held_parts(run).all(|part| part.own) {
+        let mut restores = self.restores_of(name).into_iter().map(|op| history.chain(op.chain).name);
+        if (accepted.edits.is_empty() && self.held_parts(run).all(|part| part.own))
+            || restores.any(|it| !self.is_taken_back(it) && self.acceptor_of_restore(it).is_none())
+        {
             return Review::Open;
         }
         let edits = self.view().edits_in(&Target::whole(run));
@@ -249,9 +264,12 @@ impl Document {
         Ok(found)
     }
 
-    /// `None` if nothing of a run is accepted. Otherwise where each stretch of its other edits begins, but for those that
-    /// some reverts have named.
+    /// `None` if nothing of a run or a restore is accepted. Otherwise where each stretch of its other edits begins, but for
+    /// those that some reverts have named.
     pub fn unaccepted_beyond(&self, run: RunId, reverts: &[RunId]) -> Option<Vec<ChangeId>> {
+        if self.acceptor_of_restore(run).is_some() {
+            return Some(Vec::new());
+        }
         let (history, whole) = (&self.history, Target::whole(self.find_edit_run(run).ok()?));
         let Some(open) = self.unaccepted(whole) else { return Some(Vec::new()) };
         let levels = reverts.iter().filter_map(|&it| history.find_run(it).ok()).flat_map(|it| history.targets_of(it));

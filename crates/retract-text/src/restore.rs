@@ -75,8 +75,27 @@ impl Document {
                 };
                 of_run(&first.run).filter(is_inside).collect()
             }
-            _ => Vec::new(),
+            Selection::Passages { run, ids } => {
+                let named = self.history.passage_edits(ids).unwrap_or_default();
+                of_run(run).filter(|&step| named.iter().any(|ops| self.history.chain(ops.chain).name == step)).collect()
+            }
+            Selection::Author(_) | Selection::Unaccepted(_) => Vec::new(),
         }
+    }
+
+    /// The first operation of each restore that was asked for in a run. Passages and acceptances name a restore by that.
+    pub(crate) fn restores_of(&self, run: RunId) -> Vec<Op> {
+        let steps = self.restores_in(&Selection::Runs(vec![run])).into_iter();
+        steps.filter_map(|step| Some(self.history.opening(self.history.find_run(step).ok()?))).collect()
+    }
+
+    /// The run in which a restore was asked for.
+    pub(crate) fn run_of_restore(&self, step: RunId) -> Option<RunId> {
+        let history = &self.history;
+        let &Effect::Attribute(note) = history.effects(history.opening(history.find_run(step).ok()?)).last()? else {
+            return None;
+        };
+        history.attributes[note as usize].0.strip_prefix(ATTRIBUTES)?.parse().ok()
     }
 
     /// A restore that nothing has ever cancelled, and the revert that holds its whole run.
@@ -87,7 +106,10 @@ impl Document {
             let holders = self.view().holding(history.find_target(&Target::whole(run))?);
             let revert = holders.map(|op| history.run_of(op.chain).id).find(|&it| !self.is_restore(it))?;
             let mut asked = self.writes_of(name).into_iter().map(|write| write.run);
-            let is_late = |&step: &RunId| !self.has_seen(revert, step) && self.reverts_of(step).is_empty();
+            // A revert by an earlier release knows nothing of restores.
+            let is_blind = !history.run(history.find_run(revert).ok()?).opening.has_present_rules();
+            let is_late =
+                |&step: &RunId| (is_blind || !self.has_seen(revert, step)) && self.reverts_of(step).is_empty();
             Some((asked.find(|step| self.is_restore(*step) && is_late(step))?, revert))
         })
     }

@@ -112,6 +112,7 @@ impl Document {
         let mut first = Operation::raising(&levels);
         first.effects.extend(self.ends_of(selection).into_iter().flatten().map(|end| Effect::Op(Link::SpanEnd, end)));
         first.effects.extend(found_in_part);
+        first.effects.extend(choices.clause.iter().flat_map(|clause| self.noting_clause(clause).effects));
         let second = (!found.is_empty()).then(|| Operation::raising(found));
         let decisions = decisions.into_iter().map(|decision| decision.intern(&mut self.history));
         Ok(Planned::Revert([first].into_iter().chain(second).chain(decisions).chain(further).chain(repairs).collect()))

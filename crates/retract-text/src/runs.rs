@@ -1,12 +1,13 @@
 //! Opens, closes and describes runs. Creating a document and setting its attributes open runs too.
 
 use crate::change::{Opening, Place, Role};
+use crate::checkout::Standing;
 use crate::codec::Bytes;
 use crate::history::chain::Chain;
 use crate::history::graph::Lvs;
 use crate::history::strokes::{Body, Stroke};
 use crate::history::{Namer, Path};
-use crate::local::{Effect, Link, Op, Operation, RunIx};
+use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots};
 use crate::receive::Resolved;
 use crate::{Change, ChangeId, Document, Error, Key, Patches, RunId, RunInfo, Signature, Written};
 
@@ -193,7 +194,7 @@ impl Document {
     /// Costs in proportion to the run.
     pub fn run(&self, run: RunId) -> Option<RunInfo> {
         let (index, history) = (self.find_edit_run(run).ok()?, &self.history);
-        let (mut edits, mut asides, mut inserted, mut deleted, mut ends) = (0, 0, 0, 0, Vec::new());
+        let (mut edits, mut asides, mut inserted, mut deleted, mut ends) = (0, 0, 0u32, 0u32, Vec::new());
         let mut last_asides = Vec::new();
         for &chain in &history.run(index).chains {
             let (held, mut span, mut aside) = (history.chain(chain), None::<[u32; 2]>, None);
@@ -223,6 +224,7 @@ impl Document {
             ends.extend(span.into_iter().flatten().map(|seq| Op { chain, seq }));
             last_asides.extend(aside);
         }
+        let [unwritten, undeleted] = self.undone_in(index);
         // Where a run forks, the order of arrival decides which branch goes on in the chain of the edit before it.
         let first = ends.iter().map(|op| op.seq).min();
         ends.extend(last_asides.into_iter().filter(|op| first.is_some_and(|first| first < op.seq)));
@@ -240,12 +242,37 @@ impl Document {
             },
             last: names_at(last).max(),
             edits,
-            inserted,
-            deleted,
+            inserted: inserted.saturating_sub(unwritten),
+            deleted: deleted.saturating_sub(undeleted),
             closed_ms: self.history.run(index).closed_ms,
             reverted: self.is_reverted(index),
             reverts: self.reverts_of(run),
         })
+    }
+
+    /// How many characters those edits of a run wrote and deleted that a Ctrl-Z holds.
+    fn undone_in(&self, run: RunIx) -> [u32; 2] {
+        let (history, mut counts) = (&self.history, [0, 0]);
+        let is_undone = |&&target: &&u32| {
+            let withdraws = |op| history.effects(op).contains(&Effect::Target(Link::Withdraw, target));
+            let is_ctrl_z = |op: Op| history.chain(op.chain).edits_text && withdraws(op);
+            history
+                .uses(target)
+                .links
+                .iter()
+                .any(|&op| is_ctrl_z(op) && self.present.standing(op) == Standing::InEffect)
+        };
+        let targets = history.withdrawals(run).iter().filter(is_undone).map(|&it| &history.targets[it as usize]);
+        for Ops { chain, start, end } in Ops::normalize(targets.flat_map(|it| it.edits.iter().copied())) {
+            for op in (start..end).map(|seq| Op { chain, seq }).filter(|&op| !history.is_aside(op)) {
+                let is_marker = history.effects(op).contains(&Effect::Number(Link::Marker, 0));
+                counts[0] += if is_marker { 0 } else { history.written(op.into()).len() };
+                history.chain(chain).each_effect(op.seq..op.seq + 1, |_, effect| {
+                    counts[1] += crate::rules::deleted(&effect).map_or(0, Slots::len);
+                });
+            }
+        }
+        counts
     }
 
     /// The reverts and undos that name a step, a run or a part of it, oldest first. Costs in proportion to their number.

@@ -37,12 +37,14 @@ impl Document {
                 Ok(vec![self.known_as(self.with_restatement(self.edits_between(first, last)?))])
             }
             Selection::Passages { run, ids } => {
-                let (run, edits) = (self.find_edit_run(*run)?, self.history.passage_edits(ids)?);
-                if edits.iter().any(|ops| self.history.chain(ops.chain).run != run) {
-                    return Err(Error::BadSelection("that is not a passage of this run"));
-                }
+                let restores = self.restores_of(*run);
+                let (run, mut edits) = (self.find_edit_run(*run)?, self.history.passage_edits(ids)?);
                 if edits.is_empty() {
                     return Err(Error::BadSelection("no passage is selected"));
+                }
+                edits.retain(|ops| restores.iter().all(|restore| restore.chain != ops.chain));
+                if edits.iter().any(|ops| self.history.chain(ops.chain).run != run) {
+                    return Err(Error::BadSelection("that is not a passage of this run"));
                 }
                 Ok(self.history.by_run(edits.into_vec(), false))
             }

@@ -2,25 +2,32 @@
 //!
 //! Its *stream* is a row of edits, each of which goes on where the one before ended. If all its work on that line is
 //! taken back, anywhere on the line counts as going on. The revert takes the stream to its end, and the next edit of the
-//! stream is refused.
+//! stream is refused. After a revert by clause, so is any edit in that clause which has not seen it.
 
 use retract_prose::is_line_end;
 
 use crate::checkout::{Standing, View};
-use crate::local::{Effect, Op, Ops, RunIx, Slot};
-use crate::{AuthorKind, Document, Edit, Error, Selection, Version};
+use crate::local::{Effect, Op, Operation, Ops, RunIx, Slot};
+use crate::{AnchorRange, AuthorKind, Document, Edit, Error, Selection, Size, Step, Version};
 
 /// Edits further apart than this are in different places, also on one line.
 const FARTHEST: u32 = 10_000;
+/// The attribute in which a revert notes the first and the last character of its clause.
+const CLAUSE: &str = "revert/clause";
 
 /// Where a stream stood when it was taken back.
 #[derive(Clone, Copy)]
 pub(crate) struct Stop {
     last: Op,
     is_whole_line: bool,
+    clause: Option<[Slot; 2]>,
 }
 
 impl Document {
+    pub(crate) fn noting_clause(&mut self, AnchorRange { start, end }: &AnchorRange) -> Operation<'static> {
+        self.attribute_writes(&[(CLAUSE, &format!("{start} {end}"))])
+    }
+
     /// Adds to some passages what their agent has streamed on there since the reviewer read them. `None` if it was not
     /// writing in them.
     pub fn with_rest_of_stream(&self, selection: &Selection, previewed: &Version) -> Result<Option<Selection>, Error> {
@@ -59,6 +66,9 @@ impl Stop {
         if self.last.seq >= base.cut(self.last.chain) {
             return false;
         }
+        if base.standing(self.last) == Standing::InEffect && self.clause.is_some_and(|it| base.edits_within(edit, it)) {
+            return true;
+        }
         let first = edit.steps.first().and_then(|&step| base.in_scalars(step, edit.unit).splice().copied());
         let (Some(splice), Some([_, end])) = (first, base.extent(self.last)) else { return false };
         let is_written = !base.history.written(self.last.into()).is_empty();
@@ -87,7 +97,39 @@ impl<'a> View<'a> {
             let before = self.edits_back(taken).nth(1).filter(|_| raced(taken))?;
             taken = self.goes_on(before, taken, false).then_some(before)?;
         }
-        Some(Stop { last, is_whole_line: self.takes_line(taken, is_taken) })
+        let is_whole_line = self.takes_line(taken, is_taken);
+        Some(Stop { last, is_whole_line, clause: self.clause_holding(taken) })
+    }
+
+    /// The clause that a revert of an edit has noted.
+    fn clause_holding(self, edit: Op) -> Option<[Slot; 2]> {
+        let history = self.history;
+        let holds = |&&it: &&u32| history.targets[it as usize].edits.iter().any(|ops| ops.covers(edit.into()));
+        let reverts = history.run_of(edit.chain).targets.iter().filter(holds).flat_map(|&it| self.holding(it));
+        reverts.flat_map(|op| history.effects(op)).find_map(|effect| {
+            let &Effect::Attribute(index) = effect else { return None };
+            let (_, value) = Some(&history.attributes[index as usize]).filter(|(name, _)| name == CLAUSE)?;
+            let mut ends = value.split(' ').map(|anchor| history.slot_of(&anchor.parse().ok()?));
+            Some([ends.next()??, ends.next()??])
+        })
+    }
+
+    /// Whether a step of an edit begins between two slots, if this version has both.
+    fn edits_within(self, edit: &Edit, ends @ [first, last]: [Slot; 2]) -> bool {
+        if ends.iter().map(|&slot| self.history.writer(slot)).any(|op| op.seq >= self.cut(op.chain)) {
+            return false;
+        }
+        let [mut start, mut end] =
+            [self.point_before(first), self.point_after(last)].map(|it| self.offset_of(it).get(edit.unit) as usize);
+        end = end.saturating_sub(usize::from(is_line_end(self.history.char(last))));
+        edit.steps.iter().map_while(Step::splice).any(|splice| {
+            let is_within = (start..=end).contains(&splice.at);
+            if splice.at < start {
+                let len = Size::of(splice.insert).get(edit.unit) as usize;
+                [start, end] = [start, end].map(|it| it.saturating_sub(splice.delete).max(splice.at) + len);
+            }
+            is_within
+        })
     }
 
     /// A run's edits from this operation back.

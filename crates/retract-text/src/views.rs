@@ -189,6 +189,8 @@ pub struct Choices {
     pub named: Vec<(String, Choice)>,
     /// The version that the reviewer chose on. `original` deletes nothing that was written since, and `keep` holds none of it.
     pub seen: Option<Version>,
+    /// The clause that the reviewer chose. An agent that has not seen the revert cannot go on in it.
+    pub clause: Option<crate::AnchorRange>,
 }
 
 /// A way to settle a place.

@@ -79,6 +79,7 @@ impl Product {
     }
 
     fn write(&self, replica: &mut Document, request: &Request) -> Result<Written, Refusal> {
+        replica.learn_edges(|_| Ok::<_, Refusal>(text::Edges::default()))?;
         let id = |change: &ChangeNo| self.made[*change].id;
         let reviewer = || {
             let changes = self.made.iter().filter(|written| written.change.is_some()).count();

@@ -6,7 +6,7 @@ use retract_word::Map;
 
 use crate::failure::{Failure, Result};
 
-/// Call it before any edit is planned, so that every peer plans that alike.
+/// Call it before any edit or revert is planned, so that every peer plans that alike.
 pub fn learn_edges(document: &mut Document) -> Result<()> {
     let read = |map: &[u8]| Map::decode(map).map(|map| Edges { flows: map.flow_ends(), sections: map.section_ends() });
     document.learn_edges(read).map_err(|error| Failure::new(Code::Unavailable, error.to_string()))

@@ -32,6 +32,7 @@ mod rehearsal;
 mod repairs;
 mod repeats;
 mod report;
+mod restores;
 mod returning;
 mod rewrite;
 mod scene;

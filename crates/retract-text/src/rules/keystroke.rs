@@ -55,6 +55,7 @@ pub(crate) fn plain_keystroke<'a>(
     let ends_alike = || text.chars().next_back().map(takes_space_after) == Some(takes_space_after(chain.char(left.n)));
     if !(was_calm && carries_word && ends_alike()) {
         (!super::turns::is_beside_line_end(sight, splice)).then_some(())?;
+        (text != "\n" || super::late_turns::typed_after_absent(sight, at).is_none()).then_some(())?;
         let caret = Caret { sight, path, at, left, point, text };
         match (is_next && text.is_empty()).then(|| caret.erases_on()).flatten() {
             Some(slot) => operation.delete(slot.into()),

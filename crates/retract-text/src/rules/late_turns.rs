@@ -7,6 +7,7 @@ use retract_prose::is_line_end;
 
 use super::gaps::origins_after;
 use super::halves::deleted;
+use super::place::{Hop, burst};
 use super::sight::{Sight, State};
 use super::turns::{LONGEST_LINE, MOST_ENDS, hidden, is_fixed, is_word, parts_older_line, starts_line};
 use crate::checkout::MarkKind;
@@ -52,6 +53,27 @@ pub(super) fn give_back_ends(draft: &mut Draft, offset: u32) -> Option<(u32, Slo
     operation.effects.push(Effect::Target(Link::Restates, target));
     draft.write(&operation);
     draft.confirm_unseen(start).then_some((count, last))
+}
+
+/// Where the words that this run has just typed before an offset begin, if that is a line's start with something hidden before it.
+pub(super) fn typed_after_absent(sight: Sight, offset: u32) -> Option<u32> {
+    let start = Some(offset - burst(sight, offset)).filter(|&start| start < offset && starts_line(sight, start))?;
+    sight.walk(sight.gap_end(start)?, false).next().filter(|(before, _)| !before.visible).map(|_| start)
+}
+
+/// After the Enter that parts such words from the line that they began, takes them out from under absent headings.
+pub(super) fn leave_absent_sections(draft: &mut Draft, offset: u32) -> Option<()> {
+    let sight = draft.sight();
+    let start = typed_after_absent(sight, offset)?;
+    let text = sight.view.slice(start as usize..offset as usize);
+    let ends_before = sight.shown_from(start, false).take(MOST_ENDS).take_while(|&(c, ..)| is_line_end(c)).count();
+    let (words, ends) = text.split_at(text.find(is_line_end)?);
+    (!words.is_empty() && ends.chars().all(is_line_end) && ends.chars().count() == ends_before).then_some(())?;
+    let origins = draft.origins_of_lines(start, &text)?;
+    let (slots, before) = (Vec::from_iter((start..offset).map(|at| sight.view.slot_at(at).0)), draft.progress());
+    sight.view.markers_between(slots.first().copied(), slots.last().copied()).is_empty().then_some(())?;
+    Hop { slots, text, origins }.write(draft);
+    draft.confirm_unseen(before).then_some(())
 }
 
 /// Before the first words of an empty line, brings it the end that its Enter left after later ones.

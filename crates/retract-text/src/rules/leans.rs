@@ -112,6 +112,11 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
     if !markers.is_empty() && (kind != Kind::Joins || !follows_hidden) {
         let passed = match kind {
             Kind::Joins => 0,
+            // A sentence that is added to a moved paragraph is part of that.
+            Kind::Whole(Grain::Sentence) => {
+                let inside = markers.iter().take_while(|it| origins_of(view, it.slot).lean != CLOSES_PARAGRAPH);
+                outside(view, &markers[..inside.count()], Grain::Sentence)
+            }
             Kind::Whole(grain) => outside(view, &markers, grain),
             Kind::NextLine => outside(view, &markers, Grain::Sentence),
             Kind::Starts => markers.len(),

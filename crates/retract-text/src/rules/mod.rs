@@ -53,6 +53,7 @@ pub(crate) use races::Reconciling;
 pub(crate) use rivals::{possible_scraps_of, scraps_of};
 pub(crate) use rows::key_before;
 pub(crate) use steady::pin_gaps;
+pub(crate) use turns::is_spare_end;
 
 use attempt::Wanted;
 

@@ -150,9 +150,9 @@ pub(super) fn burst(sight: Sight, offset: u32) -> u32 {
 
 /// Characters that have just been typed, and the place across hidden text where they belong.
 pub(super) struct Hop {
-    slots: Vec<Slot>,
-    text: String,
-    origins: Origins,
+    pub slots: Vec<Slot>,
+    pub text: String,
+    pub origins: Origins,
 }
 
 impl Hop {

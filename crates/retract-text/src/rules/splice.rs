@@ -183,6 +183,9 @@ fn write_one(draft: &mut Draft, splice: &Splice, note: Option<Effect>) {
         if !written.is_empty() || cut.is_some() {
             judging::judge(draft, edit, at..at + written.len(), cut, may_hop);
         }
+        if splice.delete == 0 && splice.insert == "\n" && draft.turned_past.is_none() {
+            late_turns::leave_absent_sections(draft, at + 1);
+        }
     });
     key.into_iter().for_each(|(edit, caret)| rows::note_doubled_space(draft, edit, caret));
 }

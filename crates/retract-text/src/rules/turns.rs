@@ -7,7 +7,7 @@ use retract_prose::is_line_end;
 
 use super::sight::{Sight, State, in_order};
 use crate::change::Role;
-use crate::checkout::{Form, Point};
+use crate::checkout::{Form, Point, View};
 use crate::draft::Draft;
 use crate::local::Slot;
 use crate::{Edges, Splice};
@@ -100,6 +100,12 @@ pub(super) fn may_end_flow(sight: Sight, offset: u32) -> bool {
     let ends = sight.shown_from(offset + 1, false).take(LONGEST_FLOW).filter(|&(c, ..)| is_line_end(c));
     sight.view.history.edges.is_some() && { ends }.find_map(|(_, slot, _)| is_edge(sight, slot, |it| &it.flows))
         == Some(true)
+}
+
+/// Whether a Word document is known to be able to do without the line end at an offset.
+pub(crate) fn is_spare_end(view: View, offset: u32) -> bool {
+    let sight = Sight { view, run: 0 };
+    view.history.edges.is_some() && !may_end_flow(sight, offset) && !is_fixed(sight, view.slot_at(offset).0)
 }
 
 /// The line ends from an offset on that a text before it can change places with.

@@ -168,8 +168,8 @@ fn keep_holds_nothing_that_the_run_wrote_after_the_preview() {
         let (run, seen) = (Selection::Runs(vec![agent]), Some(document.version()));
         let named = document.preview(&run).unwrap().contested.into_iter().map(|it| (it.id, Choice::Keep));
         let choices = match by_name {
-            true => Choices { contested: Choice::Exact, named: named.collect(), seen },
-            false => Choices { contested: Choice::Keep, named: Vec::new(), seen },
+            true => Choices { contested: Choice::Exact, named: named.collect(), seen, clause: None },
+            false => Choices { contested: Choice::Keep, named: Vec::new(), seen, clause: None },
         };
         document.change(agent, "weeks[| unless waived]");
         document.revert_with(&run, &choices, &fresh("reviewer"), None).unwrap();

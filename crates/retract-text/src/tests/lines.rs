@@ -1,7 +1,7 @@
 //! Paragraphs that races and reverts must not join, or leave empty.
 
-use super::replica::created;
-use crate::Document;
+use super::replica::{created, signed};
+use crate::{Document, Selection};
 
 /// Offsets, deleted lengths and new text.
 type Splices = Vec<(usize, usize, String)>;
@@ -94,5 +94,51 @@ fn a_deleter_who_has_only_received_racing_words_has_not_joined_them() {
         here.pull(&there);
         while here.reconcile().is_some() {}
         assert_eq!(here.text(), "Fees are due.\n Duty too.\nLaw applies.\n");
+    }
+}
+
+/// Each in a run of its own, one after the other. Gives the text after a revert of the first, which an undo must reverse.
+fn without_first(text: &str, work: &[Splices]) -> String {
+    let mut document = created(text);
+    let runs = Vec::from_iter(work.iter().zip(["ann", "bob"]).map(|(splices, author)| {
+        let run = document.start(author);
+        splices.iter().for_each(|(at, delete, insert)| _ = document.splice(run, *at, *delete, insert));
+        run
+    }));
+    let before = document.text();
+    let revert = document.revert(&Selection::Runs(vec![runs[0]]), &signed("rae", 1), None).unwrap().id.run;
+    let after = document.text();
+    document.undo(revert, &signed("rae", 2), None).unwrap();
+    assert_eq!(document.text(), before);
+    after
+}
+
+/// Cuts the words of `Tax is extra.` after `A.`, erases their line, and pastes them into a new one after `B.`.
+fn move_by_hand() -> Splices {
+    [(3, 13, ""), (2, 1, ""), (5, 0, "\n"), (6, 0, "Tax is extra.")].map(|(at, len, new)| (at, len, new.into())).into()
+}
+
+#[test]
+fn a_paragraph_that_was_moved_without_its_end_goes_whole() {
+    let added = vec![(3, 0, "Tax is extra.\n".into())];
+    assert_eq!(without_first("A.\nB.\nC.\n", &[added, move_by_hand()]), "A.\nB.\nC.\n");
+    let work = [move_by_hand(), keys(19, " Duty too.")];
+    assert_eq!(without_first("A.\nTax is extra.\nB.\nC.\n", &work), "A.\nTax is extra. Duty too.\nB.\nC.\n");
+}
+
+#[test]
+fn a_line_that_was_empty_before_is_empty_again() {
+    let work = [keys(3, "Tax is extra."), vec![(7, 3, String::new())]];
+    assert_eq!(without_first("A.\n\nB.\n", &work), "A.\n\nB.\n");
+}
+
+#[test]
+fn a_clause_that_is_typed_before_a_heading_stays_out_of_a_section_that_returns() {
+    for gap in ["\n", "\n\n"] {
+        let lines = |lines: &[&str]| lines.join(gap) + gap;
+        let [fees, new, tax, law] =
+            [&["# Fees", "1.1 Pay."][..], &["1.2 Pay now."], &["# Tax", "2.1 None."], &["# Law"]].map(lines);
+        let work = [vec![(fees.len(), tax.len(), String::new())], keys(fees.len(), &new)];
+        assert_eq!(without_first(&format!("{fees}{tax}{law}"), &work), [fees, new, tax, law].concat());
     }
 }

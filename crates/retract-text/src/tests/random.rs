@@ -209,7 +209,7 @@ impl World {
         let choice = |rng: &mut Rng| [Choice::Exact, Choice::Exact, Choice::Keep, Choice::Original][rng.usize(..4)];
         let named = if self.rng.u8(..4) == 0 { ids(&mut self.rng) } else { Vec::new() };
         let named = named.into_iter().map(|id| (id, choice(&mut self.rng))).collect();
-        let choices = Choices { contested: choice(&mut self.rng), named, seen: None };
+        let choices = Choices { contested: choice(&mut self.rng), named, seen: None, clause: None };
         let document = &mut self.replicas[peer].document;
         let before = document.text();
         let Ok(preview) = document.preview_with(&selection, &choices) else { return };

@@ -516,7 +516,8 @@ fn another_choice_for_a_kept_passage_is_applied_if_its_reviewer_saw_the_keep() {
         document.take_back(agent);
         let chosen = kept.replace("60 full", wanted);
         for (seen, wanted) in [(before, "60 full"), (document.version(), wanted)] {
-            let choices = Choices { contested: Choice::Exact, named: vec![(id.clone(), choice)], seen: Some(seen) };
+            let choices =
+                Choices { contested: Choice::Exact, named: vec![(id.clone(), choice)], seen: Some(seen), clause: None };
             let mut own = document.clone();
             document.revert_with(&run, &choices, &fresh("colleague"), None).unwrap();
             assert_eq!(document.text(), kept.replace("60 full", wanted));

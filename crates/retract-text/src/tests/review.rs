@@ -270,7 +270,8 @@ fn a_contested_passage_says_how_each_choice_reads_and_each_then_does() {
 #[test]
 fn original_spares_what_was_typed_after_the_preview() {
     let (mut document, agent, lawyer) = polished();
-    let choices = Choices { contested: Choice::Original, named: Vec::new(), seen: Some(document.version()) };
+    let choices =
+        Choices { contested: Choice::Original, named: Vec::new(), seen: Some(document.version()), clause: None };
     document.change(lawyer, "valid[|ated]");
     document.revert_with(&Selection::Runs(vec![agent]), &choices, &fresh("reviewer"), None).unwrap();
     assert_eq!(document.text(), "Pay within 30 days ated.");

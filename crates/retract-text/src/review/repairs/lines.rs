@@ -121,11 +121,20 @@ impl<'v> Joint<'v> {
         let (view, mut all) = (self.view, Vec::from_iter(versions));
         all.extend(self.sides.iter().map(|it| When::After(one(it.writer))));
         all.extend(self.sides.iter().flat_map(|it| deleters(view, it)).map(|op| When::Before(one(op))));
-        // Keys that erase a whole paragraph may join it to the next on their way, so their run's end counts.
-        all.extend(self.cuts().map(|op| after_run(view, op)));
         let unwritten = self.ends.iter().filter(|end| view.standing(end.writer) != Standing::InEffect);
         all.extend(unwritten.map(|end| When::Before(one(end.writer))));
-        all.into_iter().any(|when| self.is_one_line(&Lens::new(past, when)))
+        let after_cuts = self.cuts().map(|cut| When::After(one(self.last_deletion_with(cut))));
+        all.into_iter().chain(after_cuts).any(|when| self.is_one_line(&Lens::new(past, when)))
+    }
+
+    /// The last that a cut's run has made in this line. Keys that erase a paragraph may join it to the next on their way.
+    fn last_deletion_with(&self, cut: Op) -> Op {
+        let (view, start) = (self.view, gap_start(self.view, self.spaces.start));
+        let is_in_line = |it: &Cell| it.shows != Shows::Yes || !is_line_end(it.char);
+        let side = |forward| cells_from(view, start, forward).take(MOST_CELLS).take_while(is_in_line);
+        let all = side(false).chain(side(true)).flat_map(|cell| deleters(view, &cell));
+        let run = |op: Op| view.history.chain(op.chain).run;
+        all.filter(|&op| run(op) == run(cut) && view.acts(MarkKind::Delete, op)).max_by_key(|op| op.seq).unwrap_or(cut)
     }
 
     /// Whether a version had text of this line on both sides, and no line end between the two.
@@ -154,13 +163,6 @@ impl<'v> Joint<'v> {
 
 pub(super) fn one(op: Op) -> Edits {
     Edits::from_elem(op, 1)
-}
-
-/// The version after the last edit of an operation's run. Its close is written on whatever its peer holds, unread.
-pub(super) fn after_run(view: View, op: Op) -> When<'static> {
-    let history = view.history;
-    let mut back = std::iter::successors(Some(view.tip(history.chain(op.chain).run)), |&op| history.prev(op));
-    When::After(one(back.find(|&op| !matches!(history.effects(op), [Effect::Close { .. }])).unwrap_or(op)))
 }
 
 pub(super) fn showed(lens: &Lens, cell: &Cell) -> bool {

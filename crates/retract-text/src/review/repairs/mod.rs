@@ -4,6 +4,7 @@
 //! earlier releases wrote fewer guards. A *repair* is plain keeps, covers and soft spaces. It acts only while the edits at its
 //! place stand as they did when it was written, so it goes with an undo and comes back with the next.
 
+mod empty_lines;
 mod guards;
 mod lines;
 mod lives;
@@ -204,6 +205,7 @@ impl View<'_> {
         let needs_guards = has_moves || turn.parts_open_run(self.history);
         for offset in seams.into_iter().take_while(|_| affords(SEAM_STEPS)) {
             repairer.part_lines(offset);
+            repairer.drop_empty_line(offset);
             if is_wordless(self, offset) {
                 continue;
             }
