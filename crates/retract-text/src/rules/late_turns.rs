@@ -69,7 +69,7 @@ pub(super) fn leave_absent_sections(draft: &mut Draft, offset: u32) -> Option<()
     let ends_before = sight.shown_from(start, false).take(MOST_ENDS).take_while(|&(c, ..)| is_line_end(c)).count();
     let (words, ends) = text.split_at(text.find(is_line_end)?);
     (!words.is_empty() && ends.chars().all(is_line_end) && ends.chars().count() == ends_before).then_some(())?;
-    let origins = draft.origins_of_lines(start, &text)?;
+    let origins = draft.origins_of_lines_before(start, &text, offset)?;
     let (slots, before) = (Vec::from_iter((start..offset).map(|at| sight.view.slot_at(at).0)), draft.progress());
     sight.view.markers_between(slots.first().copied(), slots.last().copied()).is_empty().then_some(())?;
     Hop { slots, text, origins }.write(draft);

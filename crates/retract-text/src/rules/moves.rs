@@ -92,9 +92,11 @@ impl Plan {
         let starts_line = char_before(view, range.start).is_none_or(is_line_end);
         let grain = if starts_line && text.ends_with(is_line_end) { Grain::Line } else { Grain::Sentence };
         // A sentence that is added to a paragraph meanwhile goes with it.
-        let ends_line = view.slice(range.end as usize..range.end as usize + 1).chars().all(is_line_end);
-        let closes =
-            if starts_line && ends_line && grain != Grain::Line { leans::CLOSES_PARAGRAPH } else { leans::CLOSES };
+        let fills_line = |Range { start, end }: Range<u32>| {
+            char_before(view, start).into_iter().chain(view.chars_from(end, true).next()).all(is_line_end)
+        };
+        let is_paragraph = grain != Grain::Line && (fills_line(range.clone()) || fills_line(to..to));
+        let closes = if is_paragraph { leans::CLOSES_PARAGRAPH } else { leans::CLOSES };
         let parts = parts::parts(draft.sight(), range.clone(), ends, grain);
         draft.parts_budget = draft.parts_budget.saturating_sub(parts.len().saturating_sub(1));
         if parts.len() > most_parts {

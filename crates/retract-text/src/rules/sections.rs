@@ -78,6 +78,11 @@ impl Draft<'_> {
     /// The origins of whole lines at an offset, where sections decide about them. They go as near as they can to the line
     /// that they were put against, without parting absent lines from their heading or going under an absent one.
     pub(super) fn origins_of_lines(&self, offset: u32, text: &str) -> Option<Origins> {
+        self.origins_of_lines_before(offset, text, offset)
+    }
+
+    /// The same if the line after them begins at `next`, as it does once they are written.
+    pub(super) fn origins_of_lines_before(&self, offset: u32, text: &str, next: u32) -> Option<Origins> {
         let sight = self.sight();
         if !starts_line(sight, offset) {
             return text.starts_with(is_line_end).then(|| after_hidden_ending(sight, offset))?;
@@ -92,7 +97,8 @@ impl Draft<'_> {
             true if may_end_flow(sight, offset - 1) => 0,
             true => lines.iter().take_while(|it| it.rank > rank).count(),
             false => {
-                let next = right.map(|_| first_rank(sight.shown_from(offset, true).map(|(c, ..)| c)));
+                let next =
+                    (next < sight.view.size().chars).then(|| first_rank(sight.shown_from(next, true).map(|(c, ..)| c)));
                 lines.iter().position(|it| it.rank < rank && Some(it.rank) >= next)?
             }
         };
