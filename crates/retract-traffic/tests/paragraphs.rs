@@ -7,12 +7,8 @@ use retract_traffic::{NewEngine, Product};
 /// Stories that the engine is known to get wrong. A seed that passes must be taken out.
 type Open = [(Flaw, &'static [u64])];
 
-const OPEN_IN_MARKDOWN: &Open = &[(Misplaced, &[392, 463, 498]), (Blank, &[2, 11, 165, 205, 213, 359, 455])];
-const OPEN_IN_WORD: &Open = &[
-    (Split, &[394, 544]),
-    (Misplaced, &[393, 399, 570]),
-    (Blank, &[82, 85, 86, 91, 114, 165, 183, 324, 359, 376, 455, 484, 562, 577]),
-];
+const OPEN_IN_MARKDOWN: &Open = &[(Blank, &[213])];
+const OPEN_IN_WORD: &Open = &[(Split, &[394, 544]), (Misplaced, &[393, 399, 570]), (Blank, &[82, 91])];
 
 fn has_only(open: &Open, engine: NewEngine, word: bool) {
     let flaws = Stories { stories: 600, seed: 0, word }.flaws(engine);

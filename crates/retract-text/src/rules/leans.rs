@@ -114,7 +114,9 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
             Kind::Joins => 0,
             // A sentence that is added to a moved paragraph is part of that.
             Kind::Whole(Grain::Sentence) => {
-                let inside = markers.iter().take_while(|it| origins_of(view, it.slot).lean != CLOSES_PARAGRAPH);
+                let closing = |it: &Marker| view.marker_parted_from(slot_before(view, it.slot)?);
+                let ends_paragraph = |it| closing(it).is_some_and(|it| origins_of(view, it).lean == CLOSES_PARAGRAPH);
+                let inside = markers.iter().take_while(|&it| !ends_paragraph(it));
                 outside(view, &markers[..inside.count()], Grain::Sentence)
             }
             Kind::Whole(grain) => outside(view, &markers, grain),
