@@ -19,6 +19,7 @@ OF_RUNS = ['color w:val="C01234"', 'sz w:val="71"', 'rFonts w:ascii="Zapfino"', 
 OF_RUNS += [
     "vanish",
     "emboss",
+    'lang w:val="cy-GB"',
     'vertAlign w:val="subscript"',
     'position w:val="-41"',
     'w w:val="7"',
@@ -31,7 +32,23 @@ OF_PARAGRAPHS = [
     'spacing w:line="13"',
     'shd w:fill="101010"',
 ]
+
+
+def first_in(name: str, inside: str) -> tuple[str, str]:
+    """Puts properties first among those of a cell, a row or a table."""
+    return f"<w:{name}(?:/>|>({WITHIN.format(name)})</w:{name}>)", rf"<w:{name}>{inside}\1</w:{name}>"
+
+
 CHANGES = [
+    (START, r'<w:p><w:pPr>\1<w:tabs><w:tab w:val="left" w:pos="31311"/></w:tabs></w:pPr>'),
+    first_in("tcPr", '<w:tcW w:w="31" w:type="dxa"/>'),
+    first_in("tcPr", '<w:tcBorders><w:top w:val="triple" w:sz="48"/></w:tcBorders>'),
+    first_in("tcPr", '<w:tcMar><w:left w:w="3131" w:type="dxa"/></w:tcMar>'),
+    first_in("tblPr", '<w:tblW w:w="31311" w:type="dxa"/>'),
+    first_in("tblPr", '<w:tblInd w:w="31311" w:type="dxa"/>'),
+    ("<w:tblPr/>", '<w:tblPr><w:tblBorders><w:insideH w:val="single"/></w:tblBorders></w:tblPr>'),
+    ("<w:tr>(?=<w:tc>)", '<w:tr><w:trPr><w:trHeight w:val="3131"/></w:trPr>'),
+    ("<w:hyperlink (?![^>]*tooltip)", '<w:hyperlink w:tooltip="Other" '),
     (WORDS, r"\g<0>x"),
     (RUN, ""),
     (PARAGRAPH, ""),

@@ -17,6 +17,9 @@ use super::word::Source;
 /// How many bytes a request searches before the next in line gets a turn.
 const TURN_BYTES: usize = 4 << 20;
 
+/// A page, and the edits without the marks of any view of it.
+type Placing = (Page, Arc<Vec<Edit>>);
+
 /// A request with quotes or whole texts in it.
 pub struct Wording<'a> {
     pub handle: &'a Handle,
@@ -107,19 +110,27 @@ impl Wording<'_> {
         self.place(self.page(source).await?, version).await
     }
 
-    async fn page_at(&self, version: &Version) -> Result<Page> {
+    async fn page_at(&self, version: &Version) -> Result<Placing> {
         self.page(self.handle.source_at(version).await?).await
     }
 
-    async fn page(&self, source: Source) -> Result<Page> {
+    async fn page(&self, source: Source) -> Result<Placing> {
+        let edits = self.edits.clone();
         match source {
-            Source::Text(text) => Ok(text.into()),
-            word => self.handle.compute(word.work(), move || word.page()).await?,
+            Source::Text(text) => Ok((text.into(), edits)),
+            word => {
+                let work = word.work();
+                let read = move || {
+                    let page = word.page()?;
+                    word.without_views(&page, edits).map(|edits| (page, edits))
+                };
+                self.handle.compute(work, read).await?
+            }
         }
     }
 
     /// Resolves the edits in `text`, which is that at `version`.
-    async fn place(&self, text: Page, version: Version) -> Result<(Version, Resolved)> {
+    async fn place(&self, (text, edits): Placing, version: Version) -> Result<(Version, Resolved)> {
         let searched =
             (text.text.len() + self.edits.iter().map(new_bytes).sum::<usize>()).saturating_mul(self.edits.len());
         if searched > limits::QUOTE_WORK {
@@ -128,7 +139,7 @@ impl Wording<'_> {
         let work = searched + self.edits.iter().map(own_bytes).sum::<usize>();
         let mut resolver = Resolver::new(text, self.unit).renumbering(self.renumber, &self.edits);
         while resolver.done < self.edits.len() {
-            let edits = self.edits.clone();
+            let edits = edits.clone();
             let turn = self.handle.compute(work, move || resolver.go_on(&edits, TURN_BYTES)).await?;
             resolver = turn.map_err(|failure| failure.with(|error| error.version = Some(version.to_string())))?;
         }
@@ -140,8 +151,8 @@ impl Wording<'_> {
     async fn place_at_base(&self, base: Version) -> Result<(Version, Resolved)> {
         self.check_whole_text(&base).await?;
         let only_quotes = only_quotes(&self.edits);
-        let text = self.page_at(&base).await?;
-        let resolved = match self.place(text.clone(), base.clone()).await {
+        let (text, edits) = self.page_at(&base).await?;
+        let resolved = match self.place((text.clone(), edits), base.clone()).await {
             Ok((_, resolved)) if resolved.relied_on.is_empty() => return Ok((base, resolved)),
             Ok((_, resolved)) => Some(resolved),
             Err(failure) if only_quotes && may_be_new(&failure) => None,
@@ -198,7 +209,7 @@ impl Wording<'_> {
 
     /// A request that `is_fixed` is never placed there: a peer that has not seen what made it stale takes it at its base.
     async fn place_in_present(&self, text: Page, version: Version, is_fixed: bool) -> Result<(Version, Resolved)> {
-        let (version, resolved) = self.place(text, version).await?;
+        let (version, resolved) = self.place((text, self.edits.clone()), version).await?;
         if !is_fixed {
             return Ok((version, resolved));
         }

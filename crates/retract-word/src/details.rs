@@ -1,12 +1,13 @@
 //! What only exports and comparisons need to know of a file. It is not stored, since both have the file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use rustc_hash::FxHashMap;
 
 use crate::codes::Namer;
 use crate::map::{Atom, FrameIx};
+use crate::read::boxes::CellBox;
 use crate::xml::Bytes;
 
 /// An index of [`Details::layers`].
@@ -51,11 +52,13 @@ pub(crate) struct Details {
     pub props: FxHashMap<Spot, LayerIx>,
     /// By the start of a table, a row, a cell or a control.
     pub frames: FxHashMap<Spot, LayerIx>,
+    /// By the start of a cell.
+    pub boxes: FxHashMap<Spot, CellBox>,
     pub objects: FxHashMap<Atom, Inside>,
     /// By their first bytes.
     pub sections: BTreeMap<u32, Section>,
-    /// What holds for the whole file: its protection and the colour of its pages.
-    pub settings: Vec<String>,
+    /// What holds for the whole file: its protection, the colour of its pages, and the labels that no view shows.
+    pub settings: BTreeSet<String>,
     /// Digests of the addresses of which the map has only the start.
     pub long_addresses: FxHashMap<FrameIx, u64>,
     /// What objects hold and do not show: hidden words, codes, and other files or their paths.

@@ -51,6 +51,8 @@ pub struct State {
     text: String,
     pub(crate) stretches: Vec<Stretch>,
     pub dialect: Dialect,
+    /// For the base of a comparison: by author of the returned file, whether no export can have named them with that time.
+    pub newcomers: Vec<bool>,
     /// The characters that each move has taken. The order alone cannot tell those from the ones that they have passed.
     pub moved: Vec<std::ops::Range<u32>>,
 }

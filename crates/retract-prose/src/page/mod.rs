@@ -187,7 +187,7 @@ impl Page {
         }
         let all = Ruler::new(&self.text).span(0..self.text.len());
         if new.contains(OBJECT) || !self.is_numbered(new) {
-            return Ok(self.restate(&all, new, &[], true));
+            return Ok(self.restate(&all, new, &[], new.contains(OBJECT)));
         }
         self.restate_numbered(&all, new, None, false).map_err(RewriteError::Numbered)
     }

@@ -98,6 +98,8 @@ impl Page {
         let old = &self.text[span.bytes.clone()];
         let shown = self.shown_in(span);
         let ([old, new], count) = (with_names(old, &shown, new), shown.len());
+        let is_unseen = |c: char| !seen_objects && named(c, count).is_some_and(|index| shown[index].trim().is_empty());
+        let new = with_leading(&old, new, is_unseen);
         let text = [&self.text[..span.bytes.start], &old, &self.text[span.bytes.end..]].concat();
         let own = Span { bytes: span.bytes.start..span.bytes.start + old.len(), chars: span.chars.clone() };
         let mut steps = compare_in(&text, &own, &new, Styles::Keep);
@@ -112,12 +114,40 @@ impl Page {
             let wanted = apply(&String::from_iter(&chars), &splices);
             splices = around_objects(&mut chars, &wanted, count, &mut steps);
         }
-        let is_unseen = |c: char| !seen_objects && named(c, count).is_some_and(|index| shown[index].trim().is_empty());
         let arranged = (!steps.is_empty()).then(|| self.after(&steps));
         let tidy = Tidy { page: arranged.as_ref().unwrap_or(self), chars: &chars, start: span.chars.start };
         steps.extend(tidy.splices(splices, is_unseen).into_iter().map(Difference::Splice));
         steps
     }
+}
+
+/// Gives each line that is still there the unseen objects that it began with, so that no new line takes a page break's place.
+fn with_leading(old: &str, new: String, is_unseen: impl Fn(char) -> bool) -> String {
+    let lead = |line: &str| Vec::from_iter(line.chars().take_while(|&c| is_unseen(c) || matches!(c, ' ' | '\t')));
+    if !old.lines().flat_map(lead).any(&is_unseen) {
+        return new;
+    }
+    let (chars, splices) = (Vec::from_iter(new.chars()), diff(&old.replace(&is_unseen, ""), &new));
+    let (mut splices, mut out, [mut at, mut done]) = (splices.iter().peekable(), String::new(), [0; 2]);
+    let (mut growth, mut gone_to) = (0usize, 0);
+    for line in old.split_inclusive('\n') {
+        while let Some(splice) = splices.next_if(|it| it.at.wrapping_sub(growth) <= at) {
+            gone_to = splice.at.wrapping_sub(growth) + splice.delete;
+            growth = growth.wrapping_add(splice.insert.chars().count()).wrapping_sub(splice.delete);
+        }
+        let now = at.wrapping_add(growth);
+        if at >= gone_to && now >= done && chars[..now].last().is_none_or(|&c| c == '\n') {
+            out.extend(&chars[std::mem::replace(&mut done, now)..now]);
+            for c in lead(line) {
+                if is_unseen(c) || chars.get(done) == Some(&c) {
+                    out.push(c);
+                    done += usize::from(!is_unseen(c));
+                }
+            }
+        }
+        at += line.chars().filter(|&c| !is_unseen(c)).count();
+    }
+    out + &String::from_iter(&chars[done..])
 }
 
 /// The one of the numbers that a line begins with, and the rest of the line.

@@ -99,6 +99,7 @@ impl Returned {
         let map = Stored::reread(copy)?.map(|first| first.map).unwrap_or_default();
         reserve_tracing(copy, &base)?;
         let mut state = with_open_changes(copy, &stored, &map, &base, &self.opened.authors)?;
+        state.newcomers = super::parties::newcomers(copy, &self.opened.authors);
         if let Some(sending) = self.opened.stamp.as_ref().and_then(|stamp| stamp.parse().ok())
             && let [Some(_), None] = [SENT, DIALECT].map(|name| copy.attribute_of(sending, name))
         {

@@ -25,7 +25,7 @@ pub const SOURCES: &str = "sources";
 pub const NOBODY: &str = "Author";
 
 /// Word keeps a comment's time to the minute.
-const MINUTE_MS: u64 = 60_000;
+pub const MINUTE_MS: u64 = 60_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outside {

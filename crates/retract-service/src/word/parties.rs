@@ -1,9 +1,11 @@
 //! What a party has had and has written, and so what may go to it unasked.
 
 use retract_text::{Document, RunId, Version};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::imports::Record;
+use super::outside::{MINUTE_MS, NOBODY, Outside};
+use crate::views;
 use crate::comments::{self, Note};
 use crate::failure::Result;
 use crate::versions::{self, RECEIVED, SENT};
@@ -55,6 +57,22 @@ pub fn has_had(document: &mut Document, party: Option<&str>, version: &Version) 
         }
     }
     Ok(false)
+}
+
+/// For each of a file's authors, whether no run here has their name, or as an outside one their minute too.
+pub fn newcomers(document: &Document, authors: &[retract_word::Author]) -> Vec<bool> {
+    let mut minutes = FxHashMap::<_, Vec<u64>>::default();
+    for (run, outside) in document.runs().filter_map(|(run, _)| Some((run, Outside::of(document, run)?))) {
+        minutes.entry(outside.name).or_default().push(views::started_ms(document, run) / MINUTE_MS);
+    }
+    let senders = document.writes_of(SENT).into_iter().filter_map(|write| document.signature(write.run));
+    let ours = document.runs().map(|(_, by)| by).chain(senders).map(|by| &by.author[..]);
+    let ours = FxHashSet::from_iter(ours.chain([NOBODY]));
+    let is_new = |retract_word::Author { name, time_ms }: &retract_word::Author| {
+        let is_later = |known: &Vec<u64>| time_ms.is_some_and(|ms| !known.contains(&(ms / MINUTE_MS)));
+        !ours.contains(&name[..]) && minutes.get(name).is_none_or(is_later)
+    };
+    authors.iter().map(is_new).collect()
 }
 
 /// Whether a thread came in a party's file, and nobody has decided since if it is shared.

@@ -2,10 +2,11 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::Arc;
 
-use retract_api::{Align, Cell, Embedded, Extent, Format, Paragraph, Paragraphs, Part, ReadParagraphs, View};
+use retract_api::{Align, Cell, Edit, Embedded, Extent, Format, Paragraph, Paragraphs, Part, ReadParagraphs, Rewrite, View};
 use retract_prose::{Mark, Note, Page};
-use retract_text::Version;
+use retract_text::{Unit, Version};
 use retract_word::Layout;
 
 use super::{Source, element};
@@ -13,6 +14,7 @@ use crate::extract::{Params, Reply};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
 use crate::message::{IntoResponse, Response};
+use crate::reading::find_clause;
 use crate::schedule::room::reserve;
 use crate::views::Text;
 
@@ -75,6 +77,23 @@ impl Source {
             Self::Text(text) => Ok(text.into()),
             word => Ok(page_of(word.text().to_owned(), word.paragraphs(0..u32::MAX, |chars| chars)?)),
         }
+    }
+
+    /// The same edits, in which whole texts that were made from a view have lost its marks. `page` is this one's.
+    pub fn without_views(&self, page: &Page, mut edits: Arc<Vec<Edit>>) -> Result<Arc<Vec<Edit>>> {
+        let has_any = edits.iter().any(|edit| matches!(edit, Edit::Rewrite(_)));
+        let Some((map, state)) = has_any.then(|| self.open()).transpose()?.flatten() else { return Ok(edits) };
+        let (layout, outline) = (Layout::new(&map, &state), std::cell::LazyCell::new(|| page.outline()));
+        for edit in Arc::make_mut(&mut edits) {
+            let Edit::Rewrite(Rewrite { clause, text, .. }) = edit else { continue };
+            let chars = match clause.as_ref().map(|name| find_clause(&page.text, &outline, name, Unit::Scalar)) {
+                None => 0..u32::MAX,
+                Some(Ok(clause)) => clause.span.chars.start as u32..clause.span.chars.end as u32,
+                Some(Err(_)) => continue,
+            };
+            layout.without_view(chars, text).into_iter().for_each(|own| *text = own);
+        }
+        Ok(edits)
     }
 
     /// Some characters as a view shows them. `None` if that is as they stand.

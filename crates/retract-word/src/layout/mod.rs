@@ -8,6 +8,7 @@ mod placing;
 mod references;
 mod tokens;
 mod tree;
+mod unviewing;
 mod views;
 mod warnings;
 

@@ -7,6 +7,8 @@ use crate::{LINE_BREAK, OBJECT, ObjectKind};
 
 /// Word has no wider table.
 pub(crate) const MOST_COLUMNS: usize = 63;
+pub(super) const MERGED_WITH_ABOVE: &str = "(merged with above)";
+pub(super) const MERGED_WITH_LEFT: &str = "(merged with left)";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum View {
@@ -21,14 +23,7 @@ impl Layout<'_> {
     pub fn view(&self, view: View, range: Range<u32>) -> String {
         let (chars, mut out) = (Vec::from_iter(self.state.text().chars()), String::new());
         let range = range.start..range.end.min(chars.len() as u32);
-        let mut paragraphs = Vec::from_iter(self.paragraphs(range.clone()));
-        for paragraph in paragraphs.iter_mut().take_while(|_| !self.map.more.symbols.is_empty()) {
-            let tokens = &self.tokens[self.token_at(paragraph.at)..self.token_at(paragraph.at + paragraph.len)];
-            let letters = tokens.iter().filter(|it| it.kind == Kind::Own && self.map.object(it.atom).is_none());
-            let symbols = letters.filter_map(|it| Some((it.at, self.map.more.symbols.get(&it.atom)?.clone())));
-            paragraph.objects.extend(symbols.map(|(at, shown)| Object { at, kind: ObjectKind::Symbol, shown }));
-            paragraph.objects.sort_by_key(|object| object.at);
-        }
+        let paragraphs = self.paragraphs_with_symbols(range.clone());
         let line = |paragraph: &Paragraph| spell(paragraph, &chars, &range, view);
         if view == View::Numbered {
             for paragraph in &paragraphs {
@@ -37,24 +32,42 @@ impl Layout<'_> {
             }
             return out;
         }
-        let outermost = self.outermost_cells();
-        let outer = |paragraph: &Paragraph| {
-            outermost[self.line_index(self.token_at(paragraph.at + paragraph.len))].or(paragraph.cell)
-        };
+        let outer = self.outer_cells();
         let table = |paragraph: &Paragraph| outer(paragraph).map(|cell| cell.table);
         for block in paragraphs.chunk_by(|a, b| table(a).is_some() && table(a) == table(b)) {
             match block {
                 [only] if only.cell.is_none() && only.len == 0 && only.number.is_none() => continue,
                 [only] if only.cell.is_none() => {
                     let signs = only.heading.map(|level| "#".repeat(level.min(6).into()) + " ");
-                    out += &format!("{}{}\n", signs.unwrap_or_default(), line(only).trim_start());
+                    let line = line(only);
+                    let words = line.trim_start();
+                    let is_like_heading = words.starts_with('#') && words.trim_start_matches('#').starts_with(' ');
+                    out += &format!("{}{words}\n", signs.unwrap_or("\\".repeat(is_like_heading.into())));
                 }
-                _ => out += &grid(block, outer, line),
+                _ => out += &grid(block, &outer, line),
             }
             out.push('\n');
         }
         out.pop();
         out
+    }
+
+    /// Letters in a font of symbols count as objects.
+    pub(super) fn paragraphs_with_symbols(&self, range: Range<u32>) -> Vec<Paragraph> {
+        let mut paragraphs = Vec::from_iter(self.paragraphs(range));
+        for paragraph in paragraphs.iter_mut().take_while(|_| !self.map.more.symbols.is_empty()) {
+            let tokens = &self.tokens[self.token_at(paragraph.at)..self.token_at(paragraph.at + paragraph.len)];
+            let letters = tokens.iter().filter(|it| it.kind == Kind::Own && self.map.object(it.atom).is_none());
+            let symbols = letters.filter_map(|it| Some((it.at, self.map.more.symbols.get(&it.atom)?.clone())));
+            paragraph.objects.extend(symbols.map(|(at, shown)| Object { at, kind: ObjectKind::Symbol, shown }));
+            paragraph.objects.sort_by_key(|object| object.at);
+        }
+        paragraphs
+    }
+
+    pub(super) fn outer_cells(&self) -> impl Fn(&Paragraph) -> Option<Cell> {
+        let outermost = self.outermost_cells();
+        move |paragraph| outermost[self.line_index(self.token_at(paragraph.at + paragraph.len))].or(paragraph.cell)
     }
 
     /// By line. Each table's number is above those that [`Paragraph`]s have.
@@ -91,13 +104,13 @@ fn grid(
             cells.resize_with(cells.len().max(cell.column as usize + 1), Default::default);
             let (lines, further) = &mut cells[cell.column as usize];
             match cell.is_covered {
-                true => *lines = vec!["(merged with above)".to_owned()],
+                true => *lines = vec![MERGED_WITH_ABOVE.to_owned()],
                 false => lines.extend(Some(words).filter(|line| !line.trim().is_empty())),
             }
             *further = (cell.span as usize).clamp(1, MOST_COLUMNS) - 1;
         }
         let spread = |(lines, further): (Vec<String>, usize)| {
-            [lines.join("<br>")].into_iter().chain(std::iter::repeat_n("(merged with left)".to_owned(), further))
+            [lines.join("<br>")].into_iter().chain(std::iter::repeat_n(MERGED_WITH_LEFT.to_owned(), further))
         };
         let mut room = MOST_COLUMNS;
         for (_, further) in &mut cells {
@@ -112,7 +125,7 @@ fn grid(
     rows.iter().map(|cells| format!("| {} |\n", cells.join(" | "))).collect()
 }
 
-fn spell(paragraph: &Paragraph, chars: &[char], range: &Range<u32>, view: View) -> String {
+pub(super) fn spell(paragraph: &Paragraph, chars: &[char], range: &Range<u32>, view: View) -> String {
     let (is_markdown, mut out) = (view == View::Markdown, String::new());
     if let Some(number) = paragraph.number.as_ref().filter(|_| range.start <= paragraph.at) {
         out = format!("{} ", if is_markdown && paragraph.is_bullet { "-" } else { number });

@@ -9,6 +9,8 @@ use super::literal;
 use crate::LINE_BREAK;
 use crate::map::{BOLD, ITALIC, STRUCK, UNDERLINE};
 
+pub const RAISED: u8 = 32;
+pub const LOWERED: u8 = 64;
 pub const CODE: u8 = 128;
 
 /// Any other name in angle brackets is a blank to be filled in, such as `<Name>`.
@@ -85,6 +87,7 @@ impl Poured<'_> {
                     {
                         self.glyphs.push(Glyph::new(' ', own.clone(), format, link))
                     }
+                    Some("sup" | "sub") if self.dialect == crate::Dialect::Former => {}
                     Some(name) if tag.starts_with("</") => tagged &= !format_of(name),
                     Some(name) => tagged |= format_of(name),
                 },
@@ -133,6 +136,8 @@ fn format_of(tag: &str) -> u8 {
         "i" | "em" => ITALIC,
         "u" | "ins" => UNDERLINE,
         "s" | "del" | "strike" => STRUCK,
+        "sup" => RAISED,
+        "sub" => LOWERED,
         _ => 0,
     }
 }

@@ -35,6 +35,7 @@ impl<'a> Version<'a> {
     /// Its words as the atoms from `first` on, each with the slot and the author that it has in the source.
     fn state(&self, first: u32) -> State {
         let (mut state, mut words) = (State::default(), String::new());
+        state.newcomers.clone_from(&self.source.newcomers);
         let follows = |a: &blocks::Glyph, b: &blocks::Glyph| {
             a.bytes.end == b.bytes.start && [a, b].iter().all(|it| it.ch != '\n' && it.bytes.len() == it.ch.len_utf8())
         };

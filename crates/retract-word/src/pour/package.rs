@@ -1,7 +1,7 @@
 //! The built-in package that text and Markdown go out in.
 
 use super::blocks::{Block, Glyph, Poured, Shape};
-use super::inline::CODE;
+use super::inline::{CODE, LOWERED, RAISED};
 use crate::LINE_BREAK;
 use crate::map::{BOLD, ITALIC, STRUCK, UNDERLINE};
 use crate::package::CONTENT_TYPES;
@@ -136,6 +136,10 @@ fn write_run(run: &[Glyph], out: &mut String) {
         (ITALIC, "<w:i/>"),
         (STRUCK, "<w:strike/>"),
         (UNDERLINE, r#"<w:u w:val="single"/>"#),
+        match run[0].format & RAISED {
+            0 => (LOWERED, r#"<w:vertAlign w:val="subscript"/>"#),
+            _ => (RAISED, r#"<w:vertAlign w:val="superscript"/>"#),
+        },
     ];
     *out += "<w:r><w:rPr>";
     out.extend(run[0].link.map(|_| r#"<w:rStyle w:val="Hyperlink"/>"#));

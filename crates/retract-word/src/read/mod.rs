@@ -1,6 +1,7 @@
 //! Reads a file into its text, its map, its tracked changes and its comments.
 
 mod blocks;
+pub(crate) mod boxes;
 mod comments;
 mod cuts;
 mod fields;

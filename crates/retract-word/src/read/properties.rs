@@ -3,13 +3,14 @@
 use roxmltree::Node;
 use rustc_hash::FxHashMap;
 
+use super::boxes;
 use crate::details::{Details, Layer, LayerIx, Section};
 use crate::xml::{self, Bytes, R, child, children};
 
 /// The elements and attributes that saving alone changes, or that are compared in another way. All others count.
 const IGNORED: &str = "pStyle rStyle tblStyle numPr rPr sectPr ins del moveFrom moveTo cellIns \
-    lang noProof webHidden kern cs bCs iCs szCs rtl snapToGrid ligatures cnfStyle divId \
-    b i u strike dstrike vanish ind.left ind.start ind.hanging ind.firstLine outlineLvl tabs \
+    lang.eastAsia lang.bidi noProof webHidden kern cs bCs iCs szCs rtl snapToGrid ligatures cnfStyle divId \
+    b i u strike dstrike vanish ind.left ind.start ind.hanging ind.firstLine outlineLvl \
     widowControl suppressAutoHyphens overflowPunct autoSpaceDE autoSpaceDN adjustRightInd textAlignment kinsoku \
     spacing.lineRule spacing.beforeAutospacing spacing.afterAutospacing shd.color \
     tcW tcBorders tcMar noWrap hideMark gridSpan vMerge gridAfter wAfter wBefore gridBefore trHeight.val \
@@ -30,6 +31,7 @@ pub struct Properties {
     known: FxHashMap<Layer, LayerIx>,
     /// The layer for runs of each style, by its ID.
     run_styles: FxHashMap<String, LayerIx>,
+    table_styles: FxHashMap<String, boxes::Lines>,
 }
 
 fn is_ignored(path: &str) -> bool {
@@ -70,14 +72,32 @@ fn gather(parent: Node, prefix: &str, values: &mut Vec<(String, String)>) {
             "rFonts" => {
                 node.attribute("asciiTheme").or(node.attribute("ascii")).into_iter().for_each(|font| add("ascii", font))
             }
+            "tabs/tab" => {
+                let [at, kind, leader] = ["pos", "val", "leader"].map(|it| spelt("", node.attribute(it).unwrap_or_default()));
+                let is_cleared = node.attribute("val") == Some("clear");
+                add(&at, &if is_cleared { String::new() } else { format!("stop {} {leader}", kind.replace("num", "")) })
+            }
             // Only the kind of a line, since editors round its width.
             _ if prefix.ends_with("Bdr/") => add("val", node.attribute("val").unwrap_or_default()),
             _ if node.first_element_child().is_some() => gather(node, &format!("{path}/"), values),
-            "pBdr" | "cols" | "pgNumType" | "spacing" | "ind" if node.attributes().len() == 0 => {}
+            "pBdr" | "tabs" | "lang" | "cols" | "pgNumType" | "spacing" | "ind" if node.attributes().len() == 0 => {}
             _ if node.attributes().len() == 0 => add("val", "1"),
             _ => node.attributes().for_each(|it| add(if it.name() == "end" { "right" } else { it.name() }, it.value())),
         }
     }
+}
+
+/// An element's descriptions, tips and choices.
+fn labels<'a>(node: Node<'a, '_>) -> impl Iterator<Item = &'a str> {
+    let names: &[&str] = match node.tag_name().name() {
+        "docPr" => &["descr", "title"],
+        "hyperlink" => &["tooltip"],
+        "listItem" if node.has_attribute("displayText") => &["displayText"],
+        "listItem" => &["value"],
+        "listEntry" | "alias" | "tblCaption" | "tblDescription" => &["val"],
+        _ => &[],
+    };
+    names.iter().filter_map(move |&name| node.attribute(name)).map(str::trim).filter(|it| !it.is_empty())
 }
 
 fn layer(props: Option<Node>, base: Option<LayerIx>) -> Layer {
@@ -102,7 +122,7 @@ impl Properties {
         details.layers.extend([default("pPrDefault", "pPr"), default("rPrDefault", "rPr")].map(|it| layer(it, None)));
         details.styles = (0..=defaults).step_by(2).map(|first| [first, first + 1]).collect();
         let run_styles = ids.into_iter().filter_map(|(id, first)| Some((id?.to_owned(), first + 1))).collect();
-        Self { details, known: FxHashMap::default(), run_styles }
+        Self { details, known: FxHashMap::default(), run_styles, table_styles: boxes::of_styles(&styles) }
     }
 
     fn add(&mut self, layer: Layer) -> LayerIx {
@@ -116,7 +136,9 @@ impl Properties {
     pub fn story(&mut self, story: u32, root: Node, parts: &FxHashMap<&str, &str>, has_even: bool) {
         for node in root.descendants() {
             let owner = || (story, node.parent().map_or(0, |parent| Bytes::of(parent).start));
+            self.details.settings.extend(labels(node).map(|it| format!("A label that the text does not show: {it:.500}")));
             match xml::name(node) {
+                "tbl" => boxes::of_table(node, &self.table_styles, |at, own| _ = self.details.boxes.insert((story, at), own)),
                 "pPr" | "rPr" if node.has_children() => {
                     let style = xml::value(node, "rStyle").and_then(|id| self.run_styles.get(id).copied());
                     let own = self.add(layer(Some(node), style));

@@ -3,7 +3,7 @@
 mod changes;
 mod margins;
 mod moved;
-mod pairing;
+pub(crate) mod pairing;
 mod remainder;
 mod result;
 mod side;
@@ -93,6 +93,8 @@ struct Comparer<'a> {
     twins: FxHashMap<usize, (usize, Source)>,
     /// The file's images and boxes that have no partner in their stretch.
     strays: Vec<usize>,
+    /// The file's tables that have been listed for their widths or borders.
+    redrawn: FxHashSet<Option<FrameIx>>,
     /// With offsets into the file, and into the base.
     not_applied: Vec<NotApplied>,
     not_deleted: Vec<NotApplied>,
@@ -107,13 +109,13 @@ pub fn compare(map: &Map, base: &State, returned: &Opened) -> Reply {
         whole.push(&piece.text, None, Source::Own(piece.atoms.start), None);
         tracks.extend(piece.atoms.clone().map(|_| piece.track));
     }
-    let (ours, file) = (&Side::new(map, base, Vec::new()), &Side::new(&returned.map, &whole, tracks));
-    let (deleted, inserted, twins, strays, not_applied, not_deleted) = Default::default();
+    let (ours, file) = (&Side::new(map, base, Vec::new()), &Side::made_from(map, &returned.map, &whole, tracks));
+    let (deleted, inserted, twins, strays, redrawn, not_applied, not_deleted) = Default::default();
     let names =
         &Vec::from_iter(returned.authors.iter().zip(0..).map(|(it, index)| *firsts.entry(&it.name).or_insert(index)));
     let places = vec![None; file.chars.len()];
     let mut comparer =
-        Comparer { base: ours, file, names, deleted, inserted, places, twins, strays, not_applied, not_deleted };
+        Comparer { base: ours, file, names, deleted, inserted, places, twins, strays, redrawn, not_applied, not_deleted };
     comparer.flows(&ours.layout.flows[0], &file.layout.flows[0]);
     comparer.find_twins();
     comparer.notes();
@@ -180,11 +182,13 @@ impl Comparer<'_> {
             true => (0..base.cells.len()).map(|index| [Some(index); 2]).collect(),
             false => pair(&bags(self.base, base), &bags(self.file, file)),
         };
-        let mut is_reshaped = false;
+        let (mut is_reshaped, mut is_redrawn) = (false, false);
         for [old, new] in pairs {
             match (old.map(|index| &base.cells[index]), new.map(|index| &file.cells[index])) {
                 (Some(old), Some(new)) => {
                     is_reshaped |= shape(self.base, old) != shape(self.file, new);
+                    let boxes = self.base.cell_box(old).zip(self.file.cell_box(new));
+                    is_redrawn |= boxes.is_some_and(|(old, new)| old.is_changed_in(new));
                     self.flows(old, new)
                 }
                 (Some(old), None) => {
@@ -198,6 +202,10 @@ impl Comparer<'_> {
         }
         if is_reshaped {
             self.refuse(Unapplied::Cell, self.file.chars_of(&file.lines));
+        } else if is_redrawn && self.redrawn.insert(self.file.layout.map.frame(file.frame).parent) {
+            let chars = self.file.chars_of(&file.lines);
+            let words = self.file.shown(chars.clone()).replace('\n', " | ");
+            self.list(Unapplied::Format, chars.start, format!("The widths, margins or borders of the table at {words:.200}"));
         }
     }
 
@@ -249,7 +257,7 @@ impl Comparer<'_> {
         let ours = Vec::from_iter(old.iter().map(|&at| base.chars[at]));
         let author = |&at: &usize| base.layout.state.at(at as u32)?.2.filter(|&by| (by as usize) < self.names.len());
         let theirs = Vec::from_iter(new.iter().map(|&at| (file.chars[at], file.track(at))));
-        for fate in words::compare(&ours, &Vec::from_iter(old.iter().map(author)), &theirs, self.names) {
+        for fate in words::compare(&ours, &Vec::from_iter(old.iter().map(author)), &theirs, (self.names, &base.layout.state.newcomers)) {
             if let Fate::Kept(ours, _) | Fate::Deleted(ours, _) = fate {
                 at = old[ours] + 1;
             }

@@ -165,13 +165,16 @@ impl Comparer<'_> {
                 // The base may or may not have joined the paragraphs that the file tracks as joined.
                 let switched =
                     (ours.formats[own] ^ file.formats[theirs]) & (ours.formats[own] ^ file.joined_formats[theirs]);
+                // New words get the language of the keyboard, and a file that has none that of its editor.
+                let language = Some(ours.languages[own]).filter(|&it| it != 0).unwrap_or(file.language);
+                let is_translated = ![language, 0].contains(&file.languages[theirs]) && self.origin(theirs).is_some() && !is_joined;
                 let kind = if switched & (HIDDEN | ILLEGIBLE) != 0 && (!file.floats(theirs) || switched & HIDDEN != 0) {
                     Unapplied::HiddenText
                 } else if c == crate::OBJECT && !ours.object(own).is_some_and(|it| is_worded(ours.layout.map, it)) {
                     if switched & crate::map::STRUCK == 0 { continue } else { Unapplied::Format }
                 } else if ours.link(own) != file.link(theirs) {
                     LINK
-                } else if switched != 0 && !is_joined || has_other_look {
+                } else if switched != 0 && !is_joined || has_other_look || is_translated {
                     Unapplied::Format
                 } else {
                     continue;
@@ -223,7 +226,7 @@ impl Comparer<'_> {
     /// Lists what has no character: new settings, bindings and content that is not read.
     fn list_unseen(&mut self) {
         let [old, new] = [self.base, self.file].map(|side| side.layout.map);
-        for setting in new.details.settings.iter().filter(|it| !old.details.settings.contains(it)) {
+        for setting in new.details.settings.difference(&old.details.settings) {
             self.list(Unapplied::Format, 0, setting.clone());
         }
         let [known, bound] = [old, new].map(|map| {

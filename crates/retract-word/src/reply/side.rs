@@ -8,7 +8,10 @@ use super::pairing::{Bag, Candidate};
 use crate::details::{Section, digest};
 use crate::layout::{Block, Flow, Kind, Layout, Line, Row, Showing};
 use crate::map::{FrameKind, Look, ObjectKind, Spans};
+use crate::read::boxes::CellBox;
 use crate::{Map, OBJECT, State, Track};
+
+const LANGUAGE: &str = "lang.val";
 
 pub struct Side<'a> {
     pub layout: Layout<'a>,
@@ -19,17 +22,32 @@ pub struct Side<'a> {
     pub joined_formats: Vec<u8>,
     /// Digests of each character's other properties, without and with that joining. A mark has its paragraph's.
     pub looks: Vec<[u64; 2]>,
+    /// Digests of each character's language, and of the file's own. 0 stands for none.
+    pub languages: Vec<u32>,
+    pub language: u32,
     /// Empty for the base.
     pub tracks: Vec<Track>,
 }
 
 impl<'a> Side<'a> {
     pub fn new(map: &'a Map, state: &'a State, tracks: Vec<Track>) -> Self {
+        Self::made_from(map, map, state, tracks)
+    }
+
+    /// A file that was made from `first`. If that names no font or size, any editor has given it its own.
+    pub fn made_from(first: &Map, map: &'a Map, state: &'a State, tracks: Vec<Track>) -> Self {
+        let [named, mut supplied] =
+            [&first.details, &map.details].map(|it| it.resolved(it.styles.last().map(|&[_, runs]| runs)));
+        // Editors add a country to a language that names none.
+        let number = |language: Option<&str>| language.filter(|it| it.contains('-')).map_or(0, |it| digest(it) as u32);
+        let language = number(supplied.get(LANGUAGE).copied());
+        supplied.retain(|path, _| named.is_empty() && first.styles.is_empty() && matches!(*path, "rFonts.ascii" | "sz.val"));
         let (layout, mut chars, mut spans) =
             (Layout::new(map, state), Vec::from_iter(state.text().chars()), Spans::of(map));
         chars.extend(chars.last().is_some_and(|&last| last != '\n').then_some('\n'));
         let (mut formats, mut joined_formats) = (vec![0; chars.len()], vec![0; chars.len()]);
         let (mut looks, mut joined, mut digests) = (vec![[0; 2]; chars.len()], Look::default(), FxHashMap::default());
+        let mut languages = vec![0; chars.len()];
         let (details, mut last, mut worded) = (&map.details, None, usize::MAX);
         for line in layout.lines.iter().rev() {
             let (paragraph, mark) = (layout.mark(line), layout.tokens[line.tokens.end - 1].at as usize);
@@ -51,7 +69,7 @@ impl<'a> Side<'a> {
                 let both = [paragraph.look, joined];
                 [formats[at], joined_formats[at]] = both.map(|look| switches.over(look.format));
                 let key = (mark, frame, props, token.is_mark());
-                looks[at] = last.filter(|(last, _)| *last == key).map(|(_, looks)| looks).unwrap_or_else(|| {
+                let found: [(u64, u32); 2] = last.filter(|(last, _)| *last == key).map(|(_, looks)| looks).unwrap_or_else(|| {
                     both.map(|look| {
                         let styles = [
                             look.style.and_then(|it| details.styles.get(it as usize)),
@@ -61,13 +79,18 @@ impl<'a> Side<'a> {
                         let [style, table, defaults] =
                             styles.map(|layers| Some(layers?[usize::from(!token.is_mark())]));
                         let layers = [details.of_props(map.frame(frame).story, props), style, table, defaults];
-                        *digests.entry(layers).or_insert_with(|| digest(details.resolved(layers.into_iter().flatten())))
+                        *digests.entry(layers).or_insert_with(|| {
+                            let mut all = details.resolved(layers.into_iter().flatten());
+                            all.retain(|path, value| supplied.get(path) != Some(value));
+                            let language = number(all.remove(LANGUAGE));
+                            (digest(all), language)
+                        })
                     })
                 });
-                last = Some((key, looks[at]));
+                (looks[at], languages[at], last) = (found.map(|it| it.0), found[0].1, Some((key, found)));
             }
         }
-        Self { layout, chars, formats, joined_formats, looks, tracks }
+        Self { layout, chars, formats, joined_formats, looks, languages, language, tracks }
     }
 
     /// Where a character leads, which is empty outside a link, and the digest of a long address.
@@ -78,6 +101,11 @@ impl<'a> Side<'a> {
             .wrappers(token)
             .find_map(|it| Some((map.addresses.get(&it)?, map.details.long_addresses.get(&it))));
         link.map_or(("", 0), |(address, long)| (address, long.copied().unwrap_or(0)))
+    }
+
+    pub fn cell_box(&self, cell: &Flow) -> Option<&'a CellBox> {
+        let (map, frame) = (self.layout.map, self.layout.map.frame(cell.frame));
+        map.details.boxes.get(&(frame.story, frame.open.start))
     }
 
     pub fn format(&self, at: usize) -> (u8, u64) {

@@ -20,6 +20,9 @@ const NEAR: usize = 24;
 /// How many characters are read for one place, to try its changes one by one.
 const PATIENCE: usize = 200_000;
 
+/// By author of the file: the first with that name, and whether they are [new](crate::State::newcomers).
+pub type Names<'a> = (&'a [u32], &'a [bool]);
+
 /// What became of one character. The indices are into the two stretches, and the author is `None` if it was not tracked.
 #[derive(Clone, Copy, Debug)]
 pub enum Fate {
@@ -94,7 +97,7 @@ fn hunks_around(old: &[char], new: &[char], precious: &[Range<usize>]) -> Vec<[R
 
 /// In the order of both texts. What the file has only as deleted, and the base lacks, is not listed unless they deleted it.
 /// `open` has for each character of the base the author whose tracked insertion it still is.
-pub fn compare(base: &[char], open: &[Option<u32>], file: &[(char, Track)], names: &[u32]) -> Vec<Fate> {
+pub fn compare(base: &[char], open: &[Option<u32>], file: &[(char, Track)], names: Names) -> Vec<Fate> {
     let shown = Vec::from_iter((0..file.len()).filter(|&index| file[index].1.deleted.is_none()));
     let differing = hunks(base, &Vec::from_iter(shown.iter().map(|&index| file[index].0)));
     // The places to be judged, by offsets among what shows.
@@ -168,7 +171,7 @@ fn explain(
     base: &[char],
     open: &[Option<u32>],
     file: &[(char, Track)],
-    names: &[u32],
+    (names, newcomers): Names,
     [base_start, file_start]: [usize; 2],
     fates: &mut Vec<Fate>,
 ) {
@@ -239,14 +242,15 @@ fn explain(
             theirs[change] |=
                 !goes_on(own[0].wrapping_sub(1)) && !goes_on(own[own.len() - 1] + 1) && change != 0 && !has(&words);
         }
-        // What an insertion of theirs replaces is theirs too.
+        // What an insertion of theirs replaces is theirs too, and so is what a newcomer has struck.
         for at in around.clone().filter(|&at| changes[at][1] != 0 && !gone.is_empty()) {
             let name = |by: Option<u32>| by.map(|by| names[by as usize]);
             let replaces = |other: usize| {
                 file.get(other)
                     .is_some_and(|(_, it)| name(it.inserted) == name(file[at].1.deleted) && theirs[changes[other][0]])
             };
-            theirs[changes[at][1]] |= replaces(at.wrapping_sub(1)) || replaces(at + 1);
+            let is_new = file[at].1.deleted.is_some_and(|by| newcomers.get(by as usize) == Some(&true));
+            theirs[changes[at][1]] |= is_new && changes[at][0] == 0 || replaces(at.wrapping_sub(1)) || replaces(at + 1);
         }
     }
     if theirs != guess {

@@ -1,0 +1,210 @@
+//! Leads a view that a writer has changed back to the document's own lines, with their numbers and what their objects show.
+//!
+//! Both texts are cut into *pieces*: paragraphs, and the lines of cells. A piece that is still there gets its own characters
+//! back, and the empty paragraphs that the view leaves out stay where they were.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashSet;
+
+use super::views::{MERGED_WITH_ABOVE, MERGED_WITH_LEFT, spell};
+use super::{Layout, Paragraph, View};
+use crate::reply::pairing::{Bag, Candidate, pair};
+use crate::{LINE_BREAK, OBJECT, ObjectKind, Track};
+
+const BREAK: &str = "<br>";
+
+/// A piece of the document.
+#[derive(Default)]
+struct Piece<'a> {
+    /// What stands between it and the piece before, from the first line's end on, and what ends it.
+    before: String,
+    end: &'static str,
+    /// As the page spells it, and as a view does, which shows letters in a font of symbols as those.
+    own: String,
+    shown: String,
+    paragraph: Option<&'a Paragraph>,
+}
+
+/// How many characters lead from one text to another.
+fn distance(old: &str, new: &str) -> usize {
+    retract_prose::diff(old, new).iter().map(|it| it.delete + it.insert.chars().count()).sum()
+}
+
+impl Layout<'_> {
+    /// `new` is to replace some characters of the text. `None` if it needs no change, since it has no marks of a view.
+    pub fn without_view(&self, range: Range<u32>, new: &str) -> Option<String> {
+        let chars = Vec::from_iter(self.state.text().chars());
+        let range = range.start..range.end.min(chars.len() as u32);
+        if new.contains(OBJECT) || new.trim().is_empty() {
+            return None;
+        }
+        let plain = String::from_iter(&chars[range.start as usize..range.end as usize]);
+        let [numbered, markdown] = [View::Numbered, View::Markdown].map(|view| self.view(view, range.clone()));
+        let is_markdown = distance(&markdown, new) < distance(&numbered, new).min(distance(&plain, new));
+        if !is_markdown && self.map.more.symbols.is_empty() {
+            return None;
+        }
+        let paragraphs = self.paragraphs_with_symbols(range.clone());
+        let (old, rest) = self.pieces(&paragraphs, &chars, &range, is_markdown);
+        let written = if is_markdown { pieces_of(new, &markdown) } else { new.lines().map(str::to_owned).collect() };
+        let candidate = |words: &str| Candidate::new(words.trim(), Bag::from_iter(words.split_whitespace()), Track::default());
+        let seen = |piece: &Piece| match piece.bullet().filter(|_| is_markdown) {
+            Some(bullet) => piece.shown.replacen(bullet, "-", 1),
+            None => piece.shown.clone(),
+        };
+        let pairs = pair(
+            &Vec::from_iter(old.iter().map(|it| candidate(&seen(it)))),
+            &Vec::from_iter(written.iter().map(|it| candidate(it))),
+        );
+        let (mut out, mut bullet) = (String::new(), old.iter().find_map(Piece::bullet));
+        let new_line = Piece { end: "\n", ..Piece::default() };
+        for [was, now] in pairs {
+            let piece = was.map_or(&new_line, |index| &old[index]);
+            bullet = piece.bullet().or(bullet);
+            out += &piece.before;
+            let Some(words) = now.map(|index| &written[index]) else {
+                // Its paragraph may have other pieces, which still need its end.
+                if piece.end == "\n" && out.ends_with(LINE_BREAK) {
+                    out.pop();
+                    out.push('\n');
+                }
+                continue;
+            };
+            let (own, bare) = (&piece.own, piece.own.trim());
+            if !is_markdown {
+                out += &if *words == piece.shown { own.clone() } else { piece.with_letters(words, &chars) };
+            } else if was.is_some() && words.trim() == seen(piece).trim() {
+                out += own;
+            } else if was.is_none() && words.is_empty() {
+                continue;
+            } else {
+                let item = bullet.zip(words.strip_prefix("- ")).filter(|_| !bare.starts_with("- "));
+                let words = item.map_or(words.clone(), |(bullet, rest)| format!("{bullet} {rest}"));
+                let (lead, rest) = own.split_at(own.len() - own.trim_start().len());
+                out.extend([lead, &piece.with_letters(words.trim(), &chars), &rest[bare.len()..]]);
+            }
+            out += piece.end;
+        }
+        out += &rest;
+        if !if is_markdown { &plain } else { new }.ends_with('\n') {
+            out.pop();
+        }
+        Some(out)
+    }
+
+    /// With the empty paragraphs after the last.
+    fn pieces<'a>(
+        &self,
+        paragraphs: &'a [Paragraph],
+        chars: &[char],
+        range: &Range<u32>,
+        is_markdown: bool,
+    ) -> (Vec<Piece<'a>>, String) {
+        let (outer, mut plain) = (self.outer_cells(), self.paragraphs(range.clone()));
+        let (mut pieces, mut before) = (Vec::new(), String::new());
+        for cell in paragraphs.chunk_by(|a, b| outer(a).is_some() && outer(a) == outer(b)) {
+            let spelt = |paragraph: &Paragraph| spell(paragraph, chars, range, View::Numbered);
+            let is_cell = is_markdown && outer(&cell[0]).is_some();
+            let mut needs_piece = is_cell && cell.iter().all(|it| spelt(it).trim().is_empty());
+            for (paragraph, own) in cell.iter().zip(plain.by_ref()) {
+                let (own, shown) = (spelt(&own), spelt(paragraph));
+                if is_markdown && shown.trim().is_empty() && !std::mem::take(&mut needs_piece) {
+                    before += &(own + "\n");
+                    continue;
+                }
+                let cut = |line| if is_cell { lines_of_cell(line) } else { vec![(line, "\n")] };
+                for ((own, end), (shown, _)) in cut(&own).into_iter().zip(cut(&shown)) {
+                    let (before, own, shown) = (std::mem::take(&mut before), own.to_owned(), shown.to_owned());
+                    pieces.push(Piece { before, end, own, shown, paragraph: Some(paragraph) });
+                }
+            }
+        }
+        (pieces, before)
+    }
+}
+
+impl<'a> Piece<'a> {
+    fn bullet(&self) -> Option<&'a str> {
+        self.paragraph.filter(|it| it.is_bullet)?.number.as_deref().filter(|bullet| self.shown.starts_with(bullet))
+    }
+
+    /// New words for it, with the letters that show as its symbols.
+    fn with_letters(&self, words: &str, chars: &[char]) -> String {
+        let objects = self.paragraph.iter().flat_map(|it| &it.objects).filter(|it| it.kind == ObjectKind::Symbol);
+        let letters = objects.filter_map(|it| Some((it.shown.parse::<char>().ok()?, chars[it.at as usize])));
+        let letters = rustc_hash::FxHashMap::from_iter(letters.filter(|&(_, letter)| letter != OBJECT));
+        words.chars().map(|c| letters.get(&c).copied().unwrap_or(c)).collect()
+    }
+}
+
+/// Each with what ends it. A blank one is a part of its neighbour.
+fn lines_of_cell(cell: &str) -> Vec<(&str, &'static str)> {
+    let (mut lines, mut start, last) = (Vec::new(), 0, cell.trim_end().len());
+    let mut has_words = false;
+    for (at, c) in cell.char_indices() {
+        match ["\u{2028}", BREAK, " | "].into_iter().find(|end| cell[at..].starts_with(end) && at + end.len() < last) {
+            _ if at < start => {}
+            Some(end) if has_words => {
+                lines.push((&cell[start..at], end));
+                (start, has_words) = (at + end.len(), false);
+            }
+            _ => has_words |= !c.is_whitespace(),
+        }
+    }
+    lines.push((&cell[start..], "\n"));
+    lines
+}
+
+/// Those of a changed Markdown `view`, without its marks.
+fn pieces_of(new: &str, view: &str) -> Vec<String> {
+    let (unchanged, mut pieces) = (FxHashSet::from_iter(view.lines()), Vec::new());
+    let mut row = 0;
+    for line in new.lines() {
+        let is_ours = unchanged.contains(line);
+        let Some(cells) = line.trim().strip_prefix('|') else {
+            let words = line.trim_start_matches('#').strip_prefix(' ').filter(|_| line.starts_with('#')).unwrap_or(line);
+            pieces.extend(Some(unmarked(words, is_ours)).filter(|it| !it.trim().is_empty()));
+            row = 0;
+            continue;
+        };
+        row += 1;
+        if row == 2 && cells.contains('-') && cells.chars().all(|c| "|-: ".contains(c)) {
+            continue;
+        }
+        let mut is_escaped = false;
+        let is_bar = |c: char| {
+            let is_plain = !std::mem::take(&mut is_escaped);
+            is_escaped = is_plain && c == '\\';
+            is_plain && c == '|'
+        };
+        for cell in cells.split_terminator(is_bar).map(str::trim).filter(|&it| it != MERGED_WITH_LEFT) {
+            let words = if cell == MERGED_WITH_ABOVE { String::new() } else { unmarked(cell, is_ours) };
+            pieces.extend(lines_of_cell(&words).into_iter().map(|(line, _)| line.to_owned()));
+        }
+    }
+    pieces
+}
+
+/// Words without emphasis and escapes. Unless they `are_ours`, a star may also be the writer's sign of a product or a note.
+fn unmarked(words: &str, are_ours: bool) -> String {
+    let chars = Vec::from_iter(words.replace(BREAK, "\u{2028}").chars());
+    let (mut out, mut stars, mut at) = (String::new(), Vec::new(), 0);
+    while let Some(&c) = chars.get(at) {
+        let beside = [at.wrapping_sub(1), at + 1].map(|it| chars.get(it).copied().unwrap_or(' '));
+        let is_sign = beside == [' '; 2] || beside == ['[', ']'] || beside.iter().all(char::is_ascii_digit);
+        match c {
+            '\\' if "\\*|#".contains(beside[1]) => {
+                at += 1;
+                out.push(beside[1]);
+            }
+            '*' if are_ours || !is_sign => stars.push((out.len(), beside.contains(&'*'))),
+            _ => out.push(c),
+        }
+        at += 1;
+    }
+    if let Some(&(at, _)) = stars.iter().rfind(|(_, is_double)| !is_double).filter(|_| stars.len() % 2 == 1) {
+        out.insert(at, '*');
+    }
+    out
+}
