@@ -49,6 +49,8 @@ for title, docx, rng in contracts(4):
         before, seen = doc.text(), doc.view(view)
         words = [it for it in re.findall(r"[A-Za-z]\w+ ", before) if before.count(it) == seen.count(it) == 1]
         word = rng.choice(words or [""])
-        check(f"{title}, {view}", rewritten(doc, view, word, word and "Other "), before.replace(word, word and "Other "))
+        check(
+            f"{title}, {view}", rewritten(doc, view, word, word and "Other "), before.replace(word, word and "Other ")
+        )
 print(f"{sum(faults)} of {len(faults)} were wrong")
 verdict(any(faults))

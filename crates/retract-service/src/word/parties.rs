@@ -5,10 +5,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::imports::Record;
 use super::outside::{MINUTE_MS, NOBODY, Outside};
-use crate::views;
 use crate::comments::{self, Note};
 use crate::failure::Result;
 use crate::versions::{self, RECEIVED, SENT};
+use crate::views;
 
 /// Who sent the files that the outside runs came in.
 pub struct Senders {

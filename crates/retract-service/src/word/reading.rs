@@ -4,7 +4,9 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
-use retract_api::{Align, Cell, Edit, Embedded, Extent, Format, Paragraph, Paragraphs, Part, ReadParagraphs, Rewrite, View};
+use retract_api::{
+    Align, Cell, Edit, Embedded, Extent, Format, Paragraph, Paragraphs, Part, ReadParagraphs, Rewrite, View,
+};
 use retract_prose::{Mark, Note, Page};
 use retract_text::{Unit, Version};
 use retract_word::Layout;

@@ -48,7 +48,8 @@ impl Layout<'_> {
         let paragraphs = self.paragraphs_with_symbols(range.clone());
         let (old, rest) = self.pieces(&paragraphs, &chars, &range, is_markdown);
         let written = if is_markdown { pieces_of(new, &markdown) } else { new.lines().map(str::to_owned).collect() };
-        let candidate = |words: &str| Candidate::new(words.trim(), Bag::from_iter(words.split_whitespace()), Track::default());
+        let candidate =
+            |words: &str| Candidate::new(words.trim(), Bag::from_iter(words.split_whitespace()), Track::default());
         let seen = |piece: &Piece| match piece.bullet().filter(|_| is_markdown) {
             Some(bullet) => piece.shown.replacen(bullet, "-", 1),
             None => piece.shown.clone(),
@@ -163,7 +164,8 @@ fn pieces_of(new: &str, view: &str) -> Vec<String> {
     for line in new.lines() {
         let is_ours = unchanged.contains(line);
         let Some(cells) = line.trim().strip_prefix('|') else {
-            let words = line.trim_start_matches('#').strip_prefix(' ').filter(|_| line.starts_with('#')).unwrap_or(line);
+            let words =
+                line.trim_start_matches('#').strip_prefix(' ').filter(|_| line.starts_with('#')).unwrap_or(line);
             pieces.extend(Some(unmarked(words, is_ours)).filter(|it| !it.trim().is_empty()));
             row = 0;
             continue;

@@ -50,7 +50,8 @@ impl CellBox {
             _ => true,
         };
         let is_redrawn = |edge: usize| {
-            let has_come_to_end = |now| edge.is_multiple_of(2) && new.ends[edge / 2] && self.at_the_end[edge / 2] == now;
+            let has_come_to_end =
+                |now| edge.is_multiple_of(2) && new.ends[edge / 2] && self.at_the_end[edge / 2] == now;
             self.borders[edge].zip(new.borders[edge]).is_some_and(|(old, now)| old != now && !has_come_to_end(now))
         };
         self.align != new.align
@@ -102,7 +103,9 @@ impl Lines {
             borders: std::array::from_fn(|it| edge(["tcBorders", "tblBorders"], it).map(border)),
             margins: std::array::from_fn(|it| length(edge(["tcMar", "tblCellMar"], it)?, "w")),
             indent: props.and_then(|props| length(child(props, "tblInd")?, "w")),
-            align: props.and_then(|it| xml::value(it, "jc")).and_then(|own| sides.iter().position(|it| it.contains(&own))),
+            align: props
+                .and_then(|it| xml::value(it, "jc"))
+                .and_then(|own| sides.iter().position(|it| it.contains(&own))),
             has_conditions: false,
         }
     }

@@ -73,7 +73,8 @@ fn gather(parent: Node, prefix: &str, values: &mut Vec<(String, String)>) {
                 node.attribute("asciiTheme").or(node.attribute("ascii")).into_iter().for_each(|font| add("ascii", font))
             }
             "tabs/tab" => {
-                let [at, kind, leader] = ["pos", "val", "leader"].map(|it| spelt("", node.attribute(it).unwrap_or_default()));
+                let [at, kind, leader] =
+                    ["pos", "val", "leader"].map(|it| spelt("", node.attribute(it).unwrap_or_default()));
                 let is_cleared = node.attribute("val") == Some("clear");
                 add(&at, &if is_cleared { String::new() } else { format!("stop {} {leader}", kind.replace("num", "")) })
             }
@@ -136,9 +137,13 @@ impl Properties {
     pub fn story(&mut self, story: u32, root: Node, parts: &FxHashMap<&str, &str>, has_even: bool) {
         for node in root.descendants() {
             let owner = || (story, node.parent().map_or(0, |parent| Bytes::of(parent).start));
-            self.details.settings.extend(labels(node).map(|it| format!("A label that the text does not show: {it:.500}")));
+            self.details
+                .settings
+                .extend(labels(node).map(|it| format!("A label that the text does not show: {it:.500}")));
             match xml::name(node) {
-                "tbl" => boxes::of_table(node, &self.table_styles, |at, own| _ = self.details.boxes.insert((story, at), own)),
+                "tbl" => {
+                    boxes::of_table(node, &self.table_styles, |at, own| _ = self.details.boxes.insert((story, at), own))
+                }
                 "pPr" | "rPr" if node.has_children() => {
                     let style = xml::value(node, "rStyle").and_then(|id| self.run_styles.get(id).copied());
                     let own = self.add(layer(Some(node), style));

@@ -114,8 +114,19 @@ pub fn compare(map: &Map, base: &State, returned: &Opened) -> Reply {
     let names =
         &Vec::from_iter(returned.authors.iter().zip(0..).map(|(it, index)| *firsts.entry(&it.name).or_insert(index)));
     let places = vec![None; file.chars.len()];
-    let mut comparer =
-        Comparer { base: ours, file, names, deleted, inserted, places, twins, strays, redrawn, not_applied, not_deleted };
+    let mut comparer = Comparer {
+        base: ours,
+        file,
+        names,
+        deleted,
+        inserted,
+        places,
+        twins,
+        strays,
+        redrawn,
+        not_applied,
+        not_deleted,
+    };
     comparer.flows(&ours.layout.flows[0], &file.layout.flows[0]);
     comparer.find_twins();
     comparer.notes();
@@ -205,7 +216,11 @@ impl Comparer<'_> {
         } else if is_redrawn && self.redrawn.insert(self.file.layout.map.frame(file.frame).parent) {
             let chars = self.file.chars_of(&file.lines);
             let words = self.file.shown(chars.clone()).replace('\n', " | ");
-            self.list(Unapplied::Format, chars.start, format!("The widths, margins or borders of the table at {words:.200}"));
+            self.list(
+                Unapplied::Format,
+                chars.start,
+                format!("The widths, margins or borders of the table at {words:.200}"),
+            );
         }
     }
 
@@ -257,7 +272,12 @@ impl Comparer<'_> {
         let ours = Vec::from_iter(old.iter().map(|&at| base.chars[at]));
         let author = |&at: &usize| base.layout.state.at(at as u32)?.2.filter(|&by| (by as usize) < self.names.len());
         let theirs = Vec::from_iter(new.iter().map(|&at| (file.chars[at], file.track(at))));
-        for fate in words::compare(&ours, &Vec::from_iter(old.iter().map(author)), &theirs, (self.names, &base.layout.state.newcomers)) {
+        for fate in words::compare(
+            &ours,
+            &Vec::from_iter(old.iter().map(author)),
+            &theirs,
+            (self.names, &base.layout.state.newcomers),
+        ) {
             if let Fate::Kept(ours, _) | Fate::Deleted(ours, _) = fate {
                 at = old[ours] + 1;
             }

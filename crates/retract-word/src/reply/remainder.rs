@@ -167,7 +167,8 @@ impl Comparer<'_> {
                     (ours.formats[own] ^ file.formats[theirs]) & (ours.formats[own] ^ file.joined_formats[theirs]);
                 // New words get the language of the keyboard, and a file that has none that of its editor.
                 let language = Some(ours.languages[own]).filter(|&it| it != 0).unwrap_or(file.language);
-                let is_translated = ![language, 0].contains(&file.languages[theirs]) && self.origin(theirs).is_some() && !is_joined;
+                let is_translated =
+                    ![language, 0].contains(&file.languages[theirs]) && self.origin(theirs).is_some() && !is_joined;
                 let kind = if switched & (HIDDEN | ILLEGIBLE) != 0 && (!file.floats(theirs) || switched & HIDDEN != 0) {
                     Unapplied::HiddenText
                 } else if c == crate::OBJECT && !ours.object(own).is_some_and(|it| is_worded(ours.layout.map, it)) {

@@ -41,7 +41,9 @@ impl<'a> Side<'a> {
         // Editors add a country to a language that names none.
         let number = |language: Option<&str>| language.filter(|it| it.contains('-')).map_or(0, |it| digest(it) as u32);
         let language = number(supplied.get(LANGUAGE).copied());
-        supplied.retain(|path, _| named.is_empty() && first.styles.is_empty() && matches!(*path, "rFonts.ascii" | "sz.val"));
+        supplied.retain(|path, _| {
+            named.is_empty() && first.styles.is_empty() && matches!(*path, "rFonts.ascii" | "sz.val")
+        });
         let (layout, mut chars, mut spans) =
             (Layout::new(map, state), Vec::from_iter(state.text().chars()), Spans::of(map));
         chars.extend(chars.last().is_some_and(|&last| last != '\n').then_some('\n'));
@@ -69,24 +71,25 @@ impl<'a> Side<'a> {
                 let both = [paragraph.look, joined];
                 [formats[at], joined_formats[at]] = both.map(|look| switches.over(look.format));
                 let key = (mark, frame, props, token.is_mark());
-                let found: [(u64, u32); 2] = last.filter(|(last, _)| *last == key).map(|(_, looks)| looks).unwrap_or_else(|| {
-                    both.map(|look| {
-                        let styles = [
-                            look.style.and_then(|it| details.styles.get(it as usize)),
-                            of_table,
-                            details.styles.last(),
-                        ];
-                        let [style, table, defaults] =
-                            styles.map(|layers| Some(layers?[usize::from(!token.is_mark())]));
-                        let layers = [details.of_props(map.frame(frame).story, props), style, table, defaults];
-                        *digests.entry(layers).or_insert_with(|| {
-                            let mut all = details.resolved(layers.into_iter().flatten());
-                            all.retain(|path, value| supplied.get(path) != Some(value));
-                            let language = number(all.remove(LANGUAGE));
-                            (digest(all), language)
+                let found: [(u64, u32); 2] =
+                    last.filter(|(last, _)| *last == key).map(|(_, looks)| looks).unwrap_or_else(|| {
+                        both.map(|look| {
+                            let styles = [
+                                look.style.and_then(|it| details.styles.get(it as usize)),
+                                of_table,
+                                details.styles.last(),
+                            ];
+                            let [style, table, defaults] =
+                                styles.map(|layers| Some(layers?[usize::from(!token.is_mark())]));
+                            let layers = [details.of_props(map.frame(frame).story, props), style, table, defaults];
+                            *digests.entry(layers).or_insert_with(|| {
+                                let mut all = details.resolved(layers.into_iter().flatten());
+                                all.retain(|path, value| supplied.get(path) != Some(value));
+                                let language = number(all.remove(LANGUAGE));
+                                (digest(all), language)
+                            })
                         })
-                    })
-                });
+                    });
                 (looks[at], languages[at], last) = (found.map(|it| it.0), found[0].1, Some((key, found)));
             }
         }
