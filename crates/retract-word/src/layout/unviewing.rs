@@ -47,7 +47,8 @@ impl Layout<'_> {
         }
         let paragraphs = self.paragraphs_with_symbols(range.clone());
         let (old, rest) = self.pieces(&paragraphs, &chars, &range, is_markdown);
-        let written = if is_markdown { pieces_of(new, &markdown) } else { new.lines().map(str::to_owned).collect() };
+        let written =
+            if is_markdown { pieces_of(new, &markdown, &numbered) } else { new.lines().map(str::to_owned).collect() };
         let candidate =
             |words: &str| Candidate::new(words.trim(), Bag::from_iter(words.split_whitespace()), Track::default());
         let seen = |piece: &Piece| match piece.bullet().filter(|_| is_markdown) {
@@ -158,14 +159,15 @@ fn lines_of_cell(cell: &str) -> Vec<(&str, &'static str)> {
 }
 
 /// Those of a changed Markdown `view`, without its marks.
-fn pieces_of(new: &str, view: &str) -> Vec<String> {
+fn pieces_of(new: &str, view: &str, numbered: &str) -> Vec<String> {
     let (unchanged, mut pieces) = (FxHashSet::from_iter(view.lines()), Vec::new());
-    let mut row = 0;
+    let start = |line: &str| String::from_iter(line.trim_start().chars().take(4));
+    let (mut row, typed_starts) = (0, FxHashSet::from_iter(numbered.lines().map(start)));
     for line in new.lines() {
+        let is_heading = line.starts_with('#') && !typed_starts.contains(&start(line));
         let is_ours = unchanged.contains(line);
         let Some(cells) = line.trim().strip_prefix('|') else {
-            let words =
-                line.trim_start_matches('#').strip_prefix(' ').filter(|_| line.starts_with('#')).unwrap_or(line);
+            let words = line.trim_start_matches('#').strip_prefix(' ').filter(|_| is_heading).unwrap_or(line);
             pieces.extend(Some(unmarked(words, is_ours)).filter(|it| !it.trim().is_empty()));
             row = 0;
             continue;
@@ -196,7 +198,7 @@ fn unmarked(words: &str, are_ours: bool) -> String {
         let beside = [at.wrapping_sub(1), at + 1].map(|it| chars.get(it).copied().unwrap_or(' '));
         let is_sign = beside == [' '; 2] || beside == ['[', ']'] || beside.iter().all(char::is_ascii_digit);
         match c {
-            '\\' if "\\*|#".contains(beside[1]) => {
+            '\\' if "\\*|".contains(beside[1]) => {
                 at += 1;
                 out.push(beside[1]);
             }

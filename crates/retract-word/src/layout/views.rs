@@ -39,10 +39,7 @@ impl Layout<'_> {
                 [only] if only.cell.is_none() && only.len == 0 && only.number.is_none() => continue,
                 [only] if only.cell.is_none() => {
                     let signs = only.heading.map(|level| "#".repeat(level.min(6).into()) + " ");
-                    let line = line(only);
-                    let words = line.trim_start();
-                    let is_like_heading = words.starts_with('#') && words.trim_start_matches('#').starts_with(' ');
-                    out += &format!("{}{words}\n", signs.unwrap_or("\\".repeat(is_like_heading.into())));
+                    out += &format!("{}{}\n", signs.unwrap_or_default(), line(only).trim_start());
                 }
                 _ => out += &grid(block, &outer, line),
             }

@@ -44,6 +44,8 @@ impl CellBox {
         let is_resized = |(&(old, old_grid), &(new, new_grid)): (&(Width, i32), &(Width, i32))| match (old, new) {
             (Width::Fixed(old), Width::Fixed(new)) => is_far(old, new) && is_far(old_grid, new),
             (Width::Share(old), Width::Share(new)) => is_far(old, new),
+            // Editors differ on whether the margins count in what it is a share of.
+            (Width::Share(_), Width::Fixed(new)) => old_grid.abs_diff(new) > 2 * SAME_MARGIN,
             (_, Width::Fixed(new)) => old_grid > 0 && is_far(old_grid, new),
             (Width::Unsaid | Width::Fitted, Width::Fitted) => false,
             (_, Width::Unsaid) => old_grid > 0 && is_far(old_grid, new_grid),
