@@ -16,6 +16,9 @@ A revert of the first lost `privacy`, or left scraps such as `pdefect`, `confide
 Three more lost words had causes of their own. A space that had turned soft, or one typed after a colleague's edit, was not read as parting two words.
 Text that a reverted run wrote was read as having shown. A retyped letter was placed before the old one, and so not mended.
 
+The release of that pin at first joined words in plain typing (`974253`): a row that went on among hidden text seemed to begin in its middle. Fresh seeds showed it in 2 of 1,500 stories.
+The pin is now released only if the row plainly began there, or a colleague has since written what follows.
+
 **Tests:** the stories in `retract-traffic/tests/stories.txt`.
 
 **Cost:** a blank key reads back over its word's operations, and a key in a colleague's word is judged twice.

@@ -339,3 +339,50 @@ revert lee2
 "#,
     );
 }
+
+#[test]
+#[should_panic(expected = "! TypedWordLost")]
+fn an_undo_brings_back_words_beyond_a_changed_original() {
+    play(
+        r#"text "Recover. Trial between justify 756 merger.\n"
+lee1 select "[between justify|content]"
+kim1 select "[Trial content 756 |]"
+lee1 select "[|applicable equity business ]merger"
+kim1 splice "eq[uity|ly]"
+revert lee1
+kim2 splice "j[u|a]stify"
+undo lee1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! TypedWordLost")]
+fn a_prefix_keeps_the_word_that_a_racing_ctrl_z_brought_back() {
+    play(
+        r#"text "Approve award.\n"
+kim2 splice "[award|461]"
+split
+kim2 ctrl-z
+agent1 quote "[461|maximum]"
+kim2 select "[|un]award"
+heal
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! NotExact")]
+fn retyping_letters_of_a_correction_lets_no_original_return() {
+    play(
+        r#"text "Accept value. Uniform.\n"
+agent2 send "[Uniform.|]"
+agent2 send "value. [|Uniform]"
+lee1 select "[Uniform|Present estimate.]"
+revert agent2 edit "Uniform"
+undo agent2 edit "Uniform"
+lee1 backspace "estim[ate|ate]"
+undo agent2 edit "Uniform"
+"#,
+    );
+}

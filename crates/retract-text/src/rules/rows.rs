@@ -171,17 +171,21 @@ impl Sight<'_> {
         time
     }
 
-    /// Whether the keys in a row up to an `edit` began directly before a word: after a blank, or by erasing one.
-    fn began_before_word(&self, edit: Op) -> bool {
+    /// The first of the keys in a row up to an `edit`, if they began directly before a word: after a blank, or by erasing one.
+    fn first_key_before_word(&self, edit: Op) -> Option<Op> {
         let history = self.view.history;
         let keys = std::iter::successors(key_before(self.view, edit), |&key| key_before(self.view, key));
-        keys.take(MOST_KEYS).last().is_some_and(|first| match (self.cut_ends(first), history.written(first.into())) {
-            (Some([erased, _]), typed) => typed.is_empty() && history.char(erased) == ' ' && self.is_erasure(edit),
-            (None, typed) => {
-                let before = self.shown_from(self.offset_of(self.view.after_hops(typed.first())), false).next();
-                history.char(typed.first()) != ' ' && before.is_none_or(|(c, ..)| c.is_whitespace())
-            }
-        })
+        let (_, first) = keys.take(MOST_KEYS + 1).enumerate().last().filter(|&(count, _)| count < MOST_KEYS)?;
+        let (start, typed) = (self.place_of(first)?.start, history.written(first.into()));
+        let is_before_word = match self.cut_ends(first) {
+            Some([erased, _]) => typed.is_empty() && history.char(erased) == ' ' && self.is_erasure(edit),
+            None => history.char(typed.first()) != ' ' && self.follows_blank(start),
+        };
+        is_before_word.then_some(first)
+    }
+
+    fn follows_blank(&self, offset: u32) -> bool {
+        self.shown_from(offset, false).next().is_none_or(|(c, ..)| c.is_whitespace())
     }
 
     /// Whether this run has been typing a word up to its operation `last`, and a claim speaks of those keys.
@@ -311,8 +315,16 @@ pub(super) fn note_doubled_space(draft: &mut Draft, edit: Op, caret: u32) {
     let soft = sight.shown_from(caret, true).next().filter(|(.., stretch)| stretch.form != Form::Text);
     let pins = soft.into_iter().flat_map(|(.., stretch)| sight.own_claims(stretch.marks));
     let pins: OpList = pins.filter(|&pin| draft.has_written(pin)).collect();
-    let follows_blank = || sight.shown_from(caret, false).next().is_none_or(|(c, ..)| c.is_whitespace());
-    if !pins.is_empty() && follows_blank() && sight.began_before_word(edit) {
+    // The row may only seem to begin there, if its keys went on among hidden text.
+    let came_since = |first: Op| {
+        let history = sight.view.history;
+        let is_later = |op: Op| sight.clock(op) >= sight.clock(first) || history.are_concurrent(op, first);
+        let mut writers = sight.shown_from(caret, true).take(2).map(|(_, slot, _)| history.writer(slot));
+        let earlier = sight.edit_before(first).and_then(|edit| sight.place_of(edit));
+        let goes_on = earlier.zip(sight.place_of(first)).is_some_and(|(earlier, own)| earlier.end == own.start);
+        !(goes_on || sight.deletes(first)) || writers.any(|op| !sight.is_own(op.chain) && is_later(op))
+    };
+    if !pins.is_empty() && sight.follows_blank(caret) && sight.first_key_before_word(edit).is_some_and(came_since) {
         note(draft, pins);
     }
 }

@@ -28,6 +28,17 @@ impl Document {
 /// Shrunk from a random history. Its runs fork, and overwrite each other's words many times.
 #[test]
 fn an_insertion_hides_nothing_that_a_choice_has_brought_back() {
+    insert_after_original(";the pay 1,500,", "The non- 1,500 $2. Term.\n\n30 \nshfeeal");
+}
+
+/// Open bug: `original` takes scraps of a correction for a line of its own, and spares them.
+#[test]
+#[should_panic(expected = "what `original` leaves")]
+fn original_leaves_no_scrap_of_a_correction_with_a_line_end() {
+    insert_after_original("\nThe pay 1,500.", "The non- 1,500 $2. Term.\n\n30");
+}
+
+fn insert_after_original(correction: &'static str, wanted: &str) {
     let sign = |author, kind, nonce| Signature { kind, time_ms: nonce * 10, ..signed(author, nonce) };
     let open = |document: &mut Document, author, kind, nonce| {
         document.open_run(&sign(author, kind, nonce), None).unwrap().id.run
@@ -59,7 +70,7 @@ fn an_insertion_hides_nothing_that_a_choice_has_brought_back() {
     document.send_on(ann, &fork, (0, 0, "1,500 "));
     document.send_on(ann, &fork, (26, 0, "e"));
     document.send(agent, None, &[(25, 0, "2."), (27, 0, " shall eeal"), (38, 13, "")].map(splice).map(Step::Compared));
-    document.send_each(ann, &[(0, 37, ";the pay 1,500,")]);
+    document.send_each(ann, &[(0, 37, correction)]);
     document.send_each(agent, &[(12, 1, "600")]);
     document.send_each(ann, &[(13, 5, " 1. 600")]);
     document.undo(revert, &reviewer(69), None).unwrap();
@@ -67,7 +78,7 @@ fn an_insertion_hides_nothing_that_a_choice_has_brought_back() {
     document.send_each(agent, &[(20, 0, " The 2. **.")]);
     document.send_each(ann, &[(16, 0, "30")]);
     document.revert_with(&Selection::Runs(vec![agent]), &choices, &reviewer(78), None).unwrap();
-    assert_eq!(document.text(), "The non- 1,500 $2. Term.\n\n30 \nshfeeal");
+    assert_eq!(document.text(), wanted, "what `original` leaves");
 
     let last = open(document, "agent", AuthorKind::Agent, 111);
     document.send_each(last, &[(26, 0, "3")]);
@@ -79,5 +90,5 @@ fn an_insertion_hides_nothing_that_a_choice_has_brought_back() {
     assert!(withdrawn.is_empty(), "its claims hid text, and were withdrawn");
     document.assert_invariants();
     document.revert(&Selection::Runs(vec![last]), &reviewer(116), None).unwrap();
-    assert_eq!(document.text(), "The non- 1,500 $2. Term.\n\n30 \nshfeeal");
+    assert_eq!(document.text(), wanted, "what `original` leaves");
 }

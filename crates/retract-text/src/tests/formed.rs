@@ -40,7 +40,12 @@ fn a_word_that_a_redo_forms_after_a_race_is_marked_and_can_be_left() {
         here.undo_own(&OwnUndo { run: lawyer, base: None, first: edit, last: edit, redo, key: None }).unwrap();
         assert_eq!(merged(&here).len(), usize::from(redo), "{}", here.text());
     }
-    for mark in here.places().check {
+    let marks = here.places().check;
+    assert_eq!(
+        (&*here.text(), Vec::from_iter(marks.iter().map(|mark| mark.why))),
+        ("We demand d it.", vec![Why::Unread, Why::Merged])
+    );
+    for mark in marks {
         let plan = here.plan(&mark.id, Action::Leave, false).unwrap();
         here.settle(plan, &fresh("settler"), None).unwrap();
     }
@@ -164,6 +169,20 @@ fn a_formed_word_stays_marked_when_a_racer_has_edited_beside_it_before_and_after
     here.change(ann, "annual [|net ]late");
     there.pull(&here);
     assert_eq!(merged(&there), ["agreedannual"], "{}", there.text());
+}
+
+#[test]
+fn a_word_that_a_racer_has_written_anew_is_set_apart() {
+    let (mut here, ann, bob) = story("Buyer pays all agreed late fees monthly.\n", &[], &[]);
+    for change in ["all[ |  ]agreed", "[agreed|settled]", "[settled|agreed]"] {
+        here.change(ann, change);
+    }
+    let mut there = here.clone();
+    here.change(ann, "agreed [|annual ]late");
+    there.change(bob, "agreed[ late|] fees");
+    here.change(ann, "annual [|net ]late");
+    there.pull(&here);
+    assert_eq!((&*there.text(), merged(&there).len()), ("Buyer pays all  agreed annual net  fees monthly.\n", 0));
 }
 
 #[test]

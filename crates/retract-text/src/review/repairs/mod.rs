@@ -4,6 +4,7 @@
 //! earlier releases wrote fewer guards. A *repair* is plain keeps, covers and soft spaces. It acts only while the edits at its
 //! place stand as they did when it was written, so it goes with an undo and comes back with the next.
 
+mod blanks;
 mod empty_lines;
 mod guards;
 mod lines;
@@ -18,19 +19,19 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::guards::Guard;
-use self::lives::{heads, lives, read};
+use self::lives::{lives, read};
 use self::quiet::Calm;
 use self::strip::{CLOSE_LOOK, GLANCE, Shows, Strip, Unit, is_wordless, words_at, words_edge};
 use self::tiling::Repair;
 use super::blame::Blame;
 use super::choices::Decision;
-use super::lens::{Edits, Lens, Past, When, holds};
+use super::lens::{Past, holds};
 use super::meter::affords;
 use crate::checkout::{Checkout, Form, MarkKind, OpSet, Standing, View, Watch};
 use crate::history::{History, Level};
-use crate::local::{Aside, Effect, Link, Op, Operation, Origins, Slot, Slots, Target};
+use crate::local::{Aside, Effect, Link, Op, Operation, Origins, RunIx, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
-use crate::rules::{key_before, softening};
+use crate::rules::key_before;
 use crate::{Document, Patches};
 
 /// What looking at one seam costs, besides the readings that count themselves.
@@ -199,6 +200,7 @@ impl View<'_> {
             decided,
             spaced: FxHashSet::default(),
             guarded: FxHashSet::default(),
+            softened: FxHashSet::default(),
             repairs: Vec::new(),
         };
         let has_moves = self.has_moves() && turned.ops.iter().any(|&ops| !self.moves_of(ops).is_empty());
@@ -224,6 +226,9 @@ impl View<'_> {
             repair.into_iter().for_each(|repair| repairer.write(&strip, repair));
             if !is_quiet {
                 repairer.single_spaces(&mut strip);
+            }
+            if !is_quiet && turn.held.iter().chain(turn.lifted).any(|target| !target.own) {
+                repairer.single_raced_spaces(&strip);
             }
             if needs_guards {
                 repairer.guard(&mut strip);
@@ -254,6 +259,8 @@ struct Repairer<'a> {
     decided: Decided,
     spaced: FxHashSet<Slot>,
     guarded: FxHashSet<Slot>,
+    /// The spaces that turn soft if a run is taken back too.
+    softened: FxHashSet<(Slot, RunIx)>,
     repairs: Vec<Decision>,
 }
 
@@ -283,34 +290,6 @@ impl Repairer<'_> {
                 let mut operation = Operation::soft_space(origins);
                 operation.effects.extend(needs);
                 self.repairs.push(Decision { operation, links });
-            }
-        }
-    }
-
-    /// Turns the second of two spaces soft, if the turn has brought them together for the first time.
-    fn single_spaces(&mut self, strip: &mut Strip) {
-        self.update(strip);
-        let (view, cells) = (self.view, &strip.cells);
-        let shown: Vec<usize> = strip.focus.clone().filter(|&index| cells[index].shows == Shows::Yes).collect();
-        for pair in shown.windows(2).filter(|pair| pair.iter().all(|&index| cells[index].char == ' ')) {
-            let (span, edits) = (pair[0]..pair[1] + 1, strip.edits(pair[0]..=pair[1]));
-            let stood = |when: When| {
-                let lens = Lens::new(&self.past, when);
-                span.clone()
-                    .filter(|&index| strip.shows_then(&cells[index], &lens) == Shows::Yes)
-                    .eq(pair.iter().copied())
-            };
-            let one = |op: Op| Edits::from_elem(op, 1);
-            let mut turned = edits.iter().copied().filter(|&op| self.turned.holds(op));
-            let claims = span.clone().flat_map(|index| strip.marking(&cells[index], MarkKind::Keep));
-            let first = turned.clone().chain(claims).find(|&op| self.turned.holds(op));
-            let acting = edits.iter().copied().filter(|&op| view.standing(op) == Standing::InEffect);
-            let met = Some(heads(&self.past, acting.clone())).filter(|heads| heads.len() > 1);
-            let after = acting.rev().take(1).chain(turned.next_back()).map(one).chain(met).map(When::After);
-            if !after.chain(first.into_iter().chain(self.turn.undone).map(one).map(When::Before)).any(stood) {
-                self.decided.insert(cells[pair[1]].slot, Shows::No);
-                let repair = Repair { grounds: span.collect(), ..Repair::default() };
-                self.add(strip, &repair, [softening(view, cells[pair[1]].slot)].into_iter());
             }
         }
     }
