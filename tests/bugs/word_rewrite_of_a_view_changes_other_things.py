@@ -32,7 +32,7 @@ for first in (p, clause):
     before = Doc(file).text()
     control(rewritten(Doc(file), "", "30", "45") == before.replace("30", "45"))
     for view in ("numbered", "markdown"):
-        for old, new in [("30", "2*45"), ("500", "600"), ("net", "gross"), ("staff", "people"), ("Terms", "Rules")]:
+        for old, new in [("30", "2*45, [***] or [***], a*b*c"), ("500", "600"), ("net", "gross"), ("staff", "people"), ("Terms", "Rules")]:
             for name in ["", "1"][: 1 + (first is clause and old != "Terms")]:
                 check(f"{view} {name} {old}", rewritten(Doc(file), view, old, new, name), before.replace(old, new))
     for old, new, was, now in [
@@ -42,6 +42,14 @@ for first in (p, clause):
         ("staff\n", "staff\n\nAnd *more*.\n", "staff\n", "staff\nAnd more.\n"),
     ]:
         check(f"{old} to {new}", rewritten(Doc(file), "markdown", old, new), before.replace(was, now))
+
+LIST = word_file(clause("Fees."), clause("Cap."), clause("Law."))
+for old, new, wanted in [
+    ("2. Cap.\n\n", "", "Fees.\nLaw.\n"),
+    ("2. Cap.\n\n3. Law.", "3. Law.\n\n2. Cap.", "Fees.\nLaw.\nCap.\n"),
+    ("\n", "\r\n", "Fees.\nCap.\nLaw.\n"),
+]:
+    check(f"{old} to {new}", rewritten(Doc(LIST), "markdown", old, new), wanted)
 
 for title, docx, rng in contracts(4):
     for view in ("numbered", "markdown"):

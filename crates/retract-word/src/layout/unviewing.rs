@@ -26,9 +26,24 @@ struct Piece<'a> {
     paragraph: Option<&'a Paragraph>,
 }
 
-/// How many characters lead from one text to another.
-fn distance(old: &str, new: &str) -> usize {
-    retract_prose::diff(old, new).iter().map(|it| it.delete + it.insert.chars().count()).sum()
+/// What tells one view from another: its words and rows of signs, and whether a blank line follows a line, with and without that
+/// line's last word.
+fn traits(text: &str) -> impl Iterator<Item = (&[u8], Option<bool>)> {
+    let is_word = |byte: &u8| byte.is_ascii_alphanumeric() || !byte.is_ascii();
+    let lines = text.trim_end().lines();
+    let gaps = lines.clone().skip(1).map(|next| Some(next.trim().is_empty())).chain([None]);
+    let within = lines.zip(gaps).filter(|(line, _)| !line.trim().is_empty()).flat_map(move |(line, gap)| {
+        let words = line.as_bytes().chunk_by(move |a, b| a == b || is_word(a) && is_word(b));
+        let last = words.clone().rfind(|word| is_word(&word[0])).unwrap_or_default();
+        words.map(|word| (word, None)).chain([(last, gap), (&[], gap)])
+    });
+    within.chain([(&text.as_bytes()[text.trim_end().len()..], None)])
+}
+
+fn is_made_from(markdown: &str, others: [&str; 2], new: &str) -> bool {
+    let (own, others) =
+        (FxHashSet::from_iter(traits(markdown)), FxHashSet::from_iter(others.into_iter().flat_map(traits)));
+    traits(new).map(|it| isize::from(own.contains(&it)) - isize::from(others.contains(&it))).sum::<isize>() > 0
 }
 
 impl Layout<'_> {
@@ -41,7 +56,7 @@ impl Layout<'_> {
         }
         let plain = String::from_iter(&chars[range.start as usize..range.end as usize]);
         let [numbered, markdown] = [View::Numbered, View::Markdown].map(|view| self.view(view, range.clone()));
-        let is_markdown = distance(&markdown, new) < distance(&numbered, new).min(distance(&plain, new));
+        let is_markdown = is_made_from(&markdown, [&numbered, &plain], new);
         if !is_markdown && self.map.more.symbols.is_empty() {
             return None;
         }
@@ -76,7 +91,7 @@ impl Layout<'_> {
             let (own, bare) = (&piece.own, piece.own.trim());
             if !is_markdown {
                 out += &if *words == piece.shown { own.clone() } else { piece.with_letters(words, &chars) };
-            } else if was.is_some() && words.trim() == seen(piece).trim() {
+            } else if was.is_some() && words.trim() == seen(piece).replace(BREAK, "\u{2028}").trim() {
                 out += own;
             } else if was.is_none() && words.is_empty() {
                 continue;
@@ -160,15 +175,14 @@ fn lines_of_cell(cell: &str) -> Vec<(&str, &'static str)> {
 
 /// Those of a changed Markdown `view`, without its marks.
 fn pieces_of(new: &str, view: &str, numbered: &str) -> Vec<String> {
-    let (unchanged, mut pieces) = (FxHashSet::from_iter(view.lines()), Vec::new());
+    let (unchanged, mut pieces) = (FxHashSet::from_iter(view.split_whitespace()), Vec::new());
     let start = |line: &str| String::from_iter(line.trim_start().chars().take(4));
     let (mut row, typed_starts) = (0, FxHashSet::from_iter(numbered.lines().map(start)));
     for line in new.lines() {
         let is_heading = line.starts_with('#') && !typed_starts.contains(&start(line));
-        let is_ours = unchanged.contains(line);
         let Some(cells) = line.trim().strip_prefix('|') else {
             let words = line.trim_start_matches('#').strip_prefix(' ').filter(|_| is_heading).unwrap_or(line);
-            pieces.extend(Some(unmarked(words, is_ours)).filter(|it| !it.trim().is_empty()));
+            pieces.extend(Some(unmarked(words, &unchanged)).filter(|it| !it.trim().is_empty()));
             row = 0;
             continue;
         };
@@ -183,32 +197,55 @@ fn pieces_of(new: &str, view: &str, numbered: &str) -> Vec<String> {
             is_plain && c == '|'
         };
         for cell in cells.split_terminator(is_bar).map(str::trim).filter(|&it| it != MERGED_WITH_LEFT) {
-            let words = if cell == MERGED_WITH_ABOVE { String::new() } else { unmarked(cell, is_ours) };
+            let words = if cell == MERGED_WITH_ABOVE { String::new() } else { unmarked(cell, &unchanged) };
             pieces.extend(lines_of_cell(&words).into_iter().map(|(line, _)| line.to_owned()));
         }
     }
     pieces
 }
 
-/// Words without emphasis and escapes. Unless they `are_ours`, a star may also be the writer's sign of a product or a note.
-fn unmarked(words: &str, are_ours: bool) -> String {
-    let chars = Vec::from_iter(words.replace(BREAK, "\u{2028}").chars());
-    let (mut out, mut stars, mut at) = (String::new(), Vec::new(), 0);
-    while let Some(&c) = chars.get(at) {
-        let beside = [at.wrapping_sub(1), at + 1].map(|it| chars.get(it).copied().unwrap_or(' '));
-        let is_sign = beside == [' '; 2] || beside == ['[', ']'] || beside.iter().all(char::is_ascii_digit);
-        match c {
-            '\\' if "\\*|".contains(beside[1]) => {
-                at += 1;
-                out.push(beside[1]);
+/// A row of stars, by where it would stand among the other characters.
+struct Stars {
+    at: usize,
+    len: usize,
+    can_open: bool,
+    can_close: bool,
+    is_mark: bool,
+}
+
+/// A line without emphasis and escapes. Outside the view's `unchanged` words only stars that pair are emphasis, since the writer
+/// may mean a product, a note or a redaction.
+fn unmarked(line: &str, unchanged: &FxHashSet<&str>) -> String {
+    let (mut bare, mut rows) = (String::new(), Vec::new());
+    for word in line.split_inclusive(char::is_whitespace) {
+        let (mut chars, is_mark) = (word.chars().peekable(), unchanged.contains(word.trim_end()));
+        while let Some(c) = chars.next() {
+            if c != '*' {
+                bare.push(chars.next_if(|&next| c == '\\' && "\\*|".contains(next)).unwrap_or(c));
+                continue;
             }
-            '*' if are_ours || !is_sign => stars.push((out.len(), beside.contains(&'*'))),
-            _ => out.push(c),
+            let len = 1 + std::iter::from_fn(|| chars.next_if_eq(&'*')).count();
+            let [before, after] = [bare.chars().next_back(), chars.peek().copied()].map(|it| it.unwrap_or(' '));
+            let can_open = !(after.is_whitespace() || after == ']' || len == 1 && (before.is_alphanumeric() || before == ')'));
+            let can_close = !(before.is_whitespace() || before == '[' || len == 1 && (after.is_alphanumeric() || after == '('));
+            rows.push(Stars { at: bare.len(), len, can_open, can_close, is_mark });
         }
-        at += 1;
     }
-    if let Some(&(at, _)) = stars.iter().rfind(|(_, is_double)| !is_double).filter(|_| stars.len() % 2 == 1) {
-        out.insert(at, '*');
+    // The row that has begun italics, and the one that has begun bold.
+    let mut open = [None; 2];
+    for index in 0..rows.len() {
+        let Stars { len, can_open, can_close, .. } = rows[index];
+        for kind in std::iter::repeat_n(0, len % 2).chain(std::iter::repeat_n(1, len.min(6) / 2)) {
+            match open[kind].take_if(|first| can_close && *first < index) {
+                Some(first) => [first, index].into_iter().for_each(|it| rows[it].is_mark = true),
+                None if can_open => open[kind] = Some(index),
+                None => {}
+            }
+        }
     }
-    out
+    let (mut out, mut done) = (String::new(), 0);
+    for Stars { at, len, .. } in rows.into_iter().filter(|it| !it.is_mark) {
+        out.extend([&bare[std::mem::replace(&mut done, at)..at], &"*".repeat(len)]);
+    }
+    (out + &bare[done..]).replace(BREAK, "\u{2028}")
 }
