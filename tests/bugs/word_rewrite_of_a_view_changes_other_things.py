@@ -32,7 +32,13 @@ for first in (p, clause):
     before = Doc(file).text()
     control(rewritten(Doc(file), "", "30", "45") == before.replace("30", "45"))
     for view in ("numbered", "markdown"):
-        for old, new in [("30", "2*45, [***] or [***], a*b*c"), ("500", "600"), ("net", "gross"), ("staff", "people"), ("Terms", "Rules")]:
+        for old, new in [
+            ("30", "2*45, [***] or [***], a*b*c"),
+            ("500", "600"),
+            ("net", "gross"),
+            ("staff", "people"),
+            ("Terms", "Rules"),
+        ]:
             for name in ["", "1"][: 1 + (first is clause and old != "Terms")]:
                 check(f"{view} {name} {old}", rewritten(Doc(file), view, old, new, name), before.replace(old, new))
     for old, new, was, now in [

@@ -226,8 +226,10 @@ fn unmarked(line: &str, unchanged: &FxHashSet<&str>) -> String {
             }
             let len = 1 + std::iter::from_fn(|| chars.next_if_eq(&'*')).count();
             let [before, after] = [bare.chars().next_back(), chars.peek().copied()].map(|it| it.unwrap_or(' '));
-            let can_open = !(after.is_whitespace() || after == ']' || len == 1 && (before.is_alphanumeric() || before == ')'));
-            let can_close = !(before.is_whitespace() || before == '[' || len == 1 && (after.is_alphanumeric() || after == '('));
+            let can_open =
+                !(after.is_whitespace() || after == ']' || len == 1 && (before.is_alphanumeric() || before == ')'));
+            let can_close =
+                !(before.is_whitespace() || before == '[' || len == 1 && (after.is_alphanumeric() || after == '('));
             rows.push(Stars { at: bare.len(), len, can_open, can_close, is_mark });
         }
     }
