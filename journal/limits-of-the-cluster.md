@@ -13,11 +13,10 @@ These were read, and no fix was built for any. Each either cannot be fixed, or e
 | A tab at an unrelated address stays signed in (K36) | A browser shares nothing between unrelated sites, and a token is no session that a peer could end. |
 | After a restart, `drain` of a silent machine needs `--accept-loss`, and damage to an unsaved edit raises the alarm (K57, K58) | A disk that was put back to a copy has the same bytes as one that lost power then. In the first case the silent machine has the only copy. |
 | Some edits get 202 although two machines have them (K59) | Nobody else knows of the second copy, so nobody would wait for it if the first were lost. |
+| An emptied disk joins as a new member if a twin had the last word | The roster is the same as when a server has moved, and a new one starts at its old address. Taking its ID then would shut out the moved one. |
 | A shut-out owner's unsealed work is awaited (K55) | Without seals, nothing tells her saved edits from those after her removal. |
 
 ## A fix may exist
 
 - **A laptop is awaited in vain after two servers were away (K54).** A returning witness could drop a visitor that has shown its copies since it last
   witnessed it. That is sound only if a witness stores what it has witnessed before it says so, which e710879b does not. Done wrongly, `status` would say Safe over a lost edit.
-- **A machine that dies just after a restarted cluster is Safe (K57).** A third server that has met both could vouch for it. That needs a new message.
-- **An unheard revocation in a moved and restored copy (K31).** A backup would have to say which revocations its server had heard, and not only the last date. Three tries on real peers did not show it.

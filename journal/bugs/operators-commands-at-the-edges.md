@@ -13,15 +13,15 @@ Found by testers of the operator's tools. Each was reproduced on daf5e708 first.
 
 **Cost.** With a machine that is dead for good, `status --wait` takes up to 10 s longer.
 
-## Still open: `drain` asks for the flag just after Safe
+## `drain` asks for the flag just after Safe (K57)
 
 After a power cut `status` said Safe, a machine died at once, and `drain` asked for `--accept-loss`. A restarted server counts each other as unmet until they have compared.
-Safe does not wait for that between two that share no document, and those may not have linked yet. The flag loses nothing then.
+Safe did not wait for that between two that share no document, and those may not have linked yet. The flag loses nothing then.
 Test: `a_machine_that_dies_just_after_a_restarted_cluster_is_safe_needs_no_explicit_order`.
 
 **Tried.** Asking every linked server for a receipt. A story with all links up passed without that too, and it cannot help two that have no link, so it was taken out again.
-**Not tried.** Withholding Safe while any server is unmet. Two servers that cannot dial each other would then keep a cluster from being Safe although every copy is in place.
+**Fix.** Safe is withheld while a server that is up is unmet, and the restarted one shows as `counting_copies`. **Cost:** after a restart, two servers that cannot dial each other keep a cluster from being Safe although every copy is in place. The test used to require Safe during that cut. It now heals the cut after a while, and still kills the machine at the first Safe.
 
-**A later look,** by reading only. Safe does show that the machine holds nothing alone, but only the server that was asked learns that. Letting its `drain` go by that would pass the test and mend nothing:
+**Another way,** by reading only. Safe does show that the machine holds nothing alone, but only the server that was asked learns that. Letting its `drain` go by that would pass the test and mend nothing:
 the restarted server still counts the machine as unmet, so `may_have_failed` voids the order. That server must hear of a Safe that began after its own start, which takes a second round of the survey,
 a third to tell it, and a time on each unmet entry, since a laptop's restart adds entries too. It was not built: a mistake there gives up the only copy of a saved edit, to spare a flag that loses nothing.

@@ -217,3 +217,13 @@ def preload(source):
         "cc is needed",
     )
     return {"LD_PRELOAD": name + ".so"}
+
+
+def fast_clock() -> dict[str, str]:
+    """The environment of a process whose clock is an hour fast."""
+    return preload("""#include <time.h>
+int clock_gettime(clockid_t id, struct timespec *t) {
+    int result = syscall(SYS_clock_gettime, id, t);
+    if (id == CLOCK_REALTIME) t->tv_sec += 3600;
+    return result;
+}""")

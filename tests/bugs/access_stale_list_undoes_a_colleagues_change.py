@@ -1,14 +1,29 @@
 """A whole list without `seen` drops a name that a colleague has just added, and `authors: null` lets in whom she has removed."""
 
-# open: K32
+import os
+import subprocess
 
-from _peers import call_once, new, ok, token, up
+from _peers import R, call_once, new, ok, token, up
 from _user import Cases
 
 peer, cases = up()[0], Cases()
 ada, ben, eve, max_ = map(token, ("ada", "ben", "eve", "max"))
-doc, _ = new(peer, ada, "Secret.", authors=["ada", "ben", "eve"])
-ok(peer, ben, doc + "/share", {"add": ["max"], "remove": ["eve"]})
+
+
+def amended_by_ben() -> str:
+    doc, _ = new(peer, ada, "Secret.", authors=["ada", "ben", "eve"])
+    ok(peer, ada, doc)
+    ok(peer, ben, doc + "/share", {"add": ["max"], "remove": ["eve"]})
+    return doc
+
+
+def share_command(doc: str, *flags: str) -> int:
+    env = {**os.environ, "RETRACT_URL": peer["url"], "RETRACT_TOKEN": ada}
+    line = [R, "share", doc.removeprefix("/docs/"), *flags]
+    return subprocess.run(line, env=env, capture_output=True, check=False).returncode
+
+
+doc = amended_by_ben()
 for authors in ["ada", "ben"], None:
     status = call_once(peer, ada, doc + "/share", {"authors": authors})[0]
     cases.check(f"a stale {authors}", status, status == 409)
@@ -19,4 +34,14 @@ listed = ok(peer, ada, doc + "/share", {"authors": ["ada", "ben"], "seen": seen}
 cases.check("once she has looked", listed, listed == ["ada", "ben"])
 listed = ok(peer, ada, doc + "/share", {"authors": None}).get("authors")
 cases.check("after her own change", listed, listed is None)
+
+for look, authors in ("", ["ada", "ben"]), ("/access", None):
+    doc = amended_by_ben()
+    ok(peer, ada, doc + look)
+    status, reply = call_once(peer, ada, doc + "/share", {"authors": authors})
+    cases.check(f"{authors} after a read, without `seen`", reply, status < 300 and reply.get("authors") == authors)
+
+doc = amended_by_ben()
+exits = [share_command(doc, *flags) for flags in (["--everyone"], ["--only", "ben"], [], ["--only", "ben"])]
+cases.check("the command, before and after a look", exits, exits == [1, 1, 0, 0])
 cases.end()

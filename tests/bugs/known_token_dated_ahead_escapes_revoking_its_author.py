@@ -7,15 +7,9 @@ That succeeds and is saved, and the token still reads and writes. In the control
 import os
 import time
 
-from _operate import ADA, KEY, OPS, cli, cluster, edit, end, need, preload, ready, run, safe, start, stop
+from _operate import ADA, KEY, OPS, cli, cluster, edit, end, fast_clock, need, ready, run, safe, start, stop
 from _peers import call, new
 
-FAST = preload("""#include <time.h>
-int clock_gettime(clockid_t id, struct timespec *t) {
-    int result = syscall(SYS_clock_gettime, id, t);
-    if (id == CLOCK_REALTIME) t->tv_sec += 3600;
-    return result;
-}""")
 P = cluster()
 
 
@@ -38,4 +32,4 @@ def still_works(author, env):
 
 
 need(not still_works("max", {}), "the control is wrong")
-end("a revoked author's token works" if still_works("eve", FAST) else "")
+end("a revoked author's token works" if still_works("eve", fast_clock()) else "")

@@ -259,6 +259,7 @@ def sharing(doc: Doc) -> None:
     doc.call("/share", {"authors": ["lee", "rae"]}, "importer")
     doc.type("lee", "[Law|Courts]. ")
     doc.call("/share", {"authors": ["eve", "kim", "lee", "rae"]}, "importer")
+    doc.call(by="lee")
     doc.call("/share", {"authors": ["importer", "kim", "rae"]}, "lee")
 
 

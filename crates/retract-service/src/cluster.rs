@@ -57,11 +57,13 @@ pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStat
     let by_peer: HashMap<PeerId, &Status> = statuses.iter().map(|status| (status.peer, status)).collect();
     let awaited: BTreeSet<&PeerId> = statuses.iter().flat_map(|status| &status.awaited).collect();
     let refused: BTreeSet<&(PeerId, DocId)> = statuses.iter().flat_map(|status| &status.refused).collect();
+    let meeting = survey.still_meeting();
+    let doubt_of = |peer| doubts.get(&peer).copied().or(meeting.contains(&peer).then_some(Doubt::CountingCopies));
     let (mut peers, at_risk): (Vec<_>, _) = api.core.peek(|node| {
         let describe = |it: &Member| PeerStatus {
             awaited: awaited.contains(&it.id()),
             refused: refused.iter().filter(|(laptop, _)| *laptop == it.id()).count() as u64,
-            ..peer_status(it, by_peer.get(&it.id()).copied(), doubts.get(&it.id()).copied())
+            ..peer_status(it, by_peer.get(&it.id()).copied(), doubt_of(it.id()))
         };
         (node.members().map(describe).collect(), at_risk(node, &caller, &by_peer))
     });

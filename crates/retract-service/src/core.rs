@@ -30,6 +30,8 @@ pub struct Core(Arc<Shared>);
 struct Shared {
     state: Mutex<State>,
     abandoned: Arc<Mutex<Vec<Ticket>>>,
+    /// Each watch holds it.
+    watches: Arc<()>,
     rooms: Rooms,
     schedule: Schedule,
     profile: Profile,
@@ -80,6 +82,7 @@ impl Core {
         Self(Arc::new(Shared {
             state,
             abandoned: Arc::default(),
+            watches: Arc::default(),
             rooms: Rooms::new(&clock),
             schedule: Schedule::new(clock.clone(), host.workers()),
             profile,
@@ -288,6 +291,17 @@ impl Core {
         let (end, ended) = oneshot::channel();
         self.host().spawn(Box::pin(futures_util::FutureExt::map(task, |()| end.send(()).unwrap_or(()))));
         ended
+    }
+
+    /// Starts a task for which no client waits, and which may itself wait as long as a machine is away.
+    pub(crate) fn spawn_watch(&self, watch: impl Future<Output = ()> + Send + 'static) {
+        let counted = self.0.watches.clone();
+        self.host().spawn(Box::pin(futures_util::FutureExt::map(watch, |()| drop(counted))));
+    }
+
+    /// How many of its tasks only watch for a machine's return.
+    pub fn watches(&self) -> usize {
+        Arc::strong_count(&self.0.watches) - 1
     }
 
     pub(crate) fn random(&self) -> [u8; 16] {

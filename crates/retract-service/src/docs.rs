@@ -157,6 +157,8 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
     }
     let replicas = handle.with(|node, now| Ok(views::replicas(node, now, handle.doc))).await?;
     let authors = handle.with(|node, _| Ok(views::readers(node, handle.doc))).await?;
+    // Clients make a brief read to find a document, and show nothing of it.
+    crate::shown_lists::note(&handle, authors.as_deref().filter(|_| !query.brief));
     let lost_changes = handle.with(|node, _| Ok(node.lacks_stored_changes(handle.doc))).await?;
     let doc = handle.read(|document| {
         let text = past_text.map_or_else(|| if query.brief { Ok(String::new()) } else { handle.text(document) }, Ok)?;

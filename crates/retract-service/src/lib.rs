@@ -40,6 +40,7 @@ mod routes;
 mod runs;
 mod schedule;
 mod sharing;
+mod shown_lists;
 mod since;
 mod spec;
 mod spelling;
@@ -79,6 +80,7 @@ struct Api {
     core: Core,
     pace: Arc<Pace>,
     texts: Arc<Texts>,
+    shown_lists: Arc<shown_lists::ShownLists>,
     lines: Arc<agreeing::Lines>,
 }
 

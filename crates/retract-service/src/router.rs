@@ -70,7 +70,13 @@ pub struct Service {
 impl Service {
     pub fn new(core: Core) -> Self {
         Self {
-            api: Api { pace: Arc::new(Pace::new(core.clock())), texts: Arc::default(), lines: Arc::default(), core },
+            api: Api {
+                pace: Arc::new(Pace::new(core.clock())),
+                texts: Arc::default(),
+                shown_lists: Arc::default(),
+                lines: Arc::default(),
+                core,
+            },
             calls: Arc::default(),
         }
     }

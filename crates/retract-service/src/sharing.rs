@@ -11,7 +11,7 @@ use super::cluster::survey;
 use super::extract::{Body, Caller, Params, Reply, check_name, page_size, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::{Api, views};
+use super::{Api, shown_lists, views};
 use crate::access::Kind;
 
 /// What people put between names. A name may hold one too, as in `Smith, Jo`.
@@ -191,7 +191,9 @@ pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<S
     let access = handle.api.core.with(|node, now| node.read(now, handle.doc, |document| Access::of(document)))?;
     drop(turn);
     let (saved, version) = (handle.saved(change, wait).await?, Version::from(change).to_string());
-    Reply::written(saved, Shared { version, saved, authors: access.authors(), revision: access.revision(), unknown })
+    let authors = access.authors();
+    shown_lists::note(&handle, authors.as_deref());
+    Reply::written(saved, Shared { version, saved, authors, revision: access.revision(), unknown })
 }
 
 fn added_by(document: &Document, change: ChangeId) -> Vec<String> {
@@ -217,7 +219,7 @@ fn write(
         let access = Access::of(document);
         let change = access.change_to(wanted.list(&access, seen.is_some())?.as_deref(), &signature);
         if let Some(change) = &change {
-            check_seen(&access, seen)?;
+            seen.map_or_else(|| check_unseen(handle, &access, wanted), |seen| check_seen(&access, seen))?;
             check_creator(document, change)?;
             check_room(document, change)?;
         }
@@ -226,13 +228,35 @@ fn write(
     handle.make(node, now, key, |document| Access::write(document, change.as_ref(), &signature, key))
 }
 
-fn check_seen(access: &Access, seen: Option<&str>) -> Result<()> {
-    if seen.is_none_or(|seen| seen == access.revision()) {
+fn check_seen(access: &Access, seen: &str) -> Result<()> {
+    if seen == access.revision() {
         return Ok(());
     }
     let latest = access.history().next_back().map(|(_, change)| format!(", last by {}", change.author));
     let message = format!("who can open this document has changed{}; look again first", latest.unwrap_or_default());
     Err(Failure::new(Code::Conflict, message))
+}
+
+/// Without `seen`, a whole list overrules a colleague only if its sender has been shown the present one.
+fn check_unseen(handle: &Handle, access: &Access, wanted: &Wanted) -> Result<()> {
+    let (Wanted::List(wanted), Some(now)) = (wanted, access.authors()) else { return Ok(()) };
+    if shown_lists::was_last(handle, &now) {
+        return Ok(());
+    }
+    let is_in = |name: &String| now.binary_search(name).is_ok();
+    let is_wanted = |name: &String| wanted.as_ref().is_none_or(|list| list.binary_search(name).is_ok());
+    for AccessChange { author, added, removed, .. } in access.amendments_new_to(handle.caller.author()) {
+        let readmitted = removed.iter().find(|name| !is_in(name) && is_wanted(name)).map(|name| ("removed", name));
+        // A whole list adds its sender unasked.
+        let mut added = added.iter().filter(|name| *name != author);
+        let dropped = || added.find(|name| is_in(name) && !is_wanted(name)).map(|name| ("added", name));
+        if let Some((done, name)) = readmitted.or_else(dropped) {
+            let message =
+                format!("{author} has {done} {name}, which this would undo; look again at who can open it first");
+            return Err(Failure::new(Code::Conflict, message));
+        }
+    }
+    Ok(())
 }
 
 /// Every replica reads the whole history at each change. Removing people, or adding a few, is never refused.
@@ -276,8 +300,10 @@ pub async fn read(handle: Handle, Params(query): Params<ReadAccess>) -> Result<R
         changes.push(view(change));
         next = history.peek().map(|_| name);
     }
+    let authors = access.authors();
+    shown_lists::note(&handle, authors.as_deref());
     Reply::ok(api::Access {
-        authors: access.authors(),
+        authors,
         revision: access.revision(),
         creator: creator.unwrap_or_default(),
         initial: access.initial().map(<[String]>::to_vec),

@@ -103,9 +103,9 @@ impl Process {
     }
 
     /// Whether it has a request, a socket, a sweep or a job in hand. The tasks that write to the sockets and call the rounds
-    /// never end.
+    /// never end, nor does the watch for a dead machine.
     pub fn is_serving(&self) -> bool {
-        self.tasks.len() > 2
+        self.tasks.len() > 2 + self.core.watches()
     }
 }
 

@@ -13,6 +13,8 @@ use crate::{Appends, Completion, Disk, DocKey, Error, Problem, Request, Store, S
 
 /// The blob in which a restore leaves a backup's revocations for the peer.
 const REVOKED: &str = "revoked";
+/// The blob that has the revocations of each of those backups apart. The peer empties it with [`RESTORED`].
+pub const HEARD: &str = "heard";
 /// The blob that a restore sets, and that the peer empties once other machines have all that it holds.
 pub const RESTORED: &str = "restored";
 /// How much of a backup goes into one append, where it cannot go into a snapshot.
@@ -113,6 +115,12 @@ pub fn restored_revocations(blobs: &BTreeMap<String, Vec<u8>>) -> BTreeSet<Strin
     blobs.get(REVOKED).and_then(|bytes| unpack_names(bytes)).unwrap_or_default()
 }
 
+/// The same for each backup that had any, unless the peer is done with them.
+pub fn revocations_by_backup(blobs: &BTreeMap<String, Vec<u8>>) -> Vec<BTreeSet<String>> {
+    let sets = blobs.get(HEARD).and_then(|bytes| record::parse_changes(bytes));
+    sets.into_iter().flatten().filter_map(|set| unpack_names(&set)).collect()
+}
+
 fn unpack_names(bytes: &[u8]) -> Option<BTreeSet<String>> {
     record::parse_changes(bytes)?.into_iter().map(|name| String::from_utf8(name).ok()).collect()
 }
@@ -184,11 +192,17 @@ pub fn restore_with_summaries<D: Disk>(
 
 fn restore_revocations<D: Disk>(store: &mut Store<D>, bytes: &[u8]) -> Result<(), Error> {
     let mut all = unpack_names(bytes).ok_or_else(|| Error::Invalid("the backup's revocations are damaged".into()))?;
-    let name = Name::Blob(REVOKED.into());
-    if let Some(file) = files::open_unless_lost(&store.disk, &name)? {
-        all.extend(files::read_sealed(&file, &name)?.and_then(|bytes| unpack_names(&bytes)).unwrap_or_default());
-    }
+    let earlier = read_blob(store, HEARD)?.and_then(|sets| record::parse_changes(&sets));
+    let sets = BTreeSet::from_iter(earlier.into_iter().flatten().chain([bytes.to_vec()]));
+    ask(store, Request::PutBlob { name: HEARD.into(), bytes: pack(&sets) })?;
+    all.extend(read_blob(store, REVOKED)?.and_then(|bytes| unpack_names(&bytes)).unwrap_or_default());
     ask(store, Request::PutBlob { name: REVOKED.into(), bytes: pack(&all) }).map(drop)
+}
+
+fn read_blob<D: Disk>(store: &Store<D>, name: &str) -> Result<Option<Vec<u8>>, Error> {
+    let name = Name::Blob(name.into());
+    let Some(file) = files::open_unless_lost(&store.disk, &name)? else { return Ok(None) };
+    Ok(files::read_sealed(&file, &name)?)
 }
 
 fn parse(kind: Kind, bytes: &[u8]) -> Result<Salvage, retract_text::Error> {

@@ -30,7 +30,8 @@ mod witness;
 
 pub use appends::Appends;
 pub use backup::{
-    Copied, RESTORED, Summaries, backup, backup_with_revocations, restore, restore_with_summaries, restored_revocations,
+    Copied, HEARD, RESTORED, Summaries, backup, backup_with_revocations, restore, restore_with_summaries,
+    restored_revocations, revocations_by_backup,
 };
 pub use disk::{Disk, DiskFile, Folder};
 pub use history::{LacksSome, Problem, Verified, operations_with, receive_in_any_order, verify, verify_with_summaries};

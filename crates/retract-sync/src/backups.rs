@@ -2,13 +2,14 @@
 //!
 //! So a restored copy marks a revoked token's edits just as its server would have, had that ever looked at it.
 
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 
 use retract_store::{Copied, Disk, Error, Store, Summaries};
 
 use crate::Node;
 use crate::catalog::{noted_growth, with_noted_growth};
-use crate::endings::Endings;
+use crate::endings::{Ending, Endings};
 use crate::growth::Growth;
 use crate::roster::{self, Roster};
 use crate::summary::standing_losses;
@@ -27,6 +28,29 @@ impl Node {
             postcard::to_stdvec(&growth).expect("a vector takes any length")
         };
         retract_store::backup_with_revocations(disk, &revoked, Self::is_lacking, growth_in, out)
+    }
+
+    /// A backup allows for the revocations after the last that its server knew. Another backup may bring an earlier one.
+    pub(crate) fn compare_backups(&mut self, blobs: &BTreeMap<String, Vec<u8>>) {
+        let sets = retract_store::revocations_by_backup(blobs);
+        self.gossip.revocations.backed_up_ms = sets.iter().filter_map(Endings::latest_among).max();
+        for heard in &sets {
+            let mut endings = Endings::default();
+            heard.iter().for_each(|entry| _ = endings.hear(entry, None));
+            let unheard = self.roster.revoked().iter().filter_map(|entry| endings.hear(entry, None)).min();
+            if let Some(at_ms) = unheard.filter(|&at_ms| Some(at_ms) <= Endings::latest_among(heard)) {
+                self.note_unheard_by_backups(at_ms);
+            }
+        }
+    }
+
+    /// Has the restored copies take a revocation as news, as their server would have.
+    pub(crate) fn note_unheard_by_backups(&mut self, at_ms: u64) {
+        if Some(at_ms) <= self.gossip.revocations.backed_up_ms && !self.own_entry().is_laptop() {
+            for doc in Vec::from_iter(self.agenda.census.grown_after(at_ms)) {
+                self.with(doc, |replica, cx| replica.note_revocation(cx, Ending { at_ms, heard_ms: None }));
+            }
+        }
     }
 
     /// Into the folder of a stopped peer.

@@ -263,6 +263,16 @@ impl Node {
         }
     }
 
+    /// Whether a server is still a member and out of reach. It is dialled meanwhile.
+    pub fn is_still_away(&mut self, now: Time, peer: PeerId) -> bool {
+        self.enter(now);
+        let is_server = self.member(peer).is_some_and(|it| !it.is_laptop() && it.state != MemberState::Left);
+        if is_server {
+            self.want(peer);
+        }
+        is_server && !self.is_healthy(peer)
+    }
+
     pub(crate) fn reach(&self, peer: PeerId) -> Reach {
         let (now_ms, patience_ms) = (self.now.steady_ms, self.tuning.patience_ms);
         match (self.links.open.get(&peer), self.contacts.absences.get(&peer)) {

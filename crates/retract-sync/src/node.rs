@@ -134,6 +134,7 @@ impl Node {
         node.recover_undated(&recovered.blobs);
         node.note_laptops_at_start();
         node.review_clock();
+        node.compare_backups(&recovered.blobs);
         node.examine_some();
         node
     }

@@ -34,6 +34,8 @@ struct Question {
 #[derive(Default)]
 pub(crate) struct Revocations {
     pub news: Vec<String>,
+    /// The date of the last that this folder's restored backups knew.
+    pub backed_up_ms: Option<u64>,
     /// Those that are not on this disk: before the roster's write, and during it.
     unstored: BTreeSet<String>,
     storing: BTreeSet<String>,
@@ -160,7 +162,9 @@ impl Node {
         let heard_ms = self.clocks.time_at(self.now.steady_ms);
         let earliest_ms = revoked.iter().filter_map(|entry| self.endings.hear(entry, heard_ms)).min();
         // A folder that has lost its roster hears of all a second time.
-        if let Some(at_ms) = earliest_ms.filter(|_| self.gossip.joined && !self.own_entry().is_laptop()) {
+        if !self.gossip.joined {
+            earliest_ms.into_iter().for_each(|at_ms| self.note_unheard_by_backups(at_ms));
+        } else if let Some(at_ms) = earliest_ms.filter(|_| !self.own_entry().is_laptop()) {
             let loaded = self.agenda.index.loaded.iter().copied();
             for doc in BTreeSet::from_iter(self.agenda.census.grown_after(at_ms).chain(loaded)) {
                 self.with(doc, |replica, cx| replica.note_revocation(cx, Ending { at_ms, heard_ms }));

@@ -21,6 +21,10 @@ impl Status {
 impl Survey {
     /// For `Query::Status`: every change that was saved before it began is on the disks of all its homes.
     pub fn is_safe(&self) -> bool {
+        self.is_all_in_place() && self.still_meeting().is_empty()
+    }
+
+    fn is_all_in_place(&self) -> bool {
         let is_well = |status: &Status| {
             status.disk_failure.is_none()
                 && status.seen_short + status.damaged + status.unreadable == 0
@@ -30,6 +34,15 @@ impl Survey {
                 && status.oldest_unsaved_ms < Status::UNSAVED_TOO_LONG_MS
         };
         self.silent.is_empty() && self.statuses.iter().all(is_well)
+    }
+
+    /// Where all else is well: the servers that have restarted, and have yet to compare their copies with some other. The death
+    /// of that one would look like a loss.
+    pub fn still_meeting(&self) -> BTreeSet<PeerId> {
+        let answered = BTreeSet::from_iter(self.statuses.iter().map(|status| status.peer));
+        let waits = |it: &&Status| it.unmet.iter().any(|peer| *peer != it.peer && answered.contains(peer));
+        let waiting = self.statuses.iter().filter(waits).map(|status| status.peer);
+        if self.is_all_in_place() { waiting.collect() } else { BTreeSet::new() }
     }
 }
 

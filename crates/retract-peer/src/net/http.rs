@@ -130,7 +130,10 @@ async fn converse(
 fn acceptor(certificate: &Path, key: &Path) -> Result<TlsAcceptor, StartError> {
     let unusable = |path: &Path, error: &dyn std::error::Error| StartError::Certificate(path.into(), error.to_string());
     let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
-    let chain = chain.map_err(|error| unusable(certificate, &error))?;
+    let chain: Vec<CertificateDer> = chain.map_err(|error| unusable(certificate, &error))?;
+    if let Some(own) = chain.first() {
+        tokio::spawn(super::expiry::watch(own.clone()));
+    }
     let private_key = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, &error))?;
     let config = rustls::ServerConfig::builder_with_provider(crate::access::tls::provider())
         .with_safe_default_protocol_versions()?

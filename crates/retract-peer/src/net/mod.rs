@@ -2,6 +2,7 @@
 
 pub mod api;
 mod channels;
+mod expiry;
 pub mod forward;
 mod frames;
 mod gauge;

@@ -224,7 +224,7 @@ impl Visit<'_> {
             (Some(whole), false) => {
                 let check = |document: &mut Document| match action {
                     SweepAction::Undo => check_all_restored(document, plan, whole),
-                    SweepAction::Look if is_undone(document, plan)? => check_all_restored(document, plan, whole),
+                    _ if is_undone(document, plan)? => check_all_restored(document, plan, whole),
                     _ => Ok(whole),
                 };
                 handle.read(check).await?
@@ -322,14 +322,15 @@ pub fn last_toggle(document: &Document, revert: RunId) -> Result<(ChangeId, bool
     }
 }
 
-/// A revert that was made since is another reviewer's decision, which undoing the sweep does not overrule.
+/// A revert or a restore that was made since is another reviewer's decision, which undoing the sweep does not overrule.
 fn check_restored(document: &Document, revert: RunId) -> Result<()> {
     let own = info(document, revert)?;
     let in_force = in_force(document, if own.undoes.is_none() { &own.runs } else { &[] });
     // One that the sweep found standing is no new decision.
     let copies = document.copies_of(revert);
     let is_new = |other: &RevertInfo| !copies.iter().any(|&copy| has_seen(document, copy, other.change));
-    let Some(other) = in_force.iter().find(|other| other.whole && is_new(other)) else { return Ok(()) };
+    let overrules = |other: &&RevertInfo| (other.whole || document.is_restore(other.revert)) && is_new(other);
+    let Some(other) = in_force.iter().find(overrules) else { return Ok(()) };
     let (author, name) = (&other.signature.author, other.revert);
     Err(Failure::new(Code::Conflict, format!("{author} has taken this back again; to restore it, undo revert {name}")))
 }
@@ -382,6 +383,13 @@ fn left_to(document: &Document, own: &RevertInfo) -> Vec<RunId> {
     own.holds.iter().chain(restored).copied().collect()
 }
 
+/// The restore of an earlier version cancels a revert, and takes back the same work in its place.
+fn is_replaced(document: &Document, own: &RevertInfo) -> Result<bool> {
+    let mut restores = document.holders_of(own.revert).into_iter().filter(|&step| document.is_restore(step));
+    let holds_work = |restore: RunId| own.runs.iter().any(|&run| document.holders_of(run).contains(&restore));
+    Ok(restores.any(holds_work) && !last_toggle(document, own.revert)?.1)
+}
+
 async fn swept(handle: &Handle, revert: RunId, saved: bool) -> Result<SweptDoc> {
     let (doc, unit) = (handle.doc, handle.unit);
     let look = move |document: &mut Document| {
@@ -393,7 +401,7 @@ async fn swept(handle: &Handle, revert: RunId, saved: bool) -> Result<SweptDoc> 
             None if own.runs.is_empty() || document.is_retired(revert) => {
                 (!last_toggle(document, revert)?.1, Vec::new(), document.report(revert)?)
             }
-            None => (own.is_standing(), own.runs, document.report(revert)?),
+            None => (own.is_standing() || is_replaced(document, &own)?, own.runs, document.report(revert)?),
         };
         runs.extend(&left - &runs.iter().copied().collect());
         let swept = SweptDoc {

@@ -6,8 +6,8 @@
 mod document;
 mod plan;
 mod sighting;
+mod surveys;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -20,15 +20,15 @@ use retract_api::{
     Code, ErrorReply, Read, ResumeSweep, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, UndoSweep,
     UnsureChoice, limits,
 };
-use retract_sync::{DocId, Filter};
+use retract_sync::DocId;
 use retract_text::{ChangeId, Version};
 
 use self::document::{failed, pending};
 pub use self::document::{last_toggle, step};
 use self::plan::{Plan, pack_preview, pack_scope, parse_preview};
 pub use self::sighting::missed_by;
-use self::sighting::{Blind, Documents, Held, Purpose, Scope, Sighting, disguise, may_select};
-use crate::docs::{as_seen_by, find_all};
+use self::sighting::{Purpose, Scope, Sighting, may_select};
+use self::surveys::{Surveyed, bound_later, survey};
 use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::saved;
@@ -79,7 +79,10 @@ pub(super) async fn start(
     let keys = [stored_key, first_releases_key];
     match plan.begin(api, caller, start, keys, wait_ms(request.wait_ms)).await? {
         (sightings, None) => sweeper.go_on(found, sightings, None, request.wait_ms).await,
-        (sightings, written) => sweeper.run_and_save(found, &sightings, written, request.wait_ms).await,
+        (sightings, written) => {
+            bound_later(api, caller, plan, &sightings[0]);
+            sweeper.run_and_save(found, &sightings, written, request.wait_ms).await
+        }
     }
 }
 
@@ -132,29 +135,6 @@ fn is_news(doc: &SweptDoc) -> bool {
     names_work || doc.error.is_some() || (doc.revert.is_some() && !doc.saved)
 }
 
-/// What a survey found of the author's work.
-struct Surveyed {
-    /// All that each document's copies held, and its title if the caller may be told of it.
-    docs: BTreeMap<DocId, (Version, Option<String>)>,
-    shows_work: bool,
-    unreachable: Vec<String>,
-    silent: BTreeSet<retract_sync::PeerId>,
-    blind: Blind,
-}
-
-impl Surveyed {
-    fn sighting(&self, purpose: Purpose) -> Sighting {
-        let mut found = Documents::default();
-        for (&doc, (seen, title)) in &self.docs {
-            match title {
-                Some(_) => found.open.insert(doc, Held::Version(seen.clone())),
-                None => found.hidden.insert(disguise(doc), Held::Version(seen.clone())),
-            };
-        }
-        Sighting { purpose, found, silent: self.silent.clone(), blind: self.blind }
-    }
-}
-
 /// A document, what the sweep has seen there, and all that the copies which listed it held.
 type Step = (DocId, Scope, Version);
 
@@ -191,25 +171,8 @@ impl Sweeper {
         Ok(Self { api, caller, headers, plan, action, key: None, _held: held })
     }
 
-    /// Asks about every document, whoever may read it. The copies that have the author's work may be those that lack the
-    /// caller's share, and another reviewer may resume the sweep.
     async fn survey(&self) -> Result<Surveyed> {
-        let Self { api, caller, plan, .. } = self;
-        let filter = Filter { author: Some((plan.author.clone(), plan.since_ms)), ..Filter::default() };
-        let mut all = find_all(api, caller, filter.clone()).await?;
-        let is_in_doubt = |(doc, listing): &(DocId, retract_sync::Listing)| {
-            !caller.covers(*doc) || (listing.restricted && !caller.is_admin())
-        };
-        let mut docs = BTreeMap::from_iter(all.docs.iter().map(|(doc, listing)| (*doc, (listing.seen.clone(), None))));
-        if all.docs.iter().any(is_in_doubt) {
-            all.docs = find_all(api, caller, as_seen_by(caller, filter)).await?.docs;
-        }
-        let shows_work = all.docs.iter().any(|(_, listing)| listing.author_ms > 0);
-        for (doc, listing) in all.docs {
-            docs.entry(doc).and_modify(|(_, title)| *title = Some(listing.title));
-        }
-        let blind = if api.core.profile().owner.is_some() { Blind::IfRestricted } else { Blind::Nowhere };
-        Ok(Surveyed { docs, shows_work, unreachable: all.unreachable, silent: all.silent.into_iter().collect(), blind })
+        survey(&self.api, &self.caller, &self.plan).await
     }
 
     /// A later pass. It records an answer, or the first survey that everyone answered, since all work after that is later.

@@ -99,6 +99,35 @@ fn only_the_late_edit_is_marked_although_no_server_had_looked_before_its_backup(
     }
 }
 
+#[test]
+fn a_late_edit_is_marked_although_its_backup_knew_only_of_a_later_revocation() {
+    for mut rng in seeds(0..12).map(Rng::with_seed) {
+        play_on(3, forgetful(), async move |sim, ada| {
+            let eve = Client::new(sim, "eve", Kind::Person);
+            let (doc, edit) = open(ada, &eve).await;
+            pass(sim, 4).await;
+            cut_off(sim, &[0], 1);
+            revoke(sim, 0, &eve).await;
+            edit("days", "years").await;
+            pass(sim, 3).await;
+            revoke(sim, 1, &Client::new(sim, "zed", Kind::Person)).await;
+            (0..3).for_each(|_| _ = join_through(sim, &forgetful(), 2));
+            pass(sim, 10).await;
+            let holder = *sim.world().replicas(doc).last().unwrap();
+            assert!(holder > 2, "the copy has not moved");
+            let mut backups = [0, holder].map(|peer| sim.world().back_up(peer).unwrap());
+            let first = match rng.usize(..=3) {
+                0 => restore_beside_the_first(sim, &[0], &backups[1..]).await,
+                folders => {
+                    rng.shuffle(&mut backups);
+                    rebuild(sim, &mut rng, &backups, folders).await
+                }
+            };
+            assert_eq!(marked(sim, ada, first, doc).await, ["years."]);
+        });
+    }
+}
+
 /// Every other server gets a new disk with the backups on it, and hears of the revocation only then.
 async fn restore_beside_the_first(sim: &Sim, apart: &[usize], backups: &[Backup]) -> usize {
     let others = 1..sim.world().machines();

@@ -54,7 +54,7 @@ async fn resume(ada: &Client, name: &str, unsure: Option<&str>) -> Vec<String> {
 /// The first peer is cut off, and the agent writes on `writer`. A sweep is begun on `sweeper`, and after the heal the
 /// agent writes on `writer` again. `clocks` runs long before the first edit, before the sweep, after it, and before the
 /// resume. The sweep takes the earlier run if it saw it, and otherwise asks. It never takes the later run, and asks about
-/// that only if nothing shows that it is later.
+/// that only if `sweeper` restarted before the heal, and nobody resumed then.
 fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4]) {
     let is_unseen = (writer == 0) != (sweeper == 0);
     for (key, resumes_at_heal) in [(None, false), (None, true), (Some("once"), false), (Some("once"), true)] {
@@ -78,7 +78,10 @@ fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4]) {
             let sweep = ada.require::<Sweep>(sweeper, &start).await.unwrap();
             assert!(!sweep.complete);
             let (name, mut unsure) = (sweep.sweep.unwrap(), Vec::from_iter(is_unseen.then(|| earlier.clone())));
+            let life = || sim.world().peers[sweeper].peek(|node| node.member(node.id()).map(|own| own.life));
+            let before = life();
             clocks[2](sim);
+            let is_bounded = resumes_at_heal || life() == before;
             cut_off(sim, &[0], -1);
             pass(sim, 10).await;
             if resumes_at_heal {
@@ -87,15 +90,15 @@ fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4]) {
             let later = write("days", "weeks").await;
             clocks[3](sim);
             pass(sim, 10).await;
-            unsure.extend((is_unseen && !resumes_at_heal).then_some(later));
+            unsure.extend((is_unseen && !is_bounded).then_some(later));
             unsure.sort();
             assert_eq!(resume(ada, &name, None).await, unsure);
             if !unsure.is_empty() {
                 assert_eq!(texts(ada, doc).await, ["Pay in 60 weeks."; 3]);
-                if !resumes_at_heal {
+                if !is_bounded {
                     ada.require::<Value>(1, &Request::post_in(doc, "/reverts", json!({"run": earlier}))).await.unwrap();
                 }
-                assert!(resume(ada, &name, Some(if resumes_at_heal { "take" } else { "leave" })).await.is_empty());
+                assert!(resume(ada, &name, Some(if is_bounded { "take" } else { "leave" })).await.is_empty());
                 assert!(resume(ada, &name, None).await.is_empty());
             }
             pass(sim, 1).await;
@@ -215,6 +218,8 @@ fn a_sweep_that_is_begun_alone_is_completed_once_its_server_is_given_up() {
         pass(sim, 5).await;
         let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
         let name = ada.require::<Sweep>(0, &start).await.unwrap().sweep.unwrap();
+        // So that it records no sighting at the heal.
+        restart(sim, 0);
         cut_off(sim, &[0], -1);
         pass(sim, 10).await;
         sim.world().stop(0, false);
@@ -361,12 +366,8 @@ fn assert_that_a_later_run_on_a_slow_laptop_stays(has_earlier_work: bool) {
         let name = ada.require::<Sweep>(0, &start).await.unwrap().sweep.unwrap();
         cut_off(sim, &[2], -1);
         pass(sim, 10).await;
-        let run = lee.require::<EditReply>(laptop, &edit("days", "weeks")).await.unwrap().run;
-        // The laptop might have saved it on the silent server alone.
-        assert_eq!(resume(ada, &name, None).await, Vec::from_iter((!has_earlier_work).then_some(run)));
-        if !has_earlier_work {
-            assert!(resume(ada, &name, Some("leave")).await.is_empty());
-        }
+        lee.require::<EditReply>(laptop, &edit("days", "weeks")).await.unwrap();
+        assert!(resume(ada, &name, None).await.is_empty());
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
     });

@@ -222,6 +222,26 @@ fn whatever_a_laptops_clock_says_all_that_no_server_held_is_marked() {
 }
 
 #[test]
+#[should_panic = "open: K38"]
+fn offline_work_from_before_a_revocation_gets_no_mark() {
+    play(async move |sim, ada| {
+        let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("eve"));
+        let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+        pass(sim, 3).await;
+        let pin = Request { method: Method::PUT, ..Request::get(&format!("/v1/pins/{doc}")) };
+        eve.require::<Value>(laptop, &pin).await.unwrap();
+        cut_off(sim, &[laptop], 1);
+        pass(sim, 5).await;
+        write_on(laptop, &eve, doc, "Pay", "Settle").await;
+        pass(sim, 3).await;
+        revoke(sim, 0, &eve).await;
+        cut_off(sim, &[laptop], -1);
+        pass(sim, 15).await;
+        assert_eq!(marks(ada, doc).await, [], "open: K38");
+    });
+}
+
+#[test]
 fn a_server_that_starts_with_a_wrong_clock_while_it_is_cut_off_changes_no_mark() {
     for (peer, skew_ms) in [(0, -60_000), (0, 60_000), (2, -60_000), (2, 60_000)] {
         play(async move |sim, ada| {

@@ -67,6 +67,47 @@ fn a_resume_lifts_the_reverts_and_undos_that_the_author_made_across_a_cut() {
     }
 }
 
+/// The first server is off at the sweep, with a run that only it has. It takes two more after its return.
+fn write_after_a_return(sweeper_restarts: bool) {
+    play(async move |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        cut_off(sim, &[0], 1);
+        pass(sim, 5).await;
+        let earlier = write(&agent, doc, "30", "60").await;
+        sim.world().stop(0, false);
+        cut_off(sim, &[0], -1);
+        let name = start(ada, 2).await;
+        if sweeper_restarts {
+            sim.world().stop(2, false);
+            sim.world().start(2);
+        }
+        pass(sim, 20).await;
+        sim.world().start(0);
+        pass(sim, 5).await;
+        let (new, _) = terms(ada).await;
+        for doc in [doc, new] {
+            write(&agent, doc, "Pay", "Settle").await;
+        }
+        let asked = step(ada, &name, "resume").await.docs.into_iter().flat_map(|doc| doc.unsure);
+        assert_eq!(Vec::from_iter(asked.map(|run| run.id)), [earlier], "open: K42");
+        assert!(step(ada, &name, "take").await.complete);
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Settle in 30 days."; 3]);
+        assert_eq!(texts(ada, new).await, ["Settle in 30 days."; 3]);
+    });
+}
+
+#[test]
+fn a_sweep_leaves_the_runs_that_a_server_takes_after_its_return() {
+    write_after_a_return(false);
+}
+
+#[test]
+#[should_panic = "open: K42"]
+fn a_sweep_leaves_later_runs_although_its_own_server_has_restarted() {
+    write_after_a_return(true);
+}
+
 #[test]
 fn a_sweep_that_is_undone_takes_back_nothing_in_a_document_that_it_reaches_afterwards() {
     play(async |sim, ada| {

@@ -225,6 +225,17 @@ impl Access {
         last.into_iter().filter_map(|at| Some(self.write_of(document, at)?.head())).collect()
     }
 
+    /// Others' additions and removals since the author was let in, that none of the author's own changes had seen.
+    pub fn amendments_new_to(&self, author: &str) -> Vec<&AccessChange> {
+        let recorded = (0..self.changes.len()).filter(|&at| !self.changes[at].after.is_empty());
+        let is_own = |change: &AccessChange| change.author == author || change.added.iter().any(|name| name == author);
+        let (own, others): (Vec<_>, Vec<_>) = recorded.partition(|&at| is_own(&self.changes[at]));
+        let mut last = Vec::new();
+        own.into_iter().for_each(|at| self.order.keep_latest(&mut last, at));
+        let unseen = others.into_iter().filter(|&at| !last.iter().any(|&own| self.order.saw(own, at)));
+        unseen.map(|at| &self.changes[at]).filter(|change| change.action == AccessAction::Amend).collect()
+    }
+
     fn write_of(&self, document: &Document, at: usize) -> Option<ChangeId> {
         match document.attribute_writer(&attribute_name(self.ids[at])) {
             Some(writer) => document.copies_of(writer).into_iter().find(|copy| copy.run == writer),

@@ -419,6 +419,16 @@ fn but_it_is_one_if_the_second_machine_has_forgotten_a_saved_edit() {
 }
 
 #[test]
+#[should_panic = "open: K58"]
+fn damage_to_an_unsaved_edit_is_no_alarm_although_another_server_has_restarted() {
+    let (mut cluster, doc) = lose_last_edit(false, |cluster, _| {
+        cluster.power_off("ben");
+        cluster.start("ben");
+    });
+    assert!(!cluster.node("ada").has_lost_changes(doc), "open: K58");
+}
+
+#[test]
 fn a_loss_is_reported_while_others_go_on_editing() {
     let mut cluster = Cluster::of(&TRIO);
     let doc = cluster.create("ada", &"Pay".repeat(50));

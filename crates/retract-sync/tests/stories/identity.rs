@@ -5,6 +5,7 @@ use retract_sync::*;
 
 use crate::cluster::{Cluster, Name};
 use crate::laptops::office;
+use crate::losses::says_safe;
 
 const THREE: [Name; 3] = ["ada", "ben", "cyd"];
 
@@ -69,6 +70,28 @@ fn of_several_copies_only_the_first_serves_and_the_others_keep_their_documents()
     cluster.pass(3_000);
     assert_eq!((cluster.node("dot").id(), cluster.node("dot").hindrance()), (cluster.id("cyd"), None));
     assert!(cluster.node("ada").status().twins.is_empty());
+}
+
+#[test]
+#[should_panic = "open: twin-then-empty-disk"]
+fn an_empty_disk_takes_its_old_place_although_a_twin_had_the_last_word() {
+    let mut cluster = Cluster::of(&THREE);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.pass(3_000);
+    cluster.isolate("cyd");
+    copy(&mut cluster, "cyd", "dot");
+    cluster.cut("cyd", "dot");
+    cluster.pass(400);
+    cluster.power_off("dot");
+    cluster.restart_with("cyd", MemoryDisk::default());
+    cluster.heal();
+    cluster.pass(10_000);
+    let is_safe_unaided = says_safe(&mut cluster, "ada");
+    cluster.order_drain("ada", "dot", true).unwrap();
+    cluster.pass(10_000);
+    cluster.append_saved("cyd", doc, " Now.");
+    assert!(says_safe(&mut cluster, "ada") && cluster.read("ben", doc).unwrap() == "Pay. Now.");
+    assert!(is_safe_unaided, "open: twin-then-empty-disk");
 }
 
 /// A server whose clock has been set back since its start, and a copy of its folder that starts on that clock.

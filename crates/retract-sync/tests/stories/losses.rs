@@ -125,22 +125,32 @@ fn restarts_and_newcomers_do_not_wait_for_an_offline_laptop() {
 }
 
 #[test]
-#[should_panic = "open: drain-after-safe"]
 fn a_machine_that_dies_just_after_a_restarted_cluster_is_safe_needs_no_explicit_order() {
-    let mut cluster = Cluster::of(&FIVE);
-    let doc = cluster.create("ada", "Pay.");
-    cluster.pass(5_000);
-    let homes = cluster.holders(doc);
-    let rest = Vec::from_iter(FIVE.into_iter().filter(|name| !homes.contains(name)));
-    FIVE.iter().for_each(|name| cluster.power_off(name));
-    // These two share no document, and their first dials fail.
-    cluster.cut(rest[0], rest[1]);
-    FIVE.iter().for_each(|name| cluster.start(name));
-    assert!((0..100).any(|_| says_safe(&mut cluster, homes[0])));
-    cluster.power_off(rest[0]);
-    cluster.heal();
-    cluster.pass(3_000);
-    cluster.drain(homes[0], rest[0]).expect("open: drain-after-safe");
+    for heals_at in [1, 20, 100] {
+        let mut cluster = Cluster::of(&FIVE);
+        let doc = cluster.create("ada", "Pay.");
+        cluster.pass(5_000);
+        let homes = cluster.holders(doc);
+        let rest = Vec::from_iter(FIVE.into_iter().filter(|name| !homes.contains(name)));
+        FIVE.iter().for_each(|name| cluster.power_off(name));
+        // These two share no document, and their first dials fail.
+        cluster.cut(rest[0], rest[1]);
+        FIVE.iter().for_each(|name| cluster.start(name));
+        let mut is_safe = |turn| {
+            if turn == heals_at {
+                cluster.heal();
+            }
+            cluster.pass(50);
+            says_safe(&mut cluster, homes[0])
+        };
+        assert!((0..heals_at + 100).any(&mut is_safe));
+        cluster.power_off(rest[0]);
+        cluster.heal();
+        cluster.pass(3_000);
+        cluster.drain(homes[0], rest[0]).unwrap();
+        cluster.pass(5_000);
+        assert!(says_safe(&mut cluster, homes[0]));
+    }
 }
 
 #[test]
@@ -169,6 +179,23 @@ fn a_copy_that_the_homes_do_not_know_of_is_saved_only_with_two_of_them() {
     cluster.heal();
     cluster.pass(4_000);
     assert!(cluster.is_saved("laptop", doc, change));
+}
+
+#[test]
+#[should_panic = "open: K59"]
+fn an_edit_is_saved_with_one_home_although_its_laptop_started_during_the_cut() {
+    let (mut cluster, doc) = office();
+    cluster.power_off("laptop");
+    cluster.pass(10_000);
+    for (near, far) in ["laptop", "ada"].into_iter().flat_map(|near| [(near, "ben"), (near, "cyd")]) {
+        cluster.cut(near, far);
+    }
+    cluster.start("laptop");
+    cluster.pass(5_000);
+    let change = cluster.append("laptop", doc, "lou", None, " Mine.");
+    cluster.pass(2_000);
+    assert!(cluster.own_text("ada", doc).ends_with(" Mine."));
+    assert!(cluster.is_saved("laptop", doc, change), "open: K59");
 }
 
 const FIVE: [Name; 5] = ["ada", "ben", "cyd", "dot", "eve"];

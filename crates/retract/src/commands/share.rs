@@ -42,6 +42,9 @@ impl Action for Share {
                 render::warn(&format!("nobody has written or signed in as {}", shared.unknown.join(", ")));
             }
             (about, saved) = (doc.after(&shared.version).brief().await?, shared.saved);
+        } else {
+            // After this look, the peer lets a whole list overrule a colleague's change.
+            about.authors = doc.access(&Default::default()).await?.authors;
         }
         context.receipt(&about, saved, |about| {
             say!("“{}” is open to {}.", line(&about.title), who(about.authors.as_deref()));

@@ -5,9 +5,10 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use retract_client::api;
+use futures_util::{StreamExt, stream};
+use retract_client::{Client, Error, api};
 
-use super::{Action, Context, NOT_SAFE};
+use super::{Action, Context, NOT_SAFE, render};
 use crate::connect::short;
 use crate::terminal::{self, BAD, GOOD, NOTICE, brief, count, grouped, line, paint, say};
 
@@ -37,8 +38,17 @@ impl Action for Status {
             tokio::time::sleep(Duration::from_millis(500)).await;
             status = context.client.status().await?;
         }
+        let expired = expired_certificates(&status.peers).await;
         let done = context.print(&status, |status| {
-            say!("{}\n", verdict(status));
+            if status.safe && !expired.is_empty() {
+                let peers = count(expired.len(), "peer");
+                say!(
+                    "{} {peers} with an expired certificate. Every copy is in place.\n",
+                    paint(BAD, "Needs attention:")
+                );
+            } else {
+                say!("{}\n", verdict(status));
+            }
             peers(status, self.all);
             levels(status);
             name_the_sick(&status.peers);
@@ -48,8 +58,29 @@ impl Action for Status {
             advise_on_the_dead(&status.peers);
             advise_on_doubts(&status.peers);
         })?;
-        Ok(if status.safe { done } else { ExitCode::from(NOT_SAFE) })
+        for url in expired.iter().take(MOST_PEERS) {
+            render::warn(&format!(
+                "clients refuse {url}, whose certificate has expired; renew it and restart the peer"
+            ));
+        }
+        Ok(if status.safe && expired.is_empty() { done } else { ExitCode::from(NOT_SAFE) })
     }
+}
+
+/// Tries each server's address as a client would, since a proxy may hold its certificate. No token is sent.
+async fn expired_certificates(peers: &[api::PeerStatus]) -> BTreeSet<&str> {
+    const AT_ONCE: usize = 32;
+    const PATIENCE: Duration = Duration::from_secs(2);
+    let servers = peers.iter().filter(|peer| peer.up && !peer.laptop && peer.url.starts_with("https://"));
+    let try_url = |url| async move {
+        match Client::new([url], "").ok()?.fixed().patience(Duration::ZERO).health().await {
+            Err(Error::Unreachable { cause, .. }) if cause.to_lowercase().contains("expired") => Some(url),
+            _ => None,
+        }
+    };
+    let urls = stream::iter(BTreeSet::from_iter(servers.map(|peer| peer.url.as_str())));
+    let tries = urls.map(try_url).buffer_unordered(AT_ONCE).take_until(tokio::time::sleep(PATIENCE));
+    tries.filter_map(std::future::ready).collect().await
 }
 
 /// A dead machine is not waited for once others have made its copies, though it keeps the cluster from being safe.
@@ -238,6 +269,9 @@ fn advise_on_doubts(peers: &[api::PeerStatus]) {
         say!(
             "\nA new cluster waits for every address in its founder's `--join`. Start those, or restart it without them."
         );
+    }
+    if peers.iter().any(|peer| peer.doubt == Some(api::PeerDoubt::CountingCopies)) {
+        say!("\nIf a server goes on counting its copies, check that it can reach every other server.");
     }
     if peers.iter().any(|peer| peer.doubt == Some(api::PeerDoubt::Joining)) {
         say!(

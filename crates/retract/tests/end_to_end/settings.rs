@@ -62,6 +62,49 @@ async fn the_sample_config_file_serves_https() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_log_and_the_status_tell_of_an_expired_certificate() {
+    let cluster = Cluster::plan(0, &[]).await;
+    let file = |name: &str, ending: &str| cluster.dir.path().join(name).with_extension(ending);
+    let addresses = [free_address(), free_address(), free_address()].map(|it| it.to_string());
+    for (name, year) in [("good", 4000), ("old", 2001)] {
+        let mut params = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        let key = rcgen::KeyPair::generate().unwrap();
+        params.not_after = rcgen::date_time_ymd(year, 1, 1);
+        std::fs::write(file(name, "pem"), params.self_signed(&key).unwrap().pem()).unwrap();
+        std::fs::write(file(name, "key"), key.serialize_pem()).unwrap();
+    }
+    succeed(retract().args(["found", "--dir"]).arg(file("m0", "")));
+    let peers = [(0, "good"), (1, "good"), (2, "old")].map(|(index, name)| {
+        let (machine, mut command) = (format!("m{index}"), retract());
+        command.args(["peer", "--supervised", "--http", "127.0.0.1:0", "--machine", &machine]);
+        command.args(["--listen", &addresses[index], "--join", &addresses.join(",")]);
+        command.arg("--key").arg(cluster.key()).arg("--dir").arg(file(&machine, ""));
+        command.arg("--tls-cert").arg(file(name, "pem")).arg("--tls-key").arg(file(name, "key"));
+        let log = std::fs::File::create(file(&machine, "log")).unwrap();
+        let mut peer = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn().unwrap();
+        let profile = BufReader::new(peer.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+        (peer, serde_json::from_str::<retract_peer::Profile>(&profile).unwrap().url)
+    });
+
+    let mut status = retract();
+    status.arg("status").env("RETRACT_URL", &peers[0].1).env("RETRACT_TOKEN", cluster.token("Rosa"));
+    status.env("SSL_CERT_FILE", file("good", "pem"));
+    let mut answers = (0..600).map(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        status.output().unwrap()
+    });
+    let verdict = b"Needs attention: 1 peer with an expired certificate. Every copy is in place.";
+    let answer = answers.find(|answer| answer.stdout.starts_with(verdict)).expect("`status` does not tell");
+    assert_eq!(answer.status.code(), Some(3));
+    assert!(String::from_utf8(answer.stderr).unwrap().contains(&peers[2].1));
+    let tells = |machine| std::fs::read_to_string(file(machine, "log")).unwrap().contains("certificate has expired");
+    assert_eq!(["m0", "m2"].map(tells), [false, true]);
+    for (mut peer, _) in peers {
+        peer.kill().and_then(|()| peer.wait()).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn metrics_need_a_token_and_neither_they_nor_the_logs_hold_text() {
     let mut cluster = Cluster::plan(3, &["--log", "debug"]).await;
     cluster.start_all().await;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use retract_store::{RESTORED, Request};
+use retract_store::{HEARD, RESTORED, Request};
 
 use crate::wire::Stamp;
 use crate::{Action, Life, Node, PeerId};
@@ -99,7 +99,9 @@ impl Node {
         }
         if self.is_all_elsewhere(since) {
             self.knowledge.losses.inquest.is_restored = false;
-            self.actions.push_back(Action::Disk(Request::PutBlob { name: RESTORED.into(), bytes: Vec::new() }));
+            for name in [HEARD, RESTORED] {
+                self.actions.push_back(Action::Disk(Request::PutBlob { name: name.into(), bytes: Vec::new() }));
+            }
         } else {
             self.knowledge.losses.inquest.called = Some((now, now_ms));
             self.call_roll(now);
