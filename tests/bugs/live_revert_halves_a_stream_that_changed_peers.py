@@ -1,42 +1,64 @@
 """A previewed revert of a passage leaves what the agent has streamed on, if the agent went to another peer in a cut.
 
-The reviewer's peer takes itself for the agent's, so it asks nobody. With the agent on that peer all along, it gives 409.
+The reviewer's peer takes itself for the agent's, so it asks nobody.
 """
 
-# open: live-4
-
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import call, new, ok, token, verdict
+from _known import cluster, cut, heal, settle, text, until
+from _peers import new, ok, token
+from _user import Cases
 
 peers = a, b, c = cluster(3)
-ada, bot = token("ada"), token("bot", "agent")
-TEXT = "The Buyer shall pay within 30 days.\n"
+ada, bot, cases = token("ada"), token("bot", "agent"), Cases()
+TEXT = "The law is English.\nThe Buyer shall pay within 30 days.\n"
 AT = TEXT.index("30")
+REST = [{"at": AT + 4, "insert": "ty"}, {"at": AT + 6, "insert": " working"}]
+ELSEWHERE = [{"at": TEXT.index("English"), "delete": 7, "insert": "Swiss"}]
+STORIES = {"the rest": REST, "the rest and another line": REST + ELSEWHERE, "another line": ELSEWHERE, "undone": REST}
 
 
-def is_whole(began_on):
+def stream(peer, doc, after, splice):
+    return ok(
+        peer, bot, doc + "/edits", {"run": after["run"], "base": after["version"], "edits": [splice], "wait_ms": 0}
+    )
+
+
+def begin():
     doc, _ = new(a, ada, TEXT)
-    run = ok(began_on, bot, doc + "/runs", {"label": "Terms"})
+    return doc, stream(b, doc, ok(b, bot, doc + "/runs", {}), {"at": AT, "delete": 2, "insert": "nine"})
 
-    def stream(peer, after, **splice):
-        body = {"run": run["run"], "base": after["version"], "edits": [splice], "wait_ms": 0}
-        return ok(peer, bot, doc + "/edits", body)
 
-    first = stream(began_on, run, at=AT, delete=2, insert="nine")
+def undo(doc, step):
+    return ok(b, ada, f"{doc}/reverts/{step}/undo", {})["revert"]
+
+
+def expect(name, doc, wanted):
+    until(lambda: all(text(peer, doc) == wanted for peer in peers), 10)
     settle(peers)
-    cut([a], [b, c])
-    stream(a, first, at=AT + 4, insert="ty working")
-    passages = [it["id"] for it in ok(b, ada, f"{doc}/runs/{run['run']}/passages")["passages"]]
-    body = {"run": run["run"], "passages": passages}
+    texts = {text(peer, doc) for peer in peers}
+    cases.check(name, texts, texts == {wanted})
+
+
+begun, reverts = {name: begin() for name in STORIES}, {}
+settle(peers)
+cut([a], [b, c])
+for name, (doc, last) in begun.items():
+    for splice in STORIES[name]:
+        last = stream(a, doc, last, splice)
+    passages = [it["id"] for it in ok(b, ada, f"{doc}/runs/{last['run']}/passages")["passages"]]
+    body = {"run": last["run"], "passages": passages}
     preview = ok(b, ada, doc + "/reverts", {**body, "dry_run": True})
-    status, reply = call(b, ada, doc + "/reverts", {**body, "previewed": preview["version"], "key": "k"})
-    heal()
-    settle(peers)
-    marks = ok(b, ada, doc + "/places")
-    print(status, {k: reply.get(k) for k in ("saved", "unreachable")}, repr(text(b, doc)), len(marks["spots"]), "spots")
-    return text(b, doc) == (TEXT if status < 300 else TEXT.replace("30", "ninety working")) or reply.get("unreachable")
-
-
-if not is_whole(a):
-    give_up("the revert was not all or nothing")
-verdict(not is_whole(b))
+    reverts[name] = ok(b, ada, doc + "/reverts", {**body, "previewed": preview["version"], "key": "k"})["revert"]
+undo(begun["undone"][0], reverts.pop("undone"))
+doc, last = begun["the rest"]
+ok(b, bot, f"{doc}/runs/{last['run']}/close", {})
+heal()
+settle(peers)
+expect("undone before the heal", begun["undone"][0], TEXT.replace("30", "ninety working"))
+for name, revert in reverts.items():
+    doc, reverted = begun[name][0], TEXT.replace("English", "Swiss" if "line" in name else "English")
+    expect(name, doc, reverted)
+    step = undo(doc, revert)
+    expect(name + ", undone", doc, reverted.replace("30", "ninety working" if "rest" in name else "nine"))
+    undo(doc, step)
+    expect(name + ", redone", doc, reverted)
+cases.end()

@@ -120,27 +120,46 @@ async fn write(
         // The first copy may have arrived meanwhile.
         Err(failure) => return handle.first_copy(key).await?.map(Some).ok_or(failure),
     };
+    let mut is_streaming = false;
     if let (Some(selection @ Selection::Passages { run, .. }), Some(previewed)) = (&selection, previewed) {
         // The preview may have been made on a peer that was a moment ahead.
         handle.await_version(previewed, PREVIEW_WAIT_MS).await.ok();
         // Only the agent's peer knows where a stream ends.
         if handle.read(|document| Ok(document.with_rest_of_stream(selection, previewed)?)).await?.is_some() {
             select(handle, RevertScope::Run(*run), Choices::default(), wait_ms(request.wait_ms)).await?;
+            is_streaming = handle.read(|document| Ok(document.check_open(*run).is_ok())).await?;
         }
     }
+    let revert = write_selected(handle, (selection, &request.reason), (choices, previewed), key).await?;
+    if let Some(revert) = revert.filter(|_| is_streaming) {
+        // The agent may have gone on at a peer that is out of reach. The revert stands without this note too.
+        handle.api.core.with(|node, now| {
+            let signature = node.sign(now, &handle.caller.writer(), "");
+            node.write(now, handle.doc, |document| document.note_stream(revert.run, &signature)).ok()
+        });
+    }
+    Ok(revert)
+}
+
+async fn write_selected(
+    handle: &Handle,
+    (selection, reason): (Option<Selection>, &str),
+    (choices, previewed): (Choices, Option<&Version>),
+    key: Option<Key>,
+) -> Result<Option<ChangeId>> {
     // An agent may stream on until the very write, so this is asked again there.
     let to_its_end = |document: &mut Document| match (&selection, previewed) {
         (Some(named), Some(previewed)) => Ok(document.with_rest_of_stream(named, previewed)?.or(selection.clone())),
         _ => Ok(selection.clone()),
     };
     if let Some(selection) = &handle.read(to_its_end).await?
-        && let Some(made) = make_if_slow(handle, selection, &choices, &request.reason, key).await?
+        && let Some(made) = make_if_slow(handle, selection, &choices, reason, key).await?
     {
         return Ok(Some(made));
     }
     let write = |node: &mut Node, now| {
         let selection = node.read(now, handle.doc, to_its_end)??;
-        let signature = node.sign(now, &handle.caller.writer(), &request.reason);
+        let signature = node.sign(now, &handle.caller.writer(), reason);
         let make = |document: &mut Document| match &selection {
             Some(selection) => document.revert_with(selection, &choices, &signature, key),
             // The key alone is stored, or a retry would take back the runs begun since.

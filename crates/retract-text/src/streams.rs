@@ -4,6 +4,8 @@
 //! taken back, anywhere on the line counts as going on. The revert takes the stream to its end, and the next edit of the
 //! stream is refused. After a revert by clause, so is any edit in that clause which has not seen it.
 
+pub(crate) mod late;
+
 use retract_prose::is_line_end;
 
 use crate::checkout::{Standing, View};

@@ -179,7 +179,8 @@ impl Replica {
         while cx.is_writable()
             && let Some(document) = self.loaded_mut().map(|loaded| &mut loaded.document)
             && cx.roster.get(cx.me).is_none_or(|me| me.profile.owner.is_none())
-            && let Some(written) = document.reconcile().or_else(|| undo_late_revert(document))
+            && let Some(written) =
+                document.reconcile().or_else(|| undo_late_revert(document)).or_else(|| document.follow_late_stream())
         {
             self.log_and_push(cx, written);
         }

@@ -106,6 +106,7 @@ pub(crate) struct History {
     pub overlooked_close: Option<RunId>,
     /// How many reverts there were when [`crate::Document::has_new_reverts`] last asked.
     pub reverts_noted: usize,
+    pub streams_looked: crate::streams::late::Looked,
     pub reconciling: crate::rules::Reconciling,
     pub edges: Option<std::sync::Arc<crate::Edges>>,
     /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
