@@ -7,7 +7,7 @@ Found by a tester of the cluster (cluster-1), and its second half by reading. Bo
 **Cause.** `{author}` selects by what its peer holds, so its copies are not equal, and their union stood.
 
 **Fix.** `Handle::guard_selection`. A try with `resent` gets 503 and `uncertain` while the silent holders may have saved an earlier one. One dead machine never causes that.
-A peer that reaches no other machine writes the attribute `lone/KEY` before its copy. Such a copy is never the one whose receipt counts, and a server cancels it if it sways a choice, or came later and holds more.
+A peer that reaches no other machine writes the attribute `lone/KEY` before its copy. A server cancels such a copy if it sways a choice, or alone holds a run that began after another copy.
 That covers a repeat from a new process, which cannot say `resent`, and an offline laptop, which is never refused.
 
 **Test.** `cluster_retried_take_back_takes_later_work.py`, now with eight cases.
@@ -16,4 +16,8 @@ That covers a repeat from a new process, which cannot say `resent`, and an offli
 
 **Tried in vain.** Cancelling every lone copy that holds more needs no clocks, but brings back a run that the author began before the call.
 
-**Left.** Without `resent`, two sides that can both save each give a saved receipt, and both hold. Refusing there would refuse every first try too.
+**What the first fix broke,** as its tester found. It cancelled any later lone copy that held more, so a laptop's older run came back (`cluster_laptops_take_back_is_cancelled.py`).
+It gave the receipt of a try that had selected nothing while a lone copy stood (`cluster_take_backs_receipt_says_nothing_was_taken.py`). And it compared two machines' clocks.
+A peer whose clock is off now notes that as `slow/KEY` (`cluster_wrong_clock_decides_a_retried_take_back.py`).
+
+**Left.** A copy is cancelled whole, so an older run that only it named comes back too. A peer that was started in the cut with a wrong clock cannot note that. Without `resent`, two sides that can both save each give a saved receipt, and both hold. Refusing there would refuse every first try too.

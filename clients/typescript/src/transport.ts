@@ -23,8 +23,8 @@ const OVERDUE_MS = 2000;
 const UPLOAD_UNITS_PER_MS = 25;
 /** So many of the caller's own keys are remembered, in case it sends one again. */
 const MOST_KEYS = 10_000;
-/** A gateway refuses with these statuses too, but a peer has only one code for each. */
-const ONLY_CODES: Record<number, Failure["code"] | undefined> = {
+/** A gateway refuses with these statuses too, but a peer has only one code for each. It checks these before a key. */
+const ONLY_CODES: Record<number, string | undefined> = {
   401: "unauthorized",
   403: "forbidden",
   404: "not_found",
@@ -256,7 +256,8 @@ export class Transport {
       return reply;
     } catch (error) {
       if (wasInDoubt && error instanceof RetractError)
-        error.uncertain ||= !(error instanceof Refused) || error.unreachable.length > 0;
+        error.uncertain ||=
+          !(error instanceof Refused) || error.unreachable.length > 0 || Object.values(ONLY_CODES).includes(error.code);
       if (!(tries.inDoubt || tries.isPending)) this.#keys.delete(name);
       throw error;
     }

@@ -66,9 +66,11 @@ impl Error {
         }
     }
 
-    /// Whether a peer has refused a write after hearing from all that may have its key.
+    /// Whether a peer has refused a write after hearing from all that may have its key. It checks the caller before that.
     pub(crate) fn rules_out_earlier_tries(&self) -> bool {
-        !self.is_transient() && matches!(self, Self::Peer(error) if error.uncertain.is_none())
+        !self.is_transient()
+            && !matches!(self.code(), Some(api::Code::Unauthorized | api::Code::Forbidden | api::Code::NotFound))
+            && matches!(self, Self::Peer(error) if error.uncertain.is_none())
     }
 
     /// Whether it is a refusal by a peer that may lack saved work.

@@ -93,9 +93,10 @@ impl Handle {
             if which == Try::Again && !is_offline_laptop && node.may_hide_saved_work(&silent) {
                 return Ok(silent);
             }
-            if is_alone && !silent.is_empty() {
+            let (is_lone, slow_ms) = (is_alone && !silent.is_empty(), node.clock_slow_ms(now));
+            if is_lone || slow_ms.is_some() {
                 let signature = node.sign(now, &self.caller.writer(), "");
-                node.write(now, doc, |document| document.note_lone_try(key, &signature))?;
+                node.write(now, doc, |document| document.note_try(key, is_lone, slow_ms, &signature))?;
             }
             Ok(Vec::new())
         };

@@ -58,7 +58,11 @@ impl Try {
         match failure.code() {
             Code::CutOff => failure.with(|it| it.peer = Some(api.core.profile().id.to_string())),
             Code::KeyReused => failure,
-            code if matches!(code.status(), 404 | 409) => self.doubt(api, caller, &failure).await.unwrap_or(failure),
+            // The caller's rights are checked before its key.
+            Code::Forbidden if self.tries.resent => failure.with(|it| it.uncertain = Some(true)),
+            code if matches!(code.status(), 404 | 409 | 413) => {
+                self.doubt(api, caller, &failure).await.unwrap_or(failure)
+            }
             _ => failure,
         }
     }

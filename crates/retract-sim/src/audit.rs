@@ -151,6 +151,7 @@ impl World {
             Request::Snapshot { doc, bytes, .. } => {
                 self.audit.written.entry((peer, DocId(*doc))).or_default().snapshot = Some(bytes.clone());
             }
+            Request::PutMemo { bytes, .. } => self.note_vote(peer, bytes),
             Request::Drop { doc } => {
                 self.audit_drop(peer, DocId(*doc));
                 self.audit.written.remove(&(peer, DocId(*doc)));

@@ -22,6 +22,7 @@ struct Sent {
     key: String,
     change: Option<ChangeId>,
     logged_by: BTreeSet<usize>,
+    voters: BTreeSet<usize>,
     may_double: bool,
     is_step: bool,
 }
@@ -40,17 +41,39 @@ impl World {
     pub fn audit_copies_of_steps(&mut self, peer: usize, doc: DocId) {
         let judge = |document: &mut Document| {
             let steps = document.reverts().filter(|step| document.names_of(*step).len() > 1);
-            Vec::from_iter(steps.map(|step| (step, copy_that_outlasts(document, step))))
+            Vec::from_iter(steps.map(|step| (step, copy_that_outlasts(document, step), misdeed(document, step))))
         };
-        for (step, copy) in self.look(peer, doc, judge).into_iter().flatten() {
+        // The quick set fails if a count stays at 0.
+        self.count("copies of steps judged", 0);
+        for (step, copy, misdeed) in self.look(peer, doc, judge).into_iter().flatten() {
             self.count("copies of steps judged", 1);
+            if let Some(misdeed) = misdeed {
+                self.fail(format!("in {doc}, {step} {misdeed}"));
+            }
             if let Some(copy) = copy {
                 self.fail(format!("in {doc} on p{peer}, {copy} has an effect once its copy {step} is undone"));
             }
         }
     }
 
-    /// For a disk that is put back. That excuses only the keys which have been sent, and whose changes have yet to spread.
+    /// A memo begins with its format, its document and its key.
+    pub fn note_vote(&mut self, peer: usize, memo: &[u8]) {
+        let case = memo.get(1..).and_then(<[u8]>::split_first_chunk);
+        let case = case.and_then(|(doc, rest)| Some((DocId(*doc), *rest.first_chunk()?)));
+        if let Some(sent) = case.and_then(|case| self.carriers.sent.get_mut(&case)) {
+            sent.voters.insert(peer);
+        }
+    }
+
+    /// Disks that are put back excuse only the keys which they had logged or voted on, and whose changes have yet to spread.
+    pub fn allow_copies_of_keys_on(&mut self, peers: &[usize]) {
+        for sent in self.carriers.sent.values_mut().filter(|sent| sent.logged_by.len() < MIN_REPLICAS) {
+            sent.may_double |= peers.iter().any(|peer| sent.logged_by.contains(peer) || sent.voters.contains(peer));
+        }
+    }
+
+    /// For a story whose caller breaks the word that it gave with `alone`.
+    #[cfg(test)]
     pub fn allow_copies_of_open_keys(&mut self) {
         self.carriers.sent.values_mut().for_each(|sent| sent.may_double |= sent.logged_by.len() < MIN_REPLICAS);
     }
@@ -81,6 +104,18 @@ impl World {
             }
         }
     }
+}
+
+fn misdeed(document: &Document, step: RunId) -> Option<&'static str> {
+    if !document.is_taken_back(step) && !document.is_step(document.copy_for_receipt(step)?.run) {
+        return Some("stands, and its key's receipt says that nothing was taken back");
+    }
+    has_seen_a_copy(document, step).then_some("was made by a peer that held a copy of it")
+}
+
+fn has_seen_a_copy(document: &Document, step: RunId) -> bool {
+    let (own, others): (Vec<ChangeId>, _) = document.copies_of(step).into_iter().partition(|copy| copy.run == step);
+    others.into_iter().any(|other| document.includes(&own[0].into(), &other.into()) == Ok(true))
 }
 
 /// Once a step is undone, by a client or else here, cancelling any other copy must change nothing. A redo or a take-back of

@@ -172,6 +172,12 @@ impl Clocks {
 }
 
 impl Node {
+    /// How far this machine's clock is behind the cluster's time, if that is known and more than a moment either way.
+    pub fn clock_slow_ms(&self, now: Time) -> Option<i64> {
+        let slow_ms = self.clocks.time_at(now.steady_ms)?.wrapping_sub(now.unix_ms).cast_signed();
+        (slow_ms.unsigned_abs() > CLOCK_SLACK_MS).then_some(slow_ms)
+    }
+
     pub(crate) fn review_clock(&mut self) {
         let is_alone = !self.own_entry().is_laptop() && !self.has_company();
         let knew = self.clocks.time_at(0).is_some();

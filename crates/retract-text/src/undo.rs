@@ -64,8 +64,8 @@ impl Document {
     }
 
     /// Cancels a revert's stranded copy where that would sway reviewers' choices, and holds nothing by itself. Its retry
-    /// may have seen those choices, and is the one whose receipt the caller has. A [lone](Self::note_lone_try) copy is
-    /// cancelled then whatever it holds, and also if it came later and selected more.
+    /// may have seen those choices, and is the one whose receipt the caller has. A [lone](Self::note_try) copy is
+    /// cancelled then whatever it holds, and also if it holds work that began after the other.
     pub fn retire_stranded_copy(&mut self) -> Option<Written> {
         let (stranded, retry) = self.stranded_copy()?;
         let (signature, target) = (self.signature(retry)?.clone(), self.history.intern(Target::whole(stranded)));
@@ -94,18 +94,18 @@ impl Document {
             };
             let is_spare =
                 |target| history.level_among(target, |op| op.chain != own.chain) % 2 == view.level(target) % 2;
+            let is_later_work = |target: u32| {
+                !is_spare(target) && self.began_after(history.run(history.targets[target as usize].run).id, retry)
+            };
             let (sways, is_spare) = (|| history.targets_of(step).any(sways), || history.targets_of(step).all(is_spare));
-            let is_later =
-                self.signature(retry).is_some_and(|it| it.time_ms < history.run(step).opening.signature.time_ms);
             let is_lone = self.is_lone_try(history.run(step).id) && !self.is_lone_try(retry);
             history.run(step).opening.role == Role::Revert
                 && !history.is_restore(step)
-                && if is_lone { sways() || (is_later && !is_spare()) } else { sways() && is_spare() }
+                && if is_lone { sways() || history.targets_of(step).any(is_later_work) } else { sways() && is_spare() }
         };
         history.copies.values().find_map(|carriers| {
             let any = history.run_of(history.graph.op(carriers[0].0).chain).id;
-            let retry =
-                Some(self.copy_for_receipt(any)?.run).filter(|&it| !self.is_step(it) || counting(it).is_some())?;
+            let retry = Some(self.leading_copy(any)?.run).filter(|&it| !self.is_step(it) || counting(it).is_some())?;
             let others = self.names_of(any).into_iter().filter(|&it| it != retry);
             Some((others.filter_map(counting).find(|&it| gives_way(it, retry))?, retry))
         })

@@ -44,7 +44,7 @@ OVERDUE = 7
 PER_BYTE = 32e-6
 # So many of the caller's own keys are remembered, in case it sends one again.
 MOST_KEYS = 10_000
-# A gateway refuses with these statuses too, but a peer has only one code for each.
+# A gateway refuses with these statuses too, but a peer has only one code for each. It checks these before a key.
 ONLY_CODES = {401: "unauthorized", 403: "forbidden", 404: "not_found"}
 PROXY_REFUSALS = {413: ("too_large", "the request is too large"), 429: ("rate_limited", "there are too many requests")}
 
@@ -162,7 +162,8 @@ class Transport:
         try:
             reply = self._post(path, after, {"key": key, **body}, tries)
         except RetractError as error:
-            error.uncertain |= was_in_doubt and (not isinstance(error, Refused) or bool(error.unreachable))
+            rules_out = isinstance(error, Refused) and not error.unreachable and error.code not in ONLY_CODES.values()
+            error.uncertain |= was_in_doubt and not rules_out
             if not (tries.in_doubt or tries.is_pending):
                 with self._lock:
                     self._keys.pop((*path, key), None)

@@ -420,7 +420,7 @@ impl Nemesis {
             world.peers[peer].disk = replacements.remove(0);
         });
         if fault == OldDisk {
-            self.sim.world().allow_copies_of_open_keys();
+            self.sim.world().allow_copies_of_keys_on(peers);
         }
         if fault == Death {
             self.sim.world().audit.dead = Some(machine);
