@@ -33,3 +33,9 @@ Tests that were only added are not judged. `retract-check` is unchanged.
 | `docs/guarantees.md` | Repeated edits are marked, and "two holders" became "two machines". | Sound, stricter |
 | `client.test.ts`, `script.ts`, tests of `retract-service` and `retract-sync` | `--prefer-offline`, and new arguments | Sound |
 | `web/tests/word.test.ts` | The part that expected a cut to be lost is gone. `objects.test.ts` covers that move, and refusals. | Sound, stricter |
+
+## Since made stricter
+
+- `judge/memory.rs` excuses a doubled space only beside the words of its racing cut.
+- `claims.rs` has the old input and text again, as an expected failure. `formed.rs` asserts its two marks, and has the old set-up with its outcome.
+- Seed 27 of `drafting.rs` is a blemish again (`Intrudes`). Seed 2 is still open, and its shrunk story is in `stories.txt`.

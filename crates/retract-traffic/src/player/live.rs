@@ -136,14 +136,6 @@ impl Player {
         Ok((page, caret))
     }
 
-    /// The last key has left that text, unless its peer has followed it up with a change of its own.
-    fn expect_of_key(&mut self, peer: usize, wanted: &[char]) -> Result<(), Fault> {
-        match self.peers.engine.is_adjusted(peer, self.peers.made() - 1) {
-            Some(true) => Ok(()),
-            _ => self.expect(peer, wanted),
-        }
-    }
-
     /// Enters a typist's whole change in the ledger, for all peers at once. Gives its act, if it changes any word.
     fn enter(&mut self, typist: &Typist, page: &mut Vec<char>, at: usize) -> Result<Set, Fault> {
         let (run, mut view) = (self.open(&typist.name)?, self.views[0]);
@@ -190,8 +182,14 @@ impl Player {
             if turn != '-' && pair[who].has_keys() {
                 let page = self.text(pair[who].peer());
                 let caret = self.caret(&text, &pair, who, heard[1 - who], &page, may_swap && lags)?;
-                let (wanted, _) = self.press(&mut pair[who], page, caret)?;
-                self.expect_of_key(pair[who].peer(), &wanted)?;
+                let (mut wanted, caret) = self.press(&mut pair[who], page, caret)?;
+                // A peer's follow-up may take away only a space after the caret that the key has doubled.
+                let is_doubled =
+                    wanted.get(caret) == Some(&' ') && wanted[..caret].last().is_none_or(|c| c.is_whitespace());
+                if is_doubled && self.peers.engine.is_adjusted(pair[who].peer(), self.peers.made() - 1) == Some(true) {
+                    wanted.remove(caret);
+                }
+                self.expect(pair[who].peer(), &wanted)?;
             }
             // From the text alone, neither could tell their own keys from the other's if those are the same.
             let are_alike = lags && !pair[0].stretch().is_empty() && is_one_spot && {
@@ -365,8 +363,8 @@ impl Player {
                 return Ok(false);
             }
             (page, caret) = self.press(&mut typist, shown, at)?;
-            if self.peers.engine.is_adjusted(peer, self.peers.made() - 1).is_some() {
-                self.expect_of_key(peer, &page)?;
+            if self.peers.engine.is_adjusted(peer, self.peers.made() - 1) == Some(false) {
+                self.expect(peer, &page)?;
             }
         }
         let run = self.open(&typist.name)?;
