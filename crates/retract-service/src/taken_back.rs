@@ -55,8 +55,9 @@ pub fn check(
                 return Ok(false);
             };
             let holds_run = |base| info.first.is_some_and(|first| document.includes(base, &first.into()) == Ok(true));
+            let is_whole = revert.whole || document.check_open(run) == Err(Error::RunReverted(run));
             Ok(match steps {
-                _ if revert.whole && unseen.is_some_and(holds_run) => true,
+                _ if is_whole && unseen.is_some_and(holds_run) => true,
                 // A pause has ended the run, so this is not the rest of what it was writing.
                 _ if unseen.is_none() && info.closed_ms.is_some() => false,
                 Some((steps, unit)) => document.goes_on_from_reverted(run, base, steps, unit)?,

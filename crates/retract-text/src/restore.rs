@@ -4,7 +4,7 @@
 //! back that run cancels it.
 
 use crate::change::Role;
-use crate::checkout::{OpSet, Standing};
+use crate::checkout::{OpSet, Standing, View};
 use crate::history::graph::Lvs;
 use crate::history::{Cuts, History, Level, cut_of};
 use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Target};
@@ -37,6 +37,19 @@ impl History {
             _ => false,
         };
         self.run(step).opening.role == Role::Revert && self.effects(self.opening(step)).last().is_some_and(is_note)
+    }
+}
+
+impl View<'_> {
+    /// The targets by which restores have named all the edits of a closed run.
+    pub(crate) fn restored_wholes(self, run: RunIx) -> impl Iterator<Item = u32> {
+        let history = self.history;
+        let is_restored = move |&(op, _): &(Op, u32)| history.is_restore(history.chain(op.chain).run);
+        history.run(run).targets.iter().copied().filter(move |&target| {
+            history.run(run).closed_ms.is_some()
+                && history.uses(target).levels.iter().any(is_restored)
+                && self.edits_in(&history.targets[target as usize]) == self.edits_in(&Target::whole(run))
+        })
     }
 }
 

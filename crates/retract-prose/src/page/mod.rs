@@ -13,8 +13,10 @@ mod spelling;
 use std::ops::Range;
 
 pub use adding::{AddError, Modelled};
+use rustc_hash::FxHashMap;
 use spelling::{Spelling, With, disguised, undisguised};
 
+use crate::outline::Next;
 use crate::span::Ruler;
 use crate::{Clause, Difference, Excerpt, Matches, QuoteError, RelocateError, RewriteError, Side, Span, Styles};
 
@@ -285,7 +287,7 @@ pub fn can_put_back(present: &[Clause], hidden: &str) -> bool {
 
 /// The outline of `full`, which is the text that has the outline `present` with hidden text put back. `added` has the
 /// present offset of each such text, and how many characters have been added up to its end. Hidden lines of a Word document
-/// have no numbers, so they are no clauses.
+/// have no numbers, so those that stood between clauses are named by their first words.
 pub fn outline_with(present: &[Clause], full: &str, added: &[(usize, usize)]) -> Vec<Clause> {
     if present.first().is_none_or(|clause| !clause.is_word) {
         return crate::outline(full);
@@ -297,5 +299,30 @@ pub fn outline_with(present: &[Clause], full: &str, added: &[(usize, usize)]) ->
         let chars = start + before(start + 1)..end + before(end.max(start + 1));
         Clause { span: Span { bytes: bytes[chars.start]..bytes[chars.end], chars }, ..clause.clone() }
     };
-    present.iter().map(shifted).collect()
+    let mut names = FxHashMap::from_iter(present.iter().map(|clause| (clause.name.clone(), 1)));
+    let (mut all, mut rest, mut open) = (Vec::<Clause>::new(), present.iter().map(shifted).peekable(), Vec::new());
+    for (&(at, upto), from) in added.iter().zip([0].into_iter().chain(added.iter().map(|it| it.1))) {
+        while let Some(clause) = rest.next_if(|it| it.span.chars.start < at + from) {
+            open.push(clause.span.chars.end);
+            all.push(clause);
+        }
+        open.retain(|&end| end > at + from);
+        if open.is_empty() || rest.peek().is_some_and(|next| next.span.chars.start == at + before(at + 1)) {
+            let chars = at + from..at + upto - 1;
+            let span = Span { bytes: bytes[chars.start]..bytes[chars.end], chars };
+            let title = first_words(&full[span.bytes.clone()]);
+            let count = *names.entry(title.clone()).and_modify(|count| *count += 1).or_insert(1);
+            let name = if count == 1 { title.clone() } else { format!("{title} #{count}") };
+            let (number, count, next, depth) = (None, None, Next::None, open.len());
+            all.push(Clause { name, number, title, depth, gathers: false, span, next, count, is_word: true });
+        }
+    }
+    all.into_iter().chain(rest).collect()
+}
+
+fn first_words(lines: &str) -> String {
+    const WORDS: usize = 6;
+    const LONGEST: usize = 60;
+    let line = String::from_iter(lines.trim_start().chars().take(LONGEST).take_while(|&c| c != '\n'));
+    Vec::from_iter(line.split_whitespace().take(WORDS)).join(" ").trim_end_matches(['.', ',', ';', ':']).to_owned()
 }

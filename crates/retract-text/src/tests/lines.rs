@@ -142,3 +142,10 @@ fn a_clause_that_is_typed_before_a_heading_stays_out_of_a_section_that_returns()
         assert_eq!(without_first(&format!("{fees}{tax}{law}"), &work), [fees, new, tax, law].concat());
     }
 }
+
+#[test]
+fn racing_words_after_a_slip_keep_the_line() {
+    let (text, deletion) = ("A.\nTax is extra.\nB.\n", vec![(3, 14, String::new())]);
+    let slip = [keys(16, " D"), vec![(17, 1, String::new()), (16, 1, String::new())]].concat();
+    assert_eq!(raced(text, [&deletion, &[slip, keys(16, " So.")].concat()])[0], "A.\n So.\nB.\n");
+}

@@ -2,6 +2,8 @@
 //!
 //! Where only hidden line ends part two texts that were never on one line, the first of those show again.
 
+use std::cmp::{max_by_key, min_by_key};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use retract_prose::is_line_end;
@@ -111,9 +113,21 @@ impl<'v> Joint<'v> {
         operation
     }
 
-    /// The edits that wrote or deleted its line ends and its sides.
+    /// The edits that wrote or deleted its line ends and its sides, and of each run that has deleted or moved what lay
+    /// between those, the first and the last.
     pub fn edits(&self) -> Vec<Op> {
-        edits_of(self.view, self.ends.iter().chain(&self.sides))
+        let (view, mut by_run) = (self.view, BTreeMap::new());
+        for cell in cells_among(view, self.spaces.clone()).filter(|it| !is_erased(view, it)) {
+            let all = deleters(view, &cell).chain((cell.form == Form::Marker).then_some(cell.writer));
+            for op in
+                all.filter(|&op| view.history.chain(op.chain).edits_text && view.standing(op) == Standing::InEffect)
+            {
+                let ends = by_run.entry(view.history.chain(op.chain).run).or_insert([op; 2]);
+                *ends = [min_by_key(ends[0], op, |it| it.seq), max_by_key(ends[1], op, |it| it.seq)];
+            }
+        }
+        let own = edits_of(view, self.ends.iter().chain(&self.sides));
+        by_age(view, own.into_iter().chain(by_run.into_values().flatten()))
     }
 
     /// Whether someone has put the two sides together, or found them so: in some versions, or at an edit there.
