@@ -7,3 +7,5 @@ Found by the tester of reviewing in the browser.
 **Fix.** Opening a run shows the present, closing the panel ends a preview, Accept has its word on a phone, and the forms check their input.
 
 **Test.** `web/tests/reviewing.test.ts`, under this bug's name.
+
+**Later.** History names the clauses of a partial revert or a settlement (`review/changedClauses.ts`), at the cost of three reads for each such card in view. It names none for a paragraph that has gone.

@@ -6,11 +6,10 @@ import type { ClusterStatus, Me } from "./api/types";
 import { homeUrl } from "./home";
 import { endEra, type Era, isPresent, presentEra } from "./era";
 import { forget, forgetExpired, forgetStrangers, isReader, isSuperseded, noteReader, seeOff, tidyUp } from "./readers";
-import { local, perTab, type Store } from "./storage";
+import { ACCOUNT as KEY, local, perTab, SCOPE, shareStorageWith, type Store } from "./storage";
 import { Courier, type Ending } from "./sync/courier";
 import { clearNotices, warn } from "./ui/notices";
 
-const KEY = "retract.account.v1";
 const SPARE_PEERS = 3;
 const WATCH_MS = 1000;
 const TIDY_MS = 15_000;
@@ -68,7 +67,8 @@ function enter({ token, me, peers }: Stored): void {
   });
   for (const storage of stores) store(storage, peers);
   account.value = { me, client, courier: new Courier(client, me.author) };
-  if (client.peers.length < 2)
+  shareStorageWith([homeUrl()]);
+  if (client.peers.length < 2 || homeUrl() !== origin)
     void client.get<ClusterStatus>("/cluster").then((all) => learnPeers(client, all), String);
   noteReader(me, token);
   let [expired, tidyAt] = [false, 0];
@@ -88,6 +88,7 @@ function enter({ token, me, peers }: Stored): void {
 
 /** Notes a few servers to fall back on. */
 export function learnPeers(client: Client, { peers }: ClusterStatus): void {
+  shareStorageWith(peers.filter(({ laptop }) => !laptop).map(({ url }) => url));
   const [first] = client.peers;
   const others = peers.filter(({ up, laptop, url }) => up && !laptop && url !== first).map(({ url }) => url);
   client.prefer([first!, ...others.slice(0, SPARE_PEERS)]);
@@ -155,7 +156,7 @@ export function signOut(): void {
 addEventListener("storage", ({ key, oldValue, newValue }) => {
   const token = account.value?.client.token;
   if (!token) return;
-  const wasRemoved = key === KEY && !newValue && oldValue?.includes(token);
+  const wasRemoved = key === SCOPE + KEY && !newValue && oldValue?.includes(token);
   if (wasRemoved) perTab.remove(KEY);
   // A tab that could not store its account has not been signed out for that.
   if (wasRemoved || (perTab.text(KEY) && !read(perTab))) signedOut();

@@ -1,35 +1,51 @@
 // Known issues. Each test asks for the right result, and is expected to fail.
 
 import { expect, test } from "vitest";
-import type { Redline } from "../src/api/types";
 import { World } from "./browser";
-import { CONTRACT, REWRITE } from "./contract";
 
 const world = World.forEachTest();
 
-test.fails("K50: two italics of one word that meet late are italics", async () => {
-  const doc = await world.cluster.author("Ines").create("Hire", "The Fees apply.");
-  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
-  await ana.cached();
-  await ana.network.setDown(true);
-  for (const tab of [ana, ben]) {
-    await tab.place("Fees", "select");
-    await tab.press("Control+i");
-    await tab.page.reload();
-  }
-  await ana.network.setDown(false);
-  await Promise.all([ana.saved(), ben.saved()]);
-  await expect.poll(async () => (await ana.text()) === (await ben.text())).toBe(true);
-  await expect.poll(() => ana.text(), { timeout: 2000 }).toBe("The _Fees_ apply.");
+test.fails(
+  "K50: two italics of one word are italics, if neither tab has the document open when they meet",
+  async () => {
+    const doc = await world.cluster.author("Ines").create("Hire", "The Fees apply.");
+    const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
+    await ana.network.setDown(true);
+    for (const tab of [ana, ben]) {
+      await tab.place("Fees", "select");
+      await tab.press("Control+i");
+      await tab.place("apply.");
+      await tab.type("!");
+      await tab.goHome();
+    }
+    await ana.network.setDown(false);
+    await expect.poll(async () => (await world.cluster.texts(doc, [0]))[0]).toContain("!!");
+    await expect.poll(() => world.cluster.texts(doc, [0]), { timeout: 2000 }).toEqual(["The _Fees_ apply.!!"]);
+  },
+);
+
+test.fails("writing-11: a browser's copy keeps the clause numbers that a style sheet draws", async () => {
+  const doc = await world.cluster.author("Ines").create("Hire", "");
+  const ana = await world.open("Ana", 0, { doc });
+  const site = await ana.sibling("about:blank");
+  const style = `<style>li::marker { content: "(" counter(list-item, lower-alpha) ") " }</style>`;
+  await site.page.setContent(`${style}<p>The Hirer must:</p><ol><li>pay;</li><li>insure.</li></ol><p>End.</p>`);
+  for (const key of ["a", "c"]) await site.press(`Control+${key}`);
+  await ana.content.click();
+  await ana.press("Control+v");
+  await ana.shows("insure", ".cm-content");
+  expect(await ana.text()).toContain("(b) insure.");
 });
 
-test.fails("reviewing-10: History names the clause of a partial revert", async () => {
-  const { client } = world.cluster.author("Ben");
-  const doc = await world.cluster.author("Ines").create("Hire", CONTRACT);
-  const run = await world.cluster.author("drafter", "agent").rewrite(doc, "Favour the Owner", REWRITE);
-  const { id, clause } = (await client.get<Redline>(`/docs/${doc}/runs/${run}/passages`)).passages[0]!;
-  await client.write(`/docs/${doc}/reverts`, { run, passages: [id] });
-  const ana = await world.open("Ana", 0, { doc });
-  await ana.page.getByRole("radio", { name: "History" }).check();
-  expect(await ana.page.locator(".review li.card").innerText()).toContain(clause);
+test.fails("K36: signing out reaches a tab at an unrelated address", async () => {
+  const token = world.cluster.token("Ana");
+  const first = await world.open("Ana", 0, { token });
+  const second = await first.sibling(
+    `${world.cluster.peers[1]!.url.replace("127.0.0.1", "localhost")}/#token=${token}`,
+  );
+  await second.shows("No documents yet");
+  await first.signOut();
+  await second.page.reload();
+  await second.shows(/No documents yet|Sign in to Retract/);
+  expect(await second.page.locator("body").innerText()).toContain("Sign in to Retract");
 });

@@ -3,9 +3,12 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer, request } from "node:http";
+import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { World } from "./browser";
+import { Cluster } from "./cluster";
 import { freeAddress } from "./ports";
 
 const EXAMPLE = readFileSync(join(import.meta.dirname, "../../deploy/nginx.conf"), "utf8");
@@ -87,4 +90,46 @@ test("a proxy that passes no WebSockets is named as the cause", async () => {
   await ana.page.getByRole("link", { name: "Terms" }).click();
   await ana.shows("does not let WebSockets through");
   expect(await ana.page.locator("body").innerText()).not.toContain("No peer");
+});
+
+test("K36: two clusters under one host name get only their own tokens, and each keeps its user", async () => {
+  const clusters = { one: world.cluster, two: await Cluster.start(3, "1h") };
+  onTestFinished(() => clusters.two.stop());
+  const seen = { one: new Set<string>(), two: new Set<string>() };
+  const proxy = createServer((asked, reply) => {
+    const [, name, path] = /^\/(one|two)(?:-b)?(.*)/.exec(asked.url!) ?? [];
+    if (name !== "one" && name !== "two") return reply.writeHead(404).end();
+    const { method, headers } = asked;
+    if (headers.authorization) seen[name].add(headers.authorization.split(" ")[1]!);
+    const passed = request(clusters[name].peers[0]!.url + path, { method, headers }, (answer) =>
+      answer.pipe(reply.writeHead(answer.statusCode!, answer.headers)),
+    );
+    asked.pipe(passed.on("error", () => reply.destroy()));
+  });
+  onTestFinished(() => proxy.close().closeAllConnections());
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  const site = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  const tokens = { one: clusters.one.token("Ana"), two: clusters.two.token("Ana") };
+  clusters.two.peers[1]!.front = `${site}/two-b`;
+  await clusters.two.kill(1, "SIGTERM").then(() => clusters.two.restart(1));
+  const { client } = clusters.two.author("Ines");
+  await expect.poll(async () => JSON.stringify(await client.get("/cluster"))).toContain("/two-b");
+  await clusters.one.author("Ines").create("Terms", TERMS);
+  await clusters.two.author("Ines").create("Lease", TERMS);
+  const tab = await world.open("Ana", 0);
+  for (const [address, words] of [
+    [`one/#token=${tokens.one}`, "Terms"],
+    ["two/", "Sign in to Retract"],
+    [`two/#token=${tokens.two}`, "Lease"],
+    ["one/", "Terms"],
+    ["two/", "Lease"],
+  ]) {
+    await tab.page.goto(`${site}/${address}`);
+    await tab.shows(words!);
+  }
+  // Another peer of the same cluster needs no sign-in.
+  await expect.poll(() => tab.storage()).toContain("/two-b");
+  await tab.page.goto(`${site}/two-b/`);
+  await tab.shows("Lease");
+  expect(seen).toEqual({ one: new Set([tokens.one]), two: new Set([tokens.two]) });
 });

@@ -289,3 +289,27 @@ test("editor-15: a choice's card leaves out a sentence that the revert moves bac
   await expect.poll(() => ana.text()).toMatch(/^Fees/);
   expect(await ana.text()).toContain(reading.trim());
 });
+
+test.for([
+  ["i", "_Fees_"],
+  ["b", "**Fees**"],
+])("K50: Ctrl-%s on one word, offline and before a reload, meets a colleague's as one", async ([key, styled]) => {
+  const doc = await world.cluster.author("Ines").create("Hire", "The Fees apply.");
+  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
+  await ana.cached();
+  await ana.network.setDown(true);
+  for (const tab of [ana, ben]) {
+    await tab.place("Fees", "select");
+    await tab.press(`Control+${key}`);
+    if (tab === ben) await world.agreeOn(`The ${styled} apply.`, doc, [ben]);
+    await tab.page.reload();
+    await tab.content.waitFor();
+  }
+  await ana.setDate(Date.now() + 3_600_000);
+  ana.network.delayMs = 100;
+  await ana.network.setDown(false);
+  await ana.saved();
+  await ana.place("apply.");
+  await ana.type("!");
+  await world.agreeOn(`The ${styled} apply.!`, doc, [ana, ben]);
+});

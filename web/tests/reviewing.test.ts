@@ -227,3 +227,21 @@ test("reviewing-2: a restore that would cut a colleague's sentence in two is ref
   await ana.shows("be liable", ".changes");
   await world.agreeOn(written, doc, [ana, ben]);
 });
+
+test("reviewing-10: History names the clauses of a partial revert", async () => {
+  const { client } = world.cluster.author("Ben");
+  const text =
+    "1. Hire. A crane is let.\n\n2. Fees. Pay in 30 days.\n\n3. Term. It lasts 2 years.\n\n4. Law. It is English.\n";
+  const doc = await world.cluster.author("Ines").create("Hire", text);
+  const run = await world.cluster.author("drafter", "agent").rewrite(doc, "Favour the Owner", [
+    ["crane", "crane with its driver, its fuel and all its tackle"],
+    ["30", "60"],
+    ["2 years", "5 years"],
+  ]);
+  const { passages } = await client.get<Redline>(`/docs/${doc}/runs/${run}/passages`);
+  await client.write(`/docs/${doc}/reverts`, { run, passages: [passages[0]!.id, passages[2]!.id] });
+  await world.cluster.author("Ines").rewrite(doc, "Later", [["days", "days of the date of each of the invoices"]]);
+  const [ana] = await world.openAfar("Ana", { roundTripMs: 100 }, { doc });
+  await ana.page.getByRole("radio", { name: "History" }).check();
+  await ana.shows("Clauses 1, 3\n", ".review li.card");
+});

@@ -7,6 +7,7 @@ import { generator, pick, type Random, SEED } from "./seeded";
 
 const world = World.forEachTest();
 const STEPS = Number(process.env.STEPS ?? 80);
+const LEAST_CHARS = 8;
 const WORDS = [" net", " 30 days", "ly", " It is due.", ", or", " $1,500", " [4](b)"];
 
 class Lawyer {
@@ -28,7 +29,7 @@ class Lawyer {
     const roll = this.random(20);
     if (roll < 5) await this.type();
     else if (roll < 10) await this.move();
-    else if (roll < 17) await this.undo(roll > 13);
+    else if (roll < 17) await this.retrace(roll > 13);
     else if (roll < 19) await this.setOffline(!this.isOffline);
     else await this.reload();
   }
@@ -89,6 +90,14 @@ class Lawyer {
     await paste();
   }
 
+  /** To stop between a cut and its paste would leave the later steps without the object, or without any words. */
+  private async retrace(redo: boolean): Promise<void> {
+    const hadObject = this.words.includes("\uFFFC");
+    const isBare = () => this.words.length < LEAST_CHARS || (hadObject && !this.words.includes("\uFFFC"));
+    await this.undo(redo);
+    for (const way of [redo, !redo]) if (isBare()) await this.undo(way);
+  }
+
   private async undo(redo: boolean): Promise<void> {
     const [from, to] = redo ? [this.undone, this.done] : [this.done, this.undone];
     if (!from.length || (this.isOffline && !from.at(-1)!.isUnsent)) return;
@@ -125,13 +134,16 @@ test.for(["Markdown", "Word"])(
     await world.agreeOn(head + written + tail, doc, [ana, ben]);
     await ana.page.reload();
     await ana.button("Send").click();
-    const xml = (await downloaded(ana))["word/document.xml"]!;
+    const parts = await downloaded(ana);
     const objects = /<w:footnoteReference [^>]*>|<w:fldSimple.*?<\/w:fldSimple>|<w:fldChar [^>]*"begin".*?"end"\/>/g;
-    expect(
-      xml
-        .replace(objects, "\uFFFC")
-        .replaceAll("</w:p>", "\n")
-        .replace(/<[^>]*>/g, ""),
-    ).toContain(`Late${written} hire.`);
+    const body = /<w:body>[^]*<\/w:body>/.exec(parts["word/document.xml"]!)![0];
+    const exported = body
+      .replace(objects, "\uFFFC")
+      .replace(/<\/w:p>|<w:p\/>/g, "\n")
+      .replace(/<[^>]*>/g, "");
+    // A Word document's note follows its body, and Markdown's heading mark and empty line are no text.
+    const whole = head + written + tail;
+    expect(exported).toBe(whole.replace(form === "Word" ? "\uFFFC At the base rate.\n" : /^## |(?<=\n)\n/g, ""));
+    if (form === "Word") expect(parts["word/footnotes.xml"]).toContain("At the base rate.");
   },
 );

@@ -13,8 +13,10 @@ import {
   Transaction,
 } from "@codemirror/state";
 import { type Command, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
+import { computed } from "@preact/signals";
 import type { LiveDocument } from "../sync/document";
 import { type Follow, LEAST_CUT } from "../sync/moves";
+import { written } from "../sync/words";
 import { notify } from "../ui/notices";
 import { blocks } from "../word/blocks";
 import { copying, pasting } from "../word/clipboard";
@@ -31,7 +33,8 @@ import { display } from "./markup/display";
 import { formatKeys } from "./markup/format";
 import { besideCaret, pairing } from "./markup/pairing";
 import { places } from "./markup/places";
-import { MEND, mendRaces } from "./markup/racing";
+import { MEND, mendRaces, restyledBy } from "./markup/racing";
+import type { Stretch } from "./markup/read";
 import { tableKeys } from "./markup/tables";
 import { mendStep } from "./markup/undoing";
 import { richPaste } from "./paste";
@@ -167,6 +170,19 @@ function mendSoon(view: EditorView, { onChange }: LiveDocument, step: object, ch
   queueMicrotask(() => onChange.delete(follow) && mendStep(view, step, changes, before, since));
 }
 
+/** Where unsaved typing has written marks of emphasis, and where unsent typing has deleted some. */
+function unsavedStyles({ session: { outbox, sent, text } }: LiveDocument): Stretch[] {
+  const rows = [
+    ...written(outbox)
+      .sliceString(0, text!.length)
+      .matchAll(/\P{Surrogate}+/gu),
+  ];
+  return [
+    ...rows.flatMap(({ 0: words, index: from }) => (/[*_~]/.test(words) ? { from, to: from + words.length } : [])),
+    ...restyledBy(outbox.unsent(sent!.length), sent!).filter(({ from, to }) => from === to),
+  ];
+}
+
 export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
   const text = doc.session.text!;
   const view = new TableView({
@@ -197,7 +213,8 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
         ? []
         : mendRaces(
             (tr) => tr.annotation(ownStep) === false,
-            () => doc.session.outbox.unsaved?.time ?? Infinity,
+            computed(() => !["saved", "saving", "damaged", "ahead"].includes(doc.state.value)),
+            unsavedStyles(doc),
           ),
       extensions,
     ],

@@ -1,7 +1,7 @@
 // Every revert, settlement and undo: who made it and why, what it did, and the document as it was.
 
 import { useSignal } from "@preact/signals";
-import { useEffect } from "preact/hooks";
+import { useEffect, useRef } from "preact/hooks";
 import { path } from "../api/client";
 import type { Effect, Hunk, Report, Revert } from "../api/types";
 import { type KnownSweep, sweepsOf } from "../pages/sweeps";
@@ -10,7 +10,8 @@ import { href } from "../route";
 import { when } from "../ui/format";
 import { attempt } from "../ui/notices";
 import { Act, Avatar } from "../ui/parts";
-import { Difference } from "./cards";
+import { clausesOf, Difference } from "./cards";
+import { clausesChangedBy } from "./changedClauses";
 import { Lines } from "./receipt";
 import { deedOf, lostChoice, subjectOf } from "./wording";
 
@@ -39,6 +40,26 @@ function Effect({ space: { doc }, revert }: { space: Workspace; revert: Revert }
         Revert <code>{revert.revert}</code>
       </p>
     </details>
+  );
+}
+
+/** The clauses that a step changed. That reads an old version, so it waits until it is in view. */
+function Clauses({ space: { doc }, revert }: { space: Workspace; revert: Revert }) {
+  const [names, line] = [useSignal<string[]>([]), useRef<HTMLElement>(null)];
+  const load = async () => (names.value = await clausesChangedBy(doc, revert));
+  useEffect(() => {
+    const observer = new IntersectionObserver((entries) => {
+      if (entries.some(({ isIntersecting }) => isIntersecting)) void (observer.disconnect(), load().catch(String));
+    });
+    observer.observe(line.current!);
+    return () => observer.disconnect();
+  }, []);
+  const words = names.value.length ? clausesOf(names.value) : "";
+  // The line is there from the start, so that no button moves.
+  return (
+    <span class="muted one-line" ref={line} title={words}>
+      {words || "\u00A0"}
+    </span>
   );
 }
 
@@ -116,6 +137,7 @@ function Entry({
           <span>
             <strong>{revert.author}</strong> {deedOf(revert)}
           </span>
+          {!revert.whole && <Clauses space={space} revert={revert} />}
           {revert.reason && <span class="what">“{revert.reason}”</span>}
           <span class="muted">
             {when(revert.time_ms)} {undoer && <span class="badge">Undone by {undoer.author}</span>}

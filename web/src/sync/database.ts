@@ -1,5 +1,7 @@
 // The browser's durable storage. IndexedDB, because localStorage reaches the disk up to a minute late.
 
+import { SCOPE } from "../storage";
+
 /**
  * Small records that every tab reads often, the outboxes that they describe, texts to show offline, and texts that the
  * cluster may have lost.
@@ -7,7 +9,7 @@
 const TABLES = ["heads", "outboxes", "copies", "versions"] as const;
 export type Tables = Record<(typeof TABLES)[number], IDBObjectStore>;
 
-const NAME = "retract";
+const NAME = `${SCOPE}retract`;
 const VERSION = 2;
 /** Storage that hangs must not hold up saving for good. */
 const PATIENCE_MS = 5000;

@@ -2,10 +2,11 @@
 // Each tab mends what it knew to be a mark. It only deletes, so two tabs that both do so come to the same text.
 
 import { type ChangeDesc, ChangeSet, type Extension, type Line, type Text, type Transaction } from "@codemirror/state";
-import { EditorView } from "@codemirror/view";
+import { EditorView, ViewPlugin } from "@codemirror/view";
+import type { ReadonlySignal } from "@preact/signals";
 import { readLine, type Stretch } from "./read";
 
-/** A colleague's edit that arrives this long after the user's was saved has seen it. */
+/** A colleague's edit that arrives this long after the user's could reach them has seen it. */
 const RACE_MS = 10_000;
 export const MEND = "format.mend";
 
@@ -74,19 +75,26 @@ export function mending(own: Stretch[], before: Text, changes: ChangeSet): Chang
   }
 }
 
-/** `unsavedSince` gives the time of the user's oldest edit that is not yet saved. */
-export function mendRaces(isColleagues: (tr: Transaction) => boolean, unsavedSince: () => number): Extension {
-  let edits: { places: Stretch[]; made: number; until: number }[] = [];
+/** While `isApart`, the user's edits may not reach her colleagues. `unsaved` is what she restyled before this page was loaded. */
+export function mendRaces(
+  isColleagues: (tr: Transaction) => boolean,
+  isApart: ReadonlySignal<boolean>,
+  unsaved: Stretch[],
+): Extension {
+  let edits = [{ places: unsaved, until: Infinity }];
   let due: ChangeSet | undefined;
-  return EditorView.updateListener.of(({ view, transactions }) => {
+  const deadline = () => (isApart.peek() ? Infinity : Date.now() + RACE_MS);
+  const extend = () => {
+    for (const edit of edits) if (edit.until > Date.now()) edit.until = deadline();
+  };
+  const listener = EditorView.updateListener.of(({ view, transactions }) => {
     for (const tr of transactions.filter(({ docChanged }) => docChanged)) {
       const [now, { doc }] = [Date.now(), tr.startState];
-      for (const edit of edits) if (edit.made >= unsavedSince()) edit.until = now + RACE_MS;
       edits = edits.filter(({ until }) => until > now);
       const own = edits.flatMap(({ places }) => places);
       for (const edit of edits) edit.places = edit.places.map((it) => mapped(it, tr.changes));
       const places = isColleagues(tr) ? [] : restyledBy(tr.changes, doc);
-      if (places.length) edits.push({ places, made: now, until: now + RACE_MS });
+      if (places.length) edits.push({ places, until: deadline() });
       due = due?.map(tr.changes);
       const cuts = mending(isColleagues(tr) ? own : [], doc, tr.changes);
       if (cuts.empty) continue;
@@ -99,4 +107,5 @@ export function mendRaces(isColleagues: (tr: Transaction) => boolean, unsavedSin
       });
     }
   });
+  return [listener, ViewPlugin.define(() => ({ destroy: isApart.subscribe(extend) }))];
 }
