@@ -175,16 +175,19 @@ def holders(docx, words):
     return [name for name, data in parts(docx).items() if words in data]
 
 
-def settled(docx, accept):
-    """The file after Accept All or Reject All. A paragraph whose mark goes joins the next, and leaves its bookmarks there."""
+def settled(docx, accept, author=None):
+    """The file with all changes, or one author's, accepted or rejected. A paragraph whose mark goes joins the next."""
     goes, stays = (W + "del", W + "ins") if accept else (W + "ins", W + "del")
+
+    by = f"[@{W}author='{author}']" if author else ""
+    is_meant = lambda it: author in (None, it.get(W + "author"))
 
     def settle(node):
         kept, carried = [], []
         for it in list(node):
-            if it.tag == goes or it.find(f"{W}trPr/{goes}") is not None:
+            if it.tag == goes and is_meant(it) or it.find(f"{W}trPr/{goes}{by}") is not None:
                 continue
-            joins = it.find(f"{W}pPr/{W}rPr/{goes}") is not None
+            joins = it.find(f"{W}pPr/{W}rPr/{goes}{by}") is not None
             if it.tag == W + "pPr" and (change := it.find(W + "pPrChange")) is not None:
                 it.remove(change)
                 if not accept:
@@ -200,7 +203,7 @@ def settled(docx, accept):
                 it[at:at], carried = carried, []
                 kept.append(it)
             elif it.tag != W + "tbl" or it.find(f".//{W}tr") is not None:
-                kept += list(it) if it.tag == stays else [it]
+                kept += list(it) if it.tag == stays and is_meant(it) else [it]
         node[:] = kept
 
     all = parts(docx)

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashMap;
+
 use crate::checkout::{Likeness, OpSet, Standing, View, Watch};
 use crate::local::{Op, Ops, Slots, Target};
 use crate::review::without;
@@ -27,6 +29,8 @@ pub struct Trace {
     pub source: Option<(Kinship, RunId, u32)>,
     /// The run or revert because of which the other text of a comparison lacks them, or has them elsewhere.
     pub by: Option<RunId>,
+    /// In the older text of a redline, the run whose open insertion they are.
+    pub inserter: Option<RunId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,15 +39,34 @@ pub struct Traced {
     pub traces: Vec<Trace>,
     /// The characters that each move has taken.
     pub moved: Vec<Range<u32>>,
+    /// In a redline, the outside runs whose edits stay tracked although its older version has them.
+    pub open: Vec<RunId>,
 }
 
 /// Slots that show, with the operations that may have made them differ from the other text.
 type Bearing = Vec<(Slots, Vec<Op>)>;
 
+/// A [`Trace`] before it is spelt.
+#[derive(Clone, Copy)]
+struct Piece {
+    slots: Slots,
+    by: Option<RunId>,
+    inserter: Option<RunId>,
+}
+
+impl Piece {
+    fn new(slots: Slots, by: Option<RunId>) -> Self {
+        Self { slots, by, inserter: None }
+    }
+}
+
+/// What the moves between two versions have taken: all of it, and that of each.
+struct Moved(OpSet, Vec<(Op, OpSet)>);
+
 impl Document {
     /// The text now or at a version. The characters of the import and of the `outside` runs came from files.
     pub fn traced(&mut self, version: Option<&Version>, outside: &[RunId]) -> Result<Traced, Error> {
-        let read = |view: View| view.traced(view.visible().map(|fragment| (fragment.slots, None)), outside);
+        let read = |view: View| view.traced(view, view.visible().map(|it| Piece::new(it.slots, None)), outside);
         match version {
             Some(version) => self.at(version, read),
             None => Ok(read(self.view())),
@@ -63,7 +86,7 @@ impl Document {
     }
 
     /// The two texts of a redline. Edits of `outside` runs that nobody has accepted or taken back are left out of the
-    /// older one, so that they stay tracked.
+    /// older one, so that they stay tracked. It keeps an insertion of theirs, with its `inserter`, that has been edited since.
     pub fn traced_pair(&self, versions: [&Version; 2], outside: &[RunId]) -> Result<[Traced; 2], Error> {
         let [older, newer] = [self.cuts_at(versions[0])?, self.cuts_at(versions[1])?];
         let unaccepted =
@@ -77,30 +100,94 @@ impl Document {
             open = standings.filter(|(standing, _)| *standing == Standing::InEffect).map(|(_, ops)| ops).collect();
         }
         let open = Ops::normalize(open).into_vec();
-        checkouts[0].suppose(history, &history.by_run(open.clone(), false), &[], &mut Watch::Nothing);
-        let views = checkouts.each_ref().map(|checkout| checkout.view(history));
-        let cause = |op: Op| {
-            let is_open = without(&[op.into()], &open).is_empty();
-            let run = is_open.then(|| history.chain(op.chain).run);
-            let run = run.or_else(|| between.causes(views[1], op, views.map(|view| view.standing(op))).pop());
-            run.map(|run| history.run(run).id)
+        let mut rejected = checkouts[0].clone();
+        rejected.suppose(history, &history.by_run(open.clone(), false), &[], &mut Watch::Nothing);
+        let [base, older, newer] = [&rejected, &checkouts[0], &checkouts[1]].map(|checkout| checkout.view(history));
+        let open_cause = |ops: &[Op]| {
+            let op = ops.iter().find(|&&op| without(&[op.into()], &open).is_empty())?;
+            Some(history.run(history.chain(op.chain).run).id)
         };
-        Ok([0, 1].map(|side| {
-            let bearing = views[side].bearing(views[1 - side], &between).into_iter();
-            views[side].traced(bearing.map(|(slots, ops)| (slots, ops.into_iter().find_map(cause))), outside)
-        }))
+        let later_cause = |ops: &[Op]| {
+            let cause = |&op: &Op| between.causes(newer, op, [older, newer].map(|view| view.standing(op))).pop();
+            Some(history.run(ops.iter().find_map(cause)?).id)
+        };
+        let (moved, in_base, in_newer) = (Moved::between(&between, [older, newer]), base.stored(), newer.stored());
+
+        // By the slot that they stand before. An edit of their neighbours counts too, since it hides where they stood.
+        let (mut edited, mut insertion, mut is_edited) = (FxHashMap::default(), Vec::new(), false);
+        for (slots, ops) in if open.is_empty() { Vec::new() } else { older.bearing(&in_newer, &moved) } {
+            for (slots, is_in_base) in parted(slots, &in_base).filter(|_| is_stored(&slots)) {
+                is_edited |= !ops.is_empty();
+                if is_in_base {
+                    let own = std::mem::take(&mut insertion);
+                    edited.extend(is_edited.then_some((Some((slots.chain, slots.start)), own)));
+                    is_edited = !ops.is_empty();
+                } else if let inserter @ Some(_) = open_cause(&[history.writer(slots.first())]) {
+                    insertion.push(Piece { slots, by: later_cause(&ops), inserter });
+                }
+            }
+        }
+        edited.extend(is_edited.then_some((None, insertion)));
+
+        let piece = |(slots, ops): (Slots, Vec<Op>)| Piece::new(slots, open_cause(&ops).or_else(|| later_cause(&ops)));
+        let mut old = Vec::new();
+        for own in base.bearing(&in_newer, &moved).into_iter().map(piece).map(Some).chain([None]) {
+            old.extend(edited.remove(&own.map(|it| (it.slots.chain, it.slots.start))).into_iter().flatten().chain(own));
+        }
+        let new = newer.bearing(&OpSet::of_slots(old.iter().map(|it| it.slots).filter(is_stored)), &moved);
+        let mut runs = Vec::from_iter(open.iter().map(|ops| history.run(history.chain(ops.chain).run).id));
+        runs.dedup();
+        let both =
+            [base.traced(older, old.into_iter(), outside), newer.traced(newer, new.into_iter().map(piece), outside)];
+        Ok(both.map(|traced| Traced { open: runs.clone(), ..traced }))
+    }
+}
+
+fn is_stored(slots: &Slots) -> bool {
+    !slots.first().is_space()
+}
+
+/// The parts of some slots, each with whether a set has it.
+fn parted(mut slots: Slots, set: &OpSet) -> impl Iterator<Item = (Slots, bool)> {
+    let lacking = set.others(slots).chain([Slots { start: slots.end, ..slots }]);
+    let with_held = move |own: Slots| {
+        [(Slots { start: std::mem::replace(&mut slots.start, own.end), end: own.start, ..own }, true), (own, false)]
+    };
+    lacking.flat_map(with_held).filter(|(part, _)| !part.is_empty())
+}
+
+impl Moved {
+    fn between(between: &Between, views: [View; 2]) -> Self {
+        let mut each = Vec::new();
+        for view in views {
+            each.extend(
+                between.moves(view).into_iter().map(|(op, chars)| (op, OpSet::of_slots(view.stored_in(chars)))),
+            );
+        }
+        Self(OpSet::of_slots(each.iter().flat_map(|(_, own)| own.written.iter().copied())), each)
     }
 }
 
 impl View<'_> {
-    fn traced(self, shown: impl Iterator<Item = (Slots, Option<RunId>)>, outside: &[RunId]) -> Traced {
+    fn stored(self) -> OpSet {
+        OpSet::of_slots(self.visible().map(|it| it.slots).filter(is_stored))
+    }
+
+    /// The pieces that have an inserter show in `with_open`.
+    fn traced(self, with_open: Self, shown: impl Iterator<Item = Piece>, outside: &[RunId]) -> Traced {
         let (history, mut traced, mut total) = (self.history, Traced::default(), 0);
         let starts = Vec::from_iter(history.chains.iter().map(|chain| {
             total += chain.numbers::<false>().len() as u32;
             total.wrapping_sub(chain.next_char())
         }));
-        let mut likeness = history.attachment().map(|_| Likeness::new(self, outside));
-        for (slots, by) in shown {
+        let (has_file, mut likenesses) = (history.attachment().is_some(), [None, None]);
+        // Where those pieces stand in this view, with how many characters they have by then.
+        let (mut added, mut at) = (Vec::<(u32, u32)>::new(), 0);
+        for Piece { slots, by, inserter } in shown {
+            match inserter {
+                Some(_) => added.push((at, added.last().map_or(0, |last| last.1) + slots.len())),
+                None => at += slots.len(),
+            }
             let mut push = |slots: Slots, source: Option<(Kinship, RunId, u32)>| {
                 let (start, is_space) = (traced.text.len(), slots.first().is_space());
                 history.spell(slots, &mut traced.text);
@@ -110,9 +197,12 @@ impl View<'_> {
                     Some((Kinship::Like, run, if kinship == Kinship::Own { n + len as u32 - 1 } else { n }))
                 });
                 let slot = (!is_space).then(|| starts[slots.chain as usize].wrapping_add(slots.start));
-                traced.traces.push(Trace { bytes: start..traced.text.len(), slot, source: source.or(last), by });
+                let (bytes, source) = (start..traced.text.len(), source.or(last));
+                traced.traces.push(Trace { bytes, slot, source, by, inserter });
             };
-            match likeness.as_mut().filter(|_| !slots.first().is_space()) {
+            let side = usize::from(inserter.is_some());
+            let likeness = || Likeness::new([self, with_open][side], outside);
+            match (has_file && is_stored(&slots)).then(|| likenesses[side].get_or_insert_with(likeness)) {
                 Some(likeness) => likeness.each(slots, |slots, source| {
                     push(slots, source.map(|(kinship, slot)| (kinship, history.chain(slot.chain).name, slot.n)))
                 }),
@@ -120,34 +210,34 @@ impl View<'_> {
             }
         }
         let moved = self.applied_moves().into_iter().map(|one| self.ends_of(&one).0);
-        Traced { moved: moved.map(|(at, len)| at.chars..(at + len).chars).collect(), ..traced }
+        let shifted = |at: u32| at + added[..added.partition_point(|it| it.0 < at)].last().map_or(0, |it| it.1);
+        Traced { moved: moved.map(|(at, len)| shifted(at.chars)..shifted((at + len).chars)).collect(), ..traced }
     }
 
-    fn bearing(self, other: View, between: &Between) -> Bearing {
-        let (shared, none) =
-            (OpSet::of_slots(other.visible().map(|it| it.slots).filter(|it| !it.first().is_space())), OpSet::EMPTY);
-        let (moves, mut at, mut bearing) = (between.moves(self), 0, Bearing::new());
+    /// `shared` is what the other text has.
+    fn bearing(self, shared: &OpSet, Moved(moved, moves): &Moved) -> Bearing {
+        let (none, mut bearing) = (OpSet::EMPTY, Bearing::new());
         for fragment in self.visible() {
-            if fragment.slots.first().is_space() {
+            if !is_stored(&fragment.slots) {
                 bearing.push((fragment.slots, Vec::new()));
-                at += 1;
                 continue;
             }
-            let mut rest = fragment.slots;
-            for own in shared.others(fragment.slots).chain([Slots { start: rest.end, ..rest }]) {
-                let (same, offset) = (Slots { end: own.start, ..rest }, at + rest.start - fragment.slots.start);
-                let movers = moves.iter().filter(|(_, moved)| moved.contains(&offset)).map(|(op, _)| *op);
-                bearing.extend((!same.is_empty()).then(|| (same, movers.collect())));
-                for even in (!own.is_empty()).then(|| self.stretches_in(own, &none)).into_iter().flatten() {
+            for (own, is_shared) in parted(fragment.slots, shared) {
+                if is_shared {
+                    bearing.extend(parted(own, moved).map(|(same, is_moved)| {
+                        let movers = moves.iter().take_while(|_| is_moved).filter(|(_, it)| it.wrote(same.first()));
+                        (same, movers.map(|(op, _)| *op).collect())
+                    }));
+                    continue;
+                }
+                for even in self.stretches_in(own, &none) {
                     let hiders = self.marks().hiders(even.marks, even.slots.start).map(|(_, op)| op);
                     bearing.push((
                         even.slots,
                         [self.history.writer(even.slots.first())].into_iter().chain(hiders).collect(),
                     ));
                 }
-                rest.start = own.end;
             }
-            at += fragment.slots.len();
         }
         bearing
     }

@@ -1,5 +1,9 @@
 //! A document's text at one version, with what each character is to its file.
 
+use std::ops::Range;
+
+use rustc_hash::FxHashSet;
+
 /// Stands in the text for anything that is not words.
 pub const OBJECT: char = '\u{fffc}';
 pub const LINE_BREAK: char = '\u{2028}';
@@ -54,7 +58,11 @@ pub struct State {
     /// For the base of a comparison: by author of the returned file, whether no export can have named them with that time.
     pub newcomers: Vec<bool>,
     /// The characters that each move has taken. The order alone cannot tell those from the ones that they have passed.
-    pub moved: Vec<std::ops::Range<u32>>,
+    pub moved: Vec<Range<u32>>,
+    /// The authors of a redline whose changes were already tracked in its base.
+    pub open: FxHashSet<u32>,
+    /// In that base, in order, insertions of theirs that have been edited since. They go out as inserted, also if deleted.
+    pub inserted: Vec<(Range<u32>, u32)>,
 }
 
 impl State {
@@ -75,6 +83,27 @@ impl State {
 
     pub fn chars(&self) -> u32 {
         self.stretches.last().map_or(0, |last| last.end)
+    }
+
+    pub(crate) fn inserter(&self, at: u32) -> Option<u32> {
+        let (chars, by) = self.inserted.get(self.inserted.partition_point(|(chars, _)| chars.end <= at))?;
+        chars.contains(&at).then_some(*by)
+    }
+
+    /// What is left of it without those insertions.
+    pub(crate) fn rejected(&self) -> Self {
+        let (mut rest, mut chars, mut starts) = (Self::default(), self.text.chars(), vec![(0, 0)]);
+        for &Stretch { end, slot, source, by } in &self.stretches {
+            let start = starts[starts.len() - 1].0;
+            let words = String::from_iter(chars.by_ref().take((end - start) as usize));
+            rest.push(if self.inserter(start).is_none() { &words } else { "" }, slot, source, by);
+            starts.push((end, rest.chars()));
+        }
+        let follow = |at: u32| {
+            let (old, new) = starts[starts.partition_point(|it| it.0 <= at) - 1];
+            if self.inserter(at).is_some() { new } else { new + at - old }
+        };
+        Self { moved: self.moved.iter().map(|it| follow(it.start)..follow(it.end)).collect(), ..rest }
     }
 
     /// The slot, source and author of the character at an offset.

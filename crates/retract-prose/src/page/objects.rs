@@ -7,6 +7,7 @@ use super::OBJECT;
 use crate::distance::references::LINKS;
 use crate::has_whole_ends;
 use crate::outline::is_citing;
+use crate::renumber::texts_named;
 
 /// How many characters on each side tell one place from another, and how many must agree for an object to be in its place.
 const CONTEXT: usize = 40;
@@ -29,7 +30,7 @@ pub fn named(c: char, count: usize) -> Option<usize> {
 }
 
 /// Whether a number between two new texts is the one that stood between two old ones: it has one of the same words beside it,
-/// or cites a clause, and no `of the …` has come to name another text.
+/// or cites a clause.
 fn means_the_same(old: [&str; 2], new: [&str; 2]) -> bool {
     /// The nearest first.
     fn beside([before, after]: [&str; 2]) -> [Vec<&str>; 2] {
@@ -39,11 +40,28 @@ fn means_the_same(old: [&str; 2], new: [&str; 2]) -> bool {
         [before.rsplit(is_gap).filter(is_word).collect(), after.split(is_gap).filter(is_word).take(3).collect()]
     }
     let [old, new] = [old, new].map(beside);
-    let is_foreign = matches!(new[1][..], ["of", "the", name] if !OWN_NAMES.contains(&name) && !old[1].contains(&name));
     let is_same = |side: usize| !old[side].is_empty() && old[side].first() == new[side].first();
     let is_listed = |word: &&&str| LINKS.contains(word) || word.starts_with(char::is_numeric);
     let cites = new[0].iter().find(|word| !is_listed(word)).is_some_and(|word| is_citing(word));
-    !is_foreign && (is_same(0) || is_same(1) || old.iter().all(Vec::is_empty) || cites)
+    is_same(0) || is_same(1) || old.iter().all(Vec::is_empty) || cites
+}
+
+/// Whether the words of an object, between two new texts, cite a text that the two old ones around it did not name.
+fn cites_another_text(old: [&str; 2], shown: &str, new: [&str; 2]) -> bool {
+    let [(old, old_at), (new, new_at)] = [old, new].map(|[before, after]| {
+        let before = &before[before.floor_char_boundary(before.len().saturating_sub(2 * CONTEXT))..];
+        let mut near = Vec::from_iter(before.chars().chain(shown.chars()));
+        let at = near.iter().rposition(|c| c.is_alphanumeric()).unwrap_or(0);
+        near.extend(after.chars().take(2 * CONTEXT).take_while(|&c| c != '\n'));
+        (near, at)
+    });
+    let is_own = |name: &[&[char]]| {
+        let name = Vec::from_iter(name.iter().map(|word| String::from_iter(*word))).join(" ");
+        OWN_NAMES.contains(&&name[..]) || !name.is_empty() && String::from_iter(&old).contains(&format!("his {name}"))
+    };
+    old != new
+        && (texts_named(&old, old_at).into_iter().zip(texts_named(&new, new_at)))
+            .any(|(old, new)| new != old && new.is_some_and(|name| !is_own(&name)))
 }
 
 /// Both texts with a name in the place of each object. `shown` is what those of `old` show.
@@ -83,7 +101,12 @@ pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
     let (mut taken, mut is_placed) = (BTreeMap::<usize, usize>::new(), vec![false; shown.len()]);
     for (_, index, at) in candidates {
         let last = taken.range(..at + forms[index].len()).next_back();
-        if !is_placed[index] && last.is_none_or(|(start, &other)| start + forms[other].len() <= at) {
+        let [old, new] =
+            [(&seen[..], places[index]), (new, at)].map(|(it, at)| [&it[..at], &it[at + forms[index].len()..]]);
+        if !is_placed[index]
+            && last.is_none_or(|(start, &other)| start + forms[other].len() <= at)
+            && (as_signs || !cites_another_text(old, forms[index], new))
+        {
             taken.insert(at, index);
             is_placed[index] = true;
         }

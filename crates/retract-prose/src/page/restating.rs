@@ -89,7 +89,16 @@ impl Page {
                 None => Ok((line.to_owned(), None)),
             },
         };
-        let (lines, numbers): (Vec<_>, Vec<_>) = new.split('\n').enumerate().map(line).collect::<Result<_, _>>()?;
+        // Among paragraphs with no blank line between them, one that parts new ones would be an empty clause.
+        // In a table it is an emptied cell.
+        let flow = self.mark_at(span.chars.end).map(|mark| mark.flow);
+        let is_elsewhere = |(_, note): &(usize, Note)| matches!(note, Note::Mark(mark) if Some(mark.flow) != flow);
+        let is_dense =
+            is_automatic && !kept.contains("") && !self.notes_in(span.chars.clone()).iter().any(is_elsewhere);
+        let inner = if is_dense { 1..new.matches('\n').count() } else { 0..0 };
+        let is_meant = |(index, line): &(usize, &str)| !inner.contains(index) || !matches!(*line, "" | "\r");
+        let (lines, numbers): (Vec<_>, Vec<_>) =
+            new.split('\n').enumerate().filter(is_meant).map(line).collect::<Result<_, _>>()?;
         Ok(self.restate(span, &lines.join("\n"), &numbers, seen_objects))
     }
 

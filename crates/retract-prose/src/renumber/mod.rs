@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use entries::Entries;
 use origins::Origins;
+pub(crate) use reader::texts_named;
 
 use crate::span::{CONTEXT, Ruler, with_context};
 use crate::{Difference, Excerpt, Page, Splice};

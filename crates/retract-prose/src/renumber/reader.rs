@@ -46,6 +46,8 @@ const TEXTS: [&str; 18] = [
     "thereof",
     "thereto",
 ];
+const NUMBERS: &str = "one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen sixteen \
+                       seventeen eighteen nineteen twenty thirty forty fifty sixty seventy eighty ninety -";
 /// Words that make a quantity of the number before them.
 const UNITS: [&str; 17] = [
     "%", "business", "calendar", "day", "days", "hour", "hours", "million", "month", "months", "percent", "times",
@@ -77,6 +79,29 @@ pub fn chains(text: &[char]) -> impl Iterator<Item = Vec<Citation>> {
         Some(chain)
     });
     tokens.filter(|chain| !chain.is_empty())
+}
+
+/// The capitalised words of the name of a text before the citation whose number is at an offset, and of one after it.
+pub fn texts_named(text: &[char], at: usize) -> [Option<Vec<&[char]>>; 2] {
+    let holds = |it: &Citation| (it.parts[0].start..it.end).contains(&at);
+    let Some(chain) = chains(text).find(|chain| chain.iter().any(holds)) else { return [None, None] };
+    let (reader, own) = (Reader(text), chain.iter().position(holds).unwrap_or(0));
+    let (word, last) = (reader.token(chain[0].start), &chain[chain.len() - 1]);
+    let is_capitalised = |token: &Range<usize>| text[token.start].is_uppercase();
+    let name = |tokens: &mut dyn Iterator<Item = Range<usize>>| {
+        tokens.skip_while(|it| !is_capitalised(it)).take_while(is_capitalised).take(3).map(|it| &text[it]).collect()
+    };
+    let is_within = |others: &[Citation]| chain[own].is_in_doubt && others.iter().any(|it| names_attachment(it.word));
+    // Any defined term may stand before a citation, as in `As to the Buyer, Section 2 applies`.
+    let is_a_texts = |it: Range<usize>| reader.is_one_of(&it, &TEXTS) || text[it].iter().all(|c| c.is_uppercase());
+    let before = reader.follows_name(&word)
+        && reader.before(word.start).find(|it| text[it.start].is_alphabetic()).is_some_and(is_a_texts);
+    let after = reader.precedes_name(&word, last) || reader.precedes_name(&word, &chain[own]);
+    let names = [
+        (before || is_within(&chain[..own])).then(|| name(&mut reader.before(chain[own].start))),
+        (after || is_within(&chain[own + 1..])).then(|| name(&mut reader.after(reader.end_of(&chain[own])))),
+    ];
+    names.map(|name| name.filter(|_| !chain[own].says_here))
 }
 
 struct Reader<'a>(&'a [char]);
@@ -208,7 +233,16 @@ impl Reader<'_> {
     /// The numbers after a level's word, as in `Sections 3 (Fees), 4(a) and (b)`.
     fn list(&self, token: &Range<usize>) -> Option<Vec<Citation>> {
         let (word, mut expects_more, end) = self.level(token)?;
-        let mut list = vec![Citation { is_in_doubt: false, ..self.number(self.token(end).start, token.start, word)? }];
+        // In `Section two (2)` and `Section 2 (two)` the digits must not change alone.
+        let is_spelt = |token: &Range<usize>| NUMBERS.split(' ').any(|it| self.is_one_of(token, &[it]));
+        let bracket = |at: usize| self.after(at).next().filter(|it| self.is_one_of(it, &["("]));
+        if let Some(open) = self.after(end).take_while(is_spelt).last().and_then(|last| bracket(last.end)) {
+            let number = self.number(open.end, token.start, word)?;
+            return Some(vec![Citation { end: (number.end + 1).min(self.0.len()), ..number }]);
+        }
+        let first = self.number(self.token(end).start, token.start, word)?;
+        let in_words = bracket(first.end).and_then(|open| self.after(open.end).find(|it| !is_spelt(it)));
+        let mut list = vec![Citation { is_in_doubt: in_words.is_some_and(|it| self.is_one_of(&it, &[")"])), ..first }];
         loop {
             let (links, next) = self.links_after(list.last()?);
             let more =

@@ -1,5 +1,7 @@
 //! Which version a returned file is compared with, and whether it has come back before.
 
+use std::ops::Range;
+
 use retract_api::{Code, NamedVersion};
 use retract_text::{Document, RunId, Version};
 use retract_word::{Dialect, Reply as Differences, State};
@@ -32,8 +34,8 @@ pub struct Reading {
     pub base: Version,
     pub state: State,
     pub found: Differences,
-    /// The return that made that version, if the request named one before it.
-    pub earlier: Option<Record>,
+    /// The returns that made that version, if the request named one before it.
+    pub earlier: Vec<Record>,
     /// The record of the same file.
     pub repeats: Option<RunId>,
 }
@@ -51,15 +53,40 @@ fn unknown_base(document: &Document, why: &str) -> Failure {
     Failure::new(Code::UnknownBase, format!("{why}; name its `base`")).with(|error| error.candidates = candidates)
 }
 
-/// Whether some of their changes meet those that lead from the same base to another text.
-fn meets(reading: &Reading, other: &str) -> bool {
-    let (changes, mut growth) = (&reading.found.changes, 0usize);
-    retract_prose::diff(reading.state.text(), other).into_iter().any(|splice| {
+/// The stretches of a text in which another differs.
+fn changed(text: &str, other: &str) -> Vec<Range<usize>> {
+    let mut growth = 0usize;
+    let stretch = |splice: retract_prose::Splice| {
         let start = splice.at.wrapping_sub(growth);
         growth = growth.wrapping_add(splice.insert.chars().count()).wrapping_sub(splice.delete);
-        let next = changes.get(changes.partition_point(|it| ((it.at + it.delete) as usize) < start));
-        next.is_some_and(|it| it.at as usize <= start + splice.delete)
-    })
+        start..start + splice.delete
+    };
+    retract_prose::diff(text, other).into_iter().map(stretch).collect()
+}
+
+/// Whether one of some stretches touches one of others. Both are in order.
+fn meets(some: &[Range<usize>], others: &[Range<usize>]) -> bool {
+    others
+        .iter()
+        .any(|it| some.get(some.partition_point(|own| own.end < it.start)).is_some_and(|own| own.start <= it.end))
+}
+
+fn merged(document: &Document, one: &Version, other: &Version) -> Result<Version> {
+    let (all, mut heads) = (Version::from_iter(one.heads().iter().chain(other.heads()).copied()), Vec::new());
+    for &head in all.heads() {
+        let others = Version::from_iter(all.heads().iter().copied().filter(|&it| it != head));
+        heads.extend((!document.includes(&others, &vec![head].into())?).then_some(head));
+    }
+    Ok(heads.into())
+}
+
+/// A file that has come back before, and that the named version lacks.
+struct Earlier {
+    run: RunId,
+    record: Record,
+    is_theirs: bool,
+    /// It answers that version, or builds on one that does. Otherwise it answers one that was sent before.
+    is_direct: bool,
 }
 
 impl Returned {
@@ -113,46 +140,64 @@ impl Returned {
             Some(_) => retract_word::compare(&map, &state, &self.opened),
             None => retract_word::compare_text(&state, &self.opened)?,
         };
-        Ok(Reading { base, state, found, earlier: None, repeats: None })
+        Ok(Reading { base, state, found, earlier: Vec::new(), repeats: None })
     }
 
-    /// A file that changes a place which an earlier one of its sender has changed is compared with that one. Both on the
-    /// same base would put their words there twice.
-    pub fn read(&self, copy: &mut Document, Base { version, given }: &Base) -> Result<Reading> {
-        let mut versions = vec![version.to_string()];
-        let is_since = |(_, record): &(RunId, Record)| {
-            let follows = versions.contains(&record.base);
-            versions.extend(follows.then(|| record.version.clone()));
-            // A file that is here already was not made from what has been sent since.
-            follows || record.hash == self.hash && given.as_deref() == Some("sent")
-        };
-        let since = Vec::from_iter(Record::all(copy).filter(is_since));
-        if let Some((run, same)) = since.iter().find(|(_, record)| record.hash == self.hash) {
-            return Ok(Reading { repeats: Some(*run), ..self.read_against(copy, same.base.parse()?)? });
-        }
-        let (named, has_runs) =
-            (self.read_against(copy, version.clone())?, since.iter().any(|it| !it.1.runs.is_empty()));
-        let mut later = None;
-        for (run, record) in since.into_iter().rev().take(MOST_COMPARED) {
+    /// Oldest first.
+    fn earlier(&self, copy: &mut Document, Base { version, given }: &Base) -> Result<Vec<Earlier>> {
+        let (mut found, mut versions, mut all) = (Vec::new(), vec![version.to_string()], version.clone());
+        for (run, record) in Vec::from_iter(Record::all(copy)) {
             let is_theirs = Record::sender(copy, run).is_some_and(|from| versions::is_same_party(&from, &self.from));
-            let reading = self.read_against(copy, record.version.parse()?)?;
+            let (base, own): (Version, Version) = (record.base.parse()?, record.version.parse()?);
+            let is_known = copy.includes(&all, &base) == Ok(true);
+            let follows = versions.contains(&record.base) || is_known && copy.includes(&base, version)?;
+            // A file that is here already was not made from what has been sent since.
+            let is_direct = follows || record.hash == self.hash && given.as_deref() == Some("sent");
+            let is_lacking = is_theirs && !record.runs.is_empty() && copy.includes(version, &own) == Ok(false);
+            if is_direct || is_lacking && (is_known || copy.text_at(&base)? == copy.text_at(version)?) {
+                versions.extend(follows.then(|| record.version.clone()));
+                all = merged(copy, &all, &own)?;
+                found.push(Earlier { run, record, is_theirs, is_direct });
+            }
+        }
+        Ok(found)
+    }
+
+    /// A file that changes places which earlier ones of its sender have changed is compared with all those together. On the
+    /// same base it would put their words there twice.
+    pub fn read(&self, copy: &mut Document, base: &Base) -> Result<Reading> {
+        let (since, version) = (self.earlier(copy, base)?, &base.version);
+        if let Some(same) = since.iter().find(|it| it.is_direct && it.record.hash == self.hash) {
+            return Ok(Reading { repeats: Some(same.run), ..self.read_against(copy, same.record.base.parse()?)? });
+        }
+        let named = self.read_against(copy, version.clone())?;
+        let places = Vec::from_iter(named.found.changes.iter().map(|it| it.at as usize..(it.at + it.delete) as usize));
+        let has_runs = since.iter().any(|it| it.is_direct && !it.record.runs.is_empty());
+        let (mut later, mut met) = (version.clone(), Vec::new());
+        for Earlier { run, record, is_theirs, is_direct } in since.into_iter().rev().take(MOST_COMPARED) {
+            let reading = self.read_against(copy, merged(copy, version, &record.version.parse()?)?)?;
             let is_listed = |it: &retract_word::NotApplied| record.lists(element(it.kind), &it.text);
-            let is_same = reading.found.changes.is_empty();
-            if (is_theirs && is_same && reading.found.not_applied.iter().all(is_listed))
+            let (is_same, text) = (reading.found.changes.is_empty(), reading.state.text());
+            if (is_direct && is_theirs && is_same && reading.found.not_applied.iter().all(is_listed))
                 && !has_new_comments(copy, &self.opened.threads)
             {
-                return Ok(Reading { repeats: Some(run), ..reading });
+                // It is no repeat if it goes back to words that a later file has changed.
+                let since = copy.text_at(&merged(copy, &later, &reading.base)?)?;
+                if !meets(&changed(text, named.state.text()), &changed(text, &since)) {
+                    return Ok(Reading { repeats: Some(run), ..reading });
+                }
             }
-            if later.is_none() && (is_theirs || is_same) && meets(&named, reading.state.text()) {
-                later = Some(Reading { earlier: Some(record), ..reading });
+            if (is_theirs || is_same) && meets(&places, &changed(named.state.text(), text)) {
+                later = merged(copy, &later, &reading.base)?;
+                met.push(record);
             }
         }
-        if given.is_none() && has_runs {
+        if base.given.is_none() && has_runs {
             let why =
                 "another file has already come back for the version that was sent, and this one may build on that";
             return Err(unknown_base(copy, why));
         }
-        Ok(later.unwrap_or(named))
+        Ok(if met.is_empty() { named } else { Reading { earlier: met, ..self.read_against(copy, later)? } })
     }
 }
 

@@ -230,7 +230,7 @@ impl Returned {
             formats += usize::from(*kind == Unapplied::Format);
             if (*kind != Unapplied::Format || formats <= MOST_FORMAT_COMMENTS)
                 && not_applied.len() < limits::FILE_COMMENTS
-                && !earlier.as_ref().is_some_and(|it| it.lists(element(*kind), words))
+                && !earlier.iter().any(|it| it.lists(element(*kind), words))
             {
                 let said =
                     format!("Not applied from the file of {} ({}): “{words:.5000}”", self.from, element(*kind).noun());

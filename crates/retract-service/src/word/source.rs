@@ -123,8 +123,12 @@ impl Stored {
         let mut state = State::default();
         state.dialect = if self.is_plain { Dialect::Plain } else { Dialect::Markdown };
         state.moved = traced.moved.clone();
-        for Trace { bytes, slot, source, by } in &traced.traces {
+        state.open = traced.open.iter().filter_map(|&run| author(run)).collect();
+        for Trace { bytes, slot, source, by, inserter } in &traced.traces {
             let (mut text, mut slot, by) = (&traced.text[bytes.clone()], *slot, by.and_then(&mut author));
+            if let Some(inserter) = inserter.and_then(&mut author) {
+                state.inserted.push((state.chars()..state.chars() + text.chars().count() as u32, inserter));
+            }
             let Some((kinship, run, mut n)) = *source else {
                 state.push(text, slot, Like(0), by);
                 continue;

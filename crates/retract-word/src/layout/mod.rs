@@ -93,11 +93,12 @@ impl<'a> Layout<'a> {
 
     /// The same, with each reference's tokens spelling what it shows now.
     pub(crate) fn to_write(map: &'a Map, state: &'a State) -> Self {
-        let layout = Self::new(map, state);
-        let references = layout.objects.iter().filter(|it| it.object.reference.is_some());
+        let rejected = (!state.inserted.is_empty()).then(|| state.rejected());
+        let (layout, rejected) = (Self::new(map, state), rejected.as_ref().map(|it| Layout::new(map, it)));
+        let references = rejected.as_ref().unwrap_or(&layout).objects.iter().filter(|it| it.object.reference.is_some());
         let results =
             FxHashMap::from_iter(references.filter_map(|it| Some((it.object.atoms.start, it.changed.clone()?))));
-        if results.is_empty() { layout } else { Self::with_results(map, state, &results) }
+        if results.is_empty() && rejected.is_none() { layout } else { Self::with_results(map, state, &results) }
     }
 
     fn with_results(map: &'a Map, state: &'a State, results: &FxHashMap<Atom, String>) -> Self {

@@ -36,6 +36,7 @@ impl<'a> Version<'a> {
     fn state(&self, first: u32) -> State {
         let (mut state, mut words) = (State::default(), String::new());
         state.newcomers.clone_from(&self.source.newcomers);
+        state.open.clone_from(&self.source.open);
         let follows = |a: &blocks::Glyph, b: &blocks::Glyph| {
             a.bytes.end == b.bytes.start && [a, b].iter().all(|it| it.ch != '\n' && it.bytes.len() == it.ch.len_utf8())
         };
@@ -52,7 +53,9 @@ impl<'a> Version<'a> {
                 words.clear();
                 words.extend(taken.iter().map(|glyph| glyph.ch));
                 let (slot, by) = found.map_or((None, None), |(slot, _, by)| (slot, by));
-                state.push(&words, slot, Source::Own(first + state.chars()), by);
+                let start = state.chars();
+                state.push(&words, slot, Source::Own(first + start), by);
+                state.inserted.extend(self.source.inserter(at).map(|by| (start..state.chars(), by)));
             }
         }
         state

@@ -3,7 +3,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::anchors::Anchors;
-use super::redline::{NEW, OLD, Pair, Unit, Versions};
+use super::redline::{NEW, OLD, Pair, Tracked, UNTRACKED, Unit, Versions};
 use super::sheet::Sheet;
 use crate::layout::{Flow, Kind, Row, Table};
 use crate::map::{Atom, FrameIx, FrameKind, Part};
@@ -69,7 +69,7 @@ impl<'a> Writer<'a, '_> {
             }
         }
         let FrameKind::Notes(separators) = &map.frame(root).kind else {
-            return self.flow(root, Pair { sides: flows[&root], by: 0 });
+            return self.flow(root, Pair::new(flows[&root], 0));
         };
         self.open(root);
         separators.iter().for_each(|&separator| self.sheet.copy(map.frame(root).story, separator));
@@ -85,9 +85,9 @@ impl<'a> Writer<'a, '_> {
                 place(false),
                 frame,
                 false,
-                Pair { sides: [sides[OLD].filter(|_| copy.is_none()), sides[NEW]], by },
+                Pair::new([sides[OLD].filter(|_| copy.is_none()), sides[NEW]], by),
             ));
-            notes.extend(copy.map(|_| (copy, frame, true, Pair { sides: [sides[OLD], None], by })));
+            notes.extend(copy.map(|_| (copy, frame, true, Pair::new([sides[OLD], None], by))));
         }
         // LibreOffice finds a note by its place, and not by its ID.
         notes.sort_unstable_by_key(|&(place, frame, ..)| (place, frame));
@@ -120,18 +120,25 @@ impl<'a> Writer<'a, '_> {
             match unit {
                 Unit::Table(table) => {
                     let sides = item.sides.map(|it| if let Unit::Table(table) = it? { Some(table) } else { None });
-                    self.wrap(&mut wrappers, &table.wrappers, None);
-                    self.table(table.frame, Pair { sides, by: item.by });
+                    self.wrap(&mut wrappers, &table.wrappers, UNTRACKED);
+                    self.table(table.frame, Pair::new(sides, item.by));
                 }
                 _ if versions.token(side, unit).is_some_and(|token| token.is_mark()) => {
-                    self.paragraph(&line, item, item.only(), &mut wrappers);
+                    self.paragraph(&line, item, item.tracked(), &mut wrappers);
                     line.clear();
                 }
                 _ => line.push(item),
             }
         }
-        last_mark.into_iter().for_each(|mark| self.paragraph(&line, mark, flows.only(), &mut wrappers));
-        self.wrap(&mut wrappers, &[], None);
+        if let Some(mark) = last_mark {
+            self.paragraph(
+                &line,
+                mark,
+                Pair::new(flows.sides, mark.by).inserted_by(flows.inserter()).tracked(),
+                &mut wrappers,
+            );
+        }
+        self.wrap(&mut wrappers, &[], UNTRACKED);
     }
 
     /// A flow ends with a paragraph whose mark cannot be tracked. Takes that from the end of each side, so that where a
@@ -149,12 +156,32 @@ impl<'a> Writer<'a, '_> {
             return None;
         }
         let by = items.last().map_or(flows.by, |last| last.by);
+        // If they have inserted the base's last paragraphs, the mark before those is the one that they inserted.
+        let mut kept = None;
+        let ends_line = |(side, unit)| versions.token(side, unit).is_none_or(|token| token.is_mark());
+        if let Some(inserter) = ends[OLD].and_then(|end| items[end].inserter()) {
+            let is_mark = |unit| ends_line((OLD, unit));
+            let before = items.iter_mut().rfind(|it| it.inserter().is_none() && it.sides[OLD].is_some_and(is_mark));
+            if let Some(item) = before.filter(|it| matches!(it.sides[OLD], Some(Unit::Token(_)))) {
+                *item = item.inserted_by(Some(inserter));
+                kept = Some(*item);
+            }
+        }
         let take = |side: usize| {
-            let item = &mut items[ends[side].filter(|_| marks[side].flatten().is_some())?];
-            item.by = if item.only().is_some() { item.by } else { by };
-            item.sides[side].take()
+            let (end, last) = (ends[side].filter(|_| marks[side].flatten().is_some())?, items.len() - 1);
+            if items[end].only().is_none() {
+                // Each mark from here on stands for the paragraph after it, and so takes that one's author.
+                let mut next = by;
+                for item in items[end..last].iter_mut().rev().filter(|it| it.latest().is_some_and(ends_line)) {
+                    std::mem::swap(&mut item.by, &mut next);
+                }
+            }
+            items[end].sides[side].take()
         };
-        Some(Pair { sides: [OLD, NEW].map(take), by })
+        let [old, new] = [OLD, NEW].map(take);
+        Some(kept.map_or(Pair::new([old, new], by), |kept: Item| {
+            Pair::new([kept.sides[OLD], new], by).inserted_by(kept.inserter())
+        }))
     }
 
     fn table(&mut self, frame: FrameIx, tables: Pair<&'a Table>) {
@@ -162,10 +189,10 @@ impl<'a> Writer<'a, '_> {
         let mut wrappers = Vec::new();
         for rows in self.job.versions.merge_rows(tables) {
             let (_, row) = rows.latest().expect("one side has it");
-            self.wrap(&mut wrappers, &self.wrappers_of(row.frame), None);
+            self.wrap(&mut wrappers, &self.wrappers_of(row.frame), UNTRACKED);
             self.row(row, rows);
         }
-        self.wrap(&mut wrappers, &[], None);
+        self.wrap(&mut wrappers, &[], UNTRACKED);
         self.close(frame);
     }
 
@@ -173,19 +200,20 @@ impl<'a> Writer<'a, '_> {
         let frame = self.job.map.frame(row.frame);
         self.open(row.frame);
         if let FrameKind::Row { props, .. } = frame.kind
-            && (props.is_some() || rows.only().is_some())
+            && (props.is_some() || rows.tracked() != UNTRACKED)
         {
             self.sheet.put("<w:trPr>");
             self.sheet.copy(frame.story, props.unwrap_or_default());
-            rows.only().into_iter().for_each(|side| self.change(side, rows.by, "/>"));
+            self.track(rows.tracked(), "/>");
             self.sheet.put("</w:trPr>");
         }
         let mut wrappers = Vec::new();
         for (index, cell) in row.cells.iter().enumerate() {
-            self.wrap(&mut wrappers, &self.wrappers_of(cell.frame), None);
-            self.cell(cell.frame, Pair { sides: rows.sides.map(|row| row?.cells.get(index)), by: rows.by });
+            self.wrap(&mut wrappers, &self.wrappers_of(cell.frame), UNTRACKED);
+            let sides = rows.sides.map(|row| row?.cells.get(index));
+            self.cell(cell.frame, Pair::new(sides, rows.by).inserted_by(rows.inserter()));
         }
-        self.wrap(&mut wrappers, &[], None);
+        self.wrap(&mut wrappers, &[], UNTRACKED);
         self.close(row.frame);
     }
 
@@ -222,7 +250,7 @@ impl<'a> Writer<'a, '_> {
     }
 
     /// Closes and opens wrappers until just those that are `wanted` are `open`. `change` says if they are tracked.
-    pub fn wrap(&mut self, open: &mut Vec<Wrapper>, wanted: &[FrameIx], change: Option<(usize, u32)>) {
+    pub fn wrap(&mut self, open: &mut Vec<Wrapper>, wanted: &[FrameIx], change: Tracked) {
         let kept = open.iter().zip(wanted).take_while(|((open, _), wanted)| open == *wanted).count();
         for (frame, change) in open.drain(kept..).rev() {
             match self.job.map.frame(frame).kind {
@@ -258,9 +286,18 @@ impl<'a> Writer<'a, '_> {
         self.sheet.copy(frame.story, frame.close);
     }
 
-    /// Writes the tag that starts a tracked deletion or insertion, up to its `end`.
-    pub fn change(&mut self, side: usize, by: u32, end: &str) {
-        self.signed(["<w:del", "<w:ins"][side], by, end);
+    /// Writes the tags that start a tracked insertion and a deletion within it, each up to its `end`.
+    pub fn track(&mut self, [deleter, inserter]: Tracked, end: &str) {
+        inserter.into_iter().for_each(|by| self.signed("<w:ins", by, end));
+        deleter.into_iter().for_each(|by| self.signed("<w:del", by, end));
+    }
+
+    pub fn end_tracking(&mut self, tracked: Tracked) {
+        tracked
+            .iter()
+            .zip(["</w:del>", "</w:ins>"])
+            .filter(|(by, _)| by.is_some())
+            .for_each(|(_, it)| self.sheet.put(it));
     }
 
     pub fn signed(&mut self, tag: &str, by: u32, end: &str) {
@@ -272,16 +309,16 @@ impl<'a> Writer<'a, '_> {
     }
 
     /// Writes the runs that begin a link with this code, or those that end one.
-    fn link_field(&mut self, code: Option<&str>, change: Option<(usize, u32)>) {
-        change.into_iter().for_each(|(side, by)| self.change(side, by, ">"));
+    fn link_field(&mut self, code: Option<&str>, change: Tracked) {
+        self.track(change, ">");
         let sign = |kind| format!("<w:r><w:fldChar w:fldCharType=\"{kind}\"/></w:r>");
         if let Some(code) = code {
             self.sheet.put(&(sign("begin") + "<w:r>"));
-            self.code(code, change.is_some_and(|(side, _)| side == OLD));
+            self.code(code, change[OLD].is_some());
             self.sheet.put("</w:r>");
         }
         self.sheet.put(&sign(if code.is_some() { "separate" } else { "end" }));
-        change.into_iter().for_each(|(side, _)| self.sheet.put(["</w:del>", "</w:ins>"][side]));
+        self.end_tracking(change);
     }
 
     pub fn code(&mut self, code: &str, is_deleted: bool) {
@@ -295,5 +332,5 @@ impl<'a> Writer<'a, '_> {
     }
 }
 
-/// A wrapper that is open, with the side and the author if it is tracked.
-pub type Wrapper = (FrameIx, Option<(usize, u32)>);
+/// A wrapper that is open, and how it is tracked.
+pub type Wrapper = (FrameIx, Tracked);

@@ -22,13 +22,9 @@ fn gather_deleted<'a>(versions: Versions<'a>, flows: Pair<&'a Flow>, deleted: &m
             deleted.insert(token as usize);
         } else if let Some(Unit::Table(_)) = item.sides[OLD] {
             let sides = item.sides.map(|it| if let Unit::Table(table) = it? { Some(table) } else { None });
-            for rows in versions.merge_rows(Pair { sides, by: 0 }) {
+            for rows in versions.merge_rows(Pair::new(sides, 0)) {
                 for index in 0..rows.sides[OLD].map_or(0, |row| row.cells.len()) {
-                    gather_deleted(
-                        versions,
-                        Pair { sides: rows.sides.map(|row| row?.cells.get(index)), by: 0 },
-                        deleted,
-                    );
+                    gather_deleted(versions, Pair::new(rows.sides.map(|row| row?.cells.get(index)), 0), deleted);
                 }
             }
         }
@@ -42,11 +38,7 @@ pub fn part_moved(base: &mut Layout, now: &Layout) -> Vec<u32> {
     cited.dedup();
     let mut deleted = FxHashSet::default();
     if !cited.is_empty() {
-        gather_deleted(
-            Versions([base, now]),
-            Pair { sides: [base.flows.first(), now.flows.first()], by: 0 },
-            &mut deleted,
-        );
+        gather_deleted(Versions([base, now]), Pair::new([base.flows.first(), now.flows.first()], 0), &mut deleted);
     }
     cited.retain(|&bookmark| {
         let starts = [&*base, now].map(|side| side.locate(&now.map.bookmarks[bookmark as usize]).map(|it| it[0].token));

@@ -140,6 +140,7 @@ fn is_untouched(Writer { job, .. }: &Writer, root: u32) -> bool {
             let is_plain = |line: &&crate::layout::Line| {
                 let is_pin = |anchor: &anchors::Anchor| matches!(anchor, anchors::Anchor::Pin { .. });
                 line.is_intact
+                    && layout.tokens[line.tokens.clone()].iter().all(|it| layout.state.inserter(it.at).is_none())
                     && !layout.mark(line).xml.is_empty()
                     && job.anchors.among(side, line.tokens.clone()).all(is_pin)
             };

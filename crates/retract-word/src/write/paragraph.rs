@@ -5,20 +5,17 @@ use std::ops::Range;
 use super::anchors::Anchor;
 use super::blocks::{Item, Wrapper, Writer, copy_id};
 use super::cited::alias;
-use super::redline::{NEW, OLD, Unit};
+use super::redline::{NEW, OLD, Tracked, UNTRACKED, Unit};
 use crate::LINE_BREAK;
 use crate::layout::{Kind, Line, Token};
 use crate::map::{Embedded, FrameIx, Leaf, ObjectKind, Site, Span, Spans};
 use crate::xml::{self, Bytes};
 
-/// The side that has something alone, and the author of that change.
-type Change = Option<(usize, u32)>;
-
 /// The elements that are open within a paragraph, from the outside in.
 #[derive(Default)]
 struct Open {
     wrappers: Vec<Wrapper>,
-    change: Change,
+    change: Tracked,
     /// With the story and the bytes of its properties.
     run: Option<(u32, Bytes)>,
     text: bool,
@@ -26,7 +23,7 @@ struct Open {
 
 impl Open {
     fn is_deleted(&self) -> bool {
-        self.change.is_some_and(|(side, _)| side == OLD)
+        self.change[OLD].is_some()
     }
 }
 
@@ -44,20 +41,24 @@ fn is_original(writer: &Writer, side: usize, token: &Token) -> bool {
 }
 
 impl<'a> Writer<'a, '_> {
-    /// `tracked` is the side that has the mark alone. `wrappers` are the controls that are open around paragraphs.
-    pub fn paragraph(&mut self, items: &[Item], mark: Item, tracked: Option<usize>, wrappers: &mut Vec<Wrapper>) {
+    /// `tracked` is said of the mark. `wrappers` are the controls that are open around paragraphs.
+    pub fn paragraph(&mut self, items: &[Item], mark: Item, tracked: Tracked, wrappers: &mut Vec<Wrapper>) {
         let (map, versions, all_anchors) = (self.job.map, self.job.versions, self.job.anchors);
         let lines = [OLD, NEW].map(|side| Some(versions.0[side].line_of(index(mark.sides[side])?)));
         let path = lines[NEW].or(lines[OLD]).map_or(&[][..], |line| &line.path);
         let outside = path.iter().rposition(|&frame| !map.frame(frame).kind.is_wrapper()).map_or(0, |flow| flow + 1);
-        self.wrap(wrappers, &path[outside..], None);
+        self.wrap(wrappers, &path[outside..], UNTRACKED);
+        // A flow's last mark may only look like one of the base that has been written, with its anchors.
+        let is_stand_in = mark.inserter().is_some() && tracked[NEW].is_none() && mark.only().is_none();
+        let mark = if is_stand_in { Item::new([None, mark.sides[NEW]], mark.by) } else { mark };
 
         let tokens = |side: usize| {
             let mut all = items.iter().chain([&mark]).filter_map(|item| index(item.sides[side]));
-            all.next().map_or(0..0, |first| first..all.next_back().unwrap_or(first) + 1)
+            all.next().map_or(0..0, |first| first..all.fold(first, usize::max) + 1)
         };
         let anchors = [OLD, NEW].into_iter().flat_map(|side| all_anchors.among(side, tokens(side)));
-        let is_same = items.iter().all(|item| item.only().is_none()) && tracked.is_none() && !self.is_restyled(lines);
+        let is_same =
+            items.iter().map(Item::tracked).chain([tracked]).all(|it| it == UNTRACKED) && !self.is_restyled(lines);
         let copied = lines[NEW].filter(|line| {
             let own = &map.paragraphs[line.paragraph];
             (is_same && line.is_intact && line.tokens.len() == items.len() + 1)
@@ -114,11 +115,11 @@ impl<'a> Writer<'a, '_> {
         old.paragraph != new.paragraph && spelt(old) != spelt(new)
     }
 
-    fn start_paragraph(&mut self, lines: [Option<&Line>; 2], mark: Item, tracked: Option<usize>) {
+    fn start_paragraph(&mut self, lines: [Option<&Line>; 2], mark: Item, tracked: Tracked) {
         let (map, versions) = (self.job.map, self.job.versions);
         let token = mark.latest().and_then(|(side, unit)| Some((side, versions.token(side, unit)?)));
         // The last mark of a cell stays when all its lines go, and is then a plain paragraph's.
-        let is_spare = tracked.is_none() && mark.only().is_some();
+        let is_spare = tracked == UNTRACKED && lines[OLD].is_some() != lines[NEW].is_some();
         let own = lines[NEW].or(lines[OLD].filter(|_| !is_spare)).map(|line| &map.paragraphs[line.paragraph]);
         let story = own.map_or(0, |own| map.frame(own.frame).story);
         self.sheet.put("<w:p");
@@ -131,9 +132,9 @@ impl<'a> Writer<'a, '_> {
         let middle = if holes[0].is_empty() { props.end() } else { holes[0].start };
         self.sheet.copy_without(story, Bytes::between(props.start, middle), &mut { holes });
         let run_props = own.map(|own| map.span(own.atoms.end - 1).props).unwrap_or_default();
-        if tracked.is_some() || !run_props.is_empty() {
+        if tracked != UNTRACKED || !run_props.is_empty() {
             self.sheet.put("<w:rPr>");
-            tracked.into_iter().for_each(|side| self.change(side, mark.by, "/>"));
+            self.track(tracked, "/>");
             self.sheet.copy(story, run_props);
             self.sheet.put("</w:rPr>");
         }
@@ -164,7 +165,7 @@ impl<'a> Writer<'a, '_> {
             if has_anchors {
                 self.anchors(*item, &mut open);
             }
-            let (span, change) = (spans.at(token.atom), item.only().map(|_| (side, item.by)));
+            let (span, change) = (spans.at(token.atom), item.tracked());
             if last.replace((span.start, token.kind, side)) != Some((span.start, token.kind, side)) {
                 wanted = versions.0[side].wrappers(token).collect();
                 wanted.reverse();
@@ -172,27 +173,27 @@ impl<'a> Writer<'a, '_> {
             }
             if !open.wrappers.iter().map(|(frame, _)| frame).eq(&wanted) {
                 self.end_change(&mut open);
-                let change =
-                    change.filter(|_| wanted.last().is_some_and(|&it| self.is_all_changed(it, &items[position..])));
-                self.wrap(&mut open.wrappers, &wanted, change);
+                let is_whole = wanted.last().is_some_and(|&it| self.is_all_changed(it, &items[position..]));
+                self.wrap(&mut open.wrappers, &wanted, if is_whole { change } else { UNTRACKED });
             }
             if open.change != change {
                 self.end_change(&mut open);
-                change.into_iter().for_each(|(side, by)| self.change(side, by, ">"));
+                self.track(change, ">");
                 open.change = change;
             }
             self.leaf(token, span, run, &mut open);
         }
         self.end_change(&mut open);
-        self.wrap(&mut open.wrappers, &[], None);
+        self.wrap(&mut open.wrappers, &[], UNTRACKED);
         self.anchors(mark, &mut open);
     }
 
-    /// Whether all of the items that stand in a wrapper, from the first on, are on that one's side alone.
+    /// Whether all of the items that stand in a wrapper, from the first on, are tracked as that one is.
     fn is_all_changed(&self, frame: FrameIx, items: &[Item]) -> bool {
         let atom = |item: &Item| item.latest().and_then(|(side, unit)| Some(self.job.versions.token(side, unit)?.atom));
         let is_inside = |item: &&Item| atom(item).is_some_and(|atom| self.job.map.frame(frame).atoms.contains(&atom));
-        items.iter().take_while(is_inside).all(|item| item.only() == items[0].only())
+        let kinds = |item: &Item| item.tracked().map(|by| by.is_some());
+        kinds(&items[0]) != [false; 2] && items.iter().take_while(is_inside).all(|item| kinds(item) == kinds(&items[0]))
     }
 
     fn leaf(&mut self, token: &Token, span: &Span, run: (u32, Bytes), open: &mut Open) {
@@ -314,8 +315,6 @@ impl<'a> Writer<'a, '_> {
 
     fn end_change(&mut self, open: &mut Open) {
         self.end_run(open);
-        if let Some((side, _)) = open.change.take() {
-            self.sheet.put(["</w:del>", "</w:ins>"][side]);
-        }
+        self.end_tracking(std::mem::take(&mut open.change));
     }
 }

@@ -14,6 +14,7 @@ pub const NEW: usize = 1;
 
 /// How much more it counts to keep in place what nobody is known to have moved.
 const UNMOVED: u64 = 1 << 20;
+const NOBODY: u32 = u32::MAX;
 
 #[derive(Clone, Copy)]
 pub enum Unit<'a> {
@@ -26,9 +27,32 @@ pub enum Unit<'a> {
 pub struct Pair<T> {
     pub sides: [Option<T>; 2],
     pub by: u32,
+    /// Whose tracked insertion it is in the base. An `Option` would cost a redline 8 bytes for each character.
+    inserter: u32,
 }
 
+/// The authors of something's tracked deletion and of its tracked insertion.
+pub type Tracked = [Option<u32>; 2];
+pub const UNTRACKED: Tracked = [None; 2];
+
 impl<T: Copy> Pair<T> {
+    pub fn new(sides: [Option<T>; 2], by: u32) -> Self {
+        Self { sides, by, inserter: NOBODY }
+    }
+
+    pub fn inserted_by(self, inserter: Option<u32>) -> Self {
+        Self { inserter: inserter.unwrap_or(NOBODY), ..self }
+    }
+
+    pub fn inserter(&self) -> Option<u32> {
+        Some(self.inserter).filter(|&it| it != NOBODY)
+    }
+
+    pub fn tracked(&self) -> Tracked {
+        let [deleter, inserter] = [OLD, NEW].map(|side| (self.only() == Some(side)).then_some(self.by));
+        [deleter, inserter.or(self.inserter())]
+    }
+
     /// The side that has it alone.
     pub fn only(&self) -> Option<usize> {
         match self.sides {
@@ -69,6 +93,21 @@ impl<'a> Versions<'a> {
         layout.tokens[tokens].iter().find_map(|token| layout.state.at(token.at)?.2)
     }
 
+    /// Who has inserted all of some tokens of the base, if that is still tracked.
+    fn inserter(self, tokens: Range<usize>) -> Option<u32> {
+        let mut all = self.0[OLD].tokens[tokens].iter().map(|token| self.0[OLD].state.inserter(token.at));
+        all.next()?.filter(|_| all.all(|by| by.is_some()))
+    }
+
+    fn is_open(self, author: &u32) -> bool {
+        self.0[OLD].state.open.contains(author)
+    }
+
+    /// The author of a unit's difference, if that was already tracked in the base.
+    fn open_author(self, side: usize, unit: Unit) -> Option<u32> {
+        self.author(side, self.tokens(side, unit)).filter(|by| self.is_open(by))
+    }
+
     fn tokens(self, side: usize, unit: Unit) -> Range<usize> {
         match unit {
             Unit::Token(index) => index as usize..index as usize + 1,
@@ -90,13 +129,19 @@ impl<'a> Versions<'a> {
 
     pub fn merge(self, flows: Pair<&'a Flow>) -> Vec<Pair<Unit<'a>>> {
         if self.is_clean() {
-            let same = |unit| Pair { sides: [Some(unit); 2], by: 0 };
+            let same = |unit| Pair::new([Some(unit); 2], 0);
             return self.units(NEW, flows.sides[NEW]).into_iter().map(same).collect();
         }
         let units = [OLD, NEW].map(|side| self.units(side, flows.sides[side]));
-        let chars = [OLD, NEW].map(|side| {
+        let mut chars = [OLD, NEW].map(|side| {
             Vec::from_iter(units[side].iter().map(|&unit| self.token(side, unit).map_or('\n', |token| token.ch)))
         });
+        // What they have deleted and what they have put in its place are not one word.
+        for (index, two) in units[OLD].windows(2).enumerate().take_while(|_| !self.0[OLD].state.inserted.is_empty()) {
+            if self.inserter(self.tokens(OLD, two[1])).is_some() && self.open_author(OLD, two[0]).is_some() {
+                chars[OLD][index] = ' ';
+            }
+        }
         let weigh = |&(starts, len): &Match| {
             let first = self.tokens(NEW, units[NEW][starts[NEW]]);
             self.weight(first.start) * first.len().max(len) as u64
@@ -111,8 +156,14 @@ impl<'a> Versions<'a> {
             }
             ceiling = hunk[OLD].start;
         }
-        let author = |side, unit| self.author(side, self.tokens(side, unit));
-        interleave(&units, &widened(&chars, hunks), author, flows.by)
+        let hunks = widened(&chars, hunks, |new| self.open_author(NEW, units[NEW][new]).is_some());
+        let mut pairs = self.interleave(&units, &hunks, |side, unit| self.tokens(side, unit), flows.by);
+        // Their change of some letters goes out as one of the word, and they have not deleted their own letters.
+        let is_letter = |unit| self.token(OLD, unit).is_some_and(|it| !it.is_mark() && it.ch != OBJECT);
+        pairs.retain(|it| {
+            !(matches!(it.tracked(), [Some(by), Some(_)] if self.is_open(&by)) && it.sides[OLD].is_some_and(is_letter))
+        });
+        pairs
     }
 
     pub fn merge_rows(self, tables: Pair<&'a Table>) -> Vec<Pair<&'a Row>> {
@@ -122,8 +173,39 @@ impl<'a> Versions<'a> {
         let found = rows[NEW].iter().enumerate().filter_map(|(index, row)| Some(([old.remove(&key(row))?, index], 1)));
         let weigh = |&(starts, _): &Match| self.weight(self.0[NEW].tokens_of(&rows[NEW][starts[NEW]].lines).end - 1);
         let hunks = between(&Vec::from_iter(found), weigh, rows.each_ref().map(Vec::len));
-        let author = |side: usize, row: &Row| self.author(side, self.0[side].tokens_of(&row.lines));
-        interleave(&rows, &hunks, author, tables.by)
+        self.interleave(&rows, &hunks, |side, row| self.0[side].tokens_of(&row.lines), tables.by)
+    }
+
+    /// Both sides as one sequence, with each deletion before its insertion. What has no author of its own takes that of its
+    /// neighbours in its hunk, an open one last, or else `by`.
+    fn interleave<T: Copy>(
+        self,
+        units: &[Vec<T>; 2],
+        hunks: &[Hunk],
+        tokens: impl Fn(usize, T) -> Range<usize>,
+        by: u32,
+    ) -> Vec<Pair<T>> {
+        let author = |side, unit| self.author(side, tokens(side, unit));
+        let pair = |sides: [Option<T>; 2], by| {
+            Pair::new(sides, by).inserted_by(sides[OLD].and_then(|it| self.inserter(tokens(OLD, it))))
+        };
+        let deleted: usize = hunks.iter().map(|hunk| hunk[OLD].len()).sum();
+        let (mut pairs, mut done) = (Vec::with_capacity(units[NEW].len() + deleted), [0, 0]);
+        for hunk in hunks.iter().chain([&units.each_ref().map(|side| side.len()..side.len())]) {
+            let same = units[OLD][done[OLD]..hunk[OLD].start].iter().zip(&units[NEW][done[NEW]..]);
+            pairs.extend(same.map(|(&old, &new)| pair([Some(old), Some(new)], by)));
+            let authors = |side: usize| units[side][hunk[side].clone()].iter().filter_map(move |&it| author(side, it));
+            for side in [OLD, NEW] {
+                let mut near = authors(side).chain(authors(1 - side)).min_by_key(|it| self.is_open(it)).unwrap_or(by);
+                for &unit in &units[side][hunk[side].clone()] {
+                    let own = author(side, unit);
+                    near = own.filter(|it| !self.is_open(it) || self.is_open(&near)).unwrap_or(near);
+                    pairs.push(pair([OLD, NEW].map(|it| (it == side).then_some(unit)), own.unwrap_or(near)));
+                }
+                done[side] = hunk[side].end;
+            }
+        }
+        pairs
     }
 
     fn weight(self, token: usize) -> u64 {
@@ -178,14 +260,14 @@ impl<'a> Versions<'a> {
         first.is_some() && last.is_some() && first == kept && first != last
     }
 
-    /// Leaves out of a hunk what was only typed again.
+    /// Leaves out of a hunk what was only typed again. To type again what an open change has deleted is a change.
     fn trim(self, units: &[Vec<Unit>; 2], [old, new]: &mut Hunk) {
         let is_same = |(old, new): &(usize, usize)| {
             let both = self.token(OLD, units[OLD][*old]).zip(self.token(NEW, units[NEW][*new]));
             let has_section = |token: &Token| !self.0[NEW].map.paragraph(token.atom).section.is_empty();
             both.is_some_and(|(a, b)| {
                 a.ch == b.ch && a.ch != OBJECT && !(a.is_mark() && (has_section(a) || has_section(b)))
-            })
+            }) && self.open_author(OLD, units[OLD][*old]) == self.open_author(NEW, units[NEW][*new])
         };
         let lead = old.clone().zip(new.clone()).take_while(is_same).count();
         (old.start, new.start) = (old.start + lead, new.start + lead);
@@ -205,10 +287,11 @@ fn between(matches: &[Match], weigh: impl Fn(&Match) -> u64, lens: [usize; 2]) -
     kept.into_iter().map(|index| matches[index]).chain([(lens, 0)]).filter_map(hunk).collect()
 }
 
-/// Hunks that begin and end between words on both sides.
-fn widened(chars: &[Vec<char>; 2], hunks: Vec<Hunk>) -> Vec<Hunk> {
+/// Hunks that begin and end between words on both sides. No deletion passes a word that `is_open` says is their insertion.
+fn widened(chars: &[Vec<char>; 2], hunks: Vec<Hunk>, is_open: impl Fn(usize) -> bool) -> Vec<Hunk> {
     let is_in_word = |at: [usize; 2]| [OLD, NEW].iter().any(|&it| joins(&chars[it][..at[it]], &chars[it][at[it]..]));
     let (mut wide, mut hunks) = (Vec::<Hunk>::new(), hunks.into_iter().peekable());
+    let mut follows_open = false;
     while let Some([mut old, mut new]) = hunks.next() {
         let floor = wide.last().map_or(0, |last| last[OLD].end);
         while old.start > floor && is_in_word([old.start, new.start]) {
@@ -218,36 +301,14 @@ fn widened(chars: &[Vec<char>; 2], hunks: Vec<Hunk>) -> Vec<Hunk> {
         while old.end < ceiling && is_in_word([old.end, new.end]) {
             (old.end, new.end) = (old.end + 1, new.end + 1);
         }
-        match wide.last_mut().filter(|_| old.start == floor) {
-            Some(last) => (last[OLD].end, last[NEW].end) = (old.end, new.end),
-            None => wide.push([old, new]),
+        let has_open = new.clone().any(&is_open);
+        match wide.last_mut().filter(|_| old.start == floor && (!follows_open || is_in_word([old.start, new.start]))) {
+            Some(last) => (last[OLD].end, last[NEW].end, follows_open) = (old.end, new.end, follows_open || has_open),
+            None => {
+                wide.push([old, new]);
+                follows_open = has_open;
+            }
         }
     }
     wide
-}
-
-/// Both sides as one sequence, with each deletion before its insertion. What has no author of its own takes that of its
-/// neighbours in its hunk, or else `by`.
-fn interleave<T: Copy>(
-    units: &[Vec<T>; 2],
-    hunks: &[Hunk],
-    author: impl Fn(usize, T) -> Option<u32>,
-    by: u32,
-) -> Vec<Pair<T>> {
-    let deleted: usize = hunks.iter().map(|hunk| hunk[OLD].len()).sum();
-    let (mut pairs, mut done) = (Vec::with_capacity(units[NEW].len() + deleted), [0, 0]);
-    for hunk in hunks.iter().chain([&units.each_ref().map(|side| side.len()..side.len())]) {
-        let same = units[OLD][done[OLD]..hunk[OLD].start].iter().zip(&units[NEW][done[NEW]..]);
-        pairs.extend(same.map(|(&old, &new)| Pair { sides: [Some(old), Some(new)], by }));
-        let first = [OLD, NEW].map(|side| units[side][hunk[side].clone()].iter().find_map(|&unit| author(side, unit)));
-        for side in [OLD, NEW] {
-            let mut by = first[side].or(first[1 - side]).unwrap_or(by);
-            for &unit in &units[side][hunk[side].clone()] {
-                by = author(side, unit).unwrap_or(by);
-                pairs.push(Pair { sides: [OLD, NEW].map(|it| (it == side).then_some(unit)), by });
-            }
-            done[side] = hunk[side].end;
-        }
-    }
-    pairs
 }
