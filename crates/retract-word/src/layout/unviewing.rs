@@ -126,7 +126,9 @@ impl Layout<'_> {
             let mut needs_piece = is_cell && cell.iter().all(|it| spelt(it).trim().is_empty());
             for (paragraph, own) in cell.iter().zip(plain.by_ref()) {
                 let (own, shown) = (spelt(&own), spelt(paragraph));
-                if is_markdown && shown.trim().is_empty() && !std::mem::take(&mut needs_piece) {
+                if is_markdown
+                    && (self.is_left_out(paragraph) || shown.trim().is_empty() && !std::mem::take(&mut needs_piece))
+                {
                     before += &(own + "\n");
                     continue;
                 }
@@ -175,11 +177,16 @@ fn lines_of_cell(cell: &str) -> Vec<(&str, &'static str)> {
 
 /// Those of a changed Markdown `view`, without its marks.
 fn pieces_of(new: &str, view: &str, numbered: &str) -> Vec<String> {
-    let (unchanged, mut pieces) = (FxHashSet::from_iter(view.split_whitespace()), Vec::new());
     let start = |line: &str| String::from_iter(line.trim_start().chars().take(4));
     let (mut row, typed_starts) = (0, FxHashSet::from_iter(numbered.lines().map(start)));
+    let with_tildes = FxHashSet::from_iter(numbered.split_whitespace().filter(|it| it.contains("~~")));
+    let has_struck = view.matches("~~").count() > numbered.matches("~~").count();
+    let unstruck = |word: &str| word.replace("~~", if has_struck && !with_tildes.contains(word) { "" } else { "~~" });
+    let view = Vec::from_iter(view.split_whitespace().map(unstruck)).join(" ");
+    let (unchanged, mut pieces) = (FxHashSet::from_iter(view.split_whitespace()), Vec::new());
     for line in new.lines() {
         let is_heading = line.starts_with('#') && !typed_starts.contains(&start(line));
+        let line = &Vec::from_iter(line.split(' ').map(unstruck)).join(" ");
         let Some(cells) = line.trim().strip_prefix('|') else {
             let words = line.trim_start_matches('#').strip_prefix(' ').filter(|_| is_heading).unwrap_or(line);
             pieces.extend(Some(unmarked(words, &unchanged)).filter(|it| !it.trim().is_empty()));

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::{Block, Cell, Format, Kind, Layout, Object, Paragraph};
+use crate::map::Part;
 use crate::{LINE_BREAK, OBJECT, ObjectKind};
 
 /// Word has no wider table.
@@ -36,6 +37,7 @@ impl Layout<'_> {
         let table = |paragraph: &Paragraph| outer(paragraph).map(|cell| cell.table);
         for block in paragraphs.chunk_by(|a, b| table(a).is_some() && table(a) == table(b)) {
             match block {
+                [first, ..] if self.is_left_out(first) => continue,
                 [only] if only.cell.is_none() && only.len == 0 && only.number.is_none() => continue,
                 [only] if only.cell.is_none() => {
                     let signs = only.heading.map(|level| "#".repeat(level.min(6).into()) + " ");
@@ -47,6 +49,12 @@ impl Layout<'_> {
         }
         out.pop();
         out
+    }
+
+    /// Whether it is of a note whose reference has gone.
+    pub(super) fn is_left_out(&self, paragraph: &Paragraph) -> bool {
+        matches!(paragraph.part, Part::Footnote | Part::Endnote)
+            && self.flow_index(self.line_index(self.token_at(paragraph.at + paragraph.len))).is_none()
     }
 
     /// Letters in a font of symbols count as objects.
@@ -128,11 +136,12 @@ pub(super) fn spell(paragraph: &Paragraph, chars: &[char], range: &Range<u32>, v
         out = format!("{} ", if is_markdown && paragraph.is_bullet { "-" } else { number });
     }
     let shown = paragraph.at.max(range.start)..(paragraph.at + paragraph.len).min(range.end);
-    let mut formats = paragraph.formats.iter().filter(|_| is_markdown && paragraph.heading.is_none()).peekable();
+    let mut formats = paragraph.formats.iter().filter(|_| is_markdown).peekable();
     let emphasis = |at: u32| {
         while formats.next_if(|format| format.at + format.len <= at).is_some() {}
         let signs = |format: &&Format| 2 * usize::from(format.bold) + usize::from(format.italic);
-        (at, formats.peek().filter(|format| format.at <= at).map_or(0, signs))
+        let format = formats.peek().filter(|format| format.at <= at);
+        (at, (format.filter(|_| paragraph.heading.is_none()).map_or(0, signs), format.is_some_and(|it| it.struck)))
     };
     let mut objects = paragraph.objects.iter().skip_while(|object| object.at < range.start).peekable();
     for stretch in Vec::from_iter(shown.map(emphasis)).chunk_by(|a, b| a.1 == b.1) {
@@ -147,8 +156,9 @@ pub(super) fn spell(paragraph: &Paragraph, chars: &[char], range: &Range<u32>, v
             words = words.replace('\\', "\\\\").replace('*', "\\*").replace('|', "\\|").replace(LINE_BREAK, "<br>");
         }
         let (lead, inner) = (words.len() - words.trim_start().len(), words.trim());
-        let signs = &"***"[..if inner.is_empty() { 0 } else { stretch[0].1 }];
-        out.extend([&words[..lead], signs, inner, signs, &words[lead + inner.len()..]]);
+        let (stars, is_struck) = if inner.is_empty() { (0, false) } else { stretch[0].1 };
+        let (stars, tildes) = (&"***"[..stars], if is_struck { "~~" } else { "" });
+        out.extend([&words[..lead], tildes, stars, inner, stars, tildes, &words[lead + inner.len()..]]);
     }
     out
 }
