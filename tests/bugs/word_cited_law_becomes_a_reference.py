@@ -26,4 +26,4 @@ OURS = (
     "the Buyer's view of Section 2",
     "Section 2 or Schedule A",
 )
-verdict(not all([stays(it) for it in LAWS]) or any([stays(it) for it in OURS]))
+verdict(not all(stays(it) for it in LAWS) or any(stays(it) for it in OURS))

@@ -25,5 +25,5 @@ def is_marked(theirs, find, replace, accepts):
     return marked
 
 
-control(all([is_marked(*it, True) for it in CASES]))
-verdict(not all([is_marked(*it, False) for it in CASES]))
+control(all(is_marked(*it, True) for it in CASES))
+verdict(not all(is_marked(*it, False) for it in CASES))

@@ -35,7 +35,7 @@ def negotiation(seed):
         one, (line, other) = rng.choice(words), rng.sample(whole, 2) if len(whole) > 1 else whole * 2
         edits = [
             {"at": one.start(), "delete": len(one[0])},
-            {"at": one.start(), "delete": len(one[0]) - 1, "insert": rng.choice(sum(first, []))},
+            {"at": one.start(), "delete": len(one[0]) - 1, "insert": rng.choice([it for own in first for it in own])},
             {"at": one.end() - 1, "insert": "0"},
             {"at": one.start(), "insert": word() + " "},
             {"at": line.end(), "insert": re.sub(".+", word() + " ours.", line[0])},
@@ -63,4 +63,4 @@ def is_wrong(seed):
 
 
 if __name__ == "__main__":
-    verdict(any([is_wrong(seed) for seed in [*range(int(sys.argv[1]) if sys.argv[1:] else 60), 75, 856]]))
+    verdict(any(is_wrong(seed) for seed in [*range(int(sys.argv[1]) if sys.argv[1:] else 60), 75, 856]))
