@@ -45,9 +45,13 @@ fn attribute_name(run: RunId) -> String {
 }
 
 impl View<'_> {
-    /// The edits of a run that someone other than its author has taken back.
+    /// The edits of a run that others have taken back, and its author has not withdrawn.
     fn held_by_others(self, run: u32) -> Vec<Ops> {
-        self.history.edits_where(run, |it| !self.holding(it).all(|op| self.history.is_by_author_of(run, op)))
+        let [others, own] = [false, true].map(|is_own| {
+            self.history
+                .edits_where(run, |it| self.holding(it).any(|op| self.history.is_by_author_of(run, op) == is_own))
+        });
+        without(&others, &own)
     }
 
     /// Those of some edits that are withdrawn or taken back, each with its asides.
