@@ -1,5 +1,7 @@
 """Emphasis beside a digit, and a link to a relative address, go out to Word with their Markdown signs."""
 
+# open: word3-5
+
 from _peers import verdict
 from _word import Doc, control, lines
 

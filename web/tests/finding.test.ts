@@ -128,6 +128,7 @@ test("Replace leaves a name its own capitals, except in a passage that is all ca
     ["mailbox", "legal@tern.com", "Mailbox gets notices.", "legal@tern.com gets notices."],
     ["Crane", "Hoist", "The Crane is a crane, or a hoist.", "The Hoist is a hoist, or a hoist."],
     ["Costs", "Service Fees", "Costs and other costs.", "Service Fees and other service fees."],
+    ["Tenant", "Party A", "The Tenant, and each tenant.", "The Party A, and each party A."],
     ["driver", "crew", "Driver and driver, or a DRIVER too.", "Crew and crew, or a CREW too."],
   ] as const;
   const doc = await world.cluster.author("Ines").create("Names", lines.map((line) => line[2]).join("\n"));

@@ -120,12 +120,13 @@ impl Document {
     fn still_as_read(&self, run: RunId, edits: &str) -> Result<String, Error> {
         let (history, run) = (&self.history, self.find_edit_run(run)?);
         let read = history.passage_edits([&edits.to_owned()]).unwrap_or_default();
-        let withdrawn = without(&self.view().out_of_effect(&read), &self.view().held_by_others(run));
+        let out = self.view().out_of_effect(&read);
+        let withdrawn = without(&out, &self.view().held_by_others(run));
         if withdrawn.is_empty() {
             return Ok(edits.to_owned());
         }
         let altered = self.edits_around(&withdrawn, &self.passages_of(Target::whole(run))?)?;
-        Ok(history.passage_id(&without(&without(&read, &withdrawn), &altered)))
+        Ok(history.passage_id(&without(&without(&read, &out), &altered)))
     }
 
     /// Accepts what [`Self::edits_to_accept`] named, or lifts that.

@@ -11,6 +11,7 @@ use crate::xml;
 const PLAIN_FIELDS: &str = "REF PAGEREF NOTEREF HYPERLINK TOC TOA INDEX BIBLIOGRAPHY SEQ STYLEREF LISTNUM AUTONUM AUTONUMLGL \
     AUTONUMOUT PAGE NUMPAGES NUMWORDS NUMCHARS SECTION SECTIONPAGES DATE TIME CREATEDATE SAVEDATE PRINTDATE FILENAME TITLE \
     SUBJECT AUTHOR REVNUM DOCPROPERTY DOCVARIABLE MERGEFIELD FORMTEXT FORMCHECKBOX FORMDROPDOWN SYMBOL ADVANCE SHAPE EMBED =";
+const COMPARING: &str = "IF COMPARE";
 const FORMULA_WORDS: &str = "ABOVE BELOW LEFT RIGHT ABS AND AVERAGE COUNT DEFINED FALSE IF INT MAX MIN MOD NOT OR PRODUCT \
     ROUND SIGN SUM TRUE";
 const OTHER_FIELDS: &str = "IF COMPARE ASK SET GOTOBUTTON MACROBUTTON FILLIN QUOTE NEXT KEYWORDS COMMENTS TEMPLATE USERNAME \
@@ -57,14 +58,16 @@ impl Namer {
         for (index, bytes) in words.iter().enumerate() {
             let follows = |kinds, switch| index > 0 && is_among(kinds, kind) && word(index - 1) == switch;
             let (own, is_argument) = (word(index).trim_matches('"'), (1..switch).contains(&index));
-            let is_cell = own.trim_end_matches(|c: char| c.is_ascii_digit()).len() == 1;
+            let letters = own.replace(|c: char| c.is_ascii_digit(), "");
+            let is_cell = letters.len() == 1 || letters == "RC" && own.len() > 2;
+            let is_compared = [index.wrapping_sub(1), index + 1].iter().any(|&it| matches!(word(it), "<" | ">" | "="));
             let is_name = index == 0 && is_bare_name(code, &words)
                 || index == 1 && is_argument && is_among("REF PAGEREF NOTEREF GOTOBUTTON ASK SET", kind)
                 || index == 2 && is_argument && is_among("SEQ", kind)
                 || follows("TOC TOA INDEX", "\\b")
                 || follows("XE TA", "\\r")
                 || follows("HYPERLINK", "\\l") && (switch == 1 || word(1) == "\"\"")
-                || (is_argument && is_among("= IF COMPARE", kind))
+                || (is_argument && (kind == "=" || is_compared && is_among(COMPARING, kind)))
                     && word(index).starts_with(|c: char| c.is_alphabetic() || c == '_')
                     && !(is_cell || is_among(FORMULA_WORDS, own));
             let new = match own.strip_prefix('#').filter(|_| index == 1 && is_among("HYPERLINK", kind)) {
@@ -84,7 +87,8 @@ impl Namer {
 fn words(code: &str) -> Vec<Range<usize>> {
     let (mut all, mut rest) = (Vec::new(), code.trim_start());
     let is_formula = rest.starts_with('=');
-    let is_sign = |c: char| is_formula && !c.is_alphanumeric() && c != '_';
+    let compares = rest.split(' ').next().is_some_and(|kind| is_among(COMPARING, kind));
+    let is_sign = |c: char| is_formula && !c.is_alphanumeric() && c != '_' || compares && "<>=".contains(c);
     while let Some(first) = rest.chars().next() {
         let (start, tail) = (code.len() - rest.len(), &rest[first.len_utf8()..]);
         let len = match first {
@@ -103,7 +107,7 @@ fn words(code: &str) -> Vec<Range<usize>> {
 fn is_bare_name(code: &str, words: &[Range<usize>]) -> bool {
     let mut words = words.iter().map(|it| &code[it.clone()]);
     words.next().is_some_and(|kind| !is_among(PLAIN_FIELDS, kind) && !is_among(OTHER_FIELDS, kind))
-        && words.next().is_none_or(|next| next.starts_with('\\'))
+        && words.next().is_none_or(|next| is_among(r"\* \# \@ \h", next))
 }
 
 /// Whether a code may say what its result does not show, as the other branch of an `IF` does.
@@ -147,6 +151,9 @@ mod tests {
             r#"TOC \o "1-3" \b @"#,
             r##"=SUM(ABOVE)+@*B2 \# "#,##0""##,
             r#"IF @ = "Cap" "Cap" 5"#,
+            "IF @>=5 shall may",
+            "=SUM(R1C1:R2C1)",
+            r#"TA \l "Cap""#,
             "MERGEFIELD Cap",
             r"SEQ Cap \* ARABIC",
             r"REF _Ref12 \h",

@@ -61,6 +61,7 @@ export function casing(typed: string, words: string, text: () => string): (match
     if (startsUpper(found))
       return words.replace(/(?<=^[^\p{L}\d]*)\p{Ll}(?!\S*(?:\p{Lu}|[.@/]\p{L}))/u, (first) => first.toUpperCase());
     if (isName) return words;
-    return /\p{Lu}/u.test(found) ? words.replace(/\p{L}/u, (first) => first.toLowerCase()) : words.toLowerCase();
+    // A later letter that stands alone is a label, as in Party A.
+    return words.replace(/\p{Lu}/u.test(found) ? /\p{L}/u : /^\P{L}*\p{L}+|\p{L}{2,}/gu, (it) => it.toLowerCase());
   };
 }

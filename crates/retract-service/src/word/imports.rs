@@ -73,8 +73,8 @@ pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Resul
 
     let _turn = handle.line_up(RECORD).await;
     let (change, repeated) = match if dry_run { None } else { handle.earlier_try(given_key, wait).await? } {
-        Some(first) => (first, true),
-        None => {
+        Some(first) if !has_another_file(&handle, first, &returned.hash).await? => (first, true),
+        _ => {
             let base = Box::pin(returned.base(&handle, base)).await?;
             if dry_run {
                 let signature = sign(&handle).await?;
@@ -87,13 +87,25 @@ pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Resul
     let saved = handle.saved(change, wait).await?;
     let describe = |document: &mut Document| {
         let run = document.attribute_of(change.run, SAME).and_then(|run| run.parse().ok()).unwrap_or(change.run);
-        let record = document.attribute_of(run, RECORD).and_then(|it| serde_json::from_str::<Record>(it).ok());
+        let record = Record::of(document, run);
         let after = document.version_of(run).map(|version| version.to_string());
         Ok(Imported { after, ..record.ok_or(retract_text::Error::KeyReused)?.describe(document, unit)? })
     };
     let taken = handle.read(describe).await?;
     let warnings = [&warnings[..], &taken.warnings].concat();
     Reply::created(saved, Imported { repeated, warnings, saved, ..taken })
+}
+
+/// A key that has won the claim for some words can have gone to another file with those words.
+async fn has_another_file(handle: &Handle, change: ChangeId, hash: &str) -> Result<bool> {
+    let record = |document: &mut Document| Ok(Record::of(document, change.run));
+    Ok(handle.read(record).await?.is_some_and(|it| it.hash != hash))
+}
+
+impl Record {
+    fn of(document: &Document, run: RunId) -> Option<Self> {
+        serde_json::from_str(document.attribute_of(run, RECORD)?).ok()
+    }
 }
 
 async fn sign(handle: &Handle) -> Result<Signature> {
@@ -114,7 +126,11 @@ async fn write_once(
     // Each turn but the last has lost a claim or a key to another import.
     loop {
         let (mut claim, mut claimed) = (of_words, claimed_by(handle, of_words, wait).await?);
-        if handle.earlier_try(claimed, wait).await?.is_some() {
+        let is_spent = match handle.earlier_try(claimed, wait).await {
+            Err(failure) if failure.code() == Code::KeyReused => true,
+            tried => tried?.is_some(),
+        };
+        if is_spent {
             (claim, claimed) = (of_bytes, claimed_by(handle, of_bytes, wait).await?);
         }
         let (same_bytes, signature) = (handle.earlier_try(claimed, wait).await?, sign(handle).await?);

@@ -7,12 +7,9 @@ use std::ops::Range;
 use memchr::memmem;
 
 use crate::Dialect;
-use crate::details::essence;
 
 /// Stands for a sign. It is punctuation too, so marks beside it open and close as they would have.
 pub const MASK: u8 = b',';
-
-const FOLDERS: &str = "doc docs assets files images img pages wiki legal policies templates";
 
 /// How notes begin and end.
 const NOTES: [[&str; 2]; 6] = [
@@ -63,7 +60,7 @@ pub fn masked(line: &str, dialect: Dialect) -> Vec<u8> {
             '*' | ']' if dialect == Dialect::Former => false,
             '_' => is_blank(before, at - start, after),
             '*' => at - start == 1 && is_product(before, after) || before.ends_with('[') && after.starts_with(']'),
-            ']' => after.strip_prefix('(').is_some_and(|rest| !begins_with_address(before, rest)),
+            ']' => after.strip_prefix('(').is_some_and(|rest| !begins_with_address(rest)),
             _ => {
                 at += usize::from(after.starts_with(|c: char| c.is_ascii_punctuation()));
                 false
@@ -100,14 +97,13 @@ fn is_product(before: &str, after: &str) -> bool {
         first.iter().chain(&last).any(is_factor)
     });
     let is_digit = |c: char| c.is_ascii_digit();
-    (before.ends_with(|c: char| c.is_ascii_alphabetic() || c == ')') && after.starts_with(is_digit))
-        && !ends_italics(before, after)
-        || before.ends_with(is_digit) && after.starts_with(|c: char| c.is_ascii_alphanumeric() || c == '(')
+    before.ends_with(|c: char| c.is_ascii_alphanumeric() || c == ')') && after.starts_with(is_digit)
+        || before.ends_with(is_digit) && after.starts_with(|c: char| c.is_ascii_alphabetic() || c == '(')
         || is_long
 }
 
 /// Tells the bracket of a link from that of `[4](b)`.
-fn begins_with_address(before: &str, rest: &str) -> bool {
+fn begins_with_address(rest: &str) -> bool {
     let word = rest.trim_start_matches([' ', '<']).split([' ', ')', ']']).next().unwrap_or_default();
     let has_scheme = word.split_once(':').is_some_and(|(scheme, rest)| {
         scheme.len() > 1 && scheme.bytes().all(|byte| byte.is_ascii_alphabetic()) && !rest.is_empty()
@@ -117,22 +113,6 @@ fn begins_with_address(before: &str, rest: &str) -> bool {
     has_scheme
         || ["#", "/", "./", "../"].iter().any(|it| word.starts_with(it))
         || word.as_bytes().windows(4).any(is_ending)
-        || is_path(word, before)
-}
-
-/// Tells `docs/terms` from `and/or` and `dd/mm/yyyy`: it has a folder, or ends in the link's own words.
-fn is_path(word: &str, before: &str) -> bool {
-    let name = essence(word.rsplit('/').next().unwrap_or_default().chars());
-    let words = || essence(before.rsplit(['[', ']']).next().unwrap_or_default().chars());
-    word.split_once('/').is_some_and(|(folder, _)| FOLDERS.split(' ').any(|it| it == folder) || word.ends_with('/'))
-        || name.chars().filter(|c| c.is_alphabetic()).count() > 3 && name == words()
-}
-
-/// Whether a star is the only one that can end the italics which the star before it began, as in `*Note*1`.
-fn ends_italics(before: &str, after: &str) -> bool {
-    let can_open = |before: &str| !before.ends_with(|c: char| !c.is_whitespace() && !"([“\"".contains(c));
-    before.rsplit_once('*').is_some_and(|(outside, inside)| can_open(outside) && !inside.starts_with([' ', '\t', ']']))
-        && after.split_once('*').is_none_or(|(between, _)| can_open(between))
 }
 
 /// Words as Markdown that shows every one of their signs, whatever stands around them.

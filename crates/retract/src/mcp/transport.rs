@@ -9,6 +9,7 @@ use axum::extract::Request;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
+use futures_util::{StreamExt as _, stream};
 use retract_client::{Client, api};
 use retract_peer::access::Kind;
 use rmcp::model::{CallToolRequestParams, CallToolResponse, CallToolResult, ServerConfig};
@@ -145,17 +146,27 @@ async fn serve(
     let Ok(body) = axum::body::to_bytes(body, api::limits::REQUEST_BYTES).await else {
         return (StatusCode::PAYLOAD_TOO_LARGE, "the request is too large, or broke off").into_response();
     };
-    let handle = |body: Body| service.handle(Request::from_parts(head.clone(), body));
-    let Some(messages) = batches::parts(&body) else { return handle(body.into()).await.into_response() };
-    let mut replies = Vec::new();
-    for message in messages {
-        let body = handle(message.to_string().into()).await.into_response().into_body();
-        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
-        let refusal = |_| {
-            let error = ErrorData::invalid_request(String::from_utf8_lossy(&body).into_owned(), None);
-            json!({ "jsonrpc": "2.0", "id": message["id"], "error": error })
-        };
-        replies.extend((!body.is_empty()).then(|| serde_json::from_slice::<Value>(&body).unwrap_or_else(refusal)));
-    }
-    if replies.is_empty() { StatusCode::ACCEPTED.into_response() } else { Json(replies).into_response() }
+    let handle = move |body: Body| {
+        let (service, request) = (service.clone(), Request::from_parts(head.clone(), body));
+        async move { service.handle(request).await.into_response() }
+    };
+    let Some(messages) = batches::parts(&body) else { return handle(body.into()).await };
+    // Each reply is sent before the next is made, so a batch holds no more memory than one call.
+    let replies =
+        stream::iter(messages).filter_map(move |it| reply_in(it["id"].clone(), handle(it.to_string().into())));
+    let mut replies = replies.boxed();
+    let Some(first) = replies.next().await else { return StatusCode::ACCEPTED.into_response() };
+    let rest = replies.map(|reply| format!(",{reply}"));
+    let array = stream::iter([format!("[{first}")]).chain(rest).chain(stream::iter(["]".to_owned()]));
+    ([(header::CONTENT_TYPE, "application/json")], Body::from_stream(array.map(anyhow::Ok))).into_response()
+}
+
+/// `None` for a notification.
+async fn reply_in(id: Value, response: impl Future<Output = Response>) -> Option<Value> {
+    let body = axum::body::to_bytes(response.await.into_body(), usize::MAX).await.unwrap_or_default();
+    let refusal = |_| {
+        let error = ErrorData::invalid_request(String::from_utf8_lossy(&body).into_owned(), None);
+        json!({ "jsonrpc": "2.0", "id": id, "error": error })
+    };
+    (!body.is_empty()).then(|| serde_json::from_slice(&body).unwrap_or_else(refusal))
 }

@@ -49,16 +49,13 @@ const FACTOR = String.raw`\p{Lu}\p{L}{0,40}`;
 /** At least so many factors, with no lone star at their far end, as italics would have. */
 const before = (least: number) => String.raw`(?<!\p{L}|(?<![*\d])\*)(?:${FACTOR}\*){${least - 1},8}${FACTOR}`;
 const after = (least: number) => String.raw`${FACTOR}(?:\*${FACTOR}){${least - 1},8}(?!\p{L}|\*(?![*\d]))`;
-/** The only star that can end the italics which the star before it began, as in `*Note*1`. */
-const ENDS_ITALICS = String.raw`(?<=(?:^|[\s([“"])\*(?![ \t\]])[^*]+)\*(?![^*]*[^\s([“"*]\*)`;
 /** In a contract these are text. The export to Word reads them alike. */
 const LITERALS = [
   // Blanks to fill in: ___, the __th day, [__], $__ and __/__/2027
   /_{4,}|(?<=[\d$£€([])___|(?<=[.:#"'])___(?=[\])%,.:;"'])|_+(?=(?:st|nd|rd|th)\b|\/)/,
   /(?<=^|[\s([{“$£€/-]|_[.:,])_+(?=[\])}”%,.:;-])/,
   // Products: 12*30, L*W*H and Rate*Hours*Uplift
-  /(?<=\d)\*(?=[a-zA-Z\d(])/,
-  new RegExp(String.raw`(?<=[a-zA-Z)])(?=\*\d)(?!${ENDS_ITALICS})\*`, "u"),
+  /(?<=[a-zA-Z\d)])\*(?=\d)|(?<=\d)\*(?=[a-zA-Z(])/,
   new RegExp(String.raw`(?<=${before(2)})\*(?=${after(1)})|(?<=${before(1)})\*(?=${after(2)})`, "u"),
   // A redaction, and brackets that no parenthesis follows
   /\[\*+\](?!\()|\[(?!(?:\\.|[^[\]\\]|\[[^[\]]*\])*\]\()|\](?!\()/,
@@ -72,23 +69,8 @@ function skipLiteral({ text }: InlineContext, next: number, at: number): number 
 }
 
 /** Other words in parentheses, as in `[4](b)`, make no link. */
-export function isAddress(text: string, words = ""): boolean {
-  return (
-    /^<?(?:#|\.{0,2}\/|[a-z]{2,}:\S|\S*\w\.[a-z]{2})/i.test(text.trim()) || isPath(text.trim().split(" ")[0]!, words)
-  );
-}
-
-const IN_FOLDER = /^<?(?:docs?|assets|files|images|img|pages|wiki|legal|policies|templates)\/|\/$/;
-
-/** Tells `docs/terms` from `and/or` and `dd/mm/yyyy`: it has a folder, or ends in the link's own words. */
-function isPath(path: string, words: string): boolean {
-  const essence = (pieces: string[]) =>
-    pieces
-      .at(-1)!
-      .replace(/[^\p{L}\p{N}]/gu, "")
-      .toLowerCase();
-  const name = essence(path.split("/"));
-  return IN_FOLDER.test(path) || (name.replace(/\P{L}/gu, "").length > 3 && name === essence(words.split(/[[\]]/)));
+export function isAddress(text: string): boolean {
+  return /^<?(?:#|\.{0,2}\/|[a-z]{2,}:\S|\S*\w\.[a-z]{2})/i.test(text.trim());
 }
 
 const parser = commonMark.configure([
@@ -149,8 +131,8 @@ export class Reading {
   /** The bracket that ends a link's words, if it has both words and an address. */
   private addressOf(children: Branch[]): Branch | undefined {
     const marks = children.filter(({ type }) => parser.nodeSet.types[type]!.name === "LinkMark");
-    const words = marks.length === 4 && this.text.slice(marks[0]!.to, marks[1]!.from);
-    return words && isAddress(this.text.slice(marks[2]!.to, marks[3]!.from), words) ? marks[1] : undefined;
+    const hasWords = marks.length === 4 && marks[0]!.to < marks[1]!.from;
+    return hasWords && isAddress(this.text.slice(marks[2]!.to, marks[3]!.from)) ? marks[1] : undefined;
   }
 
   /** Italics that begin within a word or a number. Whoever types or pastes such stars means a product. */
