@@ -56,7 +56,11 @@ impl View<'_> {
 
     /// Those of some edits that are withdrawn or taken back, each with its asides.
     fn out_of_effect(self, edits: &[Ops]) -> Vec<Ops> {
-        let out = edits.iter().flat_map(|&ops| self.standings_of(ops)).filter(|it| it.0 != Standing::InEffect);
+        self.that_stand(edits, |standing| standing != Standing::InEffect)
+    }
+
+    fn that_stand(self, edits: &[Ops], test: impl Fn(Standing) -> bool) -> Vec<Ops> {
+        let out = edits.iter().flat_map(|&ops| self.standings_of(ops)).filter(|it| test(it.0));
         let own = out.flat_map(|(_, ops)| each(ops)).filter(|&op| !self.history.is_aside(op));
         Ops::normalize(own.map(|op| self.history.whole_edits(op.into()))).into_vec()
     }
@@ -121,12 +125,13 @@ impl Document {
         let (history, run) = (&self.history, self.find_edit_run(run)?);
         let read = history.passage_edits([&edits.to_owned()]).unwrap_or_default();
         let out = self.view().out_of_effect(&read);
-        let withdrawn = without(&out, &self.view().held_by_others(run));
+        let undone = self.view().that_stand(&read, |standing| standing == Standing::Withdrawn);
+        let withdrawn = Ops::normalize(without(&out, &self.view().held_by_others(run)).into_iter().chain(undone));
         if withdrawn.is_empty() {
             return Ok(edits.to_owned());
         }
         let altered = self.edits_around(&withdrawn, &self.passages_of(Target::whole(run))?)?;
-        Ok(history.passage_id(&without(&without(&read, &out), &altered)))
+        Ok(history.passage_id(&without(&without(&read, &withdrawn), &altered)))
     }
 
     /// Accepts what [`Self::edits_to_accept`] named, or lifts that.
