@@ -112,11 +112,14 @@ test("a reviewer whose choice lost a race is told, also after closing the receip
   // Cleo's revert is on her peer alone, and that is down while Ana makes hers.
   const cleo = cluster.author("Cleo", "person", 2).client;
   await world.agreeOn(await ana.text(), doc, []);
+  // Otherwise her tab may move to that peer, and then rightly says that work is on one machine.
+  await ana.page.context().setOffline(true);
   for (const peer of [0, 1]) cluster.signal(peer, "SIGKILL");
   await cleo.write(`/docs/${doc}/reverts`, { run, contested: "keep", wait_ms: 0 });
   await ana.page.waitForTimeout(300);
   cluster.signal(2, "SIGKILL");
   await Promise.all([cluster.restart(0), cluster.restart(1)]);
+  await ana.page.context().setOffline(false);
   await ana.saved();
   await ana.button("Take back 5 changes").click();
   await expect.poll(() => ana.text()).toBe(CONTRACT);
