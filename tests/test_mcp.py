@@ -361,9 +361,10 @@ async def test_a_page_of_another_origin_is_refused(cluster: Cluster) -> None:
     ping = {"jsonrpc": "2.0", "id": 1, "method": "ping"}
     async with httpx2.AsyncClient(headers=headers) as http:
         for origin, status in [(url, 200), ("https://other.example", 403), ("null", 403), (cluster.urls[1], 403)]:
-            reply = await http.post(f"{url}/mcp", json=ping, headers={"Origin": origin})
-            assert reply.status_code == status, origin
-            assert (reply.headers.get("connection") == "close") == (status != 200)
+            for message in (ping, [ping]):
+                reply = await http.post(f"{url}/mcp", json=message, headers={"Origin": origin})
+                assert reply.status_code == status, origin
+                assert (reply.headers.get("connection") == "close") == (status != 200)
 
 
 async def test_the_agent_carries_on_when_its_peer_dies(cluster: Cluster) -> None:

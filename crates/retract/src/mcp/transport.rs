@@ -151,6 +151,11 @@ async fn serve(
         async move { service.handle(request).await.into_response() }
     };
     let Some(messages) = batches::parts(&body) else { return handle(body.into()).await };
+    // The library judges the headers with each message. A batch that it refuses for those gets that refusal's status.
+    let trial = handle(json!({"jsonrpc": "2.0", "id": 0, "method": "ping"}).to_string().into()).await;
+    if !trial.status().is_success() {
+        return trial;
+    }
     // Each reply is sent before the next is made, so a batch holds no more memory than one call.
     let replies =
         stream::iter(messages).filter_map(move |it| reply_in(it["id"].clone(), handle(it.to_string().into())));
