@@ -3,7 +3,7 @@
 import os
 import subprocess
 
-from _peers import R, call_once, new, ok, token, up
+from _peers import R, call, new, ok, token, up
 from _user import Cases
 
 peer, cases = up()[0], Cases()
@@ -25,9 +25,9 @@ def share_command(doc: str, *flags: str) -> int:
 
 doc = amended_by_ben()
 for authors in ["ada", "ben"], None:
-    status = call_once(peer, ada, doc + "/share", {"authors": authors})[0]
+    status = call(peer, ada, doc + "/share", {"authors": authors})[0]
     cases.check(f"a stale {authors}", status, status == 409)
-reads = [call_once(peer, it, doc)[0] for it in (eve, max_)]
+reads = [call(peer, it, doc)[0] for it in (eve, max_)]
 cases.check("Eve and Max", reads, reads == [403, 200])
 seen = ok(peer, ada, doc + "/access")["revision"]
 listed = ok(peer, ada, doc + "/share", {"authors": ["ada", "ben"], "seen": seen})["authors"]
@@ -38,7 +38,7 @@ cases.check("after her own change", listed, listed is None)
 for look, authors in ("", ["ada", "ben"]), ("/access", None):
     doc = amended_by_ben()
     ok(peer, ada, doc + look)
-    status, reply = call_once(peer, ada, doc + "/share", {"authors": authors})
+    status, reply = call(peer, ada, doc + "/share", {"authors": authors})
     cases.check(f"{authors} after a read, without `seen`", reply, status < 300 and reply.get("authors") == authors)
 
 doc = amended_by_ben()

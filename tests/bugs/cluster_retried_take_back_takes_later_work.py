@@ -2,7 +2,7 @@
 receipt is not the saved one then takes that author's later work too, or outvotes a colleague's `original`."""
 
 from _known import cluster, cut, heal, need, settle, text, until
-from _peers import call, new, ok, token
+from _peers import call, confirmed, new, ok, token
 from _user import Cases, quote
 
 ADA, MAX, LEE = token("ada"), token("max"), token("lee")
@@ -52,7 +52,7 @@ first = later_work(near, far, unsaid, "")
 later_work(near, far, blank, "", since)
 edit(far[0], MAX, chosen, "English", "Swiss")
 take_back(far[0], chosen + "/reverts", 202)
-ok(near[0], LEE, chosen + "/reverts", {"run": run, "contested": "original"})
+confirmed(near[0], LEE, chosen + "/reverts", {"run": run, "contested": "original"})
 take_back(near[0], chosen + "/reverts?resent=true", 200)
 heal()
 settle(P)

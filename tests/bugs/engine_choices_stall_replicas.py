@@ -22,7 +22,7 @@ before, worst = doc.text(), 0
 for choice in ("original", "keep", "original"):  # A fourth took 9 s.
 
     def decide():
-        done = doc.revert(run=run, contested=choice, wait_ms=60000)
+        done = doc.revert(run=run, contested=choice, previewed=doc.version(), wait_ms=60000)
         ok(PEERS[1], tok("reviewer"), doc.path + "?brief=true&wait_ms=60000&after=" + done["version"])
         return done
 

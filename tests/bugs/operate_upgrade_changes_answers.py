@@ -27,6 +27,8 @@ start(P, P)
 ready(*P)
 safe(P[0], 3)
 code, reply = call(P[0], ADA, "/sweeps", SWEEP)
+undone = call(P[0], ADA, f"/sweeps/{name}/undo", {})[0] == 200 and ok(P[0], ADA, D)["text"] == "Pay in 60 days."
+by_new_name = call(P[0], ADA, f"/sweeps/{reply.get('sweep')}")[1].get("docs", [])
 history = cli(P[0], ADA, "share", D[6:], "--history").stdout
 print(
     f"the same sweep again: {code} {reply.get('sweep') or reply}\nIt was open to all, then to ada and eve, then to ada. The history says:\n{history}",
@@ -37,6 +39,7 @@ end(
         what
         for what, is_wrong in [
             ("the retry is refused", code != 200 or [it["state"] for it in reply["docs"]] != ["reverted"]),
+            ("its two names are not one sweep", not undone or [it["state"] for it in by_new_name] != ["restored"]),
             ("the history is false", not history or "At first it was open to ada." in history),
         ]
         if is_wrong

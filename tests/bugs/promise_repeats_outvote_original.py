@@ -3,7 +3,7 @@ All four chose `original`, so that is what must stand after the heal.
 """
 
 from _known import cluster, cut, heal, settle, text
-from _peers import new, ok, token, verdict
+from _peers import confirmed, new, ok, token, verdict
 
 a, b, c = peers = cluster(3)
 TEXT, LEE = "Goods travel by sea to Dover.", token("lee")
@@ -14,7 +14,7 @@ settle(peers, 120)
 cut([a], [b, c])
 request = {"run": run, "include_unseen": True, "contested": "original", "wait_ms": 0}
 for peer, name in ((a, "ada"), (a, "ben"), (b, "cyd"), (b, "dee")):
-    ok(peer, token(name), doc + "/reverts?stale=true", request)
+    confirmed(peer, token(name), doc + "/reverts?stale=true", request)
 heal()
 settle(peers, 120)
 print(end := text(b, doc))

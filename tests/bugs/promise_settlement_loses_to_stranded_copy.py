@@ -3,7 +3,7 @@ first copy arrives, it must not overrule that settlement: the two copies are one
 """
 
 from _known import cluster, cut, heal, settle, text
-from _peers import new, ok, strand, token, verdict
+from _peers import confirmed, new, ok, strand, token, verdict
 
 a, b, c = peers = cluster(3)
 ADA, LEE, BOT = token("ada"), token("lee"), token("bot", "agent")
@@ -24,7 +24,7 @@ for doc, request, _, action in cases:
     strand(a, ADA, doc + "/reverts?stale=true", {**request, "wait_ms": 0})
     ok(b, ADA, doc + "/reverts", {**request, **WAIT})
     place = ok(b, LEE, doc + "/places")["spots"][0]["ids"][0]
-    ok(b, LEE, f"{doc}/places/{place}/settle", {"action": action, "whole_spot": True, **WAIT})
+    confirmed(b, LEE, f"{doc}/places/{place}/settle", {"action": action, "whole_spot": True, **WAIT})
     settled[doc] = text(b, doc)
 heal()
 settle(peers, 120)

@@ -23,7 +23,8 @@ for how in ("key", "resume"):
     heal()
     settle(P, 120)
     again = ("/sweeps", request) if how == "key" else (f"/sweeps/{name}/resume", {})
-    if not call(P[1], ADA, *again)[1].get("complete"):
+    if not (state := call(P[1], ADA, *again)[1]).get("complete"):
+        wrong |= [len(it["unsure"]) for it in state["docs"]] != [1]
         call(P[1], ADA, f"/sweeps/{name}/resume", {"unsure": "take"})
     need(lambda: call(P[1], ADA, *again)[1].get("complete"), 120, "the sweep does not end")
     settle(P, 120)

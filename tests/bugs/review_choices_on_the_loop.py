@@ -2,7 +2,7 @@
 
 # needs: release
 
-from _peers import new, ok, token, up, verdict
+from _peers import confirmed, new, ok, token, up, verdict
 from _service import Watch
 
 p = up()[0]
@@ -19,7 +19,7 @@ def work(contested):
         if who == agent:
             run = made["run"]
     with Watch(p) as watch:
-        ok(p, ada, doc + "/reverts", {"run": run, "contested": contested})
+        confirmed(p, ada, doc + "/reverts", {"run": run, "contested": contested})
     print(f"{contested}: {watch}")
     return watch.work
 

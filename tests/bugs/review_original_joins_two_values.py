@@ -1,6 +1,6 @@
 """The choice `original` brings a value back against the one that was typed over it, as in `8.8%31.5%`."""
 
-from _peers import new, ok, token, up, verdict
+from _peers import confirmed, new, ok, token, up, verdict
 
 peer = up()[0]
 ada, lee, bot = token("ada"), token("lee"), token("bot", "agent")
@@ -22,7 +22,7 @@ for at, key in enumerate("31.5%", start):
 splice(lee, lawyer, start, len("31.5% infringe"), "protect")
 if ok(peer, ada, doc)["text"] != "Escrow protect.\n":
     raise SystemExit(2)
-ok(peer, ada, doc + "/reverts", {"run": agent, "contested": "original"})
+confirmed(peer, ada, doc + "/reverts", {"run": agent, "contested": "original"})
 text = ok(peer, ada, doc)["text"]
 print(repr(text))
 verdict("%3" in text)

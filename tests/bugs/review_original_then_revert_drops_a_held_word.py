@@ -2,7 +2,7 @@
 the phrase for Kim's sake, yet the agent's words that `original` showed go, and the words they replaced do not return.
 """
 
-from _peers import new, ok, token, up, verdict
+from _peers import confirmed, new, ok, token, up, verdict
 
 P = up()[0]
 T = {name: token(name) for name in ("Kim", "Lee", "Eve", "Ada")} | {"agent": token("agent", "agent")}
@@ -20,7 +20,7 @@ def trial(how, with_original):
     if with_original:
         lees, _ = edit("Lee", "sixty business days", "a week")
         edit("Eve", "week", "month")
-        ok(P, T["Ada"], doc + "/reverts", {"run": lees, "contested": "original"})
+        confirmed(P, T["Ada"], doc + "/reverts", {"run": lees, "contested": "original"})
     assert ok(P, T["Ada"], doc)["text"] == "Pay within sixty business days of invoice."
     if how == "revert":
         ok(P, T["Ada"], doc + "/reverts", {"run": run})

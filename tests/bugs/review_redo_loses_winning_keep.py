@@ -6,7 +6,7 @@ Ada's `keep` beats Ben's `original`. After Ben's undo and "take back again", the
 import time
 
 from _known import cluster, cut, heal, need, settle, text
-from _peers import new, ok, token, verdict
+from _peers import confirmed, new, ok, token, verdict
 
 P = cluster(4)
 ADA, BEN, BOT = token("ada"), token("ben"), token("bot", "agent")
@@ -20,7 +20,7 @@ cut(P[:2], P[2:])
 time.sleep(3)
 ok(P[0], ADA, doc + "/reverts", {"run": run, "contested": "keep"})
 named = {"first": closed["first"], "last": closed["last"]}
-bens = ok(P[2], BEN, doc + "/reverts", {**named, "contested": "original"})["revert"]
+bens = confirmed(P[2], BEN, doc + "/reverts", {**named, "contested": "original"})["revert"]
 heal()
 settle(P)
 need(lambda: all("3 months" in text(p, doc) for p in P), 10, "`keep` did not win")

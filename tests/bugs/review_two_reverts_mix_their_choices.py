@@ -2,7 +2,7 @@
 Both choices then stand, and the text has some words of each.
 """
 
-from _peers import new, ok, token, up, verdict
+from _peers import confirmed, new, ok, token, up, verdict
 
 P = up()[0]
 BOT, BOB, CY = token("bot", "agent"), token("bob"), token("cy")
@@ -13,10 +13,10 @@ for first, second in ("keep", "original"), ("original", "keep"):
     run = ok(P, BOT, doc + "/edits", {"edits": edits})["run"]
     ok(P, CY, doc + "/edits", {"edits": [{"find": "correct", "replace": "valid"}]})
     passage = ok(P, BOB, f"{doc}/runs/{run}/passages")["passages"][0]["id"]
-    revert = ok(P, BOB, doc + "/reverts", {"run": run, "contested": first})["revert"]
+    revert = confirmed(P, BOB, doc + "/reverts", {"run": run, "contested": first})["revert"]
     texts = [ok(P, BOB, doc)["text"].splitlines()[0]]
     undo = ok(P, BOB, f"{doc}/reverts/{revert}/undo", {})["revert"]
-    ok(P, BOB, doc + "/reverts", {"run": run, "passages": [passage], "contested": second})
+    confirmed(P, BOB, doc + "/reverts", {"run": run, "passages": [passage], "contested": second})
     texts.append(ok(P, BOB, doc)["text"].splitlines()[0])
     ok(P, BOB, f"{doc}/reverts/{undo}/undo", {})
     now = ok(P, BOB, doc)["text"].splitlines()[0]

@@ -6,7 +6,7 @@ CONTROL=1: the `restore` is undone before the `keep` is put back.
 
 import os
 
-from _peers import new, ok, token, up, verdict
+from _peers import confirmed, new, ok, token, up, verdict
 
 P = up()[0]
 BOT, BOB, CY = token("bot", "agent"), token("bob"), token("cy")
@@ -27,7 +27,7 @@ def undo(doc, step):
 
 def settle(doc, action):
     place = ok(P, BOB, doc + "/places")["spots"][0]["ids"][0]
-    step = ok(P, BOB, f"{doc}/places/{place}/settle", {"action": action, "whole_spot": True})["revert"]
+    step = confirmed(P, BOB, f"{doc}/places/{place}/settle", {"action": action, "whole_spot": True})["revert"]
     return step, ok(P, BOB, doc)["text"]
 
 

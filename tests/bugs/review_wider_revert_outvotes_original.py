@@ -1,7 +1,7 @@
 """On each side of a partition, an edit is taken back with `original`, and then its whole run. After the heal it is `exact`."""
 
 from _known import cluster, cut, heal, settle, text
-from _peers import new, ok, token, verdict
+from _peers import confirmed, new, ok, token, verdict
 
 a, b, c = peers = cluster(3)
 TEXT, LEE, BOT = "Goods travel by sea to Dover.", token("lee"), token("bot", "agent")
@@ -13,7 +13,7 @@ settle(peers, 120)
 cut([a], [b, c])
 for peer, name in ((a, "ada"), (b, "ben")):
     for request in ({"first": edit, "last": edit, "contested": "original"}, {"run": run, "include_unseen": True}):
-        ok(peer, token(name), doc + "/reverts?stale=true", {**request, "wait_ms": 0})
+        confirmed(peer, token(name), doc + "/reverts?stale=true", {**request, "wait_ms": 0})
 before = text(b, doc)
 heal()
 settle(peers, 120)

@@ -1,7 +1,7 @@
 """Two reviewers settle one place at once with `remove` and `keep`, and the text ends as neither chose."""
 
 from _known import cluster, cut, heal, text
-from _peers import new, ok, token, verdict
+from _peers import confirmed, new, ok, token, verdict
 
 a, b, c = peers = cluster(3)
 ada, lee, bot = token("ada"), token("lee"), token("bot", "agent")
@@ -15,7 +15,7 @@ for peer in peers:
 path = f"{doc}/places/{reply['spots'][0]['ids'][0]}/settle"
 cut([a], [b, c])
 versions = [
-    ok(peer, who, path, {"action": action, "whole_spot": True, "wait_ms": 0})["version"]
+    confirmed(peer, who, path, {"action": action, "whole_spot": True, "wait_ms": 0})["version"]
     for peer, who, action in ((a, ada, "remove"), (b, lee, "keep"))
 ]
 chosen = [text(a, doc), text(b, doc)]

@@ -4,7 +4,7 @@ No fault. The first sweep is the control.
 """
 
 from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _peers import confirmed, new, ok, token, verdict
 
 P = cluster(3, relayed=False)[0]
 ADA, BEN = token("ada"), token("ben")
@@ -30,7 +30,7 @@ def settlement(eve):
     bens = run(BEN, "30 days", "60 weeks net only")
     run(ADA, "net", "gross")
     place = ok(P, BEN, doc + "/reverts", {"run": bens})["spots"][0]["ids"][0]
-    ok(P, eve, f"{doc}/places/{place}/settle", {"action": "remove", "whole_spot": True})
+    confirmed(P, eve, f"{doc}/places/{place}/settle", {"action": "remove", "whole_spot": True})
 
 
 bad = False

@@ -1,6 +1,6 @@
 """A take-back keeps away a run that someone had reverted, once they are taken back too. It must do no more than that."""
 
-from _peers import call, new, ok, token, up, verdict
+from _peers import call, confirmed, new, ok, token, up, verdict
 
 P = up()[0]
 ADA, LEE = token("ada"), token("lee")
@@ -15,7 +15,7 @@ def story(name, **choices):
     run = ok(P, token(drafter, "agent"), doc + "/edits", {"edits": edits})["run"]
     if choices:
         ok(P, LEE, doc + "/edits", {"edits": [{"find": "first", "replace": "written"}]})
-    revert = ok(P, token(checker), doc + "/reverts", {"run": run, **choices})["revert"]
+    revert = confirmed(P, token(checker), doc + "/reverts", {"run": run, **choices})["revert"]
     preview = ok(P, ADA, "/sweeps", {"author": drafter, "dry_run": True})
     sweep = ok(P, ADA, "/sweeps", {"author": drafter, "previewed": preview["preview"]})
     assert (preview["docs"], sweep["docs"], sweep["complete"]) == ([], [], True)

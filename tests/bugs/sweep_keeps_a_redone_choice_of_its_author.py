@@ -2,7 +2,7 @@
 the checker. The lawyer's correction stays deleted, by a choice of someone who has been taken back.
 """
 
-from _peers import new, ok, token, up, verdict
+from _peers import confirmed, new, ok, token, up, verdict
 
 P = up()[0]
 ADA, LEE = token("ada"), token("lee")
@@ -16,7 +16,7 @@ def is_hidden(name, between, sweeps_drafter=True):
     )["run"]
     ok(P, LEE, doc + "/edits", {"edits": [{"find": "working", "replace": "business"}]})
     own = token(checker)
-    revert = lambda **more: ok(P, own, doc + "/reverts", {"run": run, **more})["revert"]
+    revert = lambda **more: confirmed(P, own, doc + "/reverts", {"run": run, **more})["revert"]
     undo = lambda who, step: ok(P, who, f"{doc}/reverts/{step}/undo", {})["revert"]
     first = revert(contested="original")
     if between == "undo and redo":

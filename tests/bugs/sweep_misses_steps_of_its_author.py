@@ -4,7 +4,7 @@ No fault. Each case has a control, which leaves out one step and must pass.
 """
 
 from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _peers import confirmed, new, ok, token, verdict
 
 P = cluster(3, relayed=False)[0]
 ADA, BEN = token("ada"), token("ben")
@@ -43,7 +43,7 @@ def settlement(eve, trigger):
     before = text(P, doc)
     if trigger:
         place = ok(P, eve, doc + "/places")["spots"][0]["ids"][0]
-        ok(P, eve, f"{doc}/places/{place}/settle", {"action": "remove", "whole_spot": True})
+        confirmed(P, eve, f"{doc}/places/{place}/settle", {"action": "remove", "whole_spot": True})
     else:
         run(eve, "gross", "")
     return before

@@ -19,16 +19,19 @@ def stays_done(binary, with_ctrl_z):
     ok(p, BOT, run + "/close", {})
     ok(p, ADA, run + "/accept", {"previewed": ok(p, ADA, doc)["version"]})
     edit(p, BOT, doc, "England", "Mars")
-    sweep = "/sweeps/" + ok(p, ADA, "/sweeps", {"author": "bot", "spare_accepted": True})["sweep"]
+    request = {"author": "bot", "spare_accepted": True, "key": "once"}
+    name = ok(p, ADA, "/sweeps", request)["sweep"]
+    sweep = f"/sweeps/{name}"
     before = ok(p, ADA, sweep)["complete"], text(p, doc)
     need(before == (True, "Pay in 45 days.\n\nThe law of England applies."), "the sweep is wrong")
     [upgrade(peer, peers) for peer in peers]
     complete = ok(p, ADA, sweep)["complete"]
     ok(p, ADA, sweep + "/resume", {})
     print(after := (complete, text(p, doc)))
+    keeps_its_name = ok(p, ADA, "/sweeps", request)["sweep"] == name
     kill(*peers)
-    return after == before
+    return after == before and keeps_its_name
 
 
 need(stays_done(NEW, True) and stays_done(OLD, False), "the control is wrong")
-end("" if stays_done(OLD, True) else "the sweep is open again")
+end("" if stays_done(OLD, True) else "the sweep is open again, or has another name")

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from _known import cluster, cut, give_up, heal, need, settle, text
-from _peers import R, call, ok, token
+from _peers import R, call, confirmed, ok, token
 from _user import Cases, quote
 
 P, cases = cluster(3), Cases()
@@ -33,7 +33,7 @@ def prepare(story):
 
 
 def original(peers, doc, runs):
-    ok(B, rae, doc + "/reverts", {"run": runs[0], "contested": "original"})
+    confirmed(B, rae, doc + "/reverts", {"run": runs[0], "contested": "original"})
     return command(peers, sam, "revert", doc[6:], runs[0])
 
 
@@ -44,13 +44,13 @@ def keep(peers, doc, runs):
 
 def settled(peers, doc, runs):
     place = ok(B, rae, doc + "/reverts", {"run": runs[0]})["spots"][0]["ids"][0]
-    ok(B, rae, f"{doc}/places/{place}/settle", {"action": "restore", "whole_spot": True})
+    confirmed(B, rae, f"{doc}/places/{place}/settle", {"action": "restore", "whole_spot": True})
     return command(peers, sam, "revert", doc[6:], runs[0])
 
 
 def swept(peers, doc, runs):
     name = "bot" + doc[6:]
-    ok(B, rae, doc + "/reverts", {"run": runs[0], "contested": "original"})
+    confirmed(B, rae, doc + "/reverts", {"run": runs[0], "contested": "original"})
     return [ok(peer, sam, "/sweeps", {"author": name, "key": name, "wait_ms": 3000}) for peer in peers[:2]][1]["sweep"]
 
 
