@@ -32,6 +32,7 @@ HEADINGS = [
     "a%2Fb",
     "See https://example.com/terms",
     "In / out",
+    "Dated ../../2027",
 ]
 TEXT = "".join(f"## {heading}\n\nBody {number}.\n\n" for number, heading in enumerate(HEADINGS))
 # It leads to this machine, though no client takes it for that.
@@ -81,6 +82,12 @@ def test_any_heading_is_found_through_nginx(cluster: Cluster, nginx: Nginx) -> N
     for number, heading in enumerate(HEADINGS):
         assert f"Body {number}." in nginx.command(nginx.url(), token, "print", doc.id, "--clause", heading)
         assert f"Body {number}." in doc.clause(heading).text
+
+
+def test_the_longest_search_passes_through_nginx(cluster: Cluster, nginx: Nginx) -> None:
+    words = "契約" * 500
+    doc = Client(nginx.url(), cluster.token("ann"), ca_file=nginx.certificate).create("Terms", words)
+    assert len(doc.search(words).matches) == 1
 
 
 def test_a_long_text_the_socket_mcp_and_the_metrics_pass_through_nginx(cluster: Cluster, nginx: Nginx) -> None:
