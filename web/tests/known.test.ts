@@ -49,3 +49,10 @@ test.fails("K36: signing out reaches a tab at an unrelated address", async () =>
   await second.shows(/No documents yet|Sign in to Retract/);
   expect(await second.page.locator("body").innerText()).toContain("Sign in to Retract");
 });
+
+test.fails("K53: a file with only CR for line ends shows its lines", async () => {
+  const ana = await world.open("Ana", 0);
+  await ana.upload(["hire.txt", "1. Pay.\r2. Insure.\r3. Return."]);
+  await ana.shows("Return.", ".cm-content");
+  expect(await ana.page.locator(".cm-line").count()).toBe(3);
+});

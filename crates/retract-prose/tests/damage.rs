@@ -180,7 +180,7 @@ fn a_damaged_heading_causes_no_loss_and_hides_no_other_clause() {
         try_damage(&text, &mut rng, &mut tally, &format!("seed {seed}"));
     }
     println!("generated: {tally:?}");
-    assert!(tally.overreaches.is_empty() && tally.unlisted * 100 < tally.clauses);
+    assert!(tally.overreaches.is_empty() && tally.unlisted == 0);
     tally = Tally::default();
     for file in std::env::var_os("RETRACT_CONTRACTS").into_iter().flat_map(|it| std::fs::read_dir(it).unwrap()) {
         let path = file.unwrap().path();

@@ -64,6 +64,11 @@ pub(crate) struct Line<'a> {
 }
 
 impl Line<'_> {
+    /// Also in a text that has no blank lines between its paragraphs.
+    pub fn begins_paragraph(&self, above: Option<&Line>) -> bool {
+        self.apart || above.is_none_or(|above| above.is_stopped() || above.is_long() || above.is_caption())
+    }
+
     pub fn is_long(&self) -> bool {
         self.text.chars().nth(WRAP_WIDTH).is_some()
     }

@@ -65,6 +65,10 @@ impl<'a> Candidate<'a, '_> {
         self.above.filter(|_| !self.line.apart)
     }
 
+    fn begins_paragraph(&self) -> bool {
+        self.line.begins_paragraph(self.above)
+    }
+
     fn mid_sentence(&self) -> bool {
         self.joined().is_some_and(Line::runs_on)
     }
@@ -76,15 +80,17 @@ impl<'a> Candidate<'a, '_> {
         self.line.heading.is_none() && self.marker.is_unmarked() && (lower || !self.marker.label.contains('.'))
     }
 
-    /// Whether it has left the list at this depth, because it is set like the members of an outer one and not like these.
-    fn has_left(&self, depth: usize, reading: &Reading) -> bool {
+    /// Whether it is no member of the list at this depth. It is set like those of an outer one and not like these, or
+    /// further in while the list goes on at its own indent.
+    fn is_set_apart(&self, depth: usize, reading: &Reading) -> bool {
         let setting = |line: &Line| (line.heading, line.indent);
         let (own, inner) = (self.line, self.open[depth].line);
         let is_further_out = own.indent + 1 < inner.indent || own.heading.is_some() && own.heading != inner.heading;
         let is_its = |outer: &Open| {
             outer.reading.is_some_and(|it| it.style == reading.style) && setting(outer.line) == setting(own)
         };
-        is_further_out && self.open[..depth].iter().any(is_its)
+        let is_further_in = own.indent > inner.indent + 1 && self.open[depth].reading.is_some_and(|it| it.neighboured);
+        is_further_in || is_further_out && self.open[..depth].iter().any(is_its)
     }
 
     /// Whether the list at this depth has had a number.
@@ -97,13 +103,11 @@ impl<'a> Candidate<'a, '_> {
         let has_had = |place| self.has_had(depth, reading, place);
         let is_unique = !reading.recurs && !has_had(reading.place);
         let has_neighbour = reading.neighboured || has_had(reading.place.wrapping_sub(1)) || has_had(reading.place + 1);
-        let begins_paragraph =
-            self.joined().is_none_or(|above| above.is_stopped() || above.is_long() || above.is_caption());
         let sibling = &self.open[depth];
         let is_alike = sibling.line.indent == self.line.indent
             && sibling.line.heading == self.line.heading
             && sibling.marker().is_some_and(|it| it.is_unmarked() == self.marker.is_unmarked());
-        is_unique && has_neighbour && begins_paragraph && is_alike
+        is_unique && has_neighbour && self.begins_paragraph() && is_alike
     }
 
     /// The next number of an open list.
@@ -117,7 +121,7 @@ impl<'a> Candidate<'a, '_> {
                     before.style == own.style && before.place + u32::from(!self.marker.inserted) == own.place
                 })
             };
-            let next = self.readings.iter().find(follows).filter(|reading| !self.has_left(depth, reading));
+            let next = self.readings.iter().find(follows).filter(|reading| !self.is_set_apart(depth, reading));
             found.extend(next.map(|reading| (*reading, depth)));
         }
         // Of two lists that it continues it joins the one that looks like it, else the inner if the outer can wait.
@@ -142,7 +146,7 @@ impl<'a> Candidate<'a, '_> {
     fn as_other(&self) -> Option<(Reading<'a>, usize)> {
         let sibling = |own: &Reading| {
             let is_alike = |depth: usize| self.open[depth].reading.is_some_and(|it| it.style == own.style);
-            (0..self.open.len()).rfind(|&depth| is_alike(depth) && !self.has_left(depth, own))
+            (0..self.open.len()).rfind(|&depth| is_alike(depth) && !self.is_set_apart(depth, own))
         };
         let lowest = self.readings.first().filter(|reading| reading.place <= 1);
         let reading = *lowest
@@ -184,7 +188,7 @@ impl<'a> Candidate<'a, '_> {
         let has_had =
             |back: u32| reading.place.checked_sub(back).is_some_and(|place| self.has_had(depth, reading, place));
         // The first item may be the damaged one.
-        let is_second = reading.place == 2 && reading.style.form == ")" && depth > 0 && self.line.apart;
+        let is_second = reading.place == 2 && reading.style.form == ")" && depth > 0 && self.begins_paragraph();
         let is_clear = !self.mid_sentence() && !self.may_be_quantity() && !has_had(0);
         (is_clear && (has_had(1) || has_had(2) || is_second)).then_some(depth)
     }
@@ -210,13 +214,8 @@ impl<'a> Candidate<'a, '_> {
             let introduced = self.above.is_some_and(|above| above.text.ends_with(':'));
             return parent && introduced || !reading.rivalled && (reading.goes_on || parent && !self.mid_sentence());
         }
-        let set_off = |above: &Line| {
-            above.is_long()
-                || above.is_caption()
-                || above.marker.is_some() && above.is_stopped()
-                || self.line.indent > above.indent
-        };
-        reading.goes_on || parent || self.line.is_caption() && !self.mid_sentence() || self.joined().is_none_or(set_off)
+        let set_off = self.begins_paragraph() || self.above.is_some_and(|above| self.line.indent > above.indent);
+        reading.goes_on || parent || self.line.is_caption() && !self.mid_sentence() || set_off
     }
 
     fn believes_stray(&self, reading: &Reading, before: Option<Reading>) -> bool {
@@ -231,11 +230,11 @@ impl<'a> Candidate<'a, '_> {
         if self.may_be_quantity() {
             return reading.goes_on && (near || self.parent_by_number(reading).is_some());
         }
-        let awaited = before.is_some_and(|before| before.goes_on && before.place != reading.place);
+        let awaited = before.is_some_and(|before| before.awaits && before.place != reading.place);
         let numbers_clause =
             self.marker.has_word() || reading.style.counting == Counting::Digits && reading.style.form != ")";
         let stands_out =
-            self.joined().is_none_or(|above| above.is_long() || above.marker.is_some() || self.line.is_caption());
+            self.begins_paragraph() || self.above.is_some_and(|above| above.marker.is_some()) || self.line.is_caption();
         let in_order = !awaited && !reading.rivalled;
         // In an excerpt, a list may have only the item that matters.
         let introduces =

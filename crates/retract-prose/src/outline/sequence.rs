@@ -19,7 +19,10 @@ pub(super) struct Reading<'a> {
     pub place: u32,
     /// The next number of its list comes before this number does again.
     pub goes_on: bool,
-    /// This number comes again before either of its neighbours does, so one of the two is out of place.
+    /// And that number stands no further out, where it may be an outer list's.
+    pub awaits: bool,
+    /// This number comes again before either of its neighbours does, so one of the two is out of place. That of an
+    /// outer list does not count.
     pub rivalled: bool,
     /// This number comes again at its indent before another list of its kind begins there.
     pub recurs: bool,
@@ -47,12 +50,15 @@ pub(super) fn readings<'a>(lines: &[Line<'a>]) -> Vec<Vec<Reading<'a>>> {
         for &(style, place) in &marker.readings {
             let at = |place| next.get(&(style, place)).copied().unwrap_or(usize::MAX);
             let (before, same, after) = (at(place.wrapping_sub(1)), at(place), at(place + 1));
-            let (goes_on, rivalled) = (after < same, same < after.min(before));
+            let is_outer =
+                |other: usize| lines[other].indent + 1 < line.indent && line.begins_paragraph(lines[..index].last());
+            let (goes_on, rivalled) = (after < same, same < after.min(before) && !is_outer(same));
+            let awaits = goes_on && !is_outer(after);
             let at = |place| alike.get(&(style, line.indent, place)).copied().unwrap_or(usize::MAX);
             // A `1` begins another list, unless it is this list's own and was moved down.
             let end = if at(2) < usize::MAX && at(1) < at(2) && place != 1 { at(1) } else { usize::MAX };
             let (recurs, neighboured) = (at(place) < end, at(place.wrapping_sub(1)).min(at(place + 1)) < end);
-            all[index].push(Reading { style, place, goes_on, rivalled, recurs, neighboured, has_parts });
+            all[index].push(Reading { style, place, goes_on, awaits, rivalled, recurs, neighboured, has_parts });
             if !marker.inserted {
                 next.insert((style, place), index);
                 alike.insert((style, line.indent, place), index);
