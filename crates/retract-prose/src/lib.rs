@@ -57,5 +57,5 @@ pub use search::{Matches, search};
 pub use sentences::{Grain, grain_at, holds_sentence, sentences};
 pub use span::{Excerpt, Span};
 pub use tables::is_table_head;
-pub use undoing::is_undone;
+pub use undoing::{is_undone, without_numbers};
 pub use words::{VALUE_CONTEXT, is_letter, is_line_end, joins, values};

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::compare::{Hunk, hunks};
+use crate::outline::is_numeral;
 
 /// Whether `now` reads as `before` again in every place where `after` differs from that, whatever it says elsewhere.
 pub fn is_undone(before: &str, after: &str, now: &str) -> bool {
@@ -18,6 +19,15 @@ pub fn is_undone(before: &str, after: &str, now: &str) -> bool {
     };
     let is_gone = |hunk: &Hunk| meets(&later, &hunk.new) && !meets(&standing, &hunk.old);
     !edit.is_empty() && edit.iter().filter(|hunk| only_spaces || shows(hunk, after)).all(is_gone)
+}
+
+/// A text in which all that could be a clause's number is the same, so that a renumbering changes nothing.
+pub fn without_numbers(text: &str) -> String {
+    let mask = |piece: &str| {
+        let word = piece.trim_end_matches(|c: char| !c.is_alphanumeric());
+        if is_numeral(word) { format!("0{}", &piece[word.len()..]) } else { piece.to_owned() }
+    };
+    text.split_inclusive(|c: char| !c.is_alphanumeric()).map(mask).collect()
 }
 
 #[test]

@@ -248,18 +248,29 @@ fn too_many_quotes() -> Failure {
 }
 
 /// Whether later edits of its own run, or its author's reverts, have put back all that a change altered. What others did to it does not count.
-pub async fn is_undone(handle: &Handle, change: ChangeId) -> Result<bool> {
-    if handle.read(|document| Ok(document.is_reverted_by_its_author(&change)?)).await? {
+/// If it `renumbers`, the numbers may have stayed.
+pub async fn is_undone(handle: &Handle, change: ChangeId, renumbers: bool) -> Result<bool> {
+    let [is_some_reverted, is_all_reverted] = handle.read(|it| Ok(it.reverted_by_its_author(&change)?)).await?;
+    if is_all_reverted {
         return Ok(true);
-    } else if !handle.read(|document| Ok(document.has_later_edits(&change)?)).await? {
+    } else if !is_some_reverted && !handle.read(|document| Ok(document.has_later_edits(&change)?)).await? {
         return Ok(false);
     }
     handle
         .on_copy(move |copy| {
-            let [before, after, now] = copy.texts_around(&change)?;
-            // A sentence that is deleted and written back is a move too.
-            let has_gone_back = [now, copy.text()].iter().any(|now| retract_prose::is_undone(&before, &after, now));
-            Ok(has_gone_back && !copy.still_adds_words(&change)?)
+            let [before, after, now] = match is_some_reverted {
+                true => [copy.text_before(&change)?, copy.text_at(&change.into())?, copy.text()],
+                false => copy.texts_around(&change)?,
+            };
+            let texts = [before, after, now, copy.text(), copy.text_lacking(&change)?];
+            let has_gone_back = |[before, after, now, present, lacking]: &[String; 5]| {
+                let seen = |text: &str| text.chars().filter(|c| !c.is_whitespace()).count();
+                // A sentence that is deleted and written back is a move too.
+                [now, present].iter().any(|now| retract_prose::is_undone(before, after, now))
+                    && seen(present) <= seen(lacking)
+            };
+            Ok(has_gone_back(&texts)
+                || renumbers && has_gone_back(&texts.map(|it| retract_prose::without_numbers(&it))))
         })
         .await
 }

@@ -2,6 +2,7 @@
 
 use crate::checkout::{Standing, Watch};
 use crate::local::{Effect, Link, Op, Ops, RunIx, Target};
+use crate::review::without;
 use crate::rules::deleted;
 use crate::{ChangeId, Document, Error, RunId, Version};
 
@@ -25,8 +26,8 @@ impl Document {
         Ok(graph.parents(history.find_change(change)?.1).iter().any(|&parent| !graph.reaches(&known, parent)))
     }
 
-    /// Whether a change stands taken back by reverts that its own author alone has made.
-    pub fn is_reverted_by_its_author(&self, change: &ChangeId) -> Result<bool, Error> {
+    /// Whether some of a change, and whether all of it, stands taken back by reverts that its own author alone has made.
+    pub fn reverted_by_its_author(&self, change: &ChangeId) -> Result<[bool; 2], Error> {
         let (history, view, own) = (&self.history, self.view(), self.target_of(change)?);
         let (run, edits) = (history.run(own.run), view.edits_in(&own));
         let by_author = |op: Op| history.run_of(op.chain).opening.signature.author == run.opening.signature.author;
@@ -37,7 +38,7 @@ impl Document {
         let held = run.targets.iter().filter(is_own).flat_map(|&it| history.target_ops(&history.targets[it as usize]));
         let held = Ops::normalize(held);
         let is_held = |ops: &Ops| held.iter().map(|other| other.overlap(*ops)).sum::<u32>() == ops.len();
-        Ok(!edits.is_empty() && edits.iter().all(is_held))
+        Ok([without(&edits, &held) != edits[..], !edits.is_empty() && edits.iter().all(is_held)])
     }
 
     /// The present text without a change and the later edits of its run, without those later edits, and with them all.
@@ -59,23 +60,27 @@ impl Document {
         let pastes = Target { run: own.run, edits: Ops::normalize(pastes), own: false };
         let is_in_place = !pastes.edits.is_empty() && self.moves_in(&pastes).is_empty();
         let is_back = was_withdrawn && is_in_place && !pastes.edits.iter().any(is_held);
-        let parents: Version = history.graph.parents(last).iter().map(|&parent| history.id(parent).head()).collect();
         // A paste has ended its cut for good, so only the past shows what either did.
         Ok(if is_back || self.is_paste_deleted_by(&own, &later) {
             // The place reads as before, wherever it is by now.
-            let before = self.text_at(&parents)?;
+            let before = self.text_before(change)?;
             [before.clone(), self.text_at(&(*change).into())?, before]
         } else if is_paste_standing {
-            [self.text_at(&parents)?, self.text_at(&(*change).into())?, self.text()]
+            [self.text_before(change)?, self.text_at(&(*change).into())?, self.text()]
         } else {
             [all, later, Target { edits: Ops::normalize(moves), ..own }].map(|target| self.text_without(target))
         })
     }
 
-    /// Whether words that a change wrote still show, wherever they are by now.
-    pub fn still_adds_words(&mut self, change: &ChangeId) -> Result<bool, Error> {
-        let seen = |text: String| text.chars().filter(|c| !c.is_whitespace()).count();
-        Ok(seen(self.text_without(self.target_of(change)?)) < seen(self.text()))
+    /// The present text, as if a change were taken back.
+    pub fn text_lacking(&mut self, change: &ChangeId) -> Result<String, Error> {
+        Ok(self.text_without(self.target_of(change)?))
+    }
+
+    /// The text that a change was made on.
+    pub fn text_before(&mut self, change: &ChangeId) -> Result<String, Error> {
+        let (history, last) = (&self.history, self.history.find_change(change)?.1);
+        self.text_at(&history.graph.parents(last).iter().map(|&parent| history.id(parent).head()).collect())
     }
 
     fn text_without(&mut self, target: Target) -> String {

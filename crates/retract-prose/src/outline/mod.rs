@@ -21,7 +21,7 @@ pub use line::front_matter;
 pub(crate) use line::{LONGEST_PLAIN_CAPTION, Line, is_caption, is_citing, lines};
 pub(crate) use marker::{Kind, Marker};
 use nesting::{Candidate, LONGEST_GAP, Open, Taken};
-pub(crate) use numerals::is_digit;
+pub(crate) use numerals::{is_digit, is_numeral};
 use sequence::Reading;
 
 use crate::Span;

@@ -165,6 +165,10 @@ pub(super) fn inserted_len(text: &str) -> usize {
     if is_known && !is_range() { text.len() - rest.len() + word.len() } else { 0 }
 }
 
+pub(crate) fn is_numeral(label: &str) -> bool {
+    !places(label).is_empty()
+}
+
 /// Each way to count that has this label, and its place there, lowest first.
 pub(super) fn places(label: &str) -> Vec<(Counting, u32)> {
     // `4a`, `4A` and `4ZA` have the place of the 4 that they follow.
