@@ -105,19 +105,21 @@ fn permitted(handle: &Handle, document: &Document, restore: &Restore) -> Result<
     Ok(label.filter(|label| !label.is_empty()).unwrap_or_else(|| "Restore a version".to_owned()))
 }
 
-/// Ctrl-Z or redo of one's own restore. It lifts nobody else's revert.
+/// Ctrl-Z or redo of one's own restore. A redo only cancels its author's undos, so it lifts nobody's revert, even in a race.
 pub async fn toggle(handle: &Handle, restore: ChangeId, redo: bool, key: Option<Key>, wait: u64) -> Result<Outcome> {
     let look = |document: &mut Document| {
         if document.signature(restore.run).is_none_or(|it| it.author != handle.caller.author()) {
             return Err(Failure::new(Code::Forbidden, "only one's own restore can be undone this way"));
         }
-        sweeps::last_toggle(document, restore.run)
+        let holders = document.holders_of(restore.run).into_iter().filter_map(|step| document.revert_info(step));
+        let own = holders.filter(|it| it.undoes.is_some() && it.signature.author == handle.caller.author());
+        Ok((sweeps::last_toggle(document, restore.run)?.0, Vec::from_iter(own.map(|undo| undo.revert))))
     };
-    let (latest, is_undone) = handle.read(look).await?;
+    let (latest, undos) = handle.read(look).await?;
     if let Some(first) = handle.earlier_copy(key, wait).await? {
         return Ok(Outcome::repeat(first));
     }
-    if is_undone != redo {
+    if undos.is_empty() == redo {
         // The key alone is stored, or a retry would reverse what has been decided since.
         let store = |node: &mut Node, now| {
             let signature = node.sign(now, &handle.caller.writer(), "");
@@ -125,6 +127,10 @@ pub async fn toggle(handle: &Handle, restore: ChangeId, redo: bool, key: Option<
         };
         return Ok(Outcome::repeat(if key.is_some() { handle.with(store).await? } else { latest }));
     }
-    let change = reverts::write_undo(handle, (latest.run, latest == restore), "", key, wait).await?;
+    let (&last, others) = undos.split_last().unwrap_or((&restore.run, &[]));
+    for &undo in others {
+        reverts::write_undo(handle, (undo, true), "", None, wait).await?;
+    }
+    let change = reverts::write_undo(handle, (last, true), "", key, wait).await?;
     Ok(Outcome { repeated: false, ..Outcome::repeat(change) })
 }

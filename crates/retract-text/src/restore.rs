@@ -111,7 +111,7 @@ impl Document {
         history.attributes[note as usize].0.strip_prefix(ATTRIBUTES)?.parse().ok()
     }
 
-    /// A restore that nothing has ever cancelled, and the revert that holds its whole run.
+    /// A restore that counts, and that only its author's undos have ever cancelled. With it comes the revert that holds its whole run.
     pub(crate) fn late_restore(&self) -> Option<(RunId, RunId)> {
         let history = &self.history;
         self.attributes(ATTRIBUTES).find_map(|(name, _)| {
@@ -121,8 +121,17 @@ impl Document {
             let mut asked = self.writes_of(name).into_iter().map(|write| write.run);
             // A revert by an earlier release knows nothing of restores.
             let is_blind = !history.run(history.find_run(revert).ok()?).opening.has_present_rules();
-            let is_late =
-                |&step: &RunId| (is_blind || !self.has_seen(revert, step)) && self.reverts_of(step).is_empty();
+            let is_toggle_of = |step: RunId, other: RunId| {
+                let [own, by] = [step, other].map(|it| self.signature(it));
+                self.undone_by_undo(other).is_some()
+                    && by.map(|it| &it.author) == own.map(|it| &it.author)
+                    && by != self.signature(revert)
+            };
+            let is_late = |&step: &RunId| {
+                (is_blind || !self.has_seen(revert, step))
+                    && !self.is_taken_back(step)
+                    && self.reverts_of(step).into_iter().all(|other| is_toggle_of(step, other))
+            };
             Some((asked.find(|step| self.is_restore(*step) && is_late(step))?, revert))
         })
     }
