@@ -28,7 +28,13 @@ impl AuthorWork {
             document.attribute_of(name, attribute::OUTSIDE).is_some()
                 || (self.spares_accepted && document.unaccepted_beyond(name, &[]).is_some_and(|it| it.is_empty()))
         };
-        document.runs().chain(steps).filter(is_theirs).map(|(name, _)| name).filter(|&it| !is_spared(it)).collect()
+        let theirs = document.runs().chain(steps).filter(is_theirs).map(|(name, _)| name);
+        let mut all = Vec::from_iter(theirs.filter(|&it| !is_spared(it)));
+        if self.spares_accepted {
+            let upholding = document.upholding_accepted(all.iter().copied().filter(|&it| document.is_step(it)));
+            all.retain(|name| !upholding.contains(name));
+        }
+        all
     }
 
     /// For a revert of some of [`Self::all`].

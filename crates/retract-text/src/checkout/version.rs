@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::{Checkout, Standing, Unsettled, Watch};
 use crate::history::{Cuts, History, Level, add_cut, cut_of};
-use crate::local::{Effect, Lv, Op, Operation, Ops, Slot};
+use crate::local::{Effect, Lv, Op, Operation, Ops, RunIx, Slot};
 
 impl Checkout {
     /// Notes what the history has gained as outside this version. It must be called before anything else is.
@@ -82,11 +82,18 @@ impl Checkout {
 
     /// The targets that one more step would make odd by writing some levels, and those that it would make even.
     pub fn turned_by(&self, history: &History, levels: &[Level]) -> [Vec<u32>; 2] {
+        self.turned_without(history, levels, &BTreeSet::new())
+    }
+
+    /// The same, if some steps had never been made.
+    pub fn turned_without(&self, history: &History, levels: &[Level], steps: &BTreeSet<RunIx>) -> [Vec<u32>; 2] {
         let (written, mut is_odd) = (FxHashMap::from_iter(levels.iter().copied()), FxHashMap::<u32, bool>::default());
         let by_run = |target: u32| (history.targets[target as usize].run, target);
         let (mut stale, mut beneath) = (BTreeSet::from_iter(written.keys().copied().map(by_run)), Vec::new());
+        stale.extend(steps.iter().flat_map(|&step| history.targets_of(step)).map(by_run));
         while let Some((_, target)) = stale.pop_last() {
             let counts = |op: Op| match history.step_target(op).and_then(|step| is_odd.get(&step)) {
+                _ if steps.contains(&history.chain(op.chain).run) => false,
                 Some(&is_cancelled) => self.standing(op) != Standing::Absent && !is_cancelled,
                 None => self.counts(history, op),
             };
