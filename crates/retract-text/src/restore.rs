@@ -183,11 +183,14 @@ impl Document {
     }
 
     /// Like a take-back, it also holds what it finds taken back, since it cancels the steps that hold that. It names no
-    /// whole run, since even a closed one may have edits that its base lacks.
+    /// whole run, since even a closed one may have edits that its base lacks. It names each run's opening too, which
+    /// no span or passage does, so it shares no level with their reverts, and neither's undo lifts the other.
     fn taking_back(&mut self, Interval { edits, steps, .. }: &Interval) -> Vec<Operation<'static>> {
         let history = &self.history;
         let steps = history.by_run(steps.clone(), false).into_iter().map(|step| Target::whole(step.run));
-        let targets = Vec::from_iter(history.by_run(edits.clone(), false).into_iter().chain(steps));
+        let openings = edits.iter().map(|ops| Ops::from(history.opening(history.chain(ops.chain).run)));
+        let named = Ops::normalize(edits.iter().copied().chain(openings)).into_vec();
+        let targets = Vec::from_iter(history.by_run(named, false).into_iter().chain(steps));
         let releases = Vec::from_iter(self.restating_older(edits).into_iter().map(|op| Effect::Op(Link::Release, op)));
         let (mut turned, mut found, mut found_in_part) = (Vec::<Level>::new(), Vec::new(), Vec::new());
         for target in targets {

@@ -59,7 +59,16 @@ impl Document {
         choices: &Choices,
         by: Option<&Signature>,
     ) -> Result<Planned, Error> {
-        let (targets, [cancelled, found]) = (self.select(selection)?, self.cancelled_and_found(selection));
+        let (mut targets, [cancelled, mut found]) = (self.select(selection)?, self.cancelled_and_found(selection));
+        if matches!(selection, Selection::Author(_) | Selection::Unaccepted(_)) {
+            // What is left of a run may be just what another revert holds.
+            targets.retain(|target| {
+                let held = self.history.find_target(target).filter(|&it| self.present.level(it) % 2 == 1);
+                let held = held.filter(|_| self.kept_by_agents(target).is_empty());
+                found.extend(held.map(|it| (it, self.history.next_level(it, true))));
+                held.is_none()
+            });
+        }
         let opening = |&(step, _): &Level| self.history.opening(self.history.targets[step as usize].run);
         let Some(oldest) = cancelled.iter().map(opening).min_by(|a, b| self.history.by_age(a, b)) else {
             return self.plan_targets((selection, targets), [&[], &found], choices, by);
@@ -537,7 +546,10 @@ impl View<'_> {
                 let is_left = |op| !is_later(op) && history.effects(first).contains(&found_held);
                 let counts =
                     |op| history.are_concurrent(own, op) || (is_span(op) && !(is_open && is_later(op)) && !is_left(op));
-                let same = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && counts(op));
+                let is_restore = |op: Op| history.is_restore(self.first_decision(history.chain(op.chain).run));
+                let same = writes.filter(|&&(op, level)| {
+                    level % 2 == 1 && alike(op) && counts(op) && is_restore(op) == is_restore(own)
+                });
                 twins.extend(same.map(|&(_, level)| (other, level)).max());
             }
         }

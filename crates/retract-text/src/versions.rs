@@ -5,7 +5,8 @@ use std::ops::Range;
 use crate::change::Role;
 use crate::checkout::{OpSet, Standing, View, Watch};
 use crate::history::{Cuts, cut_of};
-use crate::local::{Lv, Op, Ops, RunIx, Slots, Target};
+use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Slots, Target};
+use crate::review::without;
 use crate::{Document, Error, Hunk, RunId, Version};
 
 /// A difference between two versions, with the runs, reverts and undos that made it, oldest first.
@@ -111,7 +112,7 @@ impl Between {
     /// The moves that may differ, each with where its text is.
     pub fn moves(&self, view: View) -> Vec<(Op, Range<u32>)> {
         let all = Ops::normalize(self.ops.iter().chain(self.steps.iter().flat_map(|it| &it.1.ops)).copied());
-        let moves = all.into_iter().flat_map(|ops| view.moves_of(ops));
+        let moves = view.with_switched(all.into_vec()).into_iter().flat_map(|ops| view.moves_of(ops));
         let placed =
             moves.filter(|one| view.standing(one.op) != Standing::Absent).map(|one| (one.op, view.ends_of(&one).0));
         placed.map(|(op, (at, len))| (op, at.chars..(at + len).chars)).collect()
@@ -135,6 +136,24 @@ impl View<'_> {
     pub(crate) fn stored_in(self, stretch: Range<u32>) -> Vec<Slots> {
         let mut all = Vec::new();
         self.each_visible(stretch, |slots| all.extend((!slots.first().is_space()).then_some(slots)));
+        all
+    }
+
+    /// Some operations, and those that they withdraw or bring back, as a Ctrl-Z and a redo do.
+    fn with_switched(self, mut all: Vec<Ops>) -> Vec<Ops> {
+        let (history, mut new) = (self.history, all.clone());
+        while !new.is_empty() {
+            let mut named = Vec::new();
+            for &Ops { chain, start, end } in &new {
+                history.chain(chain).each_effect(start..end, |_, effect| match effect {
+                    Effect::Op(Link::Release, other) => named.push(other.into()),
+                    Effect::Target(Link::Withdraw, it) => named.extend(&history.targets[it as usize].edits),
+                    _ => {}
+                });
+            }
+            new = without(&Ops::normalize(named), &all);
+            all = Ops::normalize(all.into_iter().chain(new.iter().copied())).into_vec();
+        }
         all
     }
 
