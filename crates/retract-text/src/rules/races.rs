@@ -254,14 +254,15 @@ impl Document {
     fn runs_with_scraps(&self, ops: Ops) -> Vec<RunIx> {
         let (history, mut runs) = (&self.history, Vec::new());
         let with_scraps = |target: &Target| (!possible_scraps_of(self.view(), target).is_empty()).then_some(target.run);
+        // Each of a revert's repairs names its target again.
         let (mut due, mut seen) = (vec![ops], rustc_hash::FxHashSet::default());
         while let Some(Ops { chain, start, end }) = due.pop() {
             history.chain(chain).each_effect(start..end, |_, effect| match effect {
-                Effect::Level { target, .. } | Effect::Target(Link::Withdraw | Link::While, target) => {
+                Effect::Level { target, .. } | Effect::Target(Link::Withdraw | Link::While, target) if seen.insert(target) => {
                     let target = &history.targets[target as usize];
                     // An undo of a settlement names that, which names the edits.
                     match history.is_of_reviewer(history.opening(target.run)) && target.run < history.chain(chain).run {
-                        true => due.extend(history.target_ops(target).into_iter().filter(|&it| seen.insert(it))),
+                        true => due.extend(history.target_ops(target)),
                         false => runs.extend(with_scraps(target)),
                     }
                 }

@@ -274,3 +274,21 @@ fn sending_the_end_of_a_burst_again_reads_none_of_the_rest() {
         assert!(long <= short + short / 10, "{short} steps for the last twenty of 100 changes, and {long} of 2,000");
     }
 }
+
+#[test]
+fn a_replica_takes_a_revert_with_many_repairs_in_linear_time() {
+    let [small, large] = [50, 400].map(|edits| {
+        let (mut document, mut rng) = (created(&"Supplier indemnifies Customer. ".repeat(edits)), Rng::with_seed(1));
+        let runs = ["ada", "ben", "kim"].map(|author| document.start(author));
+        (0..9 * edits).for_each(|turn| _ = document.splice(runs[turn % 3], rng.usize(..31 * edits), 1, " a "));
+        assert!(document.reconcile().is_none());
+        let (mut other, before) = (document.clone(), document.operations());
+        document.take_back(runs[1]);
+        assert!(document.operations() - before > edits as u64 / 5, "it has many repairs");
+        steps(|| {
+            other.pull(&document);
+            assert!(other.reconcile().is_none());
+        })
+    });
+    assert!(large < small * 10, "{small} steps, then {large}");
+}
