@@ -115,6 +115,12 @@ impl View<'_> {
         (self.owner(Some(next)) != self.owner(Some(slot))).then_some(next)
     }
 
+    /// Whether no marker lies between two slots, so that no move has parted them.
+    pub fn are_in_one_piece(&self, slots: [Slot; 2]) -> bool {
+        let piece = |index: usize| self.tree.piece_of(self.tree.find(slots[index]));
+        !self.has_moves() || piece(0) == piece(1)
+    }
+
     /// The markers that are not absent between two characters, or the ends of the text.
     #[inline]
     pub fn markers_between(&self, left: Option<Slot>, right: Option<Slot>) -> Vec<Marker> {

@@ -16,7 +16,7 @@ impl Checkout {
     /// Brings up to date an operation that yields to vetoes, and those that yield to its own.
     pub(super) fn heed_vetoes(&mut self, history: &History, op: Op, unsettled: &mut Unsettled) {
         let mut yielding = Vec::new();
-        for effect in history.effects(op) {
+        for effect in history.bonds(op) {
             match *effect {
                 Effect::Op(Link::Unless, _) => yielding.push(op),
                 Effect::Op(Link::Vetoes, edit) => yielding.extend(history.needing(edit.into())),

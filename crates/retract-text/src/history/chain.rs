@@ -251,7 +251,8 @@ impl Chain {
                 effects.extend(op.origins.right.map(Effect::Right));
                 effects.extend((op.origins.lean > 0).then_some(Effect::Number(Link::Lean, op.origins.lean.into())));
                 effects.extend_from_slice(&op.effects);
-                Body::General { continues, replaces, left, start, end: effects.len() as u32 }
+                let binds = op.effects.iter().any(|effect| effect.binds());
+                Body::General { continues, replaces, binds, left, start, end: effects.len() as u32 }
             }
         };
         list.push_snug(Stroke { seq, n, body });
@@ -348,6 +349,13 @@ impl Chain {
     #[inline]
     pub fn stored_effects(&self, seq: u32) -> &[Effect] {
         self.strokes().effects_of(&self.strokes().list[self.stroke_of(seq)])
+    }
+
+    /// The same, or none unless one of them binds.
+    #[inline]
+    pub fn effects_if_bound(&self, seq: u32) -> &[Effect] {
+        let stroke = &self.strokes().list[self.stroke_of(seq)];
+        if let Body::General { binds: true, .. } = stroke.body { self.strokes().effects_of(stroke) } else { &[] }
     }
 
     pub fn continues(&self, seq: u32) -> bool {

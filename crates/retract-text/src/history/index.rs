@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::History;
 use super::strokes::NO_SLOT;
-use crate::local::{Aside, ChainIx, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots};
+use crate::local::{Aside, ChainIx, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, count_step};
 use crate::snug::Snug;
 
 /// What has been written about one target.
@@ -151,7 +151,7 @@ impl History {
     /// The vetoes that an operation yields to, whatever their standing.
     pub fn vetoes_against(&self, op: Op) -> impl Iterator<Item = Op> {
         let named = |effect: &Effect| if let Effect::Op(Link::Unless, edit) = *effect { Some(edit) } else { None };
-        self.effects(op).iter().filter_map(named).flat_map(|edit| self.vetoing(edit))
+        self.bonds(op).filter_map(named).flat_map(|edit| self.vetoing(edit))
     }
 
     pub fn withdrawals(&self, run: RunIx) -> &[u32] {
@@ -172,6 +172,12 @@ impl History {
     #[inline]
     pub fn effects(&self, op: Op) -> &[Effect] {
         self.chain(op.chain).stored_effects(op.seq)
+    }
+
+    /// Those that [bind](Effect::binds) it to others. A deletion of much-edited text has thousands of effects, and none of these.
+    #[inline]
+    pub fn bonds(&self, op: Op) -> impl Iterator<Item = &Effect> + Clone {
+        self.chain(op.chain).effects_if_bound(op.seq).iter().inspect(|_| count_step()).filter(|effect| effect.binds())
     }
 
     /// Whether the rules added an operation to the edit before it.

@@ -48,6 +48,8 @@ pub(crate) enum Body {
     General {
         continues: bool,
         replaces: bool,
+        /// One of those [binds](Effect::binds).
+        binds: bool,
         left: Slot,
         start: u32,
         end: u32,
@@ -282,7 +284,8 @@ impl Strokes {
                 for _ in 0..from.count()? {
                     self.effects.push(unpack_effect(from, near)?);
                 }
-                Ok((Body::General { continues, replaces, left, start, end: self.effects.len() as u32 }, (1, len)))
+                let binds = self.effects[start as usize..].iter().any(|effect| effect.binds());
+                Ok((Body::General { continues, replaces, binds, left, start, end: self.effects.len() as u32 }, (1, len)))
             }
             (TYPING, 1..) => Ok((Body::Insert { row, continues, replaces, left, right }, (len, len))),
             (PASTE, 1..) => Ok((Body::Insert { row: Row::Paste, continues, replaces, left, right }, (1, len))),

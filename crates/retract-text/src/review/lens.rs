@@ -310,7 +310,7 @@ impl<'a> Lens<'a> {
                     && !past.naming(List::Keeps, op).into_iter().any(stands)
             }
         };
-        let fails = || history.effects(op).iter().any(|&it| it.binds() && self.fails(op, it));
+        let fails = || history.bonds(op).any(|&it| self.fails(op, it));
         let is_released = matches!(self.when, When::Decided(supposal) if supposal.released.contains(&op));
         let standing = match is_released || (bearing.is_linked && withdrawn()) {
             true => Standing::Withdrawn,

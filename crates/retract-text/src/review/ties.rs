@@ -54,7 +54,7 @@ impl Ties {
         if let Some(page) = self.pages.get(&page).filter(|it| it.known & bit != 0) {
             return Bearing { is_linked: page.linked & bit != 0, is_reviewed: page.reviewed & bit != 0 };
         }
-        let is_linked = history.effects(op).iter().any(|effect| effect.binds())
+        let is_linked = history.bonds(op).next().is_some()
             || history.releasing(op).next().is_some()
             || !self.naming(history, List::Withdrawals, op).is_empty();
         let is_reviewed = !self.naming(history, List::Reverts, op).is_empty();

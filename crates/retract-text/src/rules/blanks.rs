@@ -68,7 +68,7 @@ impl<'a> Turn<'a> {
     fn is_in_effect(&self, op: Op) -> bool {
         let (view, history) = (self.sight.view, self.sight.view.history);
         let needed = |effect: &Effect| if let Effect::Op(Link::Needs, it) = *effect { Some(it) } else { None };
-        let needs = || history.effects(op).iter().filter_map(needed);
+        let needs = || history.bonds(op).filter_map(needed);
         let stands = match view.standing(op) {
             _ if self.holds(op) => self.standing != Standing::InEffect,
             Standing::InEffect => {

@@ -15,6 +15,7 @@ use crate::local::{Aside, RunIx, Slot};
 /// How far a line is read on each side of an edit, and a run's lines are followed back.
 const LONGEST_LINE: usize = 2_000;
 const LONGEST_PASSAGE: u32 = 20_000;
+const WORTH_A_JUMP: u32 = if cfg!(test) { 2 } else { 16 };
 /// A line in which more runs have written is no longer one run's.
 const MOST_RUNS: usize = 8;
 
@@ -97,18 +98,22 @@ pub(super) fn against_undo(sight: Sight, offset: u32) -> Option<Claim> {
 /// Whether the lines that a run has written before an offset began at the start of a line. Each then has its end after
 /// it. If they began at the end of one, each has it before it.
 fn starts_line(sight: Sight, offset: u32, run: RunIx, began: u32) -> bool {
-    let mut passed = 0;
-    for stretch in sight.shown_stretches(None, offset, false) {
-        if sight.run_of(stretch.slots.chain) != run && stretch.form == Form::Text {
-            let mut slots = in_order(stretch.slots, false).take((LONGEST_PASSAGE - passed) as usize);
-            let is_older = |slot: &Slot| sight.written_at(*slot) < began;
-            if let Some(slot) = is_older(&stretch.slots.first()).then(|| slots.find(is_older)).flatten() {
-                return is_line_end(sight.view.history.char(slot));
-            }
+    let (history, floor) = (sight.view.history, offset.saturating_sub(LONGEST_PASSAGE));
+    let is_older = |slot: &Slot| sight.written_at(*slot) < began;
+    let (mut at, mut stretches) = (offset, sight.shown_stretches(None, offset, false));
+    while let Some(stretch) = stretches.next().filter(|_| at > floor) {
+        let first = stretch.slots.first();
+        if sight.run_of(first.chain) != run && stretch.form == Form::Text && is_older(&first) {
+            let older = in_order(stretch.slots, false).take((at - floor) as usize).find(is_older);
+            return older.is_none_or(|slot| is_line_end(history.char(slot)));
         }
-        passed += stretch.slots.len();
-        if passed >= LONGEST_PASSAGE {
-            break;
+        at -= stretch.slots.len();
+        // Whoever wrote inside a stroke had seen all of the change that began it.
+        let start = Slot { n: history.chain(first.chain).stroke_start(first.n), ..first };
+        let is_late = || sight.clock(history.graph.op(history.change_of(history.writer(start)).end - 1)) >= began;
+        if first.n - start.n > WORTH_A_JUMP && is_late() && sight.view.are_in_one_piece([start, first]) {
+            at = sight.offset_of(start);
+            stretches = sight.shown_stretches(None, at, false);
         }
     }
     true

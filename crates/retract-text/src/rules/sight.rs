@@ -159,6 +159,12 @@ impl<'a> Sight<'a> {
 
     /// Another run's last word on a slot: that it deleted it, or else that it wrote it.
     pub fn touch(&self, slot: Slot, marks: MarkList, run: RunIx) -> Option<Touch> {
+        let deleters = self.view.marks().live_of_kind(marks, slot.n, MarkKind::Delete);
+        self.touch_among(slot, run, deleters.filter(|op| self.run_of(op.chain) == run))
+    }
+
+    /// The same, given that run's deletions of the slot.
+    fn touch_among(&self, slot: Slot, run: RunIx, deletions: impl Iterator<Item = Op>) -> Option<Touch> {
         let touch =
             |op: Op, wrote: bool| {
                 let standing = self.view.standing(op);
@@ -166,23 +172,24 @@ impl<'a> Sight<'a> {
                 (standing == Standing::Reverted || (standing == Standing::InEffect && run != self.run))
                     .then_some(Touch { op, run, wrote, shows_it })
             };
-        let deleters = self.view.marks().live_of_kind(marks, slot.n, MarkKind::Delete);
         // Of two deletions, one that hides the slot counts, and then the later.
-        let deletions = deleters.filter(|op| self.run_of(op.chain) == run).filter_map(|op| touch(op, false));
         deletions
+            .filter_map(|op| touch(op, false))
             .max_by(|a, b| b.shows_it.cmp(&a.shows_it).then_with(|| self.view.history.by_age(&a.op, &b.op)))
             .or_else(|| (self.run_of(slot.chain) == run).then(|| touch(self.view.history.writer(slot), true))?)
     }
 
     /// Each other run's last word on a slot. What a reviewer has taken back of this run counts as another's.
     pub fn touches(&self, slot: Slot, marks: MarkList) -> SmallVec<[Touch; 2]> {
-        let mut touches = SmallVec::<[Touch; 2]>::new();
-        let deleters = self.view.marks().live_of_kind(marks, slot.n, MarkKind::Delete).map(|op| op.chain);
-        for run in deleters.chain([slot.chain]).map(|chain| self.run_of(chain)) {
-            if (run != self.run || self.is_parted()) && touches.iter().all(|known| known.run != run) {
-                touches.extend(self.touch(slot, marks, run));
-            }
-        }
+        let (run_of, writer) = (|op: &Op| self.run_of(op.chain), self.run_of(slot.chain));
+        let mut deleters: SmallVec<[Op; 4]> = self.view.marks().live_of_kind(marks, slot.n, MarkKind::Delete).collect();
+        deleters.sort_unstable_by_key(run_of);
+        let by_run = deleters.chunk_by(|a, b| run_of(a) == run_of(b)).map(|ops| (run_of(&ops[0]), ops));
+        let mut touches: SmallVec<[Touch; 2]> = by_run
+            .chain(deleters.iter().all(|op| run_of(op) != writer).then_some((writer, &[][..])))
+            .filter(|&(run, _)| run != self.run || self.is_parted())
+            .filter_map(|(run, ops)| self.touch_among(slot, run, ops.iter().copied()))
+            .collect();
         if touches.len() > 1 {
             touches.sort_unstable_by_key(|touch| self.view.history.run(touch.run).id);
         }

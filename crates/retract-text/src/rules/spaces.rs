@@ -141,7 +141,7 @@ impl Reader<'_> {
             let mut deleters = view.marks().live_of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
             cell.shows() && deleters.any(|op| view.standing(op) == Standing::Reverted)
         };
-        let is_sure = |op: Op| !view.history.effects(op).iter().any(|it| matches!(it, Effect::Op(Link::Needs, _)));
+        let is_sure = |op: Op| !view.history.bonds(op).any(|it| matches!(it, Effect::Op(Link::Needs, _)));
         // So would one of a deletion that the claim does not excuse.
         let excuses_all = |op: Op| {
             let mut deleters = view.marks().live_of_kind(cell.marks, cell.slot.n, MarkKind::Delete);

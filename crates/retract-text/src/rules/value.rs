@@ -236,7 +236,7 @@ impl Spot<'_> {
         let softs = self.window.cells[extent(old)].iter().filter(is_inside);
         operation.effects.extend(softs.map(|cell| Effect::Delete(cell.slot.into())));
         let plain = |op: &Op| {
-            !history.effects(*op).iter().any(|effect| matches!(effect, Effect::Op(Link::Needs, _) | Effect::Target(..)))
+            !history.bonds(*op).any(|effect| matches!(effect, Effect::Op(Link::Needs, _) | Effect::Target(..)))
         };
         let target =
             Target { run: self.sight.run, edits: Ops::normalize(edits.iter().map(|&op| op.into())), own: true };

@@ -292,3 +292,42 @@ fn a_replica_takes_a_revert_with_many_repairs_in_linear_time() {
     });
     assert!(large < small * 10, "{small} steps, then {large}");
 }
+
+#[test]
+fn a_key_does_not_read_each_piece_of_a_long_deletion_beside_it() {
+    let [short, long] = [1_000, 4_000].map(|pieces| {
+        let mut document = created("<>");
+        let [writer, agent, lawyer] = ["writer", "agent", "lawyer"].map(|author| document.start(author));
+        (0..pieces).for_each(|_| _ = document.splice(writer, 1, 0, "fee due "));
+        document.splice(agent, 1, 8 * pieces, "");
+        steps(|| _ = document.splice(lawyer, 1, 0, "ab "))
+    });
+    assert!(long < short + short / 10, "{short} steps, then {long}");
+}
+
+#[test]
+fn an_edit_in_a_pasted_draft_does_not_pass_all_the_edits_before_it() {
+    let mut document = created("");
+    let [agent, lawyer] = ["agent", "lawyer"].map(|author| document.start(author));
+    document.splice(agent, 0, 0, &("The fee is due. ".repeat(24) + "The fee is due.\n").repeat(40));
+    let mut edit = |sentences: std::ops::Range<usize>| {
+        steps(|| sentences.for_each(|index| _ = document.splice(lawyer, 16 * index + 4, 3, "tax")))
+    };
+    let [early, _, late] = [0..50, 50..950, 950..1_000].map(&mut edit);
+    assert!(late < 2 * early, "{early} steps, then {late}");
+}
+
+#[test]
+fn an_edit_reads_each_run_that_has_overwritten_its_word_only_a_few_times() {
+    let [few, many] = [100, 400].map(|rivals| {
+        let mut document = created("Pay within 30 days.");
+        let base = document.version();
+        let mut overwrite = || {
+            let run = document.start("agent");
+            document.splices(run, Some(&base), &[crate::Splice { at: 11, delete: 2, insert: "45" }]);
+        };
+        (0..rivals).for_each(|_| overwrite());
+        steps(overwrite)
+    });
+    assert!(many < 5 * few, "{few} steps, then {many}");
+}

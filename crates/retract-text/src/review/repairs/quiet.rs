@@ -59,7 +59,7 @@ impl<'a> Calm<'a> {
             Effect::Target(Link::While, target) => self.stirred_at(history.targets[target as usize].run),
             _ => 0,
         };
-        let conditions = history.effects(op).iter().map(condition);
+        let conditions = history.bonds(op).map(condition);
         let releases = history.releasing(op).map(|it| self.latest([it].into_iter()).max(stirred_at(it)));
         conditions.chain(releases).fold(history.clock(op).max(stirred_at(op)), u32::max)
     }
