@@ -4,6 +4,7 @@ import random
 import re
 import threading
 import time
+from pathlib import Path
 
 from _peers import call, ok
 
@@ -40,6 +41,12 @@ def prose(size):
 
 def cpu(p):
     return time.clock_gettime(~p["pid"] << 3 | 2)
+
+
+def loop_cpu(pid):
+    """That of a peer's event loop alone."""
+    loop = next(task for task in Path(f"/proc/{pid}/task").iterdir() if (task / "comm").read_text() == "peer\n")
+    return int((loop / "schedstat").read_text().split()[0]) / 1e9
 
 
 def most_mib(p):

@@ -220,9 +220,14 @@ pub async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, w
     let Outcome { change, repeated, resized, restyled, warnings } = outcome;
     handle.note_written();
     // Before the wait, while a checkout is still near.
-    let changed = resized || {
-        handle.bring_near(&change.into()).await?;
-        handle.read(|document| Ok(document.changes_text(&change)?)).await?
+    let changes_text = move |document: &mut Document| Ok(document.changes_text(&change)?);
+    let changed = match resized {
+        true => true,
+        false if handle.turns_many(change).await? => Box::pin(handle.on_copy(changes_text)).await?,
+        false => {
+            handle.bring_near(&change.into()).await?;
+            handle.read(changes_text).await?
+        }
     };
     let saved = handle.saved(change, wait).await?;
     let about = |document: &mut Document| {

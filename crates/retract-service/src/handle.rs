@@ -260,6 +260,10 @@ impl Handle {
         if self.is_far(version).await? { self.on_copy(look).await } else { self.read(look).await }
     }
 
+    pub async fn turns_many(&self, change: ChangeId) -> Result<bool> {
+        self.read(|document| Ok(document.turns_many(&change))).await
+    }
+
     pub async fn is_far(&self, version: &Version) -> Result<bool> {
         self.read(|document| Ok(document.is_far_back(version))).await
     }

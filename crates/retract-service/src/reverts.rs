@@ -507,18 +507,18 @@ pub async fn write_undo(
         if is_retry { Ok(()) } else { rights::require_undoing(&handle.caller, document, revert) }
     };
     let plan = |document: &mut Document| document.try_undoing(revert, &undone_with(document, revert));
-    if !only_cancels && handle.is_slow(plan).await? {
+    let make = move |document: &mut Document, signature: &Signature| match only_cancels {
+        true => document.cancel(revert, signature, key),
+        false => undo_request(document, revert, signature, key),
+    };
+    if handle.is_slow(plan).await? {
         handle.read(check).await?;
-        let draft = move |copy: &mut Document, signature: &Signature| undo_request(copy, revert, signature, key);
-        return handle.adopt(draft_on_copy(handle, reason, draft).await?, key).await;
+        return handle.adopt(draft_on_copy(handle, reason, make).await?, key).await;
     }
     let undo = |node: &mut Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), reason);
         node.read(now, handle.doc, check)??;
-        Ok(node.write_revert(now, handle.doc, |document| match only_cancels {
-            true => document.cancel(revert, &signature, key),
-            false => undo_request(document, revert, &signature, key),
-        })?)
+        Ok(node.write_revert(now, handle.doc, |document| make(document, &signature))?)
     };
     handle.with(undo).await
 }
@@ -568,9 +568,14 @@ pub async fn effect(handle: Handle, name: Name) -> Result<Reply<Effect>> {
     let (revert, unit) = (name.run()?, handle.unit);
     handle.await_run(revert, wait_ms(None)).await?;
     let info = handle.read(|document| Ok(document.revert_info(revert))).await?;
-    let version = info.ok_or(retract_text::Error::UnknownRun(revert))?.change.into();
+    let change = info.ok_or(retract_text::Error::UnknownRun(revert))?.change;
+    let version = change.into();
     let effect = move |document: &mut Document| Ok(document.effect_with(revert, &companions(document, revert))?);
-    let hunks = handle.look_back(&version, effect).await?;
+    let hunks = if handle.turns_many(change).await? {
+        handle.on_copy(effect).await?
+    } else {
+        handle.look_back(&version, effect).await?
+    };
     let afterwards = handle.text_at(&version).await?;
     let hunks = handle.compute(afterwards.len(), move || {
         let text = Text::new(afterwards);

@@ -59,7 +59,7 @@ impl Texts {
 }
 
 fn recent_hunks(document: &mut Document, since: &Version) -> Option<Vec<Hunk>> {
-    document.operations_since(since).ok().filter(|&count| count <= MAX_BEHIND)?;
+    document.operations_since(since).ok().filter(|&count| count <= MAX_BEHIND && !document.is_far_back(since))?;
     document.hunks_since(since).ok()
 }
 

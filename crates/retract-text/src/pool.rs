@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 use crate::checkout::{Checkout, View, Watch};
 use crate::history::graph::Lvs;
 use crate::history::{Cuts, History, Outlook, Way};
-use crate::local::{Lv, Op, RunIx};
-use crate::{Document, Error, Version};
+use crate::local::{Lv, Op, Ops, RunIx};
+use crate::{ChangeId, Document, Error, Version};
 
 /// Steps that revise no more leaves than this cost less than keeping a copy up to date.
 const CHEAP_LEAVES: usize = if cfg!(test) { 1 } else { 8 };
@@ -158,10 +158,10 @@ impl Pool {
     }
 
     fn nearest_by_cuts(&mut self, history: &History, cuts: Cuts) -> (Seat, Way) {
-        let lost = history.operations_beyond(&cuts);
+        let (lost, weight) = (history.operations_beyond(&cuts), history.weight_beyond(&cuts));
         // The present has to come back, and a spare has to take in what it gains.
-        let (mut nearest, mut cost) = (None, 2 * lost);
-        for (index, spare) in self.spares.iter_mut().enumerate().filter(|_| lost > NEAR) {
+        let (mut nearest, mut cost) = (None, 2 * (lost + weight));
+        for (index, spare) in self.spares.iter_mut().enumerate().filter(|_| lost + weight > NEAR) {
             if spare.shown.abs_diff(history.graph.len - lost) < cost {
                 spare.checkout.catch_up(history);
                 let way = history.way_between(spare.checkout.cuts(), &cuts);
@@ -170,7 +170,7 @@ impl Pool {
                 }
             }
         }
-        nearest.unwrap_or((None, Way { cuts, gained: 0, lost }))
+        nearest.unwrap_or((None, Way { cuts, gained: 0, lost, weight }))
     }
 }
 
@@ -262,8 +262,17 @@ impl Document {
 
     /// Whether a comparison of the present with `version` is better made on a copy, off the event loop.
     pub fn is_far_back(&self, version: &Version) -> bool {
-        let is_far = |cuts: Cuts| self.is_too_many(self.history.operations_beyond(&cuts));
+        let is_far =
+            |cuts: Cuts| self.is_too_many(self.history.operations_beyond(&cuts) + self.history.weight_beyond(&cuts));
         self.history.graph.len > FAR && self.cuts_at(version).is_ok_and(is_far)
+    }
+
+    /// The same for finding out what a change did, if it takes back or brings back others.
+    pub fn turns_many(&self, change: &ChangeId) -> bool {
+        self.history.find_change(change).is_ok_and(|(last, _)| {
+            let (end, len) = (last.seq + 1, self.history.change_of(last).len() as u32);
+            self.is_too_many(self.history.weight_of(Ops { chain: last.chain, start: end - len, end }))
+        })
     }
 
     /// Whether an edit at `base` had better wait for an [`Errand`].

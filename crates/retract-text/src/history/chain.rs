@@ -55,6 +55,8 @@ pub(crate) struct Chain {
     pub edits_text: bool,
     /// The format of its run.
     pub format: u8,
+    /// Some of its operations have a [weight](super::weights).
+    pub has_weights: bool,
     /// `None` unless it has grown since it was loaded.
     pub tip: Option<Tip>,
     /// Its own index.
@@ -89,6 +91,7 @@ impl Chain {
             forked: parent.is_some(),
             edits_text: of.opening.role.edits_text(),
             format: of.opening.format,
+            has_weights: false,
             tip: None,
             own,
             first_char,

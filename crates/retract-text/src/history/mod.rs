@@ -14,6 +14,7 @@ pub(crate) mod strokes;
 mod switches;
 mod walk;
 mod way;
+mod weights;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -81,6 +82,7 @@ pub(crate) struct History {
     released: BTreeSet<(Op, Op)>,
     /// And for one that vetoes it.
     vetoed: BTreeSet<(Op, Op)>,
+    weights: BTreeMap<Op, u32>,
     /// The targets that their own authors have ever withdrawn, by run.
     withdrawals: FxHashMap<RunIx, Vec<u32>>,
     /// The chains that fork a run, by the operation that they follow and the [`History::site`] of their first.

@@ -285,7 +285,10 @@ impl Strokes {
                     self.effects.push(unpack_effect(from, near)?);
                 }
                 let binds = self.effects[start as usize..].iter().any(|effect| effect.binds());
-                Ok((Body::General { continues, replaces, binds, left, start, end: self.effects.len() as u32 }, (1, len)))
+                Ok((
+                    Body::General { continues, replaces, binds, left, start, end: self.effects.len() as u32 },
+                    (1, len),
+                ))
             }
             (TYPING, 1..) => Ok((Body::Insert { row, continues, replaces, left, right }, (len, len))),
             (PASTE, 1..) => Ok((Body::Insert { row: Row::Paste, continues, replaces, left, right }, (1, len))),

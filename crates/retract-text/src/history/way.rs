@@ -1,7 +1,7 @@
 //! The way from one version to another: the chains that end elsewhere there.
 
 use super::{Cuts, History, add_cut};
-use crate::local::{ChainIx, Lv, Op, count_step};
+use crate::local::{ChainIx, Lv, Op, Ops, count_step};
 
 #[derive(Debug, Default)]
 pub(crate) struct Way {
@@ -10,11 +10,18 @@ pub(crate) struct Way {
     /// How many operations only the new version has, and only the old one.
     pub gained: u32,
     pub lost: u32,
+    /// The [weight](super::weights) of those.
+    pub weight: u32,
 }
 
 impl Way {
     pub fn len(&self) -> u32 {
-        self.gained + self.lost
+        self.gained + self.lost + self.weight
+    }
+
+    fn pass(&mut self, history: &History, Op { chain, seq }: Op, count: u32) {
+        let weight = history.weight_of(Ops { chain, start: seq, end: seq + count });
+        self.weight = history.graph.len.min(self.weight + weight);
     }
 }
 
@@ -25,12 +32,14 @@ impl History {
         let mut way = Way::default();
         self.graph.difference(to, from, &mut looks, |first, range| {
             way.gained += range.len() as u32;
+            way.pass(self, first, range.len() as u32);
             way.cuts.push(Op { seq: first.seq + range.len() as u32, ..first });
         })?;
         // Newest first, so the furthest of each chain comes first among the gains, and last among the losses.
         let gains = way.cuts.len();
         self.graph.difference(from, to, &mut looks, |first, range| {
             way.lost += range.len() as u32;
+            way.pass(self, first, range.len() as u32);
             way.cuts.push(first);
         })?;
         way.cuts[gains..].reverse();
@@ -47,6 +56,7 @@ impl History {
                 None => self.chain(chain).next_seq,
             });
             (way.gained, way.lost) = (way.gained + seq.saturating_sub(was), way.lost + was.saturating_sub(seq));
+            way.pass(self, Op { chain, seq: was.min(seq) }, was.abs_diff(seq));
             way.cuts.extend((was != seq).then_some(Op { chain, seq }));
         }
         way

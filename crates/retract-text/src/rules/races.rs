@@ -258,7 +258,9 @@ impl Document {
         let (mut due, mut seen) = (vec![ops], rustc_hash::FxHashSet::default());
         while let Some(Ops { chain, start, end }) = due.pop() {
             history.chain(chain).each_effect(start..end, |_, effect| match effect {
-                Effect::Level { target, .. } | Effect::Target(Link::Withdraw | Link::While, target) if seen.insert(target) => {
+                Effect::Level { target, .. } | Effect::Target(Link::Withdraw | Link::While, target)
+                    if seen.insert(target) =>
+                {
                     let target = &history.targets[target as usize];
                     // An undo of a settlement names that, which names the edits.
                     match history.is_of_reviewer(history.opening(target.run)) && target.run < history.chain(chain).run {

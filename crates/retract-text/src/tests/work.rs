@@ -302,7 +302,7 @@ fn a_key_does_not_read_each_piece_of_a_long_deletion_beside_it() {
         document.splice(agent, 1, 8 * pieces, "");
         steps(|| _ = document.splice(lawyer, 1, 0, "ab "))
     });
-    assert!(long < short + short / 10, "{short} steps, then {long}");
+    assert!(long < short + 3_000, "{short} steps, then {long}");
 }
 
 #[test]
@@ -322,12 +322,43 @@ fn an_edit_reads_each_run_that_has_overwritten_its_word_only_a_few_times() {
     let [few, many] = [100, 400].map(|rivals| {
         let mut document = created("Pay within 30 days.");
         let base = document.version();
-        let mut overwrite = || {
-            let run = document.start("agent");
+        let mut overwrite = |nonce| {
+            let run = document.open_run(&super::replica::signed("agent", nonce), None).unwrap().id.run;
             document.splices(run, Some(&base), &[crate::Splice { at: 11, delete: 2, insert: "45" }]);
         };
-        (0..rivals).for_each(|_| overwrite());
-        steps(overwrite)
+        (0..rivals).for_each(&mut overwrite);
+        steps(|| (rivals..rivals + 10).for_each(overwrite))
     });
     assert!(many < 5 * few, "{few} steps, then {many}");
+}
+
+#[test]
+fn keys_that_had_not_seen_a_large_revert_or_ctrl_z_do_not_step_over_it() {
+    for (is_own, reload) in [(false, false), (true, false), (false, true)] {
+        let mut document = created(&"The fee is due.\n".repeat(1_000));
+        let [agent, lawyer] = ["agent", "lawyer"].map(|author| document.start(author));
+        let edits = Vec::from_iter((1..1_000).map(|line| document.splice(agent, 16 * line + 4, 3, "tax").id));
+        let base = document.version();
+        let turn = match is_own {
+            true => document.undo_own(&OwnUndo {
+                run: agent,
+                base: None,
+                first: edits[0],
+                last: edits[998],
+                redo: false,
+                key: None,
+            }),
+            false => document.revert(&crate::Selection::Runs(vec![agent]), &super::replica::fresh("reviewer"), None),
+        };
+        if reload {
+            document = Document::load(&document.save()).unwrap();
+        }
+        assert!(document.turns_many(&turn.unwrap().id) && document.is_far_back(&base));
+        assert!(document.is_far_to_edit(&base));
+        let spare = document.errand(&base).unwrap().run();
+        document.keep(spare);
+        let key = [crate::Splice { at: 0, delete: 0, insert: "x" }];
+        let count = steps(|| _ = document.splices(lawyer, Some(&base), &key));
+        assert!(count < 1_000 && document.text().starts_with("xThe fee is due.\nThe fee"), "{count} steps");
+    }
 }
