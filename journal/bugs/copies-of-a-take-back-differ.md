@@ -20,4 +20,16 @@ That covers a repeat from a new process, which cannot say `resent`, and an offli
 It gave the receipt of a try that had selected nothing while a lone copy stood (`cluster_take_backs_receipt_says_nothing_was_taken.py`). And it compared two machines' clocks.
 A peer whose clock is off now notes that as `slow/KEY` (`cluster_wrong_clock_decides_a_retried_take_back.py`).
 
-**Left.** A copy is cancelled whole, so an older run that only it named comes back too. A peer that was started in the cut with a wrong clock cannot note that. Without `resent`, two sides that can both save each give a saved receipt, and both hold. Refusing there would refuse every first try too.
+**Without `resent`,** two sides that could both save, or neither, still gave the union. Refusing there would refuse every first try too. Now a peer notes `apart/KEY` whenever the silent holders,
+or one with a silent laptop, may have saved a try. The first try that may have been saved leads (`step_copies.rs`), and every peer gives its receipt. A noted copy that holds later work is cancelled.
+What it alone held of earlier work is taken back anew, with its choices, as one more copy. `keys_repeated_take_back_takes_later_work.py` has ten cases, of which eight failed.
+
+| Not chosen | Why |
+| --- | --- |
+| The first try always leads | After a plain crash the retry's receipt is the only one, and would become untrue |
+| An even level on the later run alone | It would lift a colleague's revert of that run which the writing server lacks |
+| A level that counts for one target only | Released peers would show another text |
+
+The first build lost a `keep`: the new copy ended the cancelled one's choices, and those of copies count as one.
+
+**Left.** Which try came first goes by the cluster's time. A peer that was started in the cut with a wrong clock cannot know that.

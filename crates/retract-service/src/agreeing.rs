@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use retract_api::Code;
 use retract_sync::{DocId, Error, Moment, Need, Node, Time, Try};
-use retract_text::{Change, ChangeId, Document, Key, RunId, Written};
+use retract_text::{Change, ChangeId, Document, Heard, Key, RunId, Written};
 
 use super::cluster::peer_names;
 use super::failure::{Failure, Result};
@@ -93,10 +93,15 @@ impl Handle {
             if which == Try::Again && !is_offline_laptop && node.may_hide_saved_work(&silent) {
                 return Ok(silent);
             }
-            let (is_lone, slow_ms) = (is_alone && !silent.is_empty(), node.clock_slow_ms(now));
-            if is_lone || slow_ms.is_some() {
+            let heard = match is_alone && !silent.is_empty() {
+                true => Heard::Nobody,
+                false if node.may_have_saved_apart(doc, &silent, since) => Heard::Some,
+                false => Heard::Enough,
+            };
+            let slow_ms = node.clock_slow_ms(now);
+            if heard < Heard::Enough || slow_ms.is_some() {
                 let signature = node.sign(now, &self.caller.writer(), "");
-                node.write(now, doc, |document| document.note_try(key, is_lone, slow_ms, &signature))?;
+                node.write(now, doc, |document| document.note_try(key, heard, slow_ms, &signature))?;
             }
             Ok(Vec::new())
         };

@@ -115,7 +115,10 @@ fn misdeed(document: &Document, step: RunId) -> Option<&'static str> {
 
 fn has_seen_a_copy(document: &Document, step: RunId) -> bool {
     let (own, others): (Vec<ChangeId>, _) = document.copies_of(step).into_iter().partition(|copy| copy.run == step);
-    others.into_iter().any(|other| document.includes(&own[0].into(), &other.into()) == Ok(true))
+    let seen = || others.iter().filter(|&&other| document.includes(&own[0].into(), &other.into()) == Ok(true));
+    // What stays of a copy that has given way is written anew, in its name.
+    let is_heir = |other: &ChangeId| document.signature(other.run) == document.signature(step);
+    seen().next().is_some() && !seen().any(is_heir)
 }
 
 /// Once a step is undone, by a client or else here, cancelling any other copy must change nothing. A redo or a take-back of

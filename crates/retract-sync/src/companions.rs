@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use retract_text::{ChangeId, Document, Key, RevertInfo, RunId, Signature, Written};
+use retract_text::{ChangeId, Document, Key, Retake, RevertInfo, RunId, Signature, Written};
 
 use crate::attribute;
 
@@ -52,15 +52,15 @@ pub fn lifted_by(document: &Document, revert: RunId) -> Vec<RunId> {
 }
 
 /// Cancels a revert that turned up after the undo that was meant for it. That overrules nobody who has made an equal one.
-pub(crate) fn undo_late_revert(document: &mut Document) -> Option<Written> {
+pub(crate) fn undo_late_revert(document: &mut Document) -> Option<(Written, Option<Retake>)> {
     let orders = document.attributes(attribute::CALLED_OFF).count();
     if !document.has_new_reverts(orders) {
         return None;
     }
     let Some((late, signature)) = called_off_part(document) else {
-        return document.cancel_late_copy().or_else(|| document.retire_stranded_copy());
+        return document.cancel_late_copy().map(|it| (it, None)).or_else(|| document.retire_stranded_copy());
     };
-    document.cancel(late, &signature, None).ok()
+    Some((document.cancel(late, &signature, None).ok()?, None))
 }
 
 /// The keys of a sweep's reverts in one document. There is one, unless a replica made it while it lacked some of the work.

@@ -191,6 +191,8 @@ impl Document {
         let passages = LazyCell::new(|| self.passages_of(Target::whole(self.find_edit_run(run)?)));
         let as_read = |(write, named): &Naming| {
             let switched = self.switched_unseen(run, *write).unwrap_or_default();
+            // What was not read, and has gone again, leaves the passage as it was read.
+            let switched = without(&switched, &self.view().out_of_effect(&without(&switched, named)));
             let altered = if switched.is_empty() {
                 Vec::new()
             } else {

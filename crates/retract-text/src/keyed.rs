@@ -4,15 +4,7 @@ use crate::change::Role;
 use crate::checkout::Watch;
 use crate::history::cut_of;
 use crate::local::{Effect, Lv, Op, RunIx};
-use crate::{ChangeId, Document, Edit, Error, Key, KeyName, RunId, Signature, Version, Written};
-
-/// The attributes of [`Document::note_try`] begin so.
-const LONE: &str = "lone";
-const SLOW: &str = "slow";
-
-fn note_of(kind: &str, key: Key) -> String {
-    format!("{kind}/{:x}", key.name.iter().fold(0_u128, |name, &byte| name << 8 | u128::from(byte)))
-}
+use crate::{ChangeId, Document, Edit, Error, Key, KeyName, RunId, Version, Written};
 
 impl Document {
     /// The change that an edit has made before, for a caller that would refuse a new one.
@@ -50,50 +42,6 @@ impl Document {
     /// Whether any request became several changes.
     pub fn has_copies(&self) -> bool {
         !self.history.copies.is_empty()
-    }
-
-    /// Comes before a keyed step on a peer that reaches no other machine, or whose clock is behind the cluster's or ahead.
-    pub fn note_try(
-        &mut self,
-        key: Key,
-        is_lone: bool,
-        slow_ms: Option<i64>,
-        by: &Signature,
-    ) -> Result<Written, Error> {
-        let slow = slow_ms.map(|ms| (note_of(SLOW, key), ms.to_string()));
-        let notes = Vec::from_iter(is_lone.then(|| (note_of(LONE, key), String::new())).into_iter().chain(slow));
-        self.set_attributes(&Vec::from_iter(notes.iter().map(|(name, value)| (&name[..], &value[..]))), by, None)
-    }
-
-    /// What the peer that began a run has noted for the key of a step.
-    fn noted(&self, kind: &str, step: RunId, run: RunId) -> Option<&str> {
-        let origin = |run| self.signature(run).map(|begun| &begun.origin);
-        let writes = self.writes_of(&note_of(kind, self.key_of(step)?));
-        writes.into_iter().rfind(|it| origin(it.run) == origin(run)).map(|it| it.value)
-    }
-
-    pub(crate) fn is_lone_try(&self, step: RunId) -> bool {
-        self.noted(LONE, step, step).is_some()
-    }
-
-    /// Whether a run began after a keyed step, by the cluster's time where the tries of its key have noted that.
-    pub(crate) fn began_after(&self, run: RunId, step: RunId) -> bool {
-        let slow_ms = |run| self.noted(SLOW, step, run).and_then(|ms| ms.parse().ok()).unwrap_or(0);
-        let began = |run| self.signature(run).map(|begun| begun.time_ms.saturating_add_signed(slow_ms(run)));
-        began(run) > began(step)
-    }
-
-    /// The copy to which others give way. A caller stops at the try that is saved, so it is the latest that did anything,
-    /// and a lone one only if all are.
-    pub(crate) fn leading_copy(&self, run: RunId) -> Option<ChangeId> {
-        self.copies_of(run).into_iter().max_by_key(|copy| (!self.is_lone_try(copy.run), self.is_step(copy.run)))
-    }
-
-    /// The copy whose receipt a retry gets: that one, unless it did nothing and another stands.
-    pub fn copy_for_receipt(&self, run: RunId) -> Option<ChangeId> {
-        let stands = |copy: &ChangeId| self.is_step(copy.run) && !self.is_retired(copy.run);
-        let leading = self.leading_copy(run);
-        leading.filter(|it| self.is_step(it.run)).or_else(|| self.copies_of(run).into_iter().rfind(stands)).or(leading)
     }
 
     /// The change that opened a run, and any others that carry its key. The latest comes last.

@@ -58,6 +58,19 @@ impl Document {
         found
     }
 
+    /// What a step has chosen for a run's passages, by their present names.
+    pub(crate) fn choices_of(&self, step: Op, run: RunIx) -> Vec<(String, Choice)> {
+        let mut own = self.standing_choices(run);
+        own.retain(|(op, ..)| op.chain == step.chain);
+        let passages = if own.is_empty() { None } else { self.redline(self.history.run(run).id).ok() };
+        let chosen = |id: String| {
+            let edits = self.history.passage_edits([&id]).ok()?;
+            let is_in = |others: &[Ops]| others.iter().any(|other| edits.iter().any(|ops| ops.overlap(*other) > 0));
+            own.iter().find(|(.., edits)| is_in(edits)).map(|&(_, choice, _)| (id, choice))
+        };
+        passages.into_iter().flatten().filter_map(|passage| chosen(passage.id)).collect()
+    }
+
     /// The choices in effect about a run's edits, oldest first.
     fn standing_choices(&self, run: RunIx) -> Vec<(Op, Choice, &[Ops])> {
         let history = &self.history;

@@ -18,7 +18,7 @@ const SPAN: &str = "revert/span";
 /// Who makes a previewed revert.
 const PREVIEWER: &str = "the reviewer";
 
-enum Planned {
+pub(crate) enum Planned {
     Revert(Vec<Operation<'static>>),
     /// It raises no level, and only chooses anew.
     Settlement(Vec<Decision>),
@@ -53,7 +53,7 @@ impl Document {
         Ok(())
     }
 
-    fn plan_revert(
+    pub(crate) fn plan_revert(
         &mut self,
         selection: &Selection,
         choices: &Choices,

@@ -63,54 +63,6 @@ impl Document {
         self.cancel(late, &signature, None).ok()
     }
 
-    /// Cancels a revert's stranded copy where that would sway reviewers' choices, and holds nothing by itself. Its retry
-    /// may have seen those choices, and is the one whose receipt the caller has. A [lone](Self::note_try) copy is
-    /// cancelled then whatever it holds, and also if it holds work that began after the other.
-    pub fn retire_stranded_copy(&mut self) -> Option<Written> {
-        let (stranded, retry) = self.stranded_copy()?;
-        let (signature, target) = (self.signature(retry)?.clone(), self.history.intern(Target::whole(stranded)));
-        let cancelling = Operation::raising(&[(target, self.history.next_level(target, true))]);
-        self.open(Role::Revert, &signature, &[cancelling], None).ok()
-    }
-
-    /// Whether that has happened to a step.
-    pub fn is_retired(&self, step: RunId) -> bool {
-        let (history, view, copies) = (&self.history, self.view(), self.names_of(step));
-        let target = view.find_revert(step).ok().and_then(|step| history.step_target(history.opening(step)));
-        target.is_some_and(|target| view.holding(target).any(|op| view.retires(op, &copies)))
-    }
-
-    /// With the copy that counts.
-    fn stranded_copy(&self) -> Option<(RunIx, RunId)> {
-        let (history, view) = (&self.history, self.view());
-        let counting =
-            |name: RunId| view.find_revert(name).ok().filter(|&it| view.counts(history, history.opening(it)));
-        let gives_way = |step: RunIx, retry: RunId| {
-            let own = history.opening(step);
-            let sways = |target: u32| {
-                let is_swayed = |&choice: &Op| choice.chain == own.chain || history.are_concurrent(choice, own);
-                view.level(target) % 2 == 1
-                    && history.choices(history.targets[target as usize].run).iter().any(is_swayed)
-            };
-            let is_spare =
-                |target| history.level_among(target, |op| op.chain != own.chain) % 2 == view.level(target) % 2;
-            let is_later_work = |target: u32| {
-                !is_spare(target) && self.began_after(history.run(history.targets[target as usize].run).id, retry)
-            };
-            let (sways, is_spare) = (|| history.targets_of(step).any(sways), || history.targets_of(step).all(is_spare));
-            let is_lone = self.is_lone_try(history.run(step).id) && !self.is_lone_try(retry);
-            history.run(step).opening.role == Role::Revert
-                && !history.is_restore(step)
-                && if is_lone { sways() || history.targets_of(step).any(is_later_work) } else { sways() && is_spare() }
-        };
-        history.copies.values().find_map(|carriers| {
-            let any = history.run_of(history.graph.op(carriers[0].0).chain).id;
-            let retry = Some(self.leading_copy(any)?.run).filter(|&it| !self.is_step(it) || counting(it).is_some())?;
-            let others = self.names_of(any).into_iter().filter(|&it| it != retry);
-            Some((others.filter_map(counting).find(|&it| gives_way(it, retry))?, retry))
-        })
-    }
-
     fn write_undo(
         &mut self,
         revert: RunId,
@@ -164,6 +116,10 @@ impl Document {
                 levels.extend(
                     view.history.levels_turned(step).into_iter().filter(|it| view.history.targets[it.0 as usize].own),
                 );
+                // Or a redo would take what it has let go of.
+                if self.is_retired(*name) {
+                    levels.retain(|&(target, level)| view.level(target) % 2 == level % 2);
+                }
             }
             if copies.contains(name) || view.is_undone_by_cancelling(step) {
                 levels.push((self.history.intern(Target::whole(step)), 0));
@@ -211,7 +167,7 @@ impl View<'_> {
     }
 
     /// Whether an operation is that of [`Document::retire_stranded_copy`] for one of some copies.
-    fn retires(&self, op: Op, copies: &[RunId]) -> bool {
+    pub(crate) fn retires(&self, op: Op, copies: &[RunId]) -> bool {
         let (history, copies) = (self.history, copies.iter().filter_map(|&copy| self.history.find_run(copy).ok()));
         copies
             .map(|copy| &history.run(copy).opening.signature)

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use retract_api::{CommentList, Commented, Doc, Receipt, Redline, Review, RunList, VersionList};
+use retract_api::{CommentList, Commented, Doc, Passage, Receipt, Redline, Review, Run, RunList, VersionList};
 use serde_json::{Value, json};
 
 use super::Matter;
@@ -16,7 +16,7 @@ pub(super) struct Remarks {
     /// Each name with its version.
     versions: Vec<(String, String)>,
     /// Each run with the passages that it had, but for those that were taken back, which nobody accepts.
-    accepted: Vec<(String, Vec<String>)>,
+    accepted: Vec<(Run, Vec<Passage>)>,
 }
 
 impl Matter {
@@ -57,7 +57,7 @@ impl Matter {
                     self.get(client, client.any_server(), &format!("{path}/passages")).await?;
                 save("runs accepted", &format!("{path}/accept"), json!({"previewed": version})).await?;
                 let standing = passages.into_iter().filter(|it| it.review != Review::TakenBack);
-                self.remarks.borrow_mut().accepted.push((run.run, standing.map(|it| it.id).collect()));
+                self.remarks.borrow_mut().accepted.push((run, standing.collect()));
                 Some(())
             }
         }
@@ -77,9 +77,13 @@ impl Matter {
         {
             self.fail(format!("the saved version {name:?} is gone"));
         }
-        for (run, ids) in accepted {
+        for (Run { run, reverted_by, .. }, read) in accepted {
             let Redline { passages, .. } = admin.require(peer, &get(&format!("/runs/{run}/passages"))).await?;
-            for passage in passages.iter().filter(|it| ids.contains(&it.id) && it.review == Review::Open) {
+            // A part that stood taken back was not accepted, and may have returned.
+            let was_read = |now: &Passage| {
+                read.iter().any(|then| then.id == now.id && (reverted_by.is_empty() || then.present == now.present))
+            };
+            for passage in passages.iter().filter(|it| was_read(it) && it.review == Review::Open) {
                 self.fail(format!("{passage:?} is open, although it was accepted"));
             }
         }

@@ -446,6 +446,12 @@ impl Node {
         peers
     }
 
+    /// Whether the [`Self::unheard`] servers may have saved a change, by themselves or with a laptop that is silent too.
+    pub fn may_have_saved_apart(&self, doc: DocId, silent: &[PeerId], since: Moment) -> bool {
+        let is_silent = |pin: &PeerId| *pin != self.me && self.answer_of(doc, *pin).is_none_or(|it| it.stamp <= since.0);
+        self.may_hide_saved_work(silent) || (!silent.is_empty() && self.docs[&doc].pins().iter().any(is_silent))
+    }
+
     /// Whether no other machine, not even a laptop, has said what it holds of a document `since` then.
     pub fn has_heard_no_machine(&self, doc: DocId, since: Moment) -> bool {
         let answers = self.loaded(doc).into_iter().flat_map(|loaded| &loaded.answers);

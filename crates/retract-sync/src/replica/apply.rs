@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::slice;
 
-use retract_text::{Change, ChangeId, Head, Patches, Received, Written};
+use retract_text::{Change, ChangeId, Head, Patches, Received, Retake, Written};
 
 use super::orphans::Orphan;
 use super::{Context, Loaded, Replica};
@@ -179,10 +179,32 @@ impl Replica {
         while cx.is_writable()
             && let Some(document) = self.loaded_mut().map(|loaded| &mut loaded.document)
             && cx.roster.get(cx.me).is_none_or(|me| me.profile.owner.is_none())
-            && let Some(written) =
-                document.reconcile().or_else(|| undo_late_revert(document)).or_else(|| document.follow_late_stream())
+            && let Some((written, retake)) = (document.reconcile().map(|it| (it, None)))
+                .or_else(|| undo_late_revert(document))
+                .or_else(|| Some((document.follow_late_stream()?, None)))
         {
-            self.log_and_push(cx, written);
+            match retake {
+                None => _ = self.log_and_push(cx, written),
+                Some(retake) => self.publish_with_retake(cx, written, retake),
+            }
+        }
+    }
+
+    /// The two share a record and a push, so that no replica is left with the first alone.
+    fn publish_with_retake(&mut self, cx: &mut Context, cancelling: Written, retake: Retake) {
+        let (before, mut changes, mut intake) = (cx.clock.last(), Vec::new(), Intake::default());
+        self.in_one_append(cx, |replica, cx| {
+            let (mut next, mut retake) = (Some(cancelling), Some(retake));
+            while let Some(Written { change: Some(change), patches, .. }) = next {
+                cx.counters.changes_written += 1;
+                intake.freed.extend(replica.record(cx, &change, patches, Some(cx.me)));
+                next = retake.take().and_then(|it| replica.loaded_mut()?.document.retake(it));
+                changes.push(change);
+            }
+        });
+        if !changes.is_empty() {
+            self.push(cx, &changes, before);
+            self.finish_intake(cx, intake);
         }
     }
 
