@@ -76,6 +76,8 @@ struct Case {
     next_ms: u64,
     /// How many of its ballots were outbid.
     setbacks: u32,
+    /// When a guest that reaches no quorum next asks for a newer list.
+    refresh_ms: u64,
 }
 
 #[derive(Default)]

@@ -8,6 +8,7 @@ use super::CaseId;
 use super::ballots::{Ballot, KeyMessage, List, Plan, Vote, binding_plan};
 use super::electorate::Electorate;
 use crate::bulk::Subject;
+use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
 use crate::contacts::Reach;
 use crate::requests::{Request, Step};
@@ -142,8 +143,19 @@ impl Node {
         let electorate = self.electorate(id.0);
         if self.disk.failure.is_some() || !self.reaches_quorum(id.0, &electorate) {
             self.case(id).attempt = None;
+            self.refresh_guests_list(id);
         } else if self.ensure_loaded(id.0) && !self.drops_orphaned_plan(id) {
             self.propose(id, &electorate, &[], Try::Again);
+        }
+    }
+
+    /// Nobody tells a guest that the holders which it cannot reach have left or been struck.
+    fn refresh_guests_list(&mut self, id: CaseId) {
+        let (doc, now_ms) = (id.0, self.now.steady_ms);
+        if self.docs[&doc].role == CopyRole::Guest && now_ms >= self.case(id).refresh_ms && self.ensure_loaded(doc) {
+            self.case(id).refresh_ms = now_ms + self.patience_with_proposers_ms();
+            let (servers, now) = (self.docs[&doc].servers().to_vec(), self.stamp());
+            self.poll_peers(doc, &servers, now);
         }
     }
 

@@ -448,7 +448,8 @@ impl Node {
 
     /// Whether the [`Self::unheard`] servers may have saved a change, by themselves or with a laptop that is silent too.
     pub fn may_have_saved_apart(&self, doc: DocId, silent: &[PeerId], since: Moment) -> bool {
-        let is_silent = |pin: &PeerId| *pin != self.me && self.answer_of(doc, *pin).is_none_or(|it| it.stamp <= since.0);
+        let is_silent =
+            |pin: &PeerId| *pin != self.me && self.answer_of(doc, *pin).is_none_or(|it| it.stamp <= since.0);
         self.may_hide_saved_work(silent) || (!silent.is_empty() && self.docs[&doc].pins().iter().any(is_silent))
     }
 

@@ -77,3 +77,17 @@ fn only_words_that_a_person_read_are_accepted_or_spared() {
     let played = |seed| std::panic::catch_unwind(|| play(seed)).unwrap_or_else(|_| panic!("seed {seed} fails"));
     assert!((0..500).map(played).sum::<usize>() > 1_000);
 }
+
+#[test]
+fn a_passage_stays_accepted_if_an_unread_edit_beside_it_is_withdrawn() {
+    let mut document = created("The term is short now.\n");
+    let run = document.open_run(&fresh("bob"), None).unwrap().id.run;
+    document.splice(run, LEAD.len(), 5, "long");
+    let named = document.edits_to_accept(run, &document.version(), None, true).unwrap();
+    let unread = document.splice(run, LEAD.len(), 0, "very ").id;
+    document.accept((run, &named), true, &fresh("ada"), None).unwrap();
+    for (redo, review) in [(false, Review::Accepted), (true, Review::Open)] {
+        document.undo_own(&OwnUndo { run, base: None, first: unread, last: unread, redo, key: None }).unwrap();
+        assert_eq!(document.review_of(run), review);
+    }
+}
