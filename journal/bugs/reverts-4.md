@@ -11,5 +11,4 @@ Also `racing-words-join-the-next-line` and K43.
 - **Cost.** A few look-ups for each edit that raced another, and one small change for each such race. A laptop shows the joined line until a server's repair reaches it.
 - **Rejected.** Turning deletions the other way only joins the words to the line above.
 - **On the way.** The main job on five peers showed that a deleter whose run closed after her first space arrived counted as having joined the lines.
-- **Still open.** The words get no mark. A racing slip that is erased again leaves an empty paragraph. Releasing the repair then gave the right text,
-  but a replay of that history differed from the replica. That was not traced, and was taken out.
+- **Left over.** [An erased slip kept its line](racing-slip-leaves-a-line.md), and [the words had no mark](racing-words-are-not-marked.md).

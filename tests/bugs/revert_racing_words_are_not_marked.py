@@ -1,14 +1,15 @@
 """A word is typed into a paragraph while someone deletes it. It stays as a paragraph of its own, and no place is marked."""
 
-# open: racing-words-are-not-marked
-
-from _engine import need
-from _lines import Text
+from _engine import differs, need
+from _lines import Text, Word, para
 from _peers import verdict
 
-doc = Text("Fees are due.\nTax is extra.\nLaw applies.\n")
-base = doc.version()
-doc.swap("lawyer", "Tax is extra.\n", "")
-doc.swap("colleague", "", "not ", before="Tax is ", base=base)
-need(doc.text() == "Fees are due.\nnot \nLaw applies.\n", "her word has its line")
-verdict(doc.marks() == 0)
+LINES, faults = ["Fees are due.", "Tax is extra.", "Law applies."], []
+for doc in [Text("\n".join(LINES) + "\n"), Word("".join(para(line, 0) for line in LINES))]:
+    base = doc.version()
+    doc.swap("lawyer", "Tax is extra.\n", "")
+    doc.swap("colleague", "", "not ", before="Tax is ", base=base)
+    need(doc.text().startswith("Fees are due.\nnot \nLaw applies.\n"), "her word has its line")
+    places = [(one["kind"], one["text"]) for one in doc.get("/places")["places"]]
+    faults.append(differs("the marks", places, [("stranded", "not")]) or doc.marks() == 0)
+verdict(any(faults))

@@ -100,6 +100,9 @@ impl Document {
         key: Option<Key>,
         parents: Lvs,
     ) -> Result<Written, Error> {
+        if !role.edits_text() && operations.iter().any(Operation::is_circular) {
+            return Err(Error::Malformed("no other replica would take this change"));
+        }
         let history = &self.history;
         let opening = Box::new(Opening::new(role, signature).on_words(self.on_words).with_import(self.is_importing));
         let is_old = !role.edits_text() && parents != history.graph.heads;

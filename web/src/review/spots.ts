@@ -142,9 +142,12 @@ export function isAboutText({ kept, check }: Card): boolean {
 
 /** Why a card is marked, the gravest first. A newer peer may give reasons that this editor has no words for. */
 export function reasonsOf(card: Card): Reason[] {
-  const kept = card.kept.filter(({ id }) => !id.startsWith("moved-"));
-  const reasons = keptReasons({ ...card, kept });
-  if (kept.length < card.kept.length)
+  const named = (start: string) => card.kept.filter(({ id }) => id.startsWith(start));
+  const [moved, left] = [named("moved-"), named("left-")];
+  const reasons = keptReasons({ ...card, kept: card.kept.filter((one) => ![...moved, ...left].includes(one)) });
+  if (left.length)
+    reasons.push({ label: "Stranded", words: `${who(left)} wrote ${what(left)} while someone deleted its paragraph.` });
+  if (moved.length)
     reasons.push({ label: "Not moved", words: "This is not where a move meant it to be, because of another move." });
   for (const [why, [label, words]] of Object.entries(CHECKS)) {
     const entries = card.check.filter((entry) => (entry.repeated ? "repeated" : entry.why) === why);

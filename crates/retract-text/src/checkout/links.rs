@@ -21,7 +21,7 @@ fn by_change(mut choices: &[Op]) -> impl Iterator<Item = &[Op]> {
 }
 
 /// Whether an effect changes the standing of other operations.
-pub(super) fn holds_others(effect: &Effect) -> bool {
+pub(crate) fn holds_others(effect: &Effect) -> bool {
     matches!(effect, Effect::Op(Link::Release, _) | Effect::Target(Link::Withdraw | Link::Restates | Link::Spares, _))
 }
 

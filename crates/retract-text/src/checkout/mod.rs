@@ -33,6 +33,7 @@ use arrangement::Arrangement;
 pub(crate) use arrangement::Fate;
 pub(crate) use fragment::{Form, Fragment};
 pub(crate) use likeness::Likeness;
+pub(crate) use links::holds_others;
 pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
 pub(crate) use moves::{Marker, Move};
 pub(crate) use regions::Gathered;

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use super::{Cuts, History, cut_of};
 use crate::change::{Ref, RefSpan, WireEffect, WireOp, WireTarget};
+use crate::checkout::holds_others;
 use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, Origins, RunIx, Slot, Slots, Span, Target};
 use crate::words::{How, MORE, SOFT};
 use crate::{Error, RunId};
@@ -300,6 +301,16 @@ pub(crate) struct Resolver<'a> {
     pub irregular: bool,
 }
 
+impl Operation<'_> {
+    /// Whether it could make a standing depend on itself, if it is no edit. No replica takes such a change.
+    pub(crate) fn is_circular(&self) -> bool {
+        let has = |test: fn(&Effect) -> bool| self.effects.iter().any(test);
+        has(|it| matches!(it, Effect::Op(Link::Unless | Link::Vetoes, _)))
+            || has(holds_others)
+                && has(|it| matches!(it, Effect::Op(Link::Needs, _) | Effect::Target(Link::Original, _)))
+    }
+}
+
 impl<'a> Resolver<'a> {
     pub fn new(history: &'a mut History, path: Path, parents: &'a [Lv], edits_text: bool) -> Self {
         Self { history, path, parents, cuts: OnceCell::new(), edits_text, irregular: false }
@@ -395,26 +406,16 @@ impl<'a> Resolver<'a> {
                 WireEffect::Close(time_ms) => op.effects.push(Effect::close(*time_ms)),
             }
         }
+        if !self.edits_text && op.is_circular() {
+            return Err(MISPLACED);
+        }
         self.path.advance(wire.text);
         Ok(op)
     }
 
-    /// Refuses what could make a standing depend on itself, or a soft space of another character.
+    /// Refuses a link to the wrong kind of thing, or a soft space of another character.
     fn link(&mut self, effect: &WireEffect, of: &WireOp) -> Result<Effect, Error> {
-        let holds_others = |effect: &WireEffect| {
-            matches!(
-                effect,
-                WireEffect::Op(Link::Release, _)
-                    | WireEffect::Target(Link::Withdraw | Link::Restates | Link::Spares, _)
-            )
-        };
-        let is_choice = || of.effects.iter().any(|other| matches!(other, WireEffect::Target(Link::Original, _)));
         Ok(match *effect {
-            WireEffect::Op(Link::Unless | Link::Vetoes, _) if !self.edits_text => return Err(MISPLACED),
-            WireEffect::Op(Link::Needs, _) if !self.edits_text && of.effects.iter().any(holds_others) => {
-                return Err(MISPLACED);
-            }
-            _ if holds_others(effect) && !self.edits_text && is_choice() => return Err(MISPLACED),
             WireEffect::Op(link, name) => Effect::Op(link, self.op(name)?),
             WireEffect::Slot(link, name) => Effect::Slot(link, Slot { chain: self.chain::<false>(name)?, n: name.n }),
             WireEffect::Target(Link::While, WireTarget::Run(run)) => Effect::Target(Link::While, self.run_target(run)?),

@@ -26,7 +26,7 @@ pub(super) struct Mark {
     pub at: Size,
     pub len: Size,
     pub by: Vec<Op>,
-    /// It marks text that a move has left out of place. That is in no passage, but is reported as stranded.
+    /// It marks text that a move or a racing deletion has left out of place. That is in no passage, but is reported as stranded.
     pub moved: bool,
 }
 

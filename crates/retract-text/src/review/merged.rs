@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use retract_prose::{VALUE_CONTEXT, is_letter, joins};
+use retract_prose::{VALUE_CONTEXT, is_letter, is_line_end, joins};
 use rustc_hash::FxHashSet;
 
 use super::check::Mark;
@@ -224,7 +224,21 @@ impl<'a> Sieve<'a> {
         let both = both.filter(|both| self.may_be_raced(both));
         let trial = both.as_ref().and_then(|it| Trial::new(&self.past, it.start..end, SENTENCE_CONTEXT, nothing));
         marks.extend(trial.iter().flat_map(|trial| trial.rivals().map_or_else(|| trial.unread(), |mark| vec![mark])));
-        is_suspect || both.is_some()
+        let may_be_left = self.scene.is_none() && self.has_cut_at_edge(token, end);
+        marks.extend(may_be_left.then(|| self.past.view.remnant(&self.past, token.start)).flatten());
+        is_suspect || both.is_some() || may_be_left
+    }
+
+    /// Whether a token begins or ends its line, and has a deletion that may have raced what shows.
+    fn has_cut_at_edge(&self, token: &Token, end: u32) -> bool {
+        let (view, history) = (self.past.view, self.past.view.history);
+        let [first, .., last] = &token.parts[..] else { return false };
+        let ends_line = [first.slots.first(), last.slots.last()].iter().any(|&slot| is_line_end(history.char(slot)));
+        let cuts = || token.parts.iter().flat_map(|part| self.marking(part, |kind| kind == MarkKind::Delete));
+        let mut chains = cuts().map(|[op, _]| op.chain).chain(token.parts.iter().map(|part| part.slots.chain));
+        (ends_line || token.start == 0 || end == view.size().chars)
+            && cuts().next().is_some()
+            && chains.any(|chain| self.racing.is_none_or(|racing| racing.contains(&history.chain(chain).name)))
     }
 
     /// Whether all the letters of a token were written with a revert in view.

@@ -144,7 +144,11 @@ impl<'v> View<'v> {
 
     /// What nobody has read is named with its words, so that settling it does not settle what they become.
     pub(super) fn name_mark(self, mut mark: Mark) -> Named<Mark> {
-        let kind = if mark.moved { "moved".to_owned() } else { format!("{:?}", mark.why) };
+        let kind = match (mark.moved, mark.why) {
+            (true, Why::Unread) => "left".to_owned(),
+            (true, _) => "moved".to_owned(),
+            (false, why) => format!("{why:?}"),
+        };
         let mut id = format!("{kind}-{}", self.anchor_at(mark.at.chars, Side::Before)).to_lowercase();
         if matches!(mark.why, Why::Unread | Why::Merged | Why::Unauthorized | Why::Repeated) {
             let text = self.slice(mark.at.chars as usize..(mark.at + mark.len).chars as usize);

@@ -167,7 +167,7 @@ impl View<'_> {
     }
 
     /// The operations that withdraw one now.
-    fn withdrawing(self, op: Op) -> impl Iterator<Item = Op> {
+    pub(crate) fn withdrawing(self, op: Op) -> impl Iterator<Item = Op> {
         let history = self.history;
         let names = move |target: &&u32| history.targets[**target as usize].edits.iter().any(|it| it.covers(op.into()));
         let targets = history.withdrawals(history.chain(op.chain).run).iter().filter(names);

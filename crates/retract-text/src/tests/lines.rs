@@ -1,7 +1,9 @@
 //! Paragraphs that races and reverts must not join, or leave empty.
 
 use super::replica::{created, signed};
-use crate::{Document, Selection};
+use crate::change::Role;
+use crate::local::{Effect, Link, Operation};
+use crate::{Action, Change, Document, KeptKind, OwnUndo, Selection};
 
 /// Offsets, deleted lengths and new text.
 type Splices = Vec<(usize, usize, String)>;
@@ -148,4 +150,112 @@ fn racing_words_after_a_slip_keep_the_line() {
     let (text, deletion) = ("A.\nTax is extra.\nB.\n", vec![(3, 14, String::new())]);
     let slip = [keys(16, " D"), vec![(17, 1, String::new()), (16, 1, String::new())]].concat();
     assert_eq!(raced(text, [&deletion, &[slip, keys(16, " So.")].concat()])[0], "A.\n So.\nB.\n");
+}
+
+fn stranded(document: &Document) -> Vec<String> {
+    let kept = document.places().kept.into_iter();
+    kept.filter(|it| it.kind == KeptKind::Stranded).map(|it| it.text).collect()
+}
+
+/// Bob types, erases and presses Ctrl-Z in a paragraph that Ann deletes. Three servers hear of it, and of each other, in any order.
+#[test]
+fn a_deleted_paragraph_has_a_line_and_a_mark_just_while_racing_words_are_left() {
+    for seed in 0..400 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (gap, old) = (["\n", "\n\n"][rng.usize(..2)], "Tax is extra.");
+        let (head, tail) = (format!("Fees are due.{gap}"), format!("Law applies.{gap}"));
+        let (line, is_hers) = (format!("{old}{gap}"), rng.bool());
+        let mut first = created(&[&*head, if is_hers { "" } else { &line }, &tail].concat());
+        let [ann, bob] = ["ann", "bob"].map(|author| first.open_run(&signed(author, seed), None).unwrap().id.run);
+        if is_hers {
+            first.splice(ann, head.len(), 0, &line);
+        }
+        let mut all = vec![first; 5];
+        let deletion = rng.choice(deletions(head.len(), old.len(), gap.len())).unwrap();
+        deletion.iter().for_each(|&(at, delete, _)| _ = all[0].splice(ann, at, delete, ""));
+        let (caret, mut typed, mut done) = (head.len() + [0, 7, old.len()][rng.usize(..3)], String::new(), Vec::new());
+        for _ in 0..rng.usize(1..7) {
+            let (before, end) = (typed.clone(), caret + typed.len());
+            match rng.u8(..5) {
+                0 if let Some((id, before)) = done.pop() => {
+                    let undo = OwnUndo { run: bob, base: None, first: id, last: id, redo: false, key: None };
+                    (_, typed) = (all[1].undo_own(&undo).unwrap(), before);
+                }
+                1 | 2 if typed.pop().is_some() => done.push((all[1].splice(bob, end - 1, 1, "").id, before)),
+                _ => {
+                    typed.push('x');
+                    done.push((all[1].splice(bob, end, 0, "x").id, before));
+                }
+            }
+        }
+        let lacking = |all: &[Document], from: usize, to: usize| all[from].changes_for(&all[to]);
+        while (2..5).any(|to| (0..5).any(|from| !all[to].holds_all_of(&all[from]))) {
+            let (from, to) = (rng.usize(..5), rng.usize(2..5));
+            let is_new = |change: &Change| all[to].history.find_change(&change.id()).is_err();
+            for change in Vec::from_iter(lacking(&all, from, to).into_iter().filter(is_new).take(rng.usize(1..6))) {
+                all[to].receive(&change).unwrap();
+            }
+            while all[to].reconcile().is_some() {}
+        }
+        let middle = if typed.is_empty() { String::new() } else { format!("{typed}{gap}") };
+        for server in &all[2..] {
+            assert_eq!(server.text(), [&*head, &middle, &tail].concat(), "seed {seed}");
+            assert_eq!(stranded(server), Vec::from_iter(typed.split_whitespace()), "seed {seed}");
+        }
+        all[2].verify().unwrap();
+    }
+}
+
+impl Document {
+    fn holds_all_of(&self, other: &Self) -> bool {
+        self.history.find_version(&other.version()).is_ok()
+    }
+}
+
+fn merged(text: &str, work: [&[(usize, usize, &str)]; 2]) -> Document {
+    let [mut here, there] = [0, 1].map(|side| {
+        let mut document = created(text);
+        let run = document.start(["ann", "bob"][side]);
+        work[side].iter().for_each(|&(at, delete, insert)| _ = document.splice(run, at, delete, insert));
+        document
+    });
+    here.pull(&there);
+    while here.reconcile().is_some() {}
+    here
+}
+
+#[test]
+fn the_mark_of_racing_words_needs_no_repair_and_can_be_settled() {
+    for (text, cut) in [("A.\nTax is extra.\nB.\n", 14), ("A.\nTax is extra.\nB.\n", 13), ("A.\nTax is extra.\n", 14)] {
+        let mut document = merged(text, [&[(3, cut, "")], &[(10, 0, "not ")]]);
+        assert_eq!(stranded(&document), ["not"]);
+        let plan = document.plan(&document.places().kept[0].id, Action::Leave, true).unwrap();
+        document.settle(plan, &signed("rae", 1), None).unwrap();
+        assert_eq!(document.places().spots, []);
+    }
+}
+
+#[test]
+fn words_beside_a_deleted_paragraph_are_not_marked() {
+    let (text, cut) = ("A.\nTax is extra.\nB.\n", &[(3, 14, "")][..]);
+    for typing in
+        [(16, 0, "\nNew."), (17, 0, "New.\n"), (3, 0, "New.\n"), (2, 0, "\nNew."), (17, 2, "New."), (0, 2, "New.")]
+    {
+        assert_eq!(merged(text, [cut, &[typing]]).places().spots, [], "{typing:?}");
+    }
+    assert_eq!(merged(text, [&[(3, 4, "")], &[(16, 0, " So.")]]).places().spots, []);
+    assert_eq!(merged("A.\n\nB.\n", [&[(3, 0, "x"), (3, 1, "")], &[(3, 0, "New.")]]).places().spots, []);
+}
+
+#[test]
+fn a_replica_writes_no_change_that_others_would_refuse() {
+    let mut document = created("A.\n");
+    let run = document.start("ann");
+    let operation = Operation::with([Link::Release, Link::Needs].map(|link| {
+        let edit = document.splice(run, 0, 0, "B").id;
+        Effect::Op(link, document.history.find_change(&edit).unwrap().0)
+    }));
+    let written = document.open(Role::Attributes, &signed("ann", 1), &[operation], None);
+    document.verify().unwrap();
+    assert!(written.is_err());
 }

@@ -2,6 +2,7 @@
 //!
 //! Where only hidden line ends part two texts that were never on one line, the first of those show again.
 
+use std::cell::LazyCell;
 use std::cmp::{max_by_key, min_by_key};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -74,15 +75,19 @@ impl<'v> Joint<'v> {
 
     pub fn at(view: View<'v>, offset: u32) -> Option<Self> {
         let spaces = Self::room_at(view, offset)?;
-        let gap = || cells_among(view, spaces.clone()).filter(|it| it.form == Form::Text && !is_erased(view, it));
-        let ends = cells_among(view, spaces.clone()).filter(|it| is_line_end(it.char) && !is_erased(view, it));
+        let typists =
+            LazyCell::new(|| [spaces.start - 1, spaces.end].map(|at| view.history.writer(view.slot_at(at).0)));
+        let counts =
+            |it: &Cell| !is_erased(view, it) || typists.iter().any(|&typist| was_erased_under(view, it, typist));
+        let gap = || cells_among(view, spaces.clone()).filter(|it| it.form == Form::Text && counts(it));
+        let ends = cells_among(view, spaces.clone()).filter(|it| is_line_end(it.char) && counts(it));
         let ends = Vec::from_iter(ends.take(MOST_ENDS));
         ends.first()?;
         let row = gap().filter(|it| it.shows == Shows::No).skip_while(|it| !is_line_end(it.char));
         let in_a_row = row.take_while(|it| is_line_end(it.char)).take(MOST_ENDS).count();
         let left = cells_from(view, gap_start(view, spaces.start), false).next()?;
         let right = cells_from(view, Some(view.slot_at(spaces.end).1), true).next()?;
-        Some(Self { view, spaces, ends, in_a_row, sides: [left, right] })
+        Some(Self { view, spaces: spaces.clone(), ends, in_a_row, sides: [left, right] })
     }
 
     fn first_ends(&self) -> &[Cell] {
@@ -191,7 +196,7 @@ pub(super) fn edits_of<'c>(view: View, cells: impl Iterator<Item = &'c Cell>) ->
     by_age(view, all.filter(|op| view.history.chain(op.chain).edits_text))
 }
 
-fn by_age(view: View, ops: impl Iterator<Item = Op>) -> Vec<Op> {
+pub(super) fn by_age(view: View, ops: impl Iterator<Item = Op>) -> Vec<Op> {
     let mut ops = Vec::from_iter(ops);
     ops.sort_by(|a, b| view.history.by_age(a, b));
     ops.dedup();
@@ -211,4 +216,13 @@ pub(super) fn is_erased(view: View, cell: &Cell) -> bool {
     let (run, standing) = (|op: Op| view.history.chain(op.chain).run, view.standing(cell.writer));
     let is_own = |op| run(op) == run(cell.writer) && view.standing(op) == standing;
     matches!(standing, Standing::Absent | Standing::Withdrawn) || deleters(view, cell).any(is_own)
+}
+
+/// Whether another run's edit was made with such a cell in view, and its erasure was made without that edit.
+fn was_erased_under(view: View, cell: &Cell, edit: Op) -> bool {
+    let history = view.history;
+    history.chain(edit.chain).run != history.chain(cell.writer.chain).run
+        && history.clock(cell.writer) < history.clock(edit)
+        && deleters(view, cell).any(|erasure| history.are_concurrent(erasure, edit))
+        && !history.are_concurrent(cell.writer, edit)
 }

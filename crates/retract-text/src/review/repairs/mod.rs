@@ -11,6 +11,7 @@ mod lines;
 mod lives;
 mod quiet;
 mod raced_lines;
+mod remnants;
 mod strip;
 mod tiling;
 

@@ -1,21 +1,24 @@
 //! Edits that race join no two paragraphs either. Words that are typed into one while it is deleted keep its line end.
 //!
 //! Neither writer can know of the race, so a server that holds both edits writes the repair. If several do, one line end shows.
+//! If the words are erased again by someone who has not seen that line, a second repair hides it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use retract_prose::is_line_end;
 
-use super::lines::{Joint, MOST_CELLS, one};
-use super::strip::gap_start;
-use crate::checkout::{OpSet, Standing, Stretch, View};
-use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots};
-use crate::review::lens::{Past, When};
+use super::lines::{Joint, MOST_CELLS, MOST_ENDS, by_age, cells_among, deleters, one, showed, spaces_at};
+use super::strip::{Cell, cells_from, gap_start};
+use crate::change::Role;
+use crate::checkout::{Form, MarkKind, OpSet, Point, Standing, Stretch, View};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots};
+use crate::review::lens::{Lens, Past, When};
 
-/// How much of a line is searched for its hidden end, and of a gap.
+/// How much of a line is searched for its hidden end, of a gap, and of a row of keys.
 const LONGEST_LINE: usize = 4_000;
 const MOST_STRETCHES: usize = 256;
+const STRETCHES_OF_ROW: usize = 16;
 
 /// A repair, with the edit in whose writer's name it is made.
 pub(crate) struct RacedLine {
@@ -24,7 +27,7 @@ pub(crate) struct RacedLine {
 }
 
 impl View<'_> {
-    /// The characters before which some operations, which others had not seen, may have left a line end hidden.
+    /// The characters before which some operations, which others had not seen, may have left a line end hidden, or a line empty.
     pub(crate) fn joints_near(self, ops: Ops) -> Vec<Slot> {
         let (history, none) = (self.history, OpSet::EMPTY);
         let has_end = |slots: Slots| slots.each().take(MOST_CELLS).any(|slot| is_line_end(history.char(slot)));
@@ -40,6 +43,8 @@ impl View<'_> {
                 self.seams(start - line(start, false).count() as u32..end)
             } else if start == end && line(start, false).next().is_none() {
                 self.seams(start..end + line(end, true).count() as u32)
+            } else if start == end && line(end, true).next().is_none() {
+                vec![self.start_of_others_row(end, ops), end]
             } else {
                 vec![start, end]
             }
@@ -49,11 +54,23 @@ impl View<'_> {
             let is_inside = |it: &Stretch| !it.visible || it.slots.each().all(|slot| history.char(slot) == ' ');
             after.take(MOST_STRETCHES).take_while(is_inside).any(|it| has_end(it.slots))
         };
-        let rooms = offsets.into_iter().filter_map(|offset| Joint::room_at(self, offset));
-        rooms.filter(hides_end).map(|room| self.slot_at(room.end).0).collect()
+        let due = |offset| match Joint::room_at(self, offset) {
+            Some(room) => hides_end(&room).then(|| self.slot_at(room.end).0),
+            None => self.spare_ends(offset).first().map(|end| end.slot),
+        };
+        offsets.into_iter().filter_map(due).collect()
     }
 
-    /// What some operations wrote and deleted, and the line ends of the edits that they take back or bring back.
+    /// Where the keys before an offset began, unless they are of the same chain as some operations.
+    fn start_of_others_row(self, offset: u32, own: Ops) -> u32 {
+        let ((last, point), none) = (self.slot_at(offset - 1), OpSet::EMPTY);
+        let near = self.stretches(Point { n: point.n + 1, ..point }, false, &none).take(STRETCHES_OF_ROW);
+        let row = near.filter(|it| it.visible).take_while(|it| it.slots.chain == last.chain && last.chain != own.chain);
+        row.last().map_or(offset, |first| self.offset_of(first.start()).chars)
+    }
+
+    /// What some operations wrote and deleted, the line ends of the edits that they take back or bring back, and those of
+    /// the servers' repairs that come or go with them.
     fn touched_by(self, ops: Ops) -> Vec<Slots> {
         let history = self.history;
         let work = |ops: Ops| {
@@ -61,21 +78,79 @@ impl View<'_> {
             history.chain(ops.chain).add_work(&[ops], &mut written, &mut deleted);
             written.into_iter().chain(deleted)
         };
-        let mut all = Vec::from_iter(work(ops));
+        let repaired = |op: Op| {
+            let effects = history.effects(op).iter().filter(move |_| self.is_of_server(op));
+            effects
+                .filter_map(|it| if let Effect::Cover(slots) | Effect::Keep(slots) = *it { Some(slots) } else { None })
+        };
+        let mut all = Vec::from_iter(work(ops).chain(repaired(Op { chain: ops.chain, seq: ops.start })));
         history.chain(ops.chain).each_effect(ops.start..ops.end, |_, effect| {
             if let Effect::Level { target, .. } | Effect::Target(Link::Withdraw, target) = effect {
-                let turned = history.target_ops(&history.targets[target as usize]).into_iter();
-                let slots = turned.filter(|ops| !ops.is_empty()).flat_map(work).flat_map(Slots::each);
-                all.extend(slots.filter(|&slot| is_line_end(history.char(slot))).map(Slots::from));
+                let target = &history.targets[target as usize];
+                let turned = history.target_ops(target).into_iter().filter(|ops| !ops.is_empty());
+                let slots = turned.clone().flat_map(work).flat_map(Slots::each);
+                all.extend(slots.filter(|&slot| target.own || is_line_end(history.char(slot))).map(Slots::from));
+                all.extend(turned.flat_map(|ops| history.needing(ops)).flat_map(repaired));
             }
         });
         Slots::normalize(all).into_vec()
     }
 
-    /// What ends the line before a character, if neither a racing writer nor anyone else has had the two sides together.
+    fn is_of_server(self, op: Op) -> bool {
+        self.history.run_of(op.chain).opening.role == Role::Attributes
+    }
+
+    /// The repair that is due before one of [`Self::joints_near`].
     pub(crate) fn raced_line(self, racer: Op, before: Slot) -> Option<RacedLine> {
+        let offset = self.offset_of(self.point_before(before)).chars;
+        let ends = self.chars_from(offset, true).take(MOST_ENDS).take_while(|&c| is_line_end(c)).count() as u32;
+        self.parted_line(racer, offset).or_else(|| (offset..=offset + ends).find_map(|at| self.dropped_line(at)))
+    }
+
+    /// If the line at an offset has no words, the ends after it that only a server's repair shows, or else those before it.
+    fn spare_ends(self, offset: u32) -> Vec<Cell> {
+        let (spaces, sides) = spaces_at(self, offset);
+        if !sides.iter().flatten().all(|&c| is_line_end(c)) {
+            return Vec::new();
+        }
+        let spare = |offset| {
+            let end = cells_from(self, Some(self.slot_at(offset).1), true).next().filter(|it| is_line_end(it.char))?;
+            let mut keeps = self.marks().live_of_kind(end.marks, end.slot.n, MarkKind::Keep);
+            let is_kept = keeps.any(|op| self.is_of_server(op) && self.acts(MarkKind::Keep, op));
+            is_kept.then_some(end)
+        };
+        let mut ends = Vec::from_iter((spaces.end..self.size().chars).take(MOST_ENDS).map_while(spare));
+        if ends.is_empty() {
+            ends.extend((0..spaces.start).rev().take(MOST_ENDS).map_while(spare));
+            ends.reverse();
+        }
+        ends
+    }
+
+    /// What hides those again, unless whoever took the last words out had that line before them.
+    fn dropped_line(self, offset: u32) -> Option<RacedLine> {
+        let (history, past, ends) = (self.history, Past::new(self), self.spare_ends(offset));
+        let acting = |cell: &Cell| deleters(self, cell).filter(move |&op| self.acts(MarkKind::Delete, op));
+        let (cut, mut by_run) = (*by_age(self, acting(ends.first()?)).first()?, BTreeMap::new());
+        let letters = cells_among(self, spaces_at(self, offset).0).filter(|it| it.form == Form::Text && it.char != ' ');
+        let erasures = letters.filter(|it| !past.includes(cut, it.writer));
+        let erasures = erasures.flat_map(|it| acting(&it).chain(self.withdrawing(it.writer)));
+        by_run.extend(by_age(self, erasures).into_iter().map(|op| (history.chain(op.chain).run, op)));
+        let erasures = by_age(self, by_run.into_values());
+        let had_line = |&op: &Op| past.includes(op, cut) && showed(&Lens::new(&past, When::After(one(op))), &ends[0]);
+        let about = *erasures.last().filter(|op| !had_line(op))?;
+        let covers = ends.iter().map(|end| Effect::Cover(end.slot.into()));
+        let needs = [cut].into_iter().chain(erasures).map(|op| Effect::Op(Link::Needs, op));
+        Some(RacedLine {
+            about,
+            operation: Operation::with([Aside::Pin.effect()].into_iter().chain(covers).chain(needs)),
+        })
+    }
+
+    /// What ends the line at an offset, if neither a racing writer nor anyone else has had the two sides together.
+    fn parted_line(self, racer: Op, offset: u32) -> Option<RacedLine> {
         let (history, past) = (self.history, Past::new(self));
-        let joint = Joint::at(self, self.offset_of(self.point_before(before)).chars)?;
+        let joint = Joint::at(self, offset)?;
         let edits = joint.edits();
         // Text that earlier rules left joined stays as it read.
         let is_new = |op: Op| history.run_of(op.chain).opening.rules == crate::change::RULES;
