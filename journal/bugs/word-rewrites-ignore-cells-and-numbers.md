@@ -18,4 +18,4 @@ All three are fixed: `word_rewrite_turns_a_reference_into_typed_digits.py`, `wor
 
 **Cost.** A rewrite of several lines makes one more pass over the text. Cells that are compared singly take their quotation marks from that cell alone.
 
-**Left.** A rewrite that also changes a table's count of lines is still compared as flat text.
+**Left.** A rewrite that adds or deletes paragraphs within cells is still compared as flat text.

@@ -2,15 +2,23 @@
 
 use retract_prose::{Difference, Mark, Note, Page};
 
-/// Each line has a look of its own, by which its mark is known again.
+/// Each line has a look of its own, by which its mark is known again. Spaces before a number give its level.
 fn page(lines: &[(&str, u32, Option<&str>)]) -> Page {
     let (mut text, mut notes) = (String::new(), Vec::new());
     for (look, &(words, flow, number)) in (0..).zip(lines) {
         text.extend([words, "\n"]);
-        let mark = Mark { flow, look, number: number.map(Into::into), ..Mark::default() };
+        let level = number.map(|it| 1 + it.matches(' ').count() as u8);
+        let mark = Mark { flow, look, level, number: number.map(|it| it.trim().into()), ..Mark::default() };
         notes.push((text.chars().count() - 1, Note::Mark(mark)));
     }
     Page::of_word(text, notes)
+}
+
+fn numbered(lines: &[(&str, u32, Option<&str>)]) -> String {
+    lines
+        .iter()
+        .map(|(words, _, number)| format!("{} {words}\n", number.unwrap_or("")).trim_start().to_owned())
+        .collect()
 }
 
 /// The new text, and for each of its lines the old one whose mark it has.
@@ -66,5 +74,58 @@ fn only_the_line_that_was_written_with_a_number_gets_one() {
         let (text, marks) = rewritten(&old, &old.rewrite(&format!("1. Fees\n2. {new}\n3. Law\n")).unwrap());
         let wanted = [vec![0, 1], vec![2; new.lines().count() - 1], vec![3]].concat();
         assert_eq!((text, marks), (format!("Fees\n{new}\nLaw\n"), wanted));
+    }
+}
+
+#[test]
+fn a_number_that_stands_twice_retypes_no_other_line() {
+    let lines = [
+        ("Charges means:", 0, Some("1.1")),
+        ("the licence fee; and", 0, Some("(a)")),
+        ("any travel costs.", 0, Some("(b)")),
+        ("Setup", 1, None),
+        ("100", 2, None),
+        ("The Buyer shall pay:", 0, Some("1.2")),
+        ("each invoice:", 0, Some("(a)")),
+        ("within thirty days;", 0, Some(" (a)")),
+        ("by bank transfer;", 0, Some(" (b)")),
+        ("interest on late sums.", 0, Some("(b)")),
+        ("costs of recovery.", 0, Some("(c)")),
+        ("English law applies.", 0, Some("1.3")),
+    ];
+    for (gone, renumbers) in (0..lines.len()).map(|gone| (gone, false)).chain([(9, true)]) {
+        let (old, mut rest) = (page(&lines), lines.to_vec());
+        if renumbers {
+            rest[10].2 = Some("(b)");
+        }
+        rest.remove(gone);
+        let steps = old.rewrite(&numbered(&rest));
+        let marks = Vec::from_iter((0..lines.len()).filter(|&line| line != gone));
+        assert_eq!(rewritten(&old, &steps.unwrap()), (page(&rest).text, marks));
+    }
+}
+
+#[test]
+fn a_clause_moves_past_one_that_is_rewritten_under_its_number() {
+    let lines = [
+        ("The Buyer shall pay each invoice within thirty days of its date.", 0, Some("1.")),
+        ("Exclusivity", 0, Some("2.")),
+        ("The Buyer buys from nobody else during the term.", 0, None),
+        ("This agreement and all disputes about it are governed by English law.", 0, Some("3.")),
+        ("Notices are given in writing, by hand or by recorded delivery.", 0, Some("4.")),
+        ("Signed by both.", 0, None),
+    ];
+    let new = [(lines[2].0, 0, Some("2.")), lines[3], lines[4], lines[0], lines[5]];
+    let steps = page(&lines).rewrite(&numbered(&new)).unwrap();
+    assert_eq!(rewritten(&page(&lines), &steps), (page(&new).text, vec![1, 3, 4, 0, 5]));
+}
+
+#[test]
+fn a_deleted_reference_does_not_take_the_place_of_typed_words() {
+    let (gone, typed) =
+        ("Changes follow Annex \u{fffc} below.\n", "Tests must meet Annex 1 below, at no cost to the Buyer.\n");
+    let old = Page::of_word([gone, typed].concat(), vec![(21, Note::Object("1".into()))]);
+    for new in [typed, &typed.replace("Buyer", "Seller")] {
+        assert_eq!(old.after(&old.rewrite(new).unwrap()).text, new);
     }
 }

@@ -63,11 +63,12 @@ pub fn compare(old: &str, new: &str, styles: Styles) -> Vec<Difference> {
 /// The text around the stretch shows the document's style and which lines are whole. A value that the stretch starts or
 /// ends in is compared whole, so a splice may reach outside it.
 pub fn compare_in(text: &str, span: &Span, new: &str, styles: Styles) -> Vec<Difference> {
-    let mut steps = Passage::new(text, span, new).differences(styles);
-    if styles == Styles::Keep && span.bytes != (0..text.len()) {
-        keep_inside(text, span, &mut steps);
-    }
-    steps
+    Passage::new(text, span, new).differences_in(span, styles)
+}
+
+/// [`compare_in`] for a Word document, where a blank line is a paragraph of its own and no part of the one above.
+pub(crate) fn compare_paragraphs_in(text: &str, span: &Span, new: &str) -> Vec<Difference> {
+    Passage { is_word: true, ..Passage::new(text, span, new) }.differences_in(span, Styles::Keep)
 }
 
 /// Puts lines that are added at the end of a stretch before its line end, as if typed there. Deleted lines may lie
@@ -128,6 +129,7 @@ struct Passage<'a> {
     at: usize,
     /// What was asked for, between the text that widened it.
     new: [&'a str; 3],
+    is_word: bool,
 }
 
 impl<'a> Passage<'a> {
@@ -162,7 +164,15 @@ impl<'a> Passage<'a> {
         // With the line ends after it, a clause that is added at the end is whole lines.
         end = text.len() - text[end..].trim_start_matches(is_line_end).len();
         let new = [&head[start..], new, &text[span.bytes.end..end]];
-        Self { text, bytes: start..end, at: span.chars.start - new[0].chars().count(), new }
+        Self { text, bytes: start..end, at: span.chars.start - new[0].chars().count(), new, is_word: false }
+    }
+
+    fn differences_in(&self, span: &Span, styles: Styles) -> Vec<Difference> {
+        let mut steps = self.differences(styles);
+        if styles == Styles::Keep && span.bytes != (0..self.text.len()) {
+            keep_inside(self.text, span, &mut steps);
+        }
+        steps
     }
 
     fn differences(&self, styles: Styles) -> Vec<Difference> {
@@ -196,7 +206,7 @@ impl<'a> Passage<'a> {
         let goes_on = |next: Option<char>| next.is_some_and(|c| !is_line_end(c));
         let (before, after) = (&self.text[..bytes.start + lead], &self.text[bytes.end - trail..]);
         let partial = [goes_on(before.chars().next_back()), goes_on(after.chars().next())];
-        let moves = if may_move { moves::find(&old, &new, partial) } else { Vec::new() };
+        let moves = if may_move { moves::find(&old, &new, partial, self.is_word) } else { Vec::new() };
 
         let (mut steps, arranged) = arrange(&old, moves, on_style);
         let old = arranged.as_deref().map_or(old, Tokens::new);

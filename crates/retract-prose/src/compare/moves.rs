@@ -25,14 +25,14 @@ pub(super) struct Move {
 }
 
 /// The moves, in the order of the new text. `partial` says whether the first and last lines go on outside the texts.
-pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2]) -> Vec<Move> {
+pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2], is_word: bool) -> Vec<Move> {
     let whole = |text: &Tokens| {
         let mut lines = text.units(text.all(), Grain::Line);
         let is_open = |gap| partial[gap] && !text.text[text.gap(gap * text.all().end)].contains(is_line_end);
         let end = lines.pop_if(|_| is_open(1)).map_or(text.all().end, |line| line.start);
         (lines.split_off(lines.len().min(is_open(0).into())), end)
     };
-    let ((old_lines, end), (new_lines, _)) = (whole(old), whole(new));
+    let ((old_lines, end), (new_lines, new_end)) = (whole(old), whole(new));
     let mut same = pair(&old.keys(&old_lines), &new.keys(&new_lines));
     same.extend(renumbered((old, &old_lines), (new, &new_lines), &same));
     same.sort_by_key(|&(_, y)| y);
@@ -42,15 +42,39 @@ pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2]) -> Vec<Move> 
     let has_words =
         |lines: &Range<usize>| old.values(old_lines[lines.start].start..old_lines[lines.end - 1].end).next().is_some();
     let moves =
-        blocks.filter(|(lines, _)| has_words(lines) && !is_table_head(old.text, start(lines.start)..start(lines.end)));
-    let mut moves: Vec<_> = moves
-        .map(|(lines, to)| Move { lines: start(lines.start)..start(lines.end), to: start(to) })
-        .enumerate()
-        .collect();
+        blocks.filter(|(lines, ..)| has_words(lines) && !is_table_head(old.text, start(lines.start)..start(lines.end)));
+    let had = |line: usize| empty_lines_before(old.text, start(line));
+    let wanted = |line: usize| {
+        empty_lines_before(new.text, line_start(new, new_lines.get(line).map_or(new_end, |line| line.start)))
+    };
+    let in_bytes = |(lines, to, now): (Range<usize>, usize, usize)| {
+        // A Word document's empty paragraphs stay, except those that the lines need below them in their new place.
+        let (mut below, mut left) = (0, 0);
+        if is_word {
+            below = had(to).saturating_sub(wanted(now));
+            left = had(lines.end).saturating_sub(wanted(now + lines.len()).saturating_sub(below));
+        }
+        Move { lines: start(lines.start)..start(lines.end) - left, to: start(to) - below }
+    };
+    let mut moves: Vec<_> = moves.map(in_bytes).enumerate().collect();
     moves.sort_by_key(|(_, each)| Reverse(each.lines.len()));
     moves.truncate(MOST_MOVES);
     moves.sort_by_key(|&(order, _)| order);
-    moves.into_iter().map(|(_, each)| each).collect()
+    let leaving = Vec::from_iter(moves.iter().filter(|_| is_word).map(|(_, each)| each.lines.clone()));
+    let mut last = 0;
+    let in_order = |(_, Move { lines, mut to })| {
+        // Among empty paragraphs, a place is behind those that leave and behind the lines that have come.
+        to = leaving.iter().find(|it| it.start < to && to < it.end).map_or(to, |it| it.end);
+        if !is_word || to + empty_lines_before(old.text, last) < last || to > last {
+            last = to;
+        }
+        Move { lines, to: last }
+    };
+    moves.into_iter().map(in_order).collect()
+}
+
+fn empty_lines_before(text: &str, at: usize) -> usize {
+    (at - text[..at].trim_end_matches('\n').len()).saturating_sub(1)
 }
 
 /// The byte at which the line of a token starts, or the end of the text for the token after the last.
@@ -136,11 +160,11 @@ fn staying(same: &[Point], changed: &[Point]) -> Vec<Point> {
     chain
 }
 
-/// The rows of old lines that move, each with the old line that it goes before.
-fn blocks(same: &[Point], staying: &[Point], old_len: usize) -> Vec<(Range<usize>, usize)> {
+/// The rows of old lines that move, each with the old line that it goes before and the new line that it begins at.
+fn blocks(same: &[Point], staying: &[Point], old_len: usize) -> Vec<(Range<usize>, usize, usize)> {
     let mut paired = vec![false; old_len];
     same.iter().chain(staying).for_each(|&(x, _)| paired[x] = true);
-    let (mut blocks, mut staying) = (Vec::<(Range<usize>, usize)>::new(), staying.iter().peekable());
+    let (mut blocks, mut staying) = (Vec::<(Range<usize>, usize, usize)>::new(), staying.iter().peekable());
     // The place in the old text that answers to the new line `next`.
     let (mut to, mut next) = (0, 0);
     for &(x, y) in same {
@@ -156,15 +180,15 @@ fn blocks(same: &[Point], staying: &[Point], old_len: usize) -> Vec<(Range<usize
             (unpaired, to) = (unpaired - usize::from(!paired[to]), to + 1);
         }
         match blocks.last_mut() {
-            Some((lines, before)) if (lines.end, *before, y) == (x, to, next) => lines.end += 1,
-            _ => blocks.push((x..x + 1, to)),
+            Some((lines, before, _)) if (lines.end, *before, y) == (x, to, next) => lines.end += 1,
+            _ => blocks.push((x..x + 1, to, y)),
         }
         next = y + 1;
     }
     // A place inside lines that are themselves leaving becomes the place before them.
     let mut first: Vec<usize> = (0..=old_len).collect();
-    blocks.iter().for_each(|(lines, _)| first[lines.clone()].fill(lines.start));
-    blocks.iter_mut().for_each(|(_, to)| *to = first[*to]);
+    blocks.iter().for_each(|(lines, ..)| first[lines.clone()].fill(lines.start));
+    blocks.iter_mut().for_each(|(_, to, _)| *to = first[*to]);
     blocks
 }
 

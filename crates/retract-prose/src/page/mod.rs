@@ -41,6 +41,8 @@ pub struct Mark {
     /// Equal for the paragraphs of one cell or part, and for those that look alike.
     pub flow: u32,
     pub look: u64,
+    /// Its innermost table, and its row there.
+    pub row: Option<[u32; 2]>,
     /// How deep it is in its list, from 1.
     pub level: Option<u8>,
 }

@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashSet;
+
 use super::OBJECT;
 use crate::distance::references::LINKS;
 use crate::has_whole_ends;
@@ -64,6 +66,15 @@ fn cites_another_text(old: [&str; 2], shown: &str, new: [&str; 2]) -> bool {
             .any(|(old, new)| new != old && new.is_some_and(|name| !is_own(&name)))
 }
 
+/// What stands beside some bytes in their line, near by and further.
+fn settings(text: &str, at: usize, len: usize) -> [[&str; 2]; 2] {
+    [CONTEXT / 2, 5 * CONTEXT].map(|reach| {
+        let before = &text[text.ceil_char_boundary(at.saturating_sub(reach))..at];
+        let after = &text[at + len..text.floor_char_boundary(at + len + reach)];
+        [before.rsplit('\n').next().unwrap_or(before), after.split('\n').next().unwrap_or(after)]
+    })
+}
+
 /// Both texts with a name in the place of each object. `shown` is what those of `old` show.
 pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
     let (as_signs, sign) = (new.contains(OBJECT), OBJECT.to_string());
@@ -77,10 +88,26 @@ pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
         named_old.extend(words.chars().chain((index < shown.len()).then(|| name(index))));
     }
     let (mut found, mut candidates) = (BTreeMap::<&str, Vec<usize>>::new(), Vec::new());
+    let mut typed = BTreeMap::<&str, FxHashSet<[&str; 2]>>::new();
     for (index, &form) in forms.iter().enumerate().filter(|(_, form)| !form.trim().is_empty()) {
         let is_whole = |at: &usize| as_signs || has_whole_ends(new, &(*at..at + form.len())) == [true; 2];
         let all = found.entry(form).or_insert_with(|| new.match_indices(form).map(|(at, _)| at).collect());
         let (reach, own) = ((PATIENCE / forms.len()).max(8), places[index]);
+        let typed = typed.entry(form).or_insert_with(|| {
+            let is_object = |at: usize| {
+                let index = places.partition_point(|&place| place <= at).checked_sub(1);
+                index.is_some_and(|last| {
+                    (0..=last).rev().take_while(|&it| places[it] == at).any(|it| forms.get(it) == Some(&form))
+                })
+            };
+            let own = seen.match_indices(form).filter(|(at, _)| !is_object(*at));
+            own.flat_map(|(at, _)| settings(&seen, at, form.len())).collect()
+        });
+        // The same words were typed elsewhere, and do not become this object because it has gone from its own place.
+        let own_settings = settings(&seen, own, form.len());
+        let was_typed = |at: usize| {
+            settings(new, at, form.len()).iter().zip(&own_settings).any(|(now, own)| now != own && typed.contains(now))
+        };
         let likely = all.partition_point(|&at| at * seen.len() < own * new.len());
         for at in all.iter().skip(likely.saturating_sub(reach / 2)).take(reach) {
             let (before, after) = (&new[..*at], &new[at + form.len()..]);
@@ -92,6 +119,7 @@ pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
             let is_number = form.chars().all(|c| c.is_numeric() || c == '.');
             if (!is_number || means_the_same([&seen[..own], &seen[own + form.len()..]], [before, after]))
                 && (is_as_it_was && is_in_place && !after.starts_with('.') || is_whole(at))
+                && !was_typed(*at)
             {
                 candidates.push((Reverse(left + right), index, *at));
             }

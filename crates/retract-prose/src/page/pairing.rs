@@ -3,23 +3,27 @@
 //! A comparison sees only words, so it may delete one line's end and write another. In a Word document that end holds the
 //! line's cell and number. Where that would show, lines are *paired*, and compared pair by pair.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-
-use rustc_hash::FxHashMap;
 
 use super::{Mark, Page};
 use crate::span::Ruler;
 use crate::{Difference, Span, Splice, apply};
 
+/// The most comparisons of lines that finding a table's lost rows may take.
+const PATIENCE: usize = 2_000_000;
+
 /// A line of the stretch, and what a comparison of words does to it.
-struct Line {
+struct Line<'a> {
+    text: &'a str,
     mark: Mark,
     is_blank: bool,
     /// The new line that has its mark, unless that is deleted.
     end: Option<usize>,
     /// The same for its last character.
     words: Option<usize>,
+    /// Most of its characters stay.
+    is_kept: bool,
 }
 
 impl Page {
@@ -32,6 +36,30 @@ impl Page {
         seen_objects: bool,
     ) -> Vec<Difference> {
         let steps = self.compare_words(span, new, seen_objects);
+        // What moves past a pair would be retyped. So moves are made first, unless they shift the cells of a table.
+        let (moves, splices) = steps.split_at(steps.partition_point(|it| !matches!(it, Difference::Splice(_))));
+        if !moves.is_empty() {
+            let (arranged, old) =
+                (self.after(moves), Vec::from_iter(self.text[span.bytes.clone()].split_inclusive('\n')));
+            if arranged.text.starts_with(&self.text[..span.bytes.start])
+                && arranged.text.get(span.bytes.end..) == Some(&self.text[span.bytes.end..])
+                && in_cells(&self.lines_after(span, &old, moves), &old).is_empty()
+            {
+                return [moves, &arranged.paired(span, new, numbers, seen_objects, splices.to_vec())].concat();
+            }
+        }
+        self.paired(span, new, numbers, seen_objects, steps)
+    }
+
+    /// The `steps` of a comparison of words, or others if those would leave a line in the wrong cell or without its number.
+    fn paired(
+        &self,
+        span: &Span,
+        new: &str,
+        numbers: &[Option<&str>],
+        seen_objects: bool,
+        steps: Vec<Difference>,
+    ) -> Vec<Difference> {
         let end = span.bytes.end + usize::from(self.text[span.bytes.end..].starts_with('\n'));
         let (old, new) = (&self.text[span.bytes.start..end], [new, &self.text[span.bytes.end..end]].concat());
         let [old, new] = [old, &new].map(|text| Vec::from_iter(text.split_inclusive('\n')));
@@ -39,7 +67,7 @@ impl Page {
             return steps;
         }
         let lines = self.lines_after(span, &old, &steps);
-        let mut pairs = [in_cells(&lines, new.len()), by_number(&lines, numbers)].concat();
+        let mut pairs = [in_cells(&lines, &new), by_number(&lines, numbers)].concat();
         pairs.sort_unstable();
         pairs.dedup_by(|next, last| next[0] <= last[0] || next[1] <= last[1]);
         pairs.retain(|pair| pair[1] < new.len());
@@ -62,7 +90,7 @@ impl Page {
         steps
     }
 
-    fn lines_after(&self, span: &Span, lines: &[&str], steps: &[Difference]) -> Vec<Line> {
+    fn lines_after<'a>(&self, span: &Span, lines: &[&'a str], steps: &[Difference]) -> Vec<Line<'a>> {
         let text = apply(&self.text, steps);
         let ends = text.chars().enumerate().skip(span.chars.start).filter(|(_, c)| *c == '\n').map(|(at, _)| at);
         let (ends, mut start) = (Vec::from_iter(ends), span.chars.start);
@@ -81,13 +109,17 @@ impl Page {
                 None => Some(at),
             }
         };
-        let each = |line: &&str| {
+        let each = |line: &&'a str| {
             let end = start + line.trim_end_matches('\n').chars().count();
+            let (len, now) = (end - start, moves.iter().try_fold(end, |at, step| step.follow(at)).unwrap_or(end));
+            let own = now.saturating_sub(len)..now;
+            let near = hunks[hunks.partition_point(|(gone, _)| gone.end <= own.start)..].iter();
+            let lost = near.map_while(|(gone, _)| gone.end.min(own.end).checked_sub(gone.start.max(own.start)));
             start = end + 1;
             let (is_blank, line_of) =
                 (line.trim().is_empty(), |at| follow(at).map(|at| ends.partition_point(|&it| it < at)));
             let (mark, words) = (self.mark_at(end).cloned().unwrap_or_default(), line_of(end - usize::from(!is_blank)));
-            Line { mark, is_blank, end: line_of(end), words }
+            Line { text: line, mark, is_blank, end: line_of(end), words, is_kept: 2 * lost.sum::<usize>() < len }
         };
         lines.iter().map(each).collect()
     }
@@ -105,8 +137,8 @@ fn shifted(mut step: Difference, start: usize, end: &mut usize) -> Difference {
     step
 }
 
-/// The lines of each table, or row of notes, that is to have as many as before and whose ends would not stay in place.
-fn in_cells(lines: &[Line], new_lines: usize) -> Vec<[usize; 2]> {
+/// The lines of each table, or row of notes, that is to lose none but whole rows, and whose ends would not stay in place.
+fn in_cells(lines: &[Line], new: &[&str]) -> Vec<[usize; 2]> {
     // A blank paragraph reads like an empty cell, so only one with words shows where a table ends.
     let (mut end, is_prose) = (0, |line: &Line| line.mark.flow == 0 && !line.is_blank);
     let tables = lines.chunk_by(|a, b| is_prose(a) == is_prose(b)).filter_map(|same| {
@@ -115,25 +147,81 @@ fn in_cells(lines: &[Line], new_lines: usize) -> Vec<[usize; 2]> {
     });
     let paired = |table: Range<usize>| {
         let places = |line: &Line| Vec::from_iter([line.words, line.end].into_iter().flatten());
-        let firsts =
+        let firsts: Vec<usize> =
             lines[..table.start].last().map_or(vec![0], |above| places(above).iter().map(|it| it + 1).collect());
-        let belows = lines.get(table.end).map_or(vec![new_lines], places);
-        let first = firsts.into_iter().find(|first| belows.contains(&(first + table.len())))?;
-        let pairs = table.zip(first..).map(|(old, new)| [old, new]);
+        let belows = lines.get(table.end).map_or(vec![new.len()], places);
+        let (first, staying) = match firsts.iter().find(|&first| belows.contains(&(first + table.len()))) {
+            Some(&first) => (first, Vec::from_iter(0..table.len())),
+            None => {
+                let first = *firsts.first()?;
+                (first, in_staying_rows(&lines[table.clone()], new, first..*belows.first()?)?)
+            }
+        };
+        let pairs = staying.into_iter().zip(first..).map(move |(old, new)| [table.start + old, new]);
         pairs.clone().any(|[old, new]| lines[old].end != Some(new)).then_some(pairs)
     };
     tables.filter_map(paired).flatten().collect()
 }
 
-/// The numbered lines that would be deleted, each with a new line that bears its number and would get none of its level.
+/// The lines of a table that are left if whole rows go, so that it fills `place` in the new text. `None` if the comparison of
+/// words has found a closer fit, as when paragraphs of a cell have gone.
+fn in_staying_rows(table: &[Line], new: &[&str], place: Range<usize>) -> Option<Vec<usize>> {
+    let lost = table.len().checked_sub(new.get(place.clone())?.len()).filter(|lost| lost * table.len() <= PATIENCE)?;
+    let fits = |line: &Line, at: usize| new.get(at) == Some(&line.text) || line.is_kept && line.words == Some(at);
+    let rows = Vec::from_iter(table.chunk_by(|a, b| a.mark.row == b.mark.row));
+    // After each row, the most lines that fit, by how many have gone.
+    let (mut best, mut start) = (vec![vec![None; lost + 1]; rows.len() + 1], 0);
+    best[0][0] = Some(0);
+    let without =
+        |before: &[Option<usize>], row: &[Line], gone: usize| row[0].mark.row.and(before[gone.checked_sub(row.len())?]);
+    for (index, row) in rows.iter().enumerate() {
+        for gone in 0..=lost {
+            let own = || row.iter().zip(place.start + start - gone..).filter(|&(line, at)| fits(line, at)).count();
+            best[index + 1][gone] = best[index][gone].map(|sum| sum + own()).max(without(&best[index], row, gone));
+        }
+        start += row.len();
+    }
+    let found = table.iter().filter(|line| [line.words, line.end].into_iter().flatten().any(|at| fits(line, at)));
+    best[rows.len()][lost].filter(|&sum| sum >= found.count().max(1))?;
+    let (mut staying, mut gone) = (Vec::new(), lost);
+    for (index, row) in rows.iter().enumerate().rev() {
+        start -= row.len();
+        match best[index + 1][gone] == without(&best[index], row, gone) {
+            true => gone -= row.len(),
+            false => staying.extend((start..start + row.len()).rev()),
+        }
+    }
+    staying.reverse();
+    Some(staying)
+}
+
+/// The numbered lines that would be deleted, each with a new line in its place that bears its number and would get none of its
+/// level. A contract has many a `(b)`, so a line's place ends at the lines that stay around it.
 fn by_number(lines: &[Line], numbers: &[Option<&str>]) -> Vec<[usize; 2]> {
-    let deleted = lines.iter().zip(0..).filter(|(line, _)| line.end.is_none());
-    let deleted = FxHashMap::from_iter(deleted.map(|(line, old)| (line.mark.number.as_deref(), old)));
     let staying = BTreeMap::from_iter(lines.iter().filter_map(|line| Some((line.end?, &line.mark))));
     let rank = |mark: &Mark| mark.number.as_ref().map(|_| mark.level);
-    let is_unlike = |&[old, new]: &[usize; 2]| {
-        staying.range(new..).next().is_some_and(|(_, mark)| rank(mark) != rank(&lines[old].mark))
+    let needs = |own: &Mark, new: usize| {
+        let next = staying.range(new..).next();
+        next.is_some_and(|(&at, mark)| rank(mark) != rank(own) && (at != new || mark.number != own.number))
     };
-    let written = numbers.iter().enumerate().filter(|(_, number)| number.is_some());
-    written.filter_map(|(new, number)| Some([*deleted.get(number)?, new])).filter(is_unlike).collect()
+    let written = BTreeSet::from_iter(numbers.iter().zip(0..).filter_map(|(number, new)| Some(((*number)?, new))));
+    let bound = |line: &Line| line.end.filter(|_| line.is_kept || line.mark.flow != 0);
+    let mut lasts = vec![usize::MAX; lines.len() + 1];
+    for (old, line) in lines.iter().enumerate().rev() {
+        lasts[old] = bound(line).unwrap_or(usize::MAX).min(lasts[old + 1]);
+    }
+    let (mut first, mut pairs) = (0, Vec::new());
+    for (old, line) in lines.iter().enumerate() {
+        first = bound(line).unwrap_or(0).max(first);
+        let Some(number) = line.mark.number.as_deref().filter(|_| line.end.is_none() && first <= lasts[old]) else {
+            continue;
+        };
+        if let Some(&(_, new)) =
+            written.range((number, first)..=(number, lasts[old])).find(|it| needs(&line.mark, it.1))
+        {
+            pairs.push([old, new]);
+            first = new + 1;
+        }
+    }
+    pairs
 }

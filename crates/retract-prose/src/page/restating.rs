@@ -6,8 +6,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::objects::{named, with_names};
 use super::{Note, OBJECT, Page};
+use crate::compare::compare_paragraphs_in;
 use crate::outline::lines;
-use crate::{Difference, Span, Splice, Styles, apply, compare_in, diff};
+use crate::{Difference, Span, Splice, apply, diff};
 
 /// What could be a number at the start of a line.
 fn number_of(line: &str) -> Option<&str> {
@@ -111,7 +112,7 @@ impl Page {
         let new = with_leading(&old, new, is_unseen);
         let text = [&self.text[..span.bytes.start], &old, &self.text[span.bytes.end..]].concat();
         let own = Span { bytes: span.bytes.start..span.bytes.start + old.len(), chars: span.chars.clone() };
-        let mut steps = compare_in(&text, &own, &new, Styles::Keep);
+        let mut steps = compare_paragraphs_in(&text, &own, &new);
         // The splices are those after the last move.
         let first = steps.iter().rposition(|step| matches!(step, Difference::Move { .. })).map_or(0, |last| last + 1);
         let splice = |step| {

@@ -113,8 +113,9 @@ impl Source {
 pub fn page_of(text: String, paragraphs: Vec<Paragraph>) -> Page {
     let notes = paragraphs.into_iter().flat_map(|line| {
         let Paragraph { at, len, number, style, level, heading, part, flow, indent, align, objects, .. } = line;
+        let row = line.cell.map(|cell| [cell.table, cell.row]);
         let look = rustc_hash::FxBuildHasher.hash_one((style, level, indent, align));
-        let mark = Note::Mark(Mark { number, heading, is_aside: part != Part::Body, flow, look, level });
+        let mark = Note::Mark(Mark { number, heading, is_aside: part != Part::Body, flow, look, row, level });
         objects.into_iter().map(|it| (it.at as usize, Note::Object(it.shown))).chain([((at + len) as usize, mark)])
     });
     Page::of_word(text, notes.collect())

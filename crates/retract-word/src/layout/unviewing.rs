@@ -1,24 +1,27 @@
 //! Leads a view that a writer has changed back to the document's own lines, with their numbers and what their objects show.
 //!
 //! Both texts are cut into *pieces*: paragraphs, and the lines of cells. A piece that is still there gets its own characters
-//! back, and the empty paragraphs that the view leaves out stay where they were.
+//! back, and the empty paragraphs that the view leaves out stay where they were, unless their cell goes.
 
 use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
 use super::views::{MERGED_WITH_ABOVE, MERGED_WITH_LEFT, spell};
-use super::{Layout, Paragraph, View};
+use super::{Cell, Layout, Paragraph, View};
 use crate::reply::pairing::{Bag, Candidate, pair};
 use crate::{LINE_BREAK, OBJECT, ObjectKind, Track};
 
 const BREAK: &str = "<br>";
 
+/// Lines that the view leaves out, each with its outermost cell.
+type Unseen = Vec<(Option<Cell>, String)>;
+
 /// A piece of the document.
 #[derive(Default)]
 struct Piece<'a> {
-    /// What stands between it and the piece before, from the first line's end on, and what ends it.
-    before: String,
+    /// What stands between it and the piece before, and what ends it.
+    before: Unseen,
     end: &'static str,
     /// As the page spells it, and as a view does, which shows letters in a font of symbols as those.
     own: String,
@@ -76,10 +79,17 @@ impl Layout<'_> {
         );
         let (mut out, mut bullet) = (String::new(), old.iter().find_map(Piece::bullet));
         let new_line = Piece { end: "\n", ..Piece::default() };
+        let (outer, place) = (self.outer_cells(), |cell: Cell| (cell.table, cell.row, cell.column));
+        let staying = pairs.iter().filter_map(|&[was, now]| outer(old[now.and(was)?].paragraph?).map(place));
+        let staying = FxHashSet::from_iter(staying);
+        let unseen = |lines: &Unseen| {
+            let kept = lines.iter().filter(|(cell, _)| cell.is_none_or(|cell| staying.contains(&place(cell))));
+            String::from_iter(kept.map(|(_, line)| &line[..]))
+        };
         for [was, now] in pairs {
             let piece = was.map_or(&new_line, |index| &old[index]);
             bullet = piece.bullet().or(bullet);
-            out += &piece.before;
+            out += &unseen(&piece.before);
             let Some(words) = now.map(|index| &written[index]) else {
                 // Its paragraph may have other pieces, which still need its end.
                 if piece.end == "\n" && out.ends_with(LINE_BREAK) {
@@ -103,7 +113,7 @@ impl Layout<'_> {
             }
             out += piece.end;
         }
-        out += &rest;
+        out += &unseen(&rest);
         if !if is_markdown { &plain } else { new }.ends_with('\n') {
             out.pop();
         }
@@ -117,9 +127,9 @@ impl Layout<'_> {
         chars: &[char],
         range: &Range<u32>,
         is_markdown: bool,
-    ) -> (Vec<Piece<'a>>, String) {
+    ) -> (Vec<Piece<'a>>, Unseen) {
         let (outer, mut plain) = (self.outer_cells(), self.paragraphs(range.clone()));
-        let (mut pieces, mut before) = (Vec::new(), String::new());
+        let (mut pieces, mut before) = (Vec::new(), Vec::new());
         for cell in paragraphs.chunk_by(|a, b| outer(a).is_some() && outer(a) == outer(b)) {
             let spelt = |paragraph: &Paragraph| spell(paragraph, chars, range, View::Numbered);
             let is_cell = is_markdown && outer(&cell[0]).is_some();
@@ -129,7 +139,7 @@ impl Layout<'_> {
                 if is_markdown
                     && (self.is_left_out(paragraph) || shown.trim().is_empty() && !std::mem::take(&mut needs_piece))
                 {
-                    before += &(own + "\n");
+                    before.push((outer(paragraph).filter(|_| !self.is_left_out(paragraph)), own + "\n"));
                     continue;
                 }
                 let cut = |line| if is_cell { lines_of_cell(line) } else { vec![(line, "\n")] };

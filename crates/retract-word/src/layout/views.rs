@@ -10,6 +10,8 @@ use crate::{LINE_BREAK, OBJECT, ObjectKind};
 pub(crate) const MOST_COLUMNS: usize = 63;
 pub(super) const MERGED_WITH_ABOVE: &str = "(merged with above)";
 pub(super) const MERGED_WITH_LEFT: &str = "(merged with left)";
+/// The outermost tables are counted from here, above the numbers that [`Paragraph`]s have.
+const OUTERMOST: u32 = u32::MAX / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum View {
@@ -35,6 +37,11 @@ impl Layout<'_> {
         }
         let outer = self.outer_cells();
         let table = |paragraph: &Paragraph| outer(paragraph).map(|cell| cell.table);
+        let blocks = Vec::from_iter(self.flows.iter().flat_map(|flow| &flow.blocks));
+        let widths = |cell: Cell| match blocks.get(cell.table.wrapping_sub(OUTERMOST) as usize) {
+            Some(Block::Table(own)) => own.rows[cell.row as usize].cells.len(),
+            _ => 0,
+        };
         for block in paragraphs.chunk_by(|a, b| table(a).is_some() && table(a) == table(b)) {
             match block {
                 [first, ..] if self.is_left_out(first) => continue,
@@ -43,7 +50,7 @@ impl Layout<'_> {
                     let signs = only.heading.map(|level| "#".repeat(level.min(6).into()) + " ");
                     out += &format!("{}{}\n", signs.unwrap_or_default(), line(only).trim_start());
                 }
-                _ => out += &grid(block, &outer, line),
+                _ => out += &grid(block, &outer, widths, line),
             }
             out.push('\n');
         }
@@ -75,10 +82,10 @@ impl Layout<'_> {
         move |paragraph| outermost[self.line_index(self.token_at(paragraph.at + paragraph.len))].or(paragraph.cell)
     }
 
-    /// By line. Each table's number is above those that [`Paragraph`]s have.
+    /// By line.
     fn outermost_cells(&self) -> Vec<Option<Cell>> {
         let mut all = vec![None; self.lines.len()];
-        for (block, table) in self.flows.iter().flat_map(|flow| &flow.blocks).zip(u32::MAX / 2..) {
+        for (block, table) in self.flows.iter().flat_map(|flow| &flow.blocks).zip(OUTERMOST..) {
             let Block::Table(own) = block else { continue };
             for (cells, row) in own.rows.iter().map(|row| &row.cells).zip(0..) {
                 for (cell, column) in cells.iter().zip(0..) {
@@ -95,11 +102,12 @@ impl Layout<'_> {
 fn grid(
     paragraphs: &[Paragraph],
     outer: impl Fn(&Paragraph) -> Option<Cell>,
+    width: impl Fn(Cell) -> usize,
     line: impl Fn(&Paragraph) -> String,
 ) -> String {
     let mut rows = Vec::new();
     for row in paragraphs.chunk_by(|a, b| outer(a).map(|cell| cell.row) == outer(b).map(|cell| cell.row)) {
-        let mut cells = Vec::<(Vec<String>, usize)>::new();
+        let mut cells = vec![(Vec::<String>::new(), 0); outer(&row[0]).map_or(0, &width)];
         let is_beside = |a: &Paragraph, b: &Paragraph| {
             outer(a) == outer(b)
                 && a.cell.zip(b.cell).is_some_and(|(a, b)| (a.table, a.row) == (b.table, b.row) && a != b)
