@@ -145,3 +145,27 @@ test("Replace leaves a name its own capitals, except in a passage that is all ca
   }
   await world.agreeOn(lines.map((line) => line[3]).join("\n"), doc, [ana, ben]);
 });
+
+test("Replace all leaves addresses, and joins no heading or item to the line beside it", async () => {
+  const addresses = "<https://acme.com/terms>, https://x.org/acme, www.acme.com or <law@acme.com>.";
+  const blocks = "## Customer\nData is safe.\n\nFor the Customer\n> Data is kept.\n\n1. Pay by day\n2. Insure.\n\n";
+  const text = `Acme's terms: ${addresses}\n\n${blocks}> Customer\n> Data goes by day\n2 under clause\n4.1 below.\n`;
+  const doc = await world.cluster.author("Ines").create("Hire", text);
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.press("Control+f");
+  await ana.page.getByLabel("whole words").check();
+  for (const [find, replace, said] of [
+    ["Acme", "Zenith", "Replaced 1 match, and left 4 in addresses"],
+    ["x.org", "y.org", "Replaced 1 match"],
+    ["Customer Data", "Mail", "Replaced 1 match"],
+    ["day 2", "day 3", "Replaced 1 match"],
+    ["clause 4.1", "clause 5", "Replaced 1 match"],
+  ] as const) {
+    await ana.page.getByRole("textbox", { name: "Find", exact: true }).fill(find);
+    await ana.page.getByRole("textbox", { name: "Replace", exact: true }).fill(replace);
+    await ana.button(/^replace all$/i).click();
+    await ana.shows(said, ".cm-count");
+  }
+  const end = "> Mail goes by day 3 under clause 5 below.\n";
+  await world.agreeOn(`Zenith's terms: ${addresses.replace("x.org", "y.org")}\n\n${blocks}${end}`, doc, [ana]);
+});

@@ -17,7 +17,7 @@ import { OBJECT } from "../sync/changes";
 import { count } from "../ui/format";
 import { shownIn } from "../word/inline";
 import { dialect } from "./dialect";
-import { isWholeAt, markAround, readerPattern } from "./reading";
+import { isInAddress, isWholeAt, isWrapped, markAround, readerPattern } from "./reading";
 import { casing } from "./capitals";
 import { editsFor } from "./replacing";
 
@@ -49,7 +49,14 @@ function isMatch(wholeWords: boolean, found: string, { doc }: EditorState, from:
   return !found || (fits(from, true) && fits(to, false));
 }
 
-/** The same for a match that has objects, by the words that those show. */
+/** Only a pattern finds the end of a paragraph. */
+function isInOneParagraph({ doc }: EditorState, from: number, to: number): boolean {
+  for (let line = doc.lineAt(from); line.to < to; line = doc.line(line.number + 1))
+    if (!isWrapped(line.text, doc.line(line.number + 1).text)) return false;
+  return true;
+}
+
+/** As `isMatch`, for a match that has objects, by the words that those show. */
 function isShownMatch(wholeWords: boolean, words: RegExp, state: EditorState, from: number, to: number): boolean {
   const line = state.doc.lineAt(from);
   const isWhole = ({ 0: found, index }: RegExpExecArray) => {
@@ -159,7 +166,7 @@ export class FindPanel implements Panel {
       test: (found, ...place) =>
         found.includes(OBJECT) && !typed.pattern && !dialect.isMarkdown
           ? isShownMatch(isWhole, words, ...place)
-          : isMatch(isWhole, found, ...place),
+          : isMatch(isWhole, found, ...place) && (typed.pattern || isInOneParagraph(...place)),
       replace: this.replacement.value,
     });
     typedFor.set(query, typed);
@@ -210,9 +217,14 @@ export class FindPanel implements Panel {
     const matches = this.matches();
     const before = this.view.state.doc;
     if (this.pattern.checked) replaceAll(this.view);
-    const left = this.pattern.checked ? 0 : this.replace(matches);
-    const replaced = count(this.view.state.doc === before ? 0 : matches.length - left, "match", "matches");
-    this.say(`Replaced ${replaced}${left ? `, and left ${left} in references` : ""}`);
+    const free = matches.filter(({ from, to }) => {
+      const line = before.lineAt(from);
+      return this.pattern.checked || !isInAddress(line.text, { from: from - line.from, to: to - line.from });
+    });
+    const left = this.pattern.checked ? 0 : this.replace(free);
+    const replaced = count(this.view.state.doc === before ? 0 : free.length - left, "match", "matches");
+    const leftIn = (where: string, many: number) => (many ? `, and left ${many} in ${where}` : "");
+    this.say(`Replaced ${replaced}${leftIn("references", left)}${leftIn("addresses", matches.length - free.length)}`);
   }
 
   private press(event: KeyboardEvent): void {

@@ -7,6 +7,8 @@ import { dialect } from "./dialect";
 
 /** For styling a line alone: `14.`, `**14.2**.` or `14.2 `. */
 export const CLAUSE_NUMBER = /^\s{0,12}\**(\d{1,4}(?:\.\d{1,3})+|\d{1,4}(?=\**\.))[.*]*\s/;
+/** A bullet, or `(a)`. */
+export const ITEM = /^\s*(?:[-*+] |\**\((?:[a-z]{1,4}|\d{1,2})\))/;
 
 export interface Section {
   at: number;

@@ -3,6 +3,7 @@
 import { OBJECT } from "../sync/changes";
 import { dialect } from "./dialect";
 import { readLine, type Stretch } from "./markup/read";
+import { CLAUSE_NUMBER, ITEM } from "./outline";
 import { isBound, VALUE_CONTEXT } from "./values";
 
 const ADDRESS = String.raw`\([^\s()]+\)`;
@@ -21,6 +22,12 @@ const PIECES = new RegExp(String.raw`\s+|${LINE}+|f(?:f[il]?|[il])(?!\p{M})|\.\.
 const LOOK_ALIKES = ["'‘’‚‛′ʼ", '"“”„‟″', "-‐‑‒–—―−"];
 const BLANK = String.raw`[^\S\r\n]`;
 const WRAP = String.raw`${BLANK}*\r?\n(?:>|${BLANK})*`;
+const QUOTED = /^[\s>]*/;
+/** A heading, a table's row or a rule. */
+const STANDS_ALONE = /^(?:#{1,6} |\|.*\||([-*=])\1{2,}\s*$)/;
+const CITES = /(?:\b(?:clause|section|paragraph|article|item)s?|§)\s*$/i;
+const SHOWN_ADDRESS = /\b(?:[a-z]{2,9}:\/\/|mailto:|www\.)[^\s<>|[\]]+|(?<![\w.+-])[\w.+-]+@[\w-]+(?:\.[\w-]+)+/gi;
+const LONGEST_ADDRESS = 500;
 const UNSPACED = /[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}-]/u;
 const LIGATURES: Record<string, string> = { ffi: "ﬃ", ffl: "ﬄ", ff: "ﬀ", fi: "ﬁ", fl: "ﬂ", "...": "…" };
 
@@ -98,6 +105,23 @@ export function isWholeAt(line: string, at: number, start: boolean): boolean {
   // As at the peer, marks without a partner part no word either. A blank does, and so does the star of 12*30.
   const bare = `${before}\n${after}`.replace(LONE_MARKS, (_marks, product?: string) => product ?? "").split("\n");
   return isBound(before, after, start) && isBound(bare[0]!, bare[1]!, start);
+}
+
+/** Whether the end of one line only wraps a paragraph that goes on in the next. */
+export function isWrapped(upper: string, lower: string): boolean {
+  const depth = (line: string) => QUOTED.exec(line)![0].split(">").length;
+  const [above, below] = [upper.replace(QUOTED, ""), lower.replace(QUOTED, "")];
+  if (depth(lower) > depth(upper) || STANDS_ALONE.test(above) || STANDS_ALONE.test(below)) return false;
+  return !(CLAUSE_NUMBER.test(below) || ITEM.test(below)) || CITES.test(above);
+}
+
+/** Whether a stretch of a line is a word or less of an address that shows. */
+export function isInAddress(line: string, { from, to }: Stretch): boolean {
+  if (/\s|\w[./:@]+\w|\/\//.test(line.slice(from, to))) return false;
+  const start = Math.max(0, from - LONGEST_ADDRESS);
+  return [...line.slice(start, to + LONGEST_ADDRESS).matchAll(SHOWN_ADDRESS)].some(
+    ({ 0: address, index }) => start + index <= from && to <= start + index + address.length,
+  );
 }
 
 /** The tags in a text whose partners are outside it: those that close, and those that open. */

@@ -3,6 +3,7 @@
 
 import { EditorSelection, type SelectionRange } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
+import { dialect } from "./dialect";
 import { cellsOf } from "./markup/tables";
 
 interface Point {
@@ -106,10 +107,8 @@ export class TableView extends EditorView {
       x: forward ? boxes.cell.right - 1 : boxes.cell.left,
       y: (boxes.caret.top + boxes.caret.bottom) / 2,
     };
-    const [edge, end] = [includeWrap ? this.inRow(point) : undefined, forward ? line.to : line.from];
-    // Beyond a Markdown row's outer bars is where Enter makes a new line.
-    const isOuter =
-      edge === undefined || /^\s*\|\s*$/.test(this.state.sliceDoc(Math.min(edge, end), Math.max(edge, end)));
-    return this.cursorAt(isOuter ? end : edge);
+    const cell = dialect.isMarkdown && cellsOf(line).findLast(({ from }) => from < start.head);
+    const { from, to } = cell ? cell.words : line;
+    return this.cursorAt((includeWrap ? this.inRow(point) : undefined) ?? (forward ? to : from));
   }
 }

@@ -28,6 +28,7 @@ import { carriedCaret, carrySelection, shieldDrag } from "./carry";
 import { FindPanel, UNDO_SCOPE } from "./find";
 import { withinLimits } from "./limit";
 import { lineEnds } from "./lineEnds";
+import { borders } from "./markup/borders";
 import { composing } from "./markup/composing";
 import { display } from "./markup/display";
 import { formatKeys } from "./markup/format";
@@ -201,7 +202,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       doc.isWord
         ? [withinLimits, editing, pasting(doc)]
         : doc.isMarkdown
-          ? [richPaste, withinLimits, pairing, composing]
+          ? [richPaste, withinLimits, pairing, borders, composing]
           : withinLimits,
       ownUndo(doc),
       shieldComposition(doc),

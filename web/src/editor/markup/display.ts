@@ -2,7 +2,7 @@
 
 import type { EditorState, Line, Range } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
-import { CLAUSE_NUMBER } from "../outline";
+import { CLAUSE_NUMBER, ITEM } from "../outline";
 import { addressOf } from "./format";
 import { besideCaret } from "./pairing";
 import { type Kind, type Reading, readLine } from "./read";
@@ -23,8 +23,6 @@ const STYLES: Record<Exclude<Kind, "link">, Decoration> = {
 };
 
 const RULE = /^\s{0,3}([-*_])\1{2,}\s*$/;
-const BULLET = /^\s*[-*+] /;
-const LETTERED = /^\s*\**\((?:[a-z]{1,4}|\d{1,2})\)/;
 
 function styleBlock(line: Line, { heading }: Reading, ranges: Range<Decoration>[]): void {
   const add = (decoration: Decoration, length = 0) => ranges.push(decoration.range(line.from, line.from + length));
@@ -35,7 +33,7 @@ function styleBlock(line: Line, { heading }: Reading, ranges: Range<Decoration>[
   else if (clause) {
     add(lineClass(clause[1]!.includes(".") ? "md-subclause" : "md-clause"));
     add(number, clause[0].trimEnd().length);
-  } else if (LETTERED.test(start) || BULLET.test(start)) add(lineClass("md-item"));
+  } else if (ITEM.test(start)) add(lineClass("md-item"));
   else if (start.startsWith(">")) add(lineClass("md-quote"));
   else if (!start.trim()) add(lineClass("md-blank"));
   if (line.text.endsWith("\r")) ranges.push(carriageReturn.range(line.to - 1, line.to));

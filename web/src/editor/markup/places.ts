@@ -22,15 +22,16 @@ function gapAt(doc: Text, at: number) {
 }
 
 /**
- * As in a word processor, typing goes on in the style of the character before it, or at the start of a line in that of
- * the first. A link or a piece of code does not grow that way.
+ * As in a word processor, typing goes on in the style of the character before it, or at the start of a line or cell in
+ * that of the first. A link or a piece of code does not grow that way.
  */
 export function caretAt(doc: Text, at: number): number {
   const { line, reading, gap, isFirst } = gapAt(doc, at);
   const closed = reading.spans.filter(({ kind }) => kind === "link" || kind === "code");
   const stop = gap.marks.find(({ role, from }) => role === "escape" || closed.some((span) => span.from === from));
   const end = closed.find(({ to }) => gap.from < to && to <= gap.to)?.to;
-  return line.from + (isFirst ? (stop?.from ?? gap.to) : (end ?? gap.from));
+  const beginsCell = line.text[0] === "|" && /(?<!\\)\| ?$/.test(line.text.slice(Math.max(0, gap.from - 3), gap.from));
+  return line.from + (isFirst || beginsCell ? (stop?.from ?? gap.to) : (end ?? gap.from));
 }
 
 /** Where a caret shows. Hidden characters lie to the left of their place, so one that is seen is measured. */

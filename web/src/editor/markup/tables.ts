@@ -49,6 +49,22 @@ function isTable(doc: Text, upwards: { line: Line }[]): boolean {
   return upwards.length === REACH || (second <= doc.lines && UNDER_HEADINGS.test(doc.line(second).text));
 }
 
+export interface TableRow {
+  line: Line;
+  cells: Cell[];
+  /** How many cells the line under the headings has, and whether this is that line. */
+  columns: number;
+  isRule: boolean;
+}
+
+/** The row that holds an offset, if it is drawn as one. */
+export function rowAt(doc: Text, at: number): TableRow | undefined {
+  const upwards = rowsFrom(doc, doc.lineAt(at).number, -1, REACH);
+  if (!isTable(doc, upwards)) return undefined;
+  const columns = cellsOf(doc.line(upwards.at(-1)!.line.number + 1)).length;
+  return { ...upwards[0]!, columns, isRule: upwards.length === 2 };
+}
+
 /** Draws the rows among some lines. */
 export function styleTables(
   { doc, selection }: EditorState,

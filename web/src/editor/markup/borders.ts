@@ -1,0 +1,145 @@
+// A table's bars are drawn as borders, so the caret passes them, and no edit takes a row further from the number of
+// columns that the line under the headings has. Rows can still be typed as Markdown, and go or come whole.
+
+import { EditorSelection, EditorState, type Extension, type Text, Transaction } from "@codemirror/state";
+import { besideCaret, isComposed } from "./pairing";
+import { caretAt } from "./places";
+import { readLine, type Stretch } from "./read";
+import { rowAt, type TableRow } from "./tables";
+
+type Edit = Stretch & { insert?: string };
+
+const ROWS = /^(?:\|.*\| *(?:\r?\n|$))+$/;
+
+/** Whether nothing shows between an offset and the row's start, or its end. */
+function isAtStart({ line, cells }: TableRow, at: number): boolean {
+  return line.from + readLine(line.text).gapAt(at - line.from).from <= cells[0]!.words.from;
+}
+
+function isAtEnd({ line, cells }: TableRow, at: number): boolean {
+  return line.from + readLine(line.text).gapAt(at - line.from).to >= cells.at(-1)!.words.to;
+}
+
+const endOf = ({ cells }: TableRow) => cells.at(-1)!.to;
+
+/** With the outer bars of the rows that it has all of, and without those of a row that it only touches. */
+function withWholeRows(doc: Text, { from, to }: Stretch): Stretch {
+  const [first, last] = [rowAt(doc, from), rowAt(doc, to)];
+  const starts = first && isAtStart(first, from);
+  const ends = last && isAtEnd(last, to);
+  if (to <= doc.lineAt(from).to && !(starts && ends && first.cells.length > 1)) return { from, to };
+  return {
+    from: starts ? first.line.from : from,
+    to: last && isAtStart(last, to) ? last.line.from : ends ? endOf(last) : to,
+  };
+}
+
+/** What an edit must leave of a row, in order. */
+function frameOf(tr: Transaction, row: TableRow, { from, to, insert = "" }: Edit): Stretch[] {
+  const [{ doc }, { line, cells }, end] = [tr.startState, row, endOf(row)];
+  if (from <= line.from && to >= end) return [];
+  const frame: Stretch[] = [];
+  const joinsAbove = insert ? !insert.endsWith("\n") : from > doc.lineAt(from).from;
+  if (from < line.from && joinsAbove)
+    frame.push({ from: line.from - (doc.lineAt(line.from - 1).text.endsWith("\r") ? 2 : 1), to: line.from });
+  // Only typing leaves the caret behind a bar or its space, and Backspace takes that back.
+  const isTyped = tr.isUserEvent("delete.backward") && (to === end || isInLastSpace(row, to));
+  const isNamed = tr.isUserEvent("input.replace") && doc.sliceString(from, to).includes("|");
+  if (!row.isRule && !isTyped && !isNamed) {
+    const edges = [line.from, ...cells.flatMap(({ words }) => [words.from, words.to]), end];
+    for (let index = 0; index <= cells.length; index++)
+      if (cells.length <= row.columns || index % cells.length === 0)
+        frame.push({ from: edges[2 * index]!, to: edges[2 * index + 1]! });
+  }
+  if (to > line.to && doc.sliceString(to, doc.lineAt(to).to).trim()) frame.push({ from: end, to: line.to + 1 });
+  return frame;
+}
+
+function isInLastSpace({ line, cells }: TableRow, at: number): boolean {
+  return line.text[at - line.from] === "|" && cells.some(({ words }) => words.to === at - 1);
+}
+
+/** Words go into a cell, and a line end or whole rows beside the row. */
+function placed(doc: Text, row: TableRow, at: number, text: string): Edit & { caret: number } {
+  const [{ line, cells }, end] = [row, endOf(row)];
+  const put = (from: number, insert: string, caret = insert.length) => ({ from, to: from, insert, caret });
+  const [lineEnd, isRows] = [doc.line(1).text.endsWith("\r") ? "\r\n" : "\n", ROWS.test(text)];
+  const isOwnLines = text.endsWith("\n") && (at === line.from || !text.trim());
+  if (isAtStart(row, at) && (isRows || isOwnLines)) return put(line.from, text.endsWith("\n") ? text : text + lineEnd);
+  if (isRows) return put(end, lineEnd + text.trimEnd());
+  if (/^\r?\n/.test(text)) return put(end, text);
+  const last = cells.at(-1)!.words.to;
+  const bar = line.text.indexOf("|", last - line.from);
+  const hasRoom = row.isRule || cells.length < row.columns;
+  if (at === end && (hasRoom || !text.trim() || (bar < 0 && text === "|"))) return put(at, text);
+  const words = text.replace(/\s*\n$/, "").replace(/\s*\n\s*/g, " ");
+  at = at === line.from ? cells[0]!.words.from : bar >= 0 && at > line.from + bar ? last : at;
+  const backslash = /(?<!\\)(?:\\\\)*\\$/.test(line.text.slice(0, at - line.from)) ? "\\" : "";
+  const escaped = (backslash + words).replace(/\\.|\|/g, (sign) => (sign === "|" ? "\\|" : sign));
+  return put(at, hasRoom ? words : escaped.slice(backslash.length));
+}
+
+function withinBorders(tr: Transaction) {
+  if (!tr.docChanged || tr.isUserEvent("format") || isComposed(tr)) return tr;
+  const { doc } = tr.startState;
+  const edits: Edit[] = [];
+  let typed: { from: number; caret: number } | undefined;
+  tr.changes.iterChanges((from, to, _from, _to, text) => {
+    const edit = { ...withWholeRows(doc, { from, to }), insert: text.toString() };
+    const [first, last] = [rowAt(doc, edit.from), rowAt(doc, edit.to)];
+    const isInRow = first && edit.insert && (edit.from > first.line.from || edit.to < endOf(first));
+    const put = isInRow
+      ? placed(doc, first, edit.from, edit.insert)
+      : { ...edit, to: edit.from, caret: edit.insert.length };
+    if (put.insert) edits.push((typed = put));
+    let at = edit.from;
+    const rows = first?.line.from === last?.line.from ? [first] : [first, last];
+    const frame = rows.flatMap((row) => (row ? frameOf(tr, row, edit) : []));
+    // One line end is enough to part two rows.
+    const [, spare] = frame.filter(({ to }) => doc.lineAt(to).from === to);
+    for (const kept of [...frame.filter((it) => it !== spare), { from: edit.to, to: edit.to }]) {
+      if (at < Math.min(kept.from, edit.to)) edits.push({ from: at, to: Math.min(kept.from, edit.to) });
+      at = Math.max(at, kept.to);
+    }
+  });
+  const changes = tr.startState.changes(edits);
+  if (changes.newLength === tr.newDoc.length && changes.apply(doc).eq(tr.newDoc)) return tr;
+  if (changes.empty) return [];
+  const selection = { anchor: changes.mapPos((typed ?? edits[0]!).from, -1) + (typed?.caret ?? 0) };
+  const userEvent = tr.annotation(Transaction.userEvent);
+  return { changes, selection, userEvent, scrollIntoView: true, annotations: besideCaret.of(true) };
+}
+
+/** A caret that a key has moved into a border goes on to the other side. `step` is 0 for one that came from elsewhere. */
+function inCell(doc: Text, at: number, step: number): number {
+  const row = rowAt(doc, at);
+  if (!row || row.isRule) return at;
+  const all = row.cells.map(({ words }) => words);
+  const [before, after] = [all.findLast(({ from }) => from <= at), all.find(({ to }) => to >= at)];
+  if (before === after) return at;
+  if (!after && step > 0 && row.line.to < doc.length) return inCell(doc, row.line.to + 1, 0);
+  if (!before && step < 0 && row.line.from > 0) return inCell(doc, row.line.from - 1, 0);
+  return after && (step >= 0 || !before) ? after.from : before!.to;
+}
+
+function pastBorders(tr: Transaction) {
+  if (tr.docChanged || !tr.selection || !tr.isUserEvent("select") || tr.isUserEvent("select.search")) return tr;
+  const [{ doc, selection }, { main }] = [tr.startState, tr.selection];
+  if (!main.empty) {
+    const { from, to } = withWholeRows(doc, main);
+    // Shift and an arrow must get into the next row, and back out of a whole one.
+    const isStep = Math.abs(main.head - selection.main.head) === 1;
+    const [anchor, head] = main.anchor < main.head ? [from, to] : [to, from];
+    const range = EditorSelection.range(anchor, isStep ? main.head : head, main.goalColumn);
+    return range.eq(main) ? tr : [tr, { selection: EditorSelection.create([range]) }];
+  }
+  const isStep =
+    !tr.isUserEvent("select.pointer") && doc.lineAt(main.head).from === doc.lineAt(selection.main.head).from;
+  const at = inCell(doc, main.head, isStep ? main.head - selection.main.head : 0);
+  return at === main.head ? tr : [tr, { selection: { anchor: caretAt(doc, at) } }];
+}
+
+export const borders: Extension = [
+  EditorState.transactionFilter.of(pastBorders),
+  EditorState.transactionFilter.of(withinBorders),
+];
