@@ -4,7 +4,7 @@ The reviewer's peer takes itself for the agent's, so it asks nobody.
 """
 
 from _known import cluster, cut, heal, settle, text, until
-from _peers import new, ok, token
+from _peers import call, new, ok, token
 from _user import Cases
 
 peers = a, b, c = cluster(3)
@@ -22,9 +22,14 @@ def stream(peer, doc, after, splice):
     )
 
 
-def begin():
+def begin(peer):
     doc, _ = new(a, ada, TEXT)
-    return doc, stream(b, doc, ok(b, bot, doc + "/runs", {}), {"at": AT, "delete": 2, "insert": "nine"})
+    return doc, stream(peer, doc, ok(peer, bot, doc + "/runs", {}), {"at": AT, "delete": 2, "insert": "nine"})
+
+
+def previewed(doc, run):
+    body = {"run": run, "passages": [it["id"] for it in ok(b, ada, f"{doc}/runs/{run}/passages")["passages"]]}
+    return {**body, "previewed": ok(b, ada, doc + "/reverts", {**body, "dry_run": True})["version"], "key": "k"}
 
 
 def undo(doc, step):
@@ -38,21 +43,22 @@ def expect(name, doc, wanted):
     cases.check(name, texts, texts == {wanted})
 
 
-begun, reverts = {name: begin() for name in STORIES}, {}
+begun, reverts = {name: begin(b) for name in STORIES}, {}
+control, first = begin(a)
 settle(peers)
 cut([a], [b, c])
 for name, (doc, last) in begun.items():
     for splice in STORIES[name]:
         last = stream(a, doc, last, splice)
-    passages = [it["id"] for it in ok(b, ada, f"{doc}/runs/{last['run']}/passages")["passages"]]
-    body = {"run": last["run"], "passages": passages}
-    preview = ok(b, ada, doc + "/reverts", {**body, "dry_run": True})
-    reverts[name] = ok(b, ada, doc + "/reverts", {**body, "previewed": preview["version"], "key": "k"})["revert"]
+    reverts[name] = ok(b, ada, doc + "/reverts", previewed(doc, last["run"]))["revert"]
+stream(a, control, first, REST[0])
+status, _ = call(b, ada, control + "/reverts", previewed(control, first["run"]))
 undo(begun["undone"][0], reverts.pop("undone"))
 doc, last = begun["the rest"]
 ok(b, bot, f"{doc}/runs/{last['run']}/close", {})
 heal()
 settle(peers)
+expect("with the agent on the other peer all along", control, TEXT if status < 300 else TEXT.replace("30", "ninety"))
 expect("undone before the heal", begun["undone"][0], TEXT.replace("30", "ninety working"))
 for name, revert in reverts.items():
     doc, reverted = begun[name][0], TEXT.replace("English", "Swiss" if "line" in name else "English")

@@ -187,8 +187,13 @@ class Judge:
 
         def lasts(c: Json) -> bool:
             # A live socket's `change` is recorded as 202, but it comes before the commit.
-            struck = self.during(c["t0"], c["t1"] + 1) if c["path"] == "live" else []
-            if any(f["kind"] not in CUTS + ("pause",) and machine(c["peer"]) in f["machines"] for f in struck):
+            struck = self.during(c["t0"], c["echoed"] + 1) if "echoed" in c else []
+            if any(
+                f["kind"] not in CUTS + NO_FAULT + ("pause",)
+                and f.get("how") not in ("slow", "hung")
+                and machine(c["peer"]) in f["machines"]
+                for f in struck
+            ):
                 return False
             safe = first(s["t1"] for s in self.safes if s["t0"] > c["t1"])
             return c["peer"] == "lap" or not self.during(c["t0"], safe, self.disks)
