@@ -117,9 +117,16 @@ impl Node {
 
     /// A server that has yet to join may have a later backup of this copy.
     pub(crate) fn awaits_backups_of(&self, doc: DocId) -> bool {
-        self.docs[&doc].is_unlisted(&self.roster)
-            && !self.own_entry().is_laptop()
-            && self.members().any(|member| self.still_gathers(member))
+        self.docs[&doc].is_unlisted(&self.roster) && self.awaits_backups()
+    }
+
+    pub(crate) fn awaits_backups(&self) -> bool {
+        !self.own_entry().is_laptop() && self.members().any(|member| self.still_gathers(member))
+    }
+
+    /// That backup may shut anyone out, so only admins are shown the copy or its title.
+    pub(crate) fn may_lack_a_backup(&self, doc: DocId) -> bool {
+        self.docs.get(&doc).is_some_and(|it| it.is_created() && !it.state.is_caught_up()) && self.awaits_backups_of(doc)
     }
 
     pub(crate) fn is_outsider(&self, peer: PeerId, theirs: Option<ClusterId>) -> bool {

@@ -1,7 +1,8 @@
 //! Removals that a server has heard of, and does not hold yet.
 //!
 //! A removal builds on all that came before it, so after a partition it comes last. A long answer to a pull therefore begins by
-//! naming who may still read. Until the changes that say so are here, nobody else is served.
+//! naming who may still read. Until the changes that say so are here, nobody else is served. That ends sooner if they
+//! have stopped coming and turn out to be on one machine only, which has saved nothing by itself.
 
 use std::collections::BTreeMap;
 
@@ -43,16 +44,31 @@ impl Node {
         }
     }
 
-    /// Another server has a change that shuts the author out, and the copy here lacks it.
+    /// Another server has a change that shuts the author out, and the copy here lacks it. Or its backup may have one.
     pub fn is_being_removed(&self, doc: DocId, author: &str) -> bool {
         let mut told = self.knowledge.removals.range(all_peers_of(doc));
         told.any(|(_, it)| it.authors.iter().all(|name| name != author) && !self.holds(doc, &it.since))
+            || self.may_lack_a_backup(doc)
     }
 
     /// The same for the owner of a laptop.
     pub(crate) fn is_owner_being_removed(&self, doc: DocId, peer: PeerId) -> bool {
-        !self.knowledge.removals.is_empty()
+        (!self.knowledge.removals.is_empty() || self.may_lack_a_backup(doc))
             && self.links.open.get(&peer).and_then(|link| link.owner()).is_some_and(|it| self.is_being_removed(doc, it))
+    }
+
+    fn may_still_bring(&self, doc: DocId, peer: PeerId) -> bool {
+        let replica = &self.docs[&doc];
+        self.is_healthy(peer)
+            && (replica.is_fetching_from(peer) || replica.is_receiving() || self.unmet_due(doc, peer).is_some())
+    }
+
+    /// What the copy here lacks of this server's may be on a second machine.
+    fn may_have_saved_more(&self, doc: DocId, peer: PeerId) -> bool {
+        let mut unheard = self.possible_holders(doc);
+        unheard.retain(|other| !self.is_in_touch(doc, *other));
+        unheard.push(peer);
+        self.count_machines(&unheard) > 1
     }
 
     /// What a server had when it was given up will never come.
@@ -60,7 +76,10 @@ impl Node {
         let mut removals = std::mem::take(&mut self.knowledge.removals);
         removals.retain(|(doc, peer), readers| {
             let has_left = self.member(*peer).is_some_and(|member| member.state == MemberState::Left);
-            !has_left && self.docs.contains_key(doc) && !self.holds(*doc, &readers.since)
+            !has_left
+                && self.docs.contains_key(doc)
+                && !self.holds(*doc, &readers.since)
+                && (self.may_still_bring(*doc, *peer) || self.may_have_saved_more(*doc, *peer))
         });
         self.knowledge.removals = removals;
     }

@@ -315,7 +315,8 @@ impl Node {
     }
 
     fn offer(&self, wanted: &Wanted, restarted_ms: Option<u64>, docs: impl Iterator<Item = DocId>) -> Offer {
-        let held = docs.filter_map(|doc| Some((doc, self.summary(doc)?)));
+        let held =
+            docs.filter(|doc| !self.withholds(&wanted.filter, *doc)).filter_map(|doc| Some((doc, self.summary(doc)?)));
         let handed_on = self.surveys.answering.handed_on.iter().map(|(_, doc, summary)| (*doc, summary));
         let standing = |doc: DocId| match self.docs.get(&doc).filter(|it| it.role != CopyRole::Guest) {
             Some(replica) if replica.state.is_caught_up() && !self.is_known_to_lag(doc) => Standing::Current,

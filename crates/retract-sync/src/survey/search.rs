@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use super::page::{Place, Wanted};
-use crate::{DocId, Node};
+use crate::{DocId, Filter, Node};
 
 /// Some copies. Any other that belongs in the list comes after `floor`, and without that there is none.
 pub(super) struct Shortlist {
@@ -18,6 +18,7 @@ pub(super) struct Shortlist {
 pub(super) struct Search {
     pub wanted: Wanted,
     restarted_ms: Option<u64>,
+    awaits_backups: bool,
     /// The last copy that it has looked at.
     after: Option<DocId>,
     pub is_done: bool,
@@ -42,15 +43,31 @@ impl Node {
         searched.into_iter().chain(named).chain(newest)
     }
 
+    pub(super) fn withholds(&self, filter: &Filter, doc: DocId) -> bool {
+        filter.reader.is_some() && self.may_lack_a_backup(doc)
+    }
+
     pub(super) fn begin_search(&mut self, wanted: Wanted, restarted_ms: Option<u64>) -> Search {
         self.agenda.census.refiled = Some(BTreeSet::new());
-        Search { wanted, restarted_ms, after: None, is_done: false, found: BTreeSet::new() }
+        Search {
+            wanted,
+            restarted_ms,
+            awaits_backups: self.awaits_backups(),
+            after: None,
+            is_done: false,
+            found: BTreeSet::new(),
+        }
     }
 
     pub(super) fn search_slice(&self, search: &mut Search) {
+        if std::mem::replace(&mut search.awaits_backups, self.awaits_backups()) != search.awaits_backups {
+            (search.after, search.found) = Default::default();
+        }
         let mut rest = self.docs.range((search.after.map_or(Unbounded, Excluded), Unbounded));
         let slice = rest.by_ref().take(self.tuning.walk_documents).inspect(|(doc, _)| search.after = Some(**doc));
-        let copies = slice.filter(|(_, it)| it.is_created()).map(|(doc, it)| (*doc, &it.summary));
+        let copies = slice
+            .filter(|(doc, it)| it.is_created() && !self.withholds(&search.wanted.filter, **doc))
+            .map(|(doc, it)| (*doc, &it.summary));
         for place in search.wanted.places(self.me, search.restarted_ms, copies) {
             if search.found.len() < search.wanted.filter.page_size() {
                 search.found.insert(place);
