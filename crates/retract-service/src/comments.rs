@@ -5,7 +5,7 @@
 //! | `comment` | A thread, as a [`Note`] |
 //! | `comment/THREAD/reply` | A reply, as a [`Note`] |
 //! | `comment/THREAD/resolved`, `comment/COMMENT/shared` | `1`, or empty for no. Of those that stand, a no counts. |
-//! | `comment/COMMENT/deleted` | Empty. It hides the comment for good. |
+//! | `comment/COMMENT/deleted` | Empty. It hides the comment for good, unless its writer's access had ended. |
 //!
 //! Rights are checked again as these are read, since a laptop writes its own changes.
 
@@ -123,11 +123,12 @@ fn sharings(document: &Document, comment: RunId) -> Vec<AttributeWrite<'_>> {
     writes
 }
 
-/// `None` if it is deleted.
+/// `None` if it is deleted. Whoever deletes after their access has ended deletes nothing.
 fn comment(document: &Document, AttributeWrite { run, value }: AttributeWrite) -> Option<Comment> {
     let (by, note) = (document.signature(run)?, serde_json::from_str::<Note>(value).ok()?);
     let (created_ms, Note { text, shared, outside, .. }) = (note.created_ms(document, run), note);
-    let mut deleters = writes_about(document, run, DELETED).into_iter().filter_map(|it| document.signature(it.run));
+    let deletions = writes_about(document, run, DELETED).into_iter().filter(|it| !document.has_lapsed(it.run));
+    let mut deleters = deletions.filter_map(|it| document.signature(it.run));
     if deleters.any(|deleter| deleter.author == by.author || deleter.kind == AuthorKind::Admin) {
         return None;
     }
