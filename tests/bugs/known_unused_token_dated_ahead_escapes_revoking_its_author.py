@@ -1,9 +1,8 @@
 """A token is made on a machine whose clock is an hour fast. Before its first use an admin revokes its author, and it works all the same.
 
-In the control the token's date is right.
+In the control the token's date is right. Tokens that are made after a revocation must work, also on the fast machine if it revoked.
 """
 
-# open: K35
 # needs: cc
 
 import os
@@ -21,5 +20,18 @@ def still_works(author: str, env: dict[str, str]) -> bool:
     return call(P[0], token, "/me")[0] != 401
 
 
+def is_let_in_again(author: str, env: dict[str, str]) -> bool:
+    ok(P[0], mint(author), "/me")
+    need(
+        run("revoke", "--author", author, "--url", P[0]["url"], "--token", OPS, env={**os.environ, **env}).returncode
+        == 0,
+        "the revocation failed",
+    )
+    token = run("token", "--key", KEY, "--author", author, "--kind", "person", env={**os.environ, **env}).stdout.strip()
+    return all(call(p, token, "/me")[0] == 200 for p in P)
+
+
 need(not still_works("max", {}), "the control is wrong")
+if not is_let_in_again("ann", {}) or not is_let_in_again("bob", fast_clock()):
+    end("a new token is refused")
 end("a revoked author's token works" if still_works("eve", fast_clock()) else "")

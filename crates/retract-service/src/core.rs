@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use retract_api::Code;
-use retract_sync::{Action, Error, Job, Need, Node, Outcome, Profile, Ticket, Time};
+use retract_sync::{Action, DocId, Error, Job, Need, Node, Outcome, Profile, Revocation, Ticket, Time};
 use rustc_hash::FxHashMap;
 
 use crate::access::{Claims, Gate, proof_of};
@@ -43,6 +43,8 @@ struct Shared {
 struct State {
     node: Node,
     waiting: FxHashMap<Ticket, Waiter>,
+    /// Waits in [`Core::next_open_record`].
+    keeper: Option<oneshot::Sender<DocId>>,
 }
 
 struct Waiter {
@@ -78,7 +80,7 @@ impl Future for Pending {
 impl Core {
     pub fn new(node: Node, profile: Profile, gate: Gate, clock: Arc<dyn Clock>, host: impl Host + 'static) -> Self {
         gate.follow(node.revocations());
-        let state = Mutex::new(State { node, waiting: FxHashMap::default() });
+        let state = Mutex::new(State { node, waiting: FxHashMap::default(), keeper: None });
         Self(Arc::new(Shared {
             state,
             abandoned: Arc::default(),
@@ -147,7 +149,7 @@ impl Core {
     /// Carries out the node's waiting actions now, so that the rooms have seen every change made so far.
     /// A task calls it before joining a room; anywhere else it only makes batches smaller.
     pub fn flush(&self) {
-        let (State { node, waiting }, now) = (&mut *self.state(), self.now());
+        let (State { node, waiting, keeper }, now) = (&mut *self.state(), self.now());
         let (rooms, host, mut requests) = (self.rooms(), self.host(), Vec::new());
         rooms.expire(self.gate(), now);
         let abandoned = std::mem::take(&mut *self.0.abandoned.lock().expect("no holder of the lock panics"));
@@ -180,6 +182,11 @@ impl Core {
                 }
                 _ => host.perform(self, node, action),
             }
+        }
+        if keeper.is_some()
+            && let Some(record) = node.poll_open_record()
+        {
+            keeper.take().into_iter().for_each(|keeper| _ = keeper.send(record));
         }
         rooms.flush();
         self.schedule().note_flush();
@@ -220,6 +227,13 @@ impl Core {
         let claims = self.gate().verify(token, self.now().unix_ms)?;
         self.await_briefing().await?;
         self.recheck(&claims)?;
+        if self.drive(|node, now| node.may_have_escaped_revocation(now, &claims.author, claims.issued_ms)) {
+            // Or it would work once its date has come.
+            self.with(|node, now| node.revoke(now, &Revocation::Id(claims.id.clone()).to_string()))?;
+            let why = "this token has been revoked: its author was, and its date is in the future; \
+                       make a new one on a machine whose clock is right";
+            return Err(Failure::new(Code::Unauthorized, why));
+        }
         if self.drive(|node, now| node.note_bearer(now, &claims.id, &claims.author, claims.issued_ms)) {
             self.0.host.touch();
         }
@@ -293,10 +307,16 @@ impl Core {
         ended
     }
 
-    /// Starts a task for which no client waits, and which may itself wait as long as a machine is away.
-    pub(crate) fn spawn_watch(&self, watch: impl Future<Output = ()> + Send + 'static) {
-        let counted = self.0.watches.clone();
-        self.host().spawn(Box::pin(futures_util::FutureExt::map(watch, |()| drop(counted))));
+    /// For a task that has nothing in hand while it waits.
+    pub(crate) async fn watch<T>(&self, wait: impl Future<Output = T>) -> T {
+        let _counted = self.0.watches.clone();
+        wait.await
+    }
+
+    pub(crate) async fn next_open_record(&self) -> Option<DocId> {
+        let (keeper, record) = oneshot::channel();
+        self.state().keeper = Some(keeper);
+        self.watch(record).await.ok()
     }
 
     /// How many of its tasks only watch for a machine's return.

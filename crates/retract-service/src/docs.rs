@@ -224,6 +224,8 @@ pub struct Found {
     missed: u64,
     /// And by their IDs.
     pub silent: Vec<PeerId>,
+    /// As in [`Survey`].
+    pub forgetful: Vec<PeerId>,
     pub slowest_clock_ms: u64,
 }
 
@@ -235,7 +237,7 @@ pub(super) fn as_seen_by(caller: &Caller, filter: Filter) -> Filter {
 }
 
 async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
-    let Survey { documents: mut docs, resume, mut silent, mut may_hide, slowest_clock_ms, .. } =
+    let Survey { documents: mut docs, resume, mut silent, mut may_hide, forgetful, slowest_clock_ms, .. } =
         survey(api, caller, Query::Documents(filter)).await?;
     if api.core.peek(|node| is_guest(node, caller)) {
         // No server took the call, and any that answered now did so with the owner's rights.
@@ -248,7 +250,16 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
         });
     }
     let missed = silent.iter().fold(0, |missed, peer| missed | Filter::bit_of(*peer));
-    Ok(Found { docs, resume, unreachable: peer_names(api, &silent), may_hide, missed, silent, slowest_clock_ms })
+    Ok(Found {
+        docs,
+        resume,
+        unreachable: peer_names(api, &silent),
+        may_hide,
+        missed,
+        silent,
+        forgetful,
+        slowest_clock_ms,
+    })
 }
 
 /// Every document that passes the filter, fetched a page at a time. Only [`as_seen_by`] makes that fit to show.
@@ -263,6 +274,7 @@ pub(super) async fn find_all(api: &Api, caller: &Caller, filter: Filter) -> Resu
         all.docs.extend(found.docs);
         all.unreachable.extend(found.unreachable);
         all.silent.extend(found.silent);
+        all.forgetful.extend(found.forgetful);
         all.may_hide |= found.may_hide;
     }
     all.unreachable.sort();

@@ -69,16 +69,15 @@ pub struct Service {
 
 impl Service {
     pub fn new(core: Core) -> Self {
-        Self {
-            api: Api {
-                pace: Arc::new(Pace::new(core.clock())),
-                texts: Arc::default(),
-                shown_lists: Arc::default(),
-                lines: Arc::default(),
-                core,
-            },
-            calls: Arc::default(),
-        }
+        let api = Api {
+            pace: Arc::new(Pace::new(core.clock())),
+            texts: Arc::default(),
+            shown_lists: Arc::default(),
+            lines: Arc::default(),
+            core,
+        };
+        crate::sweeps::watch_records(&api);
+        Self { api, calls: Arc::default() }
     }
 
     pub async fn answer(&self, request: Request) -> Response {

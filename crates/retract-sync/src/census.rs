@@ -13,7 +13,7 @@ use crate::knowledge::Condition;
 use crate::placement::Peers;
 use crate::replica::Replica;
 use crate::roster::Roster;
-use crate::{DocId, PeerId, Stage, Tenure, fold_name};
+use crate::{DocId, Node, PeerId, Stage, Tenure, fold_name};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Kind {
@@ -61,6 +61,7 @@ struct Filing {
     kind: Option<Arc<Kind>>,
     changed_ms: u64,
     grown_ms: u64,
+    is_open_record: bool,
 }
 
 #[derive(Default)]
@@ -73,6 +74,8 @@ pub(crate) struct Census {
     pub authors: BTreeMap<String, String>,
     /// While a search goes on: the copies that were filed since it began.
     pub refiled: Option<BTreeSet<DocId>>,
+    /// For [`Node::poll_open_record`].
+    opened_records: BTreeSet<DocId>,
 }
 
 impl Census {
@@ -104,6 +107,9 @@ impl Census {
                 self.kinds.get_key_value(&kind).map_or_else(|| Arc::new(kind.clone()), |(known, _)| known.clone());
             self.kinds.entry(kind.clone()).or_default().insert(doc);
             filing.kind = Some(kind);
+        }
+        if !std::mem::replace(&mut filing.is_open_record, summary.is_open_record()) && filing.is_open_record {
+            self.opened_records.insert(doc);
         }
         for (name, _) in &summary.authors {
             if !self.authors.contains_key(name) {
@@ -153,6 +159,13 @@ impl Census {
             assert!(grown_ms <= Some(self.filings[doc].grown_ms));
         }
         assert_eq!([self.count(|_| true) as usize, self.by_change.len(), self.by_growth.len()], [count; 3]);
+    }
+}
+
+impl Node {
+    /// Tells once of each [open record](crate::Summary::is_open_record) that this process comes to hold.
+    pub fn poll_open_record(&mut self) -> Option<DocId> {
+        self.agenda.census.opened_records.pop_first()
     }
 }
 

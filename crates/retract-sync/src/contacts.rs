@@ -263,14 +263,17 @@ impl Node {
         }
     }
 
-    /// Whether a server is still a member and out of reach. It is dialled meanwhile.
+    /// Whether a server is still a member and out of reach, or a laptop still awaited. A server is dialled meanwhile.
     pub fn is_still_away(&mut self, now: Time, peer: PeerId) -> bool {
         self.enter(now);
-        let is_server = self.member(peer).is_some_and(|it| !it.is_laptop() && it.state != MemberState::Left);
-        if is_server {
-            self.want(peer);
+        match self.member(peer).filter(|it| it.state != MemberState::Left && peer != self.me) {
+            None => false,
+            Some(member) if member.is_laptop() => self.is_awaited(peer),
+            Some(_) => {
+                self.want(peer);
+                !self.is_healthy(peer)
+            }
         }
-        is_server && !self.is_healthy(peer)
     }
 
     pub(crate) fn reach(&self, peer: PeerId) -> Reach {

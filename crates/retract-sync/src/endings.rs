@@ -141,6 +141,15 @@ impl Endings {
         is_first.then_some(at.ms)
     }
 
+    /// What the fastest of the clocks that the author's revocations went by reads at a later time of the cluster's.
+    pub fn revokers_clock_ms(&self, author: &str, now_ms: u64) -> Option<u64> {
+        let folded = if self.by_name.is_empty() { None } else { self.by_name.get(&name_digest(author)) };
+        let reading = |(until_ms, dates): (&u64, &Dates)| {
+            Some(until_ms.saturating_add(now_ms.checked_sub(dates.values().max()?.at_ms)?))
+        };
+        folded.into_iter().chain(self.by_author.get(author)).flatten().filter_map(reading).max()
+    }
+
     /// The first revocation of the token that something was signed with.
     pub fn of(&self, by: &Signature) -> Option<Ending> {
         let by_name = by.token.map(|token| {

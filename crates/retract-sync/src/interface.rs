@@ -312,6 +312,8 @@ pub struct Survey {
     pub doubts: BTreeMap<PeerId, Doubt>,
     /// The `silent` may hold the only copy of something that was saved.
     pub may_hide: bool,
+    /// The servers that have not met one of the `silent` since their restart. If their disk was put back, that may have their work alone.
+    pub forgetful: Vec<PeerId>,
 }
 
 /// Why a server's answer about documents may leave some out.

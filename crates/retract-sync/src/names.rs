@@ -11,6 +11,8 @@ use crate::{Action, Node, Time};
 const BLOB: &str = "bearers";
 /// Far above any firm's staff. Only whoever holds the cluster's key can make names.
 const MAX_BEARERS: usize = 100_000;
+/// How far ahead of the others a clock can be without being wrong.
+const USUAL_LEAD_MS: u64 = 300_000;
 
 /// The same for names that differ only in case, spacing or how their letters are encoded. Revocations store its hash.
 pub fn fold_name(name: &str) -> String {
@@ -44,6 +46,13 @@ impl Node {
             self.actions.push_back(Action::Disk(Request::PutBlob { name: BLOB.into(), bytes }));
         }
         issued_ms > now_ms
+    }
+
+    /// Only its date says that a revoked author's token is a new one. If that is still ahead of every clock, it says nothing.
+    pub fn may_have_escaped_revocation(&self, now: Time, author: &str, issued_ms: u64) -> bool {
+        let is_behind = |clock_ms: &u64| clock_ms.saturating_add(USUAL_LEAD_MS) < issued_ms;
+        let now_ms = self.clocks.time_at(now.steady_ms).filter(|it| is_behind(it) && is_behind(&now.unix_ms));
+        now_ms.and_then(|now_ms| self.endings.revokers_clock_ms(author, now_ms)).as_ref().is_some_and(is_behind)
     }
 
     /// Whether exactly this name has signed in here.

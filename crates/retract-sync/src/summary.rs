@@ -106,6 +106,11 @@ impl Summary {
         self.access.iter().any(|name| name == attribute::RECORD)
     }
 
+    /// A record has a title for as long as its holders have something to add to it.
+    pub fn is_open_record(&self) -> bool {
+        self.is_record() && !self.title.is_empty()
+    }
+
     /// Looks at every run, so it belongs off the event loop.
     pub(crate) fn of(document: &Document) -> Self {
         let mut summary = Self::default();

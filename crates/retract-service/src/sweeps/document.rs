@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{Code, Read, SweepAction, SweepStep, SweptDoc, SweptState, Unsure};
-use retract_sync::{DocId, Node, RevertScope, Time, in_force, lifted_by};
+use retract_sync::{DocId, Member, Node, RevertScope, Time, in_force, lifted_by};
 use retract_text::{ChangeId, Document, Key, Preview, Report, RevertInfo, RunId, Unit};
 
 use super::plan::{Plan, parse_scope};
@@ -124,7 +124,9 @@ impl Visit<'_> {
         let is_restricted = node.summary(doc).is_some_and(|summary| !summary.access.is_empty());
         let holders = node.servers_holding(doc);
         let unharmed = holders.iter().copied().filter(|peer| node.has_lost_nothing(*peer)).collect();
-        let site = Site { holders, unharmed, is_restricted };
+        let silent = self.scope.iter().flat_map(|sighting| &sighting.silent).copied();
+        let laptops = silent.filter(|peer| node.member(*peer).is_none_or(Member::is_laptop)).collect();
+        let site = Site { holders, unharmed, laptops, is_restricted };
         node.read(now, doc, |document| {
             let is_over = match document.written_with(keys.of(0))? {
                 Some(first) => last_toggle(document, first.run)?.1,

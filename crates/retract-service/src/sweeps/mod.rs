@@ -3,6 +3,7 @@
 //! No peer keeps a sweep's progress. Its name leads to a record of what it saw, and each document's revert carries a key made
 //! from that name. So any peer can report on it, resume it or undo it, whatever became of the one that began it.
 
+mod bounds;
 mod document;
 mod plan;
 mod sighting;
@@ -23,12 +24,13 @@ use retract_api::{
 use retract_sync::DocId;
 use retract_text::{ChangeId, Version};
 
+pub(crate) use self::bounds::watch_records;
 use self::document::{failed, pending};
 pub use self::document::{last_toggle, step};
 use self::plan::{Plan, pack_preview, pack_scope, parse_preview};
 pub use self::sighting::missed_by;
 use self::sighting::{Purpose, Scope, Sighting, may_select};
-use self::surveys::{Surveyed, bound_later, survey};
+use self::surveys::{Surveyed, survey};
 use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::saved;
@@ -79,10 +81,7 @@ pub(super) async fn start(
     let keys = [stored_key, first_releases_key];
     match plan.begin(api, caller, start, keys, wait_ms(request.wait_ms)).await? {
         (sightings, None) => sweeper.go_on(found, sightings, None, request.wait_ms).await,
-        (sightings, written) => {
-            bound_later(api, caller, plan, &sightings[0]);
-            sweeper.run_and_save(found, &sightings, written, request.wait_ms).await
-        }
+        (sightings, written) => sweeper.run_and_save(found, &sightings, written, request.wait_ms).await,
     }
 }
 

@@ -4,11 +4,12 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use retract_api::Code;
 use retract_sync::{AuthorWork, DocId, MIN_REPLICAS, Need, NewDocument, SweepKeys, attribute};
-use retract_text::{ChangeId, Document, Key};
+use retract_text::{AuthorKind, ChangeId, Document, Key};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::sighting::{Purpose, Scope, Sighting};
+use crate::access::{Claims, Kind};
 use crate::extract::{Caller, check_name, to_json, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::{Api, rights};
@@ -26,6 +27,8 @@ const EARLY_SCOPE: &str = "scope";
 
 /// Starts the name of each attribute of a record that holds a sighting.
 const SIGHTINGS: &str = "sighting/";
+/// The sweep's name, in a record that has been open: one that had no whole sighting.
+const SWEEP: &str = "sweep";
 /// Some 300,000 documents. One message must carry it.
 const MOST_SIGHTING_BYTES: usize = 16 << 20;
 
@@ -99,6 +102,15 @@ impl Plan {
         let plan = plan.ok_or_else(|| Failure::new(Code::NotFound, "no such sweep"))?;
         check_name("author", &plan.author)?;
         check_name("reason", &plan.reason).map(|()| plan)
+    }
+
+    /// Of an open record. Also gives whoever began the sweep, as a caller who may read no document.
+    pub(super) fn in_record(record: &Document) -> Option<(Self, Caller)> {
+        let write = record.writes_of(SWEEP).pop()?;
+        let by = record.signature(write.run)?;
+        let kind = if by.kind == AuthorKind::Agent { Kind::Agent } else { Kind::Person };
+        let claims = Claims { docs: Some(Vec::new()), ..Claims::issue(&by.author, kind, 0, 0) };
+        Some((Self::parse(write.value).ok()?, Caller(claims.into())))
     }
 
     /// For all but a look.
@@ -194,7 +206,13 @@ impl Plan {
             let signature = node.sign(now, &caller.writer(), "");
             node.write(now, self.record(), |record| {
                 let name = format!("{SIGHTINGS}{:08}/{:016x}", record.attributes(SIGHTINGS).count(), signature.nonce);
-                record.set_attributes(&[(&name, &stored)], &signature, None)
+                let (sweep, mut attributes) = (self.name(), vec![(&name[..], &stored[..])]);
+                match (sighting.purpose == Purpose::Start, sighting.is_whole()) {
+                    (true, false) => attributes.extend([(SWEEP, &sweep[..]), (attribute::TITLE, "open")]),
+                    (false, true) => attributes.push((attribute::TITLE, "")),
+                    _ => {}
+                }
+                record.set_attributes(&attributes, &signature, None)
             })
         })?)
     }

@@ -46,6 +46,7 @@ pub enum Blind {
 pub struct Sighting<Found = Documents> {
     pub purpose: Purpose,
     pub found: Found,
+    /// Also those that answered, but may have forgotten what they had saved with one that did not.
     pub silent: BTreeSet<PeerId>,
     pub blind: Blind,
 }
@@ -106,6 +107,8 @@ pub struct Site {
     pub holders: Vec<PeerId>,
     /// Those of them that have never lost data.
     pub unharmed: Vec<PeerId>,
+    /// The laptops that the sweep found silent. One may have had the document, although no pin says so any more.
+    pub laptops: Vec<PeerId>,
     pub is_restricted: bool,
 }
 
@@ -182,13 +185,16 @@ impl Judge<'_> {
     }
 
     /// Work is on the peer where it began, unless that has lost it. Once that has passed it on, it is on two holders, or on a laptop and one.
-    fn may_lack(&self, Reading { sighting, is_behind, silent_holders, .. }: &Reading, name: RunId) -> bool {
-        let origin = self.document.signature(name).and_then(|begun| begun.origin.parse::<PeerId>().ok());
+    /// A laptop counts as silent only while a server may have lost what it saved, so it can have any work alone.
+    fn may_lack(&self, Reading { sighting, is_behind, silent_holders, .. }: &Reading, work: Work) -> bool {
+        let origin = self.document.signature(work.name).and_then(|begun| begun.origin.parse::<PeerId>().ok());
+        // A run can go on at any peer, and only its opening says where it was written.
+        let may_be_origin = |peer: &PeerId| work.from.is_some() || origin == Some(*peer);
         let is_holders = origin.is_some_and(|origin| self.site.unharmed.contains(&origin));
         *is_behind
             || sighting.blind == Blind::Everywhere
             || (sighting.blind == Blind::IfRestricted && self.site.is_restricted)
-            || origin.is_some_and(|origin| sighting.silent.contains(&origin))
+            || sighting.silent.iter().any(|peer| may_be_origin(peer) || self.site.laptops.contains(peer))
             || *silent_holders > usize::from(is_holders)
     }
 
@@ -205,7 +211,7 @@ impl Judge<'_> {
             Verdict::Take
         } else if starts().any(was_gone) {
             Verdict::Hold
-        } else if self.readings.iter().any(|it| !self.has(it, work) && !self.may_lack(it, name)) {
+        } else if self.readings.iter().any(|it| !self.has(it, work) && !self.may_lack(it, work)) {
             return Verdict::Leave;
         } else {
             self.readings.iter().find_map(answer).unwrap_or(Verdict::Unsure)

@@ -1,22 +1,16 @@
 //! Asking the cluster for an author's work.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use retract_sync::{DocId, Filter, PeerId};
 use retract_text::Version;
 
 use super::plan::Plan;
 use super::sighting::{Blind, Documents, Held, Purpose, Sighting, disguise};
+use crate::Api;
 use crate::docs::{as_seen_by, find_all};
-use crate::extract::{Caller, wait_ms};
+use crate::extract::Caller;
 use crate::failure::Result;
-use crate::{Api, rights};
-
-/// How often a peer looks whether the servers that a sweep missed are back.
-const WATCHING: Duration = Duration::from_millis(500);
-/// Between surveys that others leave unanswered.
-const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
 /// What a survey found of the author's work.
 pub struct Surveyed {
@@ -58,37 +52,6 @@ pub(super) async fn survey(api: &Api, caller: &Caller, plan: &Plan) -> Result<Su
         docs.entry(doc).and_modify(|(_, title)| *title = Some(listing.title));
     }
     let blind = if api.core.profile().owner.is_some() { Blind::IfRestricted } else { Blind::Nowhere };
-    Ok(Surveyed { docs, shows_work, unreachable: all.unreachable, silent: all.silent.into_iter().collect(), blind })
-}
-
-/// For a sweep that began with servers silent: records a sighting once they are back, since all work after that is later.
-/// Should this peer stop first, the next resume does it.
-pub(super) fn bound_later(api: &Api, caller: &Caller, plan: &Plan, start: &Sighting) {
-    if !start.silent.is_empty() && api.core.profile().owner.is_none() {
-        let watch = bound_on_return(api.clone(), caller.clone(), plan.clone(), start.silent.clone());
-        api.core.spawn_watch(async { drop(watch.await) });
-    }
-}
-
-async fn bound_on_return(api: Api, caller: Caller, plan: Plan, silent: BTreeSet<PeerId>) -> Result<()> {
-    let _held = api.pace.account(&caller).hold()?;
-    let mut pause = WATCHING;
-    loop {
-        api.core.clock().sleep(pause).await;
-        rights::require_good_token(&api, &caller)?;
-        if api.core.with(|node, now| silent.iter().any(|&peer| node.is_still_away(now, peer))) {
-            pause = WATCHING;
-            continue;
-        }
-        pause = LONGEST_PAUSE.min(pause * 2);
-        if let Ok(found) = survey(&api, &caller, &plan).await
-            && found.silent.is_empty()
-            && found.unreachable.is_empty()
-        {
-            if !plan.sightings(&api).await?.iter().any(Sighting::is_whole) {
-                plan.add(&api, &caller, &found.sighting(Purpose::Bound), wait_ms(None)).await?;
-            }
-            return Ok(());
-        }
-    }
+    let silent = all.silent.into_iter().chain(all.forgetful).collect();
+    Ok(Surveyed { docs, shows_work, unreachable: all.unreachable, silent, blind })
 }

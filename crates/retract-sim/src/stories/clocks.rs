@@ -53,8 +53,7 @@ async fn resume(ada: &Client, name: &str, unsure: Option<&str>) -> Vec<String> {
 
 /// The first peer is cut off, and the agent writes on `writer`. A sweep is begun on `sweeper`, and after the heal the
 /// agent writes on `writer` again. `clocks` runs long before the first edit, before the sweep, after it, and before the
-/// resume. The sweep takes the earlier run if it saw it, and otherwise asks. It never takes the later run, and asks about
-/// that only if `sweeper` restarted before the heal, and nobody resumed then.
+/// resume. The sweep takes the earlier run if it saw it, and otherwise asks. It neither takes the later run nor asks about it.
 fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4]) {
     let is_unseen = (writer == 0) != (sweeper == 0);
     for (key, resumes_at_heal) in [(None, false), (None, true), (Some("once"), false), (Some("once"), true)] {
@@ -77,28 +76,20 @@ fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4]) {
             let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300, "key": key}));
             let sweep = ada.require::<Sweep>(sweeper, &start).await.unwrap();
             assert!(!sweep.complete);
-            let (name, mut unsure) = (sweep.sweep.unwrap(), Vec::from_iter(is_unseen.then(|| earlier.clone())));
-            let life = || sim.world().peers[sweeper].peek(|node| node.member(node.id()).map(|own| own.life));
-            let before = life();
+            let (name, unsure) = (sweep.sweep.unwrap(), Vec::from_iter(is_unseen.then_some(earlier)));
             clocks[2](sim);
-            let is_bounded = resumes_at_heal || life() == before;
             cut_off(sim, &[0], -1);
             pass(sim, 10).await;
             if resumes_at_heal {
                 assert_eq!(resume(ada, &name, None).await, unsure);
             }
-            let later = write("days", "weeks").await;
+            write("days", "weeks").await;
             clocks[3](sim);
             pass(sim, 10).await;
-            unsure.extend((is_unseen && !is_bounded).then_some(later));
-            unsure.sort();
             assert_eq!(resume(ada, &name, None).await, unsure);
             if !unsure.is_empty() {
                 assert_eq!(texts(ada, doc).await, ["Pay in 60 weeks."; 3]);
-                if !is_bounded {
-                    ada.require::<Value>(1, &Request::post_in(doc, "/reverts", json!({"run": earlier}))).await.unwrap();
-                }
-                assert!(resume(ada, &name, Some(if is_bounded { "take" } else { "leave" })).await.is_empty());
+                assert!(resume(ada, &name, Some("take")).await.is_empty());
                 assert!(resume(ada, &name, None).await.is_empty());
             }
             pass(sim, 1).await;
@@ -210,29 +201,31 @@ fn a_sweep_that_is_begun_alone_is_completed_if_its_server_restarts_after_a_later
 
 #[test]
 fn a_sweep_that_is_begun_alone_is_completed_once_its_server_is_given_up() {
-    play(async |sim, ada| {
-        add_machine(sim, &setup(Tuning::default(), Options::default()), None);
-        pass(sim, 10).await;
-        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
-        cut_off(sim, &[0], 1);
-        pass(sim, 5).await;
-        let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
-        let name = ada.require::<Sweep>(0, &start).await.unwrap().sweep.unwrap();
-        // So that it records no sighting at the heal.
-        restart(sim, 0);
-        cut_off(sim, &[0], -1);
-        pass(sim, 10).await;
-        sim.world().stop(0, false);
-        pass(sim, 10).await;
-        let drain = Request::post("/v1/cluster/drain", json!({"machine": "m0"}));
-        assert!(Client::new(sim, "operator", Kind::Admin).require::<Draining>(1, &drain).await.unwrap().given_up);
-        pass(sim, 30).await;
-        let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": "days", "replace": "weeks"}]}));
-        let run = agent.require::<EditReply>(1, &edit).await.unwrap().run;
-        assert_eq!(resume(ada, &name, None).await, [run]);
-        assert!(resume(ada, &name, Some("leave")).await.is_empty());
-        assert_eq!(ada.require::<Value>(1, &Request::get_in(doc, "/reverts")).await.unwrap()["reverts"], json!([]));
-    });
+    for restarts in [false, true] {
+        play(async move |sim, ada| {
+            add_machine(sim, &setup(Tuning::default(), Options::default()), None);
+            pass(sim, 10).await;
+            let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+            cut_off(sim, &[0], 1);
+            pass(sim, 5).await;
+            let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
+            let name = ada.require::<Sweep>(0, &start).await.unwrap().sweep.unwrap();
+            if restarts {
+                restart(sim, 0);
+            }
+            cut_off(sim, &[0], -1);
+            pass(sim, 10).await;
+            sim.world().stop(0, false);
+            pass(sim, 10).await;
+            let drain = Request::post("/v1/cluster/drain", json!({"machine": "m0"}));
+            assert!(Client::new(sim, "operator", Kind::Admin).require::<Draining>(1, &drain).await.unwrap().given_up);
+            pass(sim, 30).await;
+            let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": "days", "replace": "weeks"}]}));
+            agent.require::<EditReply>(1, &edit).await.unwrap();
+            assert!(resume(ada, &name, None).await.is_empty());
+            assert_eq!(ada.require::<Value>(1, &Request::get_in(doc, "/reverts")).await.unwrap()["reverts"], json!([]));
+        });
+    }
 }
 
 /// It has met nobody since, so its clock's error is learnt only after the heal.

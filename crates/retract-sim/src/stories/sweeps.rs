@@ -67,29 +67,40 @@ fn a_resume_lifts_the_reverts_and_undos_that_the_author_made_across_a_cut() {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Sweeper {
+    Stays,
+    Restarts,
+    IsLaptop,
+}
+
 /// The first server is off at the sweep, with a run that only it has. It takes two more after its return.
-fn write_after_a_return(sweeper_restarts: bool) {
+fn write_after_a_return(sweeper: Sweeper) {
     play(async move |sim, ada| {
+        let laptop = (sweeper == Sweeper::IsLaptop)
+            .then(|| add_machine(sim, &setup(Tuning::default(), Options::default()), Some("ada")));
         let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
         cut_off(sim, &[0], 1);
         pass(sim, 5).await;
         let earlier = write(&agent, doc, "30", "60").await;
         sim.world().stop(0, false);
         cut_off(sim, &[0], -1);
-        let name = start(ada, 2).await;
-        if sweeper_restarts {
+        let name = start(ada, laptop.unwrap_or(2)).await;
+        if sweeper == Sweeper::Restarts {
             sim.world().stop(2, false);
             sim.world().start(2);
         }
         pass(sim, 20).await;
         sim.world().start(0);
         pass(sim, 5).await;
+        let watches = |peer: usize| sim.world().peers[peer].process.as_ref().unwrap().core.watches();
+        assert_eq!([0, 1, 2].map(watches), [1; 3], "each waits only for new records");
         let (new, _) = terms(ada).await;
         for doc in [doc, new] {
             write(&agent, doc, "Pay", "Settle").await;
         }
         let asked = step(ada, &name, "resume").await.docs.into_iter().flat_map(|doc| doc.unsure);
-        assert_eq!(Vec::from_iter(asked.map(|run| run.id)), [earlier], "open: K42");
+        assert_eq!(Vec::from_iter(asked.map(|run| run.id)), [earlier]);
         assert!(step(ada, &name, "take").await.complete);
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Settle in 30 days."; 3]);
@@ -99,13 +110,42 @@ fn write_after_a_return(sweeper_restarts: bool) {
 
 #[test]
 fn a_sweep_leaves_the_runs_that_a_server_takes_after_its_return() {
-    write_after_a_return(false);
+    write_after_a_return(Sweeper::Stays);
 }
 
 #[test]
-#[should_panic = "open: K42"]
 fn a_sweep_leaves_later_runs_although_its_own_server_has_restarted() {
-    write_after_a_return(true);
+    write_after_a_return(Sweeper::Restarts);
+}
+
+#[test]
+fn a_sweep_leaves_later_runs_although_it_began_on_a_laptop() {
+    write_after_a_return(Sweeper::IsLaptop);
+}
+
+#[test]
+fn a_sweep_asks_about_a_run_that_its_origin_has_forgotten_and_a_silent_server_has() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        pass(sim, 5).await;
+        cut_off(sim, &[1], 1);
+        pass(sim, 10).await;
+        let old = sim.world().peers[0].disk.durable_copy();
+        let run = write(&agent, doc, "30", "60").await;
+        [0, 2].into_iter().for_each(|peer| sim.world().stop(peer, false));
+        sim.world().peers[0].disk = old;
+        cut_off(sim, &[1], -1);
+        sim.world().start(0);
+        pass(sim, 15).await;
+        let name = start(ada, 1).await;
+        sim.world().start(2);
+        pass(sim, 15).await;
+        let asked = step(ada, &name, "resume").await.docs.into_iter().flat_map(|doc| doc.unsure);
+        assert_eq!(Vec::from_iter(asked.map(|run| run.id)), [run]);
+        assert!(step(ada, &name, "take").await.complete);
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 days."; 3]);
+    });
 }
 
 #[test]

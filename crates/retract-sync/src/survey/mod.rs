@@ -78,8 +78,8 @@ struct Inquiry {
     taken: BTreeMap<(u64, PeerId), u32>,
     /// Those that may hold saved work which no server has.
     laptops: BTreeSet<PeerId>,
-    /// The servers that may hold what another's disk has forgotten.
-    unmet: BTreeSet<PeerId>,
+    /// The servers that may hold what another's disk has forgotten, each with that other.
+    unmet: BTreeSet<(PeerId, PeerId)>,
     /// The latest loss when it began. Answers may not have allowed for a later one.
     loss: u64,
     has_documents: bool,
@@ -223,7 +223,7 @@ impl Node {
         // Later answers may leave out what this one has.
         inquiry.documents.add(report.offer);
         inquiry.laptops.extend(report.awaited);
-        inquiry.unmet.extend(report.unmet);
+        inquiry.unmet.extend(report.unmet.into_iter().map(|peer| (peer, from)));
         // A repeat of the question can be answered with a doubt that the first answer has already ended.
         let is_sure = |heard: &Heard| heard.doubt.is_none() && inquiry.epochs.contains(&heard.epoch);
         if inquiry.heard.get(&from).is_some_and(is_sure) && doubt.is_some() {
@@ -268,7 +268,7 @@ impl Node {
         let ticket = match asker {
             Asker::Client(ticket) => ticket,
             Asker::Search(doc) => {
-                let is_asker_unmet = inquiry.unmet.contains(&self.me);
+                let is_asker_unmet = inquiry.unmet.iter().any(|(peer, _)| *peer == self.me);
                 let mut found = Found { ended_ms: self.now.steady_ms, is_asker_unmet, ..inquiry.found };
                 found.silent.extend(inquiry.unheard.into_iter().chain(doubts.into_keys()));
                 self.surveys.found.insert(doc, found);
@@ -291,12 +291,15 @@ impl Node {
         inquiry.unheard.extend(doubts.keys());
         inquiry.unheard.extend(inquiry.laptops);
         let is_sure = doubts.is_empty() && !is_disputed && inquiry.loss == self.roster.latest_asked();
+        let unmet = inquiry.unmet.iter().filter(|(peer, _)| inquiry.unheard.contains(peer));
+        let forgetful = Vec::from_iter(unmet.map(|(_, restarted)| *restarted));
         let is_covered = is_sure
             && inquiry.found.silent.is_empty()
-            && inquiry.unmet.is_disjoint(&inquiry.unheard)
+            && forgetful.is_empty()
             && self.have_copies_elsewhere(&inquiry.unheard);
         let mut survey = Survey {
             may_hide: !inquiry.unheard.is_empty() && !is_covered,
+            forgetful,
             statuses: inquiry.statuses.into_values().collect(),
             documents,
             resume,
