@@ -113,6 +113,27 @@ fn citations_follow_unless_they_may_mean_another_text() {
 }
 
 #[test]
+fn a_citation_of_its_own_sentence_or_annex_does_not_follow_a_namesake() {
+    for (marked, before, left) in [
+        (
+            "1. Pay:\n{|(a) new;\n}({a|b}) if (a) late or (b) short, and under clause (b) in cash;\n({b|c}) all.\n",
+            "1(a)",
+            1,
+        ),
+        ("1. Pay:\n{|(a) new;\n}({a|b}) as in this clause ({a|b}) and clause ({b|c});\n({b|c}) all.\n", "1(a)", 0),
+        (
+            "{|1. new;\n}{1|2}. Pay.\n{2|3}. Tax.\n\nAnnex A\n\nSee paragraph 2 of this Annex. See clause {2|3}.\n",
+            "1",
+            1,
+        ),
+    ] {
+        let [old, wanted] = sides(marked);
+        let (text, doubts) = add(&old, Side::Before, before, "new;").unwrap();
+        assert_eq!((text, doubts.len()), (wanted, left));
+    }
+}
+
+#[test]
 fn moves_and_deletions_renumber_both_lists() {
     let text = "1. Fees.\n1.1 Pay.\n1.2 Tax.\n2. Term.\n2.1 Long.\n3. Law. Sections 1.1, 1.2 and 2.\n";
     let moved = "1. Term.\n1.1 Long.\n2. Fees.\n2.1 Pay.\n2.2 Tax.\n3. Law. Sections 2.1, 2.2 and 1.\n";

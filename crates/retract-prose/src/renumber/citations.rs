@@ -9,7 +9,7 @@ use super::entries::{Entries, Label};
 use super::lists::Number;
 use super::reader::{Citation, LONGEST_TITLE, chains};
 use crate::distance::references::cited;
-use crate::outline::names_division;
+use crate::outline::{level_word, names_division};
 
 /// More clauses with one number are not told apart.
 const MOST_NAMESAKES: usize = 64;
@@ -36,9 +36,9 @@ struct Index<'a> {
 type Path = Vec<(Range<usize>, usize)>;
 
 impl<'a> Index<'a> {
-    fn new(text: &[char], then: &'a Entries, now: &'a Entries, numbers: &'a [Number]) -> Self {
+    fn new(text: &[char], chains: &[Vec<Citation>], [then, now]: [&'a Entries; 2], numbers: &'a [Number]) -> Self {
         let ((by_number, by_parent), is_now) = (Default::default(), vec![None; then.0.len()]);
-        let (in_line, stretch) = (items_in_line(text, now), stretches(then, now));
+        let (in_line, stretch) = (items_in_line(text, chains, now), stretches(then, now));
         let mut index = Self { then, now, numbers, is_now, by_number, by_parent, in_line, stretch };
         for (own, entry) in now.0.iter().enumerate() {
             entry.was.into_iter().for_each(|was| index.is_now[was] = Some(own));
@@ -130,11 +130,15 @@ impl<'a> Index<'a> {
     fn exists(&self, text: &[char], citation: &Citation, path: &Path) -> bool {
         let Some((last, entry)) = path.last() else { return false };
         let mut rest = citation.parts.iter().filter(|part| part.start >= last.end);
-        rest.all(|item| self.in_line.contains(&(*entry, String::from_iter(&text[item.start - 1..=item.end]))))
+        rest.all(|item| self.has_in_line(text, *entry, item))
     }
 
-    /// `last` is the clause of the item that was cited just before it.
-    fn judge(&self, text: &[char], citation: &Citation, last: Option<usize>) -> Verdict {
+    fn has_in_line(&self, text: &[char], entry: usize, item: &Range<usize>) -> bool {
+        self.in_line.contains(&(entry, String::from_iter(&text[item.start - 1..=item.end])))
+    }
+
+    /// `last` is the clause of the item that was cited just before it. `part` is its chain's [`own_part`].
+    fn judge(&self, text: &[char], citation: &Citation, last: Option<usize>, part: Option<&str>) -> Verdict {
         let (then, now) = (self.then, self.now);
         let holder = now.0.partition_point(|entry| entry.head.start < citation.end).checked_sub(1);
         if holder.and_then(|it| now.label(it)).is_some_and(|it| it.span.chars.end > citation.parts[0].start) {
@@ -146,7 +150,13 @@ impl<'a> Index<'a> {
         if home.is_none() && paths.iter().any(|path| part_of(path).is_none()) && !citation.is_in_doubt {
             paths.retain(|path| part_of(path).is_none());
         }
+        let part = then.ancestry(near).find(|&it| then.label(it).is_some_and(|it| Some(it.kind.form) == part));
+        let is_in_part = |path: &Path| part.is_none_or(|part| then.ancestry(Some(path[0].1)).any(|it| it == part));
+        let may_be_in_line = matches!(&citation.parts[..], [clause, item, ..] if clause.is_empty()
+            && last.or(near).is_some_and(|it| self.has_in_line(text, it, item)));
         let is_clear = !citation.is_in_doubt
+            && !may_be_in_line
+            && paths.iter().all(is_in_part)
             && matches!(&paths[..], [path] if [None, home].contains(&part_of(path)) && self.exists(text, citation, path));
         let mut outcomes = paths.iter().map(|path| self.renumbered(text, path));
         let changes = match is_clear {
@@ -181,13 +191,22 @@ struct Verdict {
     is_gone: bool,
 }
 
-fn items_in_line(text: &[char], now: &Entries) -> FxHashSet<(usize, String)> {
+/// The kind of part that the words after a citation confine it to: `annex` for ` of this Annex`.
+fn own_part(rest: &[char]) -> Option<&'static str> {
+    let mut words = rest[..rest.len().min(LONGEST_TITLE)].split(|c| !c.is_alphabetic()).filter(|it| !it.is_empty());
+    let mut is_next = |known: &str| words.next().is_some_and(|it| String::from_iter(it).eq_ignore_ascii_case(known));
+    (is_next("of") && is_next("this")).then(|| level_word(words.next()?))?.filter(|word| names_division(word))
+}
+
+fn items_in_line(text: &[char], chains: &[Vec<Citation>], now: &Entries) -> FxHashSet<(usize, String)> {
+    let labels = now.0.iter().filter_map(|entry| Some(&entry.label.as_ref()?.span.chars));
+    let named = FxHashSet::from_iter(chains.iter().flatten().flat_map(|it| &it.parts).chain(labels).map(|it| it.start));
     let items = |at: usize| {
         let holder = now.0[now.0.partition_point(|entry| entry.head.start <= at).checked_sub(1)?].was?;
         Some(cited(&text[at..])?.1.into_iter().map(move |item| (holder, item)))
     };
     let opens = |&at: &usize| text[at] == '(' && !text[at - 1].is_alphanumeric() && text[at - 1] != ')';
-    (1..text.len()).filter(opens).filter_map(items).flatten().collect()
+    (1..text.len()).filter(opens).filter(|at| !named.contains(&(at + 1))).filter_map(items).flatten().collect()
 }
 
 fn stretches(then: &Entries, now: &Entries) -> Vec<usize> {
@@ -203,12 +222,13 @@ fn stretches(then: &Entries, now: &Entries) -> Vec<usize> {
 /// The new numbers for the citations in a text, and those that must be left.
 pub fn follow(text: &str, then: &Entries, now: &Entries, numbers: &[Number]) -> (Changes, Vec<Doubt>) {
     let text = Vec::from_iter(text.chars());
-    let (index, mut changes, mut doubts) = (Index::new(&text, then, now, numbers), Vec::new(), Vec::new());
-    for chain in chains(&text) {
-        let mut verdicts = Vec::<Verdict>::new();
+    let chains = Vec::from_iter(chains(&text));
+    let (index, mut changes, mut doubts) = (Index::new(&text, &chains, [then, now], numbers), Vec::new(), Vec::new());
+    for chain in chains {
+        let (mut verdicts, part) = (Vec::<Verdict>::new(), chain.last().and_then(|it| own_part(&text[it.end..])));
         for citation in &chain {
             let last = verdicts.last().and_then(|verdict| then.0[verdict.meant?].parent);
-            verdicts.push(index.judge(&text, citation, last));
+            verdicts.push(index.judge(&text, citation, last, part));
             if let [.., first, last] = &mut verdicts[..]
                 && citation.ends_range
                 && !index.keeps_members([first, last])
