@@ -74,8 +74,8 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     let turn = take_turn(&handle, key.is_some() && !is_fixed, (run, base.as_ref()), wait).await?;
     if let Some(first) = handle.earlier_try(key, wait).await? {
         drop(turn);
-        let renumbers = renumber || request.edits.iter().any(|edit| matches!(edit, Edit::AddClause(_)));
-        let undone = wording::is_worded(&request.edits) && wording::is_undone(&handle, first, renumbers).await?;
+        let undone =
+            wording::is_worded(&request.edits) && wording::is_undone(&handle, first, &request.edits, renumber).await?;
         let wording = Wording { handle: &handle, edits: Arc::new(request.edits), run, renumber, unit, key, wait };
         let outcome = wording.repeat(first, base.as_ref()).await;
         let Reply(status, receipt) = reply(&handle, outcome, asked.as_ref(), wait).await?;

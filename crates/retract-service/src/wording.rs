@@ -248,8 +248,16 @@ fn too_many_quotes() -> Failure {
 }
 
 /// Whether later edits of its own run, or its author's reverts, have put back all that a change altered. What others did to it does not count.
-/// If it `renumbers`, the numbers may have stayed.
-pub async fn is_undone(handle: &Handle, change: ChangeId, renumbers: bool) -> Result<bool> {
+/// If its `edits` replace no words, any number that it changed was renumbered, and may have stayed so.
+pub async fn is_undone(handle: &Handle, change: ChangeId, edits: &[Edit], renumber: bool) -> Result<bool> {
+    let replaces_nothing = |edit: &Edit| match edit {
+        Edit::AddClause(_) | Edit::Relocate(_) => true,
+        Edit::Quote(quote) => quote.replace.is_empty(),
+        Edit::Rewrite(rewrite) => rewrite.text.is_empty(),
+        Edit::Splice(_) | Edit::Move(_) | Edit::Restore(_) => false,
+    };
+    let adds_clause = edits.iter().any(|edit| matches!(edit, Edit::AddClause(_)));
+    let renumbers = (renumber || adds_clause) && edits.iter().all(replaces_nothing);
     let [is_some_reverted, is_all_reverted] = handle.read(|it| Ok(it.reverted_by_its_author(&change)?)).await?;
     if is_all_reverted {
         return Ok(true);
@@ -258,19 +266,29 @@ pub async fn is_undone(handle: &Handle, change: ChangeId, renumbers: bool) -> Re
     }
     handle
         .on_copy(move |copy| {
-            let [before, after, now] = match is_some_reverted {
-                true => [copy.text_before(&change)?, copy.text_at(&change.into())?, copy.text()],
-                false => copy.texts_around(&change)?,
-            };
-            let texts = [before, after, now, copy.text(), copy.text_lacking(&change)?];
-            let has_gone_back = |[before, after, now, present, lacking]: &[String; 5]| {
+            let (present, lacking) = (copy.text(), copy.text_lacking(&change)?);
+            let [before, after, now] = copy.texts_around(&change)?;
+            // A sentence that is deleted and written back is a move too.
+            let mut ways = vec![[before, after, now, present.clone(), present.clone(), lacking.clone()]];
+            if is_some_reverted {
+                let left = copy.text_left_by_its_author(&change)?;
+                ways.push([
+                    copy.text_before(&change)?,
+                    copy.text_at(&change.into())?,
+                    left.clone(),
+                    left,
+                    present,
+                    lacking,
+                ]);
+            }
+            let has_gone_back = |[before, after, ends @ .., present, lacking]: &[String; 6]| {
                 let seen = |text: &str| text.chars().filter(|c| !c.is_whitespace()).count();
-                // A sentence that is deleted and written back is a move too.
-                [now, present].iter().any(|now| retract_prose::is_undone(before, after, now))
-                    && seen(present) <= seen(lacking)
+                ends.iter().any(|end| retract_prose::is_undone(before, after, end)) && seen(present) <= seen(lacking)
             };
-            Ok(has_gone_back(&texts)
-                || renumbers && has_gone_back(&texts.map(|it| retract_prose::without_numbers(&it))))
+            Ok(ways.into_iter().any(|texts| {
+                has_gone_back(&texts)
+                    || renumbers && has_gone_back(&texts.map(|it| retract_prose::without_numbers(&it)))
+            }))
         })
         .await
 }

@@ -28,17 +28,31 @@ impl Document {
 
     /// Whether some of a change, and whether all of it, stands taken back by reverts that its own author alone has made.
     pub fn reverted_by_its_author(&self, change: &ChangeId) -> Result<[bool; 2], Error> {
-        let (history, view, own) = (&self.history, self.view(), self.target_of(change)?);
-        let (run, edits) = (history.run(own.run), view.edits_in(&own));
+        let own = self.target_of(change)?;
+        let edits = self.view().edits_in(&own);
+        let left = without(&edits, &self.held_by_author(own.run));
+        Ok([left != edits[..], !edits.is_empty() && left.is_empty()])
+    }
+
+    /// The text just after a change, without what of it stands so taken back.
+    pub fn text_left_by_its_author(&mut self, change: &ChangeId) -> Result<String, Error> {
+        let (own, cuts) = (self.target_of(change)?, self.cuts_at(&(*change).into())?);
+        let held = without(&own.edits, &without(&own.edits, &self.held_by_author(own.run)));
+        self.present.look_at(&self.history, cuts, &mut Watch::Nothing);
+        let text = self.text_without(Target { edits: held.into(), ..own });
+        self.look_at_present();
+        Ok(text)
+    }
+
+    fn held_by_author(&self, run: RunIx) -> Vec<Ops> {
+        let (history, view, run) = (&self.history, self.view(), self.history.run(run));
         let by_author = |op: Op| history.run_of(op.chain).opening.signature.author == run.opening.signature.author;
         let is_own = |&&target: &&u32| {
             let mut writers = history.uses(target).levels.iter().filter(|(_, level)| *level == view.level(target));
             view.level(target) % 2 == 1 && writers.all(|&(op, _)| by_author(op))
         };
         let held = run.targets.iter().filter(is_own).flat_map(|&it| history.target_ops(&history.targets[it as usize]));
-        let held = Ops::normalize(held);
-        let is_held = |ops: &Ops| held.iter().map(|other| other.overlap(*ops)).sum::<u32>() == ops.len();
-        Ok([without(&edits, &held) != edits[..], !edits.is_empty() && edits.iter().all(is_held)])
+        Ops::normalize(held).into_vec()
     }
 
     /// The present text without a change and the later edits of its run, without those later edits, and with them all.
