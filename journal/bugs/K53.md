@@ -4,12 +4,13 @@ Found by the reviewer of the journal, which had them as limits.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| A damaged or deleted item took its neighbour out of the outline | Four rules said what begins a paragraph, and three wanted a blank line | One rule | `damage.rs`, which allowed 1% and now none, and `outlines.txt` |
+| A damaged or deleted item took its neighbour out of the outline | A lone item was believed only after a blank line | The end of a sentence does too | `damage.rs`, which allowed 1% and now none, and `outlines.txt` |
 | The same in an indented list under `1.`, `2.` | The outer list's numbers counted as its own | A line further in than a list that goes on is no member, and a number further out no rival | The same |
 | Behind the example nginx, a heading with `/../` was not found | nginx resolved the decoded path | It passes the path as it was sent | `test_any_heading_is_found_through_nginx` |
 | There, a search of 950 Chinese characters got 414 | nginx's buffer of 8 KiB | 64 KiB | `test_the_longest_search_passes_through_nginx` |
 
-In 5,000 seeds, 4 of 68,052 untouched clauses are still deeper than before. In all four the slip had made `##` into `#`, so that is right.
+A first try took any stop for that. The tester of the fixes showed that it listed wrapped lines after `Mr.` and `;` (`outline_lists_a_wrapped_line_as_a_clause.py`).
+With that try, in 5,000 seeds, 4 of 68,052 untouched clauses were still deeper than before. In all four the slip had made `##` into `#`, so that is right.
 
 **Cost.** Nothing. An operator must copy `deploy/nginx.conf` again to gain the last two.
 

@@ -395,6 +395,8 @@ impl View<'_> {
             before >= level || before % 2 == level % 2 || (level % 2 == 1 && edits.is_empty() && was_restored())
         };
         let done = if about == run { levels.clone() } else { history.levels_turned(run) };
+        let meant = Some(self.levels_decided(about)).filter(|it| !it.is_empty());
+        let meant = meant.unwrap_or_else(|| history.levels_found(about));
         let undone_by = by_level.or_else(|| self.level_writer(cancelled_by?));
         let opening = &history.run(run).opening;
         Some(RevertInfo {
@@ -406,8 +408,7 @@ impl View<'_> {
             whole: targets().all(|target| target.edits.is_empty()),
             takes_back: levels.iter().any(|&(_, level)| level % 2 == 1) || !holds.is_empty(),
             redundant: done.iter().all(done_before),
-            reverted: !holds.is_empty()
-                || self.levels_decided(about).iter().all(|&(target, _)| self.stands_reverted(target)),
+            reverted: !holds.is_empty() || meant.iter().all(|&(target, _)| self.stands_reverted(target)),
             lifts: self.steps_lifted(run).map(|step| history.run(step).id).collect(),
             found: history.levels_found(run).into_iter().map(|(target, _)| name(target)).collect(),
             holds,

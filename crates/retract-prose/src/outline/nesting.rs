@@ -7,6 +7,7 @@ use super::line::{Line, WRAP_WIDTH};
 use super::marker::{Marker, Style};
 use super::numerals::{Counting, places};
 use super::sequence::Reading;
+use crate::sentences;
 
 /// Deeper clauses become siblings, which bounds the work for each line and the length of a name.
 const DEEPEST: usize = 24;
@@ -65,8 +66,13 @@ impl<'a> Candidate<'a, '_> {
         self.above.filter(|_| !self.line.apart)
     }
 
-    fn begins_paragraph(&self) -> bool {
-        self.line.begins_paragraph(self.above)
+    /// It begins a paragraph, or may in a text without blank lines. `Mr.` and `;` end no sentence.
+    fn follows_sentence(&self) -> bool {
+        self.joined().is_none_or(|above| {
+            let tail = &above.text[above.text.ceil_char_boundary(above.text.len().saturating_sub(WRAP_WIDTH))..];
+            let trial = Vec::from_iter(tail.chars().chain(" It".chars()));
+            !tail.ends_with(';') && sentences(&trial).last().is_some_and(|last| last.len() <= " It".len())
+        })
     }
 
     fn mid_sentence(&self) -> bool {
@@ -107,7 +113,7 @@ impl<'a> Candidate<'a, '_> {
         let is_alike = sibling.line.indent == self.line.indent
             && sibling.line.heading == self.line.heading
             && sibling.marker().is_some_and(|it| it.is_unmarked() == self.marker.is_unmarked());
-        is_unique && has_neighbour && self.begins_paragraph() && is_alike
+        is_unique && has_neighbour && self.line.begins_paragraph(self.above) && is_alike
     }
 
     /// The next number of an open list.
@@ -188,7 +194,7 @@ impl<'a> Candidate<'a, '_> {
         let has_had =
             |back: u32| reading.place.checked_sub(back).is_some_and(|place| self.has_had(depth, reading, place));
         // The first item may be the damaged one.
-        let is_second = reading.place == 2 && reading.style.form == ")" && depth > 0 && self.begins_paragraph();
+        let is_second = reading.place == 2 && reading.style.form == ")" && depth > 0 && self.follows_sentence();
         let is_clear = !self.mid_sentence() && !self.may_be_quantity() && !has_had(0);
         (is_clear && (has_had(1) || has_had(2) || is_second)).then_some(depth)
     }
@@ -214,8 +220,14 @@ impl<'a> Candidate<'a, '_> {
             let introduced = self.above.is_some_and(|above| above.text.ends_with(':'));
             return parent && introduced || !reading.rivalled && (reading.goes_on || parent && !self.mid_sentence());
         }
-        let set_off = self.begins_paragraph() || self.above.is_some_and(|above| self.line.indent > above.indent);
-        reading.goes_on || parent || self.line.is_caption() && !self.mid_sentence() || set_off
+        let set_off = |above: &Line| {
+            above.is_long()
+                || above.is_caption()
+                || above.marker.is_some() && above.is_stopped()
+                || self.line.indent > above.indent
+                || self.follows_sentence()
+        };
+        reading.goes_on || parent || self.line.is_caption() && !self.mid_sentence() || self.joined().is_none_or(set_off)
     }
 
     fn believes_stray(&self, reading: &Reading, before: Option<Reading>) -> bool {
@@ -233,8 +245,9 @@ impl<'a> Candidate<'a, '_> {
         let awaited = before.is_some_and(|before| before.awaits && before.place != reading.place);
         let numbers_clause =
             self.marker.has_word() || reading.style.counting == Counting::Digits && reading.style.form != ")";
-        let stands_out =
-            self.begins_paragraph() || self.above.is_some_and(|above| above.marker.is_some()) || self.line.is_caption();
+        let stands_out = self.joined().is_none_or(|above| {
+            above.is_long() || above.marker.is_some() || self.line.is_caption() || self.follows_sentence()
+        });
         let in_order = !awaited && !reading.rivalled;
         // In an excerpt, a list may have only the item that matters.
         let introduces =
