@@ -27,8 +27,8 @@ pub trait Engine {
     fn receive(&mut self, peer: Peer, change: ChangeNo) -> Result<(), Refusal>;
     /// Lets one replica hold just what another does.
     fn mirror(&mut self, from: Peer, to: Peer);
-    /// Lets each of the first `peers`, which hold the same changes, write what races need, and gives that to the others.
-    fn reconcile(&mut self, _peers: usize) -> Result<(), Refusal> {
+    /// Lets each of some `peers`, which hold the same changes, write what races need, and gives that to the others.
+    fn reconcile(&mut self, _peers: Range<Peer>) -> Result<(), Refusal> {
         Ok(())
     }
 

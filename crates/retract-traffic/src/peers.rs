@@ -52,8 +52,8 @@ impl Peers {
                 }
             }
         }
-        self.delivered = self.made();
-        Ok(())
+        let is_news = std::mem::replace(&mut self.delivered, self.makers.len()) < self.made();
+        if is_news { self.engine.reconcile(0..PEERS) } else { Ok(()) }
     }
 
     /// The text if a reviewer who held only the first `seen` changes asked for this, and the others arrived afterwards.
@@ -65,6 +65,7 @@ impl Peers {
             }
             copy.receive(LATECOMER, change)?;
         }
+        copy.reconcile(LATECOMER..LATECOMER + 1)?;
         Ok(copy.text(LATECOMER))
     }
 }

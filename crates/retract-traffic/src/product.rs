@@ -26,6 +26,8 @@ pub struct Product {
     made: Vec<Rc<Written>>,
     /// The change that a peer adds to an edit which has outgrown some claims. It travels with that edit.
     follow_ups: BTreeMap<ChangeNo, Rc<Written>>,
+    /// What servers wrote for races, once they held a change and all before it.
+    reconciled: BTreeMap<ChangeNo, Vec<text::Change>>,
     runs: u64,
     has_file: bool,
 }
@@ -144,17 +146,21 @@ impl Engine for Product {
     }
 
     fn receive(&mut self, peer: Peer, change: ChangeNo) -> Result<(), Refusal> {
-        let mut change = [&self.made[change]].into_iter().chain(self.follow_ups.get(&change)).flat_map(|it| &it.change);
-        change.try_for_each(|change| Rc::make_mut(&mut self.replicas[peer]).receive(change).map(drop)).map_err(refused)
+        let own = [&self.made[change]].into_iter().chain(self.follow_ups.get(&change)).flat_map(|it| &it.change);
+        let mut all = own.chain(self.reconciled.get(&change).into_iter().flatten());
+        all.try_for_each(|change| Rc::make_mut(&mut self.replicas[peer]).receive(change).map(drop)).map_err(refused)
     }
 
-    fn reconcile(&mut self, peers: usize) -> Result<(), Refusal> {
+    fn reconcile(&mut self, peers: Range<Peer>) -> Result<(), Refusal> {
         let mut changes = Vec::new();
-        for replica in self.replicas[..peers].iter_mut().map(Rc::make_mut) {
+        for replica in self.replicas[peers.clone()].iter_mut().map(Rc::make_mut) {
             changes.extend(std::iter::from_fn(|| replica.reconcile()).filter_map(|written| written.change));
         }
-        for replica in self.replicas[..peers].iter_mut().map(Rc::make_mut) {
+        for replica in self.replicas[peers].iter_mut().map(Rc::make_mut) {
             changes.iter().try_for_each(|change| replica.receive(change).map(drop)).map_err(refused)?;
+        }
+        if !changes.is_empty() {
+            self.reconciled.entry(self.made.len() - 1).or_default().extend(changes);
         }
         Ok(())
     }

@@ -52,6 +52,11 @@ impl History {
             }
         }
         match effect {
+            Effect::Level { .. } | Effect::Target(Link::Withdraw, _) => self.crossings.watch(op),
+            Effect::Op(Link::Release, ctrl_z) if self.crossings.is_watching(ctrl_z) => self.crossings.watch(op),
+            _ => {}
+        }
+        match effect {
             Effect::Level { target, level } => {
                 let named = &self.targets[target as usize];
                 if self.uses(target).levels.is_empty() && !named.own {

@@ -110,6 +110,7 @@ pub(crate) struct History {
     pub reverts_noted: usize,
     pub streams_looked: crate::streams::late::Looked,
     pub reconciling: crate::rules::Reconciling,
+    pub crossings: crate::rules::Crossings,
     pub edges: Option<std::sync::Arc<crate::Edges>>,
     /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
     /// a file or parts that a later release wrote.

@@ -9,6 +9,7 @@ mod bearing;
 mod blanks;
 mod claim;
 mod copies;
+mod crossings;
 mod cuts;
 mod earlier;
 pub(crate) mod gaps;
@@ -45,6 +46,7 @@ mod walk;
 mod window;
 
 pub(crate) use blanks::softening;
+pub(crate) use crossings::Crossings;
 pub(crate) use halves::deleted;
 pub(crate) use judging::write_with_claims_alone;
 pub(crate) use keystroke::plain_keystroke;

@@ -3,6 +3,7 @@
 //! A hop writes the word that is being typed again, and whoever deleted its letters meanwhile deletes the new ones too.
 //! A revert or a Ctrl-Z that holds a cut also holds a paste's deletion of that cut's scraps, by a *tie*.
 //! Edits that have joined two paragraphs between them get a repair, which `review/repairs/raced_lines.rs` works out.
+//! So do words that a revert has formed with a change that raced it, in `raced_words.rs`.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +14,10 @@ use crate::edit::Footing;
 use crate::history::History;
 use crate::history::graph::Lvs;
 use crate::local::{Aside, Effect, Link, Lv, Op, Operation, Ops, RunIx, Slot, Slots, Target};
-use crate::{Document, Signature, Version, Written};
+use crate::{Document, Patience, Signature, Version, Written};
+
+/// A server judges raced words for some 20 ms at a time.
+const MENDING_STEPS: u64 = 2_000_000;
 
 /// How far a replica has got with that. It is only a cache of what the history says.
 #[derive(Clone, Debug, Default)]
@@ -122,6 +126,9 @@ impl Document {
             let (ops, has_raced) =
                 (Ops { end: first.seq + (end - from), ..first.into() }, !graph.segments[index].leads());
             if has_raced {
+                let mut crossings = std::mem::take(&mut self.history.crossings);
+                crossings.note(&self.history.graph, (from, ops), |op| self.history.lv(op));
+                self.history.crossings = crossings;
                 let raced = self.view().raced_hops(ops);
                 self.history.reconciling.raced_hops.extend(raced);
                 let (last, joints) = (Op { seq: ops.end - 1, ..first }, self.view().joints_near(ops));
@@ -190,7 +197,24 @@ impl View<'_> {
 impl Document {
     /// The next change that a race needs. Call it after each new change until it gives `None`.
     pub fn reconcile(&mut self) -> Option<Written> {
-        self.follow_hops().or_else(|| self.tie_scraps()).or_else(|| self.part_raced_lines())
+        self.follow_hops()
+            .or_else(|| self.tie_scraps())
+            .or_else(|| self.part_raced_lines())
+            .or_else(|| self.mend_raced_words())
+    }
+
+    /// What it has no time for stays marked `merged`.
+    fn mend_raced_words(&mut self) -> Option<Written> {
+        self.history.crossings.due.first()?;
+        let (mut repairs, mut about) = (Vec::new(), None);
+        Patience::Steps(MENDING_STEPS).review(|| {
+            while let Some((step, racers)) = self.history.crossings.due.pop_if(|_| repairs.is_empty()) {
+                self.view().raced_words(step, &racers, &mut repairs);
+                about = Some(step);
+            }
+        });
+        let operations = Vec::from_iter(repairs.into_iter().map(|repair| repair.intern(&mut self.history)));
+        self.write_apart(about?, &operations, self.history.graph.heads.to_vec())
     }
 
     fn part_raced_lines(&mut self) -> Option<Written> {

@@ -208,7 +208,6 @@ impl Story {
 
     fn judge(&mut self, step: &str) -> Verdict {
         self.peers.deliver().map_err(crashed)?;
-        self.peers.engine.reconcile(PEERS).map_err(crashed)?;
         let text = self.peers.text(REVIEWER);
         let _ = writeln!(self.told, "{step}\n   = {:?}", brief(&text));
         if (0..PEERS).any(|peer| self.peers.text(peer) != text) {

@@ -143,6 +143,7 @@ impl Player {
             let second = both.make(SECOND_REVIEWER, request)?;
             both.engine.receive(REVIEWER, second)?;
             both.engine.receive(SECOND_REVIEWER, first)?;
+            both.engine.reconcile(REVIEWER..SECOND_REVIEWER + 1)?;
             same(FaultKind::ReplicasDiffer, "a race of reviewers", &both.text(SECOND_REVIEWER), &both.text(REVIEWER))?;
             Ok(both)
         };

@@ -12,6 +12,7 @@ mod lives;
 mod quiet;
 mod raced_lines;
 mod remnants;
+mod raced_words;
 mod strip;
 mod tiling;
 
@@ -192,18 +193,7 @@ impl View<'_> {
 
     /// The repairs at some seams of the text as it is.
     fn repairs(self, seams: Vec<u32>, turn: Turn, turned: &OpSet, decided: Decided) -> Vec<Decision> {
-        let (calm, past) = (Calm::new(self, turned), Past::new(self));
-        let mut repairer = Repairer {
-            view: self,
-            past,
-            turn,
-            turned,
-            decided,
-            spaced: FxHashSet::default(),
-            guarded: FxHashSet::default(),
-            softened: FxHashSet::default(),
-            repairs: Vec::new(),
-        };
+        let (calm, mut repairer) = (Calm::new(self, turned), Repairer::new(self, turn, turned, decided));
         let has_moves = self.has_moves() && turned.ops.iter().any(|&ops| !self.moves_of(ops).is_empty());
         let needs_guards = has_moves || turn.parts_open_run(self.history);
         for offset in seams.into_iter().take_while(|_| affords(SEAM_STEPS)) {
@@ -217,17 +207,7 @@ impl View<'_> {
             if is_quiet && !needs_guards {
                 continue;
             }
-            let mut strip = Strip::around(self, words.clone(), GLANCE);
-            let mut repair = if is_quiet { None } else { repairer.judge(&mut strip) };
-            // What is left out can have parted the letters that seem to have been one word.
-            if repair.is_some() && strip.cells.iter().any(|cell| cell.elides) {
-                strip = Strip::around(self, words, CLOSE_LOOK);
-                repair = repairer.judge(&mut strip);
-            }
-            repair.into_iter().for_each(|repair| repairer.write(&strip, repair));
-            if !is_quiet {
-                repairer.single_spaces(&mut strip);
-            }
+            let mut strip = if is_quiet { Strip::around(self, words, GLANCE) } else { repairer.mend_words(words) };
             if !is_quiet && turn.held.iter().chain(turn.lifted).any(|target| !target.own) {
                 repairer.single_raced_spaces(&strip);
             }
@@ -265,7 +245,26 @@ struct Repairer<'a> {
     repairs: Vec<Decision>,
 }
 
-impl Repairer<'_> {
+impl<'a> Repairer<'a> {
+    fn new(view: View<'a>, turn: Turn<'a>, turned: &'a OpSet, decided: Decided) -> Self {
+        let (past, (spaced, guarded, softened, repairs)) = (Past::new(view), Default::default());
+        Self { view, past, turn, turned, decided, spaced, guarded, softened, repairs }
+    }
+
+    /// Repairs some words and the spaces between them. Returns their strip.
+    fn mend_words(&mut self, words: Range<u32>) -> Strip<'a> {
+        let mut strip = Strip::around(self.view, words.clone(), GLANCE);
+        let mut repair = self.judge(&mut strip);
+        // What is left out can have parted the letters that seem to have been one word.
+        if repair.is_some() && strip.cells.iter().any(|cell| cell.elides) {
+            strip = Strip::around(self.view, words, CLOSE_LOOK);
+            repair = self.judge(&mut strip);
+        }
+        repair.into_iter().for_each(|repair| self.write(&strip, repair));
+        self.single_spaces(&mut strip);
+        strip
+    }
+
     /// Makes a strip read as the repairs so far leave it.
     fn update(&self, strip: &mut Strip) {
         for cell in &mut strip.cells {

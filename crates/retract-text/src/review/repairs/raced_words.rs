@@ -1,0 +1,121 @@
+//! A revert, an undo or a Ctrl-Z cannot judge what raced it. So a server that holds both judges the words where they met.
+//!
+//! Its repairs are marks and soft spaces, which show the same if several servers write them.
+
+use std::collections::BTreeSet;
+
+use super::strip::{gap_start, is_wordless, words_at};
+use super::{Decided, Repairer, SEAM_STEPS, Turn};
+use crate::change::{RULES, Role};
+use crate::checkout::{MarkKind, OpSet, Standing, View};
+use crate::local::{Effect, Link, Op, Ops, Slots, Target};
+use crate::review::choices::Decision;
+use crate::review::meter::{affords, is_spent};
+
+/// So much of the text around a place is searched for the turned edits.
+const MOST_STRETCHES: usize = 256;
+/// What finding some slots costs.
+const FINDING_STEPS: usize = 16;
+
+impl View<'_> {
+    /// Adds the repairs for what a `step` and some `racers` have formed, as far as the review may go on.
+    pub(crate) fn raced_words(self, step: Op, racers: &[Ops], repairs: &mut Vec<Decision>) {
+        let (history, [held, lifted]) = (self.history, self.turned_by_step(step));
+        let undone = match history.run_of(step.chain).opening.role {
+            Role::Undo(revert) => history.find_run(revert).ok().map(|run| history.opening(run)),
+            _ => None,
+        };
+        let turn = Turn { held: &held, lifted: &lifted, undone };
+        let Some(turned) = affords(SEAM_STEPS).then(|| turn.edits(history)) else { return };
+        let mut repairer = Repairer::new(self, turn, &turned, Decided::default());
+        // What earlier rules formed stays as it read.
+        let is_new = |chain| history.run_of(chain).opening.rules == RULES;
+        let mut judged = BTreeSet::new();
+        for &racer in racers.iter().filter(|racer| is_new(racer.chain) || is_new(step.chain)) {
+            let first = Op { chain: racer.chain, seq: racer.start };
+            if is_spent() || repairer.past.saw(first, step) {
+                continue;
+            }
+            let reach = self.reach_of(racer).into_iter().flat_map(|slots| self.stretches_in(slots, &turned));
+            for stretch in reach.take_while(|_| affords(FINDING_STEPS)) {
+                for offset in [stretch.start(), stretch.end()].map(|point| self.offset_of(point).chars) {
+                    if judged.insert(offset) && self.is_near(offset, &turned) && !is_wordless(self, offset) {
+                        _ = affords(SEAM_STEPS).then(|| repairer.mend_words(words_at(self, offset)));
+                        // A plain space would show once for each server.
+                        let is_plain = |it: &Decision| {
+                            !it.operation.text.is_empty()
+                                && !it.operation.effects.contains(&Effect::Number(Link::Soft, 1))
+                        };
+                        let found = std::mem::take(&mut repairer.repairs);
+                        if !is_spent() && !found.iter().any(is_plain) {
+                            repairs.extend(found);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// The targets that a step has named: those that stand taken back, and the others.
+    fn turned_by_step(self, step: Op) -> [Vec<Target>; 2] {
+        let (history, mut targets) = (self.history, [Vec::new(), Vec::new()]);
+        let redone = history.effects(step).iter().filter_map(|effect| match *effect {
+            Effect::Op(Link::Release, ctrl_z) => Some(ctrl_z),
+            _ => None,
+        });
+        for op in redone.chain([step]) {
+            for effect in history.effects(op) {
+                let (target, is_held) = match *effect {
+                    Effect::Level { target, .. } => (target, self.level(target) % 2 == 1),
+                    Effect::Target(Link::Withdraw, target) => (target, self.standing(op) == Standing::InEffect),
+                    _ => continue,
+                };
+                targets[usize::from(!is_held)].push(history.targets[target as usize].clone());
+            }
+        }
+        targets
+    }
+
+    /// The slots that some operations wrote or marked, and those of the edits that they turned.
+    fn reach_of(self, racer: Ops) -> Vec<Slots> {
+        let (history, mut all, mut steps) = (self.history, Vec::new(), Vec::new());
+        let mut add = |ops: Ops, steps: &mut Vec<Op>| {
+            all.push(history.written(ops));
+            history.chain(ops.chain).each_effect(ops.start..ops.end, |seq, effect| match effect {
+                Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => all.push(slots),
+                Effect::Level { .. } | Effect::Target(Link::Withdraw, _) | Effect::Op(Link::Release, _) => {
+                    steps.push(Op { chain: ops.chain, seq });
+                }
+                _ => {}
+            });
+        };
+        // A repair calls for no other.
+        if history.run_of(racer.chain).opening.role != Role::Attributes && affords(racer.len() as usize) {
+            add(racer, &mut steps);
+        }
+        steps.dedup();
+        let targets = steps.into_iter().flat_map(|step| self.turned_by_step(step)).flatten();
+        let turned = targets.flat_map(|target| history.target_ops(&target)).filter(|ops| !ops.is_empty());
+        turned.take_while(|ops| affords(ops.len() as usize)).for_each(|ops| add(ops, &mut Vec::new()));
+        Slots::normalize(all).into_vec()
+    }
+
+    /// Whether some edits wrote or marked anything among the words at an offset.
+    fn is_near(self, offset: u32, edits: &OpSet) -> bool {
+        let words = words_at(self, offset);
+        let mut left = words.len() as u32;
+        let stretches = gap_start(self, words.start).into_iter().flat_map(|at| self.stretches(at, true, edits));
+        for stretch in stretches.take(MOST_STRETCHES).take_while(|_| affords(FINDING_STEPS)) {
+            let mut marks = self.marks().iter(stretch.marks).take_while(|_| affords(1));
+            if stretch.visible && left == 0 {
+                break;
+            }
+            if stretch.written || marks.any(|it| it.kind != MarkKind::Excuse && edits.holds(it.op(stretch.slots.start)))
+            {
+                return true;
+            }
+            left = left.saturating_sub(if stretch.visible { stretch.slots.len() } else { 0 });
+        }
+        false
+    }
+}
