@@ -256,12 +256,27 @@ impl<'a> Lens<'a> {
         is_begun
     }
 
+    /// Whether an operation is a repair that comes with the reverts of other runs than a scope's.
+    fn repairs_others(&self, scope: &Scope, op: Op) -> bool {
+        let (view, history) = (self.past.view, self.past.view.history);
+        let is_apart = |effect: &Effect| match *effect {
+            Effect::Target(Link::While, target) => !scope.runs.contains_key(&history.targets[target as usize].run),
+            Effect::Target(..) | Effect::Delete(_) => false,
+            _ => true,
+        };
+        !history.chain(op.chain).edits_text
+            && op.seq < view.cut(op.chain)
+            && history.is_aside(op)
+            && history.effects(op).iter().all(is_apart)
+    }
+
     fn has(&self, op: Op) -> bool {
         match &self.when {
             When::Before(edits) => self.past.all_saw(edits, op),
             When::After(edits) => edits.iter().any(|&edit| self.past.includes(edit, op)),
             When::Base(edits, scope) => {
-                !scope.named.holds(op) && (self.past.all_saw(edits, op) || self.was_begun(edits, op))
+                !scope.named.holds(op)
+                    && (self.past.all_saw(edits, op) || self.was_begun(edits, op) || self.repairs_others(scope, op))
             }
             When::Now | When::Standing | When::With(_) | When::Without(_) | When::Decided(_) => {
                 op.seq < self.past.view.cut(op.chain)

@@ -304,8 +304,8 @@ impl Findings<'_> {
         plan.decisions = match plan.action {
             Action::Keep => {
                 let keeping = self.keeping(passage);
-                let spaces = survey.spacing(passage, &Supposal::of(survey.scene.view, &survey.scene.scope, &keeping));
-                keeping.into_iter().chain(spaces).collect()
+                let mends = survey.mends(passage, &Supposal::of(survey.scene.view, &survey.scene.scope, &keeping));
+                keeping.into_iter().chain(mends).collect()
             }
             Action::Restore => {
                 let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell: &Cell| left.wrote(cell.slot));

@@ -144,7 +144,7 @@ impl Rewrite {
     }
 
     /// The characters of each value of the result, as its spaces part them.
-    fn values(&self) -> Vec<Range<usize>> {
+    pub fn values(&self) -> Vec<Range<usize>> {
         let (chars, mut all, mut start) = (&self.result.chars, Vec::new(), 0);
         for end in (1..=chars.len()).filter(|&end| end == chars.len() || self.is_spaced(end - 1)) {
             all.extend(values(&chars[start..end]).map(|it| start + it.start..start + it.end));
@@ -292,8 +292,11 @@ impl Survey<'_> {
             pair.iter().all(|&cell| window.cells[cell as usize].char == ' ')
                 && passage.reach.start <= pair[1] as usize
                 && pair[0] as usize <= passage.reach.end
-                && !base.has_pair(pair)
-                && !with.has_pair(pair)
+                && ![When::Now, When::Before(passage.first.clone()), When::After(passage.last.clone())].into_iter().any(
+                    |when| {
+                        window.read(&(pair[0] as usize..pair[1] as usize + 1), &self.scene.lens(when)).has_pair(pair)
+                    },
+                )
         };
         for pair in result.cells.windows(2).filter(is_doubled) {
             let loose = pair[usize::from(base.has(pair[0] as usize) || !base.has(pair[1] as usize))] as usize;

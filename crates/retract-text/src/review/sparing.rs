@@ -2,18 +2,19 @@
 
 use std::ops::Range;
 
-use retract_prose::{VALUE_CONTEXT, values};
+use retract_prose::{VALUE_CONTEXT, joins, values};
 
 use super::choices::{Decision, overlaps};
 use super::lens::{Edits, Supposal, When};
 use super::meter::spend;
+use super::rewrite::Rewrite;
 use super::scene::{Scene, without};
 use super::survey::{Survey, Traced};
-use super::window::Reading;
+use super::window::{Cell, Reading, whole_values};
 use crate::checkout::{MarkKind, Standing, View};
-use crate::local::{Effect, Link, Op, Operation, Ops, Target};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Target};
 use crate::rules::gaps::origins_after;
-use crate::rules::softening;
+use crate::rules::{key_before, softening};
 
 /// So many deletions are asked how a word once read.
 const MOST_WITNESSES: usize = 8;
@@ -75,13 +76,88 @@ impl Survey<'_> {
         decisions
     }
 
-    /// The cells after which a settlement `keep` writes a soft space, since two whole words would touch there for the first
-    /// time. The scraps of a race stay as they stood, and are marked.
-    /// Then the spaces that it turns soft, since each would follow another for the first time.
-    pub fn parting(&self, passage: &Traced, keeping: &Supposal) -> [Vec<usize>; 2] {
+    /// What a settlement `keep` mends in its result. Two whole words that would touch for the first time get a soft space,
+    /// and of two such spaces the second turns soft. A value that never stood is left as it reads now.
+    pub fn mending(&self, passage: &Traced, keeping: &Supposal) -> Rewrite {
+        let (window, decided) = (self.window(passage), self.scene.lens(When::Decided(keeping)));
+        let cells = window.around(&passage.margin, VALUE_CONTEXT as u32, &window.all());
+        let (kept, now) = (window.read(&cells, &decided), window.read(&cells, &self.scene.lens(When::Now)));
+        let [spaces, _] = self.parting(passage, &kept, &now);
+        let (parted, mut mended) = (Rewrite { spaces, ..Rewrite::to(kept) }, Rewrite::default());
+        let kept = &parted.result;
+        for value in parted.values().into_iter().filter(|it| !self.is_word(passage, &now, &kept.cells[it.clone()])) {
+            // A hyphen that has lost one of its words is part of no value.
+            let is_hyphen = |at: usize| kept.chars.get(at) == Some(&'-');
+            let value = value.start - usize::from(is_hyphen(value.start.wrapping_sub(1)))
+                ..value.end + usize::from(is_hyphen(value.end));
+            for cell in whole_values(kept.cells_of(&value), &[&now]).filter(|&cell| !window.cells[cell].soft) {
+                mended.hides.extend((kept.has(cell) && !now.has(cell)).then_some(cell));
+                mended.shows.extend((now.has(cell) && !kept.has(cell)).then_some(cell));
+            }
+        }
+        let is_loose = |at: usize| {
+            let cell = kept.cells[at] as usize;
+            let touches = |at: usize| kept.chars.get(at).is_some_and(|c| !c.is_whitespace());
+            let sides = &kept.cells[at.saturating_sub(1)..kept.cells.len().min(at + 2)];
+            kept.chars[at] == '-'
+                && !(now.has(cell) || touches(at.wrapping_sub(1)) && touches(at + 1))
+                && !kept.chars.get(at + 1).is_some_and(|c| c.is_numeric())
+                && !sides
+                    .iter()
+                    .any(|&it| it as usize != cell && window.cells[it as usize].writer == window.cells[cell].writer)
+                && !self.stood(passage, sides, |then, cells| cells.windows(2).all(|pair| then.has_pair(pair)))
+        };
+        mended.hides.extend((0..kept.chars.len()).filter(|&at| is_loose(at)).map(|at| kept.cells[at] as usize));
+        for cells in [&mut mended.hides, &mut mended.shows] {
+            cells.sort_unstable();
+            cells.dedup();
+        }
+        let mended = mended.over(window, &cells, &decided);
+        let [spaces, blanks] = self.parting(passage, &mended.result, &now);
+        Rewrite { spaces, blanks, ..mended }
+    }
+
+    /// Whether some cells are a value `now`, or have been one.
+    fn is_word(&self, passage: &Traced, now: &Reading, cells: &[u32]) -> bool {
+        let (view, window) = (self.scene.view, self.window(passage));
+        let own = cells[0] as usize..cells[cells.len() - 1] as usize + 1;
+        let context = window.around(&own, VALUE_CONTEXT as u32, &window.all());
+        let targets = self.scene.targets.iter().filter_map(|it| view.history.find_target(it));
+        let reverts = targets.flat_map(|it| view.holding(it)).take(MOST_WITNESSES);
+        let found = reverts.map(|revert| When::Before(Edits::from_elem(revert, 1)));
+        // Letters that one run wrote in a row, with no further letter in that row.
+        let goes_on = |left: usize, right: usize| {
+            let [left, right] = [left, right].map(|it| window.cells.get(it).filter(|it| !it.char.is_whitespace()));
+            left.zip(right)
+                .is_some_and(|(left, right)| left.slot.chain == right.slot.chain && joins(&[left.char], &[right.char]))
+        };
+        let is_changed = |&cell: &u32| {
+            let Cell { marks, slot, writer, .. } = window.cells[cell as usize];
+            let mut claims = view.marks().of_kind(marks, slot.n, MarkKind::Keep);
+            let mut asides = view.history.whole_edits(writer.into()).start..view.history.whole_edits(writer.into()).end;
+            let counts = |op: Op| view.history.is_claim(op, Aside::Value) && view.standing(op) != Standing::Withdrawn;
+            claims.any(counts) || asides.any(|seq| counts(Op { seq, ..writer }))
+        };
+        let run = |cell: u32| view.history.chain(window.cells[cell as usize].slot.chain).run;
+        let is_plain = || {
+            cells.iter().all(|&cell| run(cell) == run(cells[0]) && !is_changed(&cell))
+                && own.clone().all(|cell| {
+                    window.cells[cell].char != ' ' || window.cells[cell].soft || cells.contains(&(cell as u32))
+                })
+                && !goes_on(own.start.wrapping_sub(1), own.start)
+                && !goes_on(own.end - 1, own.end)
+        };
+        now.has_value(cells)
+            || is_plain()
+            || found
+                .chain([When::After(passage.last.clone())])
+                .any(|when| window.read(&context, &self.scene.lens(when)).has_value(cells))
+            || self.stood(passage, cells, Reading::has_value)
+    }
+
+    /// The cells after which a soft space goes in what is `kept`, and the spaces that turn soft.
+    fn parting(&self, passage: &Traced, kept: &Reading, now: &Reading) -> [Vec<usize>; 2] {
         let window = self.window(passage);
-        let [kept, now] =
-            [When::Decided(keeping), When::Now].map(|when| window.read(&passage.margin, &self.scene.lens(when)));
         let is_new = |&at: &usize| {
             let pair = &kept.cells[at - 1..=at];
             window.takes_space([pair[0], pair[1]])
@@ -89,7 +165,7 @@ impl Survey<'_> {
                 && !self.stood(passage, pair, Reading::has_pair)
         };
         let seams: Vec<usize> = (1..kept.cells.len()).filter(is_new).collect();
-        let is_word = |cells: &[u32]| now.has_value(cells) || self.stood(passage, cells, Reading::has_value);
+        let is_word = |cells: &[u32]| self.is_word(passage, now, cells);
         // The nearest value on one side of a seam.
         let side = |chars: Range<usize>, is_last: bool| {
             let mut all = values(&kept.chars[chars.clone()]).map(|it| chars.start + it.start..chars.start + it.end);
@@ -105,18 +181,22 @@ impl Survey<'_> {
         [spaces, kept.cells.windows(2).filter(is_doubled).map(|pair| pair[1] as usize).collect()]
     }
 
-    /// What it writes for both.
-    pub fn spacing(&self, passage: &Traced, keeping: &Supposal) -> Vec<Decision> {
+    /// What it writes for that.
+    pub fn mends(&self, passage: &Traced, keeping: &Supposal) -> Vec<Decision> {
         let (view, cells) = (self.scene.view, &self.window(passage).cells);
         let targets = self.edits_by_target(&passage.edits).into_iter().take(1);
         let links: Vec<_> = targets.map(|(_, target)| (Link::While, target.clone())).collect();
         let space = |cell: usize| Operation::soft_space(origins_after(view, Some(cells[cell].slot), false));
-        let [spaces, doubled] = self.parting(passage, keeping);
-        let softened = doubled.into_iter().map(|cell| softening(view, cells[cell].slot));
+        let Rewrite { hides, shows, spaces, blanks, .. } = self.mending(passage, keeping);
+        let (shown, bound) = self.showing(passage, &shows, 0);
+        let marks = Vec::from_iter(hides.into_iter().map(|cell| Effect::Cover(cells[cell].slot.into())).chain(shown));
+        let marks = [marks].into_iter().chain(bound).filter(|it| !it.is_empty()).map(Operation::with);
+        let softened = blanks.into_iter().map(|cell| softening(view, cells[cell].slot));
         spaces
             .into_iter()
             .map(space)
             .chain(softened)
+            .chain(marks)
             .map(|operation| Decision { operation, links: links.clone() })
             .collect()
     }
@@ -130,6 +210,10 @@ impl Survey<'_> {
         let mut edits: Vec<Op> = deleters.filter(|&op| view.standing(op) != Standing::Absent).collect();
         edits.sort_by(|a, b| view.history.by_age(b, a));
         edits.dedup();
+        // What stood between two keys of a row is nobody's.
+        edits.truncate(8 * MOST_WITNESSES);
+        let passing = Vec::from_iter(edits.iter().filter_map(|&op| key_before(view, op)));
+        edits.retain(|op| !passing.contains(op));
         edits.truncate(MOST_WITNESSES);
         edits.extend(
             cells.iter().map(|&cell| window.cells[cell as usize].writer).max_by(|a, b| view.history.by_age(a, b)),

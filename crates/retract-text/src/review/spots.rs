@@ -261,11 +261,11 @@ impl Findings<'_> {
         let keeping = Supposal::of(survey.scene.view, &survey.scene.scope, &self.keeping(traced));
         let [kept, now] = [When::Decided(&keeping), When::Now].map(|when| survey.scene.lens(when));
         // An edit that is kept also hides again what has since come back inside it, however far that goes.
-        let (mut cells, [spaces, blanks]) = (cells, survey.parting(traced, &keeping));
+        let (mut cells, Rewrite { hides, shows, spaces, blanks, .. }) = (cells, survey.mending(traced, &keeping));
         let (context, kept, now) = loop {
             let context = window.around(&cells, (cells.len() as u32).max(CONTEXT), &window.all());
-            let kept = Rewrite { blanks: blanks.clone(), spaces: spaces.clone(), ..Rewrite::default() }
-                .over(window, &context, &kept);
+            let [hides, shows, spaces, blanks] = [&hides, &shows, &spaces, &blanks].map(Vec::clone);
+            let kept = Rewrite { hides, shows, spaces, blanks, ..Rewrite::default() }.over(window, &context, &kept);
             let now = window.read(&context, &now);
             let wider = kept.with_changes(&now, cells.clone(), |_| true);
             if std::mem::replace(&mut cells, wider) == cells {

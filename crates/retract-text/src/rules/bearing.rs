@@ -121,8 +121,15 @@ fn near(sight: Sight, scope: Scope, range: Range<u32>, deleted: Option<(Slot, Sl
     }
     // A mend has put the older letters in place of those that were typed.
     let is_mended = || !range.is_empty() && !sight.is_own(sight.view.slot_at(range.end - 1).0.chain);
-    if range.len() as u32 > NEAR_OWN || (range.end <= sight.view.size().chars && is_mended()) {
+    let is_mended = range.end <= sight.view.size().chars && is_mended();
+    if range.len() as u32 > NEAR_OWN || is_mended {
         near.extend(beside(range.end, true));
+    }
+    // Its earlier keys have made claims all through the word.
+    if is_mended {
+        let start = range.end - 1 - sight.rest_of_value(range.end - 1, false).count() as u32;
+        near.extend(beside(start, false));
+        (start..range.start).for_each(|offset| near.extend(beside(offset, true)));
     }
     // A site is found from the start of a stretch.
     tails.sort_unstable();

@@ -80,7 +80,11 @@ impl Site<'_> {
             let time = |index: &usize| sight.clock(separate[*index].latest);
             match (0..separate.len()).filter(|index| Some(time(index)) < begun).max_by_key(time) {
                 Some(last) => room.push(separate.remove(last)),
-                None => room.append(&mut separate),
+                // Words that came after the writing began are not what it stands for.
+                None => room.extend(separate.extract_if(.., |cut| {
+                    let is_older = |&index: &usize| Some(sight.written_at(spot[index].stretch.slots.first())) < begun;
+                    begun.is_none() || cut.parts.iter().any(is_older)
+                })),
             }
         }
         [room, separate]

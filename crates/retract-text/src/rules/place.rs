@@ -552,7 +552,26 @@ impl<'a> Gap<'a> {
         let place = taken(from..to).map_or_else(free, after);
         // Where the window leaves text out, what looks like the edge of a word may be its middle.
         let is_unsure = place > start && place < end && self.cells[place - 1].is_cut && self.cells[place].is_cut;
-        if is_unsure { end } else { place }
+        if is_unsure { end } else { self.out_of_word(place) }
+    }
+
+    /// The place itself, or the end of a changed word whose hidden letters are on both its sides.
+    fn out_of_word(&self, mut place: usize) -> usize {
+        let (sight, cells) = (self.sight, self.cells);
+        let is_text = |index: &usize| cells[*index].state != State::Dead || cells[*index].form == Form::Marker;
+        let is_of_word = |index: &usize| {
+            let cell = &cells[*index];
+            !cell.shows() && !cell.is_cut && cell.form == Form::Text && !cell.char.is_whitespace()
+        };
+        let before = (self.range.start..place).rev().filter(is_text).take_while(is_of_word).take(VALUE_CONTEXT);
+        let before = Vec::from_iter(before.map(|index| cells[index].slot));
+        for next in (place..self.range.end).filter(is_text).take_while(is_of_word).take(LONGEST_WORD) {
+            if !before.iter().any(|&letter| sight.is_spelt_with(letter, cells[next].slot)) {
+                break;
+            }
+            place = next + 1;
+        }
+        place
     }
 
     /// New text before a word goes with that word: after whole hidden words and lines, but before what it replaced.

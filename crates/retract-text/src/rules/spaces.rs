@@ -204,7 +204,14 @@ impl Reader<'_> {
         }
         let ours = [left, right].map(|cell| self.holds(cell));
         // A cell at the edge of what is left out may be in the middle of a word.
-        if (left.elides && !ours[1] && !right.shows()) || !self.is_needed(left, right, ours, between) {
+        let may_race = || {
+            ours[1]
+                && right.shows()
+                && !self.wrote(right)
+                && takes_space_after(left.char)
+                && self.ends_new_spelling(before)
+        };
+        if (left.elides && !ours[1] && !right.shows()) || !(self.is_needed(left, right, ours, between) || may_race()) {
             return None;
         }
         if ours[0] && self.awaits_its_space(left, right) {

@@ -27,7 +27,7 @@ use self::strip::{CLOSE_LOOK, GLANCE, Shows, Strip, Unit, is_wordless, words_at,
 use self::tiling::Repair;
 use super::blame::Blame;
 use super::choices::Decision;
-use super::lens::{Past, holds};
+use super::lens::{Lens, Past, When, holds};
 use super::meter::affords;
 use crate::checkout::{Checkout, Form, MarkKind, OpSet, Standing, View, Watch};
 use crate::history::{History, Level};
@@ -254,6 +254,7 @@ impl<'a> Repairer<'a> {
     /// Repairs some words and the spaces between them. Returns their strip.
     fn mend_words(&mut self, words: Range<u32>) -> Strip<'a> {
         let mut strip = Strip::around(self.view, words.clone(), GLANCE);
+        self.hold_changed_values(&mut strip);
         let mut repair = self.judge(&mut strip);
         // What is left out can have parted the letters that seem to have been one word.
         if repair.is_some() && strip.cells.iter().any(|cell| cell.elides) {
@@ -263,6 +264,37 @@ impl<'a> Repairer<'a> {
         repair.into_iter().for_each(|repair| self.write(&strip, repair));
         self.single_spaces(&mut strip);
         strip
+    }
+
+    /// A redo deletes no value that someone has changed since the Ctrl-Z. Their claim could not know of it.
+    fn hold_changed_values(&mut self, strip: &mut Strip) {
+        if !self.turn.lifted.iter().any(|target| target.own) {
+            return;
+        }
+        self.update(strip);
+        let (view, mut repair) = (self.view, Repair::default());
+        for index in strip.focus.clone() {
+            let cell = &strip.cells[index];
+            let acting = |kind| strip.marking(cell, kind).filter(move |&op| view.acts(kind, op));
+            let hiders = Vec::from_iter(acting(MarkKind::Delete).chain(acting(MarkKind::Cover)));
+            let holds = |&claim: &Op| {
+                view.history.is_claim(claim, Aside::Value)
+                    && !self.turned.holds(claim)
+                    && hiders.iter().all(|&op| self.turned.holds(op) && self.past.saw(claim, op))
+                    && strip.shows_then(cell, &Lens::new(&self.past, When::After([claim][..].into()))) == Shows::Yes
+            };
+            if let Some(claim) = acting(MarkKind::Keep)
+                .filter(|_| cell.shows == Shows::No)
+                .filter(holds)
+                .min_by(|a, b| view.history.by_age(a, b))
+            {
+                repair.shows.push(index);
+                repair.holder = repair.holder.or(Some(claim));
+            }
+        }
+        if repair.holder.is_some() {
+            self.write(strip, Repair { grounds: repair.shows.clone(), ..repair });
+        }
     }
 
     /// Makes a strip read as the repairs so far leave it.

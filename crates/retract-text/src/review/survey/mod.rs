@@ -245,10 +245,25 @@ impl<'v> Survey<'v> {
     }
 
     pub fn sides(&self, passage: &Traced) -> Sides {
+        let (window, margin) = (self.window(passage), &passage.margin);
+        let mut sides = self.sides_in(passage, margin);
+        // The margin ends at the next passage, which may lie inside a sentence of someone else's.
+        let is_theirs = |&cell: &u32| {
+            let cell = cell as usize;
+            !sides.base.has(cell) && !sides.spares(cell) && self.is_later(passage, window.cells[cell].writer)
+        };
+        let edges = [&sides.with, &sides.without].map(|it| [it.cells.first(), it.cells.last()]);
+        if edges.into_iter().flatten().flatten().any(is_theirs) {
+            sides.spared = self.sides_in(passage, &window.around(margin, CORRECTION_MARGIN, &window.all())).spared;
+        }
+        sides
+    }
+
+    fn sides_in(&self, passage: &Traced, cells: &Cells) -> Sides {
         let (scene, window) = (&self.scene, self.window(passage));
         let [base, with, without] =
             [When::Base(passage.first.clone(), &scene.scope), When::With(&scene.scope), When::Without(&scene.scope)]
-                .map(|when| window.read(&passage.margin, &scene.lens(when)));
+                .map(|when| window.read(cells, &scene.lens(when)));
         let is_theirs = |cell: usize| !base.has(cell) && self.is_later(passage, window.cells[cell].writer);
         let (own, mut spared) = (LazyCell::new(|| own_sentences(&base, &passage.core)), Vec::<Cells>::new());
         // A sentence is theirs also if the run has since changed words in it, and if a correction holds those.
@@ -268,8 +283,8 @@ impl<'v> Survey<'v> {
             };
             // It runs on from other words where the stop before it has gone.
             let follows_stop = |&at: &usize| {
-                let mut before = window.cells[..cell(at)].iter().rev().filter(|it| !it.char.is_whitespace());
-                text.chars[at].is_uppercase() && before.next().is_some_and(|it| it.char == '.' && !it.visible)
+                let mut gap = (0..cell(at)).rev().take_while(|&it| !text.has(it) || window.cells[it].char == ' ');
+                text.chars[at].is_uppercase() && gap.any(|it| window.cells[it].char == '.')
             };
             let with_tails = |Range { start, end }| {
                 [start].into_iter().chain((start + 1..end).filter(follows_stop)).map(move |start| start..end)
