@@ -1,9 +1,7 @@
 """A lawyer changes a word, and goes on to change it again while a reviewer on another server takes the first change
-back. The text then has a word that nobody wrote. In the control the servers are not cut apart, and the second change
+back. The text once had a word that nobody wrote. In the control the servers are not cut apart, and the second change
 comes first.
 """
-
-# open: known-14
 
 from _known import cluster, cut, give_up, heal, settle, text
 from _peers import new, ok, token, verdict

@@ -96,7 +96,8 @@ impl<'v> View<'v> {
         wanted: impl Fn(&Option<String>) -> bool,
     ) -> Report {
         let (mut seen, mut report) = (FxHashSet::default(), Report::default());
-        let (mut kept, mut check) = (Vec::new(), Vec::new());
+        let (mut kept, mut check, mut indexes) =
+            (Vec::<Named<Entry>>::new(), Vec::new(), rustc_hash::FxHashMap::default());
         for mut findings in all {
             let mut is_new = |id: &String, settled_by: &_| wanted(settled_by) && seen.insert(id.clone());
             let own_kept: Vec<bool> = findings.kept.iter().map(|it| is_new(&it.id, &it.settled_by)).collect();
@@ -105,7 +106,19 @@ impl<'v> View<'v> {
             report
                 .spots
                 .extend(findings.spots(&entries.collect::<Vec<_>>(), &findings.check.iter().collect::<Vec<_>>()));
-            kept.extend(findings.kept.into_iter().zip(own_kept).filter_map(|(it, own)| own.then_some(it)));
+            for (entry, is_own) in findings.kept.into_iter().zip(own_kept) {
+                if is_own {
+                    indexes.insert(entry.id.clone(), kept.len());
+                    kept.push(entry);
+                } else if let Some(&index) = indexes.get(&entry.id).filter(|_| entry.mark.kind == KeptKind::NotRestored)
+                {
+                    // More may stay away there for this revert than for the first.
+                    let slots = &mut kept[index].mark.slots;
+                    let known = crate::checkout::OpSet::of_slots(slots.iter().copied());
+                    slots.extend(entry.mark.slots.iter().flat_map(|&it| known.others(it)));
+                    slots.sort_by_cached_key(|it| self.order(self.point_before(it.first())));
+                }
+            }
             check.extend(findings.check);
         }
         for mark in loose.into_iter().filter(|it| wanted(&it.settled_by) && seen.insert(it.id.clone())) {

@@ -40,11 +40,16 @@ impl Survey<'_> {
                 writer: self.revertible(writer),
             }
         };
+        let is_held = |row: &[usize]| {
+            view.standing(cells[row[0]].writer) == Standing::Reverted && !self.scene.scope.owns(cells[row[0]].writer)
+        };
         // What a correction holds stays with that, also when its writer is taken back.
         let held = |row: &[usize]| {
             let Cell { slot, marks, writer, .. } = cells[row[0]];
-            let keeps =
-                view.marks().of_kind(marks, slot.n, MarkKind::Keep).filter(|_| self.revertible(writer).is_some());
+            let keeps = view
+                .marks()
+                .of_kind(marks, slot.n, MarkKind::Keep)
+                .filter(|_| self.revertible(writer).is_some() || is_held(row));
             let mut claims: Vec<Op> =
                 keeps.filter_map(|op| self.revertible(op)).filter(|&op| !self.is_later(passage, op)).collect();
             claims.sort_by(|a, b| view.history.by_age(a, b));
@@ -52,7 +57,8 @@ impl Survey<'_> {
             claims.into_iter().map(|claim| Kept { writer: Some(claim), ..kept(row) }).collect::<Vec<_>>()
         };
         let rows = || shows.chunk_by(alike);
-        let mut all: Vec<Kept> = rows().map(kept).chain(rows().flat_map(held)).collect();
+        let written = rows().filter(|row| !is_held(row) || held(row).is_empty());
+        let mut all: Vec<Kept> = written.map(kept).chain(rows().flat_map(held)).collect();
         let is_few = |all: &[Kept]| {
             spent + all.iter().filter_map(|it| it.writer).collect::<FxHashSet<Op>>().len() <= MOST_OPERATIONS
         };

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use retract_prose::{VALUE_CONTEXT, joins, values};
+use retract_prose::{VALUE_CONTEXT, is_letter, values};
+use rustc_hash::FxHashSet;
 
 use super::choices::{Decision, overlaps};
 use super::lens::{Edits, Supposal, When};
@@ -18,6 +19,10 @@ use crate::rules::{key_before, softening};
 
 /// So many deletions are asked how a word once read.
 const MOST_WITNESSES: usize = 8;
+/// Its neighbours then may lie so many characters of restored text away.
+const WITNESS_CONTEXT: u32 = 80;
+/// The writers of so many cells beside it are asked too.
+const BESIDE: usize = 3;
 
 /// The operations of a scope that are in no passage, since they wrote and deleted no text.
 #[derive(Default)]
@@ -85,29 +90,15 @@ impl Survey<'_> {
         let [spaces, _] = self.parting(passage, &kept, &now);
         let (parted, mut mended) = (Rewrite { spaces, ..Rewrite::to(kept) }, Rewrite::default());
         let kept = &parted.result;
-        for value in parted.values().into_iter().filter(|it| !self.is_word(passage, &now, &kept.cells[it.clone()])) {
-            // A hyphen that has lost one of its words is part of no value.
-            let is_hyphen = |at: usize| kept.chars.get(at) == Some(&'-');
-            let value = value.start - usize::from(is_hyphen(value.start.wrapping_sub(1)))
-                ..value.end + usize::from(is_hyphen(value.end));
+        for value in with_hyphens(&kept.chars, parted.values()) {
+            if self.is_word(passage, &now, &kept.cells[value.clone()]) {
+                continue;
+            }
             for cell in whole_values(kept.cells_of(&value), &[&now]).filter(|&cell| !window.cells[cell].soft) {
                 mended.hides.extend((kept.has(cell) && !now.has(cell)).then_some(cell));
                 mended.shows.extend((now.has(cell) && !kept.has(cell)).then_some(cell));
             }
         }
-        let is_loose = |at: usize| {
-            let cell = kept.cells[at] as usize;
-            let touches = |at: usize| kept.chars.get(at).is_some_and(|c| !c.is_whitespace());
-            let sides = &kept.cells[at.saturating_sub(1)..kept.cells.len().min(at + 2)];
-            kept.chars[at] == '-'
-                && !(now.has(cell) || touches(at.wrapping_sub(1)) && touches(at + 1))
-                && !kept.chars.get(at + 1).is_some_and(|c| c.is_numeric())
-                && !sides
-                    .iter()
-                    .any(|&it| it as usize != cell && window.cells[it as usize].writer == window.cells[cell].writer)
-                && !self.stood(passage, sides, |then, cells| cells.windows(2).all(|pair| then.has_pair(pair)))
-        };
-        mended.hides.extend((0..kept.chars.len()).filter(|&at| is_loose(at)).map(|at| kept.cells[at] as usize));
         for cells in [&mut mended.hides, &mut mended.shows] {
             cells.sort_unstable();
             cells.dedup();
@@ -121,15 +112,13 @@ impl Survey<'_> {
     fn is_word(&self, passage: &Traced, now: &Reading, cells: &[u32]) -> bool {
         let (view, window) = (self.scene.view, self.window(passage));
         let own = cells[0] as usize..cells[cells.len() - 1] as usize + 1;
-        let context = window.around(&own, VALUE_CONTEXT as u32, &window.all());
-        let targets = self.scene.targets.iter().filter_map(|it| view.history.find_target(it));
-        let reverts = targets.flat_map(|it| view.holding(it)).take(MOST_WITNESSES);
-        let found = reverts.map(|revert| When::Before(Edits::from_elem(revert, 1)));
-        // Letters that one run wrote in a row, with no further letter in that row.
-        let goes_on = |left: usize, right: usize| {
-            let [left, right] = [left, right].map(|it| window.cells.get(it).filter(|it| !it.char.is_whitespace()));
-            left.zip(right)
-                .is_some_and(|(left, right)| left.slot.chain == right.slot.chain && joins(&[left.char], &[right.char]))
+        // Letters that one run wrote, with no further letter of that run against them.
+        let run = |cell: u32| view.history.chain(window.cells[cell as usize].slot.chain).run;
+        let goes_on = |cell: usize| {
+            window
+                .cells
+                .get(cell)
+                .is_some_and(|it| (is_letter(it.char) || it.char == '-') && run(cell as u32) == run(cells[0]))
         };
         let is_changed = |&cell: &u32| {
             let Cell { marks, slot, writer, .. } = window.cells[cell as usize];
@@ -138,21 +127,13 @@ impl Survey<'_> {
             let counts = |op: Op| view.history.is_claim(op, Aside::Value) && view.standing(op) != Standing::Withdrawn;
             claims.any(counts) || asides.any(|seq| counts(Op { seq, ..writer }))
         };
-        let run = |cell: u32| view.history.chain(window.cells[cell as usize].slot.chain).run;
         let is_plain = || {
             cells.iter().all(|&cell| run(cell) == run(cells[0]) && !is_changed(&cell))
-                && own.clone().all(|cell| {
-                    window.cells[cell].char != ' ' || window.cells[cell].soft || cells.contains(&(cell as u32))
-                })
-                && !goes_on(own.start.wrapping_sub(1), own.start)
-                && !goes_on(own.end - 1, own.end)
+                && window.cells[own.clone()].iter().filter(|cell| !cell.soft).count() == cells.len()
+                && !goes_on(own.start.wrapping_sub(1))
+                && !goes_on(own.end)
         };
-        now.has_value(cells)
-            || is_plain()
-            || found
-                .chain([When::After(passage.last.clone())])
-                .any(|when| window.read(&context, &self.scene.lens(when)).has_value(cells))
-            || self.stood(passage, cells, Reading::has_value)
+        now.has_value(cells) || is_plain() || self.stood(passage, cells, Reading::has_value)
     }
 
     /// The cells after which a soft space goes in what is `kept`, and the spaces that turn soft.
@@ -201,7 +182,7 @@ impl Survey<'_> {
             .collect()
     }
 
-    /// Whether some cells passed a test after one of the latest edits that wrote them, or deleted among or against them.
+    /// Whether some cells passed a test after one of the latest edits that wrote them or deleted there.
     fn stood(&self, passage: &Traced, cells: &[u32], test: fn(&Reading, &[u32]) -> bool) -> bool {
         let (view, window) = (self.scene.view, self.window(passage));
         let own = cells[0] as usize..cells[cells.len() - 1] as usize + 1;
@@ -218,11 +199,27 @@ impl Survey<'_> {
         edits.extend(
             cells.iter().map(|&cell| window.cells[cell as usize].writer).max_by(|a, b| view.history.by_age(a, b)),
         );
-        let context = window.around(&own, VALUE_CONTEXT as u32, &window.all());
-        edits
-            .into_iter()
-            .any(|op| test(&window.read(&context, &self.scene.lens(When::After(Edits::from_elem(op, 1)))), cells))
+        let context = window.around(&own, WITNESS_CONTEXT, &window.all());
+        // A word may have been finished by the key after it, or have first stood when racing edits met.
+        let beside = window.cells[own.start.saturating_sub(BESIDE)..window.cells.len().min(own.end + BESIDE)].iter();
+        let mut all = Vec::from_iter(beside.filter(|it| !it.soft).map(|it| it.writer).chain(edits.iter().copied()));
+        all.sort_by(|a, b| view.history.by_age(b, a));
+        let mut runs = FxHashSet::default();
+        let latest = all.into_iter().filter(|op| runs.insert(view.history.chain(op.chain).run)).collect();
+        let mut versions = edits.into_iter().map(|op| Edits::from_elem(op, 1)).chain([latest]).map(When::After);
+        versions.any(|when| test(&window.read(&context, &self.scene.lens(when)), cells))
     }
+}
+
+/// Some values of a text, each with the hyphens against it, and the hyphens that stand alone.
+fn with_hyphens(chars: &[char], mut values: Vec<Range<usize>>) -> Vec<Range<usize>> {
+    values.extend((0..chars.len()).filter(|&at| chars[at] == '-').map(|at| at..at + 1));
+    values.sort_by_key(|value| value.start);
+    values.dedup_by(|next, last| {
+        let is_one = next.start < last.end || (next.start == last.end && chars[last.end - 1..=last.end].contains(&'-'));
+        is_one.then(|| last.end = last.end.max(next.end)).is_some()
+    });
+    values
 }
 
 impl View<'_> {

@@ -114,15 +114,11 @@ impl<'a> Turn<'a> {
     fn spaces(self, offset: u32) -> SmallVec<[(Seen, Option<Op>); 2]> {
         let (sight, history) = (self.sight, self.sight.view.history);
         let mut text: Vec<Seen> = self.side(offset, false).collect();
-        let starts_text = text.iter().filter(|it| it.shows).count() == offset as usize
-            && !text.iter().any(|it| it.would_show && history.char(it.slot) != ' ');
         text.reverse();
         text.extend(self.side(offset, true));
         let shown = (0..text.len()).filter(|&index| text[index].would_show);
         let is_space = |index: usize| history.char(text[index].slot) == ' ';
-        let pairs = [None].into_iter().chain(shown.clone().map(Some)).zip(shown).filter(|&(_, right)| is_space(right));
-        // Nothing is known of what lies before the first, unless that starts the text.
-        let pairs = pairs.filter(|(left, _)| left.is_some() || starts_text);
+        let pairs = shown.clone().zip(shown.skip(1)).filter(|&(_, right)| is_space(right));
         let cause = |pair: &[Seen]| {
             let (mut turned, mut own) = (OpList::new(), None);
             for &Seen { slot, marks, .. } in pair {
@@ -139,11 +135,7 @@ impl<'a> Turn<'a> {
             let is_new = own > Some(sight.clock(first)) && !self.stood(pair, first);
             ((are_apart || !pair[pair.len() - 1].shows) && is_new).then_some(first)
         };
-        pairs
-            .map(|(left, right)| {
-                (text[right], left.filter(|&it| is_space(it)).and_then(|left| cause(&text[left..=right])))
-            })
-            .collect()
+        pairs.map(|(left, right)| (text[right], is_space(left).then(|| cause(&text[left..=right])).flatten())).collect()
     }
 
     /// Whether the two ends of some text stood side by side before its `first` edit turned, slips aside.
@@ -190,7 +182,8 @@ fn turns(sight: Sight<'_>, offset: u32) -> impl Iterator<Item = Turn<'_>> {
         // A reviewer may take back just the edit that wrote the next word.
         let words = [false, true].map(|forward| sight.shown_from(offset, forward).take(2).find(|it| it.0 != ' '));
         let mut writers = words.into_iter().flatten().map(|(_, slot, _)| history.writer(slot));
-        let word = writers.rfind(|&op| whole.holds(op) && history.written(op.into()).len() > 1);
+        let word =
+            writers.rfind(|&op| whole.holds(op) && !history.is_aside(op) && history.written(op.into()).len() > 1);
         [whole].into_iter().chain(word.map(|edit| Turn {
             edit,
             alone: Some(history.whole_edits(edit.into())),

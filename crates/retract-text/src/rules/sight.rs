@@ -266,7 +266,24 @@ impl<'a> Sight<'a> {
                 && self.marking(letter, MarkKind::Delete).all(|op| self.run_of(op.chain) != run)
         };
         let mut claims = self.marking(letter, MarkKind::Keep).filter(|&op| self.is_claim(op, Aside::Value));
-        claims.any(|op| wrote_on(self.run_of(op.chain)) || self.marking(other, MarkKind::Keep).any(|it| it == op))
+        claims.any(|op| {
+            (wrote_on(self.run_of(op.chain)) && self.is_typed_with(op, other))
+                || self.marking(other, MarkKind::Keep).any(|it| it == op)
+        })
+    }
+
+    /// Whether a run wrote a slot and a claim in one edit, or with no blank between them.
+    fn is_typed_with(&self, claim: Op, slot: Slot) -> bool {
+        let (history, writer) = (self.view.history, self.view.history.writer(slot));
+        let next = Slot { chain: claim.chain, n: history.chain(claim.chain).chars_before(claim.seq) };
+        let (first, last) = if slot.n < next.n { (slot, next) } else { (next, slot) };
+        let is_blank = |n: u32| {
+            let slot = Slot { chain: history.holder::<false>(last.chain, n), n };
+            history.char(slot).is_whitespace()
+                && (history.writer(slot) != writer || n >= next.n)
+                && !history.is_aside(history.writer(slot))
+        };
+        !(first.n..last.n).take(2 * LONGEST_WORD).any(is_blank)
     }
 
     /// When an edit came to stand as it does: when it was made, or last taken back.

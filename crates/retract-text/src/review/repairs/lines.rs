@@ -141,7 +141,15 @@ impl<'v> Joint<'v> {
         all.extend(self.sides.iter().map(|it| When::After(one(it.writer))));
         all.extend(self.sides.iter().flat_map(|it| deleters(view, it)).map(|op| When::Before(one(op))));
         let unwritten = self.ends.iter().filter(|end| view.standing(end.writer) != Standing::InEffect);
-        all.extend(unwritten.map(|end| When::Before(one(end.writer))));
+        // Whoever types a line in front of the next has the two on one line until the last key.
+        let ends_own_line = |end: &Cell| {
+            let run = |cell: &Cell| view.history.chain(cell.writer.chain).run;
+            let lens = Lens::new(past, When::Before(one(end.writer)));
+            let before = cells_from(view, Some(view.point_before(end.slot)), false).take(MOST_CELLS);
+            let mut line = before.filter(|it| showed(&lens, it)).take_while(|it| !is_line_end(it.char));
+            line.all(|it| run(&it) == run(end) && view.standing(it.writer) != Standing::InEffect)
+        };
+        all.extend(unwritten.filter(|end| !ends_own_line(end)).map(|end| When::Before(one(end.writer))));
         let after_cuts = self.cuts().map(|cut| When::After(one(self.last_deletion_with(cut))));
         all.into_iter().chain(after_cuts).any(|when| self.is_one_line(&Lens::new(past, when)))
     }

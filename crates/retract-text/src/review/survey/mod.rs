@@ -270,6 +270,18 @@ impl<'v> Survey<'v> {
         for text in [&with, &without] {
             let cell = |at: usize| text.cells[at] as usize;
             let is_their_blank = |&at: &usize| text.chars[at].is_whitespace() && is_theirs(cell(at));
+            // It is still theirs if someone has put a word in small letters at its start.
+            let mut capitals = Reading { chars: text.chars.clone(), cells: text.cells.clone() };
+            for at in (0..text.chars.len()).filter(|&at| text.chars[at].is_lowercase()) {
+                let writer = |at: usize| scene.view.history.chain(window.cells[cell(at)].writer.chain).run;
+                let end = || (at..text.chars.len()).find(|&at| text.chars[at] == '.');
+                if matches!(text.chars[..at], [] | [.., '.', ' '] | [.., '\n'])
+                    && is_theirs(cell(at))
+                    && end().is_some_and(|end| writer(end) != writer(at))
+                {
+                    capitals.chars[at] = 'A';
+                }
+            }
             let is_spared = |sentence: &Range<usize>| {
                 let is_later = |at: usize| {
                     !base.has(at) && scene.scope.owns(window.cells[at].writer) && {
@@ -278,7 +290,7 @@ impl<'v> Survey<'v> {
                 };
                 !sentence.is_empty()
                     && (is_theirs(cell(sentence.end - 1)) || window.cells[cell(sentence.end - 1)].soft)
-                    && window.is_whole(text, sentence, |at| is_theirs(at) || is_later(at))
+                    && window.is_whole(&capitals, sentence, |at| is_theirs(at) || is_later(at))
                     && !own.as_ref().is_some_and(|own| restates((&base, own), (text, sentence)))
             };
             // It runs on from other words where the stop before it has gone.
@@ -289,7 +301,9 @@ impl<'v> Survey<'v> {
             let with_tails = |Range { start, end }| {
                 [start].into_iter().chain((start + 1..end).filter(follows_stop)).map(move |start| start..end)
             };
-            for Range { start, end } in text.sentences().flat_map(with_tails).filter(is_spared) {
+            for Range { start, end } in
+                text.sentences().chain(capitals.sentences()).flat_map(with_tails).filter(is_spared)
+            {
                 let start = (0..start).rev().take_while(is_their_blank).last().unwrap_or(start);
                 let end = (end..text.chars.len()).take_while(is_their_blank).last().map_or(end, |at| at + 1);
                 spared.push(text.cells_of(&(start..end)));
