@@ -6,30 +6,14 @@ fn play(story: &str) {
 }
 
 #[test]
-#[should_panic(expected = "! WordFormed")]
-fn mending_ones_own_word_forms_none_in_a_race() {
+#[should_panic(expected = "! OriginalMissing")]
+fn mending_ones_own_word_does_not_hold_it_in_a_race() {
     play(
         r#"text "Advance. Warrant.\n"
 lee2 select "[Warrant|Register]"
 split
 lee2 backspace "Registe[r|r]"
 revert lee2 "Register"
-heal
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordFormed")]
-fn a_ctrl_z_that_races_a_deletion_leaves_no_scrap() {
-    play(
-        r#"text "Invoice. Sole.\n"
-lee2 paste "Invoice[|, $14,050 delay]"
-kim1 select "[$14,050 delay|internal]"
-kim1 backspace "int[ernal|ly]"
-split
-lee2 splice "[Invoice, intly. Sole.\n|]"
-kim1 ctrl-z
 heal
 "#,
     );
@@ -49,73 +33,6 @@ lee2 backspace "statut[e|x]"
 lee2 ctrl-z
 agent1 quote "statute[| preserve]"
 lee2 redo
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordFormed")]
-fn two_reverts_that_race_form_no_word() {
-    play(
-        r#"text "Loan option benefit.\n"
-try reviewers
-kim1 splice "op[tion|ly]"
-agent1 quote "[benefit|charge]"
-lee1 select "[charge|place $706,050]"
-lee1 backspace "oply[ |-]"
-agent1 quote "[$706,050|604]"
-revert kim1
-revert agent1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordFormed")]
-fn adding_to_ones_own_word_forms_none_while_its_passage_is_taken_back() {
-    play(
-        r#"text "Petition.\n"
-lee1 backspace "[Petition|Milestone]"
-split
-lee1 splice "Milestone[|s]"
-revert lee1 "Milestone"
-heal
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordFormed")]
-fn retyping_ones_own_word_joins_nothing_while_its_passage_is_taken_back() {
-    play(
-        r#"text "Withdraw.\nForm.\n"
-split
-bot1 move quote "Form.\n" "[|]Withdraw"
-lee1 splice "[Form|Bankrupt]"
-heal
-revert lee1 "Bankrupt"
-undo lee1 "Bankrupt"
-split
-lee1 backspace "[Bankrupt|Report]"
-undo lee1 "Bankrupt"
-heal
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordFormed")]
-fn the_guard_of_a_revert_parts_no_suffix_that_races_it() {
-    play(
-        r#"text "Herein. Maintain arise.\n"
-agent1 quote "[arise|modify 646]"
-agent1 send "[646|future]"
-revert agent1 "future"
-split
-kim2 splice "arise[|ing]"
-undo agent1 "future"
-revert agent1 "future"
-heal
 "#,
     );
 }
@@ -277,20 +194,6 @@ revert agent1
 }
 
 #[test]
-#[should_panic(expected = "! WordFormed")]
-fn backspacing_a_changed_word_leaves_no_letter_while_its_passage_is_taken_back() {
-    play(
-        r#"text "Prefer support.\n"
-lee1 select "suppo[r|g]t"
-split
-lee1 select "[Prefer suppogt.|Proposal.]"
-revert lee1 "suppogt"
-heal
-"#,
-    );
-}
-
-#[test]
 #[should_panic(expected = "! TypedWordLost")]
 fn a_word_that_a_race_joined_stays_whole_around_a_stranded_one() {
     play(
@@ -320,22 +223,6 @@ lee3 select "[repair|payment]"
 kim2 ctrl-z
 agent4 send "[Affiliate payment|Resale]"
 heal
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordFormed")]
-fn the_settlement_keep_leaves_no_hyphen_apart_from_its_word() {
-    play(
-        r#"text "Safety continue exchange.\n"
-try settling
-bot3 quote "[continue exchange|eligible except]"
-lee2 splice "[eligible|proper]"
-lee2 backspace "Safet[y proper |y ]"
-lee2 select "Safety[ |-]"
-revert bot3
-revert lee2
 "#,
     );
 }
@@ -383,6 +270,101 @@ revert agent2 edit "Uniform"
 undo agent2 edit "Uniform"
 lee1 backspace "estim[ate|ate]"
 undo agent2 edit "Uniform"
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! NotHeld")]
+fn a_redo_holds_back_the_replacement_of_a_changed_value() {
+    play(
+        r#"text "Patent.\n"
+agent1 send "[Patent|Bear]"
+agent2 send "[|provide ]Bear"
+lee1 backspace "[provide|$942,950]"
+lee1 ctrl-z
+kim1 select "pro[vide|]"
+lee1 redo
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! ChoiceWrong")]
+fn a_correction_that_original_deleted_holds_nothing() {
+    play(
+        r#"text "Defect. Replace.\n"
+try choices
+agent1 quote "[Replace|Refer restore]"
+lee1 backspace "[|640 ]restore"
+bot1 send "[restore|occur]"
+revert lee1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! ChoiceWrong")]
+fn original_spares_a_sentence_that_was_joined_to_the_runs() {
+    play(
+        r#"text "Vendor partner.\n"
+try choices
+kim1 backspace "partner.[| Assure finance.]"
+lee2 splice "partner.[| Party deadline respect eligible.]"
+lee2 splice "[respect eligible. Assure |]"
+revert kim1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordFormed")]
+fn the_settlement_keep_takes_no_half_of_a_row_of_backspaces() {
+    play(
+        r#"text "Prompt belief.\nSole revenue reduce.\n"
+try settling
+agent1 send "[Sole revenue reduce.|]"
+agent1 send "belief.\n[|Sole]"
+agent1 send "Sole[| payment]"
+kim1 backspace "[|licence ]payment"
+kim1 backspace "[Sole licence |]"
+revert agent1
+revert kim1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! EditDiffers")]
+fn retyping_a_word_after_a_race_keeps_the_space_after_it() {
+    play(
+        r#"text "Void undertake.\n"
+agent1 send "undertake.\n[|Claim]"
+agent1 send "Claim[| upon]"
+agent1 send "upon[| general]"
+agent1 send "general[| licence]"
+agent1 send "licence[| force.]"
+lee1 select "[|within restrict ]general"
+bot1 send "[force|company]"
+kim1 select "[restrict general licence|524 represent]"
+lee1 select "[represent company|241]"
+split
+kim2 backspace "[ within 524 241|]"
+lee1 backspace "[524 241|margin]"
+heal
+kim2 backspace "[upon|capital]"
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! TypingMatters")]
+fn a_revert_in_mid_word_leaves_the_typing_before_the_original() {
+    play(
+        r#"text "Right margin.\n"
+agent1 send "[Right margin|Pledge]"
+lee2 select "[|feedback ]Pledge"
+meanwhile 6 revert agent1
 "#,
     );
 }

@@ -34,3 +34,15 @@ revert lee1
 "#,
     );
 }
+
+#[test]
+fn a_redo_leaves_a_value_that_someone_changed_after_the_ctrl_z() {
+    let story = r#"text "We provide it.\n"
+lee1 backspace "[provide|sell]"
+lee1 ctrl-z
+kim1 select "pro[vide|]"
+lee1 redo
+"#;
+    let told = retract_traffic::tell(&retract_traffic::Product::boxed, &story.parse().unwrap());
+    assert!(told.ends_with("\"We pro sell it.\\n\"\n"), "{told}");
+}

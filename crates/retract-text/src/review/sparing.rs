@@ -206,7 +206,8 @@ impl Survey<'_> {
         all.sort_by(|a, b| view.history.by_age(b, a));
         let mut runs = FxHashSet::default();
         let latest = all.into_iter().filter(|op| runs.insert(view.history.chain(op.chain).run)).collect();
-        let mut versions = edits.into_iter().map(|op| Edits::from_elem(op, 1)).chain([latest]).map(When::After);
+        let merged = Some(latest).filter(|_| window.cells[own.start].char != ' ');
+        let mut versions = edits.into_iter().map(|op| Edits::from_elem(op, 1)).chain(merged).map(When::After);
         versions.any(|when| test(&window.read(&context, &self.scene.lens(when)), cells))
     }
 }

@@ -11,8 +11,8 @@ mod lines;
 mod lives;
 mod quiet;
 mod raced_lines;
-mod remnants;
 mod raced_words;
+mod remnants;
 mod strip;
 mod tiling;
 
