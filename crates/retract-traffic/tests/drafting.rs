@@ -10,8 +10,7 @@ type Open = [(FaultKind, &'static [u64])];
 
 const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[72])];
 const OPEN_IN_TURN: &Open = &[];
-const OPEN_IN_ALL: &Open =
-    &[(WordFormed, &[23]), (TypingMatters, &[31]), (ChoiceWrong, &[7]), (Intrudes, &[27]), (Spacing, &[2])];
+const OPEN_IN_ALL: &Open = &[(WordFormed, &[23]), (TypingMatters, &[31]), (ChoiceWrong, &[2]), (Intrudes, &[27])];
 
 fn no_new_fault_with(ingredients: &[Ingredient], stories: u64, open: &Open) -> Counts {
     let vocabulary = Vocabulary::built_in();
@@ -46,11 +45,11 @@ fn so_do_reverts_among_live_work_with_choices_settling_and_two_reviewers() {
 }
 
 #[test]
-fn stories_that_once_lost_a_word_or_were_undone_inexactly_do_neither() {
+fn stories_that_once_lost_a_word_or_were_undone_inexactly_have_no_fault() {
     let (vocabulary, all) = (Vocabulary::built_in(), Ingredient::all());
     for (ingredients, seeds) in [(all, [126, 84_001_190]), (&[], [84_000_990, 84_000_245])] {
         let tally = Tally::of(ENGINE, &vocabulary, ingredients, seeds.into_iter());
-        assert!(![TypedWordLost, NotExact].iter().any(|kind| tally.faults.contains_key(kind)), "{tally}");
+        assert!(tally.faults.is_empty(), "{tally}");
     }
 }
 

@@ -21,8 +21,6 @@ use crate::rules::{key_before, softening};
 const MOST_WITNESSES: usize = 8;
 /// Its neighbours then may lie so many characters of restored text away.
 const WITNESS_CONTEXT: u32 = 80;
-/// The writers of so many cells beside it are asked too.
-const BESIDE: usize = 3;
 
 /// The operations of a scope that are in no passage, since they wrote and deleted no text.
 #[derive(Default)]
@@ -114,11 +112,8 @@ impl Survey<'_> {
         let own = cells[0] as usize..cells[cells.len() - 1] as usize + 1;
         // Letters that one run wrote, with no further letter of that run against them.
         let run = |cell: u32| view.history.chain(window.cells[cell as usize].slot.chain).run;
-        let goes_on = |cell: usize| {
-            window
-                .cells
-                .get(cell)
-                .is_some_and(|it| (is_letter(it.char) || it.char == '-') && run(cell as u32) == run(cells[0]))
+        let goes_on = |it: &Cell| {
+            (is_letter(it.char) || it.char == '-') && view.history.chain(it.slot.chain).run == run(cells[0])
         };
         let is_changed = |&cell: &u32| {
             let Cell { marks, slot, writer, .. } = window.cells[cell as usize];
@@ -129,9 +124,12 @@ impl Survey<'_> {
         };
         let is_plain = || {
             cells.iter().all(|&cell| run(cell) == run(cells[0]) && !is_changed(&cell))
-                && window.cells[own.clone()].iter().filter(|cell| !cell.soft).count() == cells.len()
-                && !goes_on(own.start.wrapping_sub(1))
-                && !goes_on(own.end)
+                && self.edited(passage, &own, 0).count() == cells.len()
+                && !self
+                    .edited(passage, &(own.start..own.start), 1)
+                    .take_while(|it| it.slot != window.cells[own.start].slot)
+                    .any(goes_on)
+                && !self.edited(passage, &(own.end..own.end), 1).skip(1).any(goes_on)
         };
         now.has_value(cells) || is_plain() || self.stood(passage, cells, Reading::has_value)
     }
@@ -182,13 +180,23 @@ impl Survey<'_> {
             .collect()
     }
 
+    /// Some cells with so many `more` on each side, but for soft spaces and what reviewers wrote, which an undo leaves behind.
+    fn edited(&self, passage: &Traced, own: &Range<usize>, more: usize) -> impl Iterator<Item = &Cell> {
+        let (history, cells) = (self.scene.view.history, &self.window(passage).cells);
+        let counts = move |cell: &&Cell| !cell.soft && history.chain(cell.slot.chain).edits_text;
+        let before = cells[..own.start].iter().rev().filter(counts).take(more);
+        before.chain(cells[own.clone()].iter().filter(counts)).chain(cells[own.end..].iter().filter(counts).take(more))
+    }
+
     /// Whether some cells passed a test after one of the latest edits that wrote them or deleted there.
     fn stood(&self, passage: &Traced, cells: &[u32], test: fn(&Reading, &[u32]) -> bool) -> bool {
         let (view, window) = (self.scene.view, self.window(passage));
         let own = cells[0] as usize..cells[cells.len() - 1] as usize + 1;
-        let near = window.cells[own.start.saturating_sub(1)..window.cells.len().min(own.end + 1)].iter();
+        let near = self.edited(passage, &own, 1);
         let deleters = near.flat_map(|cell| view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete));
-        let mut edits: Vec<Op> = deleters.filter(|&op| view.standing(op) != Standing::Absent).collect();
+        let mut edits: Vec<Op> = deleters
+            .filter(|&op| view.standing(op) != Standing::Absent && view.history.chain(op.chain).edits_text)
+            .collect();
         edits.sort_by(|a, b| view.history.by_age(b, a));
         edits.dedup();
         // What stood between two keys of a row is nobody's.
@@ -201,8 +209,7 @@ impl Survey<'_> {
         );
         let context = window.around(&own, WITNESS_CONTEXT, &window.all());
         // A word may have been finished by the key after it, or have first stood when racing edits met.
-        let beside = window.cells[own.start.saturating_sub(BESIDE)..window.cells.len().min(own.end + BESIDE)].iter();
-        let mut all = Vec::from_iter(beside.filter(|it| !it.soft).map(|it| it.writer).chain(edits.iter().copied()));
+        let mut all = Vec::from_iter(self.edited(passage, &own, 1).map(|it| it.writer).chain(edits.iter().copied()));
         all.sort_by(|a, b| view.history.by_age(b, a));
         let mut runs = FxHashSet::default();
         let latest = all.into_iter().filter(|op| runs.insert(view.history.chain(op.chain).run)).collect();
