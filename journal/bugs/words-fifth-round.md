@@ -25,6 +25,7 @@ The fixes were not switched off one by one. [testing.md](../../docs/testing.md#g
 Asking the version before the revert how a word read made previews differ from their reverts, and reports differ between replicas.
 
 **"Expense cease".** Its two sentences stay away by rule 4, since the lawyer deleted their paragraph. `retract-traffic/tests/struck.rs` now demands that reports list them, and that `original` returns them.
+That showed another fault, which is open: they return without their line end.
 
 **Left, and not tried.** `open.rs` has the stories. A hyphen across a hidden original (known-16), and a revert in the middle of a word, need text to move under a caret.
 Most other differences between keys and splices come from claims that a row of backspaces makes on its way. The limit of 768 hidden characters stands.
