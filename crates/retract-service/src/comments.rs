@@ -6,6 +6,7 @@
 //! | `comment/THREAD/reply` | A reply, as a [`Note`] |
 //! | `comment/THREAD/resolved`, `comment/COMMENT/shared` | `1`, or empty for no. Of those that stand, a no counts. |
 //! | `comment/COMMENT/deleted` | Empty. It hides the comment for good, unless its writer's access had ended. |
+//! | `comment/COMMENT/words` | The words of one that came in the first file, with the symbols that its [`Note`] lacks |
 //!
 //! Rights are checked again as these are read, since a laptop writes its own changes.
 
@@ -33,6 +34,7 @@ pub const THREADS: &str = "comment";
 pub const REPLY: &str = "reply";
 pub const RESOLVED: &str = "resolved";
 pub const SHARED: &str = "shared";
+pub const WORDS: &str = "words";
 const DELETED: &str = "deleted";
 pub const YES: &str = "1";
 /// A page ends early once its words take this many bytes.
@@ -59,6 +61,15 @@ pub struct Note {
 }
 
 impl Note {
+    /// The one that a run has written as `value`.
+    pub fn read(document: &Document, run: RunId, value: &str) -> Option<Self> {
+        let (note, by) = (serde_json::from_str::<Self>(value).ok()?, document.signature(run)?);
+        let came_with_file = |it: &retract_text::Signature| it.time_ms == views::WITH_IMPORT_MS && it.author == by.author;
+        let writes = if came_with_file(by) { document.writes_of(&attribute(run, WORDS)) } else { Vec::new() };
+        let words = writes.iter().rfind(|it| document.signature(it.run).is_some_and(came_with_file));
+        Some(Self { text: words.map_or(note.text, |it| it.value.to_owned()), ..note })
+    }
+
     /// `run` is the one that wrote it.
     pub fn created_ms(&self, document: &Document, run: RunId) -> u64 {
         self.outside.as_ref().and_then(|it| it.time_ms).unwrap_or_else(|| views::started_ms(document, run))
@@ -125,7 +136,7 @@ fn sharings(document: &Document, comment: RunId) -> Vec<AttributeWrite<'_>> {
 
 /// `None` if it is deleted. Whoever deletes after their access has ended deletes nothing.
 fn comment(document: &Document, AttributeWrite { run, value }: AttributeWrite) -> Option<Comment> {
-    let (by, note) = (document.signature(run)?, serde_json::from_str::<Note>(value).ok()?);
+    let (by, note) = (document.signature(run)?, Note::read(document, run, value)?);
     let (created_ms, Note { text, shared, outside, .. }) = (note.created_ms(document, run), note);
     let deletions = writes_about(document, run, DELETED).into_iter().filter(|it| !document.has_lapsed(it.run));
     let mut deleters = deletions.filter_map(|it| document.signature(it.run));

@@ -19,6 +19,8 @@ pub struct Document {
     /// It opens runs under the rules for words.
     pub(crate) on_words: bool,
     pub(crate) is_importing: bool,
+    /// [`crate::Attached::reading`].
+    pub(crate) file_reading: std::sync::Arc<std::sync::OnceLock<Vec<u8>>>,
 }
 
 impl Document {

@@ -1,9 +1,13 @@
 //! What comes into a document from a file: the file itself, and the edits that others made in it.
 
+use std::sync::{Arc, OnceLock};
+
+use rustc_hash::FxHashMap;
+
 use crate::change::{Role, attachment_in};
 use crate::checkout::View;
 use crate::history::History;
-use crate::local::{Effect, Link, Operation, Slot, Slots};
+use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
 use crate::rules::write_with_claims_alone;
 use crate::{Change, Document, Edit, Error, Key, RunId, Signature, Size, Splice, Step, Unit, Version, Written};
@@ -17,13 +21,39 @@ pub struct Marked<'a> {
     pub deleted: Option<RunId>,
 }
 
+/// A document's attachment, to be read while the document goes on. Copying it takes constant time.
+#[derive(Clone)]
+pub struct Attached {
+    change: Arc<[u8]>,
+    /// For what its reader makes of it. That lasts while the document is loaded, and its copies share it.
+    pub reading: Arc<OnceLock<Vec<u8>>>,
+}
+
+impl Attached {
+    /// As [`Document::attachment`] gives them.
+    pub fn parts(&self) -> [&[u8]; 2] {
+        attachment_in(&self.change).expect("only such a change is taken")
+    }
+}
+
 impl History {
     pub(crate) fn attachment(&self) -> Option<[&[u8]; 2]> {
+        attachment_in(self.verbatim_import()?)
+    }
+
+    /// The edit that an operation belongs to, if it is a claim of [`Document::adopt_claims`].
+    pub(crate) fn edit_of_adopted(&self, op: Op) -> Option<Op> {
+        let &Effect::Op(Link::Needs, edit) = self.effects(op).last()? else { return None };
+        let first = Op { seq: self.whole_edits(op.into()).start, ..op };
+        (self.is_aside(first) && self.chain(edit.chain).run == self.chain(op.chain).run).then_some(edit)
+    }
+
+    fn verbatim_import(&self) -> Option<&Arc<[u8]>> {
         if self.verbatim.is_empty() {
             return None;
         }
         let import = self.runs.iter().position(|run| run.opening.role == Role::Import)?;
-        attachment_in(self.verbatim.get(&self.lv(self.opening(import as u32)))?)
+        self.verbatim.get(&self.lv(self.opening(import as u32)))
     }
 }
 
@@ -43,6 +73,11 @@ impl Document {
     /// The file that the document was made from, and its source map.
     pub fn attachment(&self) -> Option<[&[u8]; 2]> {
         self.history.attachment()
+    }
+
+    pub fn attached(&self) -> Option<Attached> {
+        let change = self.history.verbatim_import().filter(|it| attachment_in(it).is_some())?.clone();
+        Some(Attached { change, reading: self.file_reading.clone() })
     }
 
     /// When the import was closed.
@@ -90,7 +125,7 @@ impl Document {
 
     /// Writes the edits that are marked in the text at `base`, and gives their changes and the version with them.
     ///
-    /// They hold what any edit does, but nothing is compared or moved. So each run's characters are just its insertions in
+    /// Except in a document [for an import](Self::for_import), they hold what any edit does, but nothing is compared or moved. So each run's characters are just its insertions in
     /// order, and each stands where it is marked also among those that others deleted.
     pub fn write_marked(&mut self, base: &Version, marked: &[Marked]) -> Result<(Vec<Change>, Version), Error> {
         let mut shown = self.at(base, |view| Vec::from_iter(view.visible().map(|fragment| fragment.slots)))?;
@@ -120,6 +155,46 @@ impl Document {
             }
         }
         pen.finish(marked)
+    }
+
+    /// Writes the claims of an import's edits. `twin` is an ordinary document with just the same import and marked edits.
+    ///
+    /// Claims differ from one release to the next, and those edits must not. So they follow in changes of their own, each
+    /// resting on its edit.
+    pub fn adopt_claims(&mut self, twin: &Self) -> Result<Vec<Change>, Error> {
+        let (theirs, mut changes) = (&twin.history, Vec::new());
+        let (mut ours, mut edits) = (FxHashMap::default(), vec![0; theirs.chains.len()]);
+        let all = Vec::from_iter((0..theirs.graph.len).map(|lv| theirs.graph.op(lv)));
+        for ops in all.chunk_by(|_, &next| theirs.is_aside(next)) {
+            let edit = Op { seq: edits[ops[0].chain as usize], ..ops[0] };
+            edits[edit.chain as usize] += 1;
+            ours.insert(ops[0], edit);
+            if ops.len() == 1 {
+                continue;
+            }
+            let footing = self.footing(self.history.chain(edit.chain).run, None)?;
+            let written = self.write_drafted(&footing, None, |mut draft| {
+                draft.rests_on = Some(edit);
+                for &claim in &ops[1..] {
+                    let operation = Operation::with(theirs.effects(claim).iter().map(|&effect| match effect {
+                        Effect::Inherit(op) => Effect::Inherit(ours[&op]),
+                        Effect::Excuse(op) => Effect::Excuse(ours[&op]),
+                        Effect::Op(link, op) => Effect::Op(link, ours[&op]),
+                        Effect::Target(link, index) => {
+                            let target = &theirs.targets[index as usize];
+                            let each = |it: &Ops| Vec::from_iter((it.start..it.end).map(|seq| Op { chain: it.chain, seq }));
+                            let edits = target.edits.iter().flat_map(each).map(|op| Ops::from(ours[&op]));
+                            Effect::Target(link, draft.intern(Target { edits: Ops::normalize(edits), ..*target }))
+                        }
+                        of_slots => of_slots,
+                    }));
+                    ours.insert(claim, draft.write(&operation).0);
+                }
+                draft.seal(|_| None)
+            });
+            changes.extend(written.change);
+        }
+        Ok(changes)
     }
 }
 
@@ -179,8 +254,9 @@ impl Pen<'_> {
             operation.origins = origins_after(document.base(&footing), left, operation.origins.replaces);
         }
         let mut slots = Slots { chain: footing.path.chain, start: 0, end: 0 };
+        let is_bare = document.is_importing;
         let written = document.write_drafted(&footing, None, |mut draft| {
-            slots = write_with_claims_alone(&mut draft, &operation);
+            slots = if is_bare { draft.write(&operation).1 } else { write_with_claims_alone(&mut draft, &operation) };
             draft.seal(|_| None)
         });
         self.note(written);

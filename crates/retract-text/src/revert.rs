@@ -286,7 +286,7 @@ impl Document {
     }
 }
 
-fn previewer(author: &str, kind: AuthorKind) -> Signature {
+pub(crate) fn previewer(author: &str, kind: AuthorKind) -> Signature {
     let (author, label, origin) = (author.into(), String::new(), String::new());
     Signature { author, kind, label, origin, time_ms: 0, nonce: 0, automatic: false, token: None }
 }

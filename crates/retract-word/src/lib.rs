@@ -46,7 +46,7 @@ pub use layout::{Cell, Format, Guard, Layout, Object, Paragraph, ReadOnly, View}
 pub use map::{Align, Map, ObjectKind, Part};
 pub use package::{LARGEST_FILE, is_word};
 pub use pour::{compare_text, export_text};
-pub use read::{Author, Comment, Opened, Piece, Thread, Track, open};
+pub use read::{Author, Comment, Opened, Piece, Thread, Track, open, to_store};
 pub use reply::{Change, NotApplied, Reply, Unapplied, compare};
 pub use state::{Dialect, LINE_BREAK, OBJECT, Source, State};
 pub use warning::{Warning, WarningKind};

@@ -50,7 +50,7 @@ pub struct Map {
     pub(crate) details: Details,
 }
 
-/// Stored after the rest unless it is empty. The first release that read Word files stops before it.
+/// What a stored map lacks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct More {
     /// For each cell that continues a merge downwards, the cell that begins that.
@@ -59,8 +59,6 @@ pub(crate) struct More {
     pub symbols: BTreeMap<Atom, String>,
     /// The format and the first number of footnotes and of endnotes, unless they are the usual ones.
     pub notes: [Option<(String, u32)>; 2],
-    /// By object, the counts and the references to notes' numbers, which that release would misread. They are here only while stored.
-    references: Vec<(usize, Box<Reference>)>,
 }
 
 /// From the character `at` on, a text's characters are consecutive atoms.
@@ -364,32 +362,13 @@ pub(crate) struct Level {
 }
 
 impl Map {
-    /// As release e710879b did, if that knew all that it says.
+    /// All that reading a document needs. Only this release can decode it.
     pub fn encode(&self) -> Vec<u8> {
-        self.encode_as(false)
+        postcard::to_extend(&self.more, self.encode_to_store()).expect("a vector takes any bytes")
     }
 
-    /// Never as that release did, though it can read it.
-    pub fn encode_in_full(&self) -> Vec<u8> {
-        self.encode_as(true)
-    }
-
-    fn encode_as(&self, is_full: bool) -> Vec<u8> {
-        let mut map = self.clone();
-        for (index, object) in map.objects.iter_mut().enumerate() {
-            map.more.references.extend(
-                object
-                    .reference
-                    .take_if(|it| matches!(it.shows, Shows::NoteNumber | Shows::Count))
-                    .map(|it| (index, it)),
-            );
-        }
-        let (More { merges, symbols, notes, references }, head) = (&map.more, vec![FORMAT, self.has_locks().into()]);
-        match !is_full && merges.is_empty() && symbols.is_empty() && *notes == [None, None] && references.is_empty() {
-            true => postcard::to_extend(&map, head),
-            false => postcard::to_extend(&(&map, &map.more), head),
-        }
-        .expect("a vector takes any bytes")
+    pub(crate) fn encode_to_store(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![FORMAT, self.has_locks().into()]).expect("a vector takes any bytes")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
@@ -398,9 +377,6 @@ impl Map {
         let (mut map, rest): (Self, _) = postcard::take_from_bytes(rest).map_err(|error| damaged(&error))?;
         if !rest.is_empty() {
             map.more = postcard::from_bytes(rest).map_err(|error| damaged(&error))?;
-        }
-        for (index, reference) in std::mem::take(&mut map.more.references) {
-            map.objects.get_mut(index).ok_or_else(|| damaged(&"it is no document"))?.reference = Some(reference);
         }
         let is_tree = (0..).zip(&map.frames).all(|(index, frame)| frame.parent.is_none_or(|parent| parent < index));
         if is_tree && !map.paragraphs.is_empty() { Ok(map) } else { Err(damaged(&"it is no document")) }

@@ -4,20 +4,23 @@ use std::sync::Arc;
 
 use retract_api::{CreateDoc, FileWarning};
 use retract_sync::{DocId, NewDocument, Writer};
-use retract_text::{Change, Document, Key, Signature};
-use retract_word::{Bulk, Opened, Source};
+use retract_text::{Change, Document, Key, Signature, Version};
+use retract_word::{Bulk, Opened, Source, Thread};
 
 use super::outside::{Hand, Scribe, Stretch};
 use crate::attributes::to_value;
 use crate::docs::check_wide_rows;
 use crate::failure::{Failure, Result};
-use crate::files;
+use crate::{comments, files};
+use crate::schedule::room::reserve;
 use crate::versions::{Named, RECEIVED};
 
 /// A file that has been read.
 pub struct Incoming {
     file: Vec<u8>,
     opened: Opened,
+    /// Its map and its comments as they are stored.
+    stored: (Vec<u8>, Vec<Thread>),
     bulk: Bulk,
     from: Option<String>,
     /// Tells it from any other file, and from any text.
@@ -44,13 +47,15 @@ impl Incoming {
         };
         Ok(Some(move || {
             let file = super::decode(&docx)?;
-            let opened = super::open(&file)?;
+            reserve(Bulk::of_file(&file)?.to_open())?;
+            let (stored, opened) = (retract_word::to_store(&file)?, retract_word::open(&file)?);
             check_wide_rows(opened.pieces.iter().map(|piece| &piece.text[..]))?;
             Ok(Self {
                 digest: format!("\0{} {from:?}", blake3::hash(&file)),
                 bulk: Bulk::of_opened(&opened),
                 file,
                 opened,
+                stored,
                 from,
             })
         }))
@@ -58,7 +63,7 @@ impl Incoming {
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.file.len() + self.bulk.to_keep()
+        self.file.len() + self.stored.0.len() + self.bulk.to_keep()
     }
 
     /// The characters of its text with every change accepted, and what to warn of.
@@ -67,7 +72,8 @@ impl Incoming {
         (shown.map(|piece| piece.atoms.len()).sum(), super::warnings(self.opened.warnings.clone(), Some))
     }
 
-    /// The import, and the runs and comments on top of it. Like the import, they are the same on every peer and every try.
+    /// The import, and the runs and comments on top of it. Those are the same on every peer, release and try. What
+    /// a release adds to them comes last.
     pub fn changes(
         &self,
         content: &NewDocument,
@@ -75,27 +81,39 @@ impl Incoming {
         writer: &Writer,
         key: Option<Key>,
     ) -> Result<Arc<[Change]>> {
-        let map = &self.opened.map;
-        let changes = self.changes_with(&map.encode(), (content, doc, writer, key))?;
-        // Release e710879b wrote one operation for each edit, and no claims. A retry there adds its edits to an equal import.
-        match changes[1..].iter().any(|edit| edit.id().seq > 1 && edit.operations() > 1) {
-            true => self.changes_with(&map.encode_in_full(), (content, doc, writer, key)),
-            false => Ok(changes),
+        let ((map, threads), request, mut document) = (&self.stored, (content, doc, writer, key), Document::for_import());
+        let (mut scribe, version) = self.write_runs(&mut document, [&self.file, map], request)?;
+        let written = scribe.comments((&version, scribe.document.size().chars), threads, self.from.as_deref())?;
+        if self.from.is_some() {
+            let named = Named { version: version.to_string(), to: None, from: self.from.clone() };
+            scribe.record(&[(RECEIVED, &to_value(&named))], None)?;
         }
+        let [stored, read] = [threads, &self.opened.threads].map(|all| all.iter().flat_map(|it| &it.comments));
+        for (run, (_, comment)) in written.into_iter().zip(stored.zip(read)).filter(|(_, (stored, read))| stored != read) {
+            scribe.record(&[(&comments::attribute(run, comments::WORDS), &comment.text)], None)?;
+        }
+        if !self.opened.authors.is_empty() {
+            let mut twin = Document::new();
+            self.write_runs(&mut twin, [&[], &[]], request)?;
+            scribe.changes.extend(scribe.document.adopt_claims(&twin)?);
+        }
+        super::imports::check_bulk(&scribe.changes)?;
+        Ok(scribe.changes.into())
     }
 
-    fn changes_with(
+    /// Writes the import and the runs into an empty document, and gives the version with them.
+    fn write_runs<'a>(
         &self,
-        map: &[u8],
+        document: &'a mut Document,
+        attachment: [&[u8]; 2],
         (content, doc, writer, key): (&NewDocument, DocId, &Writer, Option<Key>),
-    ) -> Result<Arc<[Change]>> {
-        let (Opened { pieces, authors, threads, .. }, mut document) = (&self.opened, Document::for_import());
-        let original = self.opened.original();
+    ) -> Result<(Scribe<'a>, Version)> {
+        let (Opened { pieces, authors, .. }, original) = (&self.opened, self.opened.original());
         let (import, signature) = content.begin(doc, writer, |signature, attributes| {
-            let import = document.create_attached(signature, (original.text(), [&self.file, map]), attributes, key);
+            let import = document.create_attached(signature, (original.text(), attachment), attributes, key);
             import.map(|import| (import, Signature { time_ms: crate::views::WITH_IMPORT_MS, ..signature.clone() }))
         })?;
-        let mut scribe = Scribe { document: &mut document, signature, changes: Vec::from_iter(import.change) };
+        let mut scribe = Scribe { document, signature, changes: Vec::from_iter(import.change) };
         let hand = |author: u32| Hand::Tracked(&authors[author as usize]);
         let stretches = pieces.iter().map(|piece| Stretch {
             text: &piece.text,
@@ -106,12 +124,6 @@ impl Incoming {
             deleted: piece.track.deleted.map(hand),
         });
         let (_, version) = scribe.runs(&import.id.into(), &Vec::from_iter(stretches))?;
-        scribe.comments((&version, scribe.document.size().chars), threads, self.from.as_deref())?;
-        if self.from.is_some() {
-            let named = Named { version: version.to_string(), to: None, from: self.from.clone() };
-            scribe.record(&[(RECEIVED, &to_value(&named))], None)?;
-        }
-        super::imports::check_bulk(&scribe.changes)?;
-        Ok(scribe.changes.into())
+        Ok((scribe, version))
     }
 }

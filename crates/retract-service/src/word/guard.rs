@@ -35,7 +35,7 @@ pub fn check_steps(document: &mut Document, edit: &EditRequest, run: Option<Dest
     }
     if has_locks || document.may_join_lines(base, steps, unit)? {
         document.check_edit(base, steps, unit)?;
-        let Some((map, state)) = Source::of(document, base)?.open()? else { return Ok(()) };
+        let Some((map, state)) = Source::of(document, base)?.open_as_stored()? else { return Ok(()) };
         let mut guard = Layout::new(&map, &state).guard(unit == Unit::Utf16);
         let checked = steps.iter().try_for_each(|step| match *step {
             Step::Move { at, len, to } => guard.relocate(at, len, to),
@@ -68,6 +68,6 @@ fn check_moved_objects(document: &Document, edit: &EditRequest, run: Option<Dest
 }
 
 fn stray_references(document: &mut Document, version: Option<&Version>) -> Result<usize> {
-    let opened = Source::of(document, version)?.open()?;
+    let opened = Source::of(document, version)?.open_as_stored()?;
     Ok(opened.map_or(0, |(map, state)| Layout::new(&map, &state).stray_references()))
 }

@@ -238,7 +238,7 @@ impl Returned {
 
         let result = Vec::from_iter(scribe.document.text_at(&version)?.chars());
         let text = (&version, result.len() as u32);
-        let comments = scribe.comments(text, &found.threads_in(&result, &self.opened), Some(&self.from))?;
+        let comments = scribe.comments(text, &found.threads_in(&result, &self.opened), Some(&self.from))?.len() as u32;
         let (mut not_applied, mut formats) = (Vec::new(), 0);
         for (retract_word::NotApplied { kind, text: words, at }, place) in
             found.not_applied.iter().zip(found.places_in(&result))

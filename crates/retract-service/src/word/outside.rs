@@ -187,10 +187,10 @@ impl Scribe<'_> {
         self.record(&[(comments::THREADS, &to_value(&Note { anchors, ..note }))], None)
     }
 
-    /// Adds the comments that the document lacks, and returns how many those are.
-    pub fn comments(&mut self, text: (&Version, u32), threads: &[Thread], from: Option<&str>) -> Result<u32> {
+    /// Adds the comments that the document lacks, and gives their names.
+    pub fn comments(&mut self, text: (&Version, u32), threads: &[Thread], from: Option<&str>) -> Result<Vec<RunId>> {
         check_count("comments", threads.iter().map(|thread| thread.comments.len()).sum(), limits::FILE_COMMENTS)?;
-        let (mut known_threads, before) = (Known::threads(self.document), self.changes.len());
+        let (mut known_threads, mut added) = (Known::threads(self.document), Vec::new());
         let note = |Comment { author, text }: &Comment| Note {
             text: text.clone(),
             shared: from.is_some(),
@@ -201,18 +201,19 @@ impl Scribe<'_> {
         for Thread { range, resolved, comments } in threads {
             let known = known_threads.take(&comments[0]);
             let thread = known.map_or_else(|| self.thread(text, range, note(&comments[0])), Ok)?;
+            added.extend(known.is_none().then_some(thread));
             let replies = comments::attribute(thread, comments::REPLY);
             for reply in known_threads.new_replies(self.document, thread, &comments[1..]) {
-                match comments::is_deleted(self.document, thread) {
+                added.push(match comments::is_deleted(self.document, thread) {
                     true => self.thread(text, range, note(reply))?,
                     false => self.record(&[(&replies, &to_value(&note(reply)))], None)?,
-                };
+                });
             }
             if *resolved && known.is_none() {
                 self.record(&[(&comments::attribute(thread, comments::RESOLVED), comments::YES)], None)?;
             }
         }
-        Ok((self.changes.len() - before) as u32)
+        Ok(added)
     }
 }
 
@@ -248,7 +249,7 @@ impl Known {
     fn of(document: &Document, writes: Vec<retract_text::AttributeWrite>) -> Self {
         let mut known = FxHashMap::<_, Vec<_>>::default();
         for retract_text::AttributeWrite { run, value } in writes {
-            let Ok(note) = serde_json::from_str::<Note>(value) else { continue };
+            let Some(note) = Note::read(document, run, value) else { continue };
             let was_shared = || !document.writes_of(&comments::attribute(run, comments::SHARED)).is_empty();
             if note.shared || note.outside.is_some() || was_shared() {
                 let person = document.signature(run).filter(|by| by.kind != retract_text::AuthorKind::Agent);

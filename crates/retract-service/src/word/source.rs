@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use retract_api::Code;
-use retract_text::{Document, Kinship, RunId, Trace, Traced, Version};
+use retract_text::{Attached, Document, Kinship, RunId, Trace, Traced, Version};
 use retract_word::{Bulk, Dialect, Map, Opened, State};
 use rustc_hash::FxHashMap;
 
@@ -18,6 +18,8 @@ const FEW_LINES: usize = 20_000;
 /// A line costs as much as so many bytes of plain text, and laying a text out so many times more.
 const LINE_WORK: usize = 40;
 const LAYOUT_WORK: usize = 5;
+/// A small file may unpack to any size, so none is opened on the event loop.
+const FILE_WORK: usize = 64 << 10;
 
 pub enum Source {
     Text(String),
@@ -30,6 +32,10 @@ fn lines(text: &str) -> usize {
     text.bytes().filter(|&byte| byte == b'\n').count()
 }
 
+fn decoded(map: &[u8]) -> Result<Map> {
+    Map::decode(map).map_err(|error| Failure::new(Code::Unavailable, error.to_string()))
+}
+
 /// Reserves the memory for tracing a version, in which each new line of a Word document stands apart.
 pub fn reserve_tracing(document: &mut Document, version: &Version) -> Result<()> {
     if document.attachment().is_none() {
@@ -38,10 +44,10 @@ pub fn reserve_tracing(document: &mut Document, version: &Version) -> Result<()>
     reserve(Bulk::of_lines(lines(&document.text_at(version)?)).to_read())
 }
 
-/// A document's source map, and the sources of what its outside runs wrote, as they are stored.
+/// A document's file and source map, and the sources of what its outside runs wrote, as they are stored.
 #[derive(Default)]
 pub struct Stored {
-    map: Vec<u8>,
+    attached: Option<Attached>,
     outside: Vec<(RunId, String)>,
     is_plain: bool,
 }
@@ -74,15 +80,24 @@ impl Source {
     /// About how many bytes reading it passes over.
     pub fn work(&self) -> usize {
         let plain = self.text().len() + LINE_WORK * lines(self.text());
-        if let Self::Word(stored, ..) = self { LAYOUT_WORK * plain + stored.map.len() } else { plain }
+        if let Self::Word(stored, ..) = self { LAYOUT_WORK * plain + stored.work() } else { plain }
     }
 
     /// `None` unless it is a Word document.
     pub fn open(&self) -> Result<Option<(Map, State)>> {
+        self.open_with(Stored::latest_map)
+    }
+
+    /// The same without opening the file. That serves for lines, cells and locks, but not for what anything shows.
+    pub fn open_as_stored(&self) -> Result<Option<(Map, State)>> {
+        self.open_with(|attached| decoded(attached.parts()[1]))
+    }
+
+    fn open_with(&self, map: impl Fn(&Attached) -> Result<Map>) -> Result<Option<(Map, State)>> {
         let Self::Word(stored, text, traced) = self else { return Ok(None) };
         reserve(Bulk::of_lines(lines(text)).to_read())?;
         let traced = traced.as_ref().map_err(Clone::clone)?;
-        let map = stored.map()?;
+        let map = map(stored.attached.as_ref().expect("a Word document has a file"))?;
         let state = stored.state(&map, traced, |_| None);
         reserve(Bulk::of_version(&map, &state).to_read())?;
         Ok(Some((map, state)))
@@ -93,7 +108,7 @@ impl Stored {
     pub fn of(document: &Document) -> Self {
         let outside = document.writes_of(SOURCES).into_iter().map(|write| (write.run, write.value.to_owned()));
         Self {
-            map: document.attachment().map(|[_, map]| map.to_vec()).unwrap_or_default(),
+            attached: document.attached(),
             outside: outside.collect(),
             is_plain: crate::files::is_plain(document),
         }
@@ -103,12 +118,21 @@ impl Stored {
         self.outside.iter().map(|(run, _)| *run).collect()
     }
 
-    /// A text document's is empty.
-    pub fn map(&self) -> Result<Map> {
-        if self.map.is_empty() {
-            return Ok(Map::default());
+    fn work(&self) -> usize {
+        self.attached.as_ref().map_or(0, |it| it.reading.get().map_or(FILE_WORK + it.parts()[1].len(), Vec::len))
+    }
+
+    /// What this release reads in the file. The stored map serves for one that only an earlier release could open.
+    fn latest_map(attached: &Attached) -> Result<Map> {
+        if let Some(known) = attached.reading.get() {
+            return decoded(known);
         }
-        Map::decode(&self.map).map_err(|error| Failure::new(Code::Unavailable, error.to_string()))
+        let [file, stored] = attached.parts();
+        let map = match super::open(file) {
+            Err(busy) if busy.code() == Code::RateLimited => return Err(busy),
+            opened => opened.map_or_else(|_| stored.to_vec(), |it| it.map.encode()),
+        };
+        decoded(attached.reading.get_or_init(|| map))
     }
 
     /// A document's file. Unlike the stored map, its own has all that an export or a comparison needs.

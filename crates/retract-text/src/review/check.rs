@@ -59,7 +59,8 @@ pub(super) fn witnesses<'a>(past: &'a Past<'a>, ops: &[Op]) -> impl Iterator<Ite
     // Whoever settles a place has read the result, where a revert's result is what is in question.
     let settles =
         |op: Op| history.run_of(op.chain).opening.role == Role::Settle && past.view.standing(op) == Standing::InEffect;
-    let runs = ends_of_runs(past, ops.iter().copied().filter(|&op| is_edit(op) || settles(op)));
+    let ops = ops.iter().map(|&op| history.edit_of_adopted(op).unwrap_or(op));
+    let runs = ends_of_runs(past, ops.filter(|&op| is_edit(op) || settles(op)));
     let one = |op| Edits::from_elem(op, 1);
     let versions = runs.into_iter().flat_map(move |[first, last]| {
         [When::After(one(last))].into_iter().chain(is_edit(first).then(|| When::Before(one(first))))

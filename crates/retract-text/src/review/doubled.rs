@@ -38,7 +38,7 @@ impl View<'_> {
         words.peek().is_some() && words.all(|slot| !self.fragment(self.point_before(slot).at).visible())
     }
 
-    /// A keyed edit, or the runs of the returned file that a keyed change records. Those were signed in the same moment.
+    /// A keyed edit or import, or the runs of the returned file that a keyed change records. Those were signed in the same moment.
     pub(crate) fn edits_in_effect(self, change: Lv) -> Vec<Ops> {
         let (history, all) = (self.history, self.history.graph.change_of(change));
         let first = history.graph.op(all.start);
@@ -52,7 +52,7 @@ impl View<'_> {
                     edits.extend(self.edits_in(&Target::whole(run)));
                 }
             }
-        } else if first != history.opening(history.chain(first.chain).run) {
+        } else if *role == Role::Import || first != history.opening(history.chain(first.chain).run) {
             edits.push(Ops { chain: first.chain, start: first.seq, end: first.seq + all.len() as u32 });
         }
         edits.retain(|&ops| self.standings_of(ops).any(|(standing, _)| standing == Standing::InEffect));

@@ -9,6 +9,7 @@ mod forks;
 mod formed;
 mod heal;
 mod hops;
+mod imports;
 mod lag;
 mod letters;
 mod lines;

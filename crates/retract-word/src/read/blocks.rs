@@ -7,7 +7,7 @@ use super::fields::OpenField;
 use super::properties::Properties;
 use super::styles::{Styles, switches};
 use super::tracking::{Revisions, Track};
-use super::{cuts, objects};
+use super::{Edition, cuts, objects};
 use crate::map::{
     Atom, Bookmark, Control, Frame, FrameIx, FrameKind, Leaf, Map, Mark, Part, Pin, Site, Story, Switches,
 };
@@ -57,6 +57,7 @@ pub struct Reader {
     /// By row, the column at which its next cell begins.
     columns: FxHashMap<FrameIx, u32>,
     pub accepted: usize,
+    pub edition: Edition,
 }
 
 impl Reader {
@@ -81,7 +82,7 @@ impl Reader {
             links: Vec::new(),
             is_printed,
         });
-        self.accepted += cuts::survey(root, self.story_mut());
+        self.accepted += cuts::survey(root, self.edition, self.story_mut());
         let has_notes = matches!(part, Part::Footnote | Part::Endnote);
         let is_note = |note: &Node| note.attribute("type").is_none_or(|kind| kind == "normal");
         let separators = || xml::elements(content).filter(|note| !is_note(note)).map(Bytes::of).collect();
@@ -193,7 +194,7 @@ impl Reader {
                 }
                 "sdt" | "customXml" => {
                     let start = self.next_atom();
-                    self.wrapped(wrapper(node), node, context, Self::blocks);
+                    self.wrapped(wrapper(node, self.edition), node, context, Self::blocks);
                     self.keep_if_empty(node, start, Site::Before);
                 }
                 "ins" | "del" | "moveFrom" | "moveTo" => {
@@ -299,7 +300,7 @@ impl Reader {
             "bookmarkEnd" | "permEnd" => index = self.open_bookmarks.remove(&id()).unwrap_or(index),
             _ => {
                 self.accepted += cuts::accept_inside(node, self.story_mut());
-                stays = name == "altChunk" || name == "subDoc" || !objects::words(node).is_empty();
+                stays = name == "altChunk" || name == "subDoc" || !objects::words(node, self.edition).is_empty();
             }
         }
         if site == Site::Before {
@@ -335,7 +336,7 @@ fn is_range_mark(node: Node) -> bool {
 }
 
 /// The frame for an element that only wraps its content.
-pub fn wrapper(node: Node) -> FrameKind {
+pub fn wrapper(node: Node, edition: Edition) -> FrameKind {
     let mut control = Control { grows: true, ..Control::default() };
     match xml::name(node) {
         "hyperlink" => return FrameKind::Link,
@@ -358,7 +359,8 @@ pub fn wrapper(node: Node) -> FrameKind {
                 control.grows = false;
             }
             name @ ("comboBox" | "dropDownList") => {
-                control.stale.extend(props.attribute_node("lastValue").map(|value| Bytes::from(value.range())));
+                let value = props.attribute_node("lastValue").filter(|_| edition == Edition::Latest);
+                control.stale.extend(value.map(|value| Bytes::from(value.range())));
                 control.grows &= name == "comboBox";
             }
             "checkbox" | "picture" | "citation" | "equation" => control.grows = false,

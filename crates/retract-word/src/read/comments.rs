@@ -5,6 +5,7 @@ use std::ops::Range;
 use roxmltree::Node;
 use rustc_hash::FxHashMap;
 
+use super::Edition;
 use super::objects::words;
 use crate::Author;
 use crate::xml;
@@ -25,7 +26,7 @@ pub struct Thread {
 }
 
 /// `range_of` gives the place of a comment by its ID. One that has none is not shown by Word either.
-pub fn threads(comments: Node, extended: Option<Node>, range_of: impl Fn(&str) -> Option<Range<u32>>) -> Vec<Thread> {
+pub fn threads(comments: Node, extended: Option<Node>, edition: Edition, range_of: impl Fn(&str) -> Option<Range<u32>>) -> Vec<Thread> {
     let extended = extended.into_iter().flat_map(xml::elements);
     let extended: FxHashMap<_, _> = extended.filter_map(|node| Some((node.attribute("paraId")?, node))).collect();
     let more =
@@ -46,7 +47,7 @@ pub fn threads(comments: Node, extended: Option<Node>, range_of: impl Fn(&str) -
             }
         };
         by_paragraph.extend(said("paraId").map(|id| (id, index)));
-        threads[index].comments.push(Comment { author: Author::of(node), text: words(node) });
+        threads[index].comments.push(Comment { author: Author::of(node), text: words(node, edition) });
     }
     threads
 }

@@ -2,6 +2,7 @@
 
 use roxmltree::Node;
 
+use super::Edition;
 use crate::map::Story;
 use crate::xml::{self, Bytes, R, child};
 
@@ -28,15 +29,14 @@ fn is_marker(node: Node) -> bool {
 }
 
 /// Goes through a whole story. Returns how many changes of format it accepts.
-pub fn survey(root: Node, story: &mut Story) -> usize {
+pub fn survey(root: Node, edition: Edition, story: &mut Story) -> usize {
     let mut accepted = 0;
     for node in root.descendants().filter(Node::is_element) {
         let links = node.attributes().filter(|it| it.namespace() == Some(R) || it.name() == "relid");
         story.links.extend(links.map(|link| Bytes::from(link.range_value())));
         let name = node.tag_name().name();
-        story.cuts.extend(
-            node.attribute_node("ed").filter(|_| name == "permStart").map(|editor| Bytes::from(editor.range())),
-        );
+        let editor = node.attribute_node("ed").filter(|_| name == "permStart" && edition == Edition::Latest);
+        story.cuts.extend(editor.map(|editor| Bytes::from(editor.range())));
         let cut = match name {
             "ins" | "del" | "moveFrom" | "moveTo" if is_marker(node) => node,
             "commentRangeStart" | "commentRangeEnd" => node,
@@ -65,7 +65,7 @@ pub fn survey(root: Node, story: &mut Story) -> usize {
 /// The cuts of a part that is only ever copied.
 pub fn private_bytes(root: Node) -> Vec<Bytes> {
     let mut story = Story::default();
-    survey(root, &mut story);
+    survey(root, Edition::Latest, &mut story);
     accept_inside(root, &mut story);
     put_in_order(&mut story.cuts);
     story.cuts

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use super::Edition;
 use super::blocks::{Context, Reader};
 use crate::map::{Atom, Embedded, FrameKind, Leaf, ObjectKind, Reference, Shows};
 
@@ -65,11 +66,12 @@ impl Reader {
         }
         self.accept_inside(&field);
         let inner = self.map.objects.split_off(field.first_object);
+        let is_reference = name == "REF" || matches!(&name[..], "NOTEREF" | "SEQ") && self.edition == Edition::Latest;
         self.map.objects.push(Embedded {
             kind: if name == "TOC" { ObjectKind::Contents } else { ObjectKind::Field },
             chars: self.chars[atoms.start as usize..].iter().collect(),
             shown: field.form_value.unwrap_or_else(|| self.shown(result.clone(), &inner)),
-            reference: (matches!(&name[..], "REF" | "NOTEREF" | "SEQ") && field.result.is_some())
+            reference: (is_reference && field.result.is_some())
                 .then(|| reference(&field.code, result))
                 .flatten(),
             pictures: 0,

@@ -54,7 +54,7 @@ impl Reader {
                     let (start, frame) = (self.next_atom(), self.map.frames.len() as u32);
                     let id = node.attribute((R, "id")).unwrap_or_default();
                     let target = self.addresses.get(id).and_then(|target| address(target, node.attribute("anchor")));
-                    self.wrapped(wrapper(node), node, context, Self::inline);
+                    self.wrapped(wrapper(node, self.edition), node, context, Self::inline);
                     self.note_echoes(frame, target.as_deref().unwrap_or_default(), Some(node));
                     if self.addresses.get(id).is_some_and(|target| target.len() > LONGEST_ADDRESS) {
                         self.properties.details.long_addresses.extend(self.linked.get(id).map(|&it| (frame, it)));
@@ -167,7 +167,7 @@ impl Reader {
             let links = inner.attributes().filter(|link| link.namespace() == Some(R));
             pictures.extend(links.filter_map(|link| self.pictures.get(link.value()).copied()));
         }
-        let (kind, shown) = objects::describe(node);
+        let (kind, shown) = objects::describe(node, self.edition);
         self.note_inside(node);
         self.object(kind, shown, leaf, context);
         self.map.objects.last_mut().expect("it was just added").pictures = pictures.first().copied().unwrap_or(0);

@@ -36,6 +36,15 @@ use crate::{Error, Map, OBJECT, Source, State, Warning, WarningKind, layout, xml
 /// The custom property that tells which export a file came from.
 pub(crate) const STAMP: &str = "RetractExport";
 
+/// How much of a file is understood.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Edition {
+    #[default]
+    Latest,
+    /// What release e710879b did. A keyed create counts once only if every release stores the same bytes for it.
+    Stored,
+}
+
 /// Characters that are consecutive atoms, and that the same authors inserted and deleted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
@@ -240,6 +249,15 @@ fn printed_margins(body: Node, has_even: bool) -> FxHashSet<String> {
 
 /// Reads a .docx. Time and memory are in proportion to its unpacked size, which is limited.
 pub fn open(file: &[u8]) -> Result<Opened, Error> {
+    open_as(file, Edition::Latest)
+}
+
+/// The encoded map and the comments that a new document stores with its file. Their atoms are those of [`open`].
+pub fn to_store(file: &[u8]) -> Result<(Vec<u8>, Vec<Thread>), Error> {
+    open_as(file, Edition::Stored).map(|opened| (opened.map.encode_to_store(), opened.threads))
+}
+
+fn open_as(file: &[u8], edition: Edition) -> Result<Opened, Error> {
     let mut parts = Parts {
         package: Package::open(file)?,
         parsed: FxHashSet::default(),
@@ -254,6 +272,7 @@ pub fn open(file: &[u8]) -> Result<Opened, Error> {
         return Err(Error::Macros);
     }
     let mut reader = Reader::default();
+    reader.edition = edition;
     reader.styles = parts.with(target(&links, "styles"), |parts, styles| {
         reader.properties = Properties::of_styles(styles);
         parts.with(target(&links, "numbering"), |_, numbering| Ok(Styles::read(styles, numbering)))
@@ -272,7 +291,7 @@ pub fn open(file: &[u8]) -> Result<Opened, Error> {
             Some(accepted.words_at(start.or(end).or(reference)?..end.or(reference).or(start)?))
         };
         parts.with(target(&links, "commentsExtended"), |_, extended| {
-            Ok(all.map(|all| comments::threads(all, extended, range_of)).unwrap_or_default())
+            Ok(all.map(|all| comments::threads(all, extended, edition, range_of)).unwrap_or_default())
         })
     })?;
     parts.check_the_rest()?;

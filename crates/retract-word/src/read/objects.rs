@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use roxmltree::Node;
 
 use super::cuts::is_deleted;
-use super::symbols;
+use super::{Edition, symbols};
 use crate::map::ObjectKind;
 use crate::xml::{self, child};
 
@@ -21,18 +21,18 @@ pub fn text_of<'a>(node: Node<'a, '_>) -> Cow<'a, str> {
 }
 
 /// The words inside an element with its changes accepted, one paragraph a line.
-pub fn words(node: Node) -> String {
-    fn gather(node: Node, out: &mut String) {
+pub fn words(node: Node, edition: Edition) -> String {
+    fn gather(node: Node, edition: Edition, out: &mut String) {
         match node.tag_name().name() {
             "t" => out.push_str(&text_of(node)),
             "tab" if !node.has_attribute("pos") => out.push('\t'),
             "br" | "cr" => out.push('\n'),
             "noBreakHyphen" => out.push('\u{2011}'),
-            "sym" => out.push_str(&symbol(node)),
+            "sym" if edition == Edition::Latest => out.push_str(&symbol(node)),
             // Without these signs, a half and one squared would both read 12.
-            name @ ("num" | "den" | "sup" | "sub" | "rad" | "d") => {
+            name @ ("num" | "den" | "sup" | "sub" | "rad" | "d") if edition == Edition::Latest => {
                 let mut inner = String::new();
-                xml::elements(node).for_each(|it| gather(it, &mut inner));
+                xml::elements(node).for_each(|it| gather(it, edition, &mut inner));
                 let signs = [("den", "/"), ("sup", "^"), ("sub", "_"), ("rad", "√")];
                 out.extend(signs.iter().filter(|it| it.0 == name && !inner.is_empty()).map(|it| it.1));
                 let is_simple = name != "d" && inner.chars().all(char::is_alphanumeric);
@@ -40,35 +40,41 @@ pub fn words(node: Node) -> String {
             }
             "textpath" => out.push_str(node.attribute("string").unwrap_or_default()),
             // Each branch holds the same, for another reader.
-            "AlternateContent" => node.first_element_child().into_iter().for_each(|branch| gather(branch, out)),
+            "AlternateContent" => node.first_element_child().into_iter().for_each(|branch| gather(branch, edition, out)),
             _ if is_deleted(node) => {}
             name => {
-                xml::elements(node).for_each(|inner| gather(inner, out));
+                xml::elements(node).for_each(|inner| gather(inner, edition, out));
                 out.extend((name == "p").then_some('\n'));
             }
         }
     }
     let mut out = String::new();
-    gather(node, &mut out);
+    gather(node, edition, &mut out);
     out.truncate(out.trim_end_matches('\n').len());
     out
 }
 
-pub fn describe(node: Node) -> (ObjectKind, String) {
+pub fn describe(node: Node, edition: Edition) -> (ObjectKind, String) {
     let has = |names: &[&str]| node.descendants().any(|inner| names.contains(&inner.tag_name().name()));
     match node.tag_name().name() {
         "footnoteRef" | "endnoteRef" => (ObjectKind::NoteNumber, String::new()),
+        "sym" if edition == Edition::Stored => {
+            (ObjectKind::Symbol, code_of(node).and_then(char::from_u32).map(symbols::bullet).into_iter().collect())
+        }
         "sym" => (ObjectKind::Symbol, symbol(node)),
-        _ if has(&["txbxContent", "textpath"]) => (ObjectKind::TextBox, words(node)),
-        _ if has(&["oMath"]) => (ObjectKind::Equation, words(node)),
-        _ if has(&["drawing", "pict", "object"]) => (ObjectKind::Image, words(node)),
-        _ => (ObjectKind::Other, words(node)),
+        _ if has(&["txbxContent", "textpath"]) => (ObjectKind::TextBox, words(node, edition)),
+        _ if has(&["oMath"]) => (ObjectKind::Equation, words(node, edition)),
+        _ if has(&["drawing", "pict", "object"]) => (ObjectKind::Image, words(node, edition)),
+        _ => (ObjectKind::Other, words(node, edition)),
     }
 }
 
+fn code_of(symbol: Node) -> Option<u32> {
+    u32::from_str_radix(symbol.attribute("char")?, 16).ok()
+}
+
 fn symbol(node: Node) -> String {
-    let code = node.attribute("char").and_then(|code| u32::from_str_radix(code, 16).ok());
-    code.map(|code| symbols::shown(node.attribute("font").unwrap_or_default(), code)).unwrap_or_default()
+    code_of(node).map(|code| symbols::shown(node.attribute("font").unwrap_or_default(), code)).unwrap_or_default()
 }
 
 /// What a form's check box or list shows. Such a field has no stored result.

@@ -46,7 +46,7 @@ pub fn shown(name: &str, code: u32) -> String {
     known.map_or_else(|| format!("[{name:.40} {own:02X}]"), String::from)
 }
 
-/// A list's bullet, whose font is not kept.
+/// A symbol whose font is not kept, as a list's bullet. Stored maps depend on this table.
 pub fn bullet(c: char) -> char {
     match c {
         '\u{f0a8}' | '\u{f06f}' | '\u{f071}' | '\u{f072}' => '☐',
@@ -55,7 +55,16 @@ pub fn bullet(c: char) -> char {
         '\u{f0fc}' => '✓',
         '\u{f0a7}' => '▪',
         '\u{f0d8}' => '➢',
+        '\u{f0b0}' => '°',
+        '\u{f0b1}' => '±',
+        '\u{f0a3}' => '≤',
+        '\u{f0b3}' => '≥',
+        '\u{f0b4}' => '×',
+        '\u{f0b8}' => '÷',
         '\u{f02d}' => '−',
+        '\u{f0d2}' | '\u{f0e2}' => '®',
+        '\u{f0d3}' | '\u{f0e3}' => '©',
+        '\u{f0d4}' | '\u{f0e4}' => '™',
         '\u{f000}'..='\u{f0ff}' => '•',
         _ => c,
     }
