@@ -4,6 +4,8 @@
 
 **Cause.** A symbol's font was ignored.
 
-**Fix.** `read/symbols.rs` has Symbol and the common Wingdings. Any other code reads as its font and number. Views of documents imported earlier keep what was stored.
+**Fix.** `read/symbols.rs` has Symbol and the common Wingdings. Any other code reads as its font and number.
 
 **Test.** `tests/bugs/word_symbols_are_misread.py`
+
+**Later.** LibreOffice saves a symbol as a letter of its font, which came back as their silent edit. A reply now goes by what such a letter shows: `word_symbol_saved_as_a_letter_makes_a_run.py`.

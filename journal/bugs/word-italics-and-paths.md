@@ -5,3 +5,5 @@
   The tester of the fixes showed that `*Late fee is rate*12` then went out as `rate12`, and `[Seller](Buyer/Seller)` as `Seller`. That is worse, so the bug is open.
 - **Not chosen.** Any word with a slash: `[date](dd/mm/yyyy)` and `[Buyer](and/or)` would lose words, which is worse than showing signs.
 - **Tests.** `word_export_drops_stars_and_choices.py`. Open: `word_export_prints_markdown_marks.py`, `web/tests/keys.test.ts`.
+- **Why no rule can do it.** Each line has a twin of the same shape whose signs are text: `[terms](docs/terms)` has `[shares](assets/shares)`, `[License](LICENSE)` has `[amount](USD)`,
+  and `(*see note*2)` has a note's sign before a product, `(*at rate*2)`. Only the words' meaning parts them. So such a line shows and goes out with all its signs, which loses none. `./docs/terms` is a link.

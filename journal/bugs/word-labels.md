@@ -9,3 +9,11 @@
 - **Not chosen.** Cleaning every export: a lawyer's own copy of a template would lose its choices. Asking for `confirm` at each label: nearly every file has one.
 - **Cost.** Such an export parses its parts once more. A party gets no descriptions of images for a screen reader, and no choices in a dropdown.
 - **Test.** `word_unseen_labels_go_to_a_party.py`.
+
+## Styles and images
+
+- **It showed** as a former client in a style's name, and as a photograph's author and place.
+- **Fix.** A style keeps its name only if all its words are on a list of words for layout. Each format of image has a list of the parts that it keeps (`pictures.rs`), and any other format needs `confirm`.
+  A reply is compared by the made-up names, and by images without their metadata.
+- **Cost.** A party sees names such as `Style0123456789`. Opening a file unpacks its images once more. A colour profile stays, and so do the names of fonts and of the file's parts.
+- **Test.** `word_styles_and_images_name_a_client.py`.

@@ -187,6 +187,8 @@ def settled(docx, accept, author=None):
         for it in list(node):
             if it.tag == goes and is_meant(it) or it.find(f"{W}trPr/{goes}{by}") is not None:
                 continue
+            if it.tag == W + "sdt" and kept and kept[-1].tag == f"{W}customXml{goes[-3:].title()}RangeStart":
+                it.tag, it[:] = stays, list(it.find(W + "sdtContent"))
             joins = it.find(f"{W}pPr/{W}rPr/{goes}{by}") is not None
             if it.tag == W + "pPr" and (change := it.find(W + "pPrChange")) is not None:
                 it.remove(change)

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import importlib.util
 import os
 import re
 import resource
@@ -30,6 +31,7 @@ NEEDS = {
     "openssl": not shutil.which("openssl") and "there is no openssl",
     "quiet": None,
     "release": None,
+    "scalpel": not importlib.util.find_spec("docx_scalpel") and "docx-scalpel is not installed",
     "sockets": resource.getrlimit(resource.RLIMIT_NOFILE)[1] <= 17_000 and "`ulimit -Hn` must be over 17,000",
     "time": None,
 }

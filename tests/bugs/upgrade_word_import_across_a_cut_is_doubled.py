@@ -28,7 +28,13 @@ BODIES = [
     p("Sales are ", inserted("not "), LESS, HALF, r("m", '<w:rFonts w:ascii="Symbol"/>'), field("SEQ Annex", "1")),
     table(row("Duty", cell("Buyer", '<w:vMerge w:val="restart"/>')), row("Tax", cell("", "<w:vMerge/>"))) + p("End."),
     p('<w:permStart w:id="1" w:ed="kim"/>', f"<w:sdt>{CHOICE}<w:sdtContent>{r('A')}</w:sdtContent></w:sdt>"),
-    p("Pay in ", deleted("30"), inserted("4"), inserted(deleted("5").replace("Bob", "Kim")), inserted("8").replace("Bob", "Kim")),
+    p(
+        "Pay in ",
+        deleted("30"),
+        inserted("4"),
+        inserted(deleted("5").replace("Bob", "Kim")),
+        inserted("8").replace("Bob", "Kim"),
+    ),
 ]
 files = [word_file(it) for it in BODIES]
 files += [word_file(p("Sales.", '<w:r><w:commentReference w:id="0"/></w:r>'), comments=SAID)]

@@ -19,5 +19,5 @@ def sent(all_lines: list[str]) -> list[str]:
     return out
 
 
-control(sent(TYPED) == TYPED)
+control(sent(TYPED) == TYPED and sent(["See [terms](./docs/terms)."]) == ["See terms."])
 verdict(sent(list(MARKED)) != list(MARKED.values()))

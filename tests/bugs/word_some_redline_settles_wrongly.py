@@ -1,12 +1,15 @@
 """After random edits and moves, a redline with all accepted is not the present, or with all rejected not the base, in its words,
-lists, cells, merges or references. Or the file that they reject does not bring the base back. The reader here shares no code
-with Retract's, and `tests/check_word.py` has those of others."""
+numbers, cells, merges or references. Or the file that they reject does not bring the base back. docx-scalpel, which is not ours,
+accepts, rejects, counts and draws. A second reader here, which shares no code with Retract's, also follows references."""
 
-# needs: time
+# needs: time, scalpel
 
+import base64
 import random
 import re
 import xml.etree.ElementTree as ET
+
+from docx_scalpel import session as scalpel
 
 from _contracts import contracts
 from _peers import verdict
@@ -38,6 +41,17 @@ def read(docx: str) -> list[object]:
                 waiting.clear()
     cited = re.findall(r"\bREF (\w+)", "".join(it.text or "" for it in root.iter(W + "instrText")))
     return found + [targets.get(name) for name in cited]
+
+
+def drawn(docx: str, how: str = "accept") -> list[object]:
+    """Each cell with its spans, and each paragraph with the number that it prints."""
+    file = getattr(scalpel, f"docx_diff_{how}_revisions")(base64.b64decode(docx))
+    found = list[object]()
+    for node in ET.fromstring(scalpel.convert_docx_to_html(file)).iter():
+        tag, words = node.tag.rpartition("}")[2], "".join(node.itertext()).replace("\xa0", " ").strip()
+        if tag in ("tr", "td", "th") or words and re.fullmatch(r"p|h\d", tag):
+            found.append((tag, node.get("rowspan"), node.get("colspan"), words))
+    return found
 
 
 def scribble(doc: Doc, rng: random.Random, only_moves: bool) -> None:
@@ -81,6 +95,8 @@ for title, docx, rng in contracts(60):
         now, redline = doc.export()["docx"], doc.send(since="received")
         faults.append(differs(f"{title}, accepted", read(settled(redline, True)), read(now)))
         faults.append(differs(f"{title}, rejected", read(settled(redline, False)), read(base)))
+        faults.append(differs(f"{title}, accepted by docx-scalpel", drawn(redline), drawn(now)))
+        faults.append(differs(f"{title}, rejected by docx-scalpel", drawn(redline, "reject"), drawn(base)))
         for file in (redline, settled(redline, True)):
             answer = doc.take(file, dry_run=True)
             faults.append(differs(f"{title}, returned", [answer["hunks"] + answer["not_applied"]], [[]]))

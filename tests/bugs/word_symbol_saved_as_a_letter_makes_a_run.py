@@ -1,7 +1,5 @@
 """LibreOffice saves a symbol as a letter of its font, and that comes back as their silent edit."""
 
-# open: word-saved-symbol
-
 from _peers import verdict
 from _word import Doc, altered, control, p, r, symbol, word_file
 

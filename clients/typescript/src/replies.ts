@@ -996,6 +996,8 @@ export interface Format {
   hidden: boolean;
   italic: boolean;
   len: number;
+  lowered?: boolean;
+  raised?: boolean;
   struck: boolean;
   underline: boolean;
 }

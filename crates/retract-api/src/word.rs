@@ -134,6 +134,10 @@ pub struct Format {
     pub underline: bool,
     pub hidden: bool,
     pub struck: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub raised: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lowered: bool,
 }
 
 /// An object: what one U+FFFC in the text stands for.

@@ -64,7 +64,8 @@ impl Note {
     /// The one that a run has written as `value`.
     pub fn read(document: &Document, run: RunId, value: &str) -> Option<Self> {
         let (note, by) = (serde_json::from_str::<Self>(value).ok()?, document.signature(run)?);
-        let came_with_file = |it: &retract_text::Signature| it.time_ms == views::WITH_IMPORT_MS && it.author == by.author;
+        let came_with_file =
+            |it: &retract_text::Signature| it.time_ms == views::WITH_IMPORT_MS && it.author == by.author;
         let writes = if came_with_file(by) { document.writes_of(&attribute(run, WORDS)) } else { Vec::new() };
         let words = writes.iter().rfind(|it| document.signature(it.run).is_some_and(came_with_file));
         Some(Self { text: words.map_or(note.text, |it| it.value.to_owned()), ..note })

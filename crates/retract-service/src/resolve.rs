@@ -182,8 +182,9 @@ impl Resolver {
             };
             self.renumbering.iter_mut().for_each(|renumbering| renumbering.note(&differences));
             self.resolved.add(index, (differences, named), matches!(edit, Edit::Splice(_)));
-            self.resolved.modelled.extend(modelled);
             (self.done, self.page) = (index + 1, next);
+            self.page.follow_models(&modelled);
+            self.resolved.modelled.extend(modelled);
             if self.done == edits.len() || matches!(edit, Edit::AddClause(_)) {
                 self.renumber(self.done == edits.len())
                     .map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;

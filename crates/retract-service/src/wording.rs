@@ -169,7 +169,9 @@ impl Wording<'_> {
         let work = if hunks.is_empty() {
             0
         } else {
-            text.text.len() + present.as_ref().map_or(0, Source::work) + hunks.iter().map(|it| it.inserted.len()).sum::<usize>()
+            text.text.len()
+                + present.as_ref().map_or(0, Source::work)
+                + hunks.iter().map(|it| it.inserted.len()).sum::<usize>()
         };
         let is_fixed = resolved.is_some() && self.run.is_some();
         let judge = move || {

@@ -182,7 +182,8 @@ impl Document {
                         Effect::Op(link, op) => Effect::Op(link, ours[&op]),
                         Effect::Target(link, index) => {
                             let target = &theirs.targets[index as usize];
-                            let each = |it: &Ops| Vec::from_iter((it.start..it.end).map(|seq| Op { chain: it.chain, seq }));
+                            let each =
+                                |it: &Ops| Vec::from_iter((it.start..it.end).map(|seq| Op { chain: it.chain, seq }));
                             let edits = target.edits.iter().flat_map(each).map(|op| Ops::from(ours[&op]));
                             Effect::Target(link, draft.intern(Target { edits: Ops::normalize(edits), ..*target }))
                         }

@@ -50,10 +50,12 @@ impl Add for Bulk {
 impl Bulk {
     /// Passes over all of a file's XML, and keeps none of it.
     pub fn of_file(file: &[u8]) -> Result<Self, Error> {
-        let (package, mut all, mut unpacked) = (Package::open(file)?, Self::default(), 0);
+        let (package, mut all, [mut unpacked, mut picture]) = (Package::open(file)?, Self::default(), [0; 2]);
         for (index, name) in package.names.iter().enumerate() {
             let mut part = Scan::default();
-            unpacked += package.unpack(index, &mut part)?;
+            let size = package.unpack(index, &mut part)?;
+            unpacked += size;
+            picture = picture.max(if part.place == Place::NoXml { size } else { 0 });
             if unpacked > LARGEST_UNPACKED {
                 return Err(Error::TooLarge("256 MiB when it is unpacked"));
             }
@@ -62,7 +64,8 @@ impl Bulk {
                 if name.to_ascii_lowercase().contains("_rels") { part.bulk.nodes * name.len() } else { 0 };
             all = all + part.bulk;
         }
-        Ok(all)
+        // One at a time is held, with a copy that lacks its metadata.
+        Ok(Self { bytes: all.bytes + picture as usize, ..all })
     }
 
     /// A text or Markdown document, as the file that it is poured into.

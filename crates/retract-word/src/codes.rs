@@ -1,4 +1,4 @@
-//! The codes of fields, and the names of bookmarks in them.
+//! The codes of fields, and the names of bookmarks and styles.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -21,6 +21,17 @@ const GIVEN_NAMES: &str = "Ref RefMoved Toc Hlk Hlt GoBack top OLELINK RefHeadin
     Diagram Object TextBox Rectangle StraightConnector Group Frame Shape Text Check Dropdown xs xi xt googrdk \
     PowerPlusWaterMarkObject WordPictureWatermark imagepng imagejpg";
 
+/// Those of the styles that Word and LibreOffice bring, and others that only say how a part of a contract looks.
+const LAYOUT_WORDS: &str = "accent acronym address agreement anchor annex annotation appendix article authorities balloon \
+    bibliography block body bold book bottom bullet bullets caption center centered centre char character characters cite clause \
+    classic closing code colorful columns comment contemporary contents continue cover dark date default definition definitions \
+    document effects elegant emphasis endnote envelope exhibit figures first followed font footer footnote form frame grid \
+    hashtag header heading html hyperlink indent index intense internet italic keyboard label left legal level light line link list lo \
+    macro mail map medium mention message name no normal note num number numbered numbering of outline page para paragraph part \
+    parties placeholder plain preformatted professional quote recital recitals reference return revision right salutation sample \
+    schedule section shading signature simple smart spacing standard strong style sub subject subtitle subtle symbols table text \
+    theme title toa toc top typewriter unresolved variable visited web";
+
 pub fn is_among(list: &str, word: &str) -> bool {
     list.split(' ').any(|known| known.eq_ignore_ascii_case(word))
 }
@@ -31,13 +42,57 @@ pub fn is_given(name: &str) -> bool {
     name.is_empty() || is_googles || is_among(GIVEN_NAMES, &name.replace(|c: char| !c.is_alphabetic(), ""))
 }
 
-/// Makes up the names under which a file's bookmarks go to a party. It is a digest of the file, so nobody else can test a guess.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Namer([u8; 32]);
+/// Whether a style's name or ID has only such words, single letters and short numbers.
+fn is_of_layout(name: &str) -> bool {
+    let chars = Vec::from_iter(name.chars());
+    let goes_on = |a: &char, b: &char| {
+        a.is_numeric() && b.is_numeric()
+            || a.is_alphabetic() && b.is_alphabetic() && !(a.is_lowercase() && b.is_uppercase())
+    };
+    let mut words = chars.chunk_by(goes_on).filter(|word| word[0].is_alphanumeric());
+    words.clone().filter(|word| word.len() < 3).count() <= 3
+        && words.all(|word| match word {
+            [only] => only.is_ascii(),
+            [first, _] if first.is_numeric() => true,
+            _ => is_among(LAYOUT_WORDS, &String::from_iter(word)),
+        })
+}
+
+/// Makes up the names under which a file's bookmarks and styles go to a party.
+#[derive(Clone, Debug, Default)]
+pub struct Namer {
+    /// A digest of the file, so that nobody else can test a guess.
+    key: [u8; 32],
+    /// In lower case. A field may also name one of Word's own styles in its writer's language.
+    styles: rustc_hash::FxHashSet<String>,
+}
 
 impl Namer {
-    pub fn of(file: &[u8]) -> Self {
-        Self(blake3::hash(file).into())
+    pub fn of(file: &[u8], styles: &[String]) -> Self {
+        Self { key: blake3::hash(file).into(), styles: styles.iter().map(|it| it.to_lowercase()).collect() }
+    }
+
+    fn number(&self, own: &str) -> u64 {
+        let hash = blake3::keyed_hash(&self.key, own.to_lowercase().as_bytes());
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// For a style's name or ID. One that it has made stays as it is.
+    pub fn style<'a>(&self, own: &'a str) -> Cow<'a, str> {
+        let is_made = own.strip_prefix("Style").is_some_and(|rest| rest.bytes().all(|it| it.is_ascii_digit()));
+        if is_made || is_of_layout(own) {
+            return own.into();
+        }
+        format!("Style{:010}", self.number(&crate::label(own)) % 10u64.pow(10)).into()
+    }
+
+    /// The same for those that a field lists.
+    fn styles(&self, list: &str) -> String {
+        let item = |item: &str| match item.trim_matches([',', ';', ' ']) {
+            name if self.styles.contains(&name.to_lowercase()) => item.replacen(name, &self.style(name), 1),
+            _ => item.to_owned(),
+        };
+        list.split_inclusive([',', ';']).map(item).collect()
     }
 
     /// A name that it has made stays as it is.
@@ -45,9 +100,7 @@ impl Namer {
         if is_given(own) {
             return own.into();
         }
-        let hash = blake3::keyed_hash(&self.0, own.to_lowercase().as_bytes());
-        let number = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        format!("_Ref{:014}", number % 10u64.pow(14)).into()
+        format!("_Ref{:014}", self.number(own) % 10u64.pow(14)).into()
     }
 
     /// A field's code with those names, and without a link's tip.
@@ -74,6 +127,8 @@ impl Namer {
                 Some(name) => format!("#{}", self.name(name)).into(),
                 None if is_name => self.name(own),
                 None if follows("HYPERLINK", "\\o") => "".into(),
+                None if follows("TOC", "\\t") || index > 0 && is_among("STYLEREF", kind) => self.styles(own).into(),
+                None if index == 1 && is_argument && is_among("LISTNUM", kind) => self.style(own),
                 None => continue,
             };
             let quote = if own == word(index) && !new.is_empty() { "" } else { "\"" };
@@ -141,7 +196,7 @@ mod tests {
 
     #[test]
     fn only_the_names_of_bookmarks_change() {
-        let namer = Namer::of(b"file");
+        let namer = Namer::of(b"file", &[]);
         for code in [
             r" REF @ \r \h ",
             r#"PAGEREF "@"\h"#,

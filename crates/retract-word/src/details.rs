@@ -101,6 +101,15 @@ impl Details {
         all
     }
 
+    /// The properties that raise their words, and with `false` those that lower them.
+    pub fn shifts(&self) -> impl Iterator<Item = (Spot, bool)> {
+        let mut known = FxHashMap::default();
+        self.props.iter().filter_map(move |(&spot, &layer)| {
+            let shift = known.entry(layer).or_insert_with(|| self.resolved([layer]).get("vertAlign.val").copied());
+            Some((spot, (*shift)? == "superscript"))
+        })
+    }
+
     pub fn of_props(&self, story: u32, props: Bytes) -> Option<LayerIx> {
         self.props.get(&(story, props.start)).copied().filter(|_| !props.is_empty())
     }

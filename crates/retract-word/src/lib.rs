@@ -31,6 +31,7 @@ mod error;
 mod layout;
 mod map;
 mod package;
+mod pictures;
 mod pour;
 mod read;
 mod reply;

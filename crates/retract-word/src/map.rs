@@ -57,6 +57,8 @@ pub(crate) struct More {
     pub merges: BTreeMap<FrameIx, FrameIx>,
     /// What the letters show that are in a font of symbols.
     pub symbols: BTreeMap<Atom, String>,
+    /// For the properties of runs, by their story and their start: whether their words are raised, or else lowered.
+    pub shifts: BTreeMap<(u32, u32), bool>,
     /// The format and the first number of footnotes and of endnotes, unless they are the usual ones.
     pub notes: [Option<(String, u32)>; 2],
 }

@@ -55,6 +55,8 @@ pub struct State {
     text: String,
     pub(crate) stretches: Vec<Stretch>,
     pub dialect: Dialect,
+    /// For [`Dialect::Former`], in order, the bytes that were written after it was sent. They are Markdown.
+    pub unsent: Vec<Range<usize>>,
     /// For the base of a comparison: by author of the returned file, whether no export can have named them with that time.
     pub newcomers: Vec<bool>,
     /// The characters that each move has taken. The order alone cannot tell those from the ones that they have passed.

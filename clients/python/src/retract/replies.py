@@ -629,6 +629,8 @@ class Format:
     underline: bool
     hidden: bool
     struck: bool
+    lowered: bool
+    raised: bool
 
 
 @dataclass(frozen=True)

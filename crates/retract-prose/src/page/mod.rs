@@ -5,9 +5,11 @@
 //! is led back to its own offsets.
 
 mod adding;
+mod counting;
 mod objects;
 mod pairing;
 mod restating;
+mod signs;
 mod spelling;
 
 use std::ops::Range;
@@ -45,6 +47,8 @@ pub struct Mark {
     pub row: Option<[u32; 2]>,
     /// How deep it is in its list, from 1.
     pub level: Option<u8>,
+    /// Its index among the lines before any step.
+    pub line: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -52,17 +56,21 @@ pub struct Page {
     pub text: String,
     /// For a Word document, by their offsets in characters. Lines that steps have added have none.
     notes: Option<Vec<(usize, Note)>>,
+    /// The ends of new lines that have a model, each with the [`Mark::line`] of that.
+    models: Vec<(usize, usize)>,
+    signs: Vec<signs::Sign>,
+    counter: Option<counting::Counter>,
 }
 
 impl<T: Into<String>> From<T> for Page {
     fn from(text: T) -> Self {
-        Self { text: text.into(), notes: None }
+        Self { text: text.into(), ..Self::default() }
     }
 }
 
 impl Page {
     pub fn of_word(text: String, notes: Vec<(usize, Note)>) -> Self {
-        Self { text, notes: Some(notes) }
+        Self { text, notes: Some(notes), ..Self::default() }
     }
 
     pub fn is_word(&self) -> bool {
@@ -83,14 +91,17 @@ impl Page {
 
     /// The page after some steps. Its paragraphs keep their numbers, so a name means one clause throughout a request.
     pub fn after(&self, steps: &[Difference]) -> Self {
-        let mut notes = self.notes.clone();
+        let follow =
+            |at: &mut usize| steps.iter().try_fold(*at, |at, step| step.follow(at)).map(|now| *at = now).is_some();
+        let (mut notes, mut models, mut signs) = (self.notes.clone(), self.models.clone(), self.signs.clone());
         if let Some(notes) = &mut notes {
-            notes.retain_mut(|(at, _)| {
-                steps.iter().try_fold(*at, |at, step| step.follow(at)).map(|now| *at = now).is_some()
-            });
+            notes.retain_mut(|(at, _)| follow(at));
             notes.sort_by_key(|(at, _)| *at);
         }
-        Self { text: crate::apply(&self.text, steps), notes }
+        models.retain_mut(|(at, _)| follow(at));
+        signs.retain_mut(|sign| follow(&mut sign.at));
+        signs.sort_by_key(|it| (it.at, it.is_after));
+        Self { text: crate::apply(&self.text, steps), notes, models, signs, counter: self.counter.clone() }
     }
 
     pub fn outline(&self) -> Vec<Clause> {
@@ -145,6 +156,19 @@ impl Page {
         if !self.is_word() {
             return crate::find_quote(&self.text, quote, within);
         }
+        if let Some(twin) = self.twin_for(quote) {
+            return match twin.page.find_quote(quote, within.map(|it| twin.span(it)).as_ref()) {
+                Ok(found) if twin.own_bytes(found.bytes.clone()).is_empty() => Err(QuoteError::Computed),
+                Ok(found) => Ok(Ruler::new(&self.text).span(twin.own_bytes(found.bytes))),
+                Err(QuoteError::NoMatch { nearest }) => {
+                    Err(QuoteError::NoMatch { nearest: twin.own_excerpts(nearest) })
+                }
+                Err(QuoteError::Ambiguous { count, candidates }) => {
+                    Err(QuoteError::Ambiguous { count, candidates: twin.own_excerpts(candidates) })
+                }
+                Err(other) => Err(other),
+            };
+        }
         let mut first_miss = None;
         for spelling in self.spellings(quote) {
             let within = within.map(|clause| Ruler::new(&spelling.text).span(spelling.spelt(&clause.bytes)));
@@ -169,6 +193,10 @@ impl Page {
         if !self.is_word() {
             return crate::search(&self.text, phrase, limit);
         }
+        if let Some(twin) = self.twin_for(phrase) {
+            let Matches { total, first } = twin.page.search(phrase, limit);
+            return Matches { total, first: twin.own_excerpts(first) };
+        }
         let mut found = self.spellings(phrase).map(|spelling| {
             let Matches { total, first } = crate::search(&spelling.text, &disguised(phrase), limit);
             Matches { total, first: spelling.excerpts(&self.text, first) }
@@ -181,7 +209,9 @@ impl Page {
         if !self.is_word() {
             return crate::replace_match(&self.text, span, quote, replacement);
         }
-        self.restate_numbered(span, replacement, Some(quote), quote.contains(OBJECT)).map_err(QuoteError::Numbered)
+        let restate =
+            |page: &Self, span: &Span| page.restate_numbered(span, replacement, Some(quote), quote.contains(OBJECT));
+        self.among_signs((span, &[quote, replacement].concat()), restate).map_err(QuoteError::Numbered)
     }
 
     /// The steps to a whole new text, which takes the style of this one.
@@ -190,10 +220,10 @@ impl Page {
             return Ok(crate::compare(&self.text, new, Styles::Keep));
         }
         let all = Ruler::new(&self.text).span(0..self.text.len());
-        if new.contains(OBJECT) || !self.is_numbered(new) {
-            return Ok(self.restate(&all, new, &[], new.contains(OBJECT)));
-        }
-        self.restate_numbered(&all, new, None, false).map_err(RewriteError::Numbered)
+        self.among_signs((&all, new), |page, all| match new.contains(OBJECT) || !page.is_numbered(new) {
+            true => Ok(page.restate(all, new, &[], new.contains(OBJECT))),
+            false => page.restate_numbered(all, new, None, false).map_err(RewriteError::Numbered),
+        })
     }
 
     /// Lets `look` have the page as Markdown, its outline, and in that the clause that is `clause` in `clauses`.
@@ -230,7 +260,8 @@ impl Page {
         let is_lines = whole.is_empty() && (start == 0 || self.text[..start].ends_with('\n'));
         let span = Ruler::new(&self.text)
             .span(start..if is_lines { line_end } else { self.text[..end].trim_end_matches('\n').len() });
-        self.restate_numbered(&span, &whole, None, new.contains(OBJECT)).map_err(RewriteError::Numbered)
+        let restate = |page: &Self, span: &Span| page.restate_numbered(span, &whole, None, new.contains(OBJECT));
+        self.among_signs((&span, new), restate).map_err(RewriteError::Numbered)
     }
 
     /// As [`crate::doubtful_parts`].

@@ -56,6 +56,15 @@ pub fn undisguised(spelt: &str) -> String {
     Vec::from_iter(lines).join("\n").chars().map(own).collect()
 }
 
+/// Styles of headings are often used to number or indent whole paragraphs.
+fn can_be_heading(line: &str) -> bool {
+    const MOST_WORDS: usize = 30;
+    const MOST_WORDS_WITH_STOP: usize = 6;
+    let is_sentence = lines(line).next().is_some_and(|it| it.is_stopped() && !it.is_caption());
+    line.contains(char::is_alphanumeric)
+        && line.split_whitespace().nth(if is_sentence { MOST_WORDS_WITH_STOP } else { MOST_WORDS }).is_none()
+}
+
 impl Spelling {
     pub fn new(page: &Page, with: With) -> Self {
         let mut spelling =
@@ -66,9 +75,7 @@ impl Spelling {
             let mut notes = page.notes_in(chars..end + 1).iter();
             if let Some((_, Note::Mark(mark))) = notes.as_slice().last() {
                 let number = mark.number.as_deref().filter(|_| with.numbers).unwrap_or_default();
-                // Styles of headings are often used to number whole paragraphs.
-                let level =
-                    mark.heading.filter(|_| with.headings && number.is_empty() && line.contains(char::is_alphanumeric));
+                let level = mark.heading.filter(|_| with.headings && number.is_empty() && can_be_heading(line));
                 let lead = level.map_or_else(|| disguised(number), |level| "#".repeat(level.min(6).into()));
                 if !lead.is_empty() {
                     spelling.change(start..start, &(lead + " "));

@@ -1,4 +1,4 @@
-//! The clauses of a text with their typed numbers, and the same clauses after some steps.
+//! The clauses of a text with their numbers, and the same clauses after some steps.
 
 use std::ops::Range;
 
@@ -7,9 +7,10 @@ use crate::outline::{Kind, Marker, lines};
 use crate::span::Ruler;
 use crate::{Page, Span, around_number, is_line_end};
 
-/// A typed number without its word, brackets or stop.
+/// A number without its word, brackets or stop.
 #[derive(Clone)]
 pub struct Label<'a> {
+    /// Empty if Word does the counting.
     pub span: Span,
     pub text: &'a str,
     /// What its line has before it.
@@ -19,7 +20,29 @@ pub struct Label<'a> {
     pub marker: Marker<'a>,
 }
 
+/// The characters of each line that Word numbers, and a line that begins as it is printed.
+pub struct Automatic(Vec<(Range<usize>, String)>);
+
+impl Automatic {
+    pub fn of(page: &Page) -> Self {
+        Self(page.automatic_numbers().into_iter().map(|(chars, number)| (chars, number + " Title")).collect())
+    }
+
+    /// That of the line which holds an offset, read as one of a kind if it can be.
+    fn label(&self, at: usize, kind: Option<Kind>) -> Option<Label<'_>> {
+        let (chars, line) = self.0.get(self.0.partition_point(|it| it.0.end <= at)).filter(|it| it.0.start <= at)?;
+        let marker = Marker::parse(line, true)?;
+        let (kind, place) = marker.counts().find(|it| Some(it.0) == kind).or(marker.counts().next())?;
+        let span = Span { bytes: 0..0, chars: chars.start..chars.start };
+        Some(Label { span, text: marker.label, lead: "", kind, place, marker })
+    }
+}
+
 impl<'a> Label<'a> {
+    pub fn is_automatic(&self) -> bool {
+        self.span.chars.is_empty()
+    }
+
     fn new(text: &'a str, ruler: &mut Ruler, marker: Marker<'a>, (kind, place): (Kind, u32)) -> Self {
         let start = marker.label.as_ptr().addr() - text.as_ptr().addr();
         let lead = text[..start].rsplit(is_line_end).next().unwrap_or_default();
@@ -58,16 +81,19 @@ pub struct Entry<'a> {
 pub struct Entries<'a>(pub Vec<Entry<'a>>);
 
 impl<'a> Entries<'a> {
-    pub fn of(page: &'a Page) -> Self {
+    pub fn of(page: &'a Page, automatic: &'a Automatic) -> Self {
         let (text, mut ruler, mut open) = (&page.text, Ruler::new(&page.text), Vec::new());
         let entries = page.outline().into_iter().enumerate().map(|(index, clause)| {
-            let label =
+            let typed =
                 page.typed_number(&clause).zip(clause.count).map(|(it, count)| Label::new(text, &mut ruler, it, count));
             let first_line = || {
                 let Span { bytes, chars } = &clause.span;
                 chars.start..chars.start + text[bytes.clone()].chars().take_while(|&c| !is_line_end(c)).count()
             };
-            let head = label.as_ref().map_or_else(first_line, |label| label.span.chars.clone());
+            let head = typed.as_ref().map_or_else(first_line, |label| label.span.chars.clone());
+            let counted =
+                || automatic.label(head.start, Some(clause.count?.0)).filter(|it| it.span.chars.start == head.start);
+            let label = typed.or_else(counted);
             open.truncate(clause.depth);
             let parent = open.last().copied();
             open.push(index);
@@ -92,7 +118,7 @@ impl<'a> Entries<'a> {
     }
 
     /// Those that are left in `text`, and the numbered lines that are new there.
-    pub fn followed(&self, text: &'a str, origins: &Origins) -> Self {
+    pub fn followed(&self, text: &'a str, automatic: &'a Automatic, origins: &Origins) -> Self {
         let mut ruler = Ruler::new(text);
         let mut entries = Vec::from_iter(lines(text).filter(|line| !line.aside).filter_map(|line| {
             let count = line.marker.as_ref()?.counts().next()?;
@@ -109,6 +135,11 @@ impl<'a> Entries<'a> {
             let mut entry = Entry { head: at..at + old.head.len(), was: Some(index), is_moved, ..old.clone() };
             let next = entries.partition_point(|entry| entry.head.end <= at);
             match (entries.get_mut(next).filter(|line| line.head.start <= at), &mut entry.label) {
+                (_, Some(old)) if old.is_automatic() => {
+                    let Some(label) = automatic.label(at, Some(old.kind)) else { continue };
+                    let start = label.span.chars.start;
+                    others.push(Entry { head: start..start + 1, label: Some(label), ..entry });
+                }
                 (Some(line), Some(Label { kind, place, .. })) => {
                     let label = line.label.take().map(|label| Label { kind: *kind, place: *place, ..label });
                     *line = Entry { head: line.head.clone(), label, ..entry };
@@ -121,6 +152,12 @@ impl<'a> Entries<'a> {
                     others.extend((end == Some(label.span.chars.end)).then_some(entry));
                 }
             }
+        }
+        let known = rustc_hash::FxHashSet::from_iter(others.iter().map(|it| it.head.start));
+        entries.retain(|it| it.was.is_some() || automatic.label(it.head.start, None).is_none());
+        for start in automatic.0.iter().map(|it| it.0.start).filter(|start| !known.contains(start)) {
+            let new = |label| Entry { head: start..start + 1, label: Some(label), ..Entry::default() };
+            entries.extend(automatic.label(start, None).map(new));
         }
         entries.extend(others);
         entries.retain(|entry| entry.was.is_some() || origins.is_new(entry.head.start));
@@ -150,7 +187,7 @@ impl<'a> Entries<'a> {
                 let line = text[own.span.bytes.start - own.lead.len()..].split(is_line_end).next().unwrap_or_default();
                 (own.kind, own.place) = match around.iter().find(|(_, other, _)| is_twin(own, other)) {
                     Some((_, twin, _)) => (twin.kind, twin.place),
-                    None if around_number(line).1.is_none() => continue,
+                    None if !own.is_automatic() && around_number(line).1.is_none() => continue,
                     None => own.marker.counts().find(follows).unwrap_or((own.kind, own.place)),
                 };
             }
@@ -166,6 +203,7 @@ impl<'a> Entries<'a> {
             let depth = under_parent(&entry).filter(is_with_parent).or_else(beside_sibling).or(under_parent(&entry));
             open.truncate(depth.or(entry.was.map(|_| entry.depth)).unwrap_or(open.len()));
             entry.parent = open.last().copied();
+            entry.depth = entry.was.map_or(open.len(), |_| entry.depth);
             open.push(done.len());
             done.push(entry);
         }

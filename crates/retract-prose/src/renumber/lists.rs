@@ -28,7 +28,9 @@ struct List {
 fn lists(then: &Entries, now: &Entries) -> (Vec<usize>, Vec<List>) {
     let (mut lists, mut by_parent, mut by_next) = (Vec::<List>::new(), FxHashMap::default(), FxHashMap::default());
     for (index, entry) in then.0.iter().enumerate() {
-        let Some(label @ Label { kind, place, .. }) = &entry.label else { continue };
+        let Some(label @ Label { kind, place, .. }) = entry.label.as_ref().filter(|it| !it.is_automatic()) else {
+            continue;
+        };
         let runs_on = by_next.get(&(*kind, label.parts().0)).filter(|(next, _)| next == place).map(|(_, list)| *list);
         let list = *by_parent.entry((entry.parent, *kind)).or_insert(runs_on.unwrap_or(lists.len()));
         by_next.insert((*kind, label.parts().0), (place + 1, list));
@@ -36,7 +38,7 @@ fn lists(then: &Entries, now: &Entries) -> (Vec<usize>, Vec<List>) {
         lists[list].then.push(index);
     }
     let list_of = now.0.iter().enumerate().map(|(index, entry)| {
-        let Some(label) = &entry.label else { return 0 };
+        let Some(label) = entry.label.as_ref().filter(|it| !it.is_automatic()) else { return 0 };
         let parent = entry.parent.map(|parent| now.0[parent].was.unwrap_or(then.0.len() + parent));
         let list = *by_parent.entry((parent, label.kind)).or_insert(lists.len());
         lists.resize_with(lists.len().max(list + 1), List::default);
@@ -91,6 +93,10 @@ pub fn numbers(
         }
     }
     for (index, entry) in now.0.iter().enumerate() {
+        if let Some(label) = entry.label.as_ref().filter(|it| it.is_automatic()) {
+            numbers[index] = Number { cited: label.cited(), place: label.place, is_written: false };
+            continue;
+        }
         let Some(label) = entry.label.as_ref().filter(|label| label.kind.levels > 0) else { continue };
         // Its stem is made as that of its list was: the `2.` of `2.1` may stand for `2.` or for `ARTICLE II`.
         let model = lists[list_of[index]].then.first().copied().or(entry.was);

@@ -11,7 +11,7 @@ mod reader;
 
 use std::ops::Range;
 
-use entries::Entries;
+use entries::{Automatic, Entries};
 use origins::Origins;
 pub(crate) use reader::texts_named;
 
@@ -44,10 +44,12 @@ pub struct Doubt {
 }
 
 impl Page {
-    /// The typed numbers of its clauses, and then its citations. A renumbering is right for any page that has the same.
+    /// The numbers of its clauses, and then its citations. A renumbering is right for any page that has the same.
     pub fn numbers_and_citations(&self) -> Vec<String> {
-        let mut all =
-            Vec::from_iter(Entries::of(self).0.iter().filter_map(|entry| Some(entry.label.as_ref()?.cited())));
+        let automatic = Automatic::of(self);
+        let mut all = Vec::from_iter(
+            Entries::of(self, &automatic).0.iter().filter_map(|entry| Some(entry.label.as_ref()?.cited())),
+        );
         let text = Vec::from_iter(self.text.chars().take_while(|_| !all.is_empty()));
         all.extend(reader::chains(&text).flatten().map(|it| String::from_iter(&text[it.parts[0].start..it.end])));
         all
@@ -62,8 +64,9 @@ impl Page {
         if steps.len() > MOST_STEPS {
             return Err(RenumberError::TooManySteps);
         }
-        let then = Entries::of(earlier);
-        let now = then.followed(&self.text, &Origins::new(steps));
+        let automatic = [earlier, self].map(Automatic::of);
+        let then = Entries::of(earlier, &automatic[0]);
+        let now = then.followed(&self.text, &automatic[1], &Origins::new(steps));
         let numbers = lists::numbers(&then, &now, |bytes| {
             let shown = with_context(&earlier.text, bytes, CONTEXT, &(0..earlier.text.len()));
             Ruler::new(&earlier.text).excerpt(bytes.clone(), shown)

@@ -11,9 +11,9 @@ use super::outside::{Hand, Scribe, Stretch};
 use crate::attributes::to_value;
 use crate::docs::check_wide_rows;
 use crate::failure::{Failure, Result};
-use crate::{comments, files};
 use crate::schedule::room::reserve;
 use crate::versions::{Named, RECEIVED};
+use crate::{comments, files};
 
 /// A file that has been read.
 pub struct Incoming {
@@ -81,7 +81,8 @@ impl Incoming {
         writer: &Writer,
         key: Option<Key>,
     ) -> Result<Arc<[Change]>> {
-        let ((map, threads), request, mut document) = (&self.stored, (content, doc, writer, key), Document::for_import());
+        let ((map, threads), request, mut document) =
+            (&self.stored, (content, doc, writer, key), Document::for_import());
         let (mut scribe, version) = self.write_runs(&mut document, [&self.file, map], request)?;
         let written = scribe.comments((&version, scribe.document.size().chars), threads, self.from.as_deref())?;
         if self.from.is_some() {
@@ -89,7 +90,9 @@ impl Incoming {
             scribe.record(&[(RECEIVED, &to_value(&named))], None)?;
         }
         let [stored, read] = [threads, &self.opened.threads].map(|all| all.iter().flat_map(|it| &it.comments));
-        for (run, (_, comment)) in written.into_iter().zip(stored.zip(read)).filter(|(_, (stored, read))| stored != read) {
+        for (run, (_, comment)) in
+            written.into_iter().zip(stored.zip(read)).filter(|(_, (stored, read))| stored != read)
+        {
             scribe.record(&[(&comments::attribute(run, comments::WORDS), &comment.text)], None)?;
         }
         if !self.opened.authors.is_empty() {

@@ -75,10 +75,12 @@ impl Source {
     }
 
     pub fn page(&self) -> Result<Page> {
-        match self {
-            Self::Text(text) => Ok(text.into()),
-            word => Ok(page_of(word.text().to_owned(), word.paragraphs(0..u32::MAX, |chars| chars)?)),
-        }
+        let Some((map, state)) = self.open()? else { return Ok(self.text().into()) };
+        let layout = Layout::new(&map, &state);
+        let paragraphs = layout.paragraphs(0..u32::MAX).map(|one| describe(one, |at, len| (at, len)));
+        let signed =
+            layout.signed_stretches().into_iter().map(|(own, signs)| (own.start as usize..own.end as usize, signs));
+        Ok(page_of(self.text().to_owned(), paragraphs.collect()).with_signs(signed).with_counter(layout.counter()))
     }
 
     /// The same edits, in which whole texts that were made from a view have lost its marks. `page` is this one's.
@@ -111,11 +113,11 @@ impl Source {
 
 /// A Word document's page, from its text and all its paragraphs with offsets in characters.
 pub fn page_of(text: String, paragraphs: Vec<Paragraph>) -> Page {
-    let notes = paragraphs.into_iter().flat_map(|line| {
-        let Paragraph { at, len, number, style, level, heading, part, flow, indent, align, objects, .. } = line;
-        let row = line.cell.map(|cell| [cell.table, cell.row]);
+    let notes = paragraphs.into_iter().enumerate().flat_map(|(line, own)| {
+        let Paragraph { at, len, number, style, level, heading, part, flow, indent, align, objects, .. } = own;
+        let row = own.cell.map(|cell| [cell.table, cell.row]);
         let look = rustc_hash::FxBuildHasher.hash_one((style, level, indent, align));
-        let mark = Note::Mark(Mark { number, heading, is_aside: part != Part::Body, flow, look, row, level });
+        let mark = Note::Mark(Mark { number, heading, is_aside: part != Part::Body, flow, look, row, level, line });
         objects.into_iter().map(|it| (it.at as usize, Note::Object(it.shown))).chain([((at + len) as usize, mark)])
     });
     Page::of_word(text, notes.collect())
@@ -136,9 +138,9 @@ fn describe(line: retract_word::Paragraph, extent: impl Fn(u32, u32) -> (u32, u3
         retract_word::Align::Right => Align::Right,
         retract_word::Align::Justify => Align::Justify,
     };
-    let format = |retract_word::Format { at, len, bold, italic, underline, hidden, struck }| {
+    let format = |retract_word::Format { at, len, bold, italic, underline, hidden, struck, raised, lowered }| {
         let (at, len) = extent(at, len);
-        Format { at, len, bold, italic, underline, hidden, struck }
+        Format { at, len, bold, italic, underline, hidden, struck, raised, lowered }
     };
     let object =
         |retract_word::Object { at, kind, shown }| Embedded { at: extent(at, 0).0, kind: element(kind), shown };

@@ -107,11 +107,7 @@ impl Source {
 impl Stored {
     pub fn of(document: &Document) -> Self {
         let outside = document.writes_of(SOURCES).into_iter().map(|write| (write.run, write.value.to_owned()));
-        Self {
-            attached: document.attached(),
-            outside: outside.collect(),
-            is_plain: crate::files::is_plain(document),
-        }
+        Self { attached: document.attached(), outside: outside.collect(), is_plain: crate::files::is_plain(document) }
     }
 
     pub fn runs(&self) -> Vec<RunId> {

@@ -1,6 +1,6 @@
 //! The edits that come in with a file.
 
-use crate::{AuthorKind, Document, Marked, RunId, Selection, Signature};
+use crate::{AuthorKind, Document, Marked, RunId, Selection, Signature, Why};
 
 const PIECES: [&str; 7] = ["Pay in ", "one month", "6", "0 business", " days", "9", " net.\n"];
 
@@ -26,24 +26,28 @@ fn imported(mut document: Document, mut case: usize) -> (Document, [RunId; 2]) {
     (document, runs)
 }
 
-fn after_revert(mut document: Document, run: RunId) -> impl PartialEq + std::fmt::Debug {
+fn after_revert(mut document: Document, run: RunId) -> (impl PartialEq + std::fmt::Debug, Vec<Why>) {
     let passages = Vec::from_iter(document.passages(run).unwrap().into_iter().map(|it| (it.original, it.written)));
     let edits = document.run(run).unwrap().edits;
     let revert = document.revert(&Selection::Runs(vec![run]), &by(3), None).ok();
     let report = revert.and_then(|it| document.report(it.id.run).ok()).unwrap_or_default();
     let kept = Vec::from_iter(report.kept.into_iter().map(|it| it.text));
-    (passages, edits, document.text(), kept, Vec::from_iter(report.check.iter().map(|it| it.why)))
+    ((passages, edits, document.text(), kept), Vec::from_iter(report.check.iter().map(|it| it.why)))
 }
 
 #[test]
 fn claims_that_follow_their_edits_hold_what_those_within_them_do() {
     let mut with_claims = 0;
     for case in (0..6usize.pow(5)).step_by(7) {
-        let [(twin, its_runs), (mut own, runs)] = [Document::new(), Document::for_import()].map(|it| imported(it, case));
+        let [(twin, its_runs), (mut own, runs)] =
+            [Document::new(), Document::for_import()].map(|it| imported(it, case));
         with_claims += usize::from(!own.adopt_claims(&twin).unwrap().is_empty());
         let own = own.replayed().unwrap();
         for (run, its_run) in runs.into_iter().zip(its_runs) {
-            let (a,b)=(after_revert(own.clone(), run), after_revert(twin.clone(), its_run)); if a!=b {println!("DIFF {case} {a:?}\n          {b:?}");}
+            let [mut found, wanted] = [after_revert(own.clone(), run), after_revert(twin.clone(), its_run)];
+            // A word that stood only between two edits of the file may be marked too.
+            found.1.retain(|why| *why != Why::Merged || wanted.1.contains(why));
+            assert_eq!(found, wanted, "case {case}");
         }
     }
     assert!(with_claims > 300, "{with_claims}");

@@ -2,7 +2,8 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Line;
+use super::{Layout, Line};
+use crate::map::FrameIx;
 use crate::read::bullet;
 use crate::{LONGEST_LABEL, Map, label};
 
@@ -14,13 +15,36 @@ pub struct Number {
     counts: [u32; 9],
 }
 
-/// Lists count by their abstract list, and each part by itself.
+/// A paragraph's part, and its list and level if it has those.
+type Listing = (FrameIx, Option<(u32, u8)>);
+
+impl Layout<'_> {
+    /// Gives the numbers of any lines, each of which is like the one of this text with some index. A bullet is none.
+    pub fn counter(&self) -> impl Fn(&[usize]) -> Vec<Option<String>> + use<> {
+        let map = Map { lists: self.map.lists.clone(), levels: self.map.levels.clone(), ..Map::default() };
+        let lines = self.lines.split_inclusive(|line| !line.is_in_field(&self.tokens));
+        let listings = |lines: &[Line]| Vec::from_iter(lines.iter().map(|it| (it.path[0], self.mark(it).look.list)));
+        let lines = Vec::from_iter(lines.map(listings));
+        move |likes| {
+            let mut next = counting(&map);
+            let numbers = likes.iter().map(|&like| lines.get(like)?.iter().fold(None, |_, &listing| next(listing)));
+            numbers.map(|number| number.filter(|it| !it.is_bullet(&map)).map(|it| it.printed(&map))).collect()
+        }
+    }
+}
+
 pub fn count(map: &Map, lines: &mut [Line]) {
+    let mut next = counting(map);
+    lines.iter_mut().for_each(|line| line.number = next((line.path[0], map.paragraphs[line.paragraph].look.list)));
+}
+
+/// Lists count by their abstract list, and each part by itself.
+fn counting(map: &Map) -> impl FnMut(Listing) -> Option<Number> {
     let (mut counters, mut used) = (FxHashMap::<_, [Option<u32>; 9]>::default(), FxHashSet::default());
-    for line in lines {
-        let Some((list, level)) = map.paragraphs[line.paragraph].look.list else { continue };
+    move |(part, listed)| {
+        let (list, level) = listed?;
         let (own, level) = (&map.lists[list as usize], usize::from(level));
-        let counts = counters.entry((line.path[0], own.counter)).or_default();
+        let counts = counters.entry((part, own.counter)).or_default();
         let start = |level: usize| own.restarts[level].or(map.level(list, level).map(|it| it.start)).unwrap_or(1);
         if own.restarts[level].is_some() && used.insert((list, level)) {
             counts[level] = None;
@@ -33,7 +57,7 @@ pub fn count(map: &Map, lines: &mut [Line]) {
                 *count = None;
             }
         }
-        line.number = Some(Number { list, level, counts: counts.map(|count| count.unwrap_or(0)) });
+        Some(Number { list, level, counts: counts.map(|count| count.unwrap_or(0)) })
     }
 }
 

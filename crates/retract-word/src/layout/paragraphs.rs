@@ -54,6 +54,8 @@ pub struct Format {
     pub underline: bool,
     pub hidden: bool,
     pub struck: bool,
+    pub raised: bool,
+    pub lowered: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,20 +113,36 @@ impl Layout<'_> {
 
     pub(super) fn formats(&self, line: &Line, tokens: Range<usize>) -> Vec<Format> {
         let (base, mut spans) = (self.mark(line).look.format, Spans::of(self.map));
-        let (mut found, mut next) = (Vec::<(Range<u32>, u8)>::new(), 0);
+        let (mut found, mut next) = (Vec::<(Range<u32>, (u8, Option<bool>))>::new(), 0);
         for token in &self.tokens[tokens.start..tokens.end - 1] {
-            let format = token.props(self.map, spans.at(token.atom)).1.over(base);
+            let span = spans.at(token.atom);
+            let (props, switches) = token.props(self.map, span);
+            // An object, such as a note's number, has a look of its own.
+            let shift = self.map.more.shifts.get(&(self.map.frame(span.frame).story, props.start));
+            let format =
+                (switches.over(base), shift.copied().filter(|_| !props.is_empty() && token.ch != crate::OBJECT));
             match found.last_mut() {
-                _ if token.at < next || format == 0 => {}
+                _ if token.at < next || format == (0, None) => {}
                 Some((chars, last)) if (chars.end, *last) == (token.at, format) => chars.end += 1,
                 _ => found.push((token.at..token.at + 1, format)),
             }
             next = token.at + 1;
         }
-        let format = |(chars, format): (Range<u32>, u8)| {
+        let format = |(chars, (format, shift)): (Range<u32>, (u8, Option<bool>))| {
             let [bold, italic, underline, hidden, struck] =
                 [BOLD, ITALIC, UNDERLINE, HIDDEN, STRUCK].map(|bit| format & bit != 0);
-            Format { at: chars.start, len: chars.len() as u32, bold, italic, underline, hidden, struck }
+            let [raised, lowered] = [true, false].map(|it| shift == Some(it));
+            Format {
+                at: chars.start,
+                len: chars.len() as u32,
+                bold,
+                italic,
+                underline,
+                hidden,
+                struck,
+                raised,
+                lowered,
+            }
         };
         found.into_iter().map(format).collect()
     }

@@ -60,10 +60,14 @@ impl Layout<'_> {
         let plain = String::from_iter(&chars[range.start as usize..range.end as usize]);
         let [numbered, markdown] = [View::Numbered, View::Markdown].map(|view| self.view(view, range.clone()));
         let is_markdown = is_made_from(&markdown, [&numbered, &plain], new);
-        if !is_markdown && self.map.more.symbols.is_empty() {
+        let paragraphs = self.paragraphs_with_symbols(range.clone());
+        let lacks = |it: &Paragraph| {
+            let words = || String::from_iter(&chars[it.at as usize..(it.at + it.len) as usize]).replace(OBJECT, "");
+            self.is_left_out(it) && !new.contains(words().trim())
+        };
+        if !is_markdown && self.map.more.symbols.is_empty() && !paragraphs.iter().any(lacks) {
             return None;
         }
-        let paragraphs = self.paragraphs_with_symbols(range.clone());
         let (old, rest) = self.pieces(&paragraphs, &chars, &range, is_markdown);
         let written =
             if is_markdown { pieces_of(new, &markdown, &numbered) } else { new.lines().map(str::to_owned).collect() };
@@ -111,7 +115,7 @@ impl Layout<'_> {
                 let (lead, rest) = own.split_at(own.len() - own.trim_start().len());
                 out.extend([lead, &piece.with_letters(words.trim(), &chars), &rest[bare.len()..]]);
             }
-            out += piece.end;
+            out += if piece.end.is_empty() && !words.is_empty() { "\n" } else { piece.end };
         }
         out += &unseen(&rest);
         if !if is_markdown { &plain } else { new }.ends_with('\n') {
@@ -136,10 +140,14 @@ impl Layout<'_> {
             let mut needs_piece = is_cell && cell.iter().all(|it| spelt(it).trim().is_empty());
             for (paragraph, own) in cell.iter().zip(plain.by_ref()) {
                 let (own, shown) = (spelt(&own), spelt(paragraph));
-                if is_markdown
-                    && (self.is_left_out(paragraph) || shown.trim().is_empty() && !std::mem::take(&mut needs_piece))
+                if self.is_left_out(paragraph)
+                    || is_markdown && shown.trim().is_empty() && !std::mem::take(&mut needs_piece)
                 {
                     before.push((outer(paragraph).filter(|_| !self.is_left_out(paragraph)), own + "\n"));
+                    // The numbered view has an empty line for it.
+                    pieces.extend(
+                        (!is_markdown).then(|| Piece { before: std::mem::take(&mut before), ..Piece::default() }),
+                    );
                     continue;
                 }
                 let cut = |line| if is_cell { lines_of_cell(line) } else { vec![(line, "\n")] };
@@ -189,14 +197,9 @@ fn lines_of_cell(cell: &str) -> Vec<(&str, &'static str)> {
 fn pieces_of(new: &str, view: &str, numbered: &str) -> Vec<String> {
     let start = |line: &str| String::from_iter(line.trim_start().chars().take(4));
     let (mut row, typed_starts) = (0, FxHashSet::from_iter(numbered.lines().map(start)));
-    let with_tildes = FxHashSet::from_iter(numbered.split_whitespace().filter(|it| it.contains("~~")));
-    let has_struck = view.matches("~~").count() > numbered.matches("~~").count();
-    let unstruck = |word: &str| word.replace("~~", if has_struck && !with_tildes.contains(word) { "" } else { "~~" });
-    let view = Vec::from_iter(view.split_whitespace().map(unstruck)).join(" ");
     let (unchanged, mut pieces) = (FxHashSet::from_iter(view.split_whitespace()), Vec::new());
     for line in new.lines() {
         let is_heading = line.starts_with('#') && !typed_starts.contains(&start(line));
-        let line = &Vec::from_iter(line.split(' ').map(unstruck)).join(" ");
         let Some(cells) = line.trim().strip_prefix('|') else {
             let words = line.trim_start_matches('#').strip_prefix(' ').filter(|_| is_heading).unwrap_or(line);
             pieces.extend(Some(unmarked(words, &unchanged)).filter(|it| !it.trim().is_empty()));

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashMap;
+
 use super::{Block, Cell, Format, Kind, Layout, Object, Paragraph};
 use crate::map::Part;
 use crate::{LINE_BREAK, OBJECT, ObjectKind};
@@ -30,7 +32,7 @@ impl Layout<'_> {
         let line = |paragraph: &Paragraph| spell(paragraph, &chars, &range, view);
         if view == View::Numbered {
             for paragraph in &paragraphs {
-                out.push_str(&line(paragraph));
+                out.extend((!self.is_left_out(paragraph)).then(|| line(paragraph)));
                 out.extend(range.contains(&(paragraph.at + paragraph.len)).then_some('\n'));
             }
             return out;
@@ -64,13 +66,24 @@ impl Layout<'_> {
             && self.flow_index(self.line_index(self.token_at(paragraph.at + paragraph.len))).is_none()
     }
 
+    /// What a token shows, if it is a letter in a font of symbols.
+    pub(crate) fn symbol(&self, token: usize) -> Option<&str> {
+        let own = self.tokens.get(token).filter(|it| it.kind == Kind::Own)?;
+        self.map.more.symbols.get(&own.atom).filter(|_| self.map.object(own.atom).is_none()).map(String::as_str)
+    }
+
+    /// The stretches of the text that both views put between two signs. One that holds others comes before them.
+    pub fn signed_stretches(&self) -> Vec<Signed> {
+        let chars = Vec::from_iter(self.state.text().chars());
+        self.paragraphs(0..u32::MAX).flat_map(|it| signed(&it, &chars, &(0..u32::MAX))).collect()
+    }
+
     /// Letters in a font of symbols count as objects.
     pub(super) fn paragraphs_with_symbols(&self, range: Range<u32>) -> Vec<Paragraph> {
         let mut paragraphs = Vec::from_iter(self.paragraphs(range));
         for paragraph in paragraphs.iter_mut().take_while(|_| !self.map.more.symbols.is_empty()) {
-            let tokens = &self.tokens[self.token_at(paragraph.at)..self.token_at(paragraph.at + paragraph.len)];
-            let letters = tokens.iter().filter(|it| it.kind == Kind::Own && self.map.object(it.atom).is_none());
-            let symbols = letters.filter_map(|it| Some((it.at, self.map.more.symbols.get(&it.atom)?.clone())));
+            let tokens = self.token_at(paragraph.at)..self.token_at(paragraph.at + paragraph.len);
+            let symbols = tokens.filter_map(|it| Some((self.tokens[it].at, self.symbol(it)?.to_owned())));
             paragraph.objects.extend(symbols.map(|(at, shown)| Object { at, kind: ObjectKind::Symbol, shown }));
             paragraph.objects.sort_by_key(|object| object.at);
         }
@@ -138,21 +151,49 @@ fn grid(
     rows.iter().map(|cells| format!("| {} |\n", cells.join(" | "))).collect()
 }
 
+/// Some characters, with what a view has before them and after them.
+pub type Signed = (Range<u32>, [&'static str; 2]);
+
+/// Those that would say something else as plain words. `1st` and a raised `®` would not.
+fn signed(paragraph: &Paragraph, chars: &[char], range: &Range<u32>) -> Vec<Signed> {
+    let mut all = Vec::new();
+    for (kind, signs) in [["~~"; 2], ["<sup>", "</sup>"], ["<sub>", "</sub>"]].into_iter().enumerate() {
+        let has = |it: &Format| [it.struck, it.raised, it.lowered][kind];
+        let goes_on = |a: &Format, b: &Format| (a.at + a.len, has(a), a.struck) == (b.at, has(b), b.struck);
+        for row in paragraph.formats.chunk_by(goes_on).filter(|row| has(&row[0])) {
+            let whole = row[0].at.max(range.start)..(row[row.len() - 1].at + row[row.len() - 1].len).min(range.end);
+            let mut seen = whole.filter(|&at| !chars[at as usize].is_whitespace());
+            let Some(own) = seen.next().map(|first| first..seen.next_back().unwrap_or(first) + 1) else { continue };
+            let words = String::from_iter(&chars[own.start as usize..own.end as usize]);
+            if kind == 0 || !crate::codes::is_among("st nd rd th TM ® © ™ . , ; :", &words) {
+                all.push((own, signs));
+            }
+        }
+    }
+    all.sort_by_key(|(own, _)| own.start);
+    all
+}
+
 pub(super) fn spell(paragraph: &Paragraph, chars: &[char], range: &Range<u32>, view: View) -> String {
     let (is_markdown, mut out) = (view == View::Markdown, String::new());
     if let Some(number) = paragraph.number.as_ref().filter(|_| range.start <= paragraph.at) {
         out = format!("{} ", if is_markdown && paragraph.is_bullet { "-" } else { number });
     }
     let shown = paragraph.at.max(range.start)..(paragraph.at + paragraph.len).min(range.end);
-    let mut formats = paragraph.formats.iter().filter(|_| is_markdown).peekable();
+    let mut signs = FxHashMap::<u32, String>::default();
+    for (own, [open, close]) in signed(paragraph, chars, range) {
+        signs.entry(own.start).or_default().push_str(open);
+        signs.entry(own.end).or_default().insert_str(0, close);
+    }
+    let mut formats = paragraph.formats.iter().filter(|_| is_markdown && paragraph.heading.is_none()).peekable();
     let emphasis = |at: u32| {
         while formats.next_if(|format| format.at + format.len <= at).is_some() {}
-        let signs = |format: &&Format| 2 * usize::from(format.bold) + usize::from(format.italic);
-        let format = formats.peek().filter(|format| format.at <= at);
-        (at, (format.filter(|_| paragraph.heading.is_none()).map_or(0, signs), format.is_some_and(|it| it.struck)))
+        let stars = |format: &&Format| 2 * usize::from(format.bold) + usize::from(format.italic);
+        (at, formats.peek().filter(|format| format.at <= at).map_or(0, stars))
     };
     let mut objects = paragraph.objects.iter().skip_while(|object| object.at < range.start).peekable();
-    for stretch in Vec::from_iter(shown.map(emphasis)).chunk_by(|a, b| a.1 == b.1) {
+    for stretch in Vec::from_iter(shown.clone().map(emphasis)).chunk_by(|a, b| a.1 == b.1 && !signs.contains_key(&b.0))
+    {
         let mut words = String::new();
         for &(at, _) in stretch {
             match objects.next_if(|object| object.at == at) {
@@ -164,9 +205,10 @@ pub(super) fn spell(paragraph: &Paragraph, chars: &[char], range: &Range<u32>, v
             words = words.replace('\\', "\\\\").replace('*', "\\*").replace('|', "\\|").replace(LINE_BREAK, "<br>");
         }
         let (lead, inner) = (words.len() - words.trim_start().len(), words.trim());
-        let (stars, is_struck) = if inner.is_empty() { (0, false) } else { stretch[0].1 };
-        let (stars, tildes) = (&"***"[..stars], if is_struck { "~~" } else { "" });
-        out.extend([&words[..lead], tildes, stars, inner, stars, tildes, &words[lead + inner.len()..]]);
+        let stars = &"***"[..if inner.is_empty() { 0 } else { stretch[0].1 }];
+        out.extend(signs.get(&stretch[0].0).map(String::as_str));
+        out.extend([&words[..lead], stars, inner, stars, &words[lead + inner.len()..]]);
     }
+    out.extend(signs.get(&shown.end).map(String::as_str));
     out
 }

@@ -1,20 +1,19 @@
 //! Turns changes to the words that went out into changes to the Markdown that they came from.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use rustc_hash::FxHashSet;
+use super::blocks::{Block, Marks, Poured, Shape};
+use crate::{Change, Dialect, LINE_BREAK, Source, State};
 
-use super::blocks::{Block, Poured, Shape};
-use super::literal::escaped;
-use crate::{Change, LINE_BREAK};
-
-/// A text with some changes, and the bytes that each has inserted there.
+/// A text with some changes, and the characters that each has inserted there.
 pub fn applied(mut text: impl Iterator<Item = char>, changes: &[Change]) -> (String, Vec<Range<usize>>) {
     let (mut out, mut inserted, mut done) = (String::new(), Vec::new(), 0);
     for Change { at, delete, insert, .. } in changes {
         out.extend(text.by_ref().take((at - done) as usize));
         text.by_ref().take(*delete as usize).for_each(drop);
-        inserted.push(out.len()..out.len() + insert.len());
+        let start = inserted.last().map_or(0, |last: &Range<usize>| last.end) + (at - done) as usize;
+        inserted.push(start..start + insert.chars().count());
         out += insert;
         done = at + delete;
     }
@@ -22,9 +21,31 @@ pub fn applied(mut text: impl Iterator<Item = char>, changes: &[Change]) -> (Str
     (out, inserted)
 }
 
+/// A version with their changes.
+pub fn changed(base: &State, changes: &[Change]) -> State {
+    let mut result = State::default();
+    result.dialect = base.dialect;
+    result.push(&applied(base.text().chars(), changes).0, None, Source::Like(0), None);
+    if base.dialect == Dialect::Former {
+        // No file holds a NUL, so here it stands for a character that was sent.
+        let next_unsent = |at| base.unsent.get(base.unsent.partition_point(|it| it.end <= at));
+        let sent = |(at, _)| if next_unsent(at).is_some_and(|it| it.start <= at) { ' ' } else { '\0' };
+        let mask = applied(base.text().char_indices().map(sent), changes).0;
+        let unsent = result.text().char_indices().zip(mask.chars()).filter(|(_, it)| *it != '\0');
+        result.unsent = unsent.map(|((at, c), _)| at..at + c.len_utf8()).collect();
+    }
+    result
+}
+
 impl Poured<'_> {
-    fn block_index(&self, glyph: usize) -> usize {
+    pub fn block_index(&self, glyph: usize) -> usize {
         self.blocks.partition_point(|block| block.glyphs.end <= glyph)
+    }
+
+    /// The heading or bullet that begins with a glyph. If it were left empty, its sign would go out as a word.
+    pub fn prefixed_block_at(&self, glyph: usize) -> Option<&Block> {
+        let block = self.blocks.get(self.block_index(glyph));
+        block.filter(|it| it.glyphs.start == glyph && matches!(it.shape, Shape::Heading(_) | Shape::Bullet(_)))
     }
 
     /// The same change one character earlier or later, if Markdown can only say it so. New lines stay in their cell, and no
@@ -38,6 +59,16 @@ impl Poured<'_> {
         {
             return Change { at: change.at - 1, insert: format!("\n{lines}"), ..change.clone() };
         }
+        if change.insert.starts_with('\n') && self.prefixed_block_at(start).is_some() {
+            return self.shifted(&Change { insert: change.insert.trim_start().to_owned(), ..change.clone() });
+        }
+        if change.insert.contains('\n') && !self.is_plain() {
+            let is_marked_space = |at: &usize| self.glyphs.get(*at).is_some_and(|it| it.ch == ' ' && it.format != 0);
+            let first = (0..start).rev().take_while(is_marked_space).last().filter(|_| change.insert.starts_with('\n'));
+            let last = (end..).take_while(is_marked_space).last().filter(|_| change.insert.ends_with('\n'));
+            let (start, end) = (first.unwrap_or(start) as u32, last.map_or(end, |last| last + 1) as u32);
+            return Change { at: start, delete: end - start, ..change.clone() };
+        }
         let marks = |at: usize| self.glyphs.get(at).filter(|it| it.ch == ' ').map(|it| it.format.count_ones());
         let is_deeper = |kept, gone| marks(kept).zip(marks(gone)).is_some_and(|(kept, gone)| kept > gone);
         let at = match change.insert.is_empty() && start < end {
@@ -49,7 +80,7 @@ impl Poured<'_> {
     }
 
     /// The stretches of bytes that a change deletes, and the byte at which it inserts what.
-    fn in_bytes(&self, change: &Change) -> (Vec<Range<usize>>, usize, String) {
+    fn in_bytes(&self, change: &Change, bare: &BTreeSet<usize>) -> (Vec<Range<usize>>, usize, String) {
         let gone = change.at as usize..(change.at + change.delete) as usize;
         let [first, last] = [gone.start, gone.end].map(|glyph| self.block_index(glyph));
         let Some(block) = self.blocks.get(first) else {
@@ -74,6 +105,11 @@ impl Poured<'_> {
             _ => self.glyphs[gone.start].bytes.start,
         };
         let mut deleted = Vec::from_iter(self.glyphs[gone.clone()].iter().map(|glyph| glyph.bytes.clone()));
+        let ends_line =
+            change.insert.ends_with('\n') && self.blocks.get(last).is_none_or(|it| it.glyphs.start == gone.end);
+        for block in self.blocks[first..last].iter().filter(|_| is_lines || ends_line) {
+            deleted[block.glyphs.end - 1 - gone.start] = self.own_end(block);
+        }
         // What is left keeps the prefix of the last line if the lines before that go whole, and otherwise that of the first.
         let unprefixed = if is_lines { first..last } else { first + 1..(last + 1).min(self.blocks.len()) };
         let starts_anew = |block: &&Block| block.glyphs.start == gone.end && change.insert.ends_with('\n');
@@ -84,6 +120,11 @@ impl Poured<'_> {
                 deleted.extend(marks.bytes.clone());
             }
         }
+        let words = match bare.contains(&first) {
+            true => change.insert.clone(),
+            false => self.with_marks_parted(&change.insert, (block, &gone, at), &mut deleted),
+        };
+        deleted = deleted.into_iter().flat_map(|bytes| self.without_notes(bytes)).collect();
         deleted.retain(|bytes| !bytes.is_empty());
         deleted.sort_by_key(|bytes| bytes.start);
         deleted.dedup_by(|next, last| {
@@ -91,7 +132,68 @@ impl Poured<'_> {
             last.end = if touches { last.end.max(next.end) } else { last.end };
             touches
         });
-        (deleted, at, self.spelt(&change.insert, block, at))
+        (deleted, at, self.spelt(&words, block, at))
+    }
+
+    /// What goes of a mark when its whole line does. Our notes and fences stay on lines of their own.
+    fn own_end(&self, block: &Block) -> Range<usize> {
+        let all = self.glyphs[block.glyphs.end - 1].bytes.clone();
+        if matches!(block.shape, Shape::Cell { column, columns, .. } if column + 1 < columns) {
+            return all;
+        }
+        let (start, own) = (self.text[..block.prefix.start].rfind('\n').map_or(0, |at| at + 1), self.line(all.start));
+        let is_head = matches!(block.shape, Shape::Cell { row: 0, .. });
+        if !is_head && !self.notes_in(&(start..own.end)).is_empty() {
+            return own;
+        }
+        let below =
+            std::iter::successors(Some(own), |last| Some(self.line(last.end + 1))).skip(1 + usize::from(is_head));
+        let unseen = below.take_while(|it| it.start < all.end).find(|it| !self.text[it.clone()].trim().is_empty());
+        all.start..unseen.map_or(all.end, |line| line.start)
+    }
+
+    /// They never saw a note, so they delete none, nor the line end that closes one.
+    fn without_notes(&self, bytes: Range<usize>) -> Vec<Range<usize>> {
+        let (mut rest, mut start) = (Vec::new(), bytes.start);
+        for note in self.notes_in(&(bytes.start.saturating_sub(1)..bytes.end)) {
+            rest.push(start..note.start);
+            start = note.end + usize::from(self.text[note.start..].starts_with('['));
+        }
+        rest.push(start..bytes.end);
+        rest
+    }
+
+    pub fn marks_in(&self, block: &Block) -> &[Marks] {
+        let before = |glyph: usize| self.marks.partition_point(|it| it.glyphs.end <= glyph);
+        &self.marks[before(block.glyphs.start)..before(block.glyphs.end - 1)]
+    }
+
+    /// Words that replace some glyphs at a byte. No pair of marks spans lines, so one around a new line end is closed before it and
+    /// opened again after it.
+    fn with_marks_parted(
+        &self,
+        words: &str,
+        (block, gone, at): (&Block, &Range<usize>, usize),
+        deleted: &mut Vec<Range<usize>>,
+    ) -> String {
+        let ends = words.find('\n').zip(words.rfind('\n')).filter(|_| !matches!(block.shape, Shape::Cell { .. }));
+        let Some((first, last)) = ends else { return words.to_owned() };
+        let (mut head, mut tail) = (words[..first].to_owned(), words[last + 1..].to_owned());
+        let (has_head, has_tail) = (!head.trim().is_empty(), !tail.trim().is_empty());
+        for Marks { glyphs, bytes: [open, close] } in self.marks_in(block) {
+            if at < open.end || close.start < at || gone.start <= glyphs.start && glyphs.end <= gone.end {
+                continue;
+            }
+            match has_head || glyphs.start < gone.start {
+                true => head = [head.trim_end(), &self.text[close.clone()]].concat(),
+                false => deleted.push(open.clone()),
+            }
+            match has_tail && !tail.ends_with(' ') || gone.end < glyphs.end {
+                true => tail = [&self.text[open.clone()], tail.trim_start()].concat(),
+                false => deleted.push(close.clone()),
+            }
+        }
+        [&head, &words[first..=last], &tail].concat()
     }
 
     fn spelt(&self, words: &str, block: &Block, at: usize) -> String {
@@ -107,47 +209,38 @@ impl Poured<'_> {
         }
     }
 
-    /// Their signs are escaped in each line that would otherwise go out with other words than they wrote.
-    /// `chars_before` counts the characters before a byte.
-    pub fn changes(&self, changes: &[Change], chars_before: impl Fn(usize) -> u32) -> Vec<Change> {
-        let as_typed = self.in_source(changes, &chars_before);
-        if self.is_plain() || changes.is_empty() {
-            return as_typed;
-        }
-        let source = applied(self.text.chars(), &as_typed).0;
-        let shown =
-            String::from_iter(Poured::new(&source, crate::Dialect::Markdown).glyphs.iter().map(|glyph| glyph.ch));
-        let shown = FxHashSet::from_iter(shown.lines().map(str::trim).chain([""]));
-        let ((wanted, inserted), mut at) = (applied(self.glyphs.iter().map(|glyph| glyph.ch), changes), 0);
-        let wrong = Vec::from_iter(wanted.split_inclusive('\n').filter_map(|line| {
-            at += line.len();
-            (!shown.contains(line.trim())).then_some(at - line.len()..at)
-        }));
-        let guarded = changes.iter().zip(inserted).map(|(change, own)| {
-            let is_wrong =
-                wrong.get(wrong.partition_point(|line| line.end <= own.start)).is_some_and(|it| it.start < own.end);
-            Change { insert: if is_wrong { escaped(&change.insert) } else { change.insert.clone() }, ..change.clone() }
-        });
-        self.in_source(&Vec::from_iter(guarded), chars_before)
-    }
-
-    fn in_source(&self, changes: &[Change], chars_before: impl Fn(usize) -> u32) -> Vec<Change> {
-        let mut all = Vec::<Change>::new();
+    /// In the order of the text, with offsets in characters. `chars_before` counts those before a byte. `more` are changes
+    /// whose offsets are bytes, which take all marks out of the `bare` blocks.
+    pub fn in_source(
+        &self,
+        changes: &[Change],
+        (more, bare): (&[Change], &BTreeSet<usize>),
+        chars_before: impl Fn(usize) -> u32,
+    ) -> Vec<Change> {
+        let mut all = Vec::new();
         for change in changes {
-            let (mut deleted, at, mut insert) = self.in_bytes(&self.shifted(change));
+            let (mut deleted, at, mut insert) = self.in_bytes(&self.shifted(change), bare);
             let struck =
                 (!change.struck.0.is_empty()).then(|| Change { insert: change.struck.0.clone(), ..change.clone() });
-            let mut struck = struck.map(|struck| self.in_bytes(&struck).2).unwrap_or_default();
+            let mut struck = struck.map(|struck| self.in_bytes(&struck, bare).2).unwrap_or_default();
             if !(insert.is_empty() && struck.is_empty()) && deleted.is_empty() {
                 deleted.push(at..at);
             }
             for bytes in deleted {
-                let floor = all.last().map_or(0, |last| last.at + last.delete);
-                let [at, end] = [bytes.start, bytes.end].map(|byte| chars_before(byte).max(floor));
+                let at = (bytes.start as u32).max(all.last().map_or(0, |last: &Change| last.at));
                 let (insert, struck) = (std::mem::take(&mut insert), (std::mem::take(&mut struck), Vec::new()));
-                all.push(Change { at, delete: end - at, insert, sources: Vec::new(), by: change.by, struck });
+                let delete = (bytes.end as u32).saturating_sub(at);
+                all.push(Change { at, delete, insert, sources: Vec::new(), by: change.by, struck });
             }
         }
+        all.extend_from_slice(more);
+        all.sort_by_key(|change| change.at);
+        let mut floor = 0;
+        for change in &mut all {
+            let [at, end] = [change.at, change.at + change.delete].map(|byte| chars_before(byte as usize).max(floor));
+            (change.at, change.delete, floor) = (at, end - at, end);
+        }
+        all.retain(|it| it.delete > 0 || !it.insert.is_empty() || !it.struck.0.is_empty());
         all
     }
 }

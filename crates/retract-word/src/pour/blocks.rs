@@ -65,10 +65,11 @@ pub struct Poured<'a> {
     pub blocks: Vec<Block>,
     pub marks: Vec<Marks>,
     pub links: Vec<String>,
-    pub dialect: Dialect,
+    dialect: Dialect,
+    unsent: &'a [Range<usize>],
     notes: Vec<Range<usize>>,
     /// By the first byte of an item's typed number, its end and the number that Markdown shows in its place.
-    numbers: FxHashMap<usize, (usize, u32)>,
+    pub numbers: FxHashMap<usize, (usize, u32)>,
 }
 
 fn is_made_of(line: &str, sign: char) -> bool {
@@ -98,11 +99,16 @@ impl<'a> Poured<'a> {
     fn empty(text: &'a str, dialect: Dialect) -> Self {
         let (glyphs, blocks, marks, links) = Default::default();
         let notes = literal::notes(text, dialect);
-        Self { text, glyphs, blocks, marks, links, dialect, notes, numbers: FxHashMap::default() }
+        Self { text, glyphs, blocks, marks, links, dialect, unsent: &[], notes, numbers: FxHashMap::default() }
     }
 
     pub fn is_plain(&self) -> bool {
         self.dialect == Dialect::Plain
+    }
+
+    pub fn dialect_at(&self, byte: usize) -> Dialect {
+        let next = self.unsent.get(self.unsent.partition_point(|it| it.end <= byte));
+        if next.is_some_and(|it| it.start <= byte) { Dialect::Markdown } else { self.dialect }
     }
 
     /// Counts without making them. Each row of a table is filled up to the widest.
@@ -121,8 +127,8 @@ impl<'a> Poured<'a> {
         blocks + rows * columns
     }
 
-    pub fn new(text: &'a str, dialect: Dialect) -> Self {
-        let (mut poured, mut fence) = (Self::empty(text, dialect), None);
+    pub fn new(text: &'a str, dialect: Dialect, unsent: &'a [Range<usize>]) -> Self {
+        let (mut poured, mut fence) = (Self { unsent, ..Self::empty(text, dialect) }, None);
         let mut at = if poured.is_plain() { 0 } else { retract_prose::front_matter(text) };
         if dialect == Dialect::Markdown {
             poured.numbers = shown_numbers(text);
@@ -135,7 +141,7 @@ impl<'a> Poured<'a> {
                 .trim_start_matches(['`', '~', ' '])
                 .chars()
                 .all(|c| c.is_ascii_alphanumeric() || "+#-".contains(c));
-            let is_fence = |signs: &&str| match dialect {
+            let is_fence = |signs: &&str| match poured.dialect_at(at) {
                 Dialect::Markdown => is_language,
                 Dialect::Plain => false,
                 Dialect::Former => !words[signs.len()..].contains(signs),
@@ -157,7 +163,7 @@ impl<'a> Poured<'a> {
     }
 
     /// The line that starts at a byte, without its end. A note takes in all the lines up to its own end.
-    fn line(&self, at: usize) -> Range<usize> {
+    pub fn line(&self, at: usize) -> Range<usize> {
         let (at, bytes) = (at.min(self.text.len()), self.text.as_bytes());
         let mut ends = memchr::memchr2_iter(b'\n', b'\r', &bytes[at..]).map(|by| at + by);
         at..ends.find(|&end| !bytes[end..].starts_with(b"\r\n") && self.goes_out(end)).unwrap_or(bytes.len())
@@ -189,7 +195,8 @@ impl<'a> Poured<'a> {
         let own = self.text[line.clone()].trim_end();
         let words = own.trim_start_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
         let quoted = words.trim_start_matches("> ").trim_start();
-        let is_amount = |words| self.dialect == Dialect::Markdown && is_amount(words);
+        let dialect = self.dialect_at(line.start + own.len() - words.len());
+        let is_amount = |words| dialect == Dialect::Markdown && is_amount(words);
         let words = match quoted {
             _ if self.is_plain() || is_amount(quoted) => words,
             ">" => "",

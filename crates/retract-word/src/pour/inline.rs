@@ -23,7 +23,7 @@ const LEAD: &str = ". ";
 
 impl Poured<'_> {
     pub fn inline(&mut self, bytes: Range<usize>, base_format: u8) {
-        let mut line = literal::masked(&self.text[bytes.clone()], self.dialect);
+        let mut line = literal::masked(&self.text[bytes.clone()], |by| self.dialect_at(bytes.start + by));
         for note in self.notes_in(&bytes) {
             line[note.start.max(bytes.start) - bytes.start..note.end.min(bytes.end) - bytes.start].fill(literal::MASK);
         }
@@ -87,7 +87,7 @@ impl Poured<'_> {
                     {
                         self.glyphs.push(Glyph::new(' ', own.clone(), format, link))
                     }
-                    Some("sup" | "sub") if self.dialect == crate::Dialect::Former => {}
+                    Some("sup" | "sub") if self.dialect_at(own.start) == crate::Dialect::Former => {}
                     Some(name) if tag.starts_with("</") => tagged &= !format_of(name),
                     Some(name) => tagged |= format_of(name),
                 },

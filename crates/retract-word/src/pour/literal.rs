@@ -45,10 +45,10 @@ pub fn notes(text: &str, dialect: Dialect) -> Vec<Range<usize>> {
 }
 
 /// A line of the same length, in which sums, blanks, redactions and brackets cannot be taken for marks.
-pub fn masked(line: &str, dialect: Dialect) -> Vec<u8> {
+pub fn masked(line: &str, dialect_at: impl Fn(usize) -> Dialect) -> Vec<u8> {
     let (mut out, mut at) = (line.as_bytes().to_vec(), 0);
     while let Some(start) = line[at..].find(['\\', '_', '*', ']']).map(|by| at + by) {
-        let (before, sign) = (&line[..start], char::from(out[start]));
+        let (before, sign, dialect) = (&line[..start], char::from(out[start]), dialect_at(start));
         let after = if matches!(sign, '_' | '*') { line[start..].trim_start_matches(sign) } else { &line[start + 1..] };
         at = line.len() - after.len();
         let is_text = match sign {

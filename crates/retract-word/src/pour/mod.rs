@@ -4,6 +4,7 @@ mod back;
 mod blocks;
 mod inline;
 mod literal;
+mod mending;
 mod package;
 
 use std::hash::BuildHasher;
@@ -86,7 +87,8 @@ impl<'a> Version<'a> {
 
 /// Pours texts into one file, and lets `then` have that, its map, and each text as it stands there.
 fn pour<T>(sources: &[&State], then: impl FnOnce(&[u8], &Map, &[(Version, State)]) -> T) -> Result<T, Error> {
-    let poured = Vec::from_iter(sources.iter().map(|source| Poured::new(source.text(), source.dialect)));
+    let poured =
+        Vec::from_iter(sources.iter().map(|source| Poured::new(source.text(), source.dialect, &source.unsent)));
     let (file, mut first) = (package::build(&poured), 0);
     let with_state = |version| {
         let state = Version::state(&version, first);
@@ -122,7 +124,8 @@ pub fn compare_text(base: &State, returned: &Opened) -> Result<Reply, Error> {
 
 /// The lines that went out with other words than the text has, as they were sent.
 fn missent_lines(base: &State) -> Vec<NotApplied> {
-    let [sent, meant] = [base.dialect, Dialect::Markdown].map(|dialect| Poured::new(base.text(), dialect));
+    let [sent, meant] =
+        [base.dialect, Dialect::Markdown].map(|dialect| Poured::new(base.text(), dialect, &base.unsent));
     let words = |poured: &Poured, block: &blocks::Block| {
         String::from_iter(poured.glyphs[block.glyphs.clone()].iter().map(|it| it.ch)).trim().to_owned()
     };
@@ -135,7 +138,10 @@ fn missent_lines(base: &State) -> Vec<NotApplied> {
         text: words(&sent, block),
         at: version.chars_before(block.prefix.end),
     };
-    sent.blocks.iter().map(entry).filter(|entry| !right.contains(&entry.text)).collect()
+    let was_sent = |block: &&blocks::Block| {
+        sent.glyphs[block.glyphs.clone()].iter().all(|it| sent.dialect_at(it.bytes.start) == Dialect::Former)
+    };
+    sent.blocks.iter().filter(was_sent).map(entry).filter(|entry| !right.contains(&entry.text)).collect()
 }
 
 fn compare_words_and_formats(base: &State, returned: &Opened) -> Result<Reply, Error> {
@@ -144,9 +150,7 @@ fn compare_words_and_formats(base: &State, returned: &Opened) -> Result<Reply, E
         return Ok(reply);
     }
     // Their words come in without marks, so only the new text tells which of their formats it has.
-    let mut result = State::default();
-    result.dialect = base.dialect;
-    result.push(&back::applied(base.text().chars(), &reply.changes).0, None, Source::Like(0), None);
+    let result = back::changed(base, &reply.changes);
     let mut growth = 0u32;
     let ends = Vec::from_iter(reply.changes.iter().map(|change| {
         growth = growth.wrapping_add(change.insert.chars().count() as u32).wrapping_sub(change.delete);
@@ -170,7 +174,9 @@ fn compare_poured(base: &State, returned: &Opened) -> Result<Reply, Error> {
     pour(&[base], |_, map, versions| {
         let (version, state) = &versions[0];
         let mut reply = crate::compare(map, state, returned);
-        reply.changes = version.poured.changes(&reply.changes, |byte| version.chars_before(byte));
+        let missed;
+        (reply.changes, missed) = version.poured.changes(base, &reply.changes, |byte| version.chars_before(byte));
+        reply.not_applied.extend(missed);
         reply.not_applied.iter_mut().for_each(|it| it.at = version.chars_of(it.at..it.at).start);
         reply.threads.iter_mut().for_each(|thread| thread.range = version.chars_of(thread.range.clone()));
         reply

@@ -26,7 +26,12 @@ pub struct Thread {
 }
 
 /// `range_of` gives the place of a comment by its ID. One that has none is not shown by Word either.
-pub fn threads(comments: Node, extended: Option<Node>, edition: Edition, range_of: impl Fn(&str) -> Option<Range<u32>>) -> Vec<Thread> {
+pub fn threads(
+    comments: Node,
+    extended: Option<Node>,
+    edition: Edition,
+    range_of: impl Fn(&str) -> Option<Range<u32>>,
+) -> Vec<Thread> {
     let extended = extended.into_iter().flat_map(xml::elements);
     let extended: FxHashMap<_, _> = extended.filter_map(|node| Some((node.attribute("paraId")?, node))).collect();
     let more =

@@ -71,9 +71,7 @@ impl Reader {
             kind: if name == "TOC" { ObjectKind::Contents } else { ObjectKind::Field },
             chars: self.chars[atoms.start as usize..].iter().collect(),
             shown: field.form_value.unwrap_or_else(|| self.shown(result.clone(), &inner)),
-            reference: (is_reference && field.result.is_some())
-                .then(|| reference(&field.code, result))
-                .flatten(),
+            reference: (is_reference && field.result.is_some()).then(|| reference(&field.code, result)).flatten(),
             pictures: 0,
             atoms,
         });

@@ -31,6 +31,7 @@ pub use tracking::{Author, Track};
 use crate::details::digest;
 use crate::map::{Atom, NOTE_FORMATS, Part, Stride};
 use crate::package::{CONTENT_TYPES, Package, Relationship};
+use crate::pictures::{self, Picture};
 use crate::{Error, Map, OBJECT, Source, State, Warning, WarningKind, layout, xml};
 
 /// The custom property that tells which export a file came from.
@@ -91,6 +92,8 @@ struct Parts<'a> {
     package: Package<'a>,
     parsed: FxHashSet<usize>,
     digests: FxHashMap<usize, u64>,
+    /// The checksums of pictures without their metadata. `None` for those that cannot lose that.
+    pictures: FxHashMap<usize, Option<u32>>,
     has_even_pages: bool,
 }
 
@@ -127,6 +130,17 @@ impl Parts<'_> {
         }
     }
 
+    /// A picture's is the same whether or not it went out with its metadata.
+    fn checksum(&self, part: usize) -> Option<u32> {
+        self.pictures.get(&part).copied().flatten().or_else(|| Some(self.package.zip.by_index_data(part).ok()?.crc32()))
+    }
+
+    fn carried(&self, link: &Relationship) -> Option<String> {
+        let is_unread = self.package.find(&link.target).is_some_and(|it| self.pictures.get(&it) == Some(&None));
+        let is_picture = matches!(&link.kind[..], "image" | "hdphoto");
+        unseen::carried(link).or_else(|| (is_picture && is_unread).then(|| "[any metadata of an image]".to_owned()))
+    }
+
     /// A digest of what an object's relationship leads to. Of a chart or a diagram only the words and numbers count.
     fn digest(&mut self, link: &Relationship) -> Result<Option<u64>, Error> {
         let Some(index) = self.package.find(&link.target).filter(|_| !link.is_external) else {
@@ -143,7 +157,7 @@ impl Parts<'_> {
                 let values = values.filter(|it| matches!(it.tag_name().name(), "v" | "t" | "pt"));
                 Ok(digest(Vec::from_iter(values.filter_map(|it| it.text()))))
             })?,
-            _ => self.package.zip.by_index_data(index).map_or(0, |entry| entry.crc32().into()),
+            _ => self.checksum(index).unwrap_or(0).into(),
         };
         Ok(Some(*self.digests.entry(index).or_insert(own)))
     }
@@ -158,7 +172,7 @@ impl Parts<'_> {
     ) -> Result<(), Error> {
         let checksum = |link: &Relationship| {
             let index = self.package.find(&link.target).filter(|_| link.kind == "image")?;
-            Some((link.id.clone(), self.package.zip.by_index_data(index).ok()?.crc32()))
+            Some((link.id.clone(), self.checksum(index)?))
         };
         let links = self.package.relationships(name)?;
         reader.pictures = links.iter().filter_map(checksum).collect();
@@ -169,7 +183,7 @@ impl Parts<'_> {
         let (targets, root) =
             (links.iter().map(|it| (&it.id[..], &it.target[..])).collect(), content.document().root_element());
         reader.properties.story(reader.map.stories.len() as u32, root, &targets, self.has_even_pages);
-        reader.carried = links.iter().filter_map(|link| Some((link.id.clone(), unseen::carried(link)?))).collect();
+        reader.carried = links.iter().filter_map(|link| Some((link.id.clone(), self.carried(link)?))).collect();
         reader.addresses = links.into_iter().filter(|link| link.is_external).map(|it| (it.id, it.target)).collect();
         reader.story(name, part, content, is_printed);
         if reader.chars.len() > MOST_ATOMS { Err(Error::TooLarge("10 million characters")) } else { Ok(()) }
@@ -262,9 +276,17 @@ fn open_as(file: &[u8], edition: Edition) -> Result<Opened, Error> {
         package: Package::open(file)?,
         parsed: FxHashSet::default(),
         digests: FxHashMap::default(),
+        pictures: FxHashMap::default(),
         has_even_pages: false,
     };
     parts.package.check()?;
+    for index in (0..parts.package.names.len()).filter(|_| edition == Edition::Latest) {
+        match Picture::of(&parts.package, index) {
+            Picture::Cleaned(bare) => _ = parts.pictures.insert(index, Some(pictures::checksum(&bare))),
+            Picture::Unread => _ = parts.pictures.insert(index, None),
+            Picture::Bare => {}
+        }
+    }
     let top = parts.package.relationships("")?;
     let main = parts.main(&top)?;
     let links = parts.package.relationships(&main)?;
@@ -299,7 +321,8 @@ fn open_as(file: &[u8], edition: Edition) -> Result<Opened, Error> {
     let Reader { mut map, styles, properties, revisions, accepted: changes, .. } = reader;
     (map.styles, map.levels, map.lists) = (styles.names, styles.levels, styles.lists);
     map.details = properties.details;
-    map.details.namer = crate::codes::Namer::of(file);
+    map.details.namer = crate::codes::Namer::of(file, &map.styles);
+    map.more.shifts = map.details.shifts().collect();
     let mut opened = Opened { map, pieces, authors: revisions.authors, threads, warnings: Vec::new(), stamp };
     let (accepted, original) = (opened.accepted(), (!opened.authors.is_empty()).then(|| opened.original()));
     layout::note_first_values(&mut opened.map, &accepted, original.as_ref());

@@ -40,7 +40,9 @@ pub fn words(node: Node, edition: Edition) -> String {
             }
             "textpath" => out.push_str(node.attribute("string").unwrap_or_default()),
             // Each branch holds the same, for another reader.
-            "AlternateContent" => node.first_element_child().into_iter().for_each(|branch| gather(branch, edition, out)),
+            "AlternateContent" => {
+                node.first_element_child().into_iter().for_each(|branch| gather(branch, edition, out))
+            }
             _ if is_deleted(node) => {}
             name => {
                 xml::elements(node).for_each(|inner| gather(inner, edition, out));

@@ -24,7 +24,7 @@ struct Edit {
 /// What makes two paragraphs of different files alike: their style's name, and their level and the pattern of its number.
 pub fn kind<'a>(side: &Side<'a>, line: &Line) -> (String, Option<(u8, &'a str)>) {
     let (map, look) = (side.layout.map, side.layout.mark(line).look);
-    let style = look.style.map(|style| map.styles[style as usize].to_lowercase()).unwrap_or_default();
+    let style = look.style.map(|style| side.styles[style as usize].clone()).unwrap_or_default();
     let level = look.list.and_then(|(list, level)| Some((level, &map.level(list, level.into())?.format[..])));
     // LibreOffice has names of its own for the plain style.
     let is_plain = matches!(&style[..], "normal" | "lo-normal" | "standard");
@@ -35,6 +35,7 @@ pub fn kind<'a>(side: &Side<'a>, line: &Line) -> (String, Option<(u8, &'a str)>)
 fn spell(side: &Side, at: usize) -> String {
     match side.object(at) {
         Some(it) if matches!(it.object.kind, ObjectKind::Field | ObjectKind::Symbol) => it.shown().to_owned(),
+        _ if let Some(symbol) = side.layout.symbol(side.layout.token_at(at as u32)) => symbol.to_owned(),
         _ => String::from_iter(Some(side.chars[at]).filter(|&c| c != OBJECT)),
     }
 }

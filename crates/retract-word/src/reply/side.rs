@@ -25,6 +25,8 @@ pub struct Side<'a> {
     /// Digests of each character's language, and of the file's own. 0 stands for none.
     pub languages: Vec<u32>,
     pub language: u32,
+    /// The names of its styles in lower case, as they may have gone out.
+    pub styles: Vec<String>,
     /// Empty for the base.
     pub tracks: Vec<Track>,
 }
@@ -93,7 +95,8 @@ impl<'a> Side<'a> {
                 (looks[at], languages[at], last) = (found.map(|it| it.0), found[0].1, Some((key, found)));
             }
         }
-        Self { layout, chars, formats, joined_formats, looks, languages, language, tracks }
+        let styles = map.styles.iter().map(|it| first.details.namer.style(it).to_lowercase()).collect();
+        Self { layout, chars, formats, joined_formats, looks, languages, language, styles, tracks }
     }
 
     /// Where a character leads, which is empty outside a link, and the digest of a long address.

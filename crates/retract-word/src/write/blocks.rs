@@ -3,6 +3,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::anchors::Anchors;
+use super::controls::OpenControl;
 use super::redline::{NEW, OLD, Pair, Tracked, UNTRACKED, Unit, Versions};
 use super::sheet::Sheet;
 use crate::layout::{Flow, Kind, Row, Table};
@@ -32,6 +33,7 @@ pub struct Job<'a> {
 pub struct Writer<'a, 'j> {
     pub job: &'j mut Job<'a>,
     pub sheet: Sheet<'a>,
+    pub controls: Vec<OpenControl>,
 }
 
 /// The controls whose content is not what the file had.
@@ -255,19 +257,21 @@ impl<'a> Writer<'a, '_> {
         for (frame, change) in open.drain(kept..).rev() {
             match self.job.map.frame(frame).kind {
                 FrameKind::LinkField(_) => self.link_field(None, change),
+                FrameKind::Control(_) => self.close_control(frame),
                 _ => self.close(frame),
             }
         }
         for &frame in &wanted[kept..] {
             match &self.job.map.frame(frame).kind {
                 FrameKind::LinkField(code) => self.link_field(Some(code), change),
+                FrameKind::Control(_) => self.open_control(frame),
                 _ => self.open(frame),
             }
             open.push((frame, change));
         }
     }
 
-    fn open(&mut self, index: FrameIx) {
+    pub fn open(&mut self, index: FrameIx) {
         let (frame, mut holes) = (self.job.map.frame(index), Vec::new());
         if let FrameKind::Control(control) = &frame.kind {
             let is_repeated = !self.job.written.insert(index);
@@ -280,7 +284,7 @@ impl<'a> Writer<'a, '_> {
         }
     }
 
-    fn close(&mut self, index: FrameIx) {
+    pub fn close(&mut self, index: FrameIx) {
         let frame = self.job.map.frame(index);
         self.sheet.out.extend(frame.hollow.iter().flat_map(|name| ["</", name, ">"]));
         self.sheet.copy(frame.story, frame.close);

@@ -64,6 +64,7 @@ fn is_kept(node: Node) -> bool {
         "sdtPr" => is_among(OF_CONTROLS, name),
         "docPartObj" | "docPartList" => is_among("docPartGallery docPartUnique", name),
         "ffData" => is_among("name enabled calcOnExit checkBox ddList textInput", name),
+        "style" if name == "aliases" => false,
         "textInput" => is_among("type maxLength format", name),
         _ => !matches!(
             name,
@@ -74,8 +75,22 @@ fn is_kept(node: Node) -> bool {
                 | "tblDescription"
                 | "externalData"
                 | "attachedSchema"
+                | "themeFamily"
+                | "custClrLst"
         ),
     }
+}
+
+/// Or a list.
+fn names_style(node: Node, element: &str, attribute: &str) -> bool {
+    !xml::name(node).is_empty()
+        && match (element, attribute) {
+            ("style", "styleId") | ("lsdException", "name") => true,
+            ("name" | "basedOn" | "next" | "link", "val") => {
+                node.parent().is_some_and(|it| matches!(xml::name(it), "style" | "abstractNum"))
+            }
+            _ => is_among("pStyle rStyle tblStyle styleLink numStyleLink clickAndTypeStyle defaultTableStyle", element),
+        }
 }
 
 struct Patches<'a> {
@@ -124,6 +139,12 @@ impl Patches<'_> {
             }
             ("name", "val") if node.parent().is_some_and(|it| xml::name(it) == "ffData") => {
                 return self.set(attribute, &namer.name(value));
+            }
+            (element, "val" | "styleId" | "name") if names_style(node, element, name) => {
+                return self.set(attribute, &namer.style(value));
+            }
+            ("theme" | "clrScheme" | "fontScheme" | "fmtScheme", "name") if !value.starts_with("Office") => {
+                return self.set(attribute, "Custom");
             }
             ("Relationship", "Target") if let Some(bookmark) = value.strip_prefix('#') => {
                 return self.set(attribute, &format!("#{}", namer.name(bookmark)));

@@ -4,6 +4,7 @@ mod anchors;
 mod blocks;
 mod cited;
 mod comments;
+mod controls;
 mod labels;
 mod paragraph;
 mod parcel;
@@ -87,7 +88,7 @@ pub fn export(file: &[u8], map: &Map, export: &Export) -> Result<Exported, Error
         edited: blocks::edited_controls(versions),
     };
     for (index, root) in (0..).zip(&map.frames).filter(|(_, it)| it.parent.is_none() && !it.atoms.is_empty()) {
-        let mut writer = Writer { job: &mut job, sheet: Sheet::new(map, &sources, root.story) };
+        let mut writer = Writer { job: &mut job, sheet: Sheet::new(map, &sources, root.story), controls: Vec::new() };
         if is_untouched(&writer, index) {
             writer.sheet.copy(root.story, (0..sources[root.story as usize].len()).into());
         } else {
@@ -102,7 +103,7 @@ pub fn export(file: &[u8], map: &Map, export: &Export) -> Result<Exported, Error
         }
     }
     parcel.shown_properties = shown_properties(&job);
-    parcel.namer = export.is_for_stranger.then_some(map.details.namer);
+    parcel.namer = export.is_for_stranger.then(|| map.details.namer.clone());
     let main = &map.stories[0].name;
     if !anchors.threads.is_empty() {
         let [comments, extended] = comments::parts(&anchors.threads);

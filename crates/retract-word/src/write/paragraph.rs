@@ -48,6 +48,7 @@ impl<'a> Writer<'a, '_> {
         let path = lines[NEW].or(lines[OLD]).map_or(&[][..], |line| &line.path);
         let outside = path.iter().rposition(|&frame| !map.frame(frame).kind.is_wrapper()).map_or(0, |flow| flow + 1);
         self.wrap(wrappers, &path[outside..], UNTRACKED);
+        items.iter().map(Item::tracked).chain([tracked]).for_each(|it| self.fill_controls(it));
         // A flow's last mark may only look like one of the base that has been written, with its anchors.
         let is_stand_in = mark.inserter().is_some() && tracked[NEW].is_none() && mark.only().is_none();
         let mark = if is_stand_in { Item::new([None, mark.sides[NEW]], mark.by) } else { mark };
@@ -176,6 +177,7 @@ impl<'a> Writer<'a, '_> {
                 let is_whole = wanted.last().is_some_and(|&it| self.is_all_changed(it, &items[position..]));
                 self.wrap(&mut open.wrappers, &wanted, if is_whole { change } else { UNTRACKED });
             }
+            self.fill_controls(change);
             if open.change != change {
                 self.end_change(&mut open);
                 self.track(change, ">");

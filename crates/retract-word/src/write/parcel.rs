@@ -13,6 +13,7 @@ use super::labels::without_labels;
 use crate::Error;
 use crate::codes::Namer;
 use crate::package::{CONTENT_TYPES, Package, Relationship, relationships_of};
+use crate::pictures::Picture;
 use crate::read::{PRIVATE_PROPERTIES, private_bytes};
 use crate::xml::{self, Bytes, DECLARATION, escaped};
 
@@ -52,10 +53,10 @@ pub fn pack<'a>(parts: impl IntoIterator<Item = (&'a str, &'a str)>) -> Vec<u8> 
     zip.finish().expect("memory takes any bytes").into_inner()
 }
 
-fn put(zip: &mut ZipWriter<Cursor<Vec<u8>>>, name: &str, text: &str) -> zip::result::ZipResult<()> {
+fn put(zip: &mut ZipWriter<Cursor<Vec<u8>>>, name: &str, data: impl AsRef<[u8]>) -> zip::result::ZipResult<()> {
     // The first level makes XML twice as large, and the higher ones take twice as long to save a tenth.
     zip.start_file(name, SimpleFileOptions::DEFAULT.compression_level(Some(2)))?;
-    Ok(zip.write_all(text.as_bytes())?)
+    Ok(zip.write_all(data.as_ref())?)
 }
 
 /// A part without some of its root's children, and with others at the end. `None` if that changes nothing.
@@ -138,10 +139,10 @@ impl<'a> Parcel<'a> {
 
     fn remove_labels(&mut self, name: &str) -> Result<(), Error> {
         let is_xml = [".xml", ".rels"].iter().any(|end| name.to_ascii_lowercase().ends_with(end));
-        if let Some(namer) = self.namer.filter(|_| is_xml)
+        if let Some(namer) = self.namer.as_ref().filter(|_| is_xml)
             && let text = self.text(name)?
             && !text.is_empty()
-            && let Some(bare) = without_labels(&xml::parse(name, &text)?, &namer)
+            && let Some(bare) = without_labels(&xml::parse(name, &text)?, namer)
         {
             self.set(name, bare, "");
         }
@@ -242,6 +243,11 @@ impl<'a> Parcel<'a> {
         for (index, name) in self.package.names.iter().enumerate().filter(|(index, _)| goes[*index]) {
             match self.changed.get(&index) {
                 Some(text) => put(&mut zip, name, text)?,
+                None if let Some(Picture::Cleaned(bare)) =
+                    self.namer.as_ref().map(|_| Picture::of(&self.package, index)) =>
+                {
+                    put(&mut zip, name, bare)?
+                }
                 None => zip.raw_copy_file_rename(self.package.zip.by_index_raw(index)?, name)?,
             }
         }

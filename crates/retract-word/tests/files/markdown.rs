@@ -219,3 +219,44 @@ fn a_format_that_their_new_words_lose_is_listed() {
     let listed = compare_text(&base, &open(&theirs.pack()).unwrap()).unwrap().not_applied;
     assert_eq!(Vec::from_iter(listed.iter().map(|it| (&it.text[..], it.at))), [("for good", 17)]);
 }
+
+#[test]
+fn whatever_they_do_to_paragraphs_goes_out_again_as_they_wrote_it_and_our_notes_stay() {
+    let blocks = [
+        "@ @. @ @.",
+        "## @ @",
+        "**@ @. @ @.**",
+        "@ *@ @* @ **@ [@ @](https://a.example) @** `@ @`",
+        "1. @ @\n1. @ @\n1. @",
+        "- @ @\n- **@**",
+        "<!-- note -->",
+        "[//]: # (note)",
+        "@ <!-- note -->@ @",
+    ];
+    let lines = |text: String| Vec::from_iter(text.lines().map(|it| it.trim().to_owned()).filter(|it| !it.is_empty()));
+    each_seed(|rng| {
+        let mut words = (0..).map(|number| format!("word{number}x"));
+        let mut filled =
+            |form: &str| String::from_iter(form.split_inclusive('@').map(|it| it.replace('@', &words.next().unwrap())));
+        let text =
+            filled(&(String::from_iter((0..6).flat_map(|_| [blocks[rng.usize(..blocks.len())], "\n\n"])) + "@\n"));
+        let base = state(&[&text]);
+        let sent = Draft::read(&clean(&base));
+        let mut theirs = sent.clone();
+        for _ in 0..2 {
+            let starts =
+                Vec::from_iter((0..theirs.chars.len()).filter(|&at| at == 0 || theirs.chars[at - 1].0.is_whitespace()));
+            let first = rng.usize(..starts.len());
+            let last = starts[(first + [0, 0, 1, 2, 4][rng.usize(..5)]).min(starts.len() - 1)];
+            theirs.splice(starts[first]..last, &filled(["", "", "\n", "@ ", "4. @\n", "@\n@ "][rng.usize(..6)]));
+        }
+        let reply = compare_text(&base, &open(&theirs.redline(&sent, "Bob")).unwrap()).unwrap();
+        let now = applied(&text, &reply.changes);
+        let (ours, theirs) = (lines(Draft::read(&clean(&state(&[&now]))).text()), lines(theirs.text()));
+        // A note that ends with its line cannot stand within one, so there their line is listed.
+        let is_listed = |line: &String| ours.contains(line) || reply.not_applied.iter().any(|it| it.text == *line);
+        let is_parted = now.lines().any(|it| it.find("[//]") > Some(0)) && theirs.iter().all(is_listed);
+        assert!(ours == theirs || is_parted, "{text:?} is {now:?}, and not {theirs:?}");
+        assert_eq!(now.matches("note").count(), text.matches("note").count());
+    });
+}

@@ -182,6 +182,7 @@ fn a_bad_file_stores_nothing() {
 fn a_file_of_nearly_the_largest_size_is_served_by_every_peer() {
     let (cluster, mut picture) = (Cluster::start(4), vec![0; 18 << 20]);
     fastrand::Rng::with_seed(1).fill(&mut picture);
+    picture[..2].copy_from_slice(b"BM");
     let file = File::new(&p(&(run("Plan") + &image("plan"))));
     let (ada, _) = Desk::open(
         &cluster,
