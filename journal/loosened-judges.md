@@ -71,8 +71,8 @@ The batches did find four other faults:
 
 | Seed | Failure | Cause | Fix |
 | --- | --- | --- | --- |
-| 5100011733 | A copy was dropped before two others had all of it | A merge had reached its disk, and not yet its memory. This is inferred from five merges stored and four taken up. | No drop during a transfer, and an assertion. It has no story. |
-| 5100020299, 5100022340 | A panic, which ends the peer | Making room for a load evicted a document that was already listed for eviction | Loads begin after the evictions. It has no story. |
+| 5100011733 | A copy was dropped before two others had all of it | A merge had reached its disk, and not yet its memory. This is inferred from five merges stored and four taken up. | No drop during a transfer, and an assertion: `a_guests_copy_stays_until_its_merge_has_ended` |
+| 5100020299, 5100022340 | A panic, which ends the peer | Making room for a load evicted a document that was already listed for eviction | Loads begin after the evictions. It has no story: several with a stalled disk after a restart passed without the fix too. |
 | 5100021684 | A home was behind for good | A server that was no neighbour told of a document, and was put back. Nobody dialled again. | The home dials whoever it lacks something of |
 | 5100030299 | No copy was handed on | [A new wait](no-dates.md#a-copy-that-came-before-its-server-had-heard) for the cluster's time | Removed before it landed |
 

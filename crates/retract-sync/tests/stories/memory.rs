@@ -190,29 +190,11 @@ fn a_guests_copy_stays_until_its_merge_has_ended() {
     cluster.read(guest, doc).unwrap();
     (0..50).for_each(|_| cluster.append_saved(homes[0], doc, "x"));
     cluster.peer(guest).job_ms = 8_000;
-    cluster.begin(guest, Need::Open { doc, stale: false }, 100);
+    let ticket = cluster.begin(guest, Need::Open { doc, stale: false }, 100);
+    cluster.pass(50);
+    assert!(cluster.node(guest).withdraw(ticket));
     cluster.pass(7_000);
     assert!(cluster.peer(guest).jobs.len() == 1 && cluster.holders(doc).contains(&guest));
     cluster.pass(10_000);
     assert_eq!(cluster.holders(doc), homes);
-}
-
-/// A stalled disk keeps an idle document in memory. Then both the review and the next load want it gone.
-#[test]
-fn making_room_for_a_load_evicts_no_document_twice() {
-    for stall_at_ms in [20, 120, 1_020] {
-        let tuning = Tuning { memory_budget_bytes: 0, slice_bytes: 1_000, ..Tuning::default() };
-        let mut cluster = Cluster::tuned(&TRIO, tuning);
-        let docs = Vec::from_iter((0..8).map(|_| cluster.create("ada", &"x".repeat(20_000))));
-        docs.iter().for_each(|doc| cluster.append_saved("ada", *doc, "y"));
-        cluster.power_off("ada");
-        cluster.peer("ada").job_ms = 100;
-        cluster.start("ada");
-        cluster.pass(stall_at_ms);
-        cluster.peer("ada").disk_stalled = true;
-        cluster.pass(3_000);
-        cluster.peer("ada").disk_stalled = false;
-        cluster.pass(5_000);
-        assert!(docs.iter().all(|doc| cluster.read("ada", *doc).unwrap().ends_with("xy")));
-    }
 }
