@@ -199,21 +199,6 @@ impl History {
         self.effects(op).iter().find(|effect| !is_origin(effect)) == Some(&kind.effect())
     }
 
-    /// Some operations, widened to whole edits: each with the asides that follow it.
-    pub fn whole_edits(&self, Ops { chain, mut start, mut end }: Ops) -> Ops {
-        // What comes before a change in its chain differs between replicas.
-        let goes_on = |op| self.change_of(op).start < self.lv(op);
-        let is_aside =
-            |seq| seq < self.chain(chain).next_seq && self.is_aside(Op { chain, seq }) && goes_on(Op { chain, seq });
-        while start > self.chain(chain).first_seq && is_aside(start) {
-            start -= 1;
-        }
-        while is_aside(end) {
-            end += 1;
-        }
-        Ops { chain, start, end }
-    }
-
     /// Whether neither operation's writer had seen the other.
     pub fn are_concurrent(&self, a: Op, b: Op) -> bool {
         let [a, b] = [a, b].map(|op| self.graph.change_of(self.lv(op)).end - 1);

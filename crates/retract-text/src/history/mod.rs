@@ -1,5 +1,6 @@
 //! Every change that a replica holds, stored by runs of operations and turned back into bytes on demand.
 
+mod asides;
 mod backlog;
 pub(crate) mod chain;
 mod chars;
@@ -83,6 +84,7 @@ pub(crate) struct History {
     /// And for one that vetoes it.
     vetoed: BTreeSet<(Op, Op)>,
     weights: BTreeMap<Op, u32>,
+    long_edits: asides::LongEdits,
     /// The targets that their own authors have ever withdrawn, by run.
     withdrawals: FxHashMap<RunIx, Vec<u32>>,
     /// The chains that fork a run, by the operation that they follow and the [`History::site`] of their first.

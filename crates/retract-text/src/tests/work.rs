@@ -362,3 +362,17 @@ fn keys_that_had_not_seen_a_large_revert_or_ctrl_z_do_not_step_over_it() {
         assert!(count < 1_000 && document.text().starts_with("xThe fee is due.\nThe fee"), "{count} steps");
     }
 }
+
+#[test]
+fn a_report_does_not_pass_all_of_a_reverts_repairs_for_each_of_them() {
+    let [small, large] = [50, 800].map(|edits| {
+        let (mut document, mut rng) = (created(&"Supplier indemnifies Customer.\n".repeat(edits)), Rng::with_seed(1));
+        let runs = ["ada", "ben", "kim"].map(|author| document.start(author));
+        let made = (0..3 * edits).map(|turn| document.splice(runs[turn % 3], rng.usize(..31 * edits), 1, " a ").id);
+        let made = Vec::from_iter(made);
+        let span = crate::Selection::Span { first: made[1], last: made[made.len() - 2] };
+        let revert = document.revert(&span, &super::replica::fresh("reviewer"), None).unwrap().id.run;
+        steps(|| _ = document.report(revert))
+    });
+    assert!(large < small * 24, "{small} steps, then {large}");
+}
