@@ -137,8 +137,8 @@ class Cluster:
         for index, (host, port) in enumerate(self._addresses):
             where = ["--dir", str(folder / str(index)), "--machine", f"m{index}", "--join", links[0]]
             command = [binary, "peer", "--key", self._key, *where, "--listen", links[index], "--http", f"{host}:{port}"]
-            self._peers.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-            resource.prlimit(self._peers[-1].pid, resource.RLIMIT_DATA, (CAP_BYTES, CAP_BYTES))
+            quiet = subprocess.DEVNULL
+            self._peers.append(subprocess.Popen(command, stdout=quiet, stderr=quiet, preexec_fn=_cap))  # noqa: PLW1509
         deadline = time.monotonic() + 60
         while not all(self._is_ready(address) for address in self._addresses):
             if time.monotonic() > deadline:
@@ -181,6 +181,10 @@ class Cluster:
         for peer in self._peers:
             peer.kill()
             peer.wait()
+
+
+def _cap() -> None:
+    resource.setrlimit(resource.RLIMIT_DATA, (CAP_BYTES, CAP_BYTES))
 
 
 def _peak_bytes(pid: int) -> int:

@@ -4,6 +4,7 @@
 //! and the shell carries out what it asks for.
 
 pub mod access;
+mod allowance;
 mod clock;
 mod config;
 mod disk;

@@ -95,6 +95,10 @@ impl Host for Tokio {
         std::thread::available_parallelism().map_or(0, usize::from).clamp(*WORKERS.start(), *WORKERS.end())
     }
 
+    fn memory_bytes(&self) -> usize {
+        crate::allowance::memory_bytes()
+    }
+
     fn random(&self) -> [u8; 16] {
         random()
     }

@@ -86,7 +86,7 @@ impl Core {
             abandoned: Arc::default(),
             watches: Arc::default(),
             rooms: Rooms::new(&clock),
-            schedule: Schedule::new(clock.clone(), host.workers()),
+            schedule: Schedule::new(clock.clone(), host.workers(), host.memory_bytes()),
             profile,
             gate,
             clock,

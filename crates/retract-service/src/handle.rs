@@ -38,6 +38,8 @@ pub struct Handle {
     pub(crate) sender: Sender,
     /// It is that of a socket which has had its welcome.
     pub(crate) is_seated: bool,
+    /// Each of its jobs on a copy reserves at least so much.
+    pub(crate) job_bytes: usize,
     admission: Admission,
     request: Arc<Request>,
 }
@@ -67,6 +69,7 @@ impl Handle {
             stale: read.stale,
             sender: Sender::Client(Try::First),
             is_seated: false,
+            job_bytes: 0,
             admission: Admission { party: account.party(), may_be_refused: false },
             request,
         };
@@ -199,7 +202,7 @@ impl Handle {
     /// For a job that copies the document, and takes at least so many `bytes`.
     async fn worker_for_copy(&self, bytes: usize) -> Result<Worker> {
         let copies = self.read(|document| Ok(DOCUMENT_COPIES * document.memory_bytes())).await?;
-        self.worker(bytes.max(copies)).await
+        self.worker(bytes.max(copies).max(self.job_bytes)).await
     }
 
     /// Runs work that passes over about `bytes` of text, off the event loop unless that is little.

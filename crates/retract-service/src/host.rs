@@ -70,6 +70,11 @@ pub trait Host: Send + Sync {
     /// How many threads of [`Self::off_loop`] should be busy with short jobs at once.
     fn workers(&self) -> usize;
 
+    /// How much memory the peer may take, or zero if that is unknown.
+    fn memory_bytes(&self) -> usize {
+        0
+    }
+
     fn random(&self) -> [u8; 16];
 
     /// Passes a request on to the first of `peers` that takes it. A request for a live socket becomes a tunnel.

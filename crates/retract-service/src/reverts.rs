@@ -27,7 +27,7 @@ use super::{clause_passages, rights, runs, sweeps};
 
 const PREVIEW_WAIT_MS: u64 = 300;
 
-pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Result<Reply<RevertReply>> {
+pub async fn revert(mut handle: Handle, Body(request): Body<RevertRequest>) -> Result<Reply<RevertReply>> {
     check_name("reason", &request.reason)?;
     let (unit, wait) = (views::unit(request.unit), wait_ms(request.wait_ms));
     let previewed = request.previewed.as_deref().map(|version| parse_version("previewed", version)).transpose()?;
@@ -35,6 +35,9 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     if !request.dry_run {
         handle.caller.require_writer()?;
         deletes.then(|| rights::require_deleting_corrections(&handle.caller)).transpose()?;
+    }
+    if deletes {
+        handle.job_bytes = handle.read(|document| Ok(document.bytes_for_original())).await?;
     }
     let named = request.choices.iter().map(|(id, choice)| (id.clone(), views::choice(*choice))).collect();
     let seen = previewed.clone().filter(|_| request.contested != Choice::Exact || !request.choices.is_empty());

@@ -40,6 +40,8 @@ pub(crate) struct Editor {
     pub ended: Vec<(u64, check::Call, Outcome)>,
     /// An edit was refused or adjusted, so the next would have nothing to build on.
     pub is_broken: bool,
+    /// With which a peer has ended its connection.
+    pub last_error: Option<retract_api::Error>,
 }
 
 struct Socket {
@@ -84,6 +86,7 @@ impl Editor {
             unsaved,
             ended,
             is_broken: false,
+            last_error: None,
         };
         if editor.dial(entry).await.is_none() {
             editor.dial(editor.advice?).await?;
@@ -311,7 +314,11 @@ impl Editor {
                 self.heed(&fitter, "editors that were turned away");
                 self.hang_up();
             }
-            PeerMessage::Error(_) | PeerMessage::Elsewhere(_) => _ = self.hang_up(),
+            PeerMessage::Error(failure) => {
+                self.last_error = Some(failure.error);
+                self.hang_up();
+            }
+            PeerMessage::Elsewhere(_) => _ = self.hang_up(),
             _ => {}
         }
     }

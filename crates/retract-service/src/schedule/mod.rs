@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::FutureExt;
-use retract_api::Code;
+use retract_api::{Code, limits};
 
 use self::queues::{Queues, Stage, Ticket};
 use self::rounds::Rounds;
@@ -115,6 +115,8 @@ pub struct Schedule(Arc<Shared>);
 
 struct Shared {
     clock: Arc<dyn Clock>,
+    /// What one job may take.
+    job_bytes: usize,
     state: Mutex<State>,
 }
 
@@ -148,10 +150,12 @@ impl State {
 }
 
 impl Schedule {
-    pub fn new(clock: Arc<dyn Clock>, workers: usize) -> Self {
+    pub fn new(clock: Arc<dyn Clock>, workers: usize, memory_bytes: usize) -> Self {
+        // The most is enough for the longest text to come back from Word.
+        let job_bytes = (memory_bytes / 2).clamp(limits::JOB_BYTES, limits::JOB_BYTES.saturating_mul(4));
         let (rounds, workers, last_refusal) = (Rounds::default(), Workers::new(workers), Duration::ZERO);
         let state = Mutex::new(State { rounds, workers, tickets: 0, driver: None, refused: 0, last_refusal });
-        Self(Arc::new(Shared { clock, state }))
+        Self(Arc::new(Shared { clock, job_bytes, state }))
     }
 
     /// Begins a round whenever anyone waits for one and the sockets have had their turn. Never ends.
@@ -278,22 +282,30 @@ impl Schedule {
         turn: impl Future<Output = T>,
         queues: impl Fn(&mut State) -> &mut Queues,
     ) -> Result<T> {
-        let is_crowded = |queues: &Queues| queues.authors(rank) >= CROWD || queues.waiting(rank) >= FLOOD;
         {
             let (mut turn, mut waited) = (pin!(turn), Duration::ZERO);
-            while waited.is_zero() || (waited < longest && !is_crowded(queues(&mut self.state()))) {
+            while waited.is_zero() || (waited < longest && !is_crowded(queues(&mut self.state()), rank)) {
                 if let Some(turn) = self.0.clock.within(rank.patience(), &mut turn).await {
                     return Ok(turn);
                 }
                 waited += rank.patience();
             }
         }
+        Err(self.refusal().await)
+    }
+
+    pub(crate) fn is_crowded(&self, rank: Rank) -> bool {
+        let state = self.state();
+        is_crowded(&state.rounds.queues, rank) || is_crowded(&state.workers.queues, rank)
+    }
+
+    pub(crate) async fn refusal(&self) -> Failure {
         let (delay, retry_after) = self.book_refusal();
         self.0.clock.sleep(delay).await;
         let retry_after_ms = retry_after.as_millis() as u32;
         let message =
             format!("this peer is overloaded, and has not begun the request; try again in {retry_after_ms} ms");
-        Err(Failure::new(Code::RateLimited, message).with(|error| error.retry_after_ms = Some(retry_after_ms)))
+        Failure::new(Code::RateLimited, message).with(|error| error.retry_after_ms = Some(retry_after_ms))
     }
 
     /// How long the refusal waits, and then its client. The more are refused, the longer both do.
@@ -309,6 +321,10 @@ impl Schedule {
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.state.lock().expect("no holder of the lock panics")
     }
+}
+
+fn is_crowded(queues: &Queues, rank: Rank) -> bool {
+    queues.authors(rank) >= CROWD || queues.waiting(rank) >= FLOOD
 }
 
 /// A place in a queue for the loop.

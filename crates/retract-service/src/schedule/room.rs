@@ -30,10 +30,11 @@ pub(super) fn enter<T>(schedule: Schedule, ticket: Ticket, work: impl FnOnce() -
 
 /// Makes sure that this thread's job may hold so many bytes at once. It never waits.
 pub fn reserve(bytes: usize) -> Result<()> {
-    if bytes > limits::JOB_BYTES {
-        let (needed, most) = (bytes >> 20, limits::JOB_BYTES >> 20);
+    let most = ROOM.with_borrow(|room| room.as_ref().map_or(limits::JOB_BYTES, |room| room.schedule.0.job_bytes));
+    if bytes > most {
+        let (needed, most) = (bytes >> 20, most >> 20);
         let message = format!(
-            "this has too many characters, paragraphs or table cells: it may take {needed} MiB, and a call may have {most}"
+            "this has too many characters, paragraphs or table cells: it may take {needed} MiB, and a call on this peer may have {most}"
         );
         return Err(Failure::new(Code::TooLarge, message));
     }

@@ -52,7 +52,7 @@ struct Loop {
 impl Loop {
     fn new() -> Self {
         let watch = Watch::default();
-        let schedule = Schedule::new(Arc::new(watch.clone()), 2);
+        let schedule = Schedule::new(Arc::new(watch.clone()), 2, 2 << 30);
         Self { watch, schedule, tasks: FuturesUnordered::new(), ended: Rc::default() }
     }
 

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 
 use futures_util::future::{join, join_all};
 use retract_api::{Code, EditReply, RevertReply};
+use retract_check::Outcome;
 use retract_service::Pressure;
 use retract_service::access::Kind;
 use retract_sync::DocId;
@@ -78,6 +79,39 @@ fn flood(documents: usize) {
                 shown.sort();
                 assert_eq!(shown, Vec::from_iter(saved.iter().filter(|it| it.0 == doc).map(|it| &it.1)));
             }
+        }
+    });
+}
+
+#[test]
+fn agents_that_stream_far_ahead_of_a_full_peer_are_refused_and_leave_no_backlog() {
+    play(async |sim, ada| {
+        let mut streams = Vec::new();
+        for agent in agents(sim).iter().take(20) {
+            let (doc, _) = terms(ada).await;
+            let mut editor = Editor::connect(agent, doc, 0).await.unwrap();
+            editor.open_run(false).await.unwrap();
+            streams.push((doc, editor));
+        }
+        sim.world().set_slice_cost(0, 10 * MS);
+        let until = sim.now() + 8 * SECOND;
+        let stream = async |(_, editor): &mut (DocId, Editor)| {
+            for count in 1..=100 {
+                let base = (count == 1).then(|| editor.version.clone());
+                editor.edit(base, json!([{"at": 0, "insert": "So "}]), "So ".repeat(count) + TERMS);
+            }
+            while editor.hear(until).await {}
+        };
+        join_all(streams.iter_mut().map(stream)).await;
+
+        assert_eq!(pressure(sim).waiting_for_loop, 0);
+        sim.world().set_slice_cost(0, 0);
+        pass(sim, 1).await;
+        for (doc, Editor { ended, last_error, .. }) in streams {
+            let saved = ended.iter().filter(|(.., outcome)| matches!(outcome, Outcome::Saved(_))).count();
+            let is_told = last_error.is_some_and(|it| it.code == Code::RateLimited && it.retry_after_ms.is_some());
+            assert!(saved > 0 && (saved == 100 || is_told), "{saved} were saved");
+            assert_eq!(texts(ada, doc).await, vec!["So ".repeat(saved) + TERMS; 3]);
         }
     });
 }

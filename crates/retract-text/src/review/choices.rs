@@ -8,6 +8,7 @@ use super::previewed::Previewed;
 use super::rewrite::Rewrite;
 use super::scene::{Scene, Zone};
 use super::survey::{Survey, Traced};
+use super::window::{MOST_CELLS, MOST_CELLS_FOR_ORIGINAL};
 use crate::checkout::{Form, OpSet, Standing, View};
 use crate::history::{History, cut_of};
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Target};
@@ -67,6 +68,12 @@ pub(super) fn choice_for(named: &Named, edits: &[Ops], for_all: Choice, conteste
 }
 
 impl Document {
+    /// The most memory that the choice `original` can take, or zero if no more than any review's.
+    pub fn bytes_for_original(&self) -> usize {
+        const CELL_BYTES: usize = 100;
+        if self.history.chars > MOST_CELLS { CELL_BYTES * self.history.chars.min(MOST_CELLS_FOR_ORIGINAL) } else { 0 }
+    }
+
     /// What a revert writes besides its levels. One that changes no level decides anew only the kept passages for which
     /// it makes another choice. Of its `repairs`, those go that would change a passage with a choice.
     pub(crate) fn decisions(
@@ -165,7 +172,9 @@ impl View<'_> {
             }
         };
         let has_names = !previewed.map_or(named, |it| &it.chosen).is_empty();
-        let survey = Survey::each(scene, |_, _: &Zone| has_names, &mut |survey, passage, skimmed| {
+        let restores = named.iter().map(|it| it.1).chain([choices.contested]).any(|it| it == Choice::Original);
+        let most = if restores { MOST_CELLS_FOR_ORIGINAL } else { MOST_CELLS };
+        let survey = Survey::each_within(scene, |_, _: &Zone| has_names, most, &mut |survey, passage, skimmed| {
             if let Some(previewed) = previewed {
                 let parts = previewed.parts(survey, passage);
                 parts.iter().for_each(|(choice, part)| decide(survey, part, *choice, skimmed.is_some()));
@@ -177,7 +186,7 @@ impl View<'_> {
         })?;
         if is_too_long {
             return Err(Error::TooLarge(
-                "`original` cannot be chosen for a passage in which others have come near over 4 million characters",
+                "`original` cannot be chosen for a passage in which others have come near over 12 million characters",
             ));
         }
         for (edits, target) in survey.edits_by_target(&Ops::normalize(reopened)) {

@@ -13,6 +13,8 @@ use crate::local::{ChainIx, Op, Slot, Slots, count_step};
 
 /// A review holds no more cells than this at a time, which take about 200 MiB.
 pub(super) const MOST_CELLS: usize = if cfg!(test) { 400_000 } else { 4_000_000 };
+/// Except for the choice `original` in one passage, which may be as long as a document.
+pub(super) const MOST_CELLS_FOR_ORIGINAL: usize = 3 * MOST_CELLS;
 /// Making a cell, and the passes over every cell, cost as much as reading it this many times.
 const CELL_STEPS: usize = 4;
 

@@ -264,11 +264,18 @@ fn original_gives_the_same_in_a_passage_that_is_too_long_for_a_window_as_in_a_sh
 }
 
 #[test]
-fn original_is_refused_where_others_have_written_more_than_a_window_holds() {
-    let (mut document, agent, lawyer) = story("One.\nPay within 30 days.\nTwo.\n", &["[30|sixty long]"], &[]);
-    document.splice(lawyer, 22, 0, &"very ".repeat(90_000));
-    let (run, choices) = (Selection::Runs(vec![agent]), Choices { contested: Choice::Original, ..Choices::default() });
-    assert!(matches!(document.revert_with(&run, &choices, &fresh("reviewer"), None), Err(Error::TooLarge(_))));
+fn original_is_refused_only_where_others_have_written_more_than_three_windows_hold() {
+    const TEXT: &str = "One.\nPay within 30 days.\nTwo.\n";
+    let [long, too_long] = [90_000, 250_000].map(|words| {
+        let (mut document, agent, lawyer) = story(TEXT, &["[30|sixty long]"], &[]);
+        document.splice(lawyer, 22, 0, &"very ".repeat(words));
+        assert!(document.bytes_for_original() > 0);
+        let (run, choices) =
+            (Selection::Runs(vec![agent]), Choices { contested: Choice::Original, ..Choices::default() });
+        document.revert_with(&run, &choices, &fresh("reviewer"), None).map(|_| document.text())
+    });
+    assert_eq!(long.unwrap(), TEXT);
+    assert!(matches!(too_long, Err(Error::TooLarge(_))));
 }
 
 /// A run that adds 110,000 lines, so many at a time.

@@ -179,7 +179,7 @@ async fn a_websocket_is_tunnelled_and_ends_when_its_replica_goes_silent() {
     });
     let front = HttpServer::bind("127.0.0.1:0", &Transport::Loopback, crate::Config::IDLE_TIMEOUT).await.unwrap();
     let url = format!("ws://{}/live", front.address());
-    let schedule = retract_service::Schedule::new(std::sync::Arc::new(crate::clock::Clock::start(0)), 1);
+    let schedule = retract_service::Schedule::new(std::sync::Arc::new(crate::clock::Clock::start(0)), 1, 0);
     tokio::spawn(front.serve(Router::new().route("/live", pass_on), schedule));
 
     let (mut socket, _) = tokio_tungstenite::connect_async(url).await.unwrap();

@@ -5,7 +5,7 @@ use super::{Survey, Traced};
 use crate::checkout::{Form, Fragment};
 use crate::local::{Op, Slot, Slots};
 use crate::review::scene::Zone;
-use crate::review::window::{MOST_CELLS, Window};
+use crate::review::window::Window;
 
 /// Of such a row, this many characters of each [`Kind`] stay at each end. So whichever version is read, others' words have
 /// their true neighbours.
@@ -30,9 +30,9 @@ fn kept<'a>(fragments: impl Iterator<Item = &'a (Fragment, Option<Kind>)>) -> Ve
 }
 
 impl Survey<'_> {
-    /// The window of a zone that has only this passage. Its offsets are those of the shorter text. `None` if that is still
-    /// too long.
-    pub(super) fn abridged(&self, zone: &Zone, passage: &Traced) -> Option<Window> {
+    /// The window of a zone that has only this passage. Its offsets are those of the shorter text. `None` if that still
+    /// has more than the `most` cells.
+    pub(super) fn abridged(&self, zone: &Zone, passage: &Traced, most: usize) -> Option<Window> {
         let (view, parts) = (self.scene.view, &self.scene.touched[passage.parts.clone()]);
         let (first, last) = (parts[0].stretch.slots.first(), parts[parts.len() - 1].stretch.slots.last());
         let cut =
@@ -60,7 +60,7 @@ impl Survey<'_> {
             [cut(fragment, start, start + head), cut(fragment, (end - tail).max(start + head), end)]
         });
         let (fragments, text) = (ends.filter(|it| !it.slots.is_empty()), zone.text.start..zone.text.start);
-        let mut window = Window::of(view, text, fragments, MOST_CELLS, |it| it.slots.end..it.slots.end)?;
+        let mut window = Window::of(view, text, fragments, most, |it| it.slots.end..it.slots.end)?;
         let mut by_slot: Vec<(Slots, usize)> =
             parts.iter().map(|one| one.stretch.slots).zip(passage.parts.start..).collect();
         by_slot.sort_unstable();

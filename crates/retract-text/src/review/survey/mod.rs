@@ -111,15 +111,27 @@ pub(super) struct Survey<'v> {
 impl<'v> Survey<'v> {
     /// The passages in the zones that others have come near, or that are `wanted`.
     pub fn noisy(scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool) -> Self {
-        Self::new(scene, wanted, None)
+        Self::new(scene, wanted, MOST_CELLS, None)
     }
 
     /// Visits the same passages with one window at a time, so that there may be any number. One that is too long for a
     /// window comes with all that is known of it, and its window is abridged or missing.
     pub fn each(scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool, visit: Visit) -> Result<Self, Error> {
+        Self::each_within(scene, wanted, MOST_CELLS, visit)
+    }
+
+    /// The same, with the `most` cells that an abridged window may have.
+    pub fn each_within(
+        scene: Scene<'v>,
+        wanted: impl Fn(&Scene, &Zone) -> bool,
+        most: usize,
+        visit: Visit,
+    ) -> Result<Self, Error> {
         const TOO_LARGE: &str = "these edits wrote or deleted over a million clauses, each by itself, which is too many \
             to list as passages; they can still be taken back whole, with no choices";
-        Some(Self::new(scene, wanted, Some(visit))).filter(|it| it.unread.is_empty()).ok_or(Error::TooLarge(TOO_LARGE))
+        Some(Self::new(scene, wanted, most, Some(visit)))
+            .filter(|it| it.unread.is_empty())
+            .ok_or(Error::TooLarge(TOO_LARGE))
     }
 
     fn empty(scene: Scene<'v>) -> Self {
@@ -127,7 +139,12 @@ impl<'v> Survey<'v> {
         Self { scene, windows, passages, unplaced, rehearsal, unread }
     }
 
-    fn new(mut scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool, mut visit: Option<Visit>) -> Self {
+    fn new(
+        mut scene: Scene<'v>,
+        wanted: impl Fn(&Scene, &Zone) -> bool,
+        most: usize,
+        mut visit: Option<Visit>,
+    ) -> Self {
         let is_read = |scene: &Scene, zone: &Zone| wanted(scene, zone) || scene.is_noisy(zone);
         if !scene.zones(|_| false).iter().any(|zone| is_read(&scene, zone)) {
             return Self::empty(scene);
@@ -170,7 +187,7 @@ impl<'v> Survey<'v> {
                     for group in groups {
                         let Some((mut traced, passage)) = survey.skim(group.clone()) else { break };
                         let is_contested = is_alone && passage.contested;
-                        if let Some(window) = is_contested.then(|| survey.abridged(&zone, &traced)).flatten() {
+                        if let Some(window) = is_contested.then(|| survey.abridged(&zone, &traced, most)).flatten() {
                             survey.add(window, vec![group], true);
                             let Some(placed) = survey.passages.pop() else { break };
                             traced = Traced { rivals: traced.rivals, ..placed };
