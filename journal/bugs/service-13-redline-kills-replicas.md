@@ -39,3 +39,7 @@ Release 099a588 had no such bounds, and could run out of memory.
 
 **One of those is a bug, and one a limit.** A reviewer of the docs tried both on 099a588, on a peer of 2 GiB. It serves `original` among 4.5 million characters of a lawyer's, so that refusal is an open regression:
 `review_original_refused_among_much_of_others_text.py`. No fix was tried, since a higher bound only moves it. Asked for the redline of 1.1 million clauses, written in 550 edits, it dropped the connection without an answer.
+
+**Fifth try: `original` is served for a passage as long as a document.** Jobs now reserve their memory, so that choice alone gets a window of 12 million cells, and runs as a large job in a history of over 4 million characters.
+Ten million characters of a lawyer's take 913 MiB on a peer of 2 GiB. Beyond 12 million, hidden text included, it is a stated limit.
+Tests: `review_original_refused_among_much_of_others_text.py`, and `original_is_refused_only_where_others_have_written_more_than_three_windows_hold`, which replaces the test of the old bound.

@@ -36,7 +36,7 @@ pub const LIVE_BACKLOG_BYTES: usize = 4 << 20;
 pub const HELLO_BYTES: usize = 256 << 10;
 /// The same as [`BYTES_IN_FLIGHT`] over all authors. It holds up only large requests, replies and messages.
 pub const PEER_BYTES_IN_FLIGHT: usize = 512 << 20;
-/// The memory that the work of one call may be estimated to take.
+/// The memory that the work of one call may be estimated to take, on the smallest peer.
 pub const JOB_BYTES: usize = 1_280 << 20;
 /// JSON values in one body or live message.
 pub const VALUES: usize = 1_000_000;
