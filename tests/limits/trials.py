@@ -3,7 +3,8 @@
     python3 tests/limits/trials.py target/release/retract [TRIAL...]
 
 It fails if a peer dies, leaves a health call unanswered for a second, or answers wrongly. On a machine that has more work
-than cores before the trials begin, time spent waiting for a core does not count. It needs Linux.
+than cores before the trials begin, time spent waiting for a core does not count, and with BY_WORK=1 only the event
+loop's processor time does. It needs Linux.
 """
 
 from __future__ import annotations
@@ -312,7 +313,8 @@ def attempt(binary: str, each: Callable[[Cluster], None], is_machine_busy: bool)
     memory = "a peer died" if peak_bytes is None else f"{peak_bytes >> 20} MiB"
     held = f"waited {wait_s:5.2f} s, loop held {held_s:5.2f} s, at work {work_s:5.2f} s"
     print(f"{each.__name__:28}{time.monotonic() - began:6.1f} s, {held}, {memory:>11} {problem}", flush=True)
-    return (held_s if is_machine_busy else wait_s) < 1 and peak_bytes is not None and not problem
+    judged_s = work_s if os.environ.get("BY_WORK") else held_s if is_machine_busy else wait_s
+    return judged_s < 1 and peak_bytes is not None and not problem
 
 
 def main(known: list[Callable[[Cluster], None]]) -> None:
