@@ -90,9 +90,7 @@ It is not less code. `settling.rs`, `doubts.rs`, the ring's `homes_since` and it
 
 ## What is left
 
-- One keyed create on two sides whose homes differ in two machines or more. Neither side's inputs show the other. Requiring "all but one of the first homes" would
-  not help at three replicas, where every save already needs two of them, and would stop creates at seven while two are down.
-- A disk that is put back unnoticed is a lost disk that leaves no gap. Together with a seating by one witness, that can hide a holder.
+- One keyed create on two sides, or a disk that is put back after a seating by one witness, can hide holders from a list. Readers [withhold their claim](bugs/doubled-create-is-falsely-in-touch.md) then.
 - A disk's departures are one value that is written whole, at most 2 MB a second. It has 17 bytes for each document that ever left, and never shrinks.
 - A server that was down when a gap closed must fetch that document when it returns, only to leave. Letting it write `gone` without a copy would save that.
 

@@ -34,3 +34,5 @@ The upgrade's first step, to wait for Safe, rules the case out for any create fr
 The third makes B answer, since one dead machine must not stop new documents. B's answer is one ID, and the first two need different ones. So in one of them the client holds two IDs for one key,
 and may have edited under both before any server can know. An edit names its document's own first change, so the two histories cannot be joined afterwards without dropping saved edits.
 Choosing the key alone would move the fault from ab9a881 to 099a588 and to this release.
+
+The same holds for an agent's or admin's create (`upgrade_agents_unsaved_create_gives_two_documents.py`). Releases before 0.5.0 left the token's kind out of the ID and 0.5.0 put it in, and A may have run either.

@@ -21,3 +21,8 @@ Two failures with no such seat between them still stop bare keyed writes, as the
 **Not chosen.** Doubling alone. A plan that needs 5 s would be sent in four ballots, and a holder in the proposer's office cannot see that it is on its way.
 
 **Cost.** Four small messages a second to each holder, once a ballot is 250 ms old. Release e710879b ignores them, so its holders can still outbid a slow plan.
+
+**No fix is possible for two failures (K56), or for a repeat after `alone` (K17).** A bare edit's words are written by the peer that plans it, so two plans show them twice. Let two machines be silent.
+The others get the same messages whether those are dead, or are cut off and have taken the key, by saving it together or because their caller said `alone`. If the others write, the second history has two changes.
+If they wait, the first waits for ever. A majority of five would only move that to three failures, and two majorities need not meet once holders have joined.
+A new client process knows nothing of its predecessor's `alone`, and the sound side must not wait for one silent machine. So both edits stand, and are marked. `stories/plans.rs` has an open test of each.

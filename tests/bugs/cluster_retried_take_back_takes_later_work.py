@@ -44,9 +44,12 @@ def later_work(near, far, doc, query, body=BODY):
 (resent, _), (unsaid, _), (blank, old), (chosen, run), (split, _) = (prepare() for _ in range(5))
 edit(P[0], LEE, chosen, "correct", "valid")
 since = {**BODY, "since": ok(P[0], ADA, f"{blank}/runs/{old}")["started_ms"] + 1}
+control, _ = prepare()
+take_back(P[0], control + "/reverts", 200)
 settle(P)
 near, far = P[:4], P[4:]
 cut(near, far)
+later_work(near, far, control, "?resent=true")
 later_work(near, far, resent, "?resent=true")
 first = later_work(near, far, unsaid, "")
 later_work(near, far, blank, "", since)
@@ -56,6 +59,7 @@ confirmed(near[0], LEE, chosen + "/reverts", {"run": run, "contested": "original
 take_back(near[0], chosen + "/reverts?resent=true", 200)
 heal()
 settle(P)
+expect("the control: the first try had spread before the cut", control, SWISS)
 expect("a retry that says resent", resent, SWISS)
 expect("one that does not", unsaid, SWISS)
 expect("the first try had selected nothing", blank, SWISS.replace(*RECEIPT))

@@ -3,7 +3,6 @@ edit. A read on the first then calls every replica `in_touch`, and lacks that ed
 Two newcomers are enough if the ring puts them side by side.
 """
 
-# open, shows sometimes: known-4
 # needs: time
 
 import time

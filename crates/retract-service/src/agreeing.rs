@@ -74,10 +74,30 @@ impl Handle {
     pub async fn earlier_copy(&self, key: Option<Key>, wait: u64) -> Result<Option<ChangeId>> {
         let mut alone = self.clone();
         alone.sender = Sender::Client(Try::Alone);
-        let Some(any) = alone.earlier_try(key, wait).await? else { return Ok(None) };
-        // That release made a restore as an edit.
-        self.read(|it| Ok(if it.is_step(any.run) || any.seq == 0 { it.copy_for_receipt(any.run) } else { Some(any) }))
-            .await
+        let mut any = alone.earlier_try(key, wait).await?;
+        if any.is_none()
+            && key.is_some()
+            && matches!(self.sender, Sender::Client(Try::Again) | Sender::Relay(Try::Again))
+        {
+            let asking_ms = self.api.core.peek(Node::time_to_answer_ms);
+            self.request(Need::CaughtUp { doc: self.doc }, asking_ms).await.ok();
+            any = self.first_copy(key).await?;
+        }
+        let Some(any) = any else { return Ok(None) };
+        self.copy_for_receipt(any).await.map(Some)
+    }
+
+    async fn copy_for_receipt(&self, any: ChangeId) -> Result<ChangeId> {
+        // Release e710879b made a restore as an edit.
+        let leader = |it: &mut Document| it.copy_for_receipt(any.run).filter(|_| it.is_step(any.run) || any.seq == 0);
+        self.read(|it| Ok(leader(it).unwrap_or(any))).await
+    }
+
+    /// Waits until a copied write is saved. Gives the copy that its receipt names, which a try that raced it may have made.
+    pub async fn saved_copy(&self, own: ChangeId, wait: u64) -> Result<(ChangeId, bool)> {
+        let saved = self.saved(own, wait).await?;
+        let leader = self.copy_for_receipt(own).await?;
+        Ok(if leader != own && saved && self.saved(leader, wait).await? { (leader, true) } else { (own, saved) })
     }
 
     /// Comes before a copied write that selects by what this peer holds, so that its copies may differ. The holders have

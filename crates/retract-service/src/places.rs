@@ -83,7 +83,7 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
         Some(first) => first,
         None => write(&handle, place, (views::action(request.action), request.whole_spot), previewed, key).await?,
     };
-    let saved = handle.saved(change, wait).await?;
+    let (change, saved) = handle.saved_copy(change, wait).await?;
     let (version, revert) = (Version::from(change).to_string(), change.run.to_string());
     let lost = move |document: &mut Document| match document.revert_info(change.run) {
         Some(_) => Ok((

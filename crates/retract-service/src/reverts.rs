@@ -422,7 +422,7 @@ async fn receipt(
     unit: Unit,
     wait: u64,
 ) -> Result<Reply<RevertReply>> {
-    let saved = handle.saved(change, wait).await?;
+    let (change, saved) = handle.saved_copy(change, wait).await?;
     let surely_changed = handle.api.core.peek(|node| node.surely_changed_text(handle.doc, change));
     let receipt = move |document: &mut Document| {
         if document.revert_info(change.run).is_none() {

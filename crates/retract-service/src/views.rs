@@ -33,7 +33,7 @@ pub fn author_kind(kind: AuthorKind) -> api::AuthorKind {
 }
 
 pub fn replicas(node: &mut Node, now: retract_sync::Time, doc: DocId) -> Vec<api::Replica> {
-    let replicas = node.replicas(now, doc);
+    let replicas = node.replicas_for_readers(now, doc);
     holders(node, replicas)
 }
 

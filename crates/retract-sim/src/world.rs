@@ -134,6 +134,9 @@ impl World {
     pub fn fail(&mut self, why: String) {
         for peer in &self.peers {
             trace!(self, "{} ends with {:?}", peer.name(), peer.peek(retract_sync::Node::status));
+            for doc in peer.peek(|node| Vec::from_iter(node.open_plans())).into_iter().flatten() {
+                trace!(self, "{} ends {doc} with an open plan", peer.name());
+            }
             for &doc in self.audit.saved.keys() {
                 let name = |it: retract_sync::Tenure| (self.owner_of(it.peer), it.disk.0 as u8, it.number, it.stage);
                 if let Some(Some(list)) = peer.peek(|node| node.summary(doc).map(|_| node.tenures(doc))) {

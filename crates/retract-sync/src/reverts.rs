@@ -18,6 +18,7 @@ macro_rules! require {
     };
 }
 
+const ANSWERING_MS: u64 = 200;
 const READY: Step = Some(Ok(Outcome::Ready));
 
 impl Node {
@@ -27,6 +28,11 @@ impl Node {
         let pins = replica.pins().to_vec();
         peers.extend(pins.into_iter().filter(|pin| self.links.is_laptop(*pin) && self.link_may_write(*pin, doc)));
         self.poll_peers(doc, &peers, request.asked)
+    }
+
+    /// How long a healthy holder takes to say what it has.
+    pub fn time_to_answer_ms(&self) -> u64 {
+        (ANSWERING_MS + 2 * self.slowest_round_trip_ms()).min(self.tuning.patience_ms)
     }
 
     fn missing(&self, request: &Request, what: impl FnOnce() -> String) -> Step {

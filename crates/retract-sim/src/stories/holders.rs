@@ -1,5 +1,7 @@
 //! Two sides of a cut, each with homes of its own. The judge of evidence hears every read.
 
+use std::collections::BTreeSet;
+
 use fastrand::Rng;
 use retract_api::{Doc, DocCreated, EditReply};
 use retract_service::access::Kind;
@@ -54,13 +56,26 @@ async fn edit(sim: &Sim, peer: usize, docs: &[DocId]) -> usize {
     futures_util::future::join_all(docs.iter().map(edit)).await.into_iter().flatten().count()
 }
 
-/// Counts the reads that call every replica in touch.
-async fn read(sim: &Sim, peers: impl IntoIterator<Item = usize>, docs: &[DocId]) -> usize {
+/// Whom each read calls out of touch.
+async fn read(sim: &Sim, peers: impl IntoIterator<Item = usize>, docs: &[DocId]) -> Vec<Vec<usize>> {
     let ada = Client::new(sim, "ada", Kind::Person);
     let read = async |(peer, doc)| ada.ask::<Doc>(peer, &Request::get_in(doc, ""), PATIENCE).await.result.ok();
     let pairs = peers.into_iter().flat_map(|peer| docs.iter().map(move |doc| (peer, *doc)));
+    let away = |doc: Doc| doc.replicas.into_iter().filter(|it| !it.in_touch).map(|it| name(&it.peer[1..]));
     let reads = futures_util::future::join_all(pairs.map(read)).await;
-    reads.into_iter().flatten().filter(|doc| doc.replicas.iter().all(|it| it.in_touch)).count()
+    reads.into_iter().flatten().map(|doc| Vec::from_iter(BTreeSet::from_iter(away(doc)))).collect()
+}
+
+/// On the first side of a cut, where some documents have all their holders.
+async fn expect_doubt_of_the_far_side(sim: &Sim, docs: &[DocId]) {
+    let near = [0, 1, 2].map(|peer| sim.world().peers[peer].id());
+    let is_near = |doc: &DocId| {
+        let list = sim.world().peers[0].peek(|node| node.tenures(*doc)).unwrap();
+        !list.is_empty() && list.iter().all(|it| near.contains(&it.peer))
+    };
+    let docs = Vec::from_iter(docs.iter().copied().filter(is_near));
+    assert!(!docs.is_empty());
+    assert_eq!(read(sim, [0], &docs).await, vec![[3, 4]; docs.len()]);
 }
 
 pub(super) async fn come_to_rest(sim: &Sim) {
@@ -83,7 +98,7 @@ fn new_homes_save_nothing_that_the_old_homes_would_not_ask_them_for() {
             edit(sim, peer, &docs).await;
         }
         pass(sim, 3).await;
-        assert!(read(sim, [0], &docs).await > 0, "some documents have all their holders on the first side");
+        expect_doubt_of_the_far_side(sim, &docs).await;
         cut_off(sim, &[0, 1, 2], -1);
         come_to_rest(sim).await;
     });
@@ -91,9 +106,18 @@ fn new_homes_save_nothing_that_the_old_homes_would_not_ask_them_for() {
 
 #[test]
 fn a_newcomer_alone_does_not_save_a_create_that_the_other_side_takes_too() {
-    play_on(5, with_grace(300_000), async |sim, _| {
+    create_on_both_sides(1);
+}
+
+#[test]
+fn a_create_that_newcomers_save_on_the_other_side_leaves_no_false_claim() {
+    create_on_both_sides(6);
+}
+
+fn create_on_both_sides(newcomers: usize) {
+    play_on(5, with_grace(300_000), async move |sim, _| {
         cut_off(sim, &[0, 1, 2], 1);
-        join_through(sim, &with_grace(300_000), 3);
+        (0..newcomers).for_each(|_| _ = join_through(sim, &with_grace(300_000), 3));
         pass(sim, 5).await;
         let mut docs = Vec::new();
         for key in 0..60 {
@@ -101,9 +125,48 @@ fn a_newcomer_alone_does_not_save_a_create_that_the_other_side_takes_too() {
             docs.push(create(sim, 0, key).await.0);
         }
         pass(sim, 3).await;
-        assert!(read(sim, [0], &docs).await > 0, "some documents have all their holders on the first side");
+        expect_doubt_of_the_far_side(sim, &docs).await;
         cut_off(sim, &[0, 1, 2], -1);
         come_to_rest(sim).await;
+    });
+}
+
+/// One holder seats strangers and saves with them. Then it forgets that, while they are off.
+#[test]
+fn a_disk_that_is_put_back_hides_no_holder_that_it_alone_had_seated() {
+    play_on(5, with_grace(3_000), async |sim, _| {
+        let (doc, _) = create(sim, 0, 0).await;
+        pass(sim, 5).await;
+        let holders = Vec::from_iter(sim.world().replicas(doc));
+        let (witness, strangers) = (holders[0], Vec::from_iter((0..5).filter(|it| !holders.contains(it))));
+        let old = sim.world().peers[witness].disk.durable_copy();
+        holders[1..].iter().for_each(|peer| sim.world().stop(*peer, true));
+        pass(sim, 12).await;
+        assert_eq!(edit(sim, witness, &[doc]).await, 1);
+        sim.world().note_destruction(witness);
+        strangers.iter().copied().chain([witness]).for_each(|peer| sim.world().stop(peer, true));
+        sim.world().peers[witness].disk = old;
+        holders.iter().for_each(|peer| sim.world().start(*peer));
+        pass(sim, 8).await;
+        assert_eq!(read(sim, holders.clone(), &[doc]).await, vec![strangers.clone(); 3]);
+        strangers.iter().for_each(|peer| sim.world().start(*peer));
+        come_to_rest(sim).await;
+    });
+}
+
+#[test]
+fn one_silent_stranger_is_named_only_once_a_holder_has_restarted() {
+    play_on(4, with_grace(300_000), async |sim, _| {
+        let (doc, _) = create(sim, 0, 0).await;
+        pass(sim, 5).await;
+        let holders = Vec::from_iter(sim.world().replicas(doc));
+        let stranger = (0..4).find(|it| !holders.contains(it)).unwrap();
+        sim.world().stop(stranger, true);
+        pass(sim, 5).await;
+        assert_eq!(read(sim, holders.clone(), &[doc]).await, [[0_usize; 0]; 3]);
+        super::keys::restart(sim, holders[0]);
+        pass(sim, 5).await;
+        assert_eq!(read(sim, holders, &[doc]).await, [[stranger]; 3]);
     });
 }
 

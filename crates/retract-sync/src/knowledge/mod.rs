@@ -11,6 +11,7 @@
 //! | `losses` | Who may hold the only copy of what a server has lost | In the roster |
 //! | `alarms` | The lost edits that no copy of their document can tell of | On every server's disk |
 //! | `ends` | On a laptop, which closed runs it has all of | On disk, as a version of each document |
+//! | `strangers` | Who may have saved more, although the list does not lead to them | Not at all |
 //! | `roll_call` | The same from the holder's side, at once and on disk | Per link |
 //!
 //! journal/evidence.md has the argument.
@@ -23,6 +24,7 @@ mod losses;
 mod removals;
 mod returning;
 mod roll_call;
+mod strangers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -44,7 +46,7 @@ use crate::links::Link;
 use crate::placement::Epoch;
 use crate::replica::{Answer, Context, Damage};
 use crate::wire::Stamp;
-use crate::{DocId, Holder, MemberState, Node, PeerId, Time};
+use crate::{DocId, Holder, Life, MemberState, Node, PeerId, Time};
 
 /// A copy that is in touch with a server has all that the server had this long ago.
 const IN_TOUCH_MS: u64 = 2_000;
@@ -60,6 +62,8 @@ struct Word {
     compared: Stamp,
     /// On this peer's clock, so it is old if the link is slow, however much is arriving.
     as_of_ms: u64,
+    /// The server's process, and when that first gave its word.
+    life: (Option<Life>, u64),
 }
 
 /// A point in a peer's own time, to ask later whom it has heard from since.
@@ -179,9 +183,11 @@ impl Node {
     }
 
     pub(crate) fn take_word(&mut self, peer: PeerId, compared: Stamp, as_of_ms: u64) {
-        let word = self.knowledge.words.entry(peer).or_insert(Word { compared: 0, as_of_ms });
+        let life = (self.member(peer).map(|member| member.life), as_of_ms);
+        let word = self.knowledge.words.entry(peer).or_insert(Word { compared: 0, as_of_ms, life });
         self.knowledge.has_news |= word.compared <= self.knowledge.epoch_stamp;
-        *word = Word { compared, as_of_ms: as_of_ms.max(word.as_of_ms) };
+        let life = if word.life.0 == life.0 { word.life } else { life };
+        *word = Word { compared, as_of_ms: as_of_ms.max(word.as_of_ms), life };
     }
 
     /// A server has a version that this peer lacks.

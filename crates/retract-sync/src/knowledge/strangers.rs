@@ -1,0 +1,37 @@
+//! Servers that may have saved changes of a document, although its list does not lead to them.
+//!
+//! Two silent machines may have taken the same keyed create, with homes of their own. One may have been seated by a
+//! holder whose disk has been put back since. A server that is heard tells the homes of all such copies.
+
+use std::collections::BTreeSet;
+
+use crate::{DocId, Holder, Node, PeerId, Time};
+
+impl Node {
+    /// What a reader is told: [`Self::replicas`], and those servers unless two machines are out of touch anyway.
+    pub fn replicas_for_readers(&mut self, now: Time, doc: DocId) -> Vec<Holder> {
+        let mut holders = self.replicas(now, doc);
+        let away = Vec::from_iter(holders.iter().filter(|it| !it.in_touch && !it.pinned).map(|it| it.peer));
+        if self.summary(doc).is_some() && self.count_machines(&away) < 2 {
+            let mut strangers = self.doubted_strangers(doc);
+            strangers.retain(|peer| holders.iter().all(|it| it.peer != *peer));
+            holders.extend(strangers.into_iter().map(|peer| Holder { peer, pinned: false, in_touch: false }));
+        }
+        holders
+    }
+
+    /// A large cluster's peer knows only of its neighbours, and of those marked down. With a gap it may rely on no other.
+    fn doubted_strangers(&self, doc: DocId) -> Vec<PeerId> {
+        let (replica, words) = (&self.docs[&doc], &self.knowledge.words);
+        let counts_all = self.ring.is_small() || replica.standing.has_gap;
+        let watched = if counts_all { BTreeSet::new() } else { self.neighbours() };
+        let heard_ms =
+            |peer| words.get(&peer).map(|word| word.as_of_ms).max(self.answer_of(doc, peer).map(|it| it.asked_ms));
+        let servers = self.ring.servers().filter(|(peer, is_down)| counts_all || *is_down || watched.contains(peer));
+        let is_silent = |&peer: &PeerId| peer != self.me && !self.is_recent(heard_ms(peer));
+        let silent = Vec::from_iter(servers.map(|(peer, _)| peer).filter(is_silent));
+        let restarted_ms = replica.servers().iter().filter_map(|peer| Some(words.get(peer)?.life.1)).max().unwrap_or(0);
+        let may_hide = self.count_machines(&silent) > 1 || silent.iter().any(|&it| heard_ms(it) < Some(restarted_ms));
+        if may_hide { silent } else { Vec::new() }
+    }
+}
