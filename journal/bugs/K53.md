@@ -17,4 +17,5 @@ With that try, in 5,000 seeds, 4 of 68,052 untouched clauses were still deeper t
 **A stray `<!--` has no fix.** Alone it hides nothing. Before a later note it is byte for byte a section that was commented out with its note, as Markdown reads it.
 The outline must agree with the export, and reading it as text would send such a section to the other side.
 
-**Open.** The editor shows a file with only CR for line ends as one line (`known.test.ts`). Changing them at the import would break the promise that a file comes back byte for byte.
+**A file with only CR for line ends** showed as one line, since the editor splits at LF alone. Changing them at the import would break the promise that a file comes back byte for byte.
+So where most ends are a lone CR, `web/src/sync/screen.ts` gives the page LF for each, and the peer CR for each new one. Offsets stay, and it costs nothing. `documents.test.ts` has the test.

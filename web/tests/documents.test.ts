@@ -105,3 +105,28 @@ test("a bad token or link gets a message", async () => {
   await ana.page.goto(`${world.cluster.peers[0]!.url}/#doc=${"0".repeat(32)}`);
   await ana.shows("This document cannot be opened");
 });
+
+test("K53: a file with only CR for line ends shows its lines, and keeps those ends", async () => {
+  const text = "# Hire\r1. Pay the fee in full.\r2. **Insure**.\r3. Return.";
+  const doc = await world.cluster.author("Ines").create("Hire", text);
+  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
+  expect(await ana.seen()).toBe("Hire\n1. Pay the fee in full.\n2. Insure.\n3. Return.");
+  expect(await exported(ana, "More")).toEqual(Buffer.from(text));
+  await ana.cached();
+  await ana.network.setDown(true);
+  await ana.place("Return.");
+  await ana.type("\n4. Sign.\n");
+  await ana.page.reload();
+  await ben.place("Pay");
+  await ben.type(" all");
+  await ana.place("Pay");
+  for (const key of ["Home", "Shift+ArrowDown", "Control+x", "Control+End", "Control+v"]) await ana.press(key);
+  await ben.saved();
+  await ana.network.setDown(false);
+  const moved = "# Hire\r2. **Insure**.\r3. Return.\r4. Sign.\r1. Pay all the fee in full.\r";
+  await world.agreeOn(moved, doc, []);
+  for (const tab of [ana, ben]) {
+    await expect.poll(() => tab.text()).toBe(moved.replaceAll("\r", "\n"));
+    expect(await exported(tab, "More")).toEqual(Buffer.from(moved));
+  }
+});

@@ -6,21 +6,29 @@ import { World } from "./browser";
 const world = World.forEachTest();
 
 test.fails(
-  "K50: two italics of one word are italics, if neither tab has the document open when they meet",
+  "K50: two italics of one word are italics, if both browsers are closed before their peers meet",
   async () => {
-    const doc = await world.cluster.author("Ines").create("Hire", "The Fees apply.");
-    const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
-    await ana.network.setDown(true);
-    for (const tab of [ana, ben]) {
+    const { cluster } = world;
+    const doc = await cluster.author("Ines").create("Hire", "The Fees apply.");
+    await world.agreeOn("The Fees apply.", doc, []);
+    const tabs = await Promise.all([world.open("Ana", 0, { doc }), world.open("Ben", 1, { doc }, true)]);
+    await tabs[1].network.setDown(true);
+    await Promise.all([cluster.kill(1), cluster.kill(2)]);
+    for (const [peer, tab] of tabs.entries()) {
       await tab.place("Fees", "select");
       await tab.press("Control+i");
       await tab.place("apply.");
       await tab.type("!");
-      await tab.goHome();
+      await world.agreeOn("The _Fees_ apply.!", doc, [tab], [peer]);
+      await tab.page.context().close();
+      if (peer) break;
+      await cluster.kill(0, "SIGTERM");
+      await cluster.restart(1);
+      await tabs[1].network.setDown(false);
     }
-    await ana.network.setDown(false);
-    await expect.poll(async () => (await world.cluster.texts(doc, [0]))[0]).toContain("!!");
-    await expect.poll(() => world.cluster.texts(doc, [0]), { timeout: 2000 }).toEqual(["The _Fees_ apply.!!"]);
+    await cluster.restart(0);
+    await expect.poll(async () => (await cluster.texts(doc, [0]))[0]).toContain("!!");
+    expect(await cluster.texts(doc, [0])).toEqual(["The _Fees_ apply.!!"]);
   },
 );
 
@@ -48,11 +56,4 @@ test.fails("K36: signing out reaches a tab at an unrelated address", async () =>
   await second.page.reload();
   await second.shows(/No documents yet|Sign in to Retract/);
   expect(await second.page.locator("body").innerText()).toContain("Sign in to Retract");
-});
-
-test.fails("K53: a file with only CR for line ends shows its lines", async () => {
-  const ana = await world.open("Ana", 0);
-  await ana.upload(["hire.txt", "1. Pay.\r2. Insure.\r3. Return."]);
-  await ana.shows("Return.", ".cm-content");
-  expect(await ana.page.locator(".cm-line").count()).toBe(3);
 });

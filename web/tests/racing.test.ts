@@ -313,3 +313,45 @@ test.for([
   await ana.type("!");
   await world.agreeOn(`The ${styled} apply.!`, doc, [ana, ben]);
 });
+
+test.for(["has gone home", "is closed"])(
+  "K50: two italics of one word are italics, if the tab %s when they meet",
+  async (how) => {
+    const doc = await world.cluster.author("Ines").create("Hire", "The Fees apply.");
+    const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
+    await (await ana.sibling(world.cluster.peers[0]!.url)).shows("Hire");
+    await ana.network.setDown(true);
+    for (const tab of [ana, ben]) {
+      await tab.place("Fees", "select");
+      await tab.press("Control+i");
+      await tab.place("apply.");
+      await tab.type("!");
+    }
+    await world.agreeOn("The _Fees_ apply.!", doc, [ben]);
+    await ben.page.close();
+    await ana.goHome();
+    if (how === "is closed") await ana.page.close();
+    await ana.network.setDown(false);
+    await world.agreeOn("The _Fees_ apply.!!", doc, []);
+  },
+);
+
+test("K50: a tab that has gone home mends a restyling that arrives after its own was saved", async () => {
+  const ines = world.cluster.author("Ines");
+  const doc = await ines.create("Hire", "The Fees apply.");
+  const { version: base } = await ines.client.get<{ version: string }>(`/docs/${doc}`);
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.setDate(Date.now());
+  await ana.place("Fees", "select");
+  await ana.press("Control+i");
+  await world.agreeOn("The _Fees_ apply.", doc, [ana]);
+  await ana.saved();
+  await ana.goHome();
+  const edits = [
+    { at: 15, insert: "!" },
+    { at: 8, insert: "_" },
+    { at: 4, insert: "_" },
+  ];
+  await ines.client.write(`/docs/${doc}/edits`, { base, edits });
+  await world.agreeOn("The _Fees_ apply.!", doc, []);
+});

@@ -12,11 +12,10 @@ import {
   type Text,
   Transaction,
 } from "@codemirror/state";
-import { type Command, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
-import { computed } from "@preact/signals";
+import { type Command, EditorView, keymap, placeholder, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 import type { LiveDocument } from "../sync/document";
 import { type Follow, LEAST_CUT } from "../sync/moves";
-import { written } from "../sync/words";
+import type { Screen } from "../sync/screen";
 import { notify } from "../ui/notices";
 import { blocks } from "../word/blocks";
 import { copying, pasting } from "../word/clipboard";
@@ -34,8 +33,7 @@ import { display } from "./markup/display";
 import { formatKeys } from "./markup/format";
 import { besideCaret, pairing } from "./markup/pairing";
 import { places } from "./markup/places";
-import { MEND, mendRaces, restyledBy } from "./markup/racing";
-import type { Stretch } from "./markup/read";
+import { MEND } from "./markup/racing";
 import { tableKeys } from "./markup/tables";
 import { mendStep } from "./markup/undoing";
 import { richPaste } from "./paste";
@@ -125,14 +123,14 @@ function shieldComposition({ session }: LiveDocument): Extension {
   });
 }
 
-function sendTyping(doc: LiveDocument, update: ViewUpdate): void {
+function sendTyping(screen: Screen, update: ViewUpdate): void {
   for (const tr of update.transactions) {
     if (!tr.docChanged || tr.annotation(fromPeer)) continue;
     const isCut = tr.isUserEvent("delete.selection") && tr.changes.length - tr.changes.newLength >= LEAST_CUT;
     const alone = isCut || ALONE.some((kind) => tr.isUserEvent(kind));
     const { head: from } = tr.startState.selection.main;
     const caret = tr.annotation(besideCaret) ? { from, to: tr.newSelection.main.head } : undefined;
-    doc.session.type(tr.changes, {
+    screen.type(tr.changes, {
       alone,
       isCut: tr.isUserEvent("delete.cut"),
       isMend: tr.isUserEvent(MEND),
@@ -171,21 +169,9 @@ function mendSoon(view: EditorView, { onChange }: LiveDocument, step: object, ch
   queueMicrotask(() => onChange.delete(follow) && mendStep(view, step, changes, before, since));
 }
 
-/** Where unsaved typing has written marks of emphasis, and where unsent typing has deleted some. */
-function unsavedStyles({ session: { outbox, sent, text } }: LiveDocument): Stretch[] {
-  const rows = [
-    ...written(outbox)
-      .sliceString(0, text!.length)
-      .matchAll(/\P{Surrogate}+/gu),
-  ];
-  return [
-    ...rows.flatMap(({ 0: words, index: from }) => (/[*_~]/.test(words) ? { from, to: from + words.length } : [])),
-    ...restyledBy(outbox.unsent(sent!.length), sent!).filter(({ from, to }) => from === to),
-  ];
-}
-
 export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
-  const text = doc.session.text!;
+  const screen = doc.screen!;
+  const { text } = screen;
   const view = new TableView({
     doc: text,
     ...bookmarked(doc.id, text),
@@ -209,18 +195,13 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       shieldDrag(doc.session),
       page("Document text", doc),
       placeholder("Start typing, or paste a contract. Markdown is styled as you go."),
-      EditorView.updateListener.of((update) => sendTyping(doc, update)),
-      !doc.isMarkdown
-        ? []
-        : mendRaces(
-            (tr) => tr.annotation(ownStep) === false,
-            computed(() => !["saved", "saving", "damaged", "ahead"].includes(doc.state.value)),
-            unsavedStyles(doc),
-          ),
+      EditorView.updateListener.of((update) => sendTyping(screen, update)),
+      ViewPlugin.define(() => ({ destroy: () => (screen.mendOnPage = undefined) })),
       extensions,
     ],
   });
   doc.session.retyping.caret = ({ empty, head } = view.state.selection.main) => (empty ? head : undefined);
+  screen.mendOnPage = (changes) => view.state.readOnly || view.dispatch({ changes, userEvent: MEND });
   doc.onChange.add((changes, own, follow, step) => {
     const before = view.state.doc;
     showChanges(view, changes, own, follow);
@@ -231,7 +212,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
 
 export function pastView(text: Text, parent: Element, doc: LiveDocument): EditorView {
   return new TableView({
-    doc: text,
+    doc: doc.screen?.shown(text),
     parent,
     extensions: [page("Earlier text", doc), EditorState.readOnly.of(true)],
   });

@@ -8,7 +8,7 @@ import type { EditorView } from "@codemirror/view";
 import { useSignal } from "@preact/signals";
 import { useLayoutEffect } from "preact/hooks";
 import { Difference } from "../review/cards";
-import { wordDiff } from "../sync/changes";
+import { textOf, wordDiff } from "../sync/changes";
 import type { LiveDocument } from "../sync/document";
 import { count } from "../ui/format";
 import { Dialog } from "../ui/parts";
@@ -48,7 +48,7 @@ export function PutBack(props: {
 }) {
   const { doc, view, own } = props;
   const offers = useSignal<Offer[]>([]);
-  const compare = () => (offers.value = offersFor(view.state.doc, own));
+  const compare = () => (offers.value = offersFor(view.state.doc, doc.screen!.shown(textOf(own)).toString()));
   useLayoutEffect(() => {
     const changed = (changes: ChangeSet) => (offers.value = offers.value.map((offer) => follow(offer, changes)));
     compare();

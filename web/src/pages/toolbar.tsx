@@ -85,7 +85,7 @@ export function Toolbar(props: {
   const exportShown = () => {
     const [past, { unheard, lostChanges }] = [space.past.value, doc.currency];
     if (past) download(title, past.text.toString());
-    else exportText(title, view.state.doc.toString(), unheard.value, lostChanges.value);
+    else exportText(title, doc.session.text!.toString(), unheard.value, lostChanges.value);
   };
   const send = () => (dialog.value = "send");
   const pickReply = () => {

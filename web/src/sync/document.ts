@@ -15,6 +15,7 @@ import { askToPersist } from "./database";
 import type { Obstacle, SessionEvents } from "./events";
 import { Link } from "./link";
 import { isLate, Safety, type SaveState, SAVING_MS } from "./safety";
+import { Screen } from "./screen";
 import { Session } from "./session";
 import { SharedCut } from "./sharedCut";
 import { Shelf } from "./shelf";
@@ -42,6 +43,8 @@ export class LiveDocument {
   /** It was made from a Word file. That is known once it is `ready`. */
   isWord: boolean;
   private isPlain: boolean;
+  /** While it is `ready`. */
+  screen?: Screen;
   readonly client: Client;
   readonly route: string;
   readonly session: Session;
@@ -53,7 +56,7 @@ export class LiveDocument {
   readonly barrier = new Barrier();
   readonly onChange = new Set<SessionEvents["changed"]>();
   readonly onMessage = new Set<(message: PeerMessage) => void>();
-  /** Set once nobody is looking: the document closes itself when all is saved. */
+  /** Set once nobody is looking: the document closes itself when all is saved, and no restyling can still be in a race. */
   private leaving = false;
   private closing?: Promise<void>;
   private closedOnline = false;
@@ -88,8 +91,12 @@ export class LiveDocument {
       shelf.copy?.text,
       (events) => new Link(client, `${this.route}/live`, events, this.barrier),
       {
-        ready: () => (this.ready.value = true),
-        changed: (...change) => this.onChange.forEach((listener) => listener(...change)),
+        // A session that has a stored text is ready before it is made.
+        ready: () => this.session && this.show(),
+        changed: (changes, own, ...more) => {
+          const shown = this.screen!.take(changes, own);
+          this.onChange.forEach((listener) => listener(shown, own, ...more));
+        },
         heard: (message) => this.hear(message),
         moved: () => this.refresh(),
         store: (stored) => void shelf.flush().then(stored),
@@ -104,6 +111,7 @@ export class LiveDocument {
       },
       cut?.mark,
     );
+    if (this.session.text) this.show();
     this.sharedCut = new SharedCut(this);
     shelf.source = () => this.copy(false);
     shelf.onFailure = () => this.refresh();
@@ -134,6 +142,11 @@ export class LiveDocument {
 
   private get isCutOff(): boolean {
     return !this.session.online && !this.session.obstacle && !this.closedOnline;
+  }
+
+  private show(): void {
+    this.screen = new Screen(this.session, this.isMarkdown);
+    this.ready.value = true;
   }
 
   private hear(message: PeerMessage): void {
@@ -183,7 +196,8 @@ export class LiveDocument {
   conceal(): void {
     this.session.conceal();
     this.ahead.stop();
-    [this.ready.value, this.title.value] = [false, ""];
+    this.screen?.races?.stop();
+    [this.screen, this.ready.value, this.title.value] = [undefined, false, ""];
   }
 
   private refresh(): void {
@@ -210,8 +224,11 @@ export class LiveDocument {
       this.obstacle.value = obstacle;
       this.storageFailed.value = (shelf.failed && !outbox.isEmpty) || ahead.isUnstored;
     });
+    const races = this.screen?.races;
+    races?.setApart(!["saved", "saving", "damaged", "ahead"].includes(state));
+    const isDone = outbox.isEmpty && !ahead.isInDoubt && races?.areOver !== false;
     // Typing that cannot be sent now stays in storage, for the next tab that opens the document to show.
-    if (this.leaving && ((outbox.isEmpty && !ahead.isInDoubt) || obstacle || unreachable)) void this.close();
+    if (this.leaving && (isDone || obstacle || unreachable)) void this.close();
   }
 
   private showState(state: SaveState): void {
@@ -275,6 +292,7 @@ export class LiveDocument {
     else perTab.remove(CUT + this.id);
     this.safety.lost();
     this.session.close();
+    this.screen?.races?.stop();
     this.safety.stop();
     this.currency.stop();
     this.ahead.stop();

@@ -1,9 +1,7 @@
 // Two people can each change the emphasis of the same words, and their marks then pair otherwise than either meant.
 // Each tab mends what it knew to be a mark. It only deletes, so two tabs that both do so come to the same text.
 
-import { type ChangeDesc, ChangeSet, type Extension, type Line, type Text, type Transaction } from "@codemirror/state";
-import { EditorView, ViewPlugin } from "@codemirror/view";
-import type { ReadonlySignal } from "@preact/signals";
+import { type ChangeDesc, ChangeSet, type Line, type Text } from "@codemirror/state";
 import { readLine, type Stretch } from "./read";
 
 /** A colleague's edit that arrives this long after the user's could reach them has seen it. */
@@ -75,37 +73,55 @@ export function mending(own: Stretch[], before: Text, changes: ChangeSet): Chang
   }
 }
 
-/** While `isApart`, the user's edits may not reach her colleagues. `unsaved` is what she restyled before this page was loaded. */
-export function mendRaces(
-  isColleagues: (tr: Transaction) => boolean,
-  isApart: ReadonlySignal<boolean>,
-  unsaved: Stretch[],
-): Extension {
-  let edits = [{ places: unsaved, until: Infinity }];
-  let due: ChangeSet | undefined;
-  const deadline = () => (isApart.peek() ? Infinity : Date.now() + RACE_MS);
-  const extend = () => {
-    for (const edit of edits) if (edit.until > Date.now()) edit.until = deadline();
-  };
-  const listener = EditorView.updateListener.of(({ view, transactions }) => {
-    for (const tr of transactions.filter(({ docChanged }) => docChanged)) {
-      const [now, { doc }] = [Date.now(), tr.startState];
-      edits = edits.filter(({ until }) => until > now);
-      const own = edits.flatMap(({ places }) => places);
-      for (const edit of edits) edit.places = edit.places.map((it) => mapped(it, tr.changes));
-      const places = isColleagues(tr) ? [] : restyledBy(tr.changes, doc);
-      if (places.length) edits.push({ places, until: deadline() });
-      due = due?.map(tr.changes);
-      const cuts = mending(isColleagues(tr) ? own : [], doc, tr.changes);
-      if (cuts.empty) continue;
-      due = due ? due.compose(cuts.map(due)) : cuts;
-      // The session is in the middle of showing the colleague's change.
-      queueMicrotask(() => {
-        const changes = due;
-        due = undefined;
-        if (changes && !view.state.readOnly) view.dispatch({ changes, userEvent: MEND });
-      });
-    }
-  });
-  return [listener, ViewPlugin.define(() => ({ destroy: isApart.subscribe(extend) }))];
+/** The user's restylings that a colleague may not have seen yet. */
+export class Races {
+  private edits: { places: Stretch[]; until: number }[];
+  private due?: ChangeSet;
+  private isApart = true;
+
+  /** `unsaved` is what she restyled before this page was loaded. */
+  constructor(
+    unsaved: Stretch[],
+    private readonly mend: (changes: ChangeSet) => void,
+  ) {
+    this.edits = unsaved.length ? [{ places: unsaved, until: Infinity }] : [];
+  }
+
+  get areOver(): boolean {
+    return !this.due && this.edits.every(({ until }) => until <= Date.now());
+  }
+
+  private get deadline(): number {
+    return this.isApart ? Infinity : Date.now() + RACE_MS;
+  }
+
+  /** While she is apart, her edits may not reach her colleagues. */
+  setApart(isApart: boolean): void {
+    if (isApart === this.isApart) return;
+    this.isApart = isApart;
+    for (const edit of this.edits) if (edit.until > Date.now()) edit.until = this.deadline;
+  }
+
+  note(changes: ChangeSet, before: Text, isColleagues: boolean): void {
+    const now = Date.now();
+    this.edits = this.edits.filter(({ until }) => until > now);
+    const own = this.edits.flatMap(({ places }) => places);
+    for (const edit of this.edits) edit.places = edit.places.map((it) => mapped(it, changes));
+    const places = isColleagues ? [] : restyledBy(changes, before);
+    if (places.length) this.edits.push({ places, until: this.deadline });
+    this.due = this.due?.map(changes);
+    const cuts = mending(isColleagues ? own : [], before, changes);
+    if (cuts.empty) return;
+    this.due = this.due ? this.due.compose(cuts.map(this.due)) : cuts;
+    // The session is in the middle of showing the colleague's change.
+    queueMicrotask(() => {
+      const { due } = this;
+      this.due = undefined;
+      if (due) this.mend(due);
+    });
+  }
+
+  stop(): void {
+    [this.edits, this.due] = [[], undefined];
+  }
 }
