@@ -167,7 +167,7 @@ export class Document {
 
   /** Begins a thread on some words, which must match once. */
   comment(find: string, text: string, options: { clause?: string; shared?: boolean } = {}): Promise<replies.Commented> {
-    return this.#write(["comments"], { find, text, ...options });
+    return this.#write(["comments"], { find, text, ...options, unit });
   }
 
   reply(comment: string, text: string, options: { shared?: boolean } = {}): Promise<replies.Commented> {

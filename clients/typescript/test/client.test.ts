@@ -354,3 +354,9 @@ test("a new and a moved clause are numbered", async () => {
   });
   expect((await doc.read()).text).toBe(TEXT + "3. Tax.\n");
 });
+
+test("the passages of a refused comment count as JavaScript does", async () => {
+  const { lawyer } = await start();
+  const doc = await lawyer(1).create("Hire", "😀😀 Pay now. Pay later.");
+  await expect(doc.comment("Pay", "Which?")).rejects.toMatchObject({ passages: [{ at: 5 }, { at: 14 }] });
+});
