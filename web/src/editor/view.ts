@@ -27,11 +27,11 @@ import { carriedCaret, carrySelection, shieldDrag } from "./carry";
 import { FindPanel, UNDO_SCOPE } from "./find";
 import { withinLimits } from "./limit";
 import { lineEnds } from "./lineEnds";
-import { borders } from "./markup/borders";
+import { bordersAndPairing } from "./markup/borders";
 import { composing } from "./markup/composing";
 import { display } from "./markup/display";
 import { formatKeys } from "./markup/format";
-import { besideCaret, pairing } from "./markup/pairing";
+import { besideCaret } from "./markup/pairing";
 import { places } from "./markup/places";
 import { MEND } from "./markup/racing";
 import { tableKeys } from "./markup/tables";
@@ -188,7 +188,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       doc.isWord
         ? [withinLimits, editing, pasting(doc)]
         : doc.isMarkdown
-          ? [richPaste, withinLimits, pairing, borders, composing]
+          ? [richPaste, withinLimits, bordersAndPairing, composing]
           : withinLimits,
       ownUndo(doc),
       shieldComposition(doc),

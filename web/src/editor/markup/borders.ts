@@ -1,15 +1,19 @@
 // A table's bars are drawn as borders, so the caret passes them, and no edit takes a row further from the number of
 // columns that the line under the headings has. Rows can still be typed as Markdown, and go or come whole.
 
-import { EditorSelection, EditorState, type Extension, type Text, Transaction } from "@codemirror/state";
-import { besideCaret, isComposed } from "./pairing";
+import { EditorSelection, EditorState, type Extension, MapMode, type Text, Transaction } from "@codemirror/state";
+import { besideCaret, isComposed, pairing } from "./pairing";
 import { caretAt } from "./places";
 import { readLine, type Stretch } from "./read";
-import { rowAt, type TableRow } from "./tables";
+import { cellsOf, rowAt, type TableRow } from "./tables";
 
 type Edit = Stretch & { insert?: string };
 
 const ROWS = /^(?:\|.*\| *(?:\r?\n|$))+$/;
+
+function barsIn(text: string): number[] {
+  return [...text.matchAll(/\\.|\|/g)].flatMap(({ 0: sign, index }) => (sign === "|" ? index : []));
+}
 
 /** Whether nothing shows between an offset and the row's start, or its end. */
 function isAtStart({ line, cells }: TableRow, at: number): boolean {
@@ -44,8 +48,7 @@ function frameOf(tr: Transaction, row: TableRow, { from, to, insert = "" }: Edit
     frame.push({ from: line.from - (doc.lineAt(line.from - 1).text.endsWith("\r") ? 2 : 1), to: line.from });
   // Only typing leaves the caret behind a bar or its space, and Backspace takes that back.
   const isTyped = tr.isUserEvent("delete.backward") && (to === end || isInLastSpace(row, to));
-  const isNamed = tr.isUserEvent("input.replace") && doc.sliceString(from, to).includes("|");
-  if (!row.isRule && !isTyped && !isNamed) {
+  if (!row.isRule && !isTyped) {
     const edges = [line.from, ...cells.flatMap(({ words }) => [words.from, words.to]), end];
     for (let index = 0; index <= cells.length; index++)
       if (cells.length <= row.columns || index % cells.length === 0)
@@ -56,7 +59,7 @@ function frameOf(tr: Transaction, row: TableRow, { from, to, insert = "" }: Edit
 }
 
 function isInLastSpace({ line, cells }: TableRow, at: number): boolean {
-  return line.text[at - line.from] === "|" && cells.some(({ words }) => words.to === at - 1);
+  return line.text.startsWith(" |", at - 1 - line.from) && cells.some(({ words }) => words.to === at - 1);
 }
 
 /** Words go into a cell, and a line end or whole rows beside the row. */
@@ -85,7 +88,11 @@ function withinBorders(tr: Transaction) {
   const edits: Edit[] = [];
   let typed: { from: number; caret: number } | undefined;
   tr.changes.iterChanges((from, to, _from, _to, text) => {
-    const edit = { ...withWholeRows(doc, { from, to }), insert: text.toString() };
+    const isKey = tr.isUserEvent("delete.backward") || tr.isUserEvent("delete.forward");
+    const edit = { ...(isKey ? { from, to } : withWholeRows(doc, { from, to })), insert: text.toString() };
+    // Whoever searches for a bar means it.
+    if (tr.isUserEvent("input.replace") && barsIn(doc.sliceString(from, to)).length)
+      return void edits.push({ from, to, insert: edit.insert });
     const [first, last] = [rowAt(doc, edit.from), rowAt(doc, edit.to)];
     const isInRow = first && edit.insert && (edit.from > first.line.from || edit.to < endOf(first));
     const put = isInRow
@@ -108,6 +115,22 @@ function withinBorders(tr: Transaction) {
   const selection = { anchor: changes.mapPos((typed ?? edits[0]!).from, -1) + (typed?.caret ?? 0) };
   const userEvent = tr.annotation(Transaction.userEvent);
   return { changes, selection, userEvent, scrollIntoView: true, annotations: besideCaret.of(true) };
+}
+
+/** An edit of backslashes or of code must not make a border of a cell's own bar, nor the reverse. */
+function withSameBars(tr: Transaction) {
+  const row = tr.docChanged && !isComposed(tr) && rowAt(tr.startState.doc, tr.startState.selection.main.from);
+  if (!row || row.isRule || row.cells.length !== row.columns) return tr;
+  const old = barsIn(row.line.text).map((at) => tr.changes.mapPos(row.line.from + at, 1, MapMode.TrackAfter) ?? -1);
+  const line = tr.newDoc.lineAt(Math.max(0, old[0]!));
+  if (old.some((at) => at < line.from || at >= line.to)) return tr;
+  const now = barsIn(line.text).map((at) => line.from + at);
+  const strays = cellsOf(line).length > row.columns ? now.filter((at) => !old.includes(at)) : [];
+  const changes = [
+    ...strays.map((from) => ({ from, insert: "\\" })),
+    ...old.filter((at) => !now.includes(at)).map((from) => ({ from, insert: " " })),
+  ];
+  return changes.length ? [tr, { changes, sequential: true }] : tr;
 }
 
 /** A caret that a key has moved into a border goes on to the other side. `step` is 0 for one that came from elsewhere. */
@@ -139,7 +162,10 @@ function pastBorders(tr: Transaction) {
   return at === main.head ? tr : [tr, { selection: { anchor: caretAt(doc, at) } }];
 }
 
-export const borders: Extension = [
+/** With the pairing of marks, which must come between its filters. Those run from the last to the first. */
+export const bordersAndPairing: Extension = [
+  EditorState.transactionFilter.of(withSameBars),
+  pairing,
   EditorState.transactionFilter.of(pastBorders),
   EditorState.transactionFilter.of(withinBorders),
 ];

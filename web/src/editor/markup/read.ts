@@ -38,6 +38,7 @@ export interface Mark extends Stretch {
 export const LONGEST_LINE = 50_000;
 
 const HEADING = /^#{1,6} (?=\s*\S)/;
+const CELLS = /\|+(?:\\.?|[^|\\])*/gs;
 const KINDS: Record<string, Kind> = {
   StrongEmphasis: "bold",
   Emphasis: "italic",
@@ -63,9 +64,9 @@ const LITERALS = [
 const LITERAL = new RegExp(LITERALS.map(({ source }) => source).join("|"), "uy");
 const LITERAL_STARTS = new Set([..."_*[]"].map((character) => character.charCodeAt(0)));
 
-function skipLiteral({ text }: InlineContext, next: number, at: number): number {
-  LITERAL.lastIndex = at;
-  return LITERAL_STARTS.has(next) && LITERAL.test(text) ? LITERAL.lastIndex : -1;
+function skipLiteral({ text, offset }: InlineContext, next: number, at: number): number {
+  LITERAL.lastIndex = at - offset;
+  return LITERAL_STARTS.has(next) && LITERAL.test(text) ? offset + LITERAL.lastIndex : -1;
 }
 
 /** Other words in parentheses, as in `[4](b)`, make no link. */
@@ -100,9 +101,12 @@ export class Reading {
     this.heading = HEADING.exec(source.slice(this.from))?.[0] ?? "";
     const start = this.from + this.heading.length;
     if (this.heading) this.hidden.push({ from: this.from, to: start, role: "heading" });
-    // Blanked, so that the parser's offsets are those of the text.
+    // Blanked, so that the parser's offsets are those of the text. No pair of marks spans two cells.
     if (/[*_~`[<\\]/.test(source))
-      this.take(parser.parseInline(" ".repeat(start) + source.slice(start), 0) as Branch[]);
+      for (const { 0: part, index } of (" ".repeat(start) + source.slice(start)).matchAll(
+        source[0] === "|" ? CELLS : /.+/gs,
+      ))
+        this.take(parser.parseInline(part, index) as Branch[]);
   }
 
   private take(elements: Branch[]): void {
