@@ -42,6 +42,7 @@ mod words;
 pub use clause::{RewriteError, doubtful_parts, rewrite_clause};
 pub use compare::{Styles, compare, compare_in, diff};
 pub use diff::{Difference, Splice, Step, apply};
+pub use distance::references::cited_clauses;
 pub use fold::title_key;
 pub use lookup::{ClauseError, clause_at, find_clause, find_clause_to_write};
 pub use matching::has_whole_ends;

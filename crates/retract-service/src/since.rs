@@ -12,6 +12,9 @@ use super::failure::Failure;
 use super::resolve::{Naming, Reliance, named_by};
 use super::views::Text;
 
+/// Each number that a request's new clauses cite costs a search of the outline.
+const MOST_CITED: usize = 200;
+
 /// One of the two texts. Its outline is read only if a request names a clause.
 struct Reading {
     page: Page,
@@ -163,18 +166,25 @@ impl Since {
         then.title == now.title && (both > 0 || left == 0 && old == 0) || 2 * both > left.max(old)
     }
 
-    /// The refusal of the first edit with a name that has passed to another clause. It shows where the clause of the
-    /// base is now, and then the one that has its name.
+    /// The refusal of the first edit that uses or cites a name that has passed to another clause. It shows where the
+    /// clause of the base is now, and then the one that has its name.
     pub fn renamed(&self, edits: &[Edit], unit: Unit) -> Option<Failure> {
         if self.changes.is_empty() {
             return None;
         }
+        let cited = Vec::from_iter(edits.iter().map(|edit| match edit {
+            Edit::AddClause(new) => retract_prose::cited_clauses(&new.add_clause.text),
+            _ => Vec::new(),
+        }));
+        let mut distinct = FxHashSet::default();
+        let cited = cited.iter().enumerate().flat_map(|(index, all)| all.iter().map(move |name| (index, &name[..])));
+        let cited = cited.filter(|(_, name)| distinct.insert(*name)).take(MOST_CITED);
         let mut seen = FxHashSet::default();
         let names = edits
             .iter()
             .enumerate()
             .flat_map(|(index, edit)| named_by(edit).into_iter().filter_map(move |(name, _)| Some((index, name?))));
-        names.filter(|(_, name)| seen.insert(*name)).find_map(|(index, name)| {
+        names.chain(cited).filter(|(_, name)| seen.insert(*name)).find_map(|(index, name)| {
             let then = find_clause_to_write(self.base.outline(), name).ok()?;
             let holders = self.holders(name);
             if holders.is_empty() || holders.iter().any(|now| self.is_same(then, now)) {

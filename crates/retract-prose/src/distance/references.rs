@@ -82,6 +82,11 @@ fn written_in(window: &Window) -> Vec<Citation> {
     found
 }
 
+/// The numbers of the clauses that a text cites, as the `3.1` of `Section 3.1(b)`.
+pub fn cited_clauses(text: &str) -> Vec<String> {
+    citations(&Vec::from_iter(text.chars())).into_iter().map(|it| it.clause).filter(|it| !it.is_empty()).collect()
+}
+
 fn citations(text: &[char]) -> Vec<Citation> {
     let (mut found, mut at) = (Vec::new(), 0);
     let after_blanks = |at: usize| text.len() - trim_start(&text[at..], is_blank).len();
