@@ -30,11 +30,11 @@ class Cluster:
         connection = ["--url", self.urls[-1], "--token", self.token(author)]
         return subprocess.check_output([BINARY, *arguments, *connection], input=stdin, encoding="utf-8")
 
-    def freeze(self) -> None:
-        """Stops every peer. A process's threads run on for a moment after the signal, so this waits for them."""
-        for pid in self.pids:
+    def freeze(self, first: int = 0) -> None:
+        """Stops the peers from `first` on. A process's threads run on for a moment after the signal, so this waits for them."""
+        for pid in self.pids[first:]:
             os.kill(pid, signal.SIGSTOP)
-        for pid in self.pids:
+        for pid in self.pids[first:]:
             for thread in Path(f"/proc/{pid}/task").glob("*/status"):
                 with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                     while "State:\tT" not in thread.read_text():

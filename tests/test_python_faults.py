@@ -102,8 +102,7 @@ def test_a_far_client_learns_its_distance_and_stops_giving_healthy_peers_up(clus
 
 def test_edits_and_reverts_go_on_where_no_other_peer_is_in_reach(cluster: Cluster) -> None:
     doc = Client(cluster.urls, cluster.token("ada"), accept_unsaved=True).create("Terms", "Pay in 30 days.")
-    for pid in cluster.pids[1:]:
-        os.kill(pid, signal.SIGSTOP)
+    cluster.freeze(first=1)
     run = doc.run("Lengthen")
     assert not run.replace("30", "60").saved
     revert = doc.revert(run.id)
