@@ -169,3 +169,22 @@ test("Replace all leaves addresses, and joins no heading or item to the line bes
   const end = "> Mail goes by day 3 under clause 5 below.\n";
   await world.agreeOn(`Zenith's terms: ${addresses.replace("x.org", "y.org")}\n\n${blocks}${end}`, doc, [ana]);
 });
+
+test.each([
+  ["Pay within thirty\n(30) days.", "thirty (30) days", "a week", "Pay within a week."],
+  ["A cap of EUR\n1.5 million applies.", "EUR 1.5 million", "EUR 2", "A cap of EUR 2 applies."],
+  ["It ends on 1 May\n2027. So it is.", "1 May 2027", "notice", "It ends on notice. So it is."],
+  ["Clause 2.1 of <https://x.org/2.1/>", "2.1", "2.2", "Clause 2.2 of <https://x.org/2.1/>"],
+])(
+  "Replace all finds a number that begins a wrapped line, and none in an address: %j",
+  async (text, find, by, right) => {
+    const doc = await world.cluster.author("Ines").create("Hire", text);
+    const ana = await world.open("Ana", 0, { doc });
+    await ana.press("Control+f");
+    await ana.page.getByLabel("whole words").check();
+    await ana.page.getByRole("textbox", { name: "Find", exact: true }).fill(find);
+    await ana.page.getByRole("textbox", { name: "Replace", exact: true }).fill(by);
+    await ana.button(/^replace all$/i).click();
+    await world.agreeOn(right, doc, [ana]);
+  },
+);

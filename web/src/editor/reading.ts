@@ -26,6 +26,7 @@ const QUOTED = /^[\s>]*/;
 /** A heading, a table's row or a rule. */
 const STANDS_ALONE = /^(?:#{1,6} |\|.*\||([-*=])\1{2,}\s*$)/;
 const CITES = /(?:\b(?:clause|section|paragraph|article|item)s?|§)\s*$/i;
+const RUNS_ON = /[^\s.:;!?*_](?<![;,] (?:and|or))[\s*_]{0,8}$/;
 const SHOWN_ADDRESS = /\b(?:[a-z]{2,9}:\/\/|mailto:|www\.)[^\s<>|[\]]+|(?<![\w.+-])[\w.+-]+@[\w-]+(?:\.[\w-]+)+/gi;
 const LONGEST_ADDRESS = 500;
 const UNSPACED = /[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}-]/u;
@@ -112,12 +113,14 @@ export function isWrapped(upper: string, lower: string): boolean {
   const depth = (line: string) => QUOTED.exec(line)![0].split(">").length;
   const [above, below] = [upper.replace(QUOTED, ""), lower.replace(QUOTED, "")];
   if (depth(lower) > depth(upper) || STANDS_ALONE.test(above) || STANDS_ALONE.test(below)) return false;
-  return !(CLAUSE_NUMBER.test(below) || ITEM.test(below)) || CITES.test(above);
+  const marker = [CLAUSE_NUMBER, ITEM].find((kind) => kind.test(below));
+  // A number in mid-sentence is no marker, unless the line above has one of its kind.
+  return !marker || CITES.test(above) || (!marker.test(above) && RUNS_ON.test(above) && !/^\s*[-*+] /.test(below));
 }
 
 /** Whether a stretch of a line is a word or less of an address that shows. */
 export function isInAddress(line: string, { from, to }: Stretch): boolean {
-  if (/\s|\w[./:@]+\w|\/\//.test(line.slice(from, to))) return false;
+  if (/\s|\w\.[a-z]{2}|\w@\w|\/\//i.test(line.slice(from, to))) return false;
   const start = Math.max(0, from - LONGEST_ADDRESS);
   return [...line.slice(start, to + LONGEST_ADDRESS).matchAll(SHOWN_ADDRESS)].some(
     ({ 0: address, index }) => start + index <= from && to <= start + index + address.length,

@@ -82,6 +82,20 @@ function placed(doc: Text, row: TableRow, at: number, text: string): Edit & { ca
   return put(at, hasRoom ? words : escaped.slice(backslash.length));
 }
 
+/** Where pasted cells end, if they replace as many, or go on into empty ones. */
+function endOfCells(doc: Text, { from, to, insert = "" }: Edit): number | undefined {
+  const borders = (text: string) => text.replace(/\\.|[^|\n]/g, "");
+  const isInCell = (at: number) => inCell(doc, at, 0) === at && rowAt(doc, at);
+  const [wanted, replaced] = [borders(insert), borders(doc.sliceString(from, to))];
+  if (!wanted.startsWith("|") || !wanted.startsWith(replaced) || ![from, to].every(isInCell)) return undefined;
+  if (wanted === replaced) return to;
+  const empty = /^[\s|]*/.exec(doc.sliceString(to, to + 8 * insert.length))![0];
+  const last = [...empty.matchAll(/[|\n]/g)][wanted.length - replaced.length - 1]?.index;
+  if (last === undefined || /^\s*\|/.test(insert) || !/^\| *\|/.test(empty.slice(last))) return undefined;
+  const end = last + (empty[last + 1] === " " ? 2 : 1);
+  return replaced + borders(empty.slice(0, end)) === wanted ? to + end : undefined;
+}
+
 function withinBorders(tr: Transaction) {
   if (!tr.docChanged || tr.isUserEvent("format") || isComposed(tr)) return tr;
   const { doc } = tr.startState;
@@ -93,6 +107,11 @@ function withinBorders(tr: Transaction) {
     // Whoever searches for a bar means it.
     if (tr.isUserEvent("input.replace") && barsIn(doc.sliceString(from, to)).length)
       return void edits.push({ from, to, insert: edit.insert });
+    const end = tr.isUserEvent("input.type") ? undefined : endOfCells(doc, { from, to, insert: edit.insert });
+    if (end !== undefined) {
+      typed = { from, caret: edit.insert.length };
+      return void edits.push({ from, to: end, insert: edit.insert });
+    }
     const [first, last] = [rowAt(doc, edit.from), rowAt(doc, edit.to)];
     const isInRow = first && edit.insert && (edit.from > first.line.from || edit.to < endOf(first));
     const put = isInRow
