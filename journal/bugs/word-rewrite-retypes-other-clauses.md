@@ -12,6 +12,9 @@ The other rows came from deleting and moving seeded lines and rows of three real
 | A row that was left out stayed, empty | Its empty paragraphs were kept, and a flat comparison cannot tell two empty cells apart | They go with their cell. A table loses whole rows, if as many lines fit that way. |
 | The Markdown view lacked a row's last cell | Cells were counted by their lines | They are counted by the row |
 
+**What the fix broke.** Its tester found two faults, and both are fixed. A reference became digits if its new words read like a typed citation, so a setting now counts as typed only if it has not become more common (`word_rewrite_like_a_typed_citation_loses_its_reference.py`).
+A clause that was moved and reworded lost its number, so it is now moved first, unless the same text also moves unchanged lines (`word_rewrite_moved_clause_loses_its_number.py`).
+
 **Tests.** `retract-prose/tests/word_rewrites.rs`, `word_rewrite_without_an_item_pulls_in_other_clauses.py` and `word_rewrite_leaves_empty_rows_and_clauses.py`.
 
 **Cost.** Finding lost rows takes up to two million comparisons of lines for a table. A larger one is compared as flat text, as is one whose cells gain or lose paragraphs.

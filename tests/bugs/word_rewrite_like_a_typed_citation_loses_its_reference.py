@@ -1,8 +1,6 @@
 """A view is sent back with words beside a cross-reference changed, so that it reads like a typed citation elsewhere. The reference
 becomes typed digits, and cites the wrong clause after a renumbering. Build 61867030 passes: the cause is `was_typed`."""
 
-# open: fixes2-8
-
 from _peers import verdict
 from _word import Doc, bookmark, clause, control, field, word_file
 

@@ -1,8 +1,6 @@
 """A view is sent back with one clause moved past a table and reworded. It loses its number, so later clauses are renumbered.
 Build 61867030 passes: `by_number` now pairs only between the lines that stay."""
 
-# open: fixes2-5
-
 from _peers import verdict
 from _word import Doc, clause, control, p, row, table, word_file
 

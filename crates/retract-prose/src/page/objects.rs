@@ -101,7 +101,13 @@ pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
                 })
             };
             let own = seen.match_indices(form).filter(|(at, _)| !is_object(*at));
-            own.flat_map(|(at, _)| settings(&seen, at, form.len())).collect()
+            // A setting that has become more common may now be the object's too.
+            let mut growth = BTreeMap::<_, isize>::new();
+            for (text, sign) in [(&seen[..], -1), (new, 1)] {
+                let all = text.match_indices(form).flat_map(|(at, _)| settings(text, at, form.len()));
+                all.for_each(|setting| *growth.entry(setting).or_default() += sign);
+            }
+            own.flat_map(|(at, _)| settings(&seen, at, form.len())).filter(|it| growth[it] <= 0).collect()
         });
         // The same words were typed elsewhere, and do not become this object because it has gone from its own place.
         let own_settings = settings(&seen, own, form.len());

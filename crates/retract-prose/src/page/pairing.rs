@@ -13,6 +13,9 @@ use crate::{Difference, Span, Splice, apply};
 /// The most comparisons of lines that finding a table's lost rows may take.
 const PATIENCE: usize = 2_000_000;
 
+/// The most deleted lines that are looked for among the new ones.
+const MOST_REWORDED: usize = 200;
+
 /// A line of the stretch, and what a comparison of words does to it.
 struct Line<'a> {
     text: &'a str,
@@ -48,7 +51,52 @@ impl Page {
                 return [moves, &arranged.paired(span, new, numbers, seen_objects, splices.to_vec())].concat();
             }
         }
-        self.paired(span, new, numbers, seen_objects, steps)
+        let moves = if moves.is_empty() { self.moves_of_reworded(span, new, numbers, &steps) } else { Vec::new() };
+        if moves.is_empty() {
+            return self.paired(span, new, numbers, seen_objects, steps);
+        }
+        let arranged = self.after(&moves);
+        let steps = arranged.compare_words(span, new, seen_objects);
+        [moves, arranged.paired(span, new, numbers, seen_objects, steps)].concat()
+    }
+
+    /// Moves each numbered line that `steps` delete to where they write one with its number and most of its words.
+    fn moves_of_reworded(
+        &self,
+        span: &Span,
+        new: &str,
+        numbers: &[Option<&str>],
+        steps: &[Difference],
+    ) -> Vec<Difference> {
+        let [old, new] = [&self.text[span.bytes.clone()], new].map(|text| Vec::from_iter(text.split_inclusive('\n')));
+        let (lines, mut starts, mut moves) =
+            (self.lines_after(span, &old, steps), vec![span.chars.start], Vec::<Difference>::new());
+        old.iter().for_each(|line| starts.push(starts[starts.len() - 1] + line.chars().count()));
+        let kept = lines.iter().zip(0usize..).filter(|(line, _)| line.is_kept);
+        let kept = BTreeMap::from_iter(kept.filter_map(|(line, old)| Some((line.end.or(line.words)?, old))));
+        let mut written = Vec::from_iter((0..new.len().min(numbers.len())).filter(|at| !kept.contains_key(at)));
+        let is_gone =
+            |line: &Line| !line.is_kept && line.end.is_none() && line.mark.flow == 0 && line.text.ends_with('\n');
+        let gone = lines.iter().zip(0usize..).filter(|(line, _)| is_gone(line) && line.mark.number.is_some());
+        for (line, from) in gone.take(MOST_REWORDED) {
+            let is_same = |&at: &usize| {
+                numbers[at] == line.mark.number.as_deref() && {
+                    let [was, now] = [line.text, new[at]].map(|it| BTreeSet::from_iter(it.split_whitespace()));
+                    2 * was.intersection(&now).count() > was.len().max(now.len())
+                }
+            };
+            let Some(at) = written.iter().position(is_same).map(|index| written.remove(index)) else { continue };
+            let Some((_, &to)) = kept.range(at..).next() else { continue };
+            let now = |line: usize| moves.iter().try_fold(starts[line], |at, step| step.follow(at));
+            if lines[from.min(to)..from.max(to)].iter().any(|it: &Line| it.is_kept)
+                && lines[to].mark.flow == 0
+                && (from.min(to) > 0 || span.bytes.start == 0 || self.text[..span.bytes.start].ends_with('\n'))
+                && let Some((at, to)) = now(from).zip(now(to))
+            {
+                moves.push(Difference::Move { at, len: starts[from + 1] - starts[from], to });
+            }
+        }
+        moves
     }
 
     /// The `steps` of a comparison of words, or others if those would leave a line in the wrong cell or without its number.
