@@ -20,4 +20,7 @@ Two stories had demanded the claim on one side of such a cut. That side cannot t
 **Cost.** While two machines are silent, every document's reads, exports and editors warn of it, also those with all their holders in reach. With one dead machine, reads and exports name it after a restart, until it is drained.
 A read looks up each server once.
 
-**Left.** Above 64 servers a peer has no link to most others, so it learns of their silence only when they are marked down. Ending that needs a link between every two servers, or no claim at all.
+**What the fix broke.** A healthy new cluster named a server among a document's replicas until its first word had come. `service_long_head_breaks_forwarding.py` failed 6 of 16 runs.
+A server whose first word is on its way is now not silent: in the reader's first 2 s, or while they are linked.
+
+**Left.** In those moments the claim can be false as before. Above 64 servers a peer has no link to most others, so it learns of their silence only when they are marked down. Ending that needs a link between every two servers, or no claim at all.

@@ -1,6 +1,6 @@
 # A Word document's view that is sent back can misplace rows and numbers
 
-Open, and no fix was tried. The second tester of the fixes found them, and read the causes from the code.
+The first three are open, and no fix was tried. The last two are fixed, except fixes2-5 in a rewrite that also moves unchanged lines, which has no test. The second tester of the fixes found them, and read the causes from the code.
 
 | How it shows | Cause | Test |
 | --- | --- | --- |

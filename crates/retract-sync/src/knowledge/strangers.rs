@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use super::IN_TOUCH_MS;
 use crate::{DocId, Holder, Node, PeerId, Time};
 
 impl Node {
@@ -28,7 +29,9 @@ impl Node {
         let heard_ms =
             |peer| words.get(&peer).map(|word| word.as_of_ms).max(self.answer_of(doc, peer).map(|it| it.asked_ms));
         let servers = self.ring.servers().filter(|(peer, is_down)| counts_all || *is_down || watched.contains(peer));
-        let is_silent = |&peer: &PeerId| peer != self.me && !self.is_recent(heard_ms(peer));
+        let is_starting = self.now.steady_ms - self.started_ms < IN_TOUCH_MS;
+        let is_meeting = |peer| heard_ms(peer).is_none() && (is_starting || self.links.is_server(peer));
+        let is_silent = |&peer: &PeerId| peer != self.me && !self.is_recent(heard_ms(peer)) && !is_meeting(peer);
         let silent = Vec::from_iter(servers.map(|(peer, _)| peer).filter(is_silent));
         let restarted_ms = replica.servers().iter().filter_map(|peer| Some(words.get(peer)?.life.1)).max().unwrap_or(0);
         let may_hide = self.count_machines(&silent) > 1 || silent.iter().any(|&it| heard_ms(it) < Some(restarted_ms));
