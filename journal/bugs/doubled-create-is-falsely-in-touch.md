@@ -22,5 +22,6 @@ A read looks up each server once.
 
 **What the fix broke.** A healthy new cluster named a server among a document's replicas until its first word had come. `service_long_head_breaks_forwarding.py` failed 6 of 16 runs.
 A server whose first word is on its way is now not silent: in the reader's first 2 s, or while they are linked.
+The reply to a create without a key named dead machines too, which two `replica_two_dead_` scripts showed. It now lists only the holders.
 
 **Left.** In those moments the claim can be false as before. Above 64 servers a peer has no link to most others, so it learns of their silence only when they are marked down. Ending that needs a link between every two servers, or no claim at all.

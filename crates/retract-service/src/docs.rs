@@ -105,7 +105,11 @@ pub(super) async fn create(
     let runs =
         word.and_then(|_| api.core.with(|node, now| node.read(now, doc, |it| views::runs(it, opened))).ok()?.ok());
     let saved = saved(&api, doc, change, wait).await?;
-    let replicas = api.core.with(|node, now| views::replicas(node, now, doc));
+    let replicas = api.core.with(|node, now| {
+        // Without a key, no other server can have taken the same create.
+        let replicas = if key.is_some() { node.replicas_for_readers(now, doc) } else { node.replicas(now, doc) };
+        views::holders(node, replicas)
+    });
     let (id, version) = (doc.to_string(), Version::from(change).to_string());
     Reply::created(
         saved,
