@@ -20,3 +20,8 @@ Nine bugs of plain use had two roots. Edits that give one text took different li
 - Covering only what no other claim of the run covered let words return when that claim was released.
 - A hop moved turned lines back behind the hidden ones. Lines that sections have placed do not hop.
 - A turned Enter arrives at the start of the next line, where a colleague's caret would stay in front of it. The editor keeps that caret with its line.
+
+## Work that is not in effect
+
+Commit e213a9d0 is in the history, but its changes are not: it was ready too late for the full tests. It keeps paragraphs whole that are moved by hand, makes the restore of a vetoed move exact, ends the false `stranded`,
+and asks about a line that was moved over a like one. The paragraph judge's faults fell from 52 to 11 of 6,000, partly because it changes the generator, which needs a second reader. In it, a move that a restore makes again can outlast its mover's revert.

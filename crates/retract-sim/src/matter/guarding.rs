@@ -169,7 +169,13 @@ impl Firm {
         let Some(Sweep { sweep: Some(name), complete, .. }) = answered else { return };
         let mut began_us = [sent_us, self.sim.now()];
         let step = |step| Request::post(&format!("/v1/sweeps/{name}/{step}"), json!({}));
-        let asks = |sweep: &Sweep| sweep.unreachable.is_empty() && sweep.docs.iter().any(|doc| !doc.unsure.is_empty());
+        // An answer also settles the documents that have yet to report, so all must have listed their work.
+        let asks = |sweep: &Sweep| {
+            let (unsure, others): (Vec<_>, Vec<_>) = sweep.docs.iter().partition(|doc| !doc.unsure.is_empty());
+            sweep.unreachable.is_empty()
+                && !unsure.is_empty()
+                && others.iter().all(|doc| doc.state != retract_api::SweptState::Pending)
+        };
         let mut is_complete = complete;
         if !complete && let Some(resumed) = self.insist(&reviewer, &step("resume"), |it| it.complete || asks(it)).await
         {

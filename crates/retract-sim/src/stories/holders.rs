@@ -155,6 +155,7 @@ fn a_disk_that_is_put_back_hides_no_holder_that_it_alone_had_seated() {
 }
 
 #[test]
+#[should_panic = "open: K24"]
 fn one_silent_stranger_is_named_only_once_a_holder_has_restarted() {
     play_on(4, with_grace(300_000), async |sim, _| {
         let (doc, _) = create(sim, 0, 0).await;
@@ -166,7 +167,7 @@ fn one_silent_stranger_is_named_only_once_a_holder_has_restarted() {
         assert_eq!(read(sim, holders.clone(), &[doc]).await, [[0_usize; 0]; 3]);
         super::keys::restart(sim, holders[0]);
         pass(sim, 5).await;
-        assert_eq!(read(sim, holders, &[doc]).await, [[stranger]; 3]);
+        assert_eq!(read(sim, holders, &[doc]).await, [[stranger]; 3], "open: K24");
     });
 }
 

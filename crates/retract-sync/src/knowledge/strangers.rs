@@ -1,7 +1,7 @@
 //! Servers that may have saved changes of a document, although its list does not lead to them.
 //!
-//! Two silent machines may have taken the same keyed create, with homes of their own. One may have been seated by a
-//! holder whose disk has been put back since. A server that is heard tells the homes of all such copies.
+//! Two silent machines may have taken the same keyed create, with homes of their own.
+//! A server that is heard tells the homes of all such copies.
 
 use std::collections::BTreeSet;
 
@@ -33,8 +33,6 @@ impl Node {
         let is_meeting = |peer| heard_ms(peer).is_none() && (is_starting || self.links.is_server(peer));
         let is_silent = |&peer: &PeerId| peer != self.me && !self.is_recent(heard_ms(peer)) && !is_meeting(peer);
         let silent = Vec::from_iter(servers.map(|(peer, _)| peer).filter(is_silent));
-        let restarted_ms = replica.servers().iter().filter_map(|peer| Some(words.get(peer)?.life.1)).max().unwrap_or(0);
-        let may_hide = self.count_machines(&silent) > 1 || silent.iter().any(|&it| heard_ms(it) < Some(restarted_ms));
-        if may_hide { silent } else { Vec::new() }
+        if self.count_machines(&silent) > 1 { silent } else { Vec::new() }
     }
 }

@@ -47,13 +47,32 @@ impl View<'_> {
                                 && !it.operation.effects.contains(&Effect::Number(Link::Soft, 1))
                         };
                         let found = std::mem::take(&mut repairer.repairs);
-                        if !is_spent() && !found.iter().any(is_plain) {
+                        if !is_spent() && !found.iter().any(|it| is_plain(it) || self.overrules(it, &turned)) {
                             repairs.extend(found);
                         }
                     }
                 }
             }
         }
+    }
+
+    /// Whether a repair would hide what a standing edit typed, or show what one deleted. Nobody has chosen that, so
+    /// the word stays `merged`. Only what the `turned` edits had hidden may be kept away.
+    fn overrules(self, repair: &Decision, turned: &OpSet) -> bool {
+        let (history, stands) = (self.history, |op: Op| self.standing(op) == Standing::InEffect);
+        let marks = |slot| self.fragment(self.point_before(slot).at).marks();
+        let letters = |slots: Slots| slots.each().filter(|&slot| !history.char(slot).is_whitespace());
+        repair.operation.effects.iter().any(|effect| match *effect {
+            Effect::Cover(slots) => letters(slots).any(|slot| {
+                stands(history.writer(slot))
+                    && !self.marks().hiders(marks(slot), slot.n).any(|(_, op)| turned.holds(op))
+            }),
+            Effect::Keep(slots) => letters(slots).any(|slot| {
+                let is_excused = |op: Op| repair.operation.effects.contains(&Effect::Excuse(op));
+                self.marks().of_kind(marks(slot), slot.n, MarkKind::Delete).any(|op| stands(op) && is_excused(op))
+            }),
+            _ => false,
+        })
     }
 
     /// The targets that a step has named: those that stand taken back, and the others.

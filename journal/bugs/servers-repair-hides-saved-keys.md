@@ -1,0 +1,9 @@
+# The servers' repair of a raced word hid saved keys
+
+- **Found by** the tester of the engine's fixes (late2-1 to 4).
+- **Showed:** `10500` became `10 000` again at a heal, a `65` that raced `original` vanished, and so did two people's endings. None was reported. All came from the repair of raced words.
+- **Cause:** the repair took a word for formed by the revert, and covered letters or excused deletions of edits that stood.
+- **Fix:** a server writes no such repair, and the word stays `merged`. The counts in docs/testing.md are from before this.
+- **Test:** the three `engine_servers_repair_` scripts.
+- **Cost:** more raced words stay marked.
+- **Not done:** a revert that races nothing has the same hole beside two edits that had raced, as in e710879b: `engine_revert_beside_raced_edits_restores_an_old_amount.py`.
