@@ -3,6 +3,8 @@
 //! The revert writes the attribute `restore/RUN`, for the run in which it was asked for, or else `restore/`. Taking
 //! back that run cancels it.
 
+mod vetoed;
+
 use crate::change::Role;
 use crate::checkout::{OpSet, Standing, View};
 use crate::history::graph::Lvs;
@@ -63,6 +65,16 @@ impl Document {
             let note = document.attribute_writes(&[(&name, &restore.version.to_string())]);
             let mut operations = document.taking_back(&interval);
             operations[0].effects.extend(note.effects);
+            let moves = document.vetoed_moves(&interval.edits, &restore.version)?;
+            if !moves.is_empty() {
+                let is_exact = |operations: &[Operation]| {
+                    let (mut trial, parents) = (document.clone(), interval.parents.clone());
+                    trial.history.is_planning = false;
+                    let result = trial.open_on(Role::Revert, signature, operations, key, parents)?.id.into();
+                    Ok(trial.text_at(&result)? == trial.text_at(&restore.version)?)
+                };
+                vetoed::add(&mut operations, moves, is_exact)?;
+            }
             document.open_on(Role::Revert, signature, &operations, key, interval.parents)
         })
     }
@@ -203,24 +215,7 @@ impl Document {
         let (mut first, mut second) = (Operation::raising(&turned), Operation::raising(&found));
         first.effects.extend(found_in_part);
         second.effects.extend(releases);
-        second.effects.extend(self.vetoes_older_move(edits).then_some(Effect::Number(Link::Adjusted, 0)));
         [first].into_iter().chain(Some(second).filter(|it| !it.effects.is_empty())).collect()
-    }
-
-    /// Whether some edits have turned an older move into a copy and a deletion, which nothing can reverse.
-    fn vetoes_older_move(&self, edits: &[Ops]) -> bool {
-        let (history, taken, mut any) = (&self.history, OpSet::new(&self.history, edits.iter().copied()), false);
-        let restates = |effect: &Effect| matches!(effect, Effect::Target(Link::Restates, _));
-        for &Ops { chain, start, end } in edits {
-            history.chain(chain).each_effect(start..end, |_, effect| {
-                if let Effect::Op(Link::Vetoes, edit) = effect {
-                    any |= history
-                        .needing(edit.into())
-                        .any(|op| !taken.holds(op) && history.effects(op).iter().any(restates));
-                }
-            });
-        }
-        any
     }
 
     /// Those of some edits that restate an older one, as a paste does its cut. A revert would not end that.

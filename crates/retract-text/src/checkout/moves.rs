@@ -61,9 +61,10 @@ impl View<'_> {
         self.moves_where(|one| ops.overlap(one.op.into()) > 0)
     }
 
-    /// The moves in effect that would put text inside itself, oldest first.
+    /// The moves in effect that would put text inside itself, oldest first. Not one that two restores have both made again.
     pub fn skipped_moves(self) -> Vec<Move> {
-        self.moves_where(|one| one.fate == Fate::Skipped)
+        let is_made = |one: &Placed| self.arrangement.as_ref().is_some_and(|all| all.user(one.to).is_some());
+        self.moves_where(|one| one.fate == Fate::Skipped && !is_made(one))
     }
 
     /// Oldest first.
@@ -119,6 +120,12 @@ impl View<'_> {
     pub fn are_in_one_piece(&self, slots: [Slot; 2]) -> bool {
         let piece = |index: usize| self.tree.piece_of(self.tree.find(slots[index]));
         !self.has_moves() || piece(0) == piece(1)
+    }
+
+    /// Whether a move has taken just one of two characters.
+    pub fn has_moved_apart(&self, left: Slot, right: Slot) -> bool {
+        let markers = self.markers_between(Some(left), Some(right));
+        markers.iter().any(|it| it.bounds.is_some_and(|bounds| bounds.applies && bounds.other.is_none()))
     }
 
     /// The markers that are not absent between two characters, or the ends of the text.

@@ -130,8 +130,9 @@ impl Story {
             }
             9..13 if let Some(stop) = words.rfind(". ") => {
                 let (first, second) = (words.find(char::is_uppercase).unwrap_or(0), words.find(". ").unwrap_or(0) + 2);
-                let gone =
-                    if self.rng.u8(..3) == 0 { first..second } else { stop + self.rng.usize(1..=2)..words.len() };
+                // A writer who empties a line means it to be blank, which the judge would call a flaw.
+                let takes_first = self.rng.u8(..3) == 0 && (first..second) != (0..words.len());
+                let gone = if takes_first { first..second } else { stop + self.rng.usize(1..=2)..words.len() };
                 sentences_in(&words[gone.clone()]).into_iter().for_each(|it| self.record.sentences[it].deleters |= run);
                 ("deletes a sentence of", hands.change(start + gone.start..start + gone.end, ""))
             }
