@@ -169,13 +169,7 @@ impl Firm {
         let Some(Sweep { sweep: Some(name), complete, .. }) = answered else { return };
         let mut began_us = [sent_us, self.sim.now()];
         let step = |step| Request::post(&format!("/v1/sweeps/{name}/{step}"), json!({}));
-        // An answer also settles the documents that have yet to report, so all must have listed their work.
-        let asks = |sweep: &Sweep| {
-            let (unsure, others): (Vec<_>, Vec<_>) = sweep.docs.iter().partition(|doc| !doc.unsure.is_empty());
-            sweep.unreachable.is_empty()
-                && !unsure.is_empty()
-                && others.iter().all(|doc| doc.state != retract_api::SweptState::Pending)
-        };
+        let asks = |sweep: &Sweep| sweep.unreachable.is_empty() && sweep.docs.iter().any(|doc| !doc.unsure.is_empty());
         let mut is_complete = complete;
         if !complete && let Some(resumed) = self.insist(&reviewer, &step("resume"), |it| it.complete || asks(it)).await
         {
@@ -191,6 +185,14 @@ impl Firm {
                 began_us[1] = self.sim.now();
             } else if !resumed.complete {
                 self.sim.world().count("sweeps that were told to leave what was unsure", 1);
+                // The answer also settles the documents that had yet to list their work.
+                let is_unlisted = |doc: &DocId| {
+                    let mut pending = resumed.docs.iter().filter(|it| it.state == retract_api::SweptState::Pending);
+                    pending.any(|it| it.unsure.is_empty() && it.doc == doc.to_string())
+                };
+                let mut unlisted = self.rogue_runs.borrow().clone();
+                unlisted.retain(|(doc, run, _)| is_unlisted(doc) && in_sight.iter().all(|(seen, _)| seen != run));
+                self.rogue_runs.borrow_mut().retain(|it| !unlisted.contains(it));
                 self.left.replace(resumed.docs.into_iter().flat_map(|doc| doc.unsure).map(|it| it.id).collect());
             }
         }
