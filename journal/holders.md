@@ -79,7 +79,7 @@ It is not less code. `settling.rs`, `doubts.rs`, the ring's `homes_since` and it
 | Availability | Before | Now |
 | --- | --- | --- |
 | A server that is no home creates a document, and reaches one of its homes | Saved | 202, until it reaches two |
-| A side of a cut has one holder, and a new home joins it | Saved | 202, until the others are marked down |
+| A side of a cut has one holder, and a new home joins it | Saved | 202, until the others are marked down and a third machine is there |
 | A holder has left, a second dies, and the drain is called off | Saved | 202, until the dead one is marked down |
 | Every seated holder is marked down, and new homes have a guest's copy | Saved | 202, until one returns or all are drained |
 | A disk is replaced | Its peer names every silent server until it has heard them all once | Every holder of its documents does, until each is struck |

@@ -23,6 +23,17 @@ A read looks up each server once.
 A server whose first word is on its way is now not silent: in the reader's first 2 s, or while they are linked.
 The reply to a create without a key named dead machines too, which two `replica_two_dead_` scripts showed. It now lists only the holders.
 
-**Undone.** Naming a single silent server after any holder's restart. After a power cut every document then named one dead machine, which `with_a_machine_dead_every_document_opens_…` forbids. So K24 stays open for one server.
+**Undone.** Naming a single silent server after any holder's restart. After a power cut every document then named one dead machine, which `with_a_machine_dead_every_document_opens_…` forbids.
+
+**One silent server (K24).** No reader can tell that history from a power cut with one machine dead, so it is now ruled out where it begins. Where all holders but one are marked down,
+a new home is seated only once a home on a third machine has given a receipt for its `in` (`is_on_another_home`). That one is heard and tells of its copy, or two machines are silent and are named.
+`a_new_home_saves_nothing_while_one_disk_alone_knows_of_it` showed the false claim. It replaces an open story that demanded the undone rule, in a history where no claim was false.
+The receipt is the roll call's, which e710879b gives too. A home that still runs e710879b seats itself as before.
+
+It costs availability after two deaths. With one holder and one new home left, and no third machine, that document's edits get 202 until a machine returns or joins, or the dead ones are drained.
+A document with one seated machine and no other listed, as in a cluster of one, still seats its next home with that witness alone. Readers ask that server for as long as it is a home.
+
+**The planted bugs that the guard hid.** Four of them passed their stories once two silent machines were named, and were made to switch the guard off too. On a second reading each is a bug with the guard on.
+A former or down holder that is forgotten fails `a_read_names_the_one_former_home_that_has_more`, and a home that confirms unseated fails the story above. A guest that saves with one holder fails `a_new_document_is_saved_only_once_two_of_its_homes_have_it`. None touches the guard now.
 
 **Left.** In those first moments the claim can be false as before. Above 64 servers a peer has no link to most others, so it learns of their silence only when they are marked down. Ending that needs a link between every two servers, or no claim at all.

@@ -20,12 +20,14 @@ pub struct Outcome {
     /// It is known to have made its text longer or shorter, which saves working out whether it changed it.
     pub resized: bool,
     pub restyled: bool,
+    /// It is a restore or its Ctrl-Z, so a try on another peer makes a change of its own.
+    pub is_copied: bool,
     pub warnings: Vec<FileWarning>,
 }
 
 impl Outcome {
     pub fn repeat(change: ChangeId) -> Self {
-        Self { change, repeated: true, resized: false, restyled: false, warnings: Vec::new() }
+        Self { change, repeated: true, resized: false, restyled: false, is_copied: false, warnings: Vec::new() }
     }
 
     fn agreed((change, is_new): (ChangeId, bool)) -> Self {
@@ -217,7 +219,7 @@ fn observe(
 
 /// `asked` is the base of a request that may have been placed in a later text instead.
 pub async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, wait: u64) -> Result<Reply<EditReply>> {
-    let Outcome { change, repeated, resized, restyled, warnings } = outcome;
+    let Outcome { change, repeated, resized, restyled, is_copied, warnings } = outcome;
     handle.note_written();
     // Before the wait, while a checkout is still near.
     let changes_text = move |document: &mut Document| Ok(document.changes_text(&change)?);
@@ -229,7 +231,10 @@ pub async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, w
             handle.read(changes_text).await?
         }
     };
-    let saved = handle.saved(change, wait).await?;
+    let (change, saved) = match is_copied {
+        true => Box::pin(handle.saved_copy(change, wait)).await?,
+        false => (change, handle.saved(change, wait).await?),
+    };
     let about = |document: &mut Document| {
         // A repeat may bring a base that this peer lacks.
         let left_base = asked.is_some_and(|base| document.builds_beyond(&change, base).unwrap_or(true));
@@ -276,7 +281,8 @@ pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Re
     }
     handle.await_version(&last.into(), wait).await?;
     if first == last && handle.read(|document| Ok(document.is_restore(first.run))).await? {
-        return receipt(Box::pin(restoring::toggle(&handle, first, request.redo, key, wait)).await?).await;
+        let outcome = Box::pin(restoring::toggle(&handle, first, request.redo, key, wait)).await?;
+        return receipt(Outcome { is_copied: key.is_some(), ..outcome }).await;
     }
     if let Some(base) = &base {
         handle.bring_near(base).await?;

@@ -7,7 +7,7 @@ use retract_sync::Node;
 use retract_text::{ChangeId, Document, Key, Restore, RunId, Version};
 
 use super::edits::{Outcome, reply};
-use super::extract::Reply;
+use super::extract::{Reply, parse_run};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::{reverts, rights, sweeps, taken_back, versions};
@@ -47,8 +47,8 @@ pub async fn restore(
         Some(first) => Outcome::repeat(first),
         None => write(handle, &Restore { version, base, run }, key).await?,
     };
-    let revert = outcome.change.run;
-    let Reply(status, receipt) = reply(handle, outcome, None, wait).await?;
+    let Reply(status, receipt) = reply(handle, Outcome { is_copied: key.is_some(), ..outcome }, None, wait).await?;
+    let revert = parse_run(&receipt.run)?;
     let run = run.unwrap_or(revert).to_string();
     let revert = handle.read(|document| Ok(document.is_step(revert).then(|| revert.to_string()))).await?;
     Ok(Reply(status, EditReply { run, revert, ..receipt }))

@@ -557,9 +557,8 @@ fn report_on(document: &Document, revert: RunId, unit: Unit) -> Result<Report> {
 
 pub async fn list(handle: Handle, Params(query): Params<Page>) -> Result<Reply<RevertList>> {
     let list = handle.read(|document| {
-        let all = Vec::from_iter(
-            document.reverts().filter(|&it| query.prefix.is_some() || !retract_sync::is_blank(document, it)),
-        );
+        let is_listed = |step| !retract_sync::is_blank(document, step) && document.listed_as(step) == step;
+        let all = Vec::from_iter(document.reverts().filter(|&step| query.prefix.is_some() || is_listed(step)));
         let (reverts, next) = runs::page(document, all.into_iter().rev(), &query)?;
         let reverts = reverts.into_iter().map(|revert| views::revert(document, revert)).collect::<Result<_>>()?;
         Ok(RevertList { reverts, next })

@@ -132,11 +132,14 @@ fn standing(document: &Document, run: RunId, reverts: &[RunId], known: &mut Stan
         let held = || document.revert_info(revert).into_iter().flat_map(|info| info.holds).collect();
         known.entry(revert).or_insert_with(held).contains(&run)
     };
-    reverts[reverts.len().saturating_sub(LATEST_REVERTS)..]
-        .iter()
-        .filter(stands)
-        .filter_map(|&revert| signed(document, revert))
-        .collect()
+    let standing = reverts[reverts.len().saturating_sub(LATEST_REVERTS)..].iter().filter(stands);
+    listed_once(document, standing.copied()).filter_map(|revert| signed(document, revert)).collect()
+}
+
+/// Steps by the names that history lists them under.
+fn listed_once(document: &Document, steps: impl IntoIterator<Item = RunId>) -> impl Iterator<Item = RunId> {
+    let mut seen = rustc_hash::FxHashSet::default();
+    steps.into_iter().map(|step| document.listed_as(step)).filter(move |&step| seen.insert(step))
 }
 
 pub fn signed(document: &Document, revert: RunId) -> Option<api::Signed> {
@@ -162,13 +165,13 @@ pub fn revert(document: &Document, revert: RunId) -> Result<api::Revert> {
         time_ms: info.signature.time_ms,
         state: if info.reverted { api::State::Reverted } else { api::State::Restored },
         runs: info.runs.iter().map(RunId::to_string).collect(),
-        lifts: info.lifts.iter().map(RunId::to_string).collect(),
+        lifts: listed_once(document, info.lifts).map(|step| step.to_string()).collect(),
         whole: info.whole,
         run_authors: std::collections::BTreeSet::from_iter(authors).into_iter().collect(),
         takes_back: info.takes_back,
         redundant: info.redundant,
-        undoes: info.undoes.map(|undone| undone.to_string()),
-        undone_by: info.undone_by.and_then(|undo| signed(document, undo)),
+        undoes: info.undoes.map(|undone| document.listed_as(undone).to_string()),
+        undone_by: info.undone_by.and_then(|undo| signed(document, document.listed_as(undo))),
         settlement: info.settlement.map(settlement),
     })
 }

@@ -19,7 +19,7 @@ while read -r name file story && read -r right && read -r wrong; do
     [[ $source == *"$right"* ]] || { echo "$name no longer fits $file" && exit 2; }
     switch="std::env::var(\"PLANTED\").is_ok_and(|bug| bug == \"$name\")"
     printf '%s\n' "${source/"$right"/"${wrong//PLANTED/"$switch"}"}" >"crates/$file"
-    [[ ${stories[$name]+planted} ]] || names+=("$name")
+    names+=("$name")
     stories[$name]=$story
 done < <(grep -v '^#\|^$' "$bugs")
 (($#)) || set -- "${names[@]}"

@@ -53,9 +53,12 @@ impl Request {
         Self { doc: Some(doc), ..Self::post(&format!("/v1/docs/{doc}{rest}"), body) }
     }
 
-    /// Whether it is for a revert, a restore, an undo or a settlement.
+    /// Whether it is for a revert, a restore, an undo or a settlement. A restore is a run's first change, and no edit is.
     pub fn is_step(&self) -> bool {
-        self.path.contains("/reverts") || self.path.contains("/settle") || self.body["edits"][0]["restore"].is_string()
+        let names_restore =
+            self.path.contains("/edits/undo") && self.body["last"].as_str().is_some_and(|it| it.ends_with("-0"));
+        let is_restore = self.body["edits"][0]["restore"].is_string();
+        self.path.contains("/reverts") || self.path.contains("/settle") || is_restore || names_restore
     }
 
     pub fn with_query(mut self, pair: &str) -> Self {

@@ -98,6 +98,44 @@ impl Document {
         leading.filter(|it| self.is_step(it.run)).or_else(|| self.copies_of(run).into_iter().rfind(stands)).or(leading)
     }
 
+    /// The step that stands for this one in history. Copies are listed as the one that receipts name, unless that would
+    /// hide something. A peer's cancellation of such a copy is listed as the step whose signature it bears.
+    pub fn listed_as(&self, step: RunId) -> RunId {
+        let other = || self.covering_copy(step).or_else(|| self.cause_of_cancelling(step));
+        self.has_copies().then(other).flatten().unwrap_or(step)
+    }
+
+    /// The leading copy, if it says all that this one would. One that has given way says nothing.
+    fn covering_copy(&self, step: RunId) -> Option<RunId> {
+        (self.names_of(step).len() > 1).then_some(())?;
+        let (history, leader) = (&self.history, self.copy_for_receipt(step)?.run);
+        let (own, leading) = (self.revert_info(step)?, self.revert_info(leader)?);
+        let [targets, led] =
+            [step, leader].map(|it| history.find_run(it).into_iter().flat_map(|it| history.targets_of(it)));
+        let is_chosen = |&target: &u32| history.step_named(target).is_none() || own.undoes.is_none();
+        let is_covered = || {
+            FxHashSet::from_iter(led).is_superset(&FxHashSet::from_iter(targets.filter(is_chosen)))
+                && FxHashSet::from_iter(&leading.holds).is_superset(&FxHashSet::from_iter(&own.holds))
+                && own.reverted == leading.reverted
+                && own.redundant >= leading.redundant
+        };
+        (own.signature.author == leading.signature.author && (self.is_retired(step) || is_covered())).then_some(leader)
+    }
+
+    fn cause_of_cancelling(&self, step: RunId) -> Option<RunId> {
+        let (history, by) = (&self.history, self.signature(step).filter(|_| self.key_of(step).is_none())?);
+        let own = history.find_run(step).ok()?;
+        // A cancellation builds on its cause, so that comes first on every replica.
+        let alike = self.reverts_at(by.time_ms).filter(|&it| self.signature(it) == Some(by));
+        let cause = alike.filter_map(|it| history.find_run(it).ok()).min().filter(|&first| first < own)?;
+        let [(target, _)] = history.levels_turned(own)[..] else { return None };
+        let cancelled = history.run(history.step_named(target)?).id;
+        let is_covered = |&copy: &RunId| !self.is_step(copy) || self.covering_copy(copy).is_some();
+        let (copies, cause) = (self.names_of(cancelled), history.run(cause).id);
+        let is_one = copies.len() > 1 && (self.is_retired(cancelled) || copies.iter().all(is_covered));
+        is_one.then(|| self.covering_copy(cause).unwrap_or(cause))
+    }
+
     /// Cancels a copy that gives way, and gives what is to stay of it.
     ///
     /// | It gives way if | What stays |

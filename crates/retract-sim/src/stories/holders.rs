@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use retract_api::{Doc, DocCreated, EditReply};
 use retract_service::access::Kind;
-use retract_store::Options;
-use retract_sync::{DocId, Tuning};
+use retract_store::{MemoryDisk, Options};
+use retract_sync::{DocId, Node, Tuning};
 use serde_json::{Value, json};
 
 use super::claims::{cut_off, replace_disk};
@@ -154,20 +154,73 @@ fn a_disk_that_is_put_back_hides_no_holder_that_it_alone_had_seated() {
     });
 }
 
+/// Two of three holders die in turn, the second before it has heard of the new home. So the third is that one's only witness.
+async fn leave_one_holder(sim: &Sim) -> (DocId, Vec<usize>, usize, MemoryDisk) {
+    let (doc, _) = create(sim, 0, 0).await;
+    pass(sim, 5).await;
+    let holders = Vec::from_iter(sim.world().replicas(doc));
+    let (stranger, old) =
+        ((0..4).find(|it| !holders.contains(it)).unwrap(), sim.world().peers[holders[0]].disk.durable_copy());
+    let stranger_id = sim.world().peers[stranger].id();
+    sim.world().stop(holders[1], true);
+    while !sim.world().peers[holders[0]].peek(|node| node.members().any(|it| it.down)).unwrap() {
+        sim.sleep_until(sim.now() + MS / 4).await;
+    }
+    sim.world().stop(holders[2], true);
+    pass(sim, 12).await;
+    let is_listed = |node: &Node| node.tenures(doc).iter().any(|it| it.peer == stranger_id);
+    assert!(sim.world().peers[holders[0]].peek(is_listed).unwrap());
+    (doc, holders, stranger, old)
+}
+
+/// No reader could tell that one silent server has more.
 #[test]
-#[should_panic = "open: K24"]
-fn one_silent_stranger_is_named_only_once_a_holder_has_restarted() {
-    play_on(4, with_grace(300_000), async |sim, _| {
+fn a_new_home_saves_nothing_while_one_disk_alone_knows_of_it() {
+    play_on(4, with_grace(3_000), async |sim, _| {
+        let (doc, holders, stranger, old) = leave_one_holder(sim).await;
+        edit(sim, holders[0], &[doc]).await;
+        sim.world().note_destruction(holders[0]);
+        [stranger, holders[0]].into_iter().for_each(|peer| sim.world().stop(peer, true));
+        sim.world().peers[holders[0]].disk = old;
+        holders.iter().for_each(|peer| sim.world().start(*peer));
+        pass(sim, 8).await;
+        assert_eq!(read(sim, holders, &[doc]).await.len(), 3);
+        sim.world().start(stranger);
+        come_to_rest(sim).await;
+    });
+}
+
+#[test]
+fn that_home_saves_once_a_third_machine_is_back() {
+    play_on(4, with_grace(3_000), async |sim, _| {
+        let (doc, holders, stranger, _) = leave_one_holder(sim).await;
+        sim.world().start(holders[1]);
+        pass(sim, 4).await;
+        sim.world().stop(holders[1], true);
+        assert_eq!(edit(sim, stranger, &[doc]).await, 1);
+        holders[1..].iter().for_each(|peer| sim.world().start(*peer));
+        come_to_rest(sim).await;
+    });
+}
+
+/// An edit is saved with two holders. One forgets it, and the other stays off until it is no home any more.
+#[test]
+fn a_read_names_the_one_former_home_that_has_more() {
+    play_on(4, with_grace(3_000), async |sim, _| {
         let (doc, _) = create(sim, 0, 0).await;
         pass(sim, 5).await;
-        let holders = Vec::from_iter(sim.world().replicas(doc));
-        let stranger = (0..4).find(|it| !holders.contains(it)).unwrap();
-        sim.world().stop(stranger, true);
-        pass(sim, 5).await;
-        assert_eq!(read(sim, holders.clone(), &[doc]).await, [[0_usize; 0]; 3]);
-        super::keys::restart(sim, holders[0]);
-        pass(sim, 5).await;
-        assert_eq!(read(sim, holders, &[doc]).await, [[stranger]; 3], "open: K24");
+        let [forgetful, silent, other] = Vec::from_iter(sim.world().replicas(doc))[..] else { panic!() };
+        let old = sim.world().peers[forgetful].disk.durable_copy();
+        sim.world().stop(other, true);
+        assert_eq!(edit(sim, silent, &[doc]).await, 1);
+        sim.world().note_destruction(forgetful);
+        [forgetful, silent].into_iter().for_each(|peer| sim.world().stop(peer, true));
+        sim.world().peers[forgetful].disk = old;
+        [forgetful, other].into_iter().for_each(|peer| sim.world().start(peer));
+        pass(sim, 12).await;
+        assert_eq!(read(sim, [forgetful, other], &[doc]).await, [[silent]; 2]);
+        sim.world().start(silent);
+        come_to_rest(sim).await;
     });
 }
 

@@ -190,7 +190,7 @@ fn a_stranded_try_of_any_write_adds_nothing_to_its_retry_and_what_followed_that(
                 assert_eq!([&again["change"], &again["revert"]], [&retry["change"], &retry["revert"]]);
             }
             let RevertList { reverts, .. } = ada.require(0, &Request::get_in(doc, "/reverts")).await.unwrap();
-            assert_eq!((reverts.len(), open_plans(sim)), (if kind >= 5 { 3 } else { 0 }, 0));
+            assert_eq!((reverts.len(), open_plans(sim)), (if kind >= 5 { 2 } else { 0 }, 0));
         });
     }
 }

@@ -48,6 +48,8 @@ pub(crate) struct Seating {
     pub to_load: BTreeSet<DocId>,
     /// The last tick got something done, so the next should not be long.
     is_moving: bool,
+    /// One roll call serves every document that waits for a second machine.
+    next_call_ms: u64,
 }
 
 impl Seating {
@@ -165,7 +167,7 @@ impl Node {
     }
 
     /// Two machines must have this peer's `in`, so that it is found after one has lost its disk. Its own counts if readers
-    /// ask it anyway, for an earlier disk. One is enough where all others are down: if that one is lost, its tenure is a gap.
+    /// ask it anyway, for an earlier disk. Where all holders but one are down, another new home can be the second.
     fn gather_witnesses(&mut self, doc: DocId) -> Option<()> {
         let (down, up): (Peers, Peers) = self.other_seated(doc).into_iter().partition(|peer| self.is_down(*peer));
         let is_own_seat = |it: &Tenure| it.peer == self.me && it.stage == Stage::Seated;
@@ -173,11 +175,33 @@ impl Node {
         let confirmed = self.canvass(doc, Chore::Seat, &up);
         let witnesses = self.count_machines(&confirmed);
         (own + witnesses >= (own + self.count_machines(&up)).clamp(1, WITNESSES)).then_some(())?;
-        self.load_for_chore(doc)?;
         let began = self.round(doc, Chore::Seat).began;
+        (witnesses >= WITNESSES || own > 0 || down.is_empty() || self.is_on_another_home(doc, &confirmed, began))
+            .then_some(())?;
+        self.load_for_chore(doc)?;
         // Two seated copies vouch for each other, so this one must not be made from an old disk's alone.
         let is_sure = witnesses >= WITNESSES || (down.is_empty() && own == 0);
         (is_sure || self.catch_up(doc, began) == CatchUp::CaughtUp).then_some(())
+    }
+
+    /// Whether a home on none of the witnesses' machines has stored all that this peer held when the round `began`. It is not
+    /// seated, but it tells a reader of its copy as every server does. If not, the homes are asked.
+    fn is_on_another_home(&mut self, doc: DocId, witnesses: &[PeerId], began: Stamp) -> bool {
+        let machines = self.count_machines(witnesses);
+        let has_it = |&home: &PeerId| {
+            self.is_second_machine(home)
+                && self.count_machines(&[witnesses, &[home]].concat()) > machines
+                && self.receipt_since(home, began).is_some_and(|lacking| !lacking.contains_key(&doc))
+        };
+        if self.docs[&doc].homes().iter().any(has_it) {
+            return true;
+        }
+        if self.now.steady_ms >= self.agenda.seating.next_call_ms {
+            self.agenda.seating.next_call_ms = self.now.steady_ms + REPEAT_MS + self.slowest_round_trip_ms();
+            let now = self.stamp();
+            self.call_roll(now);
+        }
+        false
     }
 
     /// No lost holder is struck while another is down, so keys could not be agreed after one more loss. A holder that is seated

@@ -46,7 +46,7 @@ use crate::links::Link;
 use crate::placement::Epoch;
 use crate::replica::{Answer, Context, Damage};
 use crate::wire::Stamp;
-use crate::{DocId, Holder, Life, MemberState, Node, PeerId, Time};
+use crate::{DocId, Holder, MemberState, Node, PeerId, Time};
 
 /// A copy that is in touch with a server has all that the server had this long ago.
 const IN_TOUCH_MS: u64 = 2_000;
@@ -62,8 +62,6 @@ struct Word {
     compared: Stamp,
     /// On this peer's clock, so it is old if the link is slow, however much is arriving.
     as_of_ms: u64,
-    /// The server's process, and when that first gave its word.
-    life: (Option<Life>, u64),
 }
 
 /// A point in a peer's own time, to ask later whom it has heard from since.
@@ -183,11 +181,9 @@ impl Node {
     }
 
     pub(crate) fn take_word(&mut self, peer: PeerId, compared: Stamp, as_of_ms: u64) {
-        let life = (self.member(peer).map(|member| member.life), as_of_ms);
-        let word = self.knowledge.words.entry(peer).or_insert(Word { compared: 0, as_of_ms, life });
+        let word = self.knowledge.words.entry(peer).or_insert(Word { compared: 0, as_of_ms });
         self.knowledge.has_news |= word.compared <= self.knowledge.epoch_stamp;
-        let life = if word.life.0 == life.0 { word.life } else { life };
-        *word = Word { compared, as_of_ms: as_of_ms.max(word.as_of_ms), life };
+        *word = Word { compared, as_of_ms: as_of_ms.max(word.as_of_ms) };
     }
 
     /// A server has a version that this peer lacks.

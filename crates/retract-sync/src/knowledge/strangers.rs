@@ -1,7 +1,7 @@
 //! Servers that may have saved changes of a document, although its list does not lead to them.
 //!
-//! Two silent machines may have taken the same keyed create, with homes of their own.
-//! A server that is heard tells the homes of all such copies.
+//! Two silent machines may have taken the same keyed create, with homes of their own. Or they were seated by a holder whose
+//! disk has been put back since. One alone can have done neither, and a server that is heard tells the homes of all such copies.
 
 use std::collections::BTreeSet;
 
