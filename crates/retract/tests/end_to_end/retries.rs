@@ -25,18 +25,18 @@ async fn listed(doc: &Doc) -> Vec<String> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_revert_or_an_undo_that_is_retried_elsewhere_has_one_receipt_and_one_effect() {
+async fn a_revert_or_an_undo_that_is_retried_elsewhere_has_one_name() {
     let cluster = Cluster::start(3).await;
     let doc = cluster.import("Terms", "Pay within 30 days.").await;
     let run = replace(&doc, "30", "60").await;
     let request = api::RevertRequest { run: Some(run.clone()), key: Some("r".into()), ..Default::default() };
     let revert = across_a_cut(&cluster, doc.id(), async |doc| doc.revert(request.clone()).await.unwrap()).await;
     assert_eq!(doc.read().await.unwrap().text, "Pay within 30 days.");
+    assert_eq!(doc.run(&run).await.unwrap().reverted_by.len(), 1);
 
     let request = api::UndoRevert { key: Some("u".into()), ..Default::default() };
     let undo = across_a_cut(&cluster, doc.id(), async |doc| doc.undo(&revert, request.clone()).await.unwrap()).await;
-    // Each is listed above its stranded copy.
-    assert_eq!(Vec::from_iter(listed(&doc).await.into_iter().step_by(2)), [undo, revert]);
+    assert_eq!(listed(&doc).await, [undo, revert]);
     assert_eq!(doc.read().await.unwrap().text, "Pay within 60 days.");
 
     // Two requests are two reverts, although they do the same.
@@ -45,7 +45,7 @@ async fn a_revert_or_an_undo_that_is_retried_elsewhere_has_one_receipt_and_one_e
         cluster.only(peer, "admin").doc(doc.id()).revert(request).await.unwrap();
     }
     cluster.agreed(doc.id(), 0..3, SOON).await;
-    assert_eq!(listed(&doc).await.len(), 6);
+    assert_eq!(listed(&doc).await.len(), 4);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -79,7 +79,7 @@ async fn an_author_who_is_taken_back_on_two_peers_has_their_revert_lifted_once()
     };
     across_a_cut(&cluster, doc.id(), async |doc| doc.revert(request.clone()).await.unwrap()).await;
     assert_eq!(cluster.agreed(doc.id(), 0..3, SOON).await.text, "Pay within 60 days, by post.");
-    assert_eq!(listed(&doc).await.len(), 3, "Kim's revert, and a copy of the take-back from each peer");
+    assert_eq!(listed(&doc).await.len(), 2, "Kim's revert, and one take-back");
 }
 
 #[tokio::test(flavor = "multi_thread")]
