@@ -6,4 +6,15 @@
 - **Fix:** a step is spared if accepted work would go out of effect without it.
 - **Test:** `core_sparing_takes_work_accepted_after_an_undo.py`
 - **Cost:** a sparing sweep of an author with steps reads the acceptances of runs that were ever reverted.
-- **Open** (fixes-4, by the tester of the fixes): a spared undo also leaves others' unaccepted edits that it had brought back. A step can only be cancelled whole. `sweep_spares_unaccepted_runs_beside_an_accepted_one.py` shows it.
+
+## The spared step left all else that it had done (fixes-4)
+
+- **Found by** the tester of the fixes.
+- **Showed:** Kim's one undo brought back two runs of an agent, and Lee accepted one. A sparing sweep of Kim was `complete`, listed nothing, and left both.
+  So it went with two passages of one run, with an undo that revived a revert, and with a take-back or a restore that had cancelled one.
+- **Cause:** a step can only be cancelled whole, so it was spared whole.
+- **Fix** (`sparing.rs`): an undo that accepted work needs stands, and the sweep's revert names the rest itself: the unaccepted edits, and the steps that the undo had revived.
+  A take-back or a restore is cancelled, and the sweep holds the reverts that it had cancelled, and takes back their unaccepted edits.
+- **Not chosen:** even levels in the sweep's revert, to bring the accepted work back. Reports read every level of a revert as work that it took, and so do earlier releases.
+- **Test:** `sweep_spares_unaccepted_runs_beside_an_accepted_one.py`
+- **Cost:** the receipt's `runs` can name another author's run, where the dry run listed the step among `lifts`. No change of format.

@@ -1,8 +1,13 @@
-# A sweep's `leave` also leaves work that it had not yet listed
+# A sweep's `take` or `leave` also settled work that it had not listed
 
 - **Found by** the simulator, in seed 250.
 - **Showed:** a resume of 20 ms listed one document's unsure work, and another document as `pending`. The reviewer answered `leave`, and the second document's unsure run stayed too.
-- **Cause:** an answer settles all that is unsure, as the manual says, and does not name what was read. The simulator expected only the listed runs to stay.
-- **Fix:** the judge takes either outcome for a run of a pending document that no holder in reach had. The product is unchanged. A first try made the reviewer wait, which a second reader refused as a change of the workload.
-- **Test:** seed 250, among the 300 that the planted bugs play.
-- **Cost:** nothing.
+  The same went for work that a returning server brought between the list and the answer, and for documents that the reviewer could not read.
+- **Cause:** an answer was recorded with a fresh survey of all documents, and did not name what was read.
+- **Fix:** a reply lists unsure work only once every document has reported. It then has a `preview`, which is its survey of the documents that listed some. An answer with that as `previewed`
+  is recorded with it in place of a fresh one. The editor sends it, and the command prints it. No answer covers a document that its sender cannot read.
+  An answer without `previewed` still means all that is unsure when it arrives, as in 0.5.0, since it says nothing of what was read.
+- **Not chosen:** recording each list in the sweep's record. A read would write, and the retry of an answer would settle what its lost reply had listed.
+- **Tried in vain:** making the simulator's reviewer wait, and then letting its judge take either outcome. Both hid the bug, and both are gone.
+- **Tests:** `no_reply_lists_a_part_of_what_an_answer_settles` and the two stories after it, seed 250, and `sweep_answer_is_followed_in_a_mixed_cluster.py`.
+- **Cost:** a reply that runs out of time lists no unsure work. An answer writes two sightings. A peer of 0.5.0 follows a recorded answer, but refuses a resume with `previewed`.

@@ -78,8 +78,11 @@ export class Client {
     return this.#transport.write(["sweeps"], { author, ...options });
   }
 
-  /** Does what is left. With `unsure`, it also takes or leaves the work that the sweep lists as that. */
-  async resumeSweep(sweep: string, options: { unsure?: "take" | "leave" } = {}): Promise<Sweep> {
+  /**
+   * Does what is left. With `unsure`, it also takes or leaves the work that the sweep lists as that. With the `preview`
+   * of the reply that listed it as `previewed`, work that has turned up since stays unsure.
+   */
+  async resumeSweep(sweep: string, options: { unsure?: "take" | "leave"; previewed?: string } = {}): Promise<Sweep> {
     await this.#transport.leaveCutOffPeer();
     return this.#transport.post(["sweeps", sweep, "resume"], options);
   }

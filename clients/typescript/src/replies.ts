@@ -1485,7 +1485,7 @@ export interface Sweep {
   complete: boolean;
   docs: SweptDoc[];
   /**
-   * For a dry run: pass this as `previewed`.
+   * For a dry run, and where work is `unsure`: pass this as `previewed`.
    */
   preview?: string;
   /**

@@ -45,12 +45,15 @@ pub struct ResumeSweep {
     /// What to do with all that the sweep lists as `unsure`. That is recorded, so later calls need not repeat it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub unsure: Option<UnsureChoice>,
+    /// The `preview` of the reply that `unsure` answers. Work that has turned up since then stays unsure.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub previewed: Option<String>,
     pub wait_ms: Option<u64>,
 }
 
 impl From<&Wait> for ResumeSweep {
     fn from(wait: &Wait) -> Self {
-        Self { unsure: None, wait_ms: wait.wait_ms }
+        Self { unsure: None, previewed: None, wait_ms: wait.wait_ms }
     }
 }
 
@@ -95,7 +98,7 @@ pub struct Sweep {
     /// Names the sweep on every peer, also after restarts. Null for a dry run.
     #[schema(required = true)]
     pub sweep: Option<String>,
-    /// For a dry run: pass this as `previewed`.
+    /// For a dry run, and where work is `unsure`: pass this as `previewed`.
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]
     pub preview: Option<String>,

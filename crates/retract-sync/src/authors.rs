@@ -19,6 +19,11 @@ pub struct AuthorWork {
 impl AuthorWork {
     /// Their runs and then their steps, with those that are already taken back.
     pub fn all(&self, document: &Document) -> Vec<RunId> {
+        self.all_beyond(document, &BTreeSet::new())
+    }
+
+    /// The same, without a step that accepted work needs, if a take-back has `named` the rest of what it brought back.
+    pub fn all_beyond(&self, document: &Document, named: &BTreeSet<RunId>) -> Vec<RunId> {
         // The import has no time.
         let times = self.since_ms.max(1)..=self.until_ms;
         let steps = document.reverts().filter_map(|step| Some((step, document.signature(step)?)));
@@ -31,8 +36,8 @@ impl AuthorWork {
         let theirs = document.runs().chain(steps).filter(is_theirs).map(|(name, _)| name);
         let mut all = Vec::from_iter(theirs.filter(|&it| !is_spared(it)));
         if self.spares_accepted {
-            let upholding = document.upholding_accepted(all.iter().copied().filter(|&it| document.is_step(it)));
-            all.retain(|name| !upholding.contains(name));
+            let upholding = document.upholding_accepted(&all);
+            all.retain(|name| upholding.get(name).is_none_or(|rest| rest.iter().any(|it| !named.contains(it))));
         }
         all
     }

@@ -8,7 +8,6 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::change::Role;
 use crate::checkout::{Standing, View};
 use crate::history::{History, cut_of};
 use crate::local::{Op, Ops, Slots, Target};
@@ -37,7 +36,7 @@ struct Accepted {
     writes: Vec<Naming>,
 }
 
-fn overlap(edits: &[Ops], others: &[Ops]) -> bool {
+pub(crate) fn overlap(edits: &[Ops], others: &[Ops]) -> bool {
     without(edits, others) != edits
 }
 
@@ -291,34 +290,8 @@ impl Document {
         (!open.edits.is_empty()).then(|| without(&open.edits, &named).into_iter().map(first).collect())
     }
 
-    /// Those of some steps, oldest first, that accepted work cannot do without, as the undo that brought it back.
-    pub fn upholding_accepted(&self, steps: impl Iterator<Item = RunId>) -> BTreeSet<RunId> {
-        let (history, view) = (&self.history, self.view());
-        let accepted = LazyCell::new(|| self.accepted_in_effect());
-        let is_accepted =
-            |&target: &u32| overlap(&Ops::normalize(history.target_ops(&history.targets[target as usize])), &accepted);
-        let loses = |steps: &BTreeSet<_>| view.turned_without(history, &[], steps)[0].iter().any(is_accepted);
-        let standing = steps.filter(|&step| !self.is_taken_back(step)).filter_map(|step| view.find_revert(step).ok());
-        let keepers = LazyCell::new(|| {
-            let sparers = history.by_run(accepted.clone(), false).into_iter().flat_map(|edits| view.sparers(&edits));
-            BTreeSet::from_iter(sparers.map(|op| history.chain(op.chain).run))
-        });
-        let (keeping, mut needed): (Vec<_>, Vec<_>) =
-            standing.partition(|step| history.run(*step).opening.role == Role::Settle && keepers.contains(step));
-        needed.retain(|&step| history.targets_beneath(step).iter().any(is_accepted));
-        let mut cancelled = BTreeSet::new();
-        while loses(&needed.iter().chain(&cancelled).copied().collect()) {
-            let before = needed.len();
-            needed.retain(|&step| cancelled.insert(step) && loses(&cancelled) && cancelled.remove(&step));
-            if needed.len() == before {
-                return keeping.into_iter().chain(needed).map(|step| history.run(step).id).collect();
-            }
-        }
-        keeping.into_iter().map(|step| history.run(step).id).collect()
-    }
-
     /// The accepted edits and restores that are in effect, of the runs that a step could hold.
-    fn accepted_in_effect(&self) -> Vec<Ops> {
+    pub(crate) fn accepted_in_effect(&self) -> Vec<Ops> {
         let was_named = |&run: &RunId| !self.reverts_of(run).is_empty() || !self.restores_of(run).is_empty();
         let runs = self.attributes(ATTRIBUTES).filter_map(|(name, _)| name[ATTRIBUTES.len()..].parse().ok());
         let all = Ops::normalize(runs.filter(was_named).flat_map(|run| self.accepted(run).edits));

@@ -65,6 +65,7 @@ mod runs;
 mod selection;
 mod snapshot;
 mod snug;
+mod sparing;
 mod step_copies;
 mod steps;
 mod stints;

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use crate::checkout::Standing;
 use crate::history::{Level, cut_of};
 use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Target};
+use crate::sparing::Sparing;
 use crate::{AuthorKind, ChangeId, Document, Error, RunId, Selection, Version};
 
 impl Target {
@@ -30,7 +31,11 @@ impl Document {
             }
             Selection::Unaccepted(work) => {
                 let all = self.select(&Selection::Author(work.clone()))?;
-                Ok(all.into_iter().filter_map(|target| self.unaccepted(target)).collect())
+                Ok(all
+                    .into_iter()
+                    .filter_map(|target| self.unaccepted(target))
+                    .chain(self.sparing(work).edits)
+                    .collect())
             }
             Selection::Span { first, last } if first == last && self.is_restore(first.run) => Ok(Vec::new()),
             Selection::Span { first, last } => {
@@ -67,13 +72,14 @@ impl Document {
             }
             _ => &self.restores_in(selection),
         };
-        let (mut cancelled, mut found) = (Vec::new(), Vec::new());
+        let Sparing { standing, held: mut found, mut cancelled, .. } =
+            if let Selection::Unaccepted(work) = selection { self.sparing(work) } else { Sparing::default() };
         for &name in std::collections::BTreeSet::from_iter(work) {
             let Ok(run) = self.history.find_run(name) else { continue };
             if self.is_reverted(run) {
                 found.push(Target::whole(run));
             } else if self.is_step(name) {
-                cancelled.push(Target::whole(run));
+                cancelled.extend((!standing.contains(&run)).then(|| Target::whole(run)));
             } else if self.is_taken_back(name) {
                 let mut parts = Vec::from_iter(self.held_parts(run).cloned());
                 parts.sort_by_cached_key(|part| self.history.passage_id(&part.edits));

@@ -323,7 +323,8 @@ export function SweepPage({ account }: { account: Account }) {
     if (action === "undo" && last.value !== "undo") busy.value = false;
     if (!busy.value) last.value = action;
     const route = path`/sweeps/${id!}/${action}`;
-    ask(() => (action === "undo" ? client.write(route, { wait_ms: UNDO_MS }) : client.post(route, { unsure })));
+    const answer = unsure ? { unsure, previewed: shown?.preview } : {};
+    ask(() => (action === "undo" ? client.write(route, { wait_ms: UNDO_MS }) : client.post(route, answer)));
   };
   return (
     <Frame account={account} title="Take back an author">

@@ -113,10 +113,15 @@ class Client:
         )
         return decode(Sweep, reply)
 
-    def resume_sweep(self, sweep: str, *, unsure: Literal["take", "leave"] | None = None) -> Sweep:
-        """Does what is left. With `unsure`, it also takes or leaves the work that the sweep lists as that."""
+    def resume_sweep(
+        self, sweep: str, *, unsure: Literal["take", "leave"] | None = None, previewed: str | None = None
+    ) -> Sweep:
+        """Does what is left. With `unsure`, it also takes or leaves the work that the sweep lists as that.
+
+        With the `preview` of the reply that listed it as `previewed`, work that has turned up since stays unsure.
+        """
         self._transport.leave_cut_off_peer()
-        return decode(Sweep, self._transport.post(["sweeps", sweep, "resume"], unsure=unsure))
+        return decode(Sweep, self._transport.post(["sweeps", sweep, "resume"], unsure=unsure, previewed=previewed))
 
     def undo_sweep(self, sweep: str) -> Sweep:
         self._transport.leave_cut_off_peer()

@@ -9,6 +9,7 @@ mod plan;
 mod sighting;
 mod surveys;
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -19,7 +20,7 @@ use http::{HeaderMap, Request, header};
 use http_body_util::BodyExt;
 use retract_api::{
     Code, ErrorReply, Read, ResumeSweep, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, UndoSweep,
-    UnsureChoice, limits,
+    limits,
 };
 use retract_sync::DocId;
 use retract_text::{ChangeId, Version};
@@ -27,7 +28,7 @@ use retract_text::{ChangeId, Version};
 pub(crate) use self::bounds::watch_records;
 use self::document::{failed, pending};
 pub use self::document::{last_toggle, step};
-use self::plan::{Plan, pack_preview, pack_scope, parse_preview};
+use self::plan::{Plan, pack_preview, pack_question, pack_scope, parse_preview, parse_question};
 pub use self::sighting::missed_by;
 use self::sighting::{Purpose, Scope, Sighting, may_select};
 use self::surveys::{Surveyed, survey};
@@ -100,7 +101,12 @@ pub(super) async fn resume(
 ) -> Result<Reply<Sweep>> {
     let sweeper = Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Revert)?;
     let (sightings, found) = (sweeper.plan.sightings(&sweeper.api).await?, sweeper.survey().await?);
-    sweeper.go_on(found, sightings, request.unsure, request.wait_ms).await
+    let asked = request.previewed.map(|question| parse_question(&sweeper.plan, &question)).transpose()?;
+    let answer = request
+        .unsure
+        .map(Purpose::Answer)
+        .map(|purpose| Sighting { purpose, ..asked.unwrap_or_else(|| found.sighting(purpose)).of_only(|_| true) });
+    sweeper.go_on(found, sightings, answer, request.wait_ms).await
 }
 
 pub(super) async fn undo(
@@ -179,13 +185,15 @@ impl Sweeper {
         self,
         found: Surveyed,
         mut sightings: Vec<Sighting>,
-        answer: Option<UnsureChoice>,
+        answer: Option<Sighting>,
         wait: Option<u64>,
     ) -> Result<Reply<Sweep>> {
-        let (now, mut written) = (found.sighting(answer.map_or(Purpose::Bound, Purpose::Answer)), None);
+        let (now, mut written) = (found.sighting(Purpose::Bound), None);
         if answer.is_some() || (now.is_whole() && !sightings.iter().any(Sighting::is_whole)) {
-            written = Some(self.plan.add(&self.api, &self.caller, &now, wait_ms(wait)).await?);
-            sightings.push(now);
+            for sighting in [now].into_iter().chain(answer) {
+                written = Some(self.plan.add(&self.api, &self.caller, &sighting, wait_ms(wait)).await?);
+                sightings.push(sighting);
+            }
         }
         self.run_and_save(found, &sightings, written, wait).await
     }
@@ -205,7 +213,8 @@ impl Sweeper {
 
     /// Also gives all that the replicas said, for a preview.
     async fn run(self, found: Surveyed, sightings: &[Sighting], wait: Option<u64>) -> (Sweep, Vec<SweptDoc>) {
-        let (Surveyed { docs: mut found, unreachable, .. }, name, action) = (found, self.plan.name(), self.action);
+        let (now, plan, action) = (found.sighting(Purpose::Bound), self.plan.clone(), self.action);
+        let Surveyed { docs: mut found, unreachable, .. } = found;
         if action == SweepAction::Undo {
             // A record can reach the servers before the work and the reverts of its documents do.
             for &doc in sightings.iter().flat_map(|it| it.found.open.keys()) {
@@ -229,7 +238,8 @@ impl Sweeper {
         let schedule = core.schedule().clone();
         let work = core.spawn(async move { schedule.run(account.party(), pin!(account.meter(0, visits))).await });
         let patience = if action == SweepAction::Look { limits::WAIT_MS } else { wait_ms(wait) };
-        let mut complete = core.within(Duration::from_millis(patience), work).await.is_some() && unreachable.is_empty();
+        let has_ended = core.within(Duration::from_millis(patience), work).await.is_some();
+        let mut complete = has_ended && unreachable.is_empty();
         let mut said = Vec::new();
         for entry in progress.lock().expect("no holder of the lock panics").iter() {
             match entry {
@@ -239,12 +249,19 @@ impl Sweeper {
             }
         }
         let shown = said.iter().filter(|doc| doc.relies_on.is_empty() || is_news(doc));
-        let docs = Vec::from_iter(shown.map(|doc| SweptDoc { relies_on: Vec::new(), ..doc.clone() }));
+        let mut docs = Vec::from_iter(shown.map(|doc| SweptDoc { relies_on: Vec::new(), ..doc.clone() }));
         complete &= docs.iter().all(|doc| match doc.state {
             SweptState::Reverted | SweptState::Restored => doc.saved && doc.error.is_none() && doc.unsure.is_empty(),
             SweptState::Pending | SweptState::Failed => false,
         });
-        (Sweep { sweep: Some(name), preview: None, complete, docs, unreachable }, said)
+        if !has_ended {
+            // An answer without `previewed` would also settle what the other documents have yet to list.
+            docs.iter_mut().for_each(|doc| doc.unsure.clear());
+        }
+        let asking = BTreeSet::from_iter(docs.iter().filter(|it| !it.unsure.is_empty()).map(|it| &it.doc));
+        let preview =
+            (!asking.is_empty()).then(|| pack_question(&plan, &now.of_only(|doc| asking.contains(&doc.to_string()))));
+        (Sweep { sweep: Some(plan.name()), preview, complete, docs, unreachable }, said)
     }
 
     async fn visit_all(self, steps: Vec<Step>, heard_all: bool, progress: Arc<Mutex<Vec<Progress>>>) {

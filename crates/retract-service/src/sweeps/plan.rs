@@ -20,6 +20,7 @@ const SPARING_NAME: &str = "u4";
 const SIGHTING: &str = "r4";
 const SCOPE: &str = "c2";
 const PREVIEW: &str = "p2";
+const QUESTION: &str = "q1";
 /// Earlier releases selected by date. Of what they packed, only a name's start and whether a reviewer began it are read.
 const EARLY_NAMES: [&str; 3] = ["s1", "s2", "s3"];
 const EARLY_PREVIEW: &str = "p1";
@@ -64,6 +65,16 @@ pub fn parse_preview(author: &str, preview: &str) -> Result<Sighting> {
     let unpacked = unpack::<(String, Sighting)>(PREVIEW, preview).or_else(early).filter(|(of, _)| of == author);
     let wrong = || Failure::bad("`previewed` must be the `preview` of a dry run for the same author");
     unpacked.map(|(_, sighting)| Sighting { purpose: Purpose::Start, ..sighting }).ok_or_else(wrong)
+}
+
+/// What a reply that lists unsure work hands out.
+pub fn pack_question(plan: &Plan, sighting: &Sighting) -> String {
+    pack(QUESTION, &(plan.nonce, sighting))
+}
+
+pub fn parse_question(plan: &Plan, question: &str) -> Result<Sighting> {
+    let unpacked = unpack::<([u8; 16], Sighting)>(QUESTION, question).filter(|(of, _)| *of == plan.nonce);
+    unpacked.map(|(_, sighting)| sighting).ok_or_else(|| Failure::bad("`previewed` must be a `preview` of this sweep"))
 }
 
 /// A sweep's name is this, packed.

@@ -81,6 +81,16 @@ impl Sighting {
         Self { purpose: Purpose::Start, found, silent: self.silent.clone(), blind: Blind::Nowhere }
     }
 
+    /// Of some of the documents that the caller may read. It says nothing of when other work was done.
+    pub fn of_only(mut self, is_meant: impl Fn(DocId) -> bool) -> Self {
+        self.found.open.retain(|&doc, _| is_meant(doc));
+        Self {
+            found: Documents { open: self.found.open, hidden: BTreeMap::new() },
+            purpose: self.purpose,
+            ..Self::blind()
+        }
+    }
+
     /// Whether all work that it lacks is later.
     pub fn is_whole(&self) -> bool {
         self.silent.is_empty() && self.blind == Blind::Nowhere
@@ -247,7 +257,7 @@ impl Left {
         // Judging a step takes time for each of its runs, so each is judged once.
         let mut judged = BTreeMap::new();
         let mut of_step = |step| *judged.entry(step).or_insert_with(|| judge.verdict_of_undo(step, &work.author));
-        for name in work.all(document) {
+        for name in work.all_beyond(document, &named) {
             let stretches = || work.spares_accepted.then(|| document.unaccepted_beyond(name, &reverts))?;
             let mut undos = || document.reverts_of(name).into_iter().filter_map(&mut of_step).min();
             let verdict = match (document.is_taken_back(name), named.contains(&name)) {
@@ -296,7 +306,8 @@ fn named_by(document: &Document, reverts: &[ChangeId]) -> BTreeSet<RunId> {
 
 /// The work that stands, and that neither the copies of a take-back had seen nor has seen them.
 pub fn missed_by(document: &Document, copies: &[ChangeId], work: &AuthorWork) -> Vec<RunId> {
-    let (mut all, named) = (work.all(document), named_by(document, copies));
+    let named = named_by(document, copies);
+    let mut all = work.all_beyond(document, &named);
     all.retain(|&name| {
         !named.contains(&name)
             && !document.is_taken_back(name)

@@ -185,14 +185,6 @@ impl Firm {
                 began_us[1] = self.sim.now();
             } else if !resumed.complete {
                 self.sim.world().count("sweeps that were told to leave what was unsure", 1);
-                // The answer also settles the documents that had yet to list their work.
-                let is_unlisted = |doc: &DocId| {
-                    let mut pending = resumed.docs.iter().filter(|it| it.state == retract_api::SweptState::Pending);
-                    pending.any(|it| it.unsure.is_empty() && it.doc == doc.to_string())
-                };
-                let mut unlisted = self.rogue_runs.borrow().clone();
-                unlisted.retain(|(doc, run, _)| is_unlisted(doc) && in_sight.iter().all(|(seen, _)| seen != run));
-                self.rogue_runs.borrow_mut().retain(|it| !unlisted.contains(it));
                 self.left.replace(resumed.docs.into_iter().flat_map(|doc| doc.unsure).map(|it| it.id).collect());
             }
         }

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use super::claims::cut_off;
 use super::{add_machine, pass, play, setup, terms, texts};
 use crate::calls::{Client, Request};
+use crate::tasks::Sim;
 
 /// One closed run on the first peer.
 async fn write(client: &Client, doc: DocId, find: &str, replace: &str) -> String {
@@ -260,4 +261,83 @@ fn a_sweep_that_is_undone_on_a_server_stays_undone_when_its_offline_laptop_retur
             }
         });
     }
+}
+
+/// A sweep that began with the first server off, which alone had a run in each of some documents.
+async fn missing_runs(sim: &Sim, ada: &Client, docs: &[DocId]) -> String {
+    cut_off(sim, &[0], 1);
+    pass(sim, 5).await;
+    for &doc in docs {
+        let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": "30", "replace": "60"}], "wait_ms": 300}));
+        Client::new(sim, "agent", Kind::Agent).require::<Value>(0, &edit).await.unwrap();
+    }
+    let name = start(ada, 1).await;
+    cut_off(sim, &[0], -1);
+    pass(sim, 15).await;
+    name
+}
+
+fn asking(sweep: &Sweep) -> usize {
+    sweep.docs.iter().filter(|doc| !doc.unsure.is_empty()).count()
+}
+
+#[test]
+fn no_reply_lists_a_part_of_what_an_answer_settles() {
+    play(async |sim, ada| {
+        let mut docs = Vec::new();
+        for _ in 0..60 {
+            docs.push(terms(ada).await.0);
+        }
+        let resume = format!("/v1/sweeps/{}/resume", missing_runs(sim, ada, &docs).await);
+        let mut counts = std::collections::BTreeSet::new();
+        for wait_ms in (0..20).chain([5_000]) {
+            let request = Request::post(&resume, json!({"wait_ms": wait_ms}));
+            counts.insert(asking(&ada.require(1, &request).await.unwrap()));
+            pass(sim, 1).await;
+        }
+        assert_eq!(counts, [0, docs.len()].into());
+    });
+}
+
+#[test]
+fn an_answer_leaves_unsure_what_has_turned_up_since_its_preview() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        cut_off(sim, &[0], 1);
+        cut_off(sim, &[2], 1);
+        pass(sim, 5).await;
+        write(&agent, doc, "30", "60").await;
+        let edit = json!({"edits": [{"find": "Pay", "replace": "Waive"}], "wait_ms": 300});
+        agent.require::<Value>(2, &Request::post_in(doc, "/edits", edit)).await.unwrap();
+        let name = start(ada, 1).await;
+        let mut preview = None;
+        for (peer, text) in [(0, "Pay in 60 days."), (2, "Waive in 30 days.")] {
+            cut_off(sim, &[peer], -1);
+            pass(sim, 15).await;
+            let answer = preview.map_or(json!({}), |it| json!({"unsure": "take", "previewed": it}));
+            let sweep: Sweep =
+                ada.require(1, &Request::post(&format!("/v1/sweeps/{name}/resume"), answer)).await.unwrap();
+            pass(sim, 1).await;
+            assert_eq!((sweep.complete, sweep.docs[0].unsure.len()), (false, 1));
+            assert_eq!(texts(ada, doc).await[1], text);
+            preview = sweep.preview;
+        }
+        let answer = json!({"unsure": "leave", "previewed": preview.unwrap()});
+        let sweep: Sweep = ada.require(1, &Request::post(&format!("/v1/sweeps/{name}/resume"), answer)).await.unwrap();
+        assert!(sweep.complete);
+        assert_eq!(texts(ada, doc).await, ["Waive in 30 days."; 3]);
+    });
+}
+
+#[test]
+fn an_answer_settles_nothing_in_a_document_that_its_caller_cannot_read() {
+    play(async |sim, ada| {
+        let (doc, bob) = (terms(ada).await.0, Client::new(sim, "bob", Kind::Person));
+        let share = Request::post_in(doc, "/share", json!({"authors": ["ada", "agent"]}));
+        ada.require::<Value>(0, &share).await.unwrap();
+        let name = missing_runs(sim, ada, &[doc]).await;
+        let leave = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({"unsure": "leave"}));
+        assert_eq!(asking(&bob.require(1, &leave).await.unwrap()), 0);
+        assert_eq!(asking(&step(ada, &name, "resume").await), 1);
+    });
 }

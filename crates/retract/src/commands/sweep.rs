@@ -93,6 +93,9 @@ pub struct Resume {
     /// What to do with the work that the sweep lists as unsure
     #[arg(long)]
     unsure: Option<Unsure>,
+    /// What the report printed; work that it did not list then stays unsure
+    #[arg(long, value_name = "PREVIEW", requires = "unsure")]
+    previewed: Option<String>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -108,8 +111,8 @@ impl Action for Resume {
             Unsure::Take => api::UnsureChoice::Take,
             Unsure::Leave => api::UnsureChoice::Leave,
         });
-        let first =
-            context.client.resume_sweep(&self.sweep, api::ResumeSweep { unsure, wait_ms: WAIT.wait_ms }).await?;
+        let answer = api::ResumeSweep { unsure, previewed: self.previewed.clone(), wait_ms: WAIT.wait_ms };
+        let first = context.client.resume_sweep(&self.sweep, answer).await?;
         follow(context, first, SweptState::Reverted, resume).await
     }
 }
@@ -203,8 +206,9 @@ fn report(sweep: &api::Sweep, again: &str) {
     if sweep.docs.iter().any(|doc| !doc.unsure.is_empty()) {
         let why = "The unsure work may be older than the sweep, which could not reach its peers.";
         say!("{} {why}", paint(BAD, "It is not complete."));
-        say!("To take it back: retract sweep resume {id} --unsure take");
-        say!("To leave it: retract sweep resume {id} --unsure leave");
+        let listed = sweep.preview.as_deref().map(|it| format!(" --previewed {}", line(it))).unwrap_or_default();
+        say!("To take it back: retract sweep resume {id} --unsure take{listed}");
+        say!("To leave it: retract sweep resume {id} --unsure leave{listed}");
     } else if !sweep.complete {
         say!("{} To go on: retract sweep {again} {id}", paint(BAD, "It is not complete."));
     }
