@@ -21,7 +21,10 @@ Nine bugs of plain use had two roots. Edits that give one text took different li
 - A hop moved turned lines back behind the hidden ones. Lines that sections have placed do not hop.
 - A turned Enter arrives at the start of the next line, where a colleague's caret would stay in front of it. The editor keeps that caret with its line.
 
-## Work that is not in effect
+## Later work
 
-Commit e213a9d0 is in the history, but its changes are not: it was ready too late for the full tests. It keeps paragraphs whole that are moved by hand, makes the restore of a vetoed move exact, ends the false `stranded`,
-and asks about a line that was moved over a like one. The paragraph judge's faults fell from 52 to 11 of 6,000, partly because it changes the generator, which needs a second reader. In it, a move that a restore makes again can outlast its mover's revert.
+[Paragraphs that are moved by hand](bugs/paragraph-moved-by-hand.md), [the false `stranded`](bugs/untouched-paragraphs-are-stranded.md) and [a line that was moved over a like one](bugs/K6.md)
+were first written in commit e213a9d0, and taken over after a second reading. That left out [its restore of a vetoed move](bugs/restore-of-a-vetoed-move.md), and its change of the paragraph judge's generator.
+
+That change dropped the stories in which a writer deletes the only words of a line, since the judge called the line that they left a flaw. Those stories are played again. The judge now allows one blank line
+for each such run that is in effect, and goes on to the story's reverts.

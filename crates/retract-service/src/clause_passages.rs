@@ -1,7 +1,9 @@
 //! Which of a run's passages a revert by clause takes back: those that the redline shows in it.
 //!
-//! A line that was moved and reworded is the same change as a deleted line and a new one, so no wording is compared. Where
+//! A line that was moved and reworded is the same change as a deleted line and a new one, so no wording decides that. Where
 //! a line may have come into the clause or left it, the reviewer has to see the selection first.
+
+mod look_alikes;
 
 use std::ops::Range;
 
@@ -109,10 +111,15 @@ impl InClause {
         // A heading that moves takes over all the text that it passes.
         let reach = |it: &Passage| it.moved_from.map(|from| from.min(it.at)..=from.max(it.at + it.len));
         let moves: Vec<_> = standing().filter_map(|(_, it)| reach(it)).collect();
+        let alike = look_alikes::of(&present.text, &passages, &selected);
         let is_related = |&index: &usize| {
             let (other, Half { changes_lines, deletes_words }) = (&passages[index], halves[index]);
             let was_passed = || moves.iter().any(|reach| reach.contains(&other.at));
-            !other.reverted && (has_lines && deletes_words || has_deletion && changes_lines || was_passed())
+            !other.reverted
+                && (has_lines && deletes_words
+                    || has_deletion && changes_lines
+                    || was_passed()
+                    || alike.binary_search(&index).is_ok())
         };
         let related: Vec<usize> = outside.into_iter().filter(is_related).collect();
         let crosses = standing().any(crosses);

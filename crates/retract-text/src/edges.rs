@@ -5,6 +5,9 @@
 use std::sync::Arc;
 
 use crate::Document;
+use crate::change::Role;
+use crate::checkout::{Likeness, View};
+use crate::local::Slot;
 
 /// Offsets into the first text, in order.
 #[derive(Debug, Default)]
@@ -13,6 +16,10 @@ pub struct Edges {
     pub flows: Vec<u32>,
     /// Those that hold a section's break.
     pub sections: Vec<u32>,
+    /// Each line end, with a number that paragraphs of one style, level and place share.
+    pub looks: Vec<(u32, u32)>,
+    /// The attribute that the runs of returned files write. Their paragraphs have looks of their own.
+    pub outside: &'static str,
 }
 
 impl Document {
@@ -22,5 +29,24 @@ impl Document {
             self.history.edges = self.attachment().map(|[_, map]| read(map)).transpose()?.map(Arc::new);
         }
         Ok(())
+    }
+}
+
+impl View<'_> {
+    /// Whether two line ends are known to give their paragraphs the same look.
+    pub(crate) fn look_alike(self, ends: [Slot; 2]) -> bool {
+        let history = self.history;
+        let Some(Edges { looks, outside, .. }) = history.edges.as_deref() else {
+            return history.attachment().is_none();
+        };
+        let writes = history.earlier_attributes.get(*outside).into_iter().flatten();
+        let outside = Vec::from_iter(writes.chain(history.latest_attributes.get(*outside)).map(|&((_, run), _)| run));
+        let mut likeness = Likeness::new(self, &outside);
+        let [one, other] = ends.map(|end| likeness.paragraph_of(end));
+        let look = |source: Option<Slot>| {
+            let Slot { n, .. } = source.filter(|it| history.run_of(it.chain).opening.role == Role::Import)?;
+            Some(looks.get(looks.partition_point(|&(at, _)| at < n)).map(|&(_, look)| look))
+        };
+        one == other || look(one).is_some_and(|it| Some(it) == look(other))
     }
 }

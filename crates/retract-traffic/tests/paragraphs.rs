@@ -7,8 +7,8 @@ use retract_traffic::{NewEngine, Product};
 /// Stories that the engine is known to get wrong. A seed that passes must be taken out.
 type Open = [(Flaw, &'static [u64])];
 
-const OPEN_IN_MARKDOWN: &Open = &[(Blank, &[213])];
-const OPEN_IN_WORD: &Open = &[(Split, &[544]), (Misplaced, &[393, 399, 570]), (Blank, &[82, 91])];
+const OPEN_IN_MARKDOWN: &Open = &[];
+const OPEN_IN_WORD: &Open = &[(Misplaced, &[393, 399])];
 
 fn has_only(open: &Open, engine: NewEngine, word: bool) {
     let flaws = Stories { stories: 600, seed: 0, word }.flaws(engine);

@@ -184,7 +184,7 @@ pub(crate) struct Mark {
 }
 
 /// What a paragraph's own properties and its styles come to.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Look {
     pub style: Option<u32>,
     pub list: Option<(u32, u8)>,
@@ -195,7 +195,7 @@ pub(crate) struct Look {
     pub align: Align,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Align {
     #[default]
     Left,

@@ -314,9 +314,10 @@ fn a_revert_by_clause_loses_and_doubles_no_line_unasked() {
             (in_place, asked_in_place) =
                 (in_place + usize::from(is_in_place), asked_in_place + is_asked * usize::from(is_in_place));
             let Outcome::Taken(got) = got else { continue };
-            // A move can make the very same text as rewrites in place. Then the line that stood there comes back.
+            // New words in a line's old place are the very same request as its rewrite. Then that line comes back.
             let stood = old[n - 1].get(m - 1).map(|it| after.replace(words, &it.1));
-            let is_alike = bodies(&got) != bodies(&wanted) && stood.as_ref() == Some(&got);
+            let is_alike =
+                bodies(&got) != bodies(&wanted) && stood.as_ref() == Some(&got) && !words.contains(" in 203");
             alike += usize::from(is_alike);
             assert!(
                 is_alike || bodies(&got) == bodies(&wanted),
@@ -328,6 +329,30 @@ fn a_revert_by_clause_loses_and_doubles_no_line_unasked() {
         "{all} clauses: {asked} asked, {alike} alike; {asked_in_place} of {in_place} asked where all lines stayed"
     );
     assert!(asked_in_place * 100 < in_place && alike * 200 < all);
+}
+
+#[test]
+fn a_line_that_was_moved_over_a_like_one_is_asked_about() {
+    let text = |first: &str, last: &str| {
+        format!("1. Part 1\n{first}1.2 No jury sits.\n2. Part 2\n2.1 Ohio law applies.\n{last}")
+    };
+    let line = |number, party, deed, end| format!("{number} The {party} {deed} within thirty days{end}.\n");
+    let (pay, store) = ("shall pay each invoice", "will store any samples");
+    let over_a_phrase = [
+        text(&line("1.1", "Buyer", pay, " of receipt"), &line("2.2", "Buyer", pay, " of its date")),
+        text(&line("1.1", "Buyer", pay, " of its due date"), ""),
+    ];
+    let exchanged = [
+        text(&line("1.1", "Buyer", pay, ""), &line("2.2", "Agent", store, "")),
+        text(&line("1.1", "Agent", store, " in 2030"), &line("2.2", "Buyer", pay, " in 2031")),
+    ];
+    for [old, new] in [over_a_phrase, exchanged] {
+        let got = taken_back(&old, &new, "1.1").unwrap();
+        assert!(matches!(got, Outcome::Asked(_)) && got.allows(|it| it == old), "{got:?}");
+    }
+    let mirrors = text(&line("1.1", "Buyer", pay, ""), &line("2.2", "Agent", pay, ""));
+    let got = taken_back(&mirrors, &mirrors.replace("thirty", "sixty"), "1.1").unwrap();
+    assert!(matches!(got, Outcome::Taken(_)), "{got:?}");
 }
 
 #[test]

@@ -58,6 +58,11 @@ impl<'a> Likeness<'a> {
         }
     }
 
+    /// The line end from a file that one looks like.
+    pub fn paragraph_of(&mut self, end: Slot) -> Option<Slot> {
+        self.answer((end, true)).map(|(_, slot)| slot)
+    }
+
     /// Each step leads to an older slot, and there can be as many as a document has had edits.
     fn answer(&mut self, question: Question) -> Source {
         let (mut next, mut way) = (Some((question, true)), Vec::new());

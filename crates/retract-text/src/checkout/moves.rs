@@ -121,6 +121,12 @@ impl View<'_> {
         !self.has_moves() || piece(0) == piece(1)
     }
 
+    /// Whether a move has taken just one of two characters.
+    pub fn has_moved_apart(&self, left: Slot, right: Slot) -> bool {
+        let markers = self.markers_between(Some(left), Some(right));
+        markers.iter().any(|it| it.bounds.is_some_and(|bounds| bounds.applies && bounds.other.is_none()))
+    }
+
     /// The markers that are not absent between two characters, or the ends of the text.
     #[inline]
     pub fn markers_between(&self, left: Option<Slot>, right: Option<Slot>) -> Vec<Marker> {

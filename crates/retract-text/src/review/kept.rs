@@ -165,8 +165,11 @@ impl Survey<'_> {
             };
             later.push(is_later && self.touched(cell).is_none_or(|one| cell.visible && !one.wrote && self.scene.taken));
             if let Some(one) = self.touched(cell) {
-                // Whatever is inside the text of one edit came later, if only by a move.
-                if let Some(last) = last_written.filter(|&last| one.wrote && window.cells[last].writer == cell.writer) {
+                // Whatever is inside the text of one edit came later, if only by a move. Not so what a part of it has passed.
+                if let Some(last) = last_written.filter(|&last| one.wrote && window.cells[last].writer == cell.writer)
+                    && later[last + 1..index].contains(&false)
+                    && !self.scene.view.has_moved_apart(window.cells[last].slot, cell.slot)
+                {
                     later[last + 1..index].fill(true);
                 }
                 last_written = one.wrote.then_some(index);

@@ -47,8 +47,13 @@ impl Half {
 
     /// A revert of the edit that this begins moves the text back, and does not bring the half back.
     pub fn withdraw(self, draft: &mut Draft) {
-        let target = draft.intern(self.target(draft.view()));
-        draft.write(&Operation::with([Effect::Target(Link::Restates, target)]));
+        self.withdraw_with(draft, &[]);
+    }
+
+    pub fn withdraw_with(self, draft: &mut Draft, others: &[Target]) {
+        let targets = [self.target(draft.view())].into_iter().chain(others.iter().cloned());
+        let operation = Operation::with(targets.map(|target| Effect::Target(Link::Restates, draft.intern(target))));
+        draft.write(&operation);
     }
 
     /// What it deleted or wrote, in the order in which that showed.

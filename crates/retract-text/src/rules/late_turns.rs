@@ -7,6 +7,7 @@ use retract_prose::is_line_end;
 
 use super::gaps::origins_after;
 use super::halves::deleted;
+use super::leans::before_moved_lines;
 use super::place::{Hop, burst};
 use super::sight::{Sight, State};
 use super::turns::{LONGEST_LINE, MOST_ENDS, hidden, is_fixed, is_word, parts_older_line, starts_line};
@@ -61,7 +62,8 @@ pub(super) fn typed_after_absent(sight: Sight, offset: u32) -> Option<u32> {
     sight.walk(sight.gap_end(start)?, false).next().filter(|(before, _)| !before.visible).map(|_| start)
 }
 
-/// After the Enter that parts such words from the line that they began, takes them out from under absent headings.
+/// After the Enter that parts such words from the line that they began, takes them out from under absent headings,
+/// and out of that line's move.
 pub(super) fn leave_absent_sections(draft: &mut Draft, offset: u32) -> Option<()> {
     let sight = draft.sight();
     let start = typed_after_absent(sight, offset)?;
@@ -69,7 +71,8 @@ pub(super) fn leave_absent_sections(draft: &mut Draft, offset: u32) -> Option<()
     let ends_before = sight.shown_from(start, false).take(MOST_ENDS).take_while(|&(c, ..)| is_line_end(c)).count();
     let (words, ends) = text.split_at(text.find(is_line_end)?);
     (!words.is_empty() && ends.chars().all(is_line_end) && ends.chars().count() == ends_before).then_some(())?;
-    let origins = draft.origins_of_lines_before(start, &text, offset)?;
+    let outside_moves = || before_moved_lines(sight.view, [start - 1, start].map(|at| sight.view.slot_at(at).0));
+    let origins = draft.origins_of_lines_before(start, &text, offset).or_else(outside_moves)?;
     let (slots, before) = (Vec::from_iter((start..offset).map(|at| sight.view.slot_at(at).0)), draft.progress());
     sight.view.markers_between(slots.first().copied(), slots.last().copied()).is_empty().then_some(())?;
     Hop { slots, text, origins }.write(draft);

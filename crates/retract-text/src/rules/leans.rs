@@ -157,6 +157,14 @@ pub(super) fn lines_after(view: View, left: Slot, right: Option<Slot>) -> Origin
     leaning_after(view, Some(last), LINE)
 }
 
+/// The origins of whole lines between two characters, if they belong before some moved text that opens there.
+pub(super) fn before_moved_lines(view: View, [left, right]: [Slot; 2]) -> Option<Origins> {
+    let markers = view.markers_between(Some(left), Some(right));
+    let (passed, rest) = markers.split_at(outside(view, &markers, Grain::Line));
+    let opens_later_text = rest.iter().any(|it| it.bounds.is_some_and(|bounds| bounds.opens && bounds.other.is_none()));
+    opens_later_text.then(|| leaning_after(view, Some(passed.last().map_or(left, |it| it.slot)), LINE))
+}
+
 /// Whether a slot is text that shows and was typed on its own.
 fn is_key(view: View, slot: Slot) -> bool {
     view.history.written(view.history.writer(slot).into()).len() == 1

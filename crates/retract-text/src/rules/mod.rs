@@ -7,6 +7,7 @@
 mod attempt;
 mod bearing;
 mod blanks;
+mod by_hand;
 mod claim;
 mod copies;
 mod crossings;

@@ -1,14 +1,16 @@
 //! Where the markers around a moving range go: which hidden text travels with it, and which earlier moves.
 
+use std::iter::repeat;
 use std::ops::Range;
 
-use retract_prose::{Grain, grain_at};
+use retract_prose::{Grain, grain_at, is_line_end};
 
 use super::gaps::{origins_of, slot_before};
 use super::leans::{CONTEXT, grain_of};
 use super::rivals::cut_behind;
 use super::sections::end_of_section;
 use super::sight::{NOBODY, Sight, State, in_order};
+use super::turns::starts_line;
 use crate::checkout::{Form, MarkKind, Marker, Stretch, View};
 use crate::local::{Link, Ops, Slot};
 
@@ -42,8 +44,8 @@ pub(super) fn parts(sight: Sight, range: Range<u32>, ends: Option<[Slot; 2]>, gr
         start(sight, range.start, from.expect("a range is not empty"), &markers[..enclosed.start], grain);
     let closing = if enclosed.end > inner.end { Some(markers[enclosed.end - 1].slot) } else { last };
     let closing = closing.map(|last| with_replacement(view, last, |stretch| !stretch.visible));
-    let closing =
-        closing.filter(|_| grain == Grain::Line).and_then(|last| end_of_section(sight, &range, last)).or(closing);
+    let hidden_rest = if grain == Grain::Line { end_of_section } else { end_of_paragraph };
+    let closing = closing.and_then(|last| hidden_rest(sight, &range, last)).or(closing);
 
     let (mut parts, mut part) = (Vec::new(), (opening, view.owner(opening)));
     // A part of nothing but the bounds of earlier moves is left out, or each move would repeat all those before it.
@@ -65,6 +67,22 @@ pub(super) fn parts(sight: Sight, range: Range<u32>, ends: Option<[Slot; 2]>, gr
     parts.push((part.0, closing));
     parts.retain(|(opening, closing)| opening != closing);
     parts
+}
+
+/// The end of the hidden last words of a paragraph, if a range has all that shows of it but its line end.
+fn end_of_paragraph(sight: Sight, range: &Range<u32>, last: Slot) -> Option<Slot> {
+    starts_line(sight, range.start).then_some(())?;
+    let after = sight.walk(sight.view.point_after(last), true).flat_map(|(it, _)| it.slots.each().zip(repeat(it)));
+    let mut end = None;
+    for (slot, stretch) in after.take(MOST_HIDDEN) {
+        match sight.state(&stretch) {
+            State::Dead if stretch.form != Form::Marker => {}
+            _ if is_line_end(sight.view.history.char(slot)) => return end,
+            State::Returnable => end = Some(slot),
+            _ => break,
+        }
+    }
+    None
 }
 
 /// The earlier moves that have both their ends among some markers.

@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use super::attempt::{Wanted, differ_in_spaces_at_most};
+use super::by_hand::ByHand;
 use super::cuts::is_scrap;
 use super::halves::Half;
 use super::holes::{self, Ends, Hole, offsets, read};
@@ -98,7 +99,9 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
     let outside = carried.iter().rev().fold(to, |at, (range, _)| if range.end == at { range.start } else { at });
     let before = outside.checked_sub(1).map(|offset| view.slot_at(offset).0);
     let spaces = soft_spaces_beside(view, &carried);
-    cut.withdraw(draft);
+    let is_plain = is_same && !stays && pieces.len() == 1 && staying == 0 && was.is_empty() && !draft.is_on_words();
+    let line = is_plain.then(|| ByHand::of(draft.sight(), cut.first(), pieces[0].1.ends, to)).flatten();
+    cut.withdraw_with(draft, line.as_ref().map_or(&[], |line| &line.edits));
     rivals.overrule(draft);
     let vetoes = rivals.spent().chain(cut.edits(draft.view())).map(|edit| Effect::Op(Link::Vetoes, edit));
     draft.write(&Operation::with([Aside::Upkeep.effect()].into_iter().chain(vetoes)));
@@ -110,7 +113,12 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
         draft.give_up(start);
         return None;
     }
-    if !stays {
+    if let Some(line) = line {
+        let ends = [pieces[0].0[0], line.end];
+        draft.turned_past = before;
+        gather(draft, &[offsets(draft.view(), ends)], Some(ends), before);
+        draft.turned_past = None;
+    } else if !stays {
         let ends = (pieces.len() == 1 && staying == 0).then_some(pieces[0].0);
         gather(draft, &moving, ends, before);
     }

@@ -223,6 +223,7 @@ impl Document {
             let named = repair.operation.effects.iter().filter_map(|effect| match *effect {
                 Effect::Keep(slots) | Effect::Cover(slots) => Some(self.history.writer(slots.first())),
                 Effect::Excuse(op) | Effect::Op(_, op) => Some(op),
+                Effect::Target(_, target) => self.view().level_writer(target),
                 _ => None,
             });
             let basis = named.map(|op| self.history.change_at(op)).collect();

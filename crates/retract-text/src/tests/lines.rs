@@ -259,3 +259,55 @@ fn a_replica_writes_no_change_that_others_would_refuse() {
     document.verify().unwrap();
     assert!(written.is_err());
 }
+
+#[test]
+fn a_clause_that_is_typed_before_a_moved_one_stays_when_that_goes_back() {
+    let moved = vec![(7, 5, String::new()), (13, 0, "Tax.\n".into())];
+    let work = [moved, keys(13, "New one.\n")];
+    assert_eq!(without_first("# Fees\nTax.\n# Law\nOhio.\n", &work), "# Fees\nTax.\n# Law\nNew one.\nOhio.\n");
+}
+
+#[test]
+fn a_hidden_last_sentence_moves_with_the_words_of_its_paragraph() {
+    let hidden = vec![(16, 10, String::new())];
+    let enter_first = [(3, 13, ""), (6, 0, "\n"), (7, 0, "Tax is extra."), (2, 1, "")];
+    for moved in [move_by_hand(), enter_first.map(|(at, len, new)| (at, len, new.into())).into()] {
+        let text = without_first("A.\nTax is extra. Duty too.\nB.\nC.\n", &[hidden.clone(), moved]);
+        assert_eq!(text, "A.\nB.\nTax is extra. Duty too.\nC.\n");
+    }
+}
+
+#[test]
+fn ctrl_z_and_redo_pass_through_each_step_of_a_move_by_hand() {
+    let mut document = created("A.\nTax is extra.\nB.\nC.\n");
+    let (run, mut steps) = (document.start("ann"), Vec::new());
+    for (at, delete, insert) in move_by_hand() {
+        steps.push((document.text(), document.splice(run, at, delete, &insert).id, document.text()));
+    }
+    assert_eq!(document.redline(run).unwrap().len(), 1);
+    let back = steps.iter().rev().map(|(before, id, _)| (*id, false, before));
+    for (id, redo, wanted) in back.chain(steps.iter().map(|(_, id, after)| (*id, true, after))) {
+        document.undo_own(&OwnUndo { run, base: None, first: id, last: id, redo, key: None }).unwrap();
+        assert_eq!(&document.text(), wanted);
+    }
+}
+
+#[test]
+fn a_colleague_who_races_the_paste_of_a_move_by_hand_joins_no_lines() {
+    let moved = "A.\nB.\nTax is extra.\nC.\n";
+    let races = [(1, (2, 1, ""), moved), (2, (0, 6, ""), "Tax is extra.\nC.\n"), (3, (5, 1, ""), moved)];
+    for (seen, (at, delete, insert), wanted) in races {
+        let mut here = created("A.\nTax is extra.\nB.\nC.\n");
+        let ([ann, bob], mut there) = (["ann", "bob"].map(|author| here.start(author)), here.clone());
+        for (done, (at, delete, insert)) in move_by_hand().into_iter().enumerate() {
+            there = if done == seen { here.clone() } else { there };
+            here.splice(ann, at, delete, &insert);
+        }
+        there.splice(bob, at, delete, insert);
+        for [mut server, other] in [[here.clone(), there.clone()], [there, here]] {
+            server.pull(&other);
+            while server.reconcile().is_some() {}
+            assert_eq!(server.text(), wanted, "after {seen} steps");
+        }
+    }
+}

@@ -59,6 +59,8 @@ pub(super) struct Paragraph {
 pub(super) struct Record {
     pub sentences: Vec<Sentence>,
     pub paragraphs: Vec<Paragraph>,
+    /// The runs that deleted all the words of a line and left its end. Each means one line to be blank.
+    pub emptiers: Runs,
 }
 
 /// A line that has words.
@@ -89,7 +91,8 @@ impl Record {
         self.judge_sentences(text, away, reported)?;
         self.judge_lines(&lines)?;
         self.judge_places(&lines, away, reported)?;
-        let is_even = text.split_terminator(gap).all(|line| !line.trim().is_empty() && !line.contains('\n'));
+        let blank = text.split_terminator(gap).filter(|line| line.trim().is_empty() || line.contains('\n'));
+        let is_even = blank.count() <= (self.emptiers & !away).count_ones() as usize;
         let may_differ = self.paragraphs.iter().any(|it| it.was_joined);
         if may_differ || (is_even && text.ends_with(gap)) { Ok(()) } else { Err((Flaw::Blank, String::new())) }
     }

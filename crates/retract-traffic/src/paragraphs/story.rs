@@ -133,6 +133,7 @@ impl Story {
                 let gone =
                     if self.rng.u8(..3) == 0 { first..second } else { stop + self.rng.usize(1..=2)..words.len() };
                 sentences_in(&words[gone.clone()]).into_iter().for_each(|it| self.record.sentences[it].deleters |= run);
+                self.record.emptiers |= if gone == (0..words.len()) { run } else { 0 };
                 ("deletes a sentence of", hands.change(start + gone.start..start + gone.end, ""))
             }
             13 if let Some(found) = words.find("not ") => {

@@ -109,13 +109,21 @@ impl Map {
         self.line_ends(|mark| !mark.section.is_empty())
     }
 
+    /// Each line end, with a number that paragraphs of one look in one frame share.
+    pub fn looks(&self) -> Vec<(u32, u32)> {
+        let mut firsts = rustc_hash::FxHashMap::default();
+        let ends = self.paragraphs.iter().filter_map(|mark| Some((self.end_of(mark)?, (mark.look, mark.frame))));
+        ends.map(|(at, look)| (at, *firsts.entry(look).or_insert(at))).collect()
+    }
+
     fn line_ends(&self, is_wanted: impl Fn(&Mark) -> bool) -> Vec<u32> {
-        let offset = |mark: &Mark| {
-            let (before, after) = self.original.split_at(self.original.partition_point(|it| it.atom < mark.atoms.end));
-            let at = before.last().map(|stride| stride.at + (mark.atoms.end - 1 - stride.atom))?;
-            after.first().is_none_or(|next| at < next.at).then_some(at)
-        };
-        self.paragraphs.iter().filter(|mark| is_wanted(mark)).filter_map(offset).collect()
+        self.paragraphs.iter().filter(|mark| is_wanted(mark)).filter_map(|mark| self.end_of(mark)).collect()
+    }
+
+    fn end_of(&self, mark: &Mark) -> Option<u32> {
+        let (before, after) = self.original.split_at(self.original.partition_point(|it| it.atom < mark.atoms.end));
+        let at = before.last().map(|stride| stride.at + (mark.atoms.end - 1 - stride.atom))?;
+        after.first().is_none_or(|next| at < next.at).then_some(at)
     }
 }
 

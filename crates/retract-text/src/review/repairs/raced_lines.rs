@@ -13,7 +13,7 @@ use super::strip::{Cell, cells_from, gap_start};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, OpSet, Point, Standing, Stretch, View};
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots};
-use crate::review::lens::{Lens, Past, When};
+use crate::review::lens::{Lens, Past, When, holds};
 
 /// How much of a line is searched for its hidden end, of a gap, and of a row of keys.
 const LONGEST_LINE: usize = 4_000;
@@ -159,6 +159,14 @@ impl View<'_> {
         let mut operation = joint.parting();
         let needed = edits.iter().filter(|&&op| self.standing(op) == Standing::InEffect);
         operation.effects.extend(needed.map(|&op| Effect::Op(Link::Needs, op)));
+        // If a revert has brought the sides together, it goes with the undo.
+        for &op in edits.iter().filter(|&&op| self.standing(op) == Standing::Reverted) {
+            let odd = history.run_of(op.chain).targets.iter().filter(|&&target| self.level(target) % 2 == 1);
+            let holding = odd.filter(|&&target| holds(self, &history.targets[target as usize], op));
+            let reverts = holding.filter_map(|&target| Some((self.level_writer(target)?, target)));
+            let link = reverts.min_by(|a, b| history.by_age(&a.0, &b.0)).map(|it| Effect::Target(Link::While, it.1));
+            operation.effects.extend(link.filter(|link| !operation.effects.contains(link)));
+        }
         let about = joint.sides.iter().map(|it| it.writer).max_by(|a, b| history.by_age(a, b))?;
         Some(RacedLine { about, operation })
     }

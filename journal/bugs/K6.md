@@ -1,0 +1,11 @@
+# K6: a revert by clause lost or doubled a line that had moved over a like one
+
+- **Found by** the generated reverts by clause.
+- **Cause.** The comparison shows such a move as an amendment and a deletion, or as two rewrites. Doubt was raised by sizes alone.
+- **Fix.** A clause is also in doubt if a line is now nearer to another line's old wording than to its own (`clause_passages/look_alikes.rs`). Wording only raises the question, and selects nothing.
+- **Test.** `a_line_that_was_moved_over_a_like_one_is_asked_about`.
+- **Tried.** With four fifths of the words in common, 10 of 624 rewrites in place were asked about, and with seven eighths 8. The test allows 6, which were asked before too. So it takes over nine tenths,
+  or a phrase if the other line is gone or words were only added or dropped.
+- **No fix is possible** for the 3 of 1,704 generated clauses that are left. Each line was moved and wholly reworded, and another took its place. A run that rewrites both in place sends the same bytes, and needs the other answer.
+  A line with a tenth or more of its words changed is treated as those are.
+- **Cost.** A second call for such a clause, and a comparison of the run's changed lines.

@@ -1,0 +1,41 @@
+"""An upgraded peer restates a cut, Backspace, Enter and paste as one move. One of e710879b must read and revert it alike."""
+# needs: e710879b
+
+import os
+import signal
+
+import _known
+from _known import cluster, settle, text, until
+from _peers import new, ok, token, verdict
+
+ADA, KIM = token("ada"), token("kim")
+upgraded, _, old = P = cluster()
+old.stop(signal.SIGTERM)
+_known.R = os.environ["RETRACT_E710879B"]
+old.start()
+settle(P)
+
+
+def comes_to(wanted: str) -> None:
+    if not until(lambda: {text(peer, doc) for peer in P} == {wanted}, 30):
+        print([text(peer, doc) for peer in P], "is not", repr(wanted))
+        verdict(True)
+
+
+def edit(who: str, at: int, delete: int, insert: str) -> dict:
+    body = {"base": ok(upgraded, who, doc)["version"], "edits": [{"at": at, "delete": delete, "insert": insert}]}
+    return ok(upgraded, who, doc + "/edits", body)
+
+
+doc, _ = new(upgraded, ADA, "A.\nTax is extra. Duty too.\nB.\nC.\n")
+cut = edit(KIM, 16, 10, "")["run"]
+steps = [edit(ADA, *it) for it in [(3, 13, ""), (2, 1, ""), (5, 0, "\n"), (6, 0, "Tax is extra.")]]
+comes_to("A.\nB.\nTax is extra.\nC.\n")
+for step in steps:
+    if len({ok(peer, ADA, f"{doc}?at={step['version']}")["text"] for peer in P}) > 1:
+        verdict(True)
+ok(old, ADA, doc + "/reverts", {"run": cut})
+comes_to("A.\nB.\nTax is extra. Duty too.\nC.\n")
+ok(old, KIM, doc + "/reverts", {"run": steps[-1]["run"]})
+comes_to("A.\nTax is extra. Duty too.\nB.\nC.\n")
+verdict(False)
