@@ -1,4 +1,7 @@
-"""An upgraded peer restates a cut, Backspace, Enter and paste as one move. One of e710879b must read and revert it alike."""
+"""An upgraded peer restates a cut, Backspace, Enter and paste as one move. One of e710879b must read and revert it alike.
+
+So it must the line end that a server keeps while a revert stands.
+"""
 # needs: e710879b
 
 import os
@@ -38,4 +41,12 @@ ok(old, ADA, doc + "/reverts", {"run": cut})
 comes_to("A.\nB.\nTax is extra. Duty too.\nC.\n")
 ok(old, KIM, doc + "/reverts", {"run": steps[-1]["run"]})
 comes_to("A.\nTax is extra. Duty too.\nB.\nC.\n")
+
+doc, _ = new(upgraded, ADA, "A.\nB.\n")
+added = edit(KIM, 3, 0, "New.\n")
+revert = ok(upgraded, ADA, doc + "/reverts", {"run": added["run"]})["revert"]
+ok(upgraded, ADA, doc + "/edits", {"base": added["version"], "edits": [{"at": 2, "delete": 1, "insert": " "}]})
+comes_to("A.\nB.\n")
+ok(old, ADA, f"{doc}/reverts/{revert}/undo", {})
+comes_to("A. New.\nB.\n")
 verdict(False)

@@ -318,23 +318,6 @@ revert kim1
 }
 
 #[test]
-#[should_panic(expected = "! WordFormed")]
-fn the_settlement_keep_takes_no_half_of_a_row_of_backspaces() {
-    play(
-        r#"text "Prompt belief.\nSole revenue reduce.\n"
-try settling
-agent1 send "[Sole revenue reduce.|]"
-agent1 send "belief.\n[|Sole]"
-agent1 send "Sole[| payment]"
-kim1 backspace "[|licence ]payment"
-kim1 backspace "[Sole licence |]"
-revert agent1
-revert kim1
-"#,
-    );
-}
-
-#[test]
 #[should_panic(expected = "! EditDiffers")]
 fn retyping_a_word_after_a_race_keeps_the_space_after_it() {
     play(

@@ -46,3 +46,19 @@ lee1 redo
     let told = retract_traffic::tell(&retract_traffic::Product::boxed, &story.parse().unwrap());
     assert!(told.ends_with("\"We pro sell it.\\n\"\n"), "{told}");
 }
+
+#[test]
+fn the_settlement_keep_takes_no_half_of_a_row_of_backspaces() {
+    play(
+        r#"text "Prompt belief.\nSole revenue reduce.\n"
+try settling
+agent1 send "[Sole revenue reduce.|]"
+agent1 send "belief.\n[|Sole]"
+agent1 send "Sole[| payment]"
+kim1 backspace "[|licence ]payment"
+kim1 backspace "[Sole licence |]"
+revert agent1
+revert kim1
+"#,
+    );
+}

@@ -32,9 +32,7 @@ fn they_are_reported_and_original_returns_them() {
     assert!(reverted(Choice::Original).text(0).starts_with(ORIGINAL));
 }
 
-/// Open.
 #[test]
-#[should_panic(expected = "fault. Describe")]
 fn original_returns_them_as_a_paragraph() {
     assert_eq!(reverted(Choice::Original).text(0), format!("{ORIGINAL}.\n{NEXT}"));
 }

@@ -6,11 +6,13 @@ use retract_prose::{clause_number, is_line_end};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::lens::{Edits, When};
 use super::scene::{Scene, Touched};
 use super::window::MOST_CELLS;
 use crate::Size;
-use crate::checkout::{Form, MarkKind, OpSet, Stretch};
+use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch};
 use crate::local::{Op, Ops, Slot, Slots};
+use crate::rules::deleted;
 
 /// Changes on one line with no more than this many older characters between them read as one.
 const LONGEST_BRIDGE: usize = 12;
@@ -169,14 +171,25 @@ impl Scene<'_> {
         let sides =
             [makers(left, left.stretch.slots.end - 1, edits[0]), makers(right, right.stretch.slots.start, edits[1])];
         let is_older = |writer| sides.iter().flatten().all(|&op| self.past.saw(op, writer));
+        // A row of backspaces passes over hidden text, which may have come back since.
+        let row = self.later_erasure(sides).map(|key| self.lens(When::Before(Edits::from_elem(key, 1))));
+        let was_hidden = |slot: Slot, marks| {
+            row.as_ref().is_some_and(|then| {
+                let is_written = then.standing(view.history.writer(slot)) == Standing::InEffect;
+                !view.marks().shows(marks, slot.n, is_written, |kind, op| then.acts(kind, op))
+            })
+        };
         let (mut count, mut spaced, none) = (0, false, OpSet::EMPTY);
         for stretch in view.stretches(left.stretch.end(), true, &none) {
             let is_last = stretch.slots.overlap(right.stretch.slots) > 0;
             let slots =
                 Slots { end: if is_last { right.stretch.slots.start } else { stretch.slots.end }, ..stretch.slots };
             let shown = slots.each().take(if stretch.visible && stretch.form == Form::Text { usize::MAX } else { 0 });
-            for c in shown.take_while(|&slot| is_older(view.history.writer(slot))).map(|slot| view.history.char(slot)) {
-                (count, spaced) = (count + 1, spaced || c.is_whitespace());
+            for slot in shown.take_while(|&slot| is_older(view.history.writer(slot))) {
+                let c = view.history.char(slot);
+                if is_line_end(c) || !was_hidden(slot, stretch.marks) {
+                    (count, spaced) = (count + 1, spaced || c.is_whitespace());
+                }
                 if is_line_end(c) || count > if spaced { LONGEST_BRIDGE } else { LONGEST_WORD } {
                     return None;
                 }
@@ -186,6 +199,25 @@ impl Scene<'_> {
             }
         }
         Some(count)
+    }
+
+    /// The later of two edits, if each erased one character and no edit came between them.
+    fn later_erasure(&self, edits: [Option<Op>; 2]) -> Option<Op> {
+        let (history, [a, b]) = (self.view.history, [edits[0]?, edits[1]?]);
+        let follows = |key: Op, op: Op| {
+            history.prev(key).is_some_and(|it| history.whole_edits(it.into()).start == op.seq && it.chain == op.chain)
+        };
+        let is_erasure = |op: Op| {
+            let mut erased = 0;
+            history
+                .chain(op.chain)
+                .each_effect(op.seq..op.seq + 1, |_, it| erased += deleted(&it).map_or(0, Slots::len));
+            erased == 1 && history.written(op.into()).is_empty()
+        };
+        [(a, b), (b, a)]
+            .into_iter()
+            .find(|&(key, op)| follows(key, op) && is_erasure(a) && is_erasure(b))
+            .map(|it| it.0)
     }
 
     /// Whether the passage that began with stretch `first` ends after `index`, because its clause does. `is_tied` says that

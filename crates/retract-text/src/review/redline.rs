@@ -152,7 +152,8 @@ impl Survey<'_> {
             is_alone || window.cells[cell].ops(self.scene.view).any(|op| overlaps(&traced.edits, &[op.into()]))
         };
         let cells = exact.with_changes(readings[0], traced.reach.clone(), is_own);
-        let cells = rewrite.with_changes(readings[0], cells, |cell| is_alone && window.cells[cell].char == ' ');
+        let cells =
+            rewrite.with_changes(readings[0], cells, |cell| is_alone && window.cells[cell].char.is_whitespace());
         let cells = rewrite.blanks.iter().fold(cells, |cells, &it| cells.start.min(it)..cells.end.max(it + 1));
         let cells = window.with_changing_spaces(cells, &traced.margin, &readings);
         let passage = self.describe(traced, (passage.id, false), &traced.core, &cells);

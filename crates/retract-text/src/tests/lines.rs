@@ -3,7 +3,7 @@
 use super::replica::{created, signed};
 use crate::change::Role;
 use crate::local::{Effect, Link, Operation};
-use crate::{Action, Change, Document, KeptKind, OwnUndo, Selection};
+use crate::{Action, Change, Choice, Choices, Document, Edit, KeptKind, OwnUndo, RunId, Selection, Splice, Step, Unit};
 
 /// Offsets, deleted lengths and new text.
 type Splices = Vec<(usize, usize, String)>;
@@ -309,5 +309,69 @@ fn a_colleague_who_races_the_paste_of_a_move_by_hand_joins_no_lines() {
             while server.reconcile().is_some() {}
             assert_eq!(server.text(), wanted, "after {seen} steps");
         }
+    }
+}
+
+#[test]
+fn original_gives_words_their_line_back_if_someone_has_deleted_it() {
+    let old = "Tax is extra. Duty is due. Pay now.";
+    let rewrites = [(0, old.len() - 1, "Comply"), (0, 14, ""), (14, 11, "Fines apply"), (26, 9, ""), (4, 2, "was")];
+    for (gap, (at, delete, insert)) in ["\n", "\n\n"].into_iter().flat_map(|gap| rewrites.map(|it| (gap, it))) {
+        let (start, len) = (2 + gap.len(), old.len() + insert.len() - delete);
+        for deletion in deletions(start, len, gap.len()) {
+            let mut document = created(&format!("A.{gap}{old}{gap}B.{gap}"));
+            let [agent, lee] = ["agent", "lee"].map(|author| document.start(author));
+            document.splice(agent, start + at, delete, insert);
+            deletion.iter().for_each(|&(at, delete, _)| _ = document.splice(lee, at, delete, ""));
+            let (before, mut settled) = (document.text(), document.clone());
+            let revert = with_original(&mut document, agent);
+            settled.take_back(agent);
+            let plan = settled.plan(&settled.places().kept[0].id, Action::Restore, true).unwrap();
+            settled.settle(plan, &signed("rae", 1), None).unwrap();
+            // The choice is only for passages that are contested.
+            for text in [settled.text()].into_iter().chain(Some(document.text()).filter(|it| *it != before)) {
+                let lines = Vec::from_iter(text.split_terminator(gap));
+                let is_apart = matches!(lines[..], ["A.", line, "B."] if line.contains(old[at..at + delete].trim()));
+                assert!(is_apart, "{text:?} after {insert:?} and {deletion:?}");
+            }
+            document.bring_back(revert);
+            assert_eq!(document.text(), before);
+        }
+    }
+}
+
+fn with_original(document: &mut Document, run: RunId) -> RunId {
+    let choices = Choices { contested: Choice::Original, ..Choices::default() };
+    document.revert_with(&Selection::Runs(vec![run]), &choices, &signed("rae", 1), None).unwrap().id.run
+}
+
+#[test]
+fn original_leaves_two_lines_joined_if_someone_has_joined_them() {
+    let mut document = created("Tax is extra. Pay now.\nB.\n");
+    let [agent, lee] = ["agent", "lee"].map(|author| document.start(author));
+    document.splice(agent, 0, 12, "Comply");
+    document.splice(lee, 16, 1, " ");
+    document.splice(lee, 0, 8, "");
+    with_original(&mut document, agent);
+    assert_eq!(document.text(), "Tax is extra. Pay now. B.\n");
+}
+
+#[test]
+fn a_join_that_raced_a_revert_is_back_after_its_undo() {
+    let added = Step::Typed(Splice { at: 22, delete: 0, insert: "\nNew one." });
+    let moved = Step::Move { at: 13, len: 9, to: 35 };
+    for (step, end) in [(added, 22), (moved, 13), (moved, 35)] {
+        let mut here = created("Tax is extra. Pay now.\nLaw applies.\nEnd.\n");
+        let [agent, lee] = ["agent", "lee"].map(|author| here.start(author));
+        here.edit(&Edit { run: agent, base: None, steps: &[step], unit: Unit::Scalar, key: None }).unwrap();
+        let mut there = here.clone();
+        let revert = here.take_back(agent);
+        there.splice(lee, end, 1, " ");
+        here.pull(&there);
+        while here.reconcile().is_some() {}
+        assert_eq!(here.text().lines().count(), 3);
+        here.bring_back(revert);
+        while here.reconcile().is_some() {}
+        assert_eq!(here.text(), there.text());
     }
 }

@@ -160,7 +160,9 @@ impl View<'_> {
         let needed = edits.iter().filter(|&&op| self.standing(op) == Standing::InEffect);
         operation.effects.extend(needed.map(|&op| Effect::Op(Link::Needs, op)));
         // If a revert has brought the sides together, it goes with the undo.
-        for &op in edits.iter().filter(|&&op| self.standing(op) == Standing::Reverted) {
+        let markers = cells_among(self, spaces_at(self, offset).0).filter(|it| it.form == Form::Marker);
+        let all = by_age(self, edits.iter().copied().chain(markers.map(|it| it.writer)));
+        for op in all.into_iter().filter(|&op| self.standing(op) == Standing::Reverted) {
             let odd = history.run_of(op.chain).targets.iter().filter(|&&target| self.level(target) % 2 == 1);
             let holding = odd.filter(|&&target| holds(self, &history.targets[target as usize], op));
             let reverts = holding.filter_map(|&target| Some((self.level_writer(target)?, target)));
