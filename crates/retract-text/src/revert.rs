@@ -320,7 +320,7 @@ fn to_older_text(spots: &mut [Spot], hunks: &[Hunk]) {
 
 impl View<'_> {
     /// The revert or settlement that a line of undos began with.
-    fn first_decision(&self, mut revert: RunIx) -> RunIx {
+    pub(crate) fn first_decision(&self, mut revert: RunIx) -> RunIx {
         while let Role::Undo(undone) = self.history.run(revert).opening.role
             && let Some(earlier) = self.history.find_run(undone).ok().filter(|&earlier| earlier < revert)
         {

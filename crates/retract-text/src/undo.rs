@@ -3,6 +3,7 @@
 //! A keyed step that was tried on several peers has a *copy* from each. Undoing one cancels the others.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -132,6 +133,11 @@ impl Document {
                 }
             }
         }
+        let step = self.view().find_revert(revert)?;
+        for copy in self.view().copies_missed_by(step, &all) {
+            let target = self.history.intern(Target::whole(copy));
+            all.extend((!places.contains_key(&target)).then(|| (target, self.history.next_level(target, true))));
+        }
         Ok(all)
     }
 
@@ -193,6 +199,27 @@ impl View<'_> {
             && !history.targets_of(step).any(is_cancelled)
     }
 
+    /// The take-back or restore that a line of undos began with, if that named one of a step's copies and meant all.
+    fn decision_against(&self, step: RunIx, copy: RunIx) -> Option<RunId> {
+        let (history, first) = (self.history, self.first_decision(step));
+        let (name, copies) = (history.run(first).id, self.copies_of_step(copy));
+        let is_decision = history.run(first).opening.role == Role::Revert
+            && history.targets_of(first).any(|target| history.step_named(target) == Some(copy))
+            && !self.retires(history.opening(first), &copies);
+        (is_decision && !copies.iter().any(|&copy| self.is_restore_with(name, copy))).then_some(name)
+    }
+
+    /// The other copies of those that the undo of a step cancels with some levels, where that undo redoes such a decision.
+    fn copies_missed_by(&self, step: RunIx, levels: &[Level]) -> BTreeSet<RunIx> {
+        let history = self.history;
+        let odd = levels.iter().filter(|&&(_, level)| level % 2 == 1 && !history.copies.is_empty());
+        let cancelled = odd.filter_map(|&(target, _)| history.step_named(target));
+        let meant =
+            cancelled.filter(|&it| self.copies_of_step(it).len() > 1 && self.decision_against(step, it).is_some());
+        let copies = meant.flat_map(|it| self.copies_of_step(it)).filter_map(|it| self.find_revert(it).ok());
+        copies.filter(|&it| self.counts(history, history.opening(it))).collect()
+    }
+
     /// With the undo, the take-back or the restore that has ended another copy.
     fn late_copy(&self) -> Option<(RunId, RunId)> {
         let history = self.history;
@@ -219,11 +246,9 @@ impl View<'_> {
             };
             let line = Vec::from_iter(std::iter::successors(Some(copies), next));
             let taken_back_by = |copy: &RunId| {
-                let holders = self.holding(history.step_target(history.opening(self.find_revert(*copy).ok()?))?);
-                let is_decision =
-                    |op: &Op| history.run_of(op.chain).opening.role == Role::Revert && !self.retires(*op, &line[0]);
-                let mut decisions = holders.filter(is_decision).map(|op| history.run_of(op.chain).id);
-                decisions.find(|&step| !line[0].iter().any(|&copy| self.is_restore_with(step, copy)))
+                let copy = self.find_revert(*copy).ok()?;
+                let mut holders = self.holding(history.step_target(history.opening(copy))?);
+                holders.find_map(|op| self.decision_against(history.find_run(history.run_of(op.chain).id).ok()?, copy))
             };
             let undo = line.last().filter(|_| line.len().is_multiple_of(2)).map(|undos| undos[0]);
             let undo = undo.or_else(|| line[0].iter().find_map(taken_back_by))?;

@@ -111,6 +111,41 @@ fn undoing_one_copy_of_a_step_cancels_the_other_whenever_that_arrives() {
     }
 }
 
+/// Ben's decision had seen only the retry. The stranded copy arrives before its redo, or after that.
+#[test]
+fn the_redo_of_a_take_back_or_a_restore_cancels_every_copy_of_a_revert() {
+    for (is_restore, is_late) in [(false, false), (false, true), (true, false), (true, true)] {
+        play(async move |sim, ada| {
+            let ((doc, _), ben) = (terms(ada).await, Client::new(sim, "ben", Kind::Person));
+            let request = keyed(doc, "/reverts", "k", json!({"run": edited(sim, doc).await.run}));
+            let Doc { version, .. } = ada.require(1, &Request::get_in(doc, "")).await.unwrap();
+            cut_off(sim, &[0], 1);
+            pass(sim, 3).await;
+            ask(ada, 0, &request, "").await.result.unwrap();
+            let base = &ask(ada, 1, &request, "resent=true").await.result.unwrap()["version"];
+            let decision = match is_restore {
+                true => post(&ben, 1, doc, "/edits", json!({"base": base, "edits": [{"restore": version}]})).await,
+                false => post(&ben, 1, doc, "/reverts", json!({"author": "ada"})).await,
+            };
+            let undone = undo(&ben, 1, doc, &decision).await;
+            if !is_late {
+                heal(sim, 0).await;
+            }
+            let mut step = undo(&ben, 1, doc, &undone).await;
+            assert_eq!(step["changed"], true, "{is_restore} {is_late}");
+            if is_late {
+                heal(sim, 0).await;
+            }
+            for expected in [EDITED, TERMS, EDITED, TERMS] {
+                pass(sim, 1).await;
+                assert_eq!(texts(ada, doc).await, [expected; 3], "{is_restore} {is_late}");
+                step = undo(&ben, 1, doc, &step).await;
+                assert_eq!(step["changed"], true, "{is_restore} {is_late}");
+            }
+        });
+    }
+}
+
 #[test]
 fn a_copy_that_is_cancelled_lifts_no_colleagues_revert() {
     play(async |sim, ada| {
