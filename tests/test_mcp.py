@@ -553,6 +553,21 @@ async def test_a_repeated_comment_is_said_once(cluster: Cluster) -> None:
         )
 
 
+async def test_a_long_thread_comes_in_pages(cluster: Cluster) -> None:
+    async with agent_on(cluster, "http", "1. Term. One year.\n") as agent:
+        texts = [f"{number}: " + "word " * 1500 + "end" for number in range(12)]
+        thread = (await agent.call("comment", find="One year", text=texts[0]))["comment"]
+        for text in texts[1:]:
+            await agent.call("comment", reply_to=thread, text=text)
+        pages = [(await agent.call("list_comments"))["threads"]]
+        while pages[-1].get("next_from"):
+            pages.append((await agent.call("list_comments", **{"from": pages[-1]["next_from"]}))["threads"])
+        entries = [entry for page in pages for entry in page["items"]]
+        assert max(len(str(page)) for page in pages) < 36_000
+        assert [it["text"] for entry in entries for it in entry["said"]] == texts
+        assert [entry.get("continued", False) for entry in entries] == [False] + [True] * (len(entries) - 1)
+
+
 async def test_an_agent_rewrites_a_word_clause_as_it_read_it(cluster: Cluster) -> None:
     rosa = Api(cluster.urls[0], cluster.token("Rosa"))
     draft = rosa.create("Draft", "# Fees\n\n- Pay **now**.\n- Add tax.\n\n# Law\n\nOurs.\n")

@@ -671,6 +671,10 @@ export interface EditReply {
    */
   changed: boolean;
   /**
+   * For a repeat by `key` with quotes: the request's `base` holds this write, so its writer has seen the result.
+   */
+  in_base?: boolean;
+  /**
    * For Ctrl-Z: the caller's words that stay, since they are the rest of a value or short replacement that someone
    * else has changed.
    */

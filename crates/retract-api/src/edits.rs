@@ -170,6 +170,9 @@ pub struct EditReply {
     /// For a repeat by `key` with quotes or whole texts: later edits of its own run have put back all that it changed.
     #[serde(default, skip_serializing_if = "is_default")]
     pub undone: bool,
+    /// For a repeat by `key` with quotes: the request's `base` holds this write, so its writer has seen the result.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub in_base: bool,
     /// The text at `version` has others' changes in it: a quote was placed in the present text, or the last edit pasted
     /// text that they had changed since it was cut. Read it before you send offsets or a whole text.
     #[serde(default, skip_serializing_if = "is_default")]

@@ -81,7 +81,9 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
         let wording = Wording { handle: &handle, edits: Arc::new(request.edits), run, renumber, unit, key, wait };
         let outcome = wording.repeat(first, base.as_ref()).await;
         let Reply(status, receipt) = reply(&handle, outcome, asked.as_ref(), wait).await?;
-        return Ok(Reply(status, EditReply { undone, ..receipt }));
+        // A repeat may bring a base that this peer lacks.
+        let holds = |it: &mut Document| Ok(asked.iter().any(|base| it.includes(base, &first.into()).unwrap_or(false)));
+        return Ok(Reply(status, EditReply { undone, in_base: handle.read(holds).await?, ..receipt }));
     }
     let splices = request.edits.iter().map(|edit| match edit {
         Edit::Splice(each) => Some(splice(each)),
@@ -252,6 +254,7 @@ pub async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, w
             changed,
             repeated,
             undone: false,
+            in_base: false,
             adjusted,
             restyled,
             kept: Vec::new(),

@@ -472,6 +472,7 @@ class EditReply:
     changed: bool
     repeated: bool
     adjusted: bool
+    in_base: bool
     kept: list[str]
     restyled: bool
     revert: str | None

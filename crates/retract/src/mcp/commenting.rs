@@ -6,7 +6,7 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{Tools, arguments, clipped, page, repeats};
+use super::{BUDGET, Tools, arguments, clipped, page, repeats};
 use crate::connect::find_comment;
 
 #[tool_router(router = commenting, vis = "pub(super)")]
@@ -15,7 +15,8 @@ impl Tools {
     #[tool(annotations(read_only_hint = true))]
     async fn list_comments(&self, Parameters(call): Parameters<arguments::ListInDocument>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
-            Ok(json!({ "threads": page(doc.threads().await?.comments.iter().map(thread), call.from.as_ref()) }))
+            let entries = Vec::from_iter(doc.threads().await?.comments.iter().flat_map(entries));
+            Ok(json!({ "threads": page(entries.into_iter(), call.from.as_ref()) }))
         })
         .await
     }
@@ -47,13 +48,27 @@ impl Tools {
     }
 }
 
-fn thread(thread: &api::Thread) -> Value {
-    let said = |it: &api::Comment| json!({ "by": it.author, "outside": it.outside, "text": it.text });
-    json!({
-        "comment": thread.comment,
-        "quote": clipped(&thread.quote),
-        "resolved": thread.resolved.then_some(true),
-        "detached": thread.detached.then_some(true),
-        "said": Vec::from_iter([thread.first()].iter().chain(&thread.replies).map(said)),
-    })
+/// A thread that is longer than a page goes on in further entries, which are `continued`.
+fn entries(thread: &api::Thread) -> Vec<Value> {
+    let (mut parts, mut spent) = (vec![Vec::new()], 0);
+    for it in [thread.first()].iter().chain(&thread.replies) {
+        if spent >= BUDGET {
+            parts.push(Vec::new());
+            spent = 0;
+        }
+        let said = json!({ "by": it.author, "outside": it.outside, "text": it.text });
+        spent += said.to_string().chars().count();
+        parts.last_mut().expect("it starts with one").push(said);
+    }
+    let entry = |(index, said): (usize, Vec<Value>)| {
+        json!({
+            "comment": thread.comment,
+            "quote": clipped(&thread.quote),
+            "resolved": thread.resolved.then_some(true),
+            "detached": thread.detached.then_some(true),
+            "continued": (index > 0).then_some(true),
+            "said": said,
+        })
+    };
+    parts.into_iter().enumerate().map(entry).collect()
 }

@@ -1,7 +1,8 @@
 //! Tells an agent's retry from its making the same write again, when it gives no key.
 //!
 //! Agents seldom choose keys, and they repeat calls that timed out. So equal arguments count as one call, until history
-//! shows that the agent itself has undone it. What anyone else did to its result makes no difference.
+//! shows that the agent itself has undone it. What anyone else did to its result makes no difference. A clause's name is
+//! the same argument only while it names the same clause.
 
 use anyhow::Result;
 use retract_client::{Doc, api};
@@ -20,12 +21,38 @@ pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditR
             }
             reply => reply?,
         };
-        if !reply.undone {
+        let is_meant_again = reply.undone || reply.in_base && names_other_clause(doc, &request, &reply).await?;
+        if !is_meant_again {
             return Ok(reply);
         }
         catch_up(doc, &mut request).await?;
         key = key_of(&(key, &reply.change, request.base.as_ref().filter(|_| is_rewrite)));
     }
+}
+
+/// Whether an agent that has seen an earlier call's result now means another clause by one of that call's names.
+async fn names_other_clause(doc: &Doc, request: &api::EditRequest, earlier: &api::EditReply) -> Result<bool> {
+    let title = async |name: &str, at| match doc.clause_with(name, &api::ReadClause { at, view: None }).await {
+        Err(error) if matches!(error.code(), Some(api::Code::NotFound | api::Code::Ambiguous)) => Ok(None),
+        read => read.map(|read| Some(read.clause.title)),
+    };
+    for edit in &request.edits {
+        let name = match edit {
+            api::Edit::Quote(quote) => quote.clause.as_deref(),
+            api::Edit::Relocate(relocate) => relocate.moved.clause.as_deref(),
+            _ => None,
+        };
+        let Some(name) = name else { continue };
+        // The move itself gave the number away. By a title it is in place already, and changes nothing.
+        if matches!(edit, api::Edit::Relocate(_)) && request.renumber && earlier.changed {
+            return Ok(true);
+        }
+        let (then, now) = (title(name, Some(earlier.version.clone())).await?, title(name, request.base.clone()).await?);
+        if then.zip(now).is_some_and(|(then, now)| then != now) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Takes the present version if the clause to rewrite is back to what the agent read, so that the rewrite is not stale.
