@@ -5,4 +5,4 @@
 - **Fix.** Such a guest asks the document's servers for their changes about once a second.
 - **Test.** `a_guest_finishes_its_plan_although_the_holders_that_it_knew_have_left`.
 - **Cost.** That document stays in memory while its plan waits.
-- **Left.** Seed 48404531 ends with a plan open on two of five holders, with a third dead. It was not traced.
+- **Left.** Seed 48404531 ended with a plan open on two of five holders. [A later bug](old-round-trip-holds-up-a-plan.md) does the same.

@@ -15,7 +15,7 @@
 //! | Which change a key stands for | | `agreement`, `spare` |
 //! | Which formats are written | | `level` |
 //! | Whether clients would fare better elsewhere | | `fitness`, `vitals` |
-//! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
+//! | Links | | `contacts`, `links`, `pause`, `bulk`, `wire`, `laptops`, `provenance` |
 //! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names`, `backups` |
 //! | The cluster's time | | `clocks`, `growth` |
 //! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `runs` |
@@ -68,6 +68,7 @@ mod links;
 mod member;
 mod names;
 mod node;
+mod pause;
 mod placement;
 mod provenance;
 mod push;

@@ -11,6 +11,7 @@ use super::holders::with_grace;
 use super::keys::{ask, keyed, open_plans, quote};
 use super::{TERMS, create, pass, play, play_on, terms, texts};
 use crate::calls::{Client, Request};
+use crate::network::SlowLink;
 use crate::world::MS;
 
 /// The creator is no home. While it is cut off, two of the holders that its copy lists leave the cluster.
@@ -82,5 +83,28 @@ fn an_edit_that_went_alone_is_made_once_although_it_is_repeated_across_the_cut()
         cut_off(sim, &[0], -1);
         pass(sim, 6).await;
         assert!(texts(ada, doc).await == ["Pay in 30 working days."; 3], "open: K17");
+    });
+}
+
+/// Two of five holders have voted when the proposer dies, and last heard it while one link took eight seconds and back.
+#[test]
+fn a_plan_is_finished_soon_after_a_slow_link_has_recovered() {
+    play_on(5, with_grace(300_000), async |sim, ada| {
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "replicas": 5})).await;
+        for delay in (1..=8).map(|step| step * 500 * MS) {
+            sim.world().network.slow.insert(4, SlowLink { delay, us_per_byte: 0 });
+            pass(sim, 2).await;
+        }
+        pass(sim, 8).await;
+        sim.world().block(&[(0, 3), (0, 4)], 1);
+        let request = keyed(doc, "/edits", "k", quote("30", "45"));
+        assert!(ada.ask::<Value>(0, &request, Some(700 * MS)).await.result.is_err());
+        sim.world().stop(0, true);
+        sim.world().network.slow.clear();
+        assert_eq!(open_plans(sim), 2);
+        // What is on its way takes four of these.
+        pass(sim, 9).await;
+        assert_eq!(open_plans(sim), 0);
+        assert_eq!(ada.require::<Doc>(3, &Request::get_in(doc, "")).await.unwrap().text, "Pay in 45 days.");
     });
 }

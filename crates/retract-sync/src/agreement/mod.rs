@@ -30,6 +30,7 @@ use self::ballots::{Ballot, Vote};
 pub(crate) use self::ballots::{KeyMessage, List};
 use self::proposing::Attempt;
 use crate::bulk::Subject;
+use crate::pause::Pause;
 use crate::{Action, DocId, Node, PeerId};
 
 const FORMAT: u8 = 1;
@@ -73,11 +74,11 @@ struct Case {
     attempt: Option<Attempt>,
     /// The highest round in which this peer has tried or been outbid, and when it may try next.
     round: Option<u64>,
-    next_ms: u64,
+    next: Pause,
     /// How many of its ballots were outbid.
     setbacks: u32,
     /// When a guest that reaches no quorum next asks for a newer list.
-    refresh_ms: u64,
+    refresh: Pause,
 }
 
 #[derive(Default)]
@@ -116,6 +117,10 @@ impl Agreements {
     pub fn is_busy(&self) -> bool {
         self.cases.values().any(|case| case.attempt.as_ref().is_some_and(|it| it.is_wanted))
     }
+}
+
+fn patience_with_proposers(since_ms: u64) -> Pause {
+    Pause::new(since_ms, ABANDONED_MS, 3)
 }
 
 fn cases_in(cases: &BTreeMap<CaseId, Case>, doc: DocId) -> impl Iterator<Item = (&CaseId, &Case)> {
@@ -185,10 +190,6 @@ impl Node {
         }
     }
 
-    fn patience_with_proposers_ms(&self) -> u64 {
-        ABANDONED_MS + 3 * self.slowest_round_trip_ms()
-    }
-
     fn say_when_stored(&mut self, to: PeerId, id: CaseId, message: KeyMessage) {
         if Some(self.disk.durable) >= self.case(id).logged {
             self.say(to, id, message);
@@ -227,16 +228,17 @@ impl Node {
         let now_ms = self.now.steady_ms;
         for id in Vec::from_iter(self.agenda.agreements.cases.keys().copied()) {
             let (has_copy, is_written) = (self.docs.contains_key(&id.0), self.carrier(id).is_some());
-            let (patience_ms, durable) = (self.patience_with_proposers_ms(), self.disk.durable);
+            let (round_trip_ms, durable) = (self.slowest_round_trip_ms(), self.disk.durable);
             let case = self.case(id);
             if case.logged > Some(durable) {
                 case.since_ms = now_ms;
             }
             case.attempt.take_if(|attempt| now_ms >= attempt.until_ms);
             let (has_plan, age_ms) = (case.record.plan().is_some(), now_ms - case.since_ms);
+            let is_abandoned = now_ms >= patience_with_proposers(case.since_ms).end_ms(round_trip_ms);
             if is_written || (!has_plan && age_ms >= FORGOTTEN_MS) {
                 self.close_case(id);
-            } else if has_plan && has_copy && (case.attempt.is_some() || age_ms >= patience_ms) {
+            } else if has_plan && has_copy && (case.attempt.is_some() || is_abandoned) {
                 self.finish_plan(id);
             }
         }

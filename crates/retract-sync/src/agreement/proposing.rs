@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use retract_text::{Change, Key};
 
-use super::CaseId;
 use super::ballots::{Ballot, KeyMessage, List, Plan, Vote, binding_plan};
 use super::electorate::Electorate;
+use super::{CaseId, patience_with_proposers};
 use crate::bulk::Subject;
 use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
 use crate::contacts::Reach;
+use crate::pause::Pause;
 use crate::requests::{Request, Step};
 use crate::{DocId, Error, Node, Outcome, PeerId, Try};
 
@@ -39,7 +40,7 @@ pub(super) struct Attempt {
     /// Otherwise its caller has been told that nothing was stored, and it only gathers promises for a retry.
     pub is_wanted: bool,
     began_ms: u64,
-    repeat_ms: u64,
+    repeat: Pause,
     working_ms: u64,
     pub until_ms: u64,
 }
@@ -152,8 +153,9 @@ impl Node {
     /// Nobody tells a guest that the holders which it cannot reach have left or been struck.
     fn refresh_guests_list(&mut self, id: CaseId) {
         let (doc, now_ms) = (id.0, self.now.steady_ms);
-        if self.docs[&doc].role == CopyRole::Guest && now_ms >= self.case(id).refresh_ms && self.ensure_loaded(doc) {
-            self.case(id).refresh_ms = now_ms + self.patience_with_proposers_ms();
+        let refresh = self.case(id).refresh;
+        if self.docs[&doc].role == CopyRole::Guest && self.is_over(refresh) && self.ensure_loaded(doc) {
+            self.case(id).refresh = patience_with_proposers(now_ms);
             let (servers, now) = (self.docs[&doc].servers().to_vec(), self.stamp());
             self.poll_peers(doc, &servers, now);
         }
@@ -182,11 +184,12 @@ impl Node {
     /// Begins a ballot if none is under way, and repeats what has gone unanswered.
     fn propose(&mut self, id: CaseId, electorate: &Electorate, own: &[Change], which: Try) {
         let (now_ms, healthy) = (self.now.steady_ms, self.healthy_voters(electorate));
+        let round_trip_ms = self.slowest_round_trip_ms();
         let case = self.case(id);
         case.attempt.take_if(|it| it.is_outdated(electorate, &healthy));
         if let Some(idle) = case.attempt.take_if(|it| !it.is_wanted) {
             self.case(id).attempt = Some(Attempt { plan: self.plan_for(id, own), is_wanted: true, ..idle });
-        } else if case.attempt.is_none() && now_ms >= case.next_ms && electorate.seats > 0 {
+        } else if case.attempt.is_none() && now_ms >= case.next.end_ms(round_trip_ms) && electorate.seats > 0 {
             let may_hurry = which == Try::First && electorate.is_quorum(|peer| healthy.contains(peer));
             let (plan, nonce) = (self.plan_for(id, own), self.random());
             let case = self.case(id);
@@ -203,7 +206,7 @@ impl Node {
                 promises: (round > 0).then(BTreeMap::new),
                 is_wanted: true,
                 began_ms: now_ms,
-                repeat_ms: 0,
+                repeat: Pause::default(),
                 working_ms: now_ms + WORKING_MS,
                 until_ms: 0,
             };
@@ -230,9 +233,9 @@ impl Node {
     }
 
     pub(super) fn on_working(&mut self, id: CaseId, ballot: Ballot) {
-        let until_ms = self.now.steady_ms + self.patience_with_proposers_ms();
+        let patience = patience_with_proposers(self.now.steady_ms);
         let case = self.agenda.agreements.cases.get_mut(&id);
-        case.into_iter().filter(|case| case.record.promised <= Some(ballot)).for_each(|case| case.next_ms = until_ms);
+        case.into_iter().filter(|case| case.record.promised <= Some(ballot)).for_each(|case| case.next = patience);
     }
 
     fn canvass_votes(&mut self, id: CaseId, electorate: &Electorate) {
@@ -243,17 +246,17 @@ impl Node {
             .cases
             .get(&id)
             .and_then(|it| it.attempt.as_ref())
-            .is_none_or(|it| now_ms < it.repeat_ms)
+            .is_none_or(|it| !self.is_over(it.repeat))
         {
             return;
         }
         let Some(version) = self.loaded(doc).map(|it| it.document.version()) else { return };
-        let (list, round_trip_ms) = (List { digest: electorate.digest, version }, self.slowest_round_trip_ms());
+        let list = List { digest: electorate.digest, version };
         let (me, case) = (self.me, self.case(id));
-        let Some(Attempt { ballot, asked, plan, promises, began_ms, repeat_ms, .. }) = &mut case.attempt else {
+        let Some(Attempt { ballot, asked, plan, promises, began_ms, repeat, .. }) = &mut case.attempt else {
             return;
         };
-        *repeat_ms = now_ms + ((now_ms - *began_ms) / 2).clamp(REPEAT_MS.0, REPEAT_MS.1) + round_trip_ms;
+        *repeat = Pause::new(now_ms, ((now_ms - *began_ms) / 2).clamp(REPEAT_MS.0, REPEAT_MS.1), 1);
         let mut silent = asked.clone();
         silent.retain(|peer| match promises {
             Some(promises) => !promises.contains_key(peer),
@@ -306,17 +309,19 @@ impl Node {
         let all = Vec::from_iter(heard.iter().chain(unheard.iter().filter(|it| healthy.contains(it))).copied());
         let asked = if electorate.votes_needed(&all) <= heard.len() { all } else { heard };
         let (now_ms, case) = (self.now.steady_ms, self.case(id));
-        let attempt = Attempt { healthy, asked, plan, promises: None, repeat_ms: 0, ..case.attempt.take()? };
+        let attempt =
+            Attempt { healthy, asked, plan, promises: None, repeat: Pause::default(), ..case.attempt.take()? };
         case.attempt.insert(attempt).prolong(now_ms);
         Some(())
     }
 
     pub(super) fn on_outbid(&mut self, id: CaseId, other: Ballot) {
-        let pause_ms = self.random() % (YIELD_MS + 4 * self.slowest_round_trip_ms());
+        let (share, round_trip_ms) = (self.random() % 1_000, self.slowest_round_trip_ms());
         let Some(case) = self.agenda.agreements.cases.get_mut(&id) else { return };
         case.round = case.round.max(Some(other.round));
         if case.attempt.take_if(|own| own.ballot < other || own.ballot.round == 0).is_some() {
-            case.next_ms = case.next_ms.max(self.now.steady_ms + (pause_ms << DOUBLINGS.min(case.setbacks.into())));
+            let pause = Pause::part_of(self.now.steady_ms, YIELD_MS, 4, share << DOUBLINGS.min(case.setbacks.into()));
+            case.next = std::cmp::max_by_key(case.next, pause, |it| it.end_ms(round_trip_ms));
             case.setbacks += 1;
         }
     }

@@ -9,6 +9,7 @@ use super::{Rest, Stage, Tenure};
 use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
 use crate::contacts::Reach;
+use crate::pause::Pause;
 use crate::placement::{Epoch, Peers};
 use crate::replica::{HOLD_MS, Replica};
 use crate::wire::Stamp;
@@ -26,7 +27,7 @@ struct Round {
     epoch: Epoch,
     began: Stamp,
     began_ms: u64,
-    next_ms: u64,
+    repeat: Pause,
     confirmed: Peers,
     /// The list when it began.
     listed: Vec<Tenure>,
@@ -49,7 +50,7 @@ pub(crate) struct Seating {
     /// The last tick got something done, so the next should not be long.
     is_moving: bool,
     /// One roll call serves every document that waits for a second machine.
-    next_call_ms: u64,
+    next_call: Pause,
 }
 
 impl Seating {
@@ -196,8 +197,8 @@ impl Node {
         if self.docs[&doc].homes().iter().any(has_it) {
             return true;
         }
-        if self.now.steady_ms >= self.agenda.seating.next_call_ms {
-            self.agenda.seating.next_call_ms = self.now.steady_ms + REPEAT_MS + self.slowest_round_trip_ms();
+        if self.is_over(self.agenda.seating.next_call) {
+            self.agenda.seating.next_call = Pause::new(self.now.steady_ms, REPEAT_MS, 1);
             let now = self.stamp();
             self.call_roll(now);
         }
@@ -258,7 +259,7 @@ impl Node {
             epoch,
             began: self.clock.stamp(),
             began_ms,
-            next_ms: 0,
+            repeat: Pause::default(),
             confirmed: Peers::new(),
             listed,
             at_rest: Default::default(),
@@ -268,11 +269,11 @@ impl Node {
 
     /// Those of `holders` that have confirmed since the chore began. The others are asked.
     fn canvass(&mut self, doc: DocId, chore: Chore, holders: &[PeerId]) -> Peers {
-        let (now_ms, repeat_ms) = (self.now.steady_ms, REPEAT_MS + self.slowest_round_trip_ms());
+        let (now_ms, round_trip_ms) = (self.now.steady_ms, self.slowest_round_trip_ms());
         let round = self.round(doc, chore);
         let (confirmed, silent): (Peers, Peers) = holders.iter().copied().partition(|it| round.confirmed.contains(it));
-        if now_ms >= round.next_ms {
-            round.next_ms = now_ms + repeat_ms;
+        if now_ms >= round.repeat.end_ms(round_trip_ms) {
+            round.repeat = Pause::new(now_ms, REPEAT_MS, 1);
             for peer in silent {
                 self.with(doc, |replica, cx| replica.ask_to_confirm(cx, Some(peer)));
             }
