@@ -79,16 +79,24 @@ impl Document {
     }
 
     /// The copy to which others give way: the first that may have been saved. One that had heard enough rules out all
-    /// before it.
+    /// before it. Of several such, one that knew of a reviewer's choice leads one that would outvote it.
     fn leading_copy(&self, run: RunId) -> Option<ChangeId> {
         let mut copies = self.copies_of(run);
         let best = copies.iter().map(|copy| self.heard_by(copy.run)).max()?;
         copies.retain(|copy| self.heard_by(copy.run) == best);
-        if best == Heard::Enough {
-            return copies.into_iter().max_by_key(|copy| self.is_step(copy.run));
+        if best == Heard::Enough && copies.len() > 1 {
+            return copies.into_iter().max_by_key(|copy| self.choices_known_to(copy.run));
         }
         let nonce = |copy: &ChangeId| self.signature(copy.run).map(|begun| begun.nonce);
         copies.into_iter().min_by_key(|copy| (self.began_ms(copy.run, copy.run), nonce(copy)))
+    }
+
+    /// How many earlier choices a step had seen about the runs that it names. `None` if it is no step.
+    fn choices_known_to(&self, step: RunId) -> Option<usize> {
+        let (history, step) = (&self.history, self.view().find_revert(step).ok()?);
+        let (own, runs) = (history.opening(step), history.targets_of(step).map(|it| history.targets[it as usize].run));
+        let is_known = |choice: &&Op| choice.chain != own.chain && history.saw(own, **choice);
+        Some(FxHashSet::from_iter(runs).into_iter().flat_map(|run| history.choices(run)).filter(is_known).count())
     }
 
     /// The copy whose receipt a retry gets: that one, unless it did nothing and another stands.
