@@ -302,7 +302,9 @@ impl View<'_> {
         let turned = FxHashSet::from_iter(self.turned_by(history, levels).concat());
         let is_as_before = |target: u32| {
             let then = history.level_among(target, |op| history.lv(op) < since);
-            (then % 2 != self.level(target) % 2) == turned.contains(&target)
+            // A second revert of the same edits has ended the repairs of the first.
+            let is_anew = then % 2 == 1 && self.level(target) > then && !turned.contains(&target);
+            (then % 2 != self.level(target) % 2) == turned.contains(&target) && !is_anew
         };
         // A settlement is undone by a level on its own run.
         let is_older = |target: &u32| history.lv(history.opening(history.targets[*target as usize].run)) < since;

@@ -23,6 +23,7 @@ mod merged;
 pub(crate) mod meter;
 mod moves;
 mod names;
+mod own_lines;
 mod passages;
 mod pasted;
 mod places;

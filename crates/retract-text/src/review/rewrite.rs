@@ -1,6 +1,5 @@
 //! Which characters a reviewer's `original` or `remove` hides and shows, and how the text then reads.
 
-use std::iter::successors;
 use std::ops::Range;
 
 use retract_prose::{VALUE_CONTEXT, is_line_end, joins, values};
@@ -9,6 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::apart::Apart;
 use super::lens::{Edits, Lens, When};
 use super::meter::{affords, is_spent};
+use super::own_lines::Lines;
 use super::survey::{Sides, Survey, Traced};
 use super::window::{Cell, Cells, Reading, Window, whole_values};
 use crate::checkout::{MarkKind, Standing};
@@ -258,7 +258,13 @@ impl Survey<'_> {
                 _ => hides.extend((!is_left(index) && !is_back(index)).then_some(index)),
             }
         }
-        shows.extend(self.ends_of_deleted_line(passage, &shows, &hides, [&then, &standing]));
+        let with_run = self.scene.lens(When::With(&self.scene.scope));
+        let lines = Lines { window, shows: &shows, hides: &hides, then: &then, with: &with_run, standing: &standing };
+        let ends = lines.missing_ends(&passage.reach);
+        hides.retain(|cell| ends.binary_search(cell).is_err());
+        shows.extend(
+            ends.into_iter().filter(|&cell| !lens.shows(&window.cells[cell]) || !standing.shows(&window.cells[cell])),
+        );
         shows.sort_unstable();
         let shown = |_, cell: &Cell| standing.shows(cell).then(|| !cell.soft || standing.keeps(cell));
         let is_apart = |cell: &u32| apart.contains_key(&(*cell as usize));
@@ -311,38 +317,6 @@ impl Survey<'_> {
         rewrite.blanks.sort_unstable();
         rewrite.blanks.dedup();
         rewrite.finish(window, &passage.margin, shown, stood).parting_rows(window, sides)
-    }
-
-    /// The line ends that parted the words which a rewrite `shows` from the next paragraph, or the one before, if their
-    /// whole line has been deleted. Not those that someone deleted to join two lines.
-    fn ends_of_deleted_line(
-        &self,
-        passage: &Traced,
-        shows: &[usize],
-        hides: &[usize],
-        [then, standing]: [&Lens; 2],
-    ) -> Vec<usize> {
-        let (cells, with) = (&self.window(passage).cells, self.scene.lens(When::With(&self.scene.scope)));
-        let beyond = |from: usize, forward: bool| {
-            let next = move |&it: &usize| if forward { Some(it + 1) } else { it.checked_sub(1) };
-            let all = successors(next(&from), next).take_while(|&it| it < cells.len() && affords(1));
-            all.filter(|&it| cells[it].char != ' ')
-        };
-        let is_end = |&it: &usize| is_line_end(cells[it].char);
-        let will_show = |it: &usize| {
-            shows.binary_search(it).is_ok() || (standing.shows(&cells[*it]) && hides.binary_search(it).is_err())
-        };
-        let ends = |edge: usize, forward: bool| {
-            let old = beyond(edge, forward).take_while(|it| !will_show(it)).filter(|&it| then.shows(&cells[it]));
-            let ends = Vec::from_iter(old.skip_while(|it| !is_end(it)).take_while(is_end));
-            let &last = ends.last()?;
-            let has_no_end = beyond(last, forward).find(will_show).map_or(forward, |it| !is_end(&it));
-            let is_deleted = beyond(last, !forward).find(|&it| with.shows(&cells[it])).is_none_or(|it| is_end(&it));
-            (has_no_end && is_deleted).then_some(ends)
-        };
-        let words = || shows.iter().copied().filter(|&it| cells[it].char != ' ');
-        let edges = [(words().next(), false), (words().next_back(), true)].into_iter();
-        edges.filter_map(|(edge, forward)| ends(edge.filter(|it| !is_end(it))?, forward)).flatten().collect()
     }
 
     /// Deletes what shows of some cells, as whole values, unless the text had it before the passage's edits.

@@ -8,7 +8,7 @@ use retract_prose::{Grain, grain_at, is_line_end};
 
 use super::gaps::{leaning_after, origins_of, slot_before};
 use super::sight::{NOBODY, Sight, State};
-use crate::checkout::{Marker, Stretch, View};
+use crate::checkout::{Form, Marker, Stretch, View};
 use crate::local::{Link, Origins, Slot};
 
 pub(super) const CLOSES: u16 = 2;
@@ -109,6 +109,10 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
     let view = sight.view;
     let Choice { origins, kind, follows_hidden, sides } = choice;
     let (mut left, markers) = (origins.left, view.markers_between(sides[0], sides[1]));
+    // What is written at the end of a line stays with that line.
+    let [starts_line, ends_line] = sides.map(|side| side.is_none_or(|it| is_line_end(view.history.char(it))));
+    let is_line = starts_line || kind == Kind::NextLine;
+    let fence = markers.iter().position(|it| ends_line && parts_line_from_end(sight, it, is_line));
     if !markers.is_empty() && (kind != Kind::Joins || !follows_hidden) {
         let passed = match kind {
             Kind::Joins => 0,
@@ -123,6 +127,7 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
             Kind::NextLine => outside(view, &markers, Grain::Sentence),
             Kind::Starts => markers.len(),
         };
+        let passed = passed.min(fence.unwrap_or(passed));
         let order = |slot: Option<Slot>| slot.map(|slot| view.order(view.point_before(slot)));
         let first = passed.checked_sub(1).map(|last| markers[last].slot);
         if order(left) < order(first) {
@@ -132,8 +137,10 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
         }
     }
     // An opening marker goes after what can never show again, so text that is to sort after it must too.
-    if let Some(from) =
-        left.map(|left| view.point_after(left)).or_else(|| view.start()).filter(|_| kind == Kind::Starts)
+    if let Some(from) = left
+        .map(|left| view.point_after(left))
+        .or_else(|| view.start())
+        .filter(|_| kind == Kind::Starts && fence.is_none())
     {
         let is_dead =
             |(stretch, breaks): &(Stretch, u32)| *breaks <= MOST_BREAKS && sight.state(stretch) == State::Dead;
@@ -148,6 +155,24 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
         return Origins { lean: kind.lean(), ..origins };
     }
     Origins { replaces: origins.replaces && kind == Kind::Joins, ..leaning_after(view, left, kind.lean()) }
+}
+
+/// Whether a marker belongs to a move of lines with the ends before them, as to or from the end of a text. Then the words
+/// before it and the line end after it can part. A new line may still follow lines that have come there.
+pub(super) fn parts_line_from_end(sight: Sight, marker: &Marker, is_for_line: bool) -> bool {
+    const MOST_BREAKS: u32 = 64;
+    let Some((link, opening)) = marker.role else { return false };
+    let mut moved = sight.walk(sight.view.point_after(opening), true).take_while(|&(_, breaks)| breaks <= MOST_BREAKS);
+    let first = moved.find(|(it, _)| it.form == Form::Text && sight.state(it) != State::Dead);
+    // All its text may have moved on.
+    let is_its = |first: Slot| {
+        let passed = sight.view.markers_between(Some(opening), Some(first));
+        passed.iter().all(|it| it.role.is_none_or(|(link, its)| link == Link::Opens || its != opening))
+    };
+    !(is_for_line && link == Link::Destination && marker.bounds.is_some())
+        && first
+            .map(|(it, _)| it.slots.first())
+            .is_some_and(|it| is_line_end(sight.view.history.char(it)) && is_its(it))
 }
 
 /// The origins of whole lines directly after a slot, but outside any moved text that ends between it and the `right` one.

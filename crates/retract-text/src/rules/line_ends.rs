@@ -8,6 +8,7 @@ use retract_prose::{is_letter, is_line_end};
 
 use super::claim::Claim;
 use super::sight::{LONGEST_WORD, Sight, in_order};
+use super::turns::{is_word, starts_line};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing};
 use crate::local::{Aside, RunIx, Slot};
@@ -60,14 +61,28 @@ pub(super) fn claim(sight: Sight, edges: [u32; 2], deleted: Option<Slot>) -> Opt
         let began = oldest().find(|known| known.0 == run).map_or(time, |known| known.1.min(time));
         // A line end that parts an older line goes with its run.
         let is_new_line = oldest().all(|(_, written_at)| written_at >= began);
-        if !is_new_line || starts_line(sight, offset, run, began) != forward {
+        // The end before it may have come with moved lines, and go back with those.
+        let is_others = || {
+            !forward
+                && offset < sight.view.size().chars
+                && sight.view.has_moved_apart(first, sight.view.slot_at(offset).0)
+        };
+        let Some(start) = (is_new_line && !is_others()).then(|| start_of_lines(sight, offset, run, began)) else {
+            continue;
+        };
+        // Lines that began at the start of one have their ends after them, and the others before.
+        if start.is_none_or(|start| starts_line(sight, start)) != forward {
             continue;
         }
         claim.replaces.extend(pins.filter(|&op| sight.is_claim(op, Aside::Pin)));
-        let ends = sight.shown_from(offset, forward).take(LONGEST_WORD);
-        let ends = ends.take_while(|&(c, slot, _)| has_word && is_line_end(c) && sight.run_of(slot.chain) == run);
-        let mut ends: Vec<Slot> = ends.map(|(_, slot, _)| slot).collect();
-        ends.sort_unstable_by_key(|slot| slot.n);
+        let ends_from = |offset| {
+            let ends = sight.shown_from(offset, forward).take(LONGEST_WORD);
+            ends.take_while(|&(c, slot, _)| has_word && is_line_end(c) && sight.run_of(slot.chain) == run)
+        };
+        // After the last line of a text, they have brought the blank line above them too.
+        let above = start.filter(|_| forward && !is_word(sight)).into_iter().flat_map(ends_from);
+        let mut ends: Vec<Slot> = above.chain(ends_from(offset)).map(|(_, slot, _)| slot).collect();
+        ends.sort_by_key(|slot| slot.n);
         ends.into_iter().for_each(|slot| claim.keep(sight, slot));
     }
     Some(claim)
@@ -95,17 +110,16 @@ pub(super) fn against_undo(sight: Sight, offset: u32) -> Option<Claim> {
     Some(claim)
 }
 
-/// Whether the lines that a run has written before an offset began at the start of a line. Each then has its end after
-/// it. If they began at the end of one, each has it before it.
-fn starts_line(sight: Sight, offset: u32, run: RunIx, began: u32) -> bool {
+/// Where the lines that a run has written before an offset follow older text, if they do so nearby.
+fn start_of_lines(sight: Sight, offset: u32, run: RunIx, began: u32) -> Option<u32> {
     let (history, floor) = (sight.view.history, offset.saturating_sub(LONGEST_PASSAGE));
     let is_older = |slot: &Slot| sight.written_at(*slot) < began;
     let (mut at, mut stretches) = (offset, sight.shown_stretches(None, offset, false));
     while let Some(stretch) = stretches.next().filter(|_| at > floor) {
         let first = stretch.slots.first();
         if sight.run_of(first.chain) != run && stretch.form == Form::Text && is_older(&first) {
-            let older = in_order(stretch.slots, false).take((at - floor) as usize).find(is_older);
-            return older.is_none_or(|slot| is_line_end(history.char(slot)));
+            let older = in_order(stretch.slots, false).take((at - floor) as usize).position(|it| is_older(&it));
+            return older.map(|passed| at - passed as u32);
         }
         at -= stretch.slots.len();
         // Whoever wrote inside a stroke had seen all of the change that began it.
@@ -116,5 +130,5 @@ fn starts_line(sight: Sight, offset: u32, run: RunIx, began: u32) -> bool {
             stretches = sight.shown_stretches(None, at, false);
         }
     }
-    true
+    None
 }

@@ -20,6 +20,7 @@ const MOST_HIDDEN: usize = 100_000;
 struct Absent {
     rank: Rank,
     end: Slot,
+    is_blank: bool,
     /// It has words, and this run has deleted it.
     is_taken: bool,
     /// The edge of some moved text lies before it.
@@ -46,7 +47,14 @@ fn absent_lines(sight: Sight<'_>, after: Slot) -> impl Iterator<Item = Absent> {
                 line.push((state != State::Dead).then(|| view.history.char(end))?);
                 line.ends_with(is_line_end).then(|| Rank::of(&line))?
             };
-            Some(Absent { rank, end, is_taken: state == State::Taken && !line.trim().is_empty(), is_past_bounds })
+            let is_blank = form != Form::Marker && line.trim().is_empty();
+            Some(Absent {
+                rank,
+                end,
+                is_blank,
+                is_taken: state == State::Taken && !line.trim().is_empty(),
+                is_past_bounds,
+            })
         })
     })
 }
@@ -58,12 +66,17 @@ fn first_rank(text: impl Iterator<Item = char>) -> Rank {
 
 /// The end of the absent lines that travel with a range of lines, whose `last` slot they follow.
 pub(super) fn end_of_section(sight: Sight, range: &Range<u32>, last: Slot) -> Option<Slot> {
-    let mut lines = absent_lines(sight, last).peekable();
-    lines.peek()?;
+    let lines = Vec::from_iter(absent_lines(sight, last));
+    lines.first()?;
     let top = sight.view.slice(range.start as usize..range.end as usize).lines().map(Rank::of).min()?;
-    // Plain text after a numbered clause may close the whole section.
-    let belongs = |rank: Rank| rank > top && (rank < Rank::Text || top <= Rank::Title);
-    lines.take_while(|it| belongs(it.rank) && !it.is_past_bounds).last().map(|it| it.end)
+    let (below, rest) = lines.split_at(lines.iter().take_while(|it| it.rank > top).count());
+    // Plain text after a numbered clause may close the whole section, unless the next clause of its rank follows.
+    let next =
+        rest.first().map_or_else(|| first_rank(sight.shown_from(range.end, true).map(|(c, ..)| c)), |it| it.rank);
+    let has_text = top <= Rank::Title || (next == top && top != Rank::Item);
+    let belongs = |it: &&Absent| (it.rank < Rank::Text || it.is_blank || has_text) && !it.is_past_bounds;
+    let own = &below[..below.iter().take_while(belongs).count()];
+    own.last().filter(|_| top <= Rank::Title || own.iter().any(|it| !it.is_blank)).map(|it| it.end)
 }
 
 /// For a new line that could not be turned, after a space that ends a line: the place behind that line's hidden last words.

@@ -5,6 +5,7 @@
 
 use retract_prose::is_line_end;
 
+use super::leans::parts_line_from_end;
 use super::sight::{Sight, State, in_order};
 use crate::change::Role;
 use crate::checkout::{Form, Point, View};
@@ -45,6 +46,8 @@ impl Turned {
 
 /// Has a splice written, turned if it is to be.
 pub(super) fn write(draft: &mut Draft, splice: &Splice, write: impl FnOnce(&mut Draft, &Splice)) {
+    let back = (!draft.is_on_words()).then(|| turned_back(draft.sight(), splice)).flatten();
+    let splice = &back.as_ref().map_or(*splice, |(at, insert)| Splice { at: *at, delete: 0, insert });
     let turned = (!draft.is_on_words()).then(|| Turned::of(draft.sight(), splice)).flatten();
     let Some(Turned { at, delete, insert }) = turned else { return write(draft, splice) };
     let (start, end) = (draft.progress(), draft.view().slot_at(at as u32 - 1).0);
@@ -126,18 +129,32 @@ pub(super) fn ends_passed(sight: Sight, at: u32, text: &str) -> String {
     if !text.starts_with(is_line_end) || (is_word(sight) && starts_line(sight, at)) {
         return String::new();
     }
-    let run_from = |skipped: fn(char) -> bool| {
-        let mut next = sight.shown_from(at, true).take(MOST_ENDS);
-        next.find(|&(c, ..)| !skipped(c)).map(|(_, slot, _)| sight.run_of(slot.chain))
-    };
-    let leads =
-        || run_from(|_| false) == run_from(is_line_end) && parts_older_line(sight, at, sight.view.slot_at(at).0);
     let mut ends = equal_ends(sight, at, text.chars());
     // The words that follow an Enter must not land in an emptied line.
     if text.chars().all(is_line_end) {
         ends.truncate((1..ends.len()).find(|&passed| is_emptied(sight, at + passed as u32)).unwrap_or(ends.len()));
     }
-    if ends.is_empty() || leads() { String::new() } else { String::from_iter(ends) }
+    (at..).zip(ends).take_while(|&(at, _)| !leads(sight, at)).map(|(_, end)| end).collect()
+}
+
+/// Whether the line end at an offset came with the text after it, or moves without the text before it.
+fn leads(sight: Sight, at: u32) -> bool {
+    let (view, end) = (sight.view, sight.view.slot_at(at).0);
+    let next = sight.shown_from(at, true).take(MOST_ENDS).find(|&(c, ..)| !is_line_end(c));
+    let markers = view.markers_between(at.checked_sub(1).map(|left| view.slot_at(left).0), Some(end));
+    markers.iter().any(|it| parts_line_from_end(sight, it, true))
+        || (next.is_some_and(|(_, slot, _)| sight.run_of(slot.chain) == sight.run_of(end.chain))
+            && parts_older_line(sight, at, end))
+}
+
+/// New lines at the start of a line that is led by its ends, as they are written from the end of the line before.
+fn turned_back(sight: Sight, Splice { at, delete, insert }: &Splice) -> Option<(usize, String)> {
+    (*delete == 0 && insert.ends_with(is_line_end) && !insert.starts_with(is_line_end) && !is_word(sight))
+        .then_some(())?;
+    let count = sight.shown_from(*at as u32, false).take(MOST_ENDS).position(|(c, ..)| !is_line_end(c))?;
+    let ends = sight.view.slice(at - count..*at);
+    let words = insert.strip_suffix(&ends).filter(|_| (at - count..*at).any(|end| leads(sight, end as u32)))?;
+    Some((at - count, ends.clone() + words))
 }
 
 /// Whether moved lines that begin with some line `ends` can go after those at an offset, and have their own last. In Word

@@ -375,3 +375,93 @@ fn a_join_that_raced_a_revert_is_back_after_its_undo() {
         assert_eq!(here.text(), there.text());
     }
 }
+
+#[test]
+fn original_deletes_a_correction_in_a_new_paragraph_and_leaves_a_sentence_its_line() {
+    let layouts = [("\n", "\nB.\n"), ("\n\n", "\n\nB.\n"), ("\n\n", "\n"), ("\n", "")];
+    for ((gap, rest), settles) in layouts.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let edits =
+            [(5, 8, "penalty", ""), (22, 0, " Tax is extra.", "Tax is extra."), (0, 22, "Interest", "Interest")];
+        for (at, delete, insert, stays) in edits {
+            let mut document = created(&format!("A.{rest}"));
+            let [agent, lee] = ["agent", "lee"].map(|author| document.start(author));
+            document.splice(agent, 2, 0, &format!("{gap}Late interest applies."));
+            document.splice(lee, 2 + gap.len() + at, delete, insert);
+            if settles {
+                document.take_back(agent);
+                let Some(place) = document.places().kept.pop() else { continue };
+                let plan = document.plan(&place.id, Action::Restore, true).unwrap();
+                document.settle(plan, &signed("rae", 1), None).unwrap();
+            } else {
+                with_original(&mut document, agent);
+            }
+            let wanted = format!("A.{}{stays}{rest}", if stays.is_empty() { "" } else { gap });
+            assert_eq!(document.text().replace("\n ", "\n"), wanted, "{insert:?}, {settles}");
+        }
+    }
+}
+
+#[test]
+fn an_undo_joins_no_lines_after_a_second_revert_of_the_line_between() {
+    let mut document = created("A.\nB.\n");
+    let [ann, bob] = ["ann", "bob"].map(|author| document.start(author));
+    document.splice(ann, 3, 0, "New.\n");
+    document.splice(bob, 2, 1, " ");
+    let [first, second] = [ann, bob].map(|run| document.take_back(run));
+    document.bring_back(first);
+    document.take_back(ann);
+    document.bring_back(second);
+    assert_eq!(document.text(), "A.\nB.\n");
+}
+
+#[test]
+fn hidden_items_and_paragraphs_move_with_their_clause() {
+    for gap in ["\n", "\n\n"] {
+        let lines = |lines: &[&str]| lines.join(gap) + gap;
+        let [head, moved, next] =
+            [&["1.1 Pay.", "2. Law"][..], &["2.1 Ohio law applies."], &["2.2 No jury sits."]].map(lines);
+        for hidden in
+            [&["(a) any loss;", "(b) any cost."][..], &["That is so in all cases."], &["(a) a loss.", "It is so."]]
+                .map(lines)
+        {
+            let cut = vec![(head.len() + moved.len(), hidden.len(), String::new())];
+            let work = [cut, vec![(head.len(), moved.len(), String::new()), (0, 0, moved.clone())]];
+            let text = without_first(&format!("{head}{moved}{hidden}{next}"), &work);
+            assert_eq!(text, format!("{moved}{hidden}{head}{next}"));
+        }
+    }
+}
+
+/// The last line has fewer ends than the others, so lines that move to or from there take those before them.
+#[test]
+fn what_is_added_to_a_clause_stays_with_it_when_a_move_at_the_end_goes_back() {
+    let lines = ["1. Pay now.", "2. Send it.", "3. Keep it.", "4. Sign it."];
+    for (end, added) in ["\n", ""].into_iter().flat_map(|end| [(end, " So it is."), (end, "\n\nSo it is.")]) {
+        let first = lines.join("\n\n") + end;
+        for (moved, (at, to)) in [(1, (11, 50)), (3, (37, 11))] {
+            for (line, by_keys) in (0..4).flat_map(|line| [(line, false), (line, true)]) {
+                let mut document = created(&first);
+                let [agent, lee] = ["agent", "lee"].map(|author| document.start(author));
+                let steps = &[Step::Move { at, len: 13, to }];
+                document.edit(&Edit { run: agent, base: None, steps, unit: Unit::Scalar, key: None }).unwrap();
+                let at = document.text().find(lines[line]).unwrap() + lines[line].len();
+                let splices = if by_keys { keys(at, added) } else { vec![(at, 0, added.into())] };
+                splices.iter().for_each(|(at, _, insert)| _ = document.splice(lee, *at, 0, insert));
+                document.take_back(agent);
+                // A paragraph after the moved lines is not part of them.
+                if line != moved || !added.contains('\n') {
+                    assert_eq!(document.text(), first.replace(lines[line], &[lines[line], added].concat()));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_paragraph_beside_a_new_last_one_keeps_the_blank_line_above_it() {
+    let (last, wanted) = (vec![(2, 0, "\n\nLate fees.".into())], "A.\n\nTax.\n");
+    for added in [vec![(2, 0, "\n\nTax.".into())], keys(2, "\n\nTax."), vec![(4, 0, "Tax.\n\n".into())]] {
+        assert_eq!(without_first("A.\n", &[last.clone(), added]), wanted);
+    }
+    assert_eq!(without_first("A.\n", &[last, keys(14, " Tax.")]), "A.\n\n Tax.\n");
+}

@@ -6,7 +6,7 @@ mod pieces;
 use std::cell::LazyCell;
 use std::ops::Range;
 
-use retract_prose::values;
+use retract_prose::{holds_sentence, is_line_end, values};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
@@ -299,6 +299,19 @@ impl<'v> Survey<'v> {
                     capitals.chars[at] = 'A';
                 }
             }
+            // Words that are alone in a line of the run's, once the run's own have gone from it.
+            let is_stranded = |sentence: &Range<usize>| {
+                let is_runs_end = |at: usize| {
+                    text.chars.get(at).is_some_and(|&c| is_line_end(c))
+                        && scene.scope.owns(window.cells[cell(at)].writer)
+                };
+                let Range { start, end } = with.chars_in(&text.cells_of(sentence));
+                let fills_line =
+                    [start.wrapping_sub(1), end].map(|at| with.chars.get(at).is_none_or(|&c| is_line_end(c)));
+                (is_runs_end(sentence.start.wrapping_sub(1)) || is_runs_end(sentence.end))
+                    && !holds_sentence(&text.chars[sentence.clone()])
+                    && (fills_line != [true; 2] || end - start > sentence.len())
+            };
             let is_spared = |sentence: &Range<usize>| {
                 let is_later = |at: usize| {
                     !base.has(at) && scene.scope.owns(window.cells[at].writer) && {
@@ -307,6 +320,7 @@ impl<'v> Survey<'v> {
                 };
                 !sentence.is_empty()
                     && (is_theirs(cell(sentence.end - 1)) || window.cells[cell(sentence.end - 1)].soft)
+                    && !is_stranded(sentence)
                     && window.is_whole(&capitals, sentence, |at| is_theirs(at) || is_later(at))
                     && !own.as_ref().is_some_and(|own| restates((&base, own), (text, sentence)))
             };
