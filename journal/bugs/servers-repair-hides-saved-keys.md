@@ -6,4 +6,4 @@
 - **Fix:** a server writes no such repair, and the word stays `merged`. The counts in docs/testing.md are from before this.
 - **Test:** the three `engine_servers_repair_` scripts.
 - **Cost:** more raced words stay marked.
-- **Not done:** a revert that races nothing has the same hole beside two edits that had raced, as in e710879b: `engine_revert_beside_raced_edits_restores_an_old_amount.py`.
+- A revert that races nothing had [the same hole](revert-of-a-raced-deletion-hides-keys.md).

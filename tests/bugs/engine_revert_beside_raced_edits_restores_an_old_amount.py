@@ -2,8 +2,6 @@
 A later revert of the agent, which races nothing, puts `10 000` back and does not report it. In the control the lawyers take turns.
 """
 
-# open: late2-2
-
 from _engine import Doc, differs, need
 from _peers import verdict
 

@@ -1,8 +1,6 @@
 """Two people type at the two ends of a paragraph while a third deletes it, so their keys touch. One sees that and types on.
 The revert of the deletion hides those later keys, so her `150` reads `1`, and the report does not say that they went."""
 
-# open: fixes2-10
-
 from _engine import need
 from _lines import Text, listed
 from _peers import verdict

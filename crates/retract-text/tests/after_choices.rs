@@ -1,8 +1,8 @@
 //! What becomes of a choice or a settlement when other edits at its place are taken back or brought back.
 
 use retract_text::{
-    Action, AuthorKind, ChangeId, Choice, Choices, Document, Edit, OwnUndo, RunId, Selection, Signature, Splice, Step,
-    Unit,
+    Action, AuthorKind, ChangeId, Choice, Choices, Document, Edit, KeptKind, OwnUndo, RunId, Selection, Signature,
+    Splice, Step, Unit,
 };
 
 struct Desk {
@@ -127,4 +127,23 @@ fn a_removal_goes_when_one_of_its_passages_runs_comes_back() {
         assert!(desk.text().contains("over 365 days"), "{nonce}: {}", desk.text());
     }
     assert_eq!(orders, [true; 2]);
+}
+
+#[test]
+fn a_correction_that_does_not_return_with_the_undo_of_original_is_listed() {
+    for (old, new) in [("30", "90"), ("0", "9")] {
+        let mut desk = Desk::new("Pay in 30 days.\n", 0);
+        let run = desk.edit("agent", "in ", "30", "45").run;
+        desk.edit("lee", "in ", "45", "67");
+        let revert = desk.revert(&[run], Choice::Original);
+        desk.edit("bob", if old == "0" { "in 3" } else { "in " }, old, new);
+        let text = desk.text();
+        desk.undo(revert);
+        assert_eq!(desk.text(), text);
+        for report in [desk.document.report(revert).unwrap(), desk.document.places()] {
+            let lost = report.kept.iter().find(|it| it.text == "67").expect("Lee's number is listed");
+            assert_eq!((lost.kind, &lost.by[0].0[..]), (KeptKind::NotRestored, "bob"));
+            assert!(report.spots.is_empty() || report.spots.iter().any(|spot| spot.ids.contains(&lost.id)));
+        }
+    }
 }

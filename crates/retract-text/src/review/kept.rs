@@ -3,13 +3,15 @@
 use std::ops::Range;
 
 use super::blame::Blame;
+use super::choices::{chosen_edits, overlaps};
 use super::lens::Edits;
-use super::meter::{is_spent, spend};
-use super::scene::{Scene, Touched};
+use super::meter::{affords, is_spent, spend};
+use super::scene::{STRETCH_STEPS, Scene, Touched};
 use super::survey::{Survey, Traced};
 use super::window::{Cell, Cells, Window};
-use crate::checkout::{MarkKind, OpSet, Standing, Stretch};
+use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch};
 use crate::local::{Aside, Op, Slots};
+use crate::rules::deleted;
 use crate::{KeptKind, Size};
 
 /// A kept place, before it is named.
@@ -83,6 +85,49 @@ impl Scene<'_> {
                 add(departure, one.stretch.slots, one.at, one.len);
             }
         }
+        entries.extend(self.lost_corrections(&mut blame));
+        entries.sort_by_key(|entry| entry.at);
+        entries
+    }
+
+    /// Others' words that a choice had deleted, and that have not come back at its end, since someone had worked in their
+    /// place meanwhile.
+    fn lost_corrections(&self, blame: &mut Blame) -> Vec<Entry> {
+        let (view, history, nobody) = (self.view, self.view.history, OpSet::EMPTY);
+        let has_ended = |&choice: &Op| {
+            let is_ours = |(_, edits)| overlaps(&self.scope.named.ops, &history.targets[edits as usize].edits);
+            matches!(view.standing(choice), Standing::Reverted | Standing::Withdrawn)
+                && chosen_edits(history, choice).is_some_and(is_ours)
+        };
+        let choices = self.scope.runs.keys().flat_map(|&run| history.choices(run)).copied().inspect(|_| spend(1));
+        let cut = choices.filter(has_ended).flat_map(|choice| history.effects(choice).iter().filter_map(deleted));
+        let stretches = Slots::normalize(cut).into_iter().flat_map(|slots| view.stretches_in(slots, &nobody));
+        let is_away = |it: &Stretch| !it.visible && it.form == Form::Text && it.writer == Standing::InEffect;
+        let mut away = Vec::from_iter(stretches.take_while(|_| affords(STRETCH_STEPS)).filter(is_away));
+        away.sort_by_cached_key(|it| (view.offset_of(it.start()), view.order(it.start())));
+        let mut entries = Vec::<Entry>::new();
+        for (stretch, slot) in away.iter().flat_map(|it| it.slots.each().map(move |slot| (it, slot))) {
+            let acting =
+                |kind| view.marks().of_kind(stretch.marks, slot.n, kind).filter(move |&op| view.acts(kind, op));
+            let covers = acting(MarkKind::Cover).filter(|&op| !history.softens(op));
+            let mut by = Vec::from_iter(covers.map(|op| blame.upholder(op)));
+            by.iter_mut().for_each(|op| *op = blame.cause(*op));
+            if !affords(1) || by.is_empty() || acting(MarkKind::Delete).next().is_some() {
+                continue;
+            }
+            let at = view.offset_of(stretch.start());
+            if let Some(last) = entries.last_mut().filter(|last| last.at == at) {
+                last.slots.push(slot.into());
+                last.by.extend(by);
+            } else if let Some(last) = self.touched.len().checked_sub(1) {
+                let next = self.touched.partition_point(|one| one.end() < at.chars).min(last);
+                let distance = |&it: &usize| self.touched[it].at.chars.abs_diff(at.chars);
+                let part = std::cmp::min_by_key(next, next.saturating_sub(1), distance);
+                let (slots, len) = (vec![slot.into()], Size::default());
+                entries.push(Entry { kind: KeptKind::NotRestored, slots, at, len, by, part });
+            }
+        }
+        entries.retain(|it| it.slots.iter().any(|slots| !history.char(slots.first()).is_whitespace()));
         entries
     }
 

@@ -224,3 +224,30 @@ fn a_corrected_word_of_a_new_line_stays_on_a_line_of_its_own() {
     document.take_back(agent);
     assert!(!document.agreed_text().contains('\n'));
 }
+
+/// Each edit is made by another person on the text as it is, and then they meet.
+fn race(document: &mut Document, edits: &[&str]) {
+    let sides = edits.iter().map(|edit| {
+        let mut side = document.clone();
+        let run = side.start(edit);
+        side.change(run, edit);
+        side
+    });
+    Vec::from_iter(sides).iter().for_each(|side| document.pull(side));
+}
+
+#[test]
+fn a_revert_beside_edits_that_raced_overrules_neither() {
+    for (text, by_agent, edits, wanted) in [
+        ("Pay 10000 now.", "10000[| net]", ["10[0|5]00", "10[| ]000"], "Pay 10 500 now."),
+        ("Pay abcdef now.", "abcdef[| net]", ["abcde[f|x]", "abc[| ]def"], "Pay abc dex now."),
+    ] {
+        let (mut document, agent, _) = story(text, &[by_agent], &[]);
+        race(&mut document, &edits);
+        let before = document.text();
+        let revert = document.take_back(agent);
+        assert_eq!(document.agreed_text(), wanted);
+        document.bring_back(revert);
+        assert_eq!(document.agreed_text(), before);
+    }
+}

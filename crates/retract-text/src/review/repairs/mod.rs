@@ -21,7 +21,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::guards::Guard;
-use self::lives::{lives, read};
+use self::lives::{Lives, lives, read};
 use self::quiet::Calm;
 use self::strip::{CLOSE_LOOK, GLANCE, Shows, Strip, Unit, is_wordless, words_at, words_edge};
 use self::tiling::Repair;
@@ -365,7 +365,29 @@ impl<'a> Repairer<'a> {
         formed.retain(|unit| {
             !lives.keys().any(|word| is_part(unit, word) && self.is_raced(strip, word.cells().iter().copied()))
         });
-        (!formed.is_empty()).then(|| tiling::repair(strip, &lives, &now, &formed))
+        let repair = (!formed.is_empty()).then(|| tiling::repair(strip, &lives, &now, &formed));
+        repair.filter(|repair| !self.overrules(strip, &lives, repair))
+    }
+
+    /// Whether a repair would hide a standing edit's letter although all of its word shows, or would overrule a standing
+    /// edit at all where edits have raced, so that no word is the latest. The word then stays, and is marked `merged`.
+    fn overrules(&self, strip: &Strip, lives: &Lives, repair: &Repair) -> bool {
+        let (view, cells) = (self.view, &strip.cells);
+        let is_others = |op: Op| view.standing(op) == Standing::InEffect && !self.turned.holds(op);
+        let is_deleted = |index: usize| strip.marking(&cells[index], MarkKind::Delete).any(is_others);
+        let is_typed = |&index: &usize| {
+            let mut hiders = view.marks().hiders(cells[index].marks, cells[index].slot.n);
+            is_others(cells[index].writer) && !hiders.any(|(_, op)| self.turned.holds(op))
+        };
+        let has_word = |index: usize| {
+            let words = lives.iter().filter(|(word, life)| word.cells().contains(&index) && life.birth(view).is_some());
+            words.map(|(word, _)| word.cells()).any(|word| word.iter().all(|&it| cells[it].shows != Shows::No))
+        };
+        let [hides, mut shows] = [&repair.hides, &repair.shows]
+            .map(|all| all.iter().copied().filter(|&index| !cells[index].char.is_whitespace()));
+        let typed = Vec::from_iter(hides.filter(is_typed));
+        typed.iter().copied().any(has_word)
+            || ((!typed.is_empty() || shows.any(is_deleted)) && self.is_raced(strip, 0..cells.len()))
     }
 
     /// Whether edits that had not seen each other met at some cells. What they formed stays, and is marked.
