@@ -390,7 +390,7 @@ export class Transport {
       timer = setTimeout(giveUp, ATTEMPT_MS);
     };
     try {
-      const request = { method: body === undefined ? "GET" : "POST", headers: this.#headersFor(tries), body };
+      const request = { method: body === undefined ? "GET" : "POST", headers: this.#headersFor(tries, route), body };
       const response = await this.#fetch(url + tries.addTo(route), {
         ...request,
         redirect: "manual",
@@ -411,7 +411,8 @@ export class Transport {
     }
   }
 
-  #headersFor({ hasMoved, inDoubt, cutOff, alone, peer }: Tries): Record<string, string> {
+  #headersFor({ hasMoved, inDoubt, cutOff, alone, peer }: Tries, route: string): Record<string, string> {
+    if (inDoubt && route === "/v1/sweeps") return { ...this.#headers, "retract-resent": "1" };
     if (alone && peer) return { ...this.#headers, "retract-alone-on": peer };
     const stays = this.#options.awaitCatchUp || this.#options.patienceMs === 0 || hasMoved || inDoubt || cutOff.length;
     return stays ? this.#headers : { ...this.#headers, "retract-movable": "1" };

@@ -9,3 +9,6 @@ pub const ELSEWHERE: &str = "retract-elsewhere";
 
 /// On a write with `alone`: the `peer` of the `cut_off` that it answers. No other peer takes it.
 pub const ALONE_ON: &str = "retract-alone-on";
+
+/// On the start of a sweep, with any value: another peer may have had its key. A peer that cannot rule that out answers 503.
+pub const RESENT: &str = "retract-resent";

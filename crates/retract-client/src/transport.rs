@@ -556,6 +556,9 @@ impl Transport {
         if let Some(Ok(peer)) = tried.peer.filter(|_| tries.alone).map(HeaderValue::try_from) {
             headers.insert(api::headers::ALONE_ON, peer);
         }
+        if tries.resent && request.path == "/v1/sweeps" {
+            headers.insert(api::headers::RESENT, HeaderValue::from_static("1"));
+        }
         if movable.holds() && !(tries.resent || tries.alone) {
             headers.insert(api::headers::MOVABLE, HeaderValue::from_static("1"));
         }

@@ -69,7 +69,12 @@ fn require_lifting(caller: &Caller, document: &Document, undone: &RevertInfo) ->
     let overlapping = alongside.iter().copied().find(|other| other.whole || undone.whole);
     let own = Some(undone).filter(|it| outranks(it));
     let lifted = || Trial::new(document).first_lifted(undone, alongside.iter().copied());
-    let Some(other) = own.or(overlapping).or_else(lifted) else { return Ok(()) };
+    let above = Vec::from_iter(
+        document.holders_from_above(undone.revert).into_iter().filter_map(|it| document.revert_info(it)),
+    );
+    let Some(other) = own.or(overlapping).or(above.iter().find(|it| outranks(it))).or_else(lifted) else {
+        return Ok(());
+    };
     let message =
         format!("an agent may not undo what {} decided about these edits; ask a person", other.signature.author);
     Err(Failure::new(Code::Forbidden, message))

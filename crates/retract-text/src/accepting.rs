@@ -210,11 +210,14 @@ impl Document {
         let (history, run) = (&self.history, self.find_edit_run(run)?);
         let acceptance = history.opening(history.find_run(acceptance)?);
         let mut switched = history.edits_where(run, |target| {
-            let links = history.uses(target).links.iter().flat_map(|&op| history.releasing(op).chain([op]));
-            history
-                .deciders_of(target)
-                .chain(links)
-                .any(|op| history.is_by_author_of(run, op) && !history.saw(acceptance, op))
+            let mut links = history.uses(target).links.iter().flat_map(|&op| history.releasing(op).chain([op]));
+            let is_unseen = |op: Op| history.is_by_author_of(run, op) && !history.saw(acceptance, op);
+            // Cancelling a revert that has been undone turns nothing.
+            let differs_without = |op: Op, has: &dyn Fn(Op) -> bool| {
+                history.level_among(target, has) % 2 != history.level_among(target, |it| it != op && has(it)) % 2
+            };
+            let turns = |op: Op| differs_without(op, &|it| history.saw(op, it)) || differs_without(op, &|_| true);
+            history.deciders_of(target).any(|op| is_unseen(op) && turns(op)) || links.any(is_unseen)
         });
         switched.retain(|ops| history.saw(acceptance, Op { chain: ops.chain, seq: ops.start }));
         Ok(switched)

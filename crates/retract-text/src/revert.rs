@@ -284,6 +284,30 @@ impl Document {
         let steps = writes.map(|op| history.run_of(op.chain)).map(|it| (it.opening.signature.time_ms, it.id));
         std::collections::BTreeSet::from_iter(steps).into_iter().map(|(_, step)| step).collect()
     }
+
+    /// The restores and take-backs that keep some of the edits beneath a step out, by having cancelled what brought those back.
+    pub fn holders_from_above(&self, step: RunId) -> Vec<RunId> {
+        let (history, view, mut holders) = (&self.history, self.view(), Vec::new());
+        let beneath = view.find_revert(step).map(|step| history.targets_beneath(step)).unwrap_or_default();
+        for target in beneath.into_iter().filter(|&it| history.step_named(it).is_none() && view.level(it) % 2 == 1) {
+            let steps = std::collections::BTreeSet::from_iter(
+                history.deciders_of(target).filter_map(|op| history.step_target(op)),
+            );
+            let keeps_out = |&op: &Op| {
+                let lifts =
+                    |&(it, level): &(Op, u32)| level % 2 == 0 && history.saw(it, op) && view.counts(history, it);
+                history.run_of(op.chain).opening.role == Role::Revert
+                    && history.level_among(target, |it| history.saw(op, it)) % 2 == 1
+                    && !history.uses(target).levels.iter().any(lifts)
+            };
+            let cancelling = steps.into_iter().flat_map(|it| &history.uses(it).levels);
+            let standing = cancelling.filter(|&&(op, level)| level % 2 == 1 && view.counts(history, op)).map(|it| it.0);
+            holders.extend(standing.filter(keeps_out).map(|op| history.run_of(op.chain).id));
+        }
+        holders.sort_unstable();
+        holders.dedup();
+        holders
+    }
 }
 
 pub(crate) fn previewer(author: &str, kind: AuthorKind) -> Signature {

@@ -301,6 +301,8 @@ class Transport:
         headers = self._headers if stays else {**self._headers, "Retract-Movable": "1"}
         if tries.alone and tries.peer:
             headers = {**headers, "Retract-Alone-On": tries.peer}
+        if tries.in_doubt and route == "/v1/sweeps":
+            headers = {**headers, "Retract-Resent": "1"}
 
         def send() -> None:
             try:

@@ -25,7 +25,10 @@ static API: [(HeaderName, HeaderValue); 5] = [
 static PREFLIGHT: [(HeaderName, HeaderValue); 4] = [
     (header::ACCESS_CONTROL_ALLOW_ORIGIN, value("*")),
     (header::ACCESS_CONTROL_ALLOW_METHODS, value("GET, POST, PUT, DELETE")),
-    (header::ACCESS_CONTROL_ALLOW_HEADERS, value("authorization, content-type, retract-movable, retract-alone-on")),
+    (
+        header::ACCESS_CONTROL_ALLOW_HEADERS,
+        value("authorization, content-type, retract-movable, retract-alone-on, retract-resent"),
+    ),
     (header::ACCESS_CONTROL_MAX_AGE, value("7200")),
 ];
 

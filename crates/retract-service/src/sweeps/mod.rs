@@ -20,7 +20,7 @@ use http::{HeaderMap, Request, header};
 use http_body_util::BodyExt;
 use retract_api::{
     Code, ErrorReply, Read, ResumeSweep, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, UndoSweep,
-    limits,
+    headers, limits,
 };
 use retract_sync::DocId;
 use retract_text::{ChangeId, Version};
@@ -79,10 +79,21 @@ pub(super) async fn start(
         (sweep.sweep, sweep.preview) = (None, Some(pack_preview(&author, &start.narrowed_to(&listed))));
         return Reply::ok(sweep);
     }
-    let keys = [stored_key, first_releases_key];
-    match plan.begin(api, caller, start, keys, wait_ms(request.wait_ms)).await? {
-        (sightings, None) => sweeper.go_on(found, sightings, None, request.wait_ms).await,
-        (sightings, written) => sweeper.run_and_save(found, &sightings, written, request.wait_ms).await,
+    let (keys, wait) = ([stored_key, first_releases_key], wait_ms(request.wait_ms));
+    let mut begun = plan.begin(api, caller, keys, wait).await?;
+    if key.is_some() && begun.0.is_none() && found.may_lack(api, plan.record()) {
+        let traced = sweeper.require_no_earlier_try(&found).await;
+        // Another try may have begun it meanwhile.
+        begun = sweeper.plan.begin(&sweeper.api, &sweeper.caller, keys, wait).await?;
+        begun.0.as_ref().map_or(traced, |_| Ok(()))?;
+    }
+    match begun {
+        (Some(sightings), _) => sweeper.go_on(found, sightings, None, request.wait_ms).await,
+        (None, is_first_releases) => {
+            let start = if is_first_releases { Sighting::blind() } else { start };
+            let written = sweeper.plan.write(&sweeper.api, &sweeper.caller, &start)?;
+            sweeper.run_and_save(found, &[start], Some(written), request.wait_ms).await
+        }
     }
 }
 
@@ -178,6 +189,20 @@ impl Sweeper {
 
     async fn survey(&self) -> Result<Surveyed> {
         survey(&self.api, &self.caller, &self.plan).await
+    }
+
+    /// A retry that cannot read the first try's record would begin anew, and take the work that was done since.
+    async fn require_no_earlier_try(&self, found: &Surveyed) -> Result<()> {
+        if !self.headers.contains_key(headers::RESENT) {
+            let (api, caller, plan) = (self.api.clone(), self.caller.clone(), self.plan.clone());
+            let look = Self::new(api, caller, self.headers.clone(), plan, SweepAction::Look)?;
+            let (_, docs) = look.run(found.clone(), &[Sighting::blind()], None).await;
+            if docs.iter().all(|doc| doc.revert.is_none() && doc.state != SweptState::Restored) {
+                return Ok(());
+            }
+        }
+        let message = "this sweep may have begun already, and its record is out of reach; send it to another peer";
+        Err(Failure::new(Code::Unavailable, message).with(|error| error.uncertain = Some(true)))
     }
 
     /// A later pass. It records an answer, or the first survey that everyone answered, since all work after that is later.

@@ -169,31 +169,27 @@ impl Plan {
         Ok(api.core.request_as(&caller.0, create, wait, false).await?.map(drop))
     }
 
-    /// Records the sighting with which the sweep begins, unless an earlier try has. Gives all that the record has then, and
-    /// the change that this wrote. Tries that could not see each other each add theirs.
+    /// Makes the record unless an earlier try has, and gives the sightings that this peer finds in it. With them comes whether
+    /// the first release made it, whose records hold no scope.
     pub(super) async fn begin(
         &mut self,
         api: &Api,
         caller: &Caller,
-        mut start: Sighting,
         [key, first_releases_key]: [Option<Key>; 2],
         wait: u64,
-    ) -> Result<(Vec<Sighting>, Option<ChangeId>)> {
-        match self.create_record(api, caller, key, wait).await? {
-            Err(retract_sync::Error::Text(retract_text::Error::KeyReused)) if first_releases_key.is_some() => {
-                // Its record holds no scope.
-                self.create_record(api, caller, first_releases_key, wait).await??;
-                (self.is_reviewers, start) = (false, Sighting::blind());
-            }
-            created => created?,
+    ) -> Result<(Option<Vec<Sighting>>, bool)> {
+        let created = self.create_record(api, caller, key, wait).await?;
+        let is_reused = matches!(created, Err(retract_sync::Error::Text(retract_text::Error::KeyReused)));
+        let is_first_releases = is_reused && first_releases_key.is_some();
+        if is_first_releases {
+            self.create_record(api, caller, first_releases_key, wait).await??;
+        } else {
+            created?;
         }
-        match api.core.with(|node, now| node.read(now, self.record(), |record| recorded(record)))? {
-            Some((sightings, is_reviewers)) => {
-                self.is_reviewers = is_reviewers;
-                Ok((sightings, None))
-            }
-            None => self.write(api, caller, &start).map(|change| (vec![start], Some(change))),
-        }
+        let (sightings, is_reviewers) =
+            api.core.with(|node, now| node.read(now, self.record(), |record| recorded(record)))?.unzip();
+        self.is_reviewers = is_reviewers.unwrap_or(self.is_reviewers && !is_first_releases);
+        Ok((sightings, is_first_releases))
     }
 
     /// Adds a later sighting to a record that has been read.
@@ -205,7 +201,7 @@ impl Plan {
     }
 
     /// A change of its own, since two tries must build the same first change.
-    fn write(&self, api: &Api, caller: &Caller, sighting: &Sighting) -> Result<ChangeId> {
+    pub(super) fn write(&self, api: &Api, caller: &Caller, sighting: &Sighting) -> Result<ChangeId> {
         let stored = pack(SIGHTING, &(sighting, self.is_reviewers));
         if stored.len() > MOST_SIGHTING_BYTES {
             return Err(Failure::new(

@@ -13,6 +13,7 @@ use crate::extract::Caller;
 use crate::failure::Result;
 
 /// What a survey found of the author's work.
+#[derive(Clone)]
 pub struct Surveyed {
     /// All that each document's copies held, and its title if the caller may be told of it.
     pub docs: BTreeMap<DocId, (Version, Option<String>)>,
@@ -23,6 +24,11 @@ pub struct Surveyed {
 }
 
 impl Surveyed {
+    /// Whether a change of a document may have been saved on servers that were all silent.
+    pub fn may_lack(&self, api: &Api, doc: DocId) -> bool {
+        api.core.with(|node, _| node.servers_holding(doc)).iter().filter(|it| self.silent.contains(it)).count() > 1
+    }
+
     pub fn sighting(&self, purpose: Purpose) -> Sighting {
         let mut found = Documents::default();
         for (&doc, (seen, title)) in &self.docs {
