@@ -219,11 +219,14 @@ def preload(source):
     return {"LD_PRELOAD": name + ".so"}
 
 
-def fast_clock() -> dict[str, str]:
-    """The environment of a process whose clock is an hour fast."""
-    return preload("""#include <time.h>
+def fast_clock(seconds: int = 3600) -> dict[str, str]:
+    """The environment of a process whose clock is fast."""
+    return preload(
+        f"#define LEAD {seconds}\n"
+        """#include <time.h>
 int clock_gettime(clockid_t id, struct timespec *t) {
     int result = syscall(SYS_clock_gettime, id, t);
-    if (id == CLOCK_REALTIME) t->tv_sec += 3600;
+    if (id == CLOCK_REALTIME) t->tv_sec += LEAD;
     return result;
-}""")
+}"""
+    )
