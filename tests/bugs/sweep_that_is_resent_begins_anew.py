@@ -56,6 +56,6 @@ try:
     retract.Client(url, ADA).sweep("bot")
 except retract.RetractError:
     pass
-subprocess.run([R, "sweep", "start", "bot", "--url", url, "--token", ADA], capture_output=True, timeout=120)
+subprocess.run([R, "sweep", "start", "bot", "--url", url, "--token", ADA], check=False, timeout=120)
 print(resent, repr(now := text(a, doc + "?stale=true")))
 verdict(list(resent.values()) != [(503, True)] * 2 or now != "Pay in 60 days.")
