@@ -2,6 +2,7 @@
 work from earlier. It must not begin anew. The Python client and the command must say that they resend.
 """
 
+import contextlib
 import json
 import subprocess
 import threading
@@ -52,10 +53,8 @@ class Proxy(BaseHTTPRequestHandler):
 proxy, retract = ThreadingHTTPServer(("127.0.0.1", 0), Proxy), python_client()
 threading.Thread(target=proxy.serve_forever, daemon=True).start()
 url = f"http://127.0.0.1:{proxy.server_port}"
-try:
+with contextlib.suppress(retract.RetractError):
     retract.Client(url, ADA).sweep("bot")
-except retract.RetractError:
-    pass
 subprocess.run([R, "sweep", "start", "bot", "--url", url, "--token", ADA], check=False, timeout=120)
 print(resent, repr(now := text(a, doc + "?stale=true")))
 verdict(list(resent.values()) != [(503, True)] * 2 or now != "Pay in 60 days.")
