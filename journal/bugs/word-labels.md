@@ -15,5 +15,15 @@
 - **It showed** as a former client in a style's name, and as a photograph's author and place.
 - **Fix.** A style keeps its name only if all its words are on a list of words for layout. Each format of image has a list of the parts that it keeps (`pictures.rs`), and any other format needs `confirm`.
   A reply is compared by the made-up names, and by images without their metadata.
-- **Cost.** A party sees names such as `Style0123456789`. Opening a file unpacks its images once more. A colour profile stays, and so do the names of fonts and of the file's parts.
+- **Cost.** A party sees names such as `Style0123456789`. Opening a file unpacks its images once more.
 - **Test.** `word_styles_and_images_name_a_client.py`.
+
+## Fonts, parts and colour profiles
+
+- **It showed** as a former client's house font in an unused style, the theme and the table of fonts, with the font's own file; as `media/Initech-logo.png`; and as the maker and device in a photograph's profile.
+- **Fix.** A font keeps its name if it comes with office programs, or if the outgoing text uses it: itself, or through its styles, its lists, the defaults or the theme. A font for other scripts counts only if the text has some.
+  Any other is left out, with its embedded file (`fonts.rs`). A word of a part's name stays if editors give it (`paths.rs`). A profile keeps the tags that say what the colours are (`profiles.rs`).
+  Styles and lists that nothing leads to no longer go out, since they passed no filter.
+- **Not chosen.** Renaming a font that the text uses: the party's editor would show another. Dropping a profile: a phone's photographs would look pale.
+- **Cost.** A style that nobody has used shows in its parent's font once the party uses it. A PNG loses a profile of over 256 KiB. The name of a font that the text uses goes out. During an upgrade, a peer of 0.5.0 lists a cleaned image in a reply as changed.
+- **Test.** `word_fonts_parts_and_profiles_name_a_client.py`.

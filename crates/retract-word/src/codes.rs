@@ -103,6 +103,11 @@ impl Namer {
         format!("_Ref{:014}", self.number(own) % 10u64.pow(14)).into()
     }
 
+    /// For a word of a part's name.
+    pub fn part(&self, own: &str) -> String {
+        format!("part{:014}", self.number(own) % 10u64.pow(14))
+    }
+
     /// A field's code with those names, and without a link's tip.
     pub fn code(&self, code: &str) -> String {
         let (words, mut out, mut done) = (words(code), String::new(), 0);

@@ -33,6 +33,7 @@ mod map;
 mod package;
 mod pictures;
 mod pour;
+mod profiles;
 mod read;
 mod reply;
 mod rising;

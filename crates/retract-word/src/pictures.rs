@@ -3,11 +3,12 @@
 //! Each format has a list of what it keeps. No pixel is decoded.
 
 use crate::package::Package;
-use crate::xml;
+use crate::{profiles, xml};
 
 const SVG: &str = "http://www.w3.org/2000/svg";
-const PNG_CHUNKS: &str = "IHDR PLTE IDAT IEND tRNS cHRM gAMA iCCP sBIT sRGB cICP bKGD pHYs acTL fcTL fdAT";
+const PNG_CHUNKS: &str = "IHDR PLTE IDAT IEND tRNS cHRM gAMA sBIT sRGB cICP bKGD pHYs acTL fcTL fdAT";
 const ORIENTATION: usize = 274;
+const PROFILE: usize = 34675;
 
 pub enum Picture {
     /// It has no metadata, or is one of the file's XML parts.
@@ -44,23 +45,28 @@ fn bare(file: &[u8]) -> Option<Vec<u8>> {
         [b'G', b'I', b'F', ..] => gif(file),
         [b'I', b'I', 42, 0, ..] | [b'M', b'M', 0, 42, ..] => tiff(file),
         [1, 0, 0, 0, ..] if file.get(40..44)? == b" EMF" => emf(file),
-        // Bitmaps and old metafiles have no place for any.
+        // Its latest header can lead to a colour profile, or name the file of one.
+        [b'B', b'M', ..] if file.get(14) == Some(&124) && matches!(file.get(70..74)?, b"DEBM" | b"KNIL") => None,
+        // Other bitmaps and old metafiles have no place for any.
         [] | [b'B', b'M', ..] | [0xd7, 0xcd, 0xc6, 0x9a, ..] | [1 | 2, 0, 9, 0, ..] => Some(file.to_vec()),
         _ => svg(str::from_utf8(file).ok()?),
     }
 }
 
-fn number(file: &[u8], at: usize, len: usize, is_big_endian: bool) -> Option<usize> {
+pub fn number(file: &[u8], at: usize, len: usize, is_big_endian: bool) -> Option<usize> {
     let (bytes, push) = (file.get(at..at + len)?.iter(), |all: usize, &byte: &u8| all << 8 | usize::from(byte));
     Some(if is_big_endian { bytes.fold(0, push) } else { bytes.rfold(0, push) })
 }
 
 fn png(file: &[u8]) -> Option<Vec<u8>> {
     let (mut out, mut rest) = (file.get(..8)?.to_vec(), &file[8..]);
+    let mut has_profile = false;
     loop {
         let chunk = rest.split_off(..number(rest, 0, 4, true)? + 12)?;
         if PNG_CHUNKS.split(' ').any(|kind| kind.as_bytes() == &chunk[4..8]) {
             out.extend(chunk);
+        } else if &chunk[4..8] == b"iCCP" && !std::mem::replace(&mut has_profile, true) {
+            out.extend(profiles::of_png(&chunk[8..chunk.len() - 4]).unwrap_or_default());
         }
         if &chunk[4..8] == b"IEND" {
             return Some(out);
@@ -70,11 +76,13 @@ fn png(file: &[u8]) -> Option<Vec<u8>> {
 
 fn jpeg(file: &[u8]) -> Option<Vec<u8>> {
     let (mut out, mut rest) = (file[..2].to_vec(), &file[2..]);
+    let mut profile = Vec::new();
     loop {
         let is_marker = |two: &[u8]| two[0] == 0xff && !matches!(two[1], 0 | 1 | 0xd0..=0xd7 | 0xff);
         out.extend(rest.split_off(..rest.windows(2).position(is_marker)?)?);
         if rest[1] == 0xd9 {
             out.extend(&rest[..2]);
+            profiles::clean_in_place(&mut out, &profile);
             return Some(out);
         }
         let segment = rest.split_off(..number(rest, 2, 2, true)? + 2)?;
@@ -87,9 +95,11 @@ fn jpeg(file: &[u8]) -> Option<Vec<u8>> {
                 out.extend(b"\xff\xe1\0\x22Exif\0\0MM\0\x2a\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0");
                 out.extend([turn as u8, 0, 0, 0, 0, 0, 0]);
             }
-            (0xe2 | 0xee, data) if data.starts_with(b"ICC_PROFILE\0") || data.starts_with(b"Adobe") => {
-                out.extend(segment)
+            (0xe2, data) if let Some([_, _, piece @ ..]) = data.strip_prefix(b"ICC_PROFILE\0") => {
+                out.extend(segment);
+                profile.push(out.len() - piece.len()..out.len());
             }
+            (0xee, data) if data.starts_with(b"Adobe") => out.extend(segment),
             (0xe0..=0xef | 0xfe, _) => {}
             _ => out.extend(segment),
         }
@@ -135,17 +145,18 @@ fn tiff(file: &[u8]) -> Option<Vec<u8>> {
         out.get_mut(at..at + len).map(|own| own.copy_from_slice(&file[at..at + len]))
     };
     // The lists of where its strips or tiles are, and of how long they are.
-    let mut lists = [(0, 0, 0); 2];
+    let (mut lists, mut profile) = ([(0, 0, 0); 2], None);
     for entry in entries(file)? {
         let (tag, count) = (read(entry, 2)?, read(entry + 4, 4)?);
         if (512..=521).contains(&tag) {
             // The old kind of JPEG has further offsets.
             return None;
-        } else if matches!(tag, 254..=266 | 273..=284 | 290..=301 | 317..=325 | 332 | 338..=341 | 347 | 529..=532 | 34675)
+        } else if matches!(tag, 254..=266 | 273..=284 | 290..=301 | 317..=325 | 332 | 338..=341 | 347 | 529..=532 | PROFILE)
         {
             let size = *[0, 1, 1, 2, 4, 8, 1, 1, 2, 4, 8, 4, 8].get(read(entry + 2, 2)?)?;
             let at = if size * count <= 4 { entry + 8 } else { read(entry + 8, 4)? };
             keep(at, size * count)?;
+            profile = profile.or((tag == PROFILE).then_some(at..at + size * count));
             directory.extend(file.get(entry..entry + 12)?);
             if let Some(which) = [[273, 324], [279, 325]].iter().position(|it| it.contains(&tag)) {
                 lists[which] = (at, Some(size).filter(|it| matches!(it, 2 | 4))?, count);
@@ -157,6 +168,7 @@ fn tiff(file: &[u8]) -> Option<Vec<u8>> {
         keep(at?, len?)?;
     }
     keep(0, 8)?;
+    profiles::clean_in_place(&mut out, profile.as_slice());
     let count = (directory.len() / 12) as u16;
     directory[..2].copy_from_slice(&if is_big_endian { count.to_be_bytes() } else { count.to_le_bytes() });
     directory.extend([0; 4]);

@@ -36,9 +36,14 @@ pub fn without_labels(document: &roxmltree::Document, namer: &Namer) -> Option<S
             patches.code(&new, &pieces);
         }
     }
-    patches.all.sort_by_key(|(bytes, _)| bytes.start);
-    let (text, mut out, mut done) = (document.input_text(), String::new(), 0);
-    for (bytes, new) in &patches.all {
+    patched(document.input_text(), patches.all)
+}
+
+/// `None` without any patch. One that begins inside another is left out.
+pub fn patched(text: &str, mut patches: Vec<(Range<usize>, String)>) -> Option<String> {
+    patches.sort_by_key(|(bytes, _)| bytes.start);
+    let (mut out, mut done) = (String::new(), 0);
+    for (bytes, new) in &patches {
         if bytes.start >= done {
             out.extend([&text[std::mem::replace(&mut done, bytes.end)..bytes.start], new]);
         }

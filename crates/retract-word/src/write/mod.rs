@@ -5,9 +5,11 @@ mod blocks;
 mod cited;
 mod comments;
 mod controls;
+mod fonts;
 mod labels;
 mod paragraph;
 mod parcel;
+mod paths;
 mod redline;
 mod sheet;
 

@@ -9,9 +9,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
 
+use super::fonts::{self, Fonts};
 use super::labels::without_labels;
+use super::paths;
 use crate::Error;
-use crate::codes::Namer;
+use crate::codes::{Namer, is_among};
 use crate::package::{CONTENT_TYPES, Package, Relationship, relationships_of};
 use crate::pictures::Picture;
 use crate::read::{PRIVATE_PROPERTIES, private_bytes};
@@ -26,7 +28,10 @@ const PUBLIC_PARTS: &str = "officeDocument core-properties extended-properties s
 const PUBLIC_PROPERTIES: &str = "created modified language Application AppVersion DocSecurity";
 const PRIVATE_SETTINGS: [&str; 4] = ["docVars", "attachedTemplate", "mailMerge", "saveThroughXslt"];
 
-/// These hold no words or names, so they may go out although nothing leads to them.
+/// The kinds of part that show nothing, and say how the others look.
+const DEFINITIONS: &str = "styles stylesWithEffects numbering theme themeOverride settings webSettings fontTable";
+
+/// These hold no words, so a copy with labels has them although nothing leads to them.
 const HARMLESS_PARTS: [&str; 4] = ["/numbering.xml", "/styles.xml", "/fontTable.xml", "/webSettings.xml"];
 
 const NO_RELATIONSHIPS: &str =
@@ -119,6 +124,7 @@ impl<'a> Parcel<'a> {
     fn text(&self, name: &str) -> Result<Cow<'_, str>, Error> {
         match self.package.find(name).and_then(|index| self.changed.get(&index)) {
             Some(changed) => Ok(changed.into()),
+            None if let Some((added, _)) = self.added.get(name) => Ok(added.into()),
             None => Ok(self.package.text(name)?.unwrap_or_default().into()),
         }
     }
@@ -137,16 +143,28 @@ impl<'a> Parcel<'a> {
         Ok(())
     }
 
-    fn remove_labels(&mut self, name: &str) -> Result<(), Error> {
+    /// Gives an XML part what `change` makes of it, if labels stay behind.
+    fn clean(
+        &mut self,
+        name: &str,
+        change: impl FnOnce(&roxmltree::Document, &Namer) -> Option<String>,
+    ) -> Result<(), Error> {
         let is_xml = [".xml", ".rels"].iter().any(|end| name.to_ascii_lowercase().ends_with(end));
         if let Some(namer) = self.namer.as_ref().filter(|_| is_xml)
             && let text = self.text(name)?
             && !text.is_empty()
-            && let Some(bare) = without_labels(&xml::parse(name, &text)?, namer)
+            && let Some(bare) = change(&xml::parse(name, &text)?, namer)
         {
             self.set(name, bare, "");
         }
         Ok(())
+    }
+
+    /// `parts` are all that go, each with whether it is among the [`DEFINITIONS`].
+    fn remove_fonts(&mut self, fonts: Fonts, parts: &[(String, bool)]) -> Result<(), Error> {
+        let (kept, in_all) = fonts.kept();
+        let mut naming = parts.iter().filter(|(_, defines)| *defines || in_all);
+        naming.try_for_each(|(name, _)| self.clean(name, |part, _| fonts::without_others(part, &kept)))
     }
 
     /// Puts a part's relationships right, and returns those that go out.
@@ -182,17 +200,30 @@ impl<'a> Parcel<'a> {
 
     /// Which of the file's parts go out. Cleans those on the way.
     fn reach(&mut self) -> Result<Vec<bool>, Error> {
-        let is_harmless = |name: &String| HARMLESS_PARTS.iter().any(|end| name.ends_with(end));
+        let is_harmless = |name: &String| self.namer.is_none() && HARMLESS_PARTS.iter().any(|end| name.ends_with(end));
         let mut goes = Vec::from_iter(self.package.names.iter().map(is_harmless));
-        let (mut due, mut seen) = (vec![String::new()], FxHashSet::default());
+        let (mut due, mut seen) = (vec![(String::new(), false)], FxHashSet::default());
+        let (mut fonts, mut parts, mut font_tables) = (Some(Fonts::default()), Vec::new(), Vec::new());
         let replaced = FxHashSet::from_iter(self.added.keys().filter_map(|name| self.package.find(name)));
-        while let Some(part) = due.pop() {
+        loop {
+            // A table of fonts leads only to the embedded ones that it still lists once all text is known.
+            if let Some(fonts) = fonts.take_if(|_| due.is_empty()) {
+                parts.extend(font_tables.iter().cloned());
+                self.remove_fonts(fonts, &parts)?;
+                due.append(&mut font_tables);
+            }
+            let Some((part, defines)) = due.pop() else { return Ok(goes) };
+            parts.push((part.clone(), defines));
             for name in [&part, &relationships_of(&part), CONTENT_TYPES] {
                 self.package.find(name).into_iter().for_each(|index| goes[index] = true);
             }
-            self.remove_labels(&part)?;
+            self.clean(&part, |xml, namer| {
+                let note = if defines { Fonts::note_definitions } else { Fonts::note_shown };
+                fonts.iter_mut().for_each(|fonts| note(fonts, xml));
+                without_labels(xml, namer)
+            })?;
             let links = self.relink(&part)?;
-            self.remove_labels(&relationships_of(&part))?;
+            self.clean(&relationships_of(&part), without_labels)?;
             for Relationship { kind, target, .. } in links.into_iter().filter(|link| !link.is_external) {
                 if !self.package.find(&target).is_some_and(|index| !replaced.contains(&index) && seen.insert(index)) {
                     continue;
@@ -214,10 +245,10 @@ impl<'a> Parcel<'a> {
                     }
                     _ => {}
                 }
-                due.push(target);
+                let queue = if kind == "fontTable" { &mut font_tables } else { &mut due };
+                queue.push((target, is_among(DEFINITIONS, &kind)));
             }
         }
-        Ok(goes)
     }
 
     pub fn finish(mut self) -> Result<Vec<u8>, Error> {
@@ -235,12 +266,20 @@ impl<'a> Parcel<'a> {
         if let Some(types) = amended(CONTENT_TYPES, &types, is_gone, self.added.iter().map(declare))? {
             self.set(CONTENT_TYPES, types, "");
         }
+        let is_list =
+            |name: &&String| name.to_ascii_lowercase().ends_with(".rels") || name.eq_ignore_ascii_case(CONTENT_TYPES);
+        let names = self.package.names.iter().zip(&goes).filter(|it| *it.1).map(|it| it.0).chain(self.added.keys());
+        for name in Vec::from_iter(names.filter(is_list).cloned()) {
+            self.clean(&name, paths::with_new_names)?;
+        }
         self.pack(&goes).map_err(|error| Error::in_part("its zip", error))
     }
 
     fn pack(mut self, goes: &[bool]) -> zip::result::ZipResult<Vec<u8>> {
         let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+        let renamed = |name: &String| self.namer.as_ref().map_or_else(|| name.clone(), |it| paths::renamed(name, it));
         for (index, name) in self.package.names.iter().enumerate().filter(|(index, _)| goes[*index]) {
+            let name = &renamed(name);
             match self.changed.get(&index) {
                 Some(text) => put(&mut zip, name, text)?,
                 None if let Some(Picture::Cleaned(bare)) =
@@ -251,7 +290,7 @@ impl<'a> Parcel<'a> {
                 None => zip.raw_copy_file_rename(self.package.zip.by_index_raw(index)?, name)?,
             }
         }
-        self.added.iter().try_for_each(|(name, (text, _))| put(&mut zip, name, text))?;
+        self.added.iter().try_for_each(|(name, (text, _))| put(&mut zip, &renamed(name), text))?;
         Ok(zip.finish()?.into_inner())
     }
 }
