@@ -1,11 +1,9 @@
 # Signs, notes and citations in Word views, and renamed styles
 
-Open, and no fix was tried. The tester of the Word fixes found them, and read the causes from the code. The first three came with 0b1612b0.
+Open, and no fix was tried. The tester of the Word fixes found them, and read the causes from the code.
 
 | How it shows | Cause | Test |
 | --- | --- | --- |
-| late1-6: a peer of e710879b misnumbers the reply to a file that a new peer sent | Styles are renamed, and it matches paragraphs by style name | `upgrade_old_peer_misnumbers_a_reply_with_renamed_styles.py` |
-| late1-1: a rewrite of the numbered view deletes a note that the view left out | `lacks` looks for its words in the whole new text | `word_rewrite_deletes_a_note_that_its_view_left_out.py` |
 | late1-4: `<sup>` in new words goes out as text | Only existing signs are absorbed | `word_signs_of_a_view_go_out_as_words.py` |
 | late1-2: swapping phrases makes 10⁶ into 106 | Perhaps the phrase is typed anew | `word_reordered_words_lose_their_signs.py` |
 | late1-3: the typed rest of a citation after a live reference stays, unsaid | Perhaps the reader stops at the reference | `word_typed_part_after_a_reference_stays_unsaid.py` |

@@ -1,7 +1,6 @@
 """An upgraded peer sends a file, with made-up names for its styles. A peer of e710879b takes the reply, and their new sub-clause 2.1
 becomes clause 3 on every peer. In the controls one release does both."""
 
-# open: late1-6
 # needs: e710879b
 
 import base64

@@ -1,7 +1,5 @@
 """A view is sent back without half or more of its numbered clauses. Every clause that stays gets its automatic number typed into
-it, as in `1. 1. Fees`. `is_numbered` asks that most of the old numbers be in the new text."""
-
-# open: fixes2-3
+it, as in `1. 1. Fees`."""
 
 from _peers import verdict
 from _word import Doc, clause, control, p, word_file
@@ -20,4 +18,4 @@ def wrong(view, kept):
 
 
 control(not wrong("numbered", 4) and not wrong("markdown", 4))
-verdict(any([wrong("numbered", 3), wrong("markdown", 3)]))
+verdict(any([wrong(view, kept) for view in ("numbered", "markdown") for kept in (3, 1)]))

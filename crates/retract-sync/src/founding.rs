@@ -13,7 +13,7 @@ use retract_store::{Disk, Recovered, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::hash_bytes;
-use crate::member::GATHERING;
+use crate::member::{GATHERED, GATHERING};
 use crate::roster::{self, Roster};
 use crate::wire::{self, Message};
 use crate::{DocId, Level, Member, Node, PeerId, Profile};
@@ -102,7 +102,7 @@ impl Node {
             return;
         }
         let mut more = Vec::from_iter(own.key_mark().into_iter().flatten().copied());
-        more.extend((!awaited.is_empty()).then_some(GATHERING));
+        more.push(if awaited.is_empty() { GATHERED } else { GATHERING });
         more.extend(awaited.into_iter().flat_map(|address| mark_of(address)));
         if more != own.more {
             self.adopt(Member { more, ..own.clone() }.raised(1));

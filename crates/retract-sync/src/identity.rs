@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::member::{GATHERING, KeyMark, Start};
+use crate::member::{GATHERED, GATHERING, KeyMark, Start};
 use crate::roster::Roster;
 use crate::{DiskId, Life, Marks, Member, MemberState, Node, PeerId, Profile, Release, Time};
 
@@ -119,7 +119,7 @@ impl Node {
         let is_founder = is_new && self.roster.len() == 0 && self.roster.cluster.is_some() && profile.owner.is_none();
         let is_gathering =
             (is_founder && !self.contacts.seeds.is_empty()) || self.member(self.me).is_some_and(Member::is_gathering);
-        let more = key_mark.into_iter().chain(is_gathering.then_some(GATHERING)).collect();
+        let more = key_mark.into_iter().chain([if is_gathering { GATHERING } else { GATHERED }]).collect();
         let entry = match self.member(self.me).cloned() {
             Some(stored) => {
                 self.knowledge.losses.shown_before = stored.marks.is_known.then_some(stored.marks.shown);

@@ -35,6 +35,8 @@ pub type KeyMark = [u8; 8];
 
 /// Follows the key's mark in the entry of a founder that [is gathering](Member::is_gathering).
 pub(crate) const GATHERING: u8 = 1;
+/// Stands there otherwise. Release e710879b has neither.
+pub(crate) const GATHERED: u8 = 2;
 
 /// Names a folder, and so also its copies. Zero for one that the first release made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -173,6 +175,11 @@ impl Member {
     /// `None` for an entry of an earlier release.
     pub(crate) fn key_mark(&self) -> Option<&KeyMark> {
         self.more.first_chunk()
+    }
+
+    /// It last ran release e710879b, or one before that.
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.more.len() <= size_of::<KeyMark>()
     }
 
     /// It founded the cluster, and some of the servers that it was told to join have never answered.

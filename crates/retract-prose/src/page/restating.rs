@@ -48,11 +48,31 @@ impl Page {
         self.text[span.bytes.clone()].chars().zip(span.chars.start..).filter(|(c, _)| *c == OBJECT).map(shown).collect()
     }
 
+    /// A stretch with what its objects show.
+    pub(super) fn seen(&self, span: &Span) -> String {
+        let shown = self.text[span.bytes.clone()].split(OBJECT).zip(self.shown_in(span).into_iter().chain([""]));
+        shown.flat_map(|(words, shown)| [words, shown]).collect()
+    }
+
     /// Whether a whole text was made from the numbered view.
     pub(super) fn is_numbered(&self, new: &str) -> bool {
-        let mut numbers = self.numbers(&crate::span::Ruler::new(&self.text).span(0..self.text.len()));
+        let whole = crate::span::Ruler::new(&self.text).span(0..self.text.len());
+        let (mut numbers, seen) = (self.numbers(&whole), self.seen(&whole));
         let all: usize = numbers.values().sum();
-        2 * new.lines().filter(|line| unnumbered(line, &mut numbers).is_some()).count() > all
+        let ends = self.text.chars().enumerate().filter(|(_, c)| *c == '\n');
+        let are_numbered = ends.map(|(at, _)| self.mark_at(at).is_some_and(|mark| mark.number.is_some()));
+        let clauses = seen.lines().zip(are_numbered).filter(|&(line, is)| is && !line.trim().is_empty());
+        let (clauses, kept) = (FxHashSet::from_iter(clauses.map(|it| it.0)), FxHashSet::from_iter(seen.lines()));
+        let typed = FxHashSet::from_iter(kept.iter().filter_map(|line| line.split_whitespace().next()));
+        // If it has few of the numbers, the clauses that it does have show whether they were read with theirs.
+        let (mut found, mut with, mut without) = (0, 0, 0);
+        for line in new.lines() {
+            without += usize::from(clauses.contains(line));
+            let Some((number, rest)) = unnumbered(line, &mut numbers) else { continue };
+            let is_printed = line.starts_with(number) && !typed.contains(number);
+            (found, with) = (found + 1, with + usize::from(!kept.contains(line) && (is_printed || clauses.contains(rest))));
+        }
+        2 * found > all || with > without
     }
 
     /// Restates a stretch by new lines, without the numbers that its lines have now. The error is any other number.
@@ -66,8 +86,7 @@ impl Page {
         let (mut numbers, old) = (self.numbers(span), &self.text[span.bytes.clone()]);
         let is_automatic =
             !numbers.is_empty() || self.mark_at(span.chars.end).is_some_and(|mark| mark.number.is_some());
-        let shown = old.split(OBJECT).zip(self.shown_in(span).into_iter().chain([""]));
-        let seen = String::from_iter(shown.flat_map(|(words, shown)| [words, shown]));
+        let seen = self.seen(span);
         let kept = FxHashSet::from_iter(old.lines().chain(seen.lines()));
         let typed = FxHashSet::from_iter(kept.iter().copied().filter_map(number_of));
         let starts_line = span.bytes.start == 0 || self.text[..span.bytes.start].ends_with('\n');

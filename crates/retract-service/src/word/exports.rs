@@ -42,6 +42,8 @@ struct Job {
     is_dry: bool,
     /// It is refused if it would tell the party what that has never had.
     is_wary: bool,
+    /// Some server has yet to be upgraded.
+    keeps_styles: bool,
     unit: Unit,
     warnings: Vec<FileWarning>,
     saved: bool,
@@ -59,6 +61,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
     let replicas = handle.with(|node, now| Ok(views::replicas(node, now, handle.doc))).await?;
     let away = Vec::from_iter(replicas.into_iter().filter(|it| !it.in_touch).map(|it| it.peer)).join(", ");
     let out_of_touch = format!("This peer is out of touch with {away}, so it may lack edits that were saved there.");
+    let is_earlier = |member: &retract_sync::Member| !member.is_laptop() && member.is_of_earlier_release();
     let mut job = Job {
         at: Version::default(),
         since: None,
@@ -68,6 +71,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
         stamp: None,
         is_dry: dry_run,
         is_wary: false,
+        keeps_styles: handle.with(|node, _| Ok(node.members().any(is_earlier))).await?,
         unit: handle.unit,
         warnings: Vec::from_iter((!away.is_empty()).then(|| warning(WarningKind::OutOfTouch, out_of_touch))),
         saved: true,
@@ -181,6 +185,7 @@ impl Job {
             threads: &threads,
             stamp: stamp.as_deref(),
             is_for_stranger,
+            keeps_styles: self.keeps_styles,
         };
         reserve(match (document.attachment(), self.is_dry) {
             (Some(_), true) => Bulk::of_version(&map, &state).to_read(),

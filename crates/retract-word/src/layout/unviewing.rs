@@ -62,10 +62,12 @@ impl Layout<'_> {
         let is_markdown = is_made_from(&markdown, [&numbered, &plain], new);
         let paragraphs = self.paragraphs_with_symbols(range.clone());
         let lacks = |it: &Paragraph| {
-            let words = || String::from_iter(&chars[it.at as usize..(it.at + it.len) as usize]).replace(OBJECT, "");
-            self.is_left_out(it) && !new.contains(words().trim())
+            // Only a text that was made from no view has its line more often than the view has.
+            let line = String::from_iter(&chars[it.at as usize..(it.at + it.len) as usize]);
+            let count = |text: &str| text.lines().filter(|&other| other == line).count();
+            line.is_empty() || count(new) <= count(&numbered)
         };
-        if !is_markdown && self.map.more.symbols.is_empty() && !paragraphs.iter().any(lacks) {
+        if !is_markdown && self.map.more.symbols.is_empty() && !paragraphs.iter().filter(|it| self.is_left_out(it)).any(lacks) {
             return None;
         }
         let (old, rest) = self.pieces(&paragraphs, &chars, &range, is_markdown);
@@ -118,7 +120,7 @@ impl Layout<'_> {
             out += if piece.end.is_empty() && !words.is_empty() { "\n" } else { piece.end };
         }
         out += &unseen(&rest);
-        if !if is_markdown { &plain } else { new }.ends_with('\n') {
+        if !plain.ends_with('\n') {
             out.pop();
         }
         Some(out)
