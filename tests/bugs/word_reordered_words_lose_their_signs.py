@@ -1,8 +1,6 @@
 """A rewrite swaps two phrases and repeats the view's signs. A raised 6 becomes plain, so the contract says 106,
 with no warning. In the control the phrases keep their order."""
 
-# open: late1-2
-
 import re
 
 from _peers import verdict

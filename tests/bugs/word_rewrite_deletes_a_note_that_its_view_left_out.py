@@ -21,4 +21,4 @@ def returns(second: str, cut_at: int = 0, change=lambda it: it) -> bool:
 
 control(returns("In euros."))
 CHANGES = [lambda it: it, lambda it: it.replace("\n\n", "\n"), str.strip]
-verdict(not all([returns(it, at, change) for it in ("Save for fraud.", "Pay.") for at in (0, 1) for change in CHANGES]))
+verdict(not all(returns(it, at, change) for it in ("Save for fraud.", "Pay.") for at in (0, 1) for change in CHANGES))

@@ -18,4 +18,4 @@ def wrong(view, kept):
 
 
 control(not wrong("numbered", 4) and not wrong("markdown", 4))
-verdict(any([wrong(view, kept) for view in ("numbered", "markdown") for kept in (3, 1)]))
+verdict(any(wrong(view, kept) for view in ("numbered", "markdown") for kept in (3, 1)))

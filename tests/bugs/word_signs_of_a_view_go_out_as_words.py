@@ -1,8 +1,6 @@
 """A writer copies a unit as the view spells it, `m<sup>2</sup>`, into new words. The tags are written and go to the party, and the
 view shows them just like raised digits. In the control the unit is only repeated in its own place."""
 
-# open: late1-4
-
 from _peers import verdict
 from _word import Doc, clause, control, lines, r, word_file
 

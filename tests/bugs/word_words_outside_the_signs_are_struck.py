@@ -1,8 +1,6 @@
 """Words that a rewrite puts outside a view's `~~` go out struck through, with no warning: a new sentence after a struck one,
 and 45 in place of `~~30~~60`. In the control the new sentence follows plain words."""
 
-# open: late1-5
-
 import re
 
 from _peers import verdict

@@ -42,6 +42,8 @@ pub enum RewriteError {
         "a new line begins with {0:.40?}, but the paragraphs here are numbered automatically; leave its number out"
     )]
     Numbered(String),
+    #[error(transparent)]
+    Look(#[from] crate::NoSuchLook),
 }
 
 impl RewriteError {

@@ -33,6 +33,8 @@ pub enum QuoteError {
         "a new line begins with {0:.40?}, but the paragraphs here are numbered automatically; leave its number out"
     )]
     Numbered(String),
+    #[error(transparent)]
+    Look(#[from] crate::NoSuchLook),
 }
 
 /// The one place where `quote` stands, in the whole text or `within` a part of it such as a clause, past whose

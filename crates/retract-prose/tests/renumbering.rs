@@ -13,7 +13,7 @@ fn renumbered(page: &Page, steps: &[Difference]) -> Outcome {
 
 fn add(text: &str, side: Side, name: &str, new: &str) -> Outcome {
     let (page, clauses) = (Page::from(text), retract_prose::outline(text));
-    renumbered(&page, &[page.add_clause(&clauses, (side, find_clause(&clauses, name).unwrap()), new).unwrap().0])
+    renumbered(&page, &page.add_clause(&clauses, (side, find_clause(&clauses, name).unwrap()), new).unwrap().steps)
 }
 
 fn relocate(text: &str, name: &str, side: Side, target: &str) -> Outcome {
@@ -24,7 +24,10 @@ fn relocate(text: &str, name: &str, side: Side, target: &str) -> Outcome {
 
 fn delete(text: &str, name: &str) -> Outcome {
     let (page, clauses) = (Page::from(text), retract_prose::outline(text));
-    renumbered(&page, &page.rewrite_clause(&clauses, find_clause(&clauses, name).unwrap(), "", 0..text.len()).unwrap())
+    renumbered(
+        &page,
+        &page.rewrite_clause(&clauses, find_clause(&clauses, name).unwrap(), "", 0..text.len()).unwrap().steps,
+    )
 }
 
 /// Both sides of a text in which `{old|new}` marks what changes.
@@ -269,7 +272,8 @@ fn beside_any_clause_of_any_outline_only_numbers_change() {
     for text in lines.chunks(12).map(|lines| lines.join("\n")) {
         let (page, clauses) = (Page::from(&text), retract_prose::outline(&text));
         for place in clauses.iter().flat_map(|clause| [(Side::Before, clause), (Side::After, clause)]) {
-            let Ok((step, _)) = page.add_clause(&clauses, place, "Newcomer") else { continue };
+            let Ok(mut added) = page.add_clause(&clauses, place, "Newcomer") else { continue };
+            let step = added.steps.remove(0);
             let Ok((new, _)) = renumbered(&page, &[step]) else { continue };
             assert!(new.contains("Newcomer") && words(&new) > words(&text), "{text}\n\n{new}");
         }

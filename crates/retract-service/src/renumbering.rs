@@ -1,7 +1,7 @@
 //! New clauses, and the numbers and citations that follow from those or from moves and deletions.
 
 use retract_api::{Code, FileWarning, Named, NewClause, WarningKind};
-use retract_prose::{AddError, Difference, Doubt, Modelled, Page, RenumberError, Side};
+use retract_prose::{AddError, Difference, Doubt, Modelled, Page, RenumberError, Restated, Side};
 use retract_text::Unit;
 
 use super::failure::{Failure, Result};
@@ -24,11 +24,16 @@ pub fn add_clause(
     let sibling = find_clause_to_write(&page.text, &outline, name, unit)?;
     let chars =
         span_of(page, &outline, &Named { clause: Some(name.clone()), find: None }, side == Side::After, unit)?.chars;
-    let (step, modelled) = page.add_clause(&outline, (side, sibling), text).map_err(|error| {
-        Failure::new(if error == AddError::InLine { Code::Ambiguous } else { Code::BadRequest }, error.to_string())
+    let Restated { steps, modelled } = page.add_clause(&outline, (side, sibling), text).map_err(|error| {
+        let code = match error {
+            AddError::InLine => Code::Ambiguous,
+            AddError::Look(_) => Code::ReadOnly,
+            AddError::Empty | AddError::Numbered => Code::BadRequest,
+        };
+        Failure::new(code, error.to_string())
     })?;
     let gap = gaps_at(&page.text, [if side == Side::After { chars.end } else { chars.start }].into_iter());
-    Ok(((vec![step], [vec![(Naming::Bounds, chars)], gap].concat()), modelled))
+    Ok(((steps, [vec![(Naming::Bounds, chars)], gap].concat()), modelled))
 }
 
 /// Keeps the numbers right in the course of one request.

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use retract_api::{AddClause, Code, Edit, Extent, FileWarning, Move, Quote, Rewrite};
-use retract_prose::{Difference, Excerpt, Modelled, Page, QuoteError, RewriteError, Span, Splice};
+use retract_prose::{Difference, Excerpt, Modelled, Page, QuoteError, Restated, RewriteError, Span, Splice};
 use retract_text::{Step, Unit};
 
 use super::failure::{Failure, Result};
@@ -154,17 +154,18 @@ impl Resolver {
             let (page, text, unit, index) = (&self.page, &self.page.text, self.unit, self.done);
             bytes = bytes.saturating_sub(text.len() + own_bytes(edit));
             let mut modelled = Vec::new();
+            let keep_models = |(placed, own)| {
+                modelled = own;
+                placed
+            };
             let placed = match edit {
                 Edit::Splice(_) | Edit::Move(_) if self.resolved.is_restyled => Err(offsets_would_miss()),
                 Edit::Splice(splice) => scalar_splice(text, splice, unit, index).map(|splice| (vec![splice], vec![])),
                 Edit::Move(edit) => scalar_move(text, edit.moved, unit, index).map(|moved| (vec![moved], vec![])),
                 Edit::Relocate(edit) => super::relocate::place(page, edit, unit),
-                Edit::AddClause(edit) => add_clause(page, &edit.add_clause, unit).map(|(placed, own)| {
-                    modelled = own;
-                    placed
-                }),
-                Edit::Quote(quote) => replace_quote(page, quote, unit),
-                Edit::Rewrite(rewrite) => replace_whole(page, rewrite, unit),
+                Edit::AddClause(edit) => add_clause(page, &edit.add_clause, unit).map(keep_models),
+                Edit::Quote(quote) => replace_quote(page, quote, unit).map(keep_models),
+                Edit::Rewrite(rewrite) => replace_whole(page, rewrite, unit).map(keep_models),
                 Edit::Restore(_) => Err(super::restoring::not_alone()),
             };
             let (differences, named) =
@@ -245,19 +246,23 @@ pub fn find_quote(page: &Page, quote: &str, clause: Option<&str>, unit: Unit) ->
     page.find_quote(quote, within?.as_ref()).map_err(|error| quote_failure(page, error, unit))
 }
 
-fn replace_quote(page: &Page, quote: &Quote, unit: Unit) -> Result<Placed> {
+fn replace_quote(page: &Page, quote: &Quote, unit: Unit) -> Result<(Placed, Vec<Modelled>)> {
     let passage = find_quote(page, &quote.find, quote.clause.as_deref(), unit)?;
-    let steps = page.replace_match(&passage, &quote.find, &quote.replace);
-    Ok((steps.map_err(|error| quote_failure(page, error, unit))?, quoted(&passage, quote.clause.as_ref())))
+    let Restated { steps, modelled } =
+        page.replace_match(&passage, &quote.find, &quote.replace).map_err(|error| quote_failure(page, error, unit))?;
+    Ok(((steps, quoted(&passage, quote.clause.as_ref())), modelled))
 }
 
-fn replace_whole(page: &Page, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
+fn replace_whole(page: &Page, rewrite: &Rewrite, unit: Unit) -> Result<(Placed, Vec<Modelled>)> {
+    let code =
+        |error: &RewriteError| if matches!(error, RewriteError::Look(_)) { Code::ReadOnly } else { Code::Ambiguous };
     let Some(name) = &rewrite.clause else {
         if rewrite.read.is_some() {
             return Err(Failure::bad("`read` goes with `clause`; a whole text replaces all that its `base` has"));
         }
-        let steps = page.rewrite(&rewrite.text).map_err(|error| Failure::new(Code::Ambiguous, error.to_string()))?;
-        return Ok((steps, Vec::new()));
+        let Restated { steps, modelled } =
+            page.rewrite(&rewrite.text).map_err(|error| Failure::new(code(&error), error.to_string()))?;
+        return Ok(((steps, Vec::new()), modelled));
     };
     let (text, outline) = (&page.text, page.outline());
     let clause = find_clause_to_write(text, &outline, name, unit)?;
@@ -271,12 +276,12 @@ fn replace_whole(page: &Page, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
         text.char_indices().find(is_there).map_or(text.len(), |(at, _)| at)
     };
     let read = rewrite.read.map_or(0..0, |Extent { at, len }| byte(at)..byte(at.saturating_add(len)));
-    let splices = page.rewrite_clause(&outline, clause, &rewrite.text, read).map_err(|error| {
+    let Restated { steps, modelled } = page.rewrite_clause(&outline, clause, &rewrite.text, read).map_err(|error| {
         let is_unsaid = matches!(error, RewriteError::DropsUnread(_)) && rewrite.read.is_none();
         let advice = if is_unsaid { ", with the clause's `at` and `len` as `read`" } else { "" };
-        with_passages(Failure::new(Code::Ambiguous, format!("{error}{advice}")), page, error.passages(), unit)
+        with_passages(Failure::new(code(&error), format!("{error}{advice}")), page, error.passages(), unit)
     })?;
-    Ok((splices, vec![(Naming::Rewritten, clause.span.chars.clone())]))
+    Ok(((steps, vec![(Naming::Rewritten, clause.span.chars.clone())]), modelled))
 }
 
 pub fn quote_failure(page: &Page, error: QuoteError, unit: Unit) -> Failure {
@@ -285,6 +290,7 @@ pub fn quote_failure(page: &Page, error: QuoteError, unit: Unit) -> Failure {
         QuoteError::NoMatch { nearest } if nearest.is_empty() => (Code::NoMatch, "nothing there is like it", nearest),
         QuoteError::NoMatch { nearest } => (Code::NoMatch, "these passages are the nearest, as they are now", nearest),
         QuoteError::Computed | QuoteError::Numbered(_) => return Failure::new(Code::Ambiguous, error.to_string()),
+        QuoteError::Look(_) => return Failure::new(Code::ReadOnly, error.to_string()),
         QuoteError::Marked { passage } => (Code::Ambiguous, "quote it with its marks", std::slice::from_ref(passage)),
         QuoteError::Ambiguous { candidates, .. } => {
             (Code::Ambiguous, "quote more of one of these passages, or name its clause", candidates)

@@ -5,6 +5,7 @@
 use retract_prose::Modelled;
 
 use crate::change::models_in;
+use crate::checkout::View;
 use crate::history::History;
 use crate::local::{Slot, Slots};
 use crate::{Document, Edit, Error, Side, Written};
@@ -18,12 +19,15 @@ impl Document {
         let (mut trial, first_new) = (self.clone(), self.history.graph.len);
         let written = trial.edit(edit)?;
         let Some(plain) = &written.change else { return Ok(written) };
+        let slot_in = |view: View, at: usize| {
+            (at < view.size().chars as usize).then(|| view.slot_at(at as u32).0).filter(|it| !it.is_space())
+        };
+        let base = edit.base.cloned().unwrap_or_else(|| self.version());
+        let in_base = trial.at(&base, |view| Vec::from_iter(all.iter().map(|it| slot_in(view, it.model))))?;
         let field = trial.at(&written.id.into(), |view| {
-            let (history, mut field) = (view.history, String::new());
-            let slot = |at: usize| {
-                (at < view.size().chars as usize).then(|| view.slot_at(at as u32).0).filter(|it| !it.is_space())
-            };
-            for (new, model) in all.iter().filter_map(|it| Some((it.new.clone(), slot(it.model)?))) {
+            let (history, mut field, slot) = (view.history, String::new(), |at| slot_in(view, at));
+            let models = all.iter().zip(in_base).map(|(it, old)| if it.is_in_base { old } else { slot(it.model) });
+            for (new, model) in all.iter().zip(models).filter_map(|(it, model)| Some((it.new.clone(), model?))) {
                 let own =
                     Vec::from_iter(new.filter_map(slot).filter(|&it| history.lv(history.writer(it)) >= first_new));
                 for row in own.chunk_by(|one, next| one.n + 1 == next.n) {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::Page;
+use super::{NoSuchLook, Page, Restated};
 use crate::compare::with_quotes;
 use crate::outline::{Marker, after_separator, is_caption, lines};
 use crate::span::Ruler;
@@ -18,6 +18,8 @@ pub enum AddError {
     Numbered,
     #[error("that clause begins in the middle of a line; add one after it, or edit it by quote")]
     InLine,
+    #[error(transparent)]
+    Look(#[from] NoSuchLook),
 }
 
 /// New characters of a Word document, and the one whose format they take. The offsets are into the text that has them.
@@ -25,6 +27,8 @@ pub enum AddError {
 pub struct Modelled {
     pub new: Range<usize>,
     pub model: usize,
+    /// The model's is into the text before the request's first step instead, and it may have been deleted since.
+    pub is_in_base: bool,
 }
 
 impl Modelled {
@@ -32,7 +36,8 @@ impl Modelled {
     pub fn after(&self, step: &Difference) -> Option<Self> {
         Some(Self {
             new: step.follow(self.new.start)?..step.follow(self.new.end - 1)? + 1,
-            model: step.follow(self.model)?,
+            model: if self.is_in_base { self.model } else { step.follow(self.model)? },
+            ..*self
         })
     }
 }
@@ -55,7 +60,7 @@ impl Page {
         clauses: &[Clause],
         (side, sibling): (Side, &Clause),
         new: &str,
-    ) -> Result<(Difference, Vec<Modelled>), AddError> {
+    ) -> Result<Restated, AddError> {
         let (text, span) = (&self.text, &sibling.span);
         let new = with_quotes(&new.trim().replace("\r\n", "\n"), ["", ""], &[&text[span.bytes.clone()], text]);
         let is_automatic = self.mark_at(span.chars.start).is_some_and(|mark| mark.number.is_some());
@@ -70,10 +75,9 @@ impl Page {
             return Err(AddError::InLine);
         }
         if self.is_word() {
-            let (step, mut modelled) =
-                self.add_paragraphs((side, sibling), &self.headed(sibling, &new), self.gap(clauses, sibling));
-            modelled.retain_mut(|it| step.follow(it.model).map(|model| it.model = model).is_some());
-            return Ok((step, modelled));
+            let new = self.headed(sibling, &self.with_tokens(&new, ""));
+            let (step, modelled) = self.add_paragraphs((side, sibling), &new, self.gap(clauses, sibling));
+            return Ok(self.without_tokens(step, modelled)?);
         }
         let line_end = if text.contains("\r\n") { "\r\n" } else { "\n" };
         let (new, gap) =
@@ -85,7 +89,7 @@ impl Page {
                 insertion(span.chars.end + blanks, gap + &new)
             }
         };
-        Ok((step, Vec::new()))
+        Ok(vec![step].into())
     }
 
     /// How many line ends part a clause from its siblings.
@@ -158,8 +162,8 @@ impl Page {
             for (words, like) in [title, body, "\n"].into_iter().zip(ends).filter(|(words, _)| !words.is_empty()) {
                 let new = next..next + words.chars().count();
                 next = new.end;
-                modelled
-                    .push(Modelled { new, model: ruler.chars_before(like.map_or(model.end, |by| model.start + by)) });
+                let model = ruler.chars_before(like.map_or(model.end, |by| model.start + by));
+                modelled.push(Modelled { new, model, is_in_base: false });
                 insert.push_str(words);
             }
         }

@@ -24,7 +24,7 @@ impl Page {
 
     /// Makes new paragraphs like their models.
     pub fn follow_models(&mut self, modelled: &[Modelled]) {
-        for Modelled { new, model } in modelled {
+        for Modelled { new, model, .. } in modelled.iter().filter(|it| !it.is_in_base) {
             if let [(_, Note::Mark(mark))] = self.notes_in(*model..model + 1) {
                 self.models.push((new.start, mark.line));
             }

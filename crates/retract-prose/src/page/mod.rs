@@ -6,6 +6,7 @@
 
 mod adding;
 mod counting;
+mod looks;
 mod objects;
 mod pairing;
 mod restating;
@@ -15,6 +16,7 @@ mod spelling;
 use std::ops::Range;
 
 pub use adding::{AddError, Modelled};
+pub use looks::{NoSuchLook, Restated};
 use rustc_hash::FxHashMap;
 use spelling::{Spelling, With, disguised, undisguised};
 
@@ -59,6 +61,7 @@ pub struct Page {
     /// The ends of new lines that have a model, each with the [`Mark::line`] of that.
     models: Vec<(usize, usize)>,
     signs: Vec<signs::Sign>,
+    looks: looks::Looks,
     counter: Option<counting::Counter>,
 }
 
@@ -101,7 +104,8 @@ impl Page {
         models.retain_mut(|(at, _)| follow(at));
         signs.retain_mut(|sign| follow(&mut sign.at));
         signs.sort_by_key(|it| (it.at, it.is_after));
-        Self { text: crate::apply(&self.text, steps), notes, models, signs, counter: self.counter.clone() }
+        let (text, looks) = (crate::apply(&self.text, steps), self.looks.after(steps));
+        Self { text, notes, models, signs, looks, counter: self.counter.clone() }
     }
 
     pub fn outline(&self) -> Vec<Clause> {
@@ -205,22 +209,23 @@ impl Page {
     }
 
     /// As [`crate::replace_match`].
-    pub fn replace_match(&self, span: &Span, quote: &str, replacement: &str) -> Result<Vec<Difference>, QuoteError> {
+    pub fn replace_match(&self, span: &Span, quote: &str, replacement: &str) -> Result<Restated, QuoteError> {
         if !self.is_word() {
-            return crate::replace_match(&self.text, span, quote, replacement);
+            return crate::replace_match(&self.text, span, quote, replacement).map(Restated::from);
         }
-        let restate =
-            |page: &Self, span: &Span| page.restate_numbered(span, replacement, Some(quote), quote.contains(OBJECT));
-        self.among_signs((span, &[quote, replacement].concat()), restate).map_err(QuoteError::Numbered)
+        let quoted = self.with_tokens(quote, quote);
+        self.among_signs((span, Some(quote), replacement), |page, span, new| {
+            page.restate_numbered(span, new, Some(&quoted), quote.contains(OBJECT)).map_err(QuoteError::Numbered)
+        })
     }
 
     /// The steps to a whole new text, which takes the style of this one.
-    pub fn rewrite(&self, new: &str) -> Result<Vec<Difference>, RewriteError> {
+    pub fn rewrite(&self, new: &str) -> Result<Restated, RewriteError> {
         if !self.is_word() {
-            return Ok(crate::compare(&self.text, new, Styles::Keep));
+            return Ok(crate::compare(&self.text, new, Styles::Keep).into());
         }
         let all = Ruler::new(&self.text).span(0..self.text.len());
-        self.among_signs((&all, new), |page, all| match new.contains(OBJECT) || !page.is_numbered(new) {
+        self.among_signs((&all, None, new), |page, all, new| match new.contains(OBJECT) || !page.is_numbered(new) {
             true => Ok(page.restate(all, new, &[], new.contains(OBJECT))),
             false => page.restate_numbered(all, new, None, false).map_err(RewriteError::Numbered),
         })
@@ -245,23 +250,25 @@ impl Page {
         clause: &Clause,
         new: &str,
         read: Range<usize>,
-    ) -> Result<Vec<Difference>, RewriteError> {
+    ) -> Result<Restated, RewriteError> {
         if !self.is_word() {
-            return crate::rewrite_clause(&self.text, clauses, clause, new, read);
+            return crate::rewrite_clause(&self.text, clauses, clause, new, read).map(Restated::from);
         }
         let whole = self.as_markdown(clauses, clause, |spelling, clauses, spelt| {
             let new = spelling.with_headings(&spelt.span.bytes, &disguised(new));
             let steps = crate::rewrite_clause(spelling.body(), clauses, spelt, &new, spelling.spelt(&read));
             steps.map_err(|error| error.map(|passages| spelling.excerpts(&self.text, passages)))?;
-            Ok(undisguised(&crate::heading::with_heading(spelling.body(), clauses, spelt, &new).unwrap_or_default()))
+            let whole = crate::heading::with_heading(spelling.body(), clauses, spelt, &new);
+            Ok::<_, RewriteError>(undisguised(&whole.unwrap_or_default()))
         })?;
         let Range { start, end } = clause.span.bytes;
         let line_end = self.text[end..].find('\n').map_or(self.text.len(), |by| end + by + 1);
         let is_lines = whole.is_empty() && (start == 0 || self.text[..start].ends_with('\n'));
         let span = Ruler::new(&self.text)
             .span(start..if is_lines { line_end } else { self.text[..end].trim_end_matches('\n').len() });
-        let restate = |page: &Self, span: &Span| page.restate_numbered(span, &whole, None, new.contains(OBJECT));
-        self.among_signs((&span, new), restate).map_err(RewriteError::Numbered)
+        self.among_signs((&span, None, &whole), |page, span, whole| {
+            page.restate_numbered(span, whole, None, new.contains(OBJECT)).map_err(RewriteError::Numbered)
+        })
     }
 
     /// As [`crate::doubtful_parts`].

@@ -70,7 +70,8 @@ impl Page {
             without += usize::from(clauses.contains(line));
             let Some((number, rest)) = unnumbered(line, &mut numbers) else { continue };
             let is_printed = line.starts_with(number) && !typed.contains(number);
-            (found, with) = (found + 1, with + usize::from(!kept.contains(line) && (is_printed || clauses.contains(rest))));
+            (found, with) =
+                (found + 1, with + usize::from(!kept.contains(line) && (is_printed || clauses.contains(rest))));
         }
         2 * found > all || with > without
     }

@@ -1,13 +1,21 @@
 //! The signs that a Word document's views put around struck, raised and lowered words.
 //!
-//! A writer may repeat them, and they are no characters of the text. So such words are placed on a twin of the page that has an
-//! object for each sign. That also keeps a change to one side of a sign from taking the format of the other.
+//! A writer may repeat them, and they are no characters of the text. So such words are placed on a twin of the page that has a
+//! character for each sign: an object while a quote is looked for, and a *token* while words are compared. The tokens that
+//! the steps leave there say how each character is to [look](super::looks).
 
 use std::ops::Range;
 
-use super::{Note, OBJECT, Page};
+use rustc_hash::FxHashSet;
+
+use super::looks::{Look, NoSuchLook, Restated, Wanted};
+use super::{Modelled, Note, OBJECT, Page};
 use crate::span::Ruler;
-use crate::{Difference, Excerpt, Span, Splice};
+use crate::{Difference, Excerpt, Span, Splice, apply};
+
+/// Each with its token, which is a noncharacter as long as [`OBJECT`].
+const SIGNS: [(&str, char); 5] =
+    [("~~", '\u{fde0}'), ("<sup>", '\u{fde1}'), ("</sup>", '\u{fde2}'), ("<sub>", '\u{fde3}'), ("</sub>", '\u{fde4}')];
 
 #[derive(Clone, Copy, Debug)]
 pub struct Sign {
@@ -20,59 +28,149 @@ pub struct Sign {
 pub struct Twin<'a> {
     pub page: Page,
     own: &'a Page,
+    signs: &'a [Sign],
     /// Where each sign is in the twin, in characters and in bytes.
     places: Vec<[usize; 2]>,
 }
 
 impl Page {
-    /// Takes the stretches in order, and one that holds others first.
+    /// Takes the stretches in order, and one that holds others first. It comes after [`Self::with_looks`].
     pub fn with_signs(mut self, stretches: impl Iterator<Item = (Range<usize>, [&'static str; 2])>) -> Self {
         let mut ends = Vec::new();
         for (chars, [open, close]) in stretches {
             self.signs.push(Sign { at: chars.start, is_after: false, spelt: open });
             ends.push(Sign { at: chars.end - 1, is_after: true, spelt: close });
+            self.looks.note_signs(chars);
         }
         self.signs.extend(ends.into_iter().rev());
         self.signs.sort_by_key(|it| (it.at, it.is_after));
         self
     }
 
-    /// `None` unless some words have one of its signs.
+    /// The one in which to find some words. `None` unless they have one of its signs.
     pub(super) fn twin_for(&self, words: &str) -> Option<Twin<'_>> {
-        let kinds = rustc_hash::FxHashSet::from_iter(self.signs.iter().map(|it| it.spelt));
-        if !kinds.iter().any(|it| words.contains(it)) || words.contains(OBJECT) {
-            return None;
-        }
+        let kinds = FxHashSet::from_iter(self.signs.iter().map(|it| it.spelt));
+        (kinds.iter().any(|it| words.contains(it)) && !words.contains(OBJECT)).then(|| self.twin(&self.signs, false))
+    }
+
+    fn twin<'a>(&'a self, signs: &'a [Sign], as_tokens: bool) -> Twin<'a> {
         let (mut text, mut rest, mut done) = (String::new(), self.text.chars(), 0);
-        let (mut places, mut notes) = (Vec::new(), self.notes.clone()?);
-        notes.iter_mut().for_each(|(at, _)| *at += self.signs.partition_point(|it| (it.at, it.is_after) < (*at, true)));
-        for sign in &self.signs {
+        let (mut places, mut notes) = (Vec::new(), self.notes.clone().unwrap_or_default());
+        notes.iter_mut().for_each(|(at, _)| *at += signs.partition_point(|it| (it.at, it.is_after) < (*at, true)));
+        for sign in signs {
             let gap = sign.at + usize::from(sign.is_after);
             text.extend(rest.by_ref().take(gap - std::mem::replace(&mut done, gap)));
-            notes.push((gap + places.len(), Note::Object(sign.spelt.to_owned())));
+            notes.extend((!as_tokens).then(|| (gap + places.len(), Note::Object(sign.spelt.to_owned()))));
             places.push([gap + places.len(), text.len()]);
-            text.push(OBJECT);
+            text.push(SIGNS.iter().find(|it| as_tokens && it.0 == sign.spelt).map_or(OBJECT, |it| it.1));
         }
         text.extend(rest);
         notes.sort_by_key(|(at, _)| *at);
-        Some(Twin { page: Self::of_word(text, notes), own: self, places })
+        Twin { page: Self::of_word(text, notes), own: self, signs, places }
     }
 
-    /// The steps that `restate` finds for new words of a stretch, on the twin if they have signs.
-    pub(super) fn among_signs<E>(
-        &self,
-        (span, new): (&Span, &str),
-        restate: impl FnOnce(&Self, &Span) -> Result<Vec<Difference>, E>,
-    ) -> Result<Vec<Difference>, E> {
-        let Some(twin) = self.twin_for(new) else { return restate(self, span) };
-        Ok(twin.own_steps(restate(&twin.page, &twin.span(span))?))
+    /// New words with a token for each sign. One that has no partner in its line is text unless the `quote` has it too, and so
+    /// is one in a word that the text has.
+    pub(super) fn with_tokens(&self, new: &str, quote: &str) -> String {
+        let has_sign = |words: &str| SIGNS.iter().any(|it| words.contains(it.0));
+        if !has_sign(new) {
+            return new.to_owned();
+        }
+        let typed = FxHashSet::from_iter(self.text.split_whitespace().filter(|word| has_sign(word)));
+        let line = |line: &str| {
+            let words = line.split_inclusive(char::is_whitespace).map(|it| (it, typed.contains(it.trim_end())));
+            let count =
+                |sign: &str| words.clone().filter(|it| !it.1).map(|it| it.0.matches(sign).count()).sum::<usize>();
+            let is_meant = |&(index, &(sign, _)): &(usize, &(&str, char))| match index {
+                _ if quote.contains(sign) => true,
+                0 => count(sign) > 1,
+                _ => count(SIGNS[if index % 2 == 0 { index - 1 } else { index + 1 }].0) > 0,
+            };
+            let meant = Vec::from_iter(SIGNS.iter().enumerate().filter(is_meant).map(|it| it.1));
+            let each = |(word, is_typed): (&str, bool)| {
+                let signs = meant.iter().filter(|(sign, _)| !is_typed && word.contains(sign));
+                signs.fold(word.to_owned(), |word, (sign, token)| word.replace(sign, &token.to_string()))
+            };
+            String::from_iter(words.clone().map(each))
+        };
+        new.split_inclusive('\n').map(line).collect()
     }
+
+    /// What `restate` finds for the `new` words of a stretch, which it gets with tokens for their signs.
+    pub(super) fn among_signs<E: From<NoSuchLook>>(
+        &self,
+        (span, quote, new): (&Span, Option<&str>, &str),
+        restate: impl Fn(&Self, &Span, &str) -> Result<Vec<Difference>, E>,
+    ) -> Result<Restated, E> {
+        let (words, finder) =
+            (self.with_tokens(new, quote.unwrap_or_default()), quote.and_then(|it| self.twin_for(it)));
+        if words == new && finder.is_none() {
+            return Ok(self.dressed(restate(self, span, new)?.into(), &Wanted::default())?);
+        }
+        // Only a writer who repeats some of the old signs has seen them, and means anything by leaving one out.
+        if finder.is_some() || quote.is_none() && !new.contains(OBJECT) {
+            let twin = self.twin(&self.signs, true);
+            let quoted = |(finder, quote): (&Twin, &str)| finder.page.find_quote(quote, Some(&finder.span(span))).ok();
+            let own = finder.as_ref().zip(quote).and_then(quoted).unwrap_or_else(|| twin.span(span));
+            let steps = restate(&twin.page, &own, &words)?;
+            let stays = |&at: &usize| steps.iter().try_fold(at, |at, step| step.follow(at)).is_some();
+            if finder.is_some()
+                || twin.places.iter().map(|it| it[0]).filter(|at| own.chars.contains(at)).any(|at| stays(&at))
+            {
+                let looks = looks_in(&apply(&twin.page.text, &steps));
+                let seen = span.chars.start..(span.chars.end + looks.len()).saturating_sub(self.text.chars().count());
+                return Ok(self.dressed(twin.own_steps(steps).into(), &Wanted { looks, seen })?);
+            }
+        }
+        let steps = restate(self, span, &words)?;
+        let looks = looks_in(&apply(&self.text, &steps));
+        Ok(self.dressed(self.twin(&[], true).own_steps(steps).into(), &Wanted { looks, seen: 0..0 })?)
+    }
+
+    /// The same for an insertion that has tokens, and its models. Those are still offsets into this page.
+    pub(super) fn without_tokens(&self, step: Difference, mut modelled: Vec<Modelled>) -> Result<Restated, NoSuchLook> {
+        let text = apply(&self.text, std::slice::from_ref(&step));
+        let tokens = Vec::from_iter(text.chars().enumerate().filter(|(_, c)| is_token(*c)).map(|(at, _)| at));
+        let own = |at: usize| at - tokens.partition_point(|&token| token < at);
+        let steps = self.twin(&[], true).own_steps(vec![step]);
+        modelled.retain_mut(|it| {
+            it.new = own(it.new.start)..own(it.new.end);
+            let model = steps.iter().try_fold(it.model, |at, step| step.follow(at));
+            model.map(|model| it.model = model).is_some() && !it.new.is_empty()
+        });
+        self.dressed(Restated { steps, modelled }, &Wanted { looks: looks_in(&text), seen: 0..0 })
+    }
+}
+
+fn is_token(c: char) -> bool {
+    (SIGNS[0].1..=SIGNS[SIGNS.len() - 1].1).contains(&c)
+}
+
+/// That of each character but the tokens. A line whose signs do not pair says nothing.
+fn looks_in(text: &str) -> Vec<Option<Look>> {
+    let mut all = Vec::new();
+    for line in text.split_inclusive('\n') {
+        let (start, mut look, mut pairs) = (all.len(), 0, true);
+        for c in line.chars() {
+            let Some(index) = is_token(c).then(|| c as u32 - SIGNS[0].1 as u32) else {
+                all.push(Some(look));
+                continue;
+            };
+            let bit = 1 << index.div_ceil(2);
+            pairs &= index == 0 || (look & bit == 0) == (index % 2 == 1);
+            look ^= bit;
+        }
+        if !pairs || look != 0 {
+            all[start..].fill(None);
+        }
+    }
+    all
 }
 
 impl Twin<'_> {
     /// A stretch of the page, with the signs of its characters.
     pub fn span(&self, Span { bytes, chars }: &Span) -> Span {
-        let [first, last] = [chars.start, chars.end].map(|at| self.own.signs.partition_point(|it| it.at < at));
+        let [first, last] = [chars.start, chars.end].map(|at| self.signs.partition_point(|it| it.at < at));
         let bytes = bytes.start + first * OBJECT.len_utf8()..bytes.end + last * OBJECT.len_utf8();
         Span { bytes, chars: chars.start + first..chars.end + last }
     }
@@ -91,14 +189,17 @@ impl Twin<'_> {
         all.into_iter().map(own).collect()
     }
 
+    /// The same steps without any sign.
     fn own_steps(&self, steps: Vec<Difference>) -> Vec<Difference> {
         let mut signs = Vec::from_iter(self.places.iter().map(|it| it[0]));
         let own_step = |step: Difference| {
             let own = |at: usize| at - signs.partition_point(|&sign| sign < at);
-            let mut ours = step.clone();
+            let (mut ours, mut written) = (step.clone(), Vec::new());
             let is_idle = match &mut ours {
                 Difference::Splice(Splice { at, delete, insert })
                 | Difference::Restyle(Splice { at, delete, insert }) => {
+                    written.extend(insert.chars().zip(*at..).filter(|(c, _)| is_token(*c)).map(|(_, at)| at));
+                    insert.retain(|c| !is_token(c));
                     (*at, *delete) = (own(*at), own(*at + *delete) - own(*at));
                     *delete == 0 && insert.is_empty()
                 }
@@ -108,6 +209,7 @@ impl Twin<'_> {
                 }
             };
             signs.retain_mut(|at| step.follow(*at).map(|now| *at = now).is_some());
+            signs.extend(written);
             signs.sort_unstable();
             (!is_idle).then_some(ours)
         };

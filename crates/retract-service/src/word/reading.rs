@@ -113,6 +113,10 @@ impl Source {
 
 /// A Word document's page, from its text and all its paragraphs with offsets in characters.
 pub fn page_of(text: String, paragraphs: Vec<Paragraph>) -> Page {
+    let formats = paragraphs.iter().flat_map(|it| &it.formats);
+    let formats = Vec::from_iter(
+        formats.map(|it| (it.at as usize..(it.at + it.len) as usize, [it.struck, it.raised, it.lowered], it.hidden)),
+    );
     let notes = paragraphs.into_iter().enumerate().flat_map(|(line, own)| {
         let Paragraph { at, len, number, style, level, heading, part, flow, indent, align, objects, .. } = own;
         let row = own.cell.map(|cell| [cell.table, cell.row]);
@@ -120,7 +124,7 @@ pub fn page_of(text: String, paragraphs: Vec<Paragraph>) -> Page {
         let mark = Note::Mark(Mark { number, heading, is_aside: part != Part::Body, flow, look, row, level, line });
         objects.into_iter().map(|it| (it.at as usize, Note::Object(it.shown))).chain([((at + len) as usize, mark)])
     });
-    Page::of_word(text, notes.collect())
+    Page::of_word(text, notes.collect()).with_looks(&formats)
 }
 
 fn describe(line: retract_word::Paragraph, extent: impl Fn(u32, u32) -> (u32, u32)) -> Paragraph {

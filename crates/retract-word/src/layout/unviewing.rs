@@ -67,7 +67,10 @@ impl Layout<'_> {
             let count = |text: &str| text.lines().filter(|&other| other == line).count();
             line.is_empty() || count(new) <= count(&numbered)
         };
-        if !is_markdown && self.map.more.symbols.is_empty() && !paragraphs.iter().filter(|it| self.is_left_out(it)).any(lacks) {
+        if !is_markdown
+            && self.map.more.symbols.is_empty()
+            && !paragraphs.iter().filter(|it| self.is_left_out(it)).any(lacks)
+        {
             return None;
         }
         let (old, rest) = self.pieces(&paragraphs, &chars, &range, is_markdown);

@@ -1,0 +1,258 @@
+//! Which characters of a Word document are struck, raised or lowered, and models that make new ones so only if that is meant.
+//!
+//! Without a model, new words would look like the first that they replace or like a neighbour, on whichever side of a sign.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::{Modelled, OBJECT, Page};
+use crate::{Difference, Splice, apply};
+
+/// A bit for each of struck, raised and lowered.
+pub type Look = u8;
+const STRUCK: Look = 1;
+
+/// What a character has in place of a run if it ends a line, or has been written since the page was read.
+const MARK: u32 = u32::MAX;
+const NEW: u32 = 1 << 31;
+
+/// The steps to a new wording, and the models of its new characters.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Restated {
+    pub steps: Vec<Difference>,
+    pub modelled: Vec<Modelled>,
+}
+
+impl From<Vec<Difference>> for Restated {
+    fn from(steps: Vec<Difference>) -> Self {
+        Self { steps, modelled: Vec::new() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "no words of this Word document are struck, raised or lowered in that way, and no format can be added; leave out the signs"
+)]
+pub struct NoSuchLook;
+
+/// Some characters of one line and one format.
+#[derive(Clone, Copy, Debug, Default)]
+struct Run {
+    look: Look,
+    /// A view shows no signs around a raised `st`.
+    has_signs: bool,
+    /// One of its characters, by its offset before any step.
+    model: Option<usize>,
+}
+
+/// Empty if the whole document is plain.
+#[derive(Clone, Debug, Default)]
+pub struct Looks {
+    runs: Arc<Vec<Run>>,
+    /// The run of each character.
+    chars: Vec<u32>,
+}
+
+/// What the writer's signs say of the text after some steps.
+#[derive(Default)]
+pub struct Wanted {
+    /// By character.
+    pub looks: Vec<Option<Look>>,
+    /// Where it repeats the old signs, so that a character outside them is meant to be plain.
+    pub seen: Range<usize>,
+}
+
+impl Wanted {
+    fn at(&self, at: usize) -> Option<Look> {
+        self.looks.get(at).copied().flatten()
+    }
+}
+
+/// The characters that one splice writes.
+#[derive(Default)]
+struct Insertion {
+    /// A bit for each look that they might get by themselves.
+    natural: u8,
+    /// The one for them if no signs say otherwise.
+    usual: Look,
+    /// The run that they replace or follow.
+    near: usize,
+    /// Some of them may not get the right look by themselves. Then all need a model, since the others would follow those.
+    is_mixed: bool,
+}
+
+impl Looks {
+    pub(super) fn after(&self, steps: &[Difference]) -> Self {
+        let chars = if self.chars.is_empty() { Vec::new() } else { self.follow(steps, |_, _| NEW) };
+        Self { runs: self.runs.clone(), chars }
+    }
+
+    pub(super) fn note_signs(&mut self, stretch: Range<usize>) {
+        let runs = Arc::make_mut(&mut self.runs);
+        for &run in self.chars.get(stretch).unwrap_or_default() {
+            runs.get_mut(run as usize).into_iter().for_each(|run| run.has_signs = true);
+        }
+    }
+
+    /// `write` gives what a splice's characters have, from what it replaces and what stands beside that.
+    fn follow(&self, steps: &[Difference], mut write: impl FnMut(&[u32], [u32; 2]) -> u32) -> Vec<u32> {
+        // Two stacks, whose tops meet where a step is.
+        let (mut before, mut after) = (self.chars.clone(), Vec::new());
+        let seek = |before: &mut Vec<u32>, after: &mut Vec<u32>, to: usize| match to.checked_sub(before.len()) {
+            Some(by) => before.extend(after.drain(after.len().saturating_sub(by)..).rev()),
+            None => after.extend(before.drain(to..).rev()),
+        };
+        for step in steps {
+            let (Difference::Splice(Splice { at, delete: len, .. })
+            | Difference::Restyle(Splice { at, delete: len, .. })
+            | Difference::Move { at, len, .. }) = *step;
+            seek(&mut before, &mut after, at + len);
+            let cut = before.split_off(at.min(before.len()));
+            match step {
+                Difference::Move { to, .. } => {
+                    seek(&mut before, &mut after, if *to > at { to.saturating_sub(len) } else { *to });
+                    before.extend(cut);
+                }
+                Difference::Splice(Splice { insert, .. }) | Difference::Restyle(Splice { insert, .. }) => {
+                    let own = write(&cut, [&before, &after].map(|it| it.last().copied().unwrap_or(MARK)));
+                    before.extend(insert.chars().map(|c| if c == '\n' { MARK } else { own }));
+                }
+            }
+        }
+        before.extend(after.into_iter().rev());
+        before
+    }
+
+    fn look(&self, run: u32) -> Look {
+        self.runs.get(run as usize).map_or(0, |run| run.look)
+    }
+
+    /// Each new character has `NEW` and the index of its insertion. The first stands for those of earlier steps.
+    fn insertions(&self, steps: &[Difference], wanted: &Wanted) -> (Vec<u32>, Vec<Insertion>) {
+        let (mut all, mut erased) = (vec![Insertion::default()], 0);
+        let chars = self.follow(steps, |cut, beside| {
+            let mut like = Vec::from_iter(cut.iter().copied().filter(|&it| it != MARK));
+            let is_replacing = !like.is_empty();
+            like.extend(beside.into_iter().filter(|&it| it != MARK && !is_replacing));
+            let shared = |runs: &[u32]| runs.iter().map(|&it| self.look(it)).reduce(|a, b| a & b).unwrap_or(0);
+            // Words that take the place of all that is struck are meant to count.
+            let is_among_struck = beside.iter().any(|&it| self.look(it) & STRUCK != 0);
+            let usual = if is_replacing { shared(&like) } else { shared(&beside) };
+            let may_be = |&run: &u32| if run > NEW { u8::MAX } else { 1 << self.look(run) };
+            let near = |&run: &u32| if run < NEW { run as usize } else { all[(run - NEW) as usize].near };
+            let near = like.first().map_or(all[all.len() - 1].near, near);
+            let mut natural = like.iter().map(may_be).reduce(|a, b| a | b).unwrap_or(1);
+            // Words also look like those that the step before has deleted in their place.
+            let deleted = if is_replacing && !wanted.looks.is_empty() { natural } else { 0 };
+            natural |= if is_replacing { 0 } else { erased };
+            erased = deleted;
+            let usual = if is_among_struck { usual } else { usual & !STRUCK };
+            all.push(Insertion { natural, usual, near, is_mixed: false });
+            NEW + all.len() as u32 - 1
+        });
+        for (at, own) in chars.iter().enumerate() {
+            let Some(it) = own.checked_sub(NEW).and_then(|index| all.get_mut(index as usize)) else { continue };
+            it.is_mixed |= it.natural != 1 << wanted.at(at).unwrap_or(it.usual);
+        }
+        (chars, all)
+    }
+
+    fn model(&self, look: Look, near: usize) -> Option<usize> {
+        let outward = (0..self.runs.len()).flat_map(|by| [near.wrapping_sub(by), near + by + 1]);
+        outward.filter_map(|run| self.runs.get(run)).find_map(|run| run.model.filter(|_| run.look == look))
+    }
+}
+
+impl Page {
+    /// Takes in order the stretches that have any format, each with its look and whether it is hidden.
+    pub fn with_looks(mut self, formats: &[(Range<usize>, [bool; 3], bool)]) -> Self {
+        let (mut runs, mut chars, mut last) = (Vec::<Run>::new(), Vec::new(), None);
+        let (is_plain, mut formats) = (formats.iter().all(|it| it.1 == [false; 3]), formats.iter().peekable());
+        for (at, c) in self.text.chars().enumerate().take_while(|_| !is_plain) {
+            while formats.next_if(|it| it.0.end <= at).is_some() {}
+            let format = formats.peek().filter(|it| it.0.start <= at);
+            let own = (c != '\n').then_some(format.map(|it| it.0.start));
+            if std::mem::replace(&mut last, own) != own && own.is_some() {
+                let look = format.map_or(0, |it| it.1.iter().rev().fold(0, |look, &has| 2 * look + u8::from(has)));
+                runs.push(Run { look, ..Run::default() });
+            }
+            chars.push(if c == '\n' { MARK } else { runs.len() as u32 - 1 });
+            if let Some(run) = runs.last_mut().filter(|_| !matches!(c, '\n' | OBJECT) && format.is_none_or(|it| !it.2))
+            {
+                run.model.get_or_insert(at);
+            }
+        }
+        self.looks = Looks { runs: Arc::new(runs), chars };
+        self
+    }
+
+    /// Writes anew the old characters that some steps leave with another look than is wanted.
+    fn retyped(&self, steps: &[Difference], wanted: &Wanted) -> Vec<Splice> {
+        let (looks, text, mut retyped) = (&self.looks, apply(&self.text, steps), Vec::<Splice>::new());
+        for ((at, c), run) in text.chars().enumerate().zip(looks.follow(steps, |_, _| NEW)) {
+            let Some((run, look)) = looks.runs.get(run as usize).zip(wanted.at(at)) else { continue };
+            // Spaces at the edge of a stretch stand outside its signs.
+            let is_said = run.has_signs && wanted.seen.contains(&at) && !c.is_whitespace();
+            if (look & !run.look != 0 || look != run.look && is_said) && c != OBJECT {
+                match retyped.last_mut().filter(|last| last.at + last.delete == at) {
+                    Some(last) => {
+                        last.insert.push(c);
+                        last.delete += 1;
+                    }
+                    None => retyped.push(Splice { at, delete: 1, insert: c.into() }),
+                }
+            }
+        }
+        retyped
+    }
+
+    /// The same steps and models, with those that give each character its look.
+    pub(super) fn dressed(&self, restated: Restated, wanted: &Wanted) -> Result<Restated, NoSuchLook> {
+        let (Restated { mut steps, modelled: given }, looks) = (restated, &self.looks);
+        if looks.chars.is_empty() {
+            let is_plain = wanted.looks.iter().flatten().all(|&look| look == 0);
+            return if is_plain { Ok(Restated { steps, modelled: given }) } else { Err(NoSuchLook) };
+        }
+        steps.extend(self.retyped(&steps, wanted).into_iter().map(Difference::Splice));
+
+        // The engine keeps the letters that a replacement spells as before, and those would keep their looks.
+        let (_, all) = looks.insertions(&steps, wanted);
+        let mut are_mixed = all[1..].iter().map(|it| it.is_mixed && !wanted.looks.is_empty());
+        let parted = |step: Difference| match step {
+            Difference::Move { .. } => vec![step],
+            Difference::Splice(it) | Difference::Restyle(it) => match are_mixed.next() == Some(true) && it.delete > 0 {
+                true => {
+                    let gone = Splice { insert: String::new(), ..it };
+                    [Splice { at: it.at + it.delete, delete: 0, ..it }, gone].map(Difference::Splice).into()
+                }
+                false => vec![Difference::Splice(it)],
+            },
+        };
+        let steps = Vec::from_iter(steps.into_iter().flat_map(parted));
+
+        let ((chars, insertions), mut modelled) = (looks.insertions(&steps, wanted), Vec::<Modelled>::new());
+        let mut found = rustc_hash::FxHashMap::default();
+        for (at, &own) in chars.iter().enumerate().filter(|(_, own)| **own > NEW) {
+            let given = given.get(given.partition_point(|it| it.new.end <= at)).filter(|it| it.new.start <= at);
+            let mut model = given.map(|it| (it.model, false));
+            if let Some(&Insertion { is_mixed, usual, near, .. }) = insertions.get((own - NEW) as usize) {
+                let run = given.map(|it| chars[it.model]);
+                let look = wanted.at(at).unwrap_or(if run.is_some() { 0 } else { usual });
+                let near = run.filter(|&run| run < NEW).map_or(near, |run| run as usize);
+                if run.map_or(is_mixed, |run| looks.look(run) != look) {
+                    match *found.entry((look, near)).or_insert_with(|| looks.model(look, near)) {
+                        Some(other) => model = Some((other, true)),
+                        None if look != 0 && wanted.at(at).is_some() => return Err(NoSuchLook),
+                        None => {}
+                    }
+                }
+            }
+            let Some((model, is_in_base)) = model else { continue };
+            match modelled.last_mut().filter(|it| (it.new.end, it.model, it.is_in_base) == (at, model, is_in_base)) {
+                Some(last) if own != MARK => last.new.end += 1,
+                _ => modelled.push(Modelled { new: at..at + 1, model, is_in_base }),
+            }
+        }
+        Ok(Restated { steps, modelled })
+    }
+}

@@ -1,0 +1,10 @@
+# A view's signs, sent back, did not mean what they showed (late1-2, 4, 5)
+
+- **Found by** the tester of the Word fixes. `m<sup>2</sup>` in new words went out as text, swapped phrases made 10⁶ into 106, and words after a closing `~~` were struck.
+- **Cause.** Signs were only matched with old ones, as objects. Nothing gave a new character its look, so it took its neighbour's.
+- **Fix.** Signs are tokens in both texts while those are compared, and the tokens in the result say how each character is to look (`page/signs.rs`).
+  New characters that would get another look get a model, which may be a character that the same edit deletes. Old ones that have another are written anew (`page/looks.rs`).
+  A writer who repeats none of the old signs has not seen them, so old words then keep their looks. Signs for a look that the document lacks are refused.
+- **Tried in vain.** Retyping a letter as one splice: the engine keeps the rest of a word that is spelt as before. A model for only the raised part of an insertion: the rest follows its first character.
+- **Cost.** An edit that needs a model is made on a copy of the document. A document with any such look takes 4 more bytes a character while an edit is placed. The format is unchanged.
+- **Tests.** `word_signs_of_a_view_go_out_as_words.py`, `word_reordered_words_lose_their_signs.py`, `word_words_outside_the_signs_are_struck.py`, and the seeded `word_some_rewrite_gives_other_signs.py`.
