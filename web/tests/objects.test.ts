@@ -182,3 +182,19 @@ test("word3-1: Replace all writes nothing beside an object that it did not match
   }
   await world.agreeOn(text.replace("pays", "owes").replace("Clause", "Section"), doc, [ana, ben]);
 });
+
+test("a pattern's replacement deletes no note, but can keep it", async () => {
+  const { doc, ana, ben, text } = await opened();
+  await ana.press("Control+f");
+  await ana.page.getByLabel("pattern").check();
+  await ana.page.getByRole("textbox", { name: "Find" }).fill("interest(.+)");
+  for (const [words, outcome] of [
+    ["a fee.", /^Replaced 0 matches, and left 1/],
+    ["a fee$1", /^Replaced 1 match$/],
+  ] as const) {
+    await ana.page.getByRole("textbox", { name: "Replace" }).fill(words);
+    await ana.button(/^replace all$/i).click();
+    await ana.shows(outcome, ".cm-count");
+  }
+  await world.agreeOn(text.replace("interest", "a fee"), doc, [ana, ben]);
+});

@@ -6,8 +6,6 @@ import {
   findNext,
   findPrevious,
   getSearchQuery,
-  replaceAll,
-  replaceNext,
   SearchQuery,
   setSearchQuery,
 } from "@codemirror/search";
@@ -19,13 +17,16 @@ import { shownIn } from "../word/inline";
 import { dialect } from "./dialect";
 import { isInAddress, isWholeAt, isWrapped, markAround, readerPattern } from "./reading";
 import { casing } from "./capitals";
-import { editsFor } from "./replacing";
+import { UNDER_HEADINGS } from "./markup/tables";
+import { editsFor, editsForPattern } from "./replacing";
 
 /** Counting reads the whole text, so after others' edits it waits. */
 const RECOUNT_MS = 1000;
 
 /** The keys of this scope undo in the document, unless the user was last typing in one of the panel's fields. */
 export const UNDO_SCOPE = "undo";
+
+type Found = { from: number; to: number; match: RegExpExecArray };
 
 /** What was typed for each query that this panel made. Any other query came from the selection. */
 const typedFor = new WeakMap<SearchQuery, { words: string; pattern: boolean }>();
@@ -49,8 +50,9 @@ function isMatch(wholeWords: boolean, found: string, { doc }: EditorState, from:
   return !found || (fits(from, true) && fits(to, false));
 }
 
-/** Only a pattern finds the end of a paragraph. */
+/** Only a pattern finds the end of a paragraph, or the line under a table's headings. */
 function isInOneParagraph({ doc }: EditorState, from: number, to: number): boolean {
+  if (dialect.isMarkdown && UNDER_HEADINGS.test(doc.lineAt(from).text)) return false;
   for (let line = doc.lineAt(from); line.to < to; line = doc.line(line.number + 1))
     if (!isWrapped(line.text, doc.line(line.number + 1).text)) return false;
   return true;
@@ -175,10 +177,10 @@ export class FindPanel implements Panel {
     this.recount();
   }
 
-  private matches(): { from: number; to: number }[] {
+  private matches(): Found[] {
     const { state } = this.view;
     const query = getSearchQuery(state);
-    return query.valid ? Array.from({ [Symbol.iterator]: () => query.getCursor(state) }) : [];
+    return query.valid ? Array.from({ [Symbol.iterator]: () => query.getCursor(state) as Iterator<Found> }) : [];
   }
 
   private say(text: string): void {
@@ -192,9 +194,13 @@ export class FindPanel implements Panel {
   }
 
   /** Returns how many had to stay. */
-  private replace(places: { from: number; to: number }[]): number {
+  private replace(places: Found[]): number {
     const cased = casing(this.words.value, this.replacement.value, () => this.view.state.sliceDoc());
-    const edits = places.map((place) => editsFor(this.view.state, place, this.words.value, cased));
+    const edits = places.map((place) =>
+      this.pattern.checked
+        ? editsForPattern(this.view.state, place, this.replacement.value)
+        : editsFor(this.view.state, place, this.words.value, cased),
+    );
     this.view.dispatch({ changes: edits.flatMap((each) => each ?? []), userEvent: "input.replace" });
     return edits.filter((each) => !each).length;
   }
@@ -203,11 +209,12 @@ export class FindPanel implements Panel {
     if (this.view.state.readOnly) return;
     this.isTyping = false;
     const { from, to } = this.view.state.selection.main;
-    if (this.pattern.checked) replaceNext(this.view);
-    else {
-      this.replace(this.matches().filter((match) => match.from === from && match.to === to));
-      findNext(this.view);
-    }
+    const before = this.view.state.doc;
+    this.replace(this.matches().filter((match) => match.from === from && match.to === to));
+    // The next match is looked for behind all the new words, and not among them.
+    const anchor = to + this.view.state.doc.length - before.length;
+    if (this.view.state.doc !== before) this.view.dispatch({ selection: { anchor: Math.max(0, anchor) } });
+    findNext(this.view);
     this.recount();
   }
 
@@ -216,12 +223,11 @@ export class FindPanel implements Panel {
     this.isTyping = false;
     const matches = this.matches();
     const before = this.view.state.doc;
-    if (this.pattern.checked) replaceAll(this.view);
     const free = matches.filter(({ from, to }) => {
       const line = before.lineAt(from);
-      return this.pattern.checked || !isInAddress(line.text, { from: from - line.from, to: to - line.from });
+      return from === to || !isInAddress(line.text, { from: from - line.from, to: to - line.from });
     });
-    const left = this.pattern.checked ? 0 : this.replace(free);
+    const left = this.replace(free);
     const replaced = count(this.view.state.doc === before ? 0 : free.length - left, "match", "matches");
     const leftIn = (where: string, many: number) => (many ? `, and left ${many} in ${where}` : "");
     this.say(`Replaced ${replaced}${leftIn("references", left)}${leftIn("addresses", matches.length - free.length)}`);

@@ -28,18 +28,28 @@ const STANDS_ALONE = /^(?:#{1,6} |\|.*\||([-*=])\1{2,}\s*$)/;
 const CITES = /(?:\b(?:clause|section|paragraph|article|item)s?|§)\s*$/i;
 const RUNS_ON = /[^\s.:;!?*_](?<![;,] (?:and|or))[\s*_]{0,8}$/;
 const SHOWN_ADDRESS = /\b(?:[a-z]{2,9}:\/\/|mailto:|www\.)[^\s<>|[\]]+|(?<![\w.+-])[\w.+-]+@[\w-]+(?:\.[\w-]+)+/gi;
+/** What a link's definition or a tag points to, also without a host. */
+const TARGET = /(?<=^ {0,3}\[[^\]^]{1,200}\]: {0,4})(?=#|\S*(?:\/|\w\.[a-z]{2}))\S+|(?<=\b(?:src|href)=["'])[^\s"']+/gi;
 const LONGEST_ADDRESS = 500;
 const UNSPACED = /[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}-]/u;
 const LIGATURES: Record<string, string> = { ffi: "ﬃ", ffl: "ﬄ", ff: "ﬀ", fi: "ﬁ", fl: "ﬂ", "...": "…" };
 
 const escaped = (text: string) => text.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&");
 
-function patternOf(piece: string): string {
+/** Signs that are typed without a word mean just those, but a keyboard's quotation marks stand for all styles. */
+const isLiteral = (typed: string) => !/[\p{L}\p{N}'"]/u.test(typed);
+
+/** Spaces at either end of the typed words. Several find no fewer, and only one that is beside a word finds a wrap. */
+function edgeOf(spaces: string, isAlone: boolean): string {
+  return spaces.length > 1 || isAlone || !dialect.isMarkdown ? `${BLANK}{${spaces.length},}` : `(?:${BLANK}+|${WRAP})`;
+}
+
+function patternOf(piece: string, literally = false): string {
   if (/^\s/.test(piece)) return `(?:${WRAP}|${BLANK}+)`;
   // A line finds the whole of any that is at least as long.
   if (piece.startsWith(LINE)) return `(?<!_)${piece}+(?!_)`;
   const alike = LOOK_ALIKES.find((marks) => marks.includes(piece));
-  if (alike) return `[${alike}]`;
+  if (alike && !literally) return `[${alike}]`;
   const forms = new Set([piece.normalize("NFC"), piece.normalize("NFD"), LIGATURES[piece.toLowerCase()] ?? piece]);
   return `(?:${[...forms].map(escaped).join("|")})`;
 }
@@ -63,12 +73,16 @@ export function readerPattern(words: string, mayBeObjects = false): string {
     const unseen = `(?:(?!${LINE}${isMark ? `|${patternOf(after)}` : ""})(?:${UNSEEN}))*`;
     return UNSPACED.test(before) && /\S/.test(after) ? `${unseen}(?:${WRAP})?` : unseen;
   };
-  const bare = (piece: string) => (piece.trim() ? patternOf(piece) : `${BLANK}+`);
+  const bare = (piece: string, at: number) => {
+    if (piece.trim()) return patternOf(piece, isLiteral(plain));
+    if (at === 0 || at === pieces.length - 1) return edgeOf(piece, pieces.length === 1);
+    return dialect.isMarkdown ? patternOf(piece) : `${BLANK}+`;
+  };
   // An object goes on standing for later pieces only if it is within the match.
-  const orObject = (piece: string, at: number) => `(?:${bare(piece)}|${OBJECT}${at ? `|(?<=${OBJECT})` : ""})`;
+  const orObject = (piece: string, at: number) => `(?:${bare(piece, at)}|${OBJECT}${at ? `|(?<=${OBJECT})` : ""})`;
   if (!dialect.isMarkdown) return pieces.map(mayBeObjects ? orObject : bare).join("\xAD?");
   const parts = pieces.map(
-    (piece, at) => (at ? joint(pieces[at - 1]!, piece) + escapeOf(piece) : "") + patternOf(piece),
+    (piece, at) => (at ? joint(pieces[at - 1]!, piece) + escapeOf(piece) : "") + bare(piece, at),
   );
   return parts.length ? `${parts.join("")}(?!\\p{M})` : "";
 }
@@ -112,6 +126,7 @@ export function isWholeAt(line: string, at: number, start: boolean): boolean {
 export function isWrapped(upper: string, lower: string): boolean {
   const depth = (line: string) => QUOTED.exec(line)![0].split(">").length;
   const [above, below] = [upper.replace(QUOTED, ""), lower.replace(QUOTED, "")];
+  if (!above || !below) return false;
   if (depth(lower) > depth(upper) || STANDS_ALONE.test(above) || STANDS_ALONE.test(below)) return false;
   const marker = [CLAUSE_NUMBER, ITEM].find((kind) => kind.test(below));
   // A number in mid-sentence is no marker, unless the line above has one of its kind.
@@ -122,7 +137,8 @@ export function isWrapped(upper: string, lower: string): boolean {
 export function isInAddress(line: string, { from, to }: Stretch): boolean {
   if (/\s|\w\.[a-z]{2}|\w@\w|\/\//i.test(line.slice(from, to))) return false;
   const start = Math.max(0, from - LONGEST_ADDRESS);
-  return [...line.slice(start, to + LONGEST_ADDRESS).matchAll(SHOWN_ADDRESS)].some(
+  const near = line.slice(start, to + LONGEST_ADDRESS);
+  return [...near.matchAll(SHOWN_ADDRESS), ...near.matchAll(TARGET)].some(
     ({ 0: address, index }) => start + index <= from && to <= start + index + address.length,
   );
 }
@@ -146,7 +162,8 @@ export function replacementFor(found: string, typed: string, words: string): str
     for (const [link, linked] of found.matchAll(LINKS)) words = words.replace(linked!, () => link);
   const seen = found.replace(TAGS, "");
   const apostrophe = seen.includes("’") ? "’" : "'";
-  const styled = /[“”]/.test(seen) ? words.replace(/(?<=^|[\s([])"/g, "“").replaceAll('"', "”") : words;
+  const styled =
+    /[“”]/.test(seen) && !isLiteral(typed) ? words.replace(/(?<=^|[\s([])"/g, "“").replaceAll('"', "”") : words;
   const kept = styled.replace(/(?<=\p{L})'/gu, apostrophe);
   const [closing, opening] = typed.includes("<") ? ["", ""] : loneTags(found);
   return closing ? kept + closing + opening : opening + kept;
