@@ -42,6 +42,8 @@ fn a_new_clause_is_written_like_its_sibling() {
         (After, "1", "New.", "1. Fees.\n1.1 Pay.\n{|2. New.\n}{2|3}. Law.\n{2|3}.1 Ours.\n{2|3}.1.1 All of it.\n"),
         (Before, "1", "New.", "{|1. New.\r\n\r\n}{1|2}. Fees.\r\n\r\n{2|3}. Law.\r\n"),
         (After, "1", "The \"Cap\" is Al's.", "1. The “Fees” are Al’s.{|\n\n2. The “Cap” is Al’s.}"),
+        (Before, "1", "New.", "{|1. New.\r\r}{1|2}. Fees.\r\r{2|3}. Law.\r"),
+        (After, "1", "New.", "1. Fees.\n{|2. New.\n}{2|3}. Law.\n{2|3}.1.1 Ours.\n{2|3}.1.2 See clause {2|3}.1.1.\n"),
         (After, "2", "New.", "1) Fees.\n2) Law.{|\n3) New.}"),
         (After, "1", "Tax\n\nAdd it.", "## 1. Fees\n\nPay.\n\n{|## 2. Tax\n\nAdd it.\n\n}## {2|3}. Law\n\nOurs.\n"),
         (After, "Fees", "Tax\n\nAdd it.", "## Fees\n\nPay.\n\n{|## Tax\n\nAdd it.\n\n}## Law\n"),
@@ -86,6 +88,14 @@ fn citations_follow_unless_they_may_mean_another_text() {
         ("See 15 U.S.C. § 2 and also Article 3 GDPR.", &["§ 2", "Article 3"]),
         ("This clause “{2|3}.1”.", &[]),
         ("Section 1 or 2.", &["Section 1 or 2"]),
+        ("Under clause {2|3}, 3 (three) months pass, and under clause {2|3}, 3 (full) terms.", &["clause 2, 3"]),
+        ("Under clause {3|4}, 2.1 tonnes go, and clause {2|3}.1 or {2|3}.2 applies.", &["clause 3, 2.1"]),
+        ("UCC ARTICLE 2 DOES NOT APPLY, EXCEPT UNDER SECTION {3|4}.", &["ARTICLE 2"]),
+        ("Selon l’article 2 du Code civil. Es gilt § 3 UStG. Sections {2|3} and {3|4} do not.", &["article 2", "§ 3"]),
+        ("The Bribery Act 2010, in particular section 2. ISO/IEC 27001:2013, clause 3.", &["section 2", "clause 3"]),
+        ("It is in this Agreement, including Section {2|3}, and the Fees in Section {3|4}.", &[]),
+        ("These survive: 1 (Fees) and 2 (Term).", &["2"]),
+        ("Clause {2|3}.1 (b) and Section {2|3}.0 survive.", &[]),
         ("It is as in Regulation 2016/679, Article 2(1) or any later law.", &["Article 2(1)"]),
         ("It is as in Regulation (EU) 2016/679, Article 2 and Article 3.", &["Article 2", "Article 3"]),
         ("It is as in the GDPR (Article 3).", &["Article 3"]),
@@ -134,6 +144,24 @@ fn a_citation_of_its_own_sentence_or_annex_does_not_follow_a_namesake() {
         let (text, doubts) = add(&old, Side::Before, before, "new;").unwrap();
         assert_eq!((text, doubts.len()), (wanted, left));
     }
+}
+
+#[test]
+fn an_item_is_one_of_the_clause_that_is_cited_beside_it() {
+    let terms = "1. Pay:\n{|(a) new;\n}({a|b}) now;\n({b|c}) all.\n2. Ship:\n(a) soon;\n(b) well. ";
+    for (marked, left) in [
+        ("Clause 1 ({a|b}) and ({b|c}), and clause 2 (b).", 0),
+        ("Clause 1, paragraph ({b|c}), applies.", 0),
+        ("Paragraph (b) of clause 1.", 1),
+        ("Paragraph (b) of clause 2, and paragraph (a).", 0),
+        ("Section 1 (b) of the Act.", 1),
+    ] {
+        let [old, wanted] = sides(&format!("{terms}{marked}"));
+        let (text, doubts) = add(&old, Side::Before, "1(a)", "new;").unwrap();
+        assert_eq!((text, doubts.len()), (wanted, left), "{doubts:?}");
+    }
+    let text = "1. Sell:\n(a) test;\n(b) ship, subject to paragraph (a).\n2. Buy:\n(a) pay;\n(b) sign.\n";
+    assert_eq!(relocate(text, "1(b)", Side::After, "2(a)").unwrap().1, ["paragraph (a)"]);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use std::ops::Range;
 
 pub(crate) use hunks::Hunk;
 use hunks::OnStyle;
-pub(crate) use style::{plain, with_quotes};
+pub(crate) use style::{line_ends, plain, with_line_ends, with_quotes};
 use tokens::Tokens;
 pub(crate) use tokens::mix;
 

@@ -18,13 +18,13 @@ pub(crate) fn plain(c: char) -> char {
 }
 
 /// The offset after each line end of a text. `\r\n` is one.
-pub(super) fn line_ends(text: &str) -> impl DoubleEndedIterator<Item = usize> {
+pub(crate) fn line_ends(text: &str) -> impl DoubleEndedIterator<Item = usize> {
     let ends = text.char_indices().filter(|&(at, c)| is_line_end(c) && !text[at..].starts_with("\r\n"));
     ends.map(|(at, c)| at + c.len_utf8())
 }
 
 /// `new` with the line end that is commonest in the first of `samples` that has any.
-pub(super) fn with_line_ends<'a>(new: &'a str, samples: &[&str]) -> Cow<'a, str> {
+pub(crate) fn with_line_ends<'a>(new: &'a str, samples: &[&str]) -> Cow<'a, str> {
     let commonest = |sample: &&str| {
         let count = |byte| memchr::memchr_iter(byte, sample.as_bytes()).count();
         let both = memchr::memmem::find_iter(sample.as_bytes(), "\r\n").count();

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{NoSuchLook, Page, Restated};
-use crate::compare::with_quotes;
+use crate::compare::{line_ends, with_line_ends, with_quotes};
 use crate::outline::{Marker, after_separator, is_caption, lines};
 use crate::span::Ruler;
 use crate::{Clause, Difference, Side, Splice, around_number, is_line_end};
@@ -79,9 +79,8 @@ impl Page {
             let (step, modelled) = self.add_paragraphs((side, sibling), &new, self.gap(clauses, sibling));
             return Ok(self.without_tokens(step, modelled)?);
         }
-        let line_end = if text.contains("\r\n") { "\r\n" } else { "\n" };
-        let (new, gap) =
-            (self.headed(sibling, &new).replace('\n', line_end), line_end.repeat(self.gap(clauses, sibling)));
+        let [new, gap] = [self.headed(sibling, &new), "\n".repeat(self.gap(clauses, sibling))]
+            .map(|it| with_line_ends(&it, &[text]).into_owned());
         let step = match side {
             Side::Before => insertion(span.chars.start, new + &gap),
             Side::After => {
@@ -95,8 +94,8 @@ impl Page {
     /// How many line ends part a clause from its siblings.
     fn gap(&self, clauses: &[Clause], clause: &Clause) -> usize {
         let above = |clause: &Clause| {
-            let blank = self.text[..clause.span.bytes.start].chars().rev().take_while(|c| c.is_whitespace());
-            Some(blank.filter(|&c| c == '\n').count()).filter(|&count| count > 0)
+            let before = &self.text[..clause.span.bytes.start];
+            Some(line_ends(&before[before.trim_end().len()..]).count()).filter(|&count| count > 0)
         };
         let next = clauses
             .iter()

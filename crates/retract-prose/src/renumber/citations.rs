@@ -74,7 +74,12 @@ impl<'a> Index<'a> {
     }
 
     /// What a citation could mean. One without a clause's number means an item near the entry `near`.
-    fn meanings(&self, text: &[char], Citation { word, parts, .. }: &Citation, near: Option<usize>) -> Vec<Path> {
+    fn meanings(
+        &self,
+        text: &[char],
+        Citation { start, word, parts, .. }: &Citation,
+        near: Option<usize>,
+    ) -> Vec<Path> {
         let (clause, items) = (&parts[0], &parts[1..]);
         if clause.is_empty() {
             return Vec::from_iter(
@@ -89,7 +94,10 @@ impl<'a> Index<'a> {
         // In a list inside a list, `3.1` is item 1 of item 3.
         let dots = clause.clone().filter(|&at| text[at] == '.');
         let split = [clause.start].into_iter().chain(dots.clone().map(|dot| dot + 1)).zip(dots.chain([clause.end]));
-        for levels in [vec![clause.clone()], split.map(|(start, end)| start..end).collect()] {
+        // `Section 2.0` is clause 2, but a bare `2.0` is mostly a version.
+        let has_zero = *start < clause.start && text[clause.clone()].ends_with(&['.', '0']);
+        let whole = clause.start..clause.end - if has_zero { 2 } else { 0 };
+        for levels in [vec![clause.clone()], vec![whole], split.map(|(start, end)| start..end).collect()] {
             let heads = self.by_number.get(&String::from_iter(&text[levels[0].clone()]));
             let rest = [&levels[1..], items].concat();
             let path = |&head: &usize| [vec![(levels[0].clone(), head)], self.descend(text, head, &rest)].concat();
@@ -159,7 +167,13 @@ impl<'a> Index<'a> {
             && paths.iter().all(is_in_part)
             && matches!(&paths[..], [path] if [None, home].contains(&part_of(path)) && self.exists(text, citation, path));
         let mut outcomes = paths.iter().map(|path| self.renumbered(text, path));
+        // `paragraph (a)` means an item of a list that it stands in.
+        let has_left = |path: &Path| {
+            let list = self.is_now[path[0].1].and_then(|it| now.0[it].parent);
+            citation.is_item() && last.is_none() && !now.ancestry(holder).any(|it| Some(it) == list)
+        };
         let changes = match is_clear {
+            _ if paths.iter().any(has_left) => None,
             true => outcomes.next().flatten(),
             false => outcomes.all(|own| own.is_some_and(|own| own.is_empty())).then(Vec::new),
         };
@@ -224,11 +238,23 @@ pub fn follow(text: &str, then: &Entries, now: &Entries, numbers: &[Number]) -> 
     let text = Vec::from_iter(text.chars());
     let chains = Vec::from_iter(chains(&text));
     let (index, mut changes, mut doubts) = (Index::new(&text, &chains, [then, now], numbers), Vec::new(), Vec::new());
-    for chain in chains {
+    let mut chains = chains.into_iter().peekable();
+    while let Some(mut chain) = chains.next() {
         let (mut verdicts, part) = (Vec::<Verdict>::new(), chain.last().and_then(|it| own_part(&text[it.end..])));
-        for citation in &chain {
-            let last = verdicts.last().and_then(|verdict| then.0[verdict.meant?].parent);
-            verdicts.push(index.judge(&text, citation, last, part));
+        // The clause of `paragraph (b) of clause 2`.
+        let is_outer = |next: &&Citation| {
+            let gap = chain.last().and_then(|it| text.get(it.end..next.start)).filter(|gap| gap.len() < LONGEST_TITLE);
+            gap.is_some_and(|gap| String::from_iter(gap).trim().eq_ignore_ascii_case("of"))
+        };
+        let outer = chains.peek().map(|next| &next[0]).filter(is_outer);
+        let outer = outer.and_then(|it| index.judge(&text, it, None, None).meant);
+        for citation in &mut chain {
+            let before = verdicts.last().and_then(|verdict| verdict.meant);
+            let last = if citation.is_in_last { before } else { before.and_then(|it| then.0[it].parent) };
+            // An item is no surer than its clause.
+            citation.is_in_doubt |= citation.is_item()
+                && verdicts.last().is_some_and(|it| !it.is_clear && (citation.is_in_last || it.meant.is_some()));
+            verdicts.push(index.judge(&text, citation, last.or(outer.filter(|_| citation.is_item())), part));
             if let [.., first, last] = &mut verdicts[..]
                 && citation.ends_range
                 && !index.keeps_members([first, last])

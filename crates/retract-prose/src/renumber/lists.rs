@@ -111,7 +111,13 @@ pub fn numbers(
             Some(parent) if above.map_or(model.is_none(), |it| bare.parse() == Ok(it.place)) => {
                 parent.place.to_string()
             }
-            _ => bare.to_owned(),
+            // It may skip a level, as `2.1.1` straight under `2.`.
+            _ => (entry.parent.zip(above))
+                .filter(|(parent, above)| now.label(*parent).is_some_and(|it| it.kind == above.kind))
+                .and_then(|(parent, above)| {
+                    Some(format!("{}.{}", numbers[parent].cited, bare.strip_prefix(above.text)?.strip_prefix('.')?))
+                })
+                .unwrap_or_else(|| bare.to_owned()),
         };
         numbers[index].cited.insert_str(0, &(bare + separator));
     }

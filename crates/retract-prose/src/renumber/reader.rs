@@ -24,6 +24,14 @@ const RANGES: [&str; 7] = ["-", "‑", "–", "—", "to", "through", "thru"];
 const HERE: [&str; 5] = ["above", "below", "hereof", "herein", "hereto"];
 /// What may stand between a number and the name of its text.
 const ASIDES: [&str; 8] = [",", "as", "amended", "respectively", "inclusive", "et", "seq", "ff"];
+/// What may stand between the name of a text and a citation of it.
+const POINTERS: [&str; 8] =
+    ["in", "particular", "particularly", "especially", "notably", "including", "specifically", "namely"];
+/// `of` in other languages.
+const OF: [&str; 9] = ["du", "de", "des", "der", "del", "della", "da", "do", "van"];
+/// In a passage of capitals, any other word before a citation may be a name.
+const PLAIN_WORDS: &str = "and as at by except for from if in including notwithstanding of on or per see that these \
+                           this to under unless with within";
 const THIS: [&str; 2] = ["this", "these"];
 /// Words that name another text, also in lower case.
 const TEXTS: [&str; 18] = [
@@ -66,7 +74,16 @@ pub struct Citation {
     pub is_in_doubt: bool,
     /// The citation before it begins that range.
     pub ends_range: bool,
+    /// It is an item of the clause that is cited before it, as in `Clause 2, paragraph (b)`.
+    pub is_in_last: bool,
     says_here: bool,
+}
+
+impl Citation {
+    /// Whether it has no clause's number, as `paragraph (b)`.
+    pub fn is_item(&self) -> bool {
+        self.parts[0].is_empty()
+    }
 }
 
 /// The citations of a text, in chains such as `Sections 3 (Fees), 4(a) and (b), or Section 6`.
@@ -196,19 +213,46 @@ impl Reader<'_> {
         }
         let end = from + len;
         let says_here = self.is_one_of(&self.token(self.after_title(end)), &HERE);
-        Some(Citation { start, word, parts, end, is_in_doubt: true, ends_range: false, says_here })
+        Some(Citation { start, word, parts, end, is_in_doubt: true, ends_range: false, is_in_last: false, says_here })
     }
 
     fn is_quantity(&self, Citation { parts, end, .. }: &Citation) -> bool {
-        let unit = self.after(*end).find(|token| !self.is_one_of(token, &[")", "-"]));
+        let unit = self.after(self.after_words(*end).unwrap_or(*end)).find(|token| !self.is_one_of(token, &[")", "-"]));
         unit.is_some_and(|unit| self.is_one_of(&unit, &UNITS))
             || matches!(self.0[..parts[0].start], [.., '$' | '£' | '€'] | [.., '0'..='9', '.'])
             || matches!(self.0[*end..], [',', '0'..='9', '0'..='9', '0'..='9', ..])
     }
 
+    fn is_spelt(&self, token: &Range<usize>) -> bool {
+        NUMBERS.split(' ').any(|it| self.is_one_of(token, &[it]))
+    }
+
+    /// The bracket that opens next, if one does.
+    fn bracket(&self, at: usize) -> Option<Range<usize>> {
+        self.after(at).next().filter(|it| self.is_one_of(it, &["("]))
+    }
+
+    /// Past the words of `2 (two)`.
+    fn after_words(&self, at: usize) -> Option<usize> {
+        let close = self.after(self.bracket(at)?.end).find(|it| !self.is_spelt(it))?;
+        self.is_one_of(&close, &[")"]).then_some(close.end)
+    }
+
+    /// Whether a capital in brackets comes next, as in `3 (Fees)`.
+    fn has_title(&self, citation: &Citation) -> bool {
+        self.bracket(citation.end).is_some_and(|open| self.0.get(open.end).is_some_and(|c| c.is_uppercase()))
+    }
+
+    /// The item of `Clause 2 (b)`.
+    fn item_apart(&self, clause: &Citation) -> Option<Citation> {
+        let item = self.number(self.bracket(clause.end)?.start, clause.start, clause.word)?;
+        let is_item = clause.parts.len() == 1 && self.0[item.parts.get(1)?.start].is_lowercase();
+        is_item.then_some(Citation { is_in_doubt: clause.is_in_doubt, is_in_last: true, ..item })
+    }
+
     /// Past a title in brackets, if one comes next.
     fn after_title(&self, at: usize) -> usize {
-        let Some(open) = self.after(at).next().filter(|open| self.is_one_of(open, &["("])) else { return at };
+        let Some(open) = self.bracket(at) else { return at };
         let close = self.0[open.start..].iter().take(LONGEST_TITLE).position(|&c| c == ')');
         close.map_or(at, |close| open.start + close + 1)
     }
@@ -234,23 +278,28 @@ impl Reader<'_> {
     fn list(&self, token: &Range<usize>) -> Option<Vec<Citation>> {
         let (word, mut expects_more, end) = self.level(token)?;
         // In `Section two (2)` and `Section 2 (two)` the digits must not change alone.
-        let is_spelt = |token: &Range<usize>| NUMBERS.split(' ').any(|it| self.is_one_of(token, &[it]));
-        let bracket = |at: usize| self.after(at).next().filter(|it| self.is_one_of(it, &["("]));
-        if let Some(open) = self.after(end).take_while(is_spelt).last().and_then(|last| bracket(last.end)) {
+        if let Some(open) =
+            self.after(end).take_while(|it| self.is_spelt(it)).last().and_then(|it| self.bracket(it.end))
+        {
             let number = self.number(open.end, token.start, word)?;
             return Some(vec![Citation { end: (number.end + 1).min(self.0.len()), ..number }]);
         }
         let first = self.number(self.token(end).start, token.start, word)?;
-        let in_words = bracket(first.end).and_then(|open| self.after(open.end).find(|it| !is_spelt(it)));
-        let mut list = vec![Citation { is_in_doubt: in_words.is_some_and(|it| self.is_one_of(&it, &[")"])), ..first }];
+        let mut list = vec![Citation { is_in_doubt: self.after_words(first.end).is_some(), ..first }];
         loop {
+            list.extend(self.item_apart(list.last()?));
             let (links, next) = self.links_after(list.last()?);
             let more =
                 self.number(next.start, token.start, word).filter(|it| !links.is_empty() && !self.is_quantity(it));
             let Some(more) = more else { return Some(list) };
             let has = |words: &[&str]| links.iter().any(|link| self.is_one_of(link, words));
-            // In `Section 3 and 2 copies` only the first number is cited.
-            let is_in_doubt = self.is_plain(&more) && self.end_of(&more) == more.end && !expects_more;
+            // In `Section 3 and 2 copies` and `Section 3, 2.1 tonnes` only the first number is cited.
+            let counts_something = more.parts.len() == 1
+                && (self.is_plain(list.last()?) || !has(&CONJUNCTIONS) && !has(&RANGES))
+                && self.after(more.end).next().is_some_and(|it| self.0[it.start].is_alphabetic() && !self.is_link(&it));
+            let is_marked = self.has_title(&more) || more.says_here;
+            let is_in_doubt = (self.is_plain(&more) || counts_something) && !is_marked && !expects_more
+                || self.after_words(more.end).is_some();
             expects_more &= !has(&CONJUNCTIONS) || self.is_one_of(&self.token(more.end), &RANGES);
             list.push(Citation { is_in_doubt, ends_range: has(&RANGES), ..more });
         }
@@ -268,10 +317,11 @@ impl Reader<'_> {
                 let (last, word) = (chain.last_mut()?, list[0].word);
                 last.is_in_doubt |= self.counts_inside(last, word) && names_attachment(word);
                 list.iter_mut().for_each(|it| it.is_in_doubt |= self.counts_inside(it, last.word));
+                list[0].is_in_last = list[0].is_item() && last.parts.len() == 1;
             }
             chain.extend(list);
         }
-        if self.follows_name(token) || self.precedes_name(token, chain.last()?) {
+        if self.follows_name(token) || self.may_follow_name(token) || self.precedes_name(token, chain.last()?) {
             chain.iter_mut().for_each(|citation| citation.is_in_doubt |= !citation.says_here);
         }
         chain.extend(self.stray(chain.last()?));
@@ -305,7 +355,8 @@ impl Reader<'_> {
         let is_inside = matches!(self.0[..token.start], [.., '0'..='9', '.'] | [.., ')']);
         let number = (!is_inside).then(|| self.number(token.start, token.start, "clause"))??;
         let is_dotted = self.0[number.parts[0].clone()].contains(&'.');
-        Some(number).filter(|it| (is_dotted || it.says_here) && !self.is_quantity(it))
+        Some(number)
+            .filter(|it| (is_dotted || it.says_here || !it.is_item() && self.has_title(it)) && !self.is_quantity(it))
     }
 
     /// Whether a name comes before a level's word, as in `Data Protection Act 2018, section 3` and `the GDPR (Article 9)`.
@@ -313,7 +364,12 @@ impl Reader<'_> {
         let is_between = |token: &Range<usize>| {
             self.0[token.start].is_ascii_digit()
                 || self.is_one_of(token, &[",", "(", ")", "/", "§", "'", "’", "s", "at"])
+                || matches!(self.0[token.start..], [':' | '-', '0'..='9', ..])
         };
+        // A lone `in` is no pointer.
+        let has_pointer =
+            self.before(word.start).find(|it| !is_between(it)).is_some_and(|it| self.is_one_of(&it, &POINTERS[1..]));
+        let is_between = |it: &Range<usize>| is_between(it) || has_pointer && self.is_one_of(it, &POINTERS);
         let tokens = Vec::from_iter(self.before(word.start).skip_while(is_between));
         let Some(last) = tokens.first() else { return false };
         let is_capitalised = |token: &Range<usize>| self.0[token.start].is_uppercase() && !self.is_capitals(word);
@@ -326,10 +382,19 @@ impl Reader<'_> {
         is_name && !self.is_one_of(last, &THIS) && !rest.next().is_some_and(|it| self.is_one_of(it, &THIS))
     }
 
+    /// The same in a passage of capitals, such as `UCC ARTICLE 2 DOES NOT APPLY`.
+    fn may_follow_name(&self, word: &Range<usize>) -> bool {
+        let is_plain = |token: &Range<usize>| PLAIN_WORDS.split(' ').any(|it| self.is_one_of(token, &[it]));
+        self.is_capitals(word)
+            && self.before(word.start).next().is_some_and(|it| self.is_capitals(&it) && !is_plain(&it))
+    }
+
     /// Whether one comes after the numbers, as in `Section 3, as amended, of the Act` and `section 3 Sale of Goods Act`.
     fn precedes_name(&self, word: &Range<usize>, last: &Citation) -> bool {
         let is_capitalised = |token: &Range<usize>| self.0[token.start].is_uppercase() && !self.is_capitals(word);
-        let is_acronym = |token: &Range<usize>| is_capitalised(token) && self.is_capitals(token);
+        let is_acronym = |token: &Range<usize>| {
+            is_capitalised(token) && self.0[token.start + 1..token.end].iter().any(|c| c.is_uppercase())
+        };
         if let [_, title, close] = &Vec::from_iter(self.after(last.end).take(3))[..]
             && is_acronym(title)
             && self.is_one_of(close, &[")"])
@@ -343,6 +408,8 @@ impl Reader<'_> {
         let next = self.token(end);
         if self.is_one_of(&next, &["of"]) {
             return !self.is_one_of(&self.token(next.end), &THIS);
+        } else if self.is_one_of(&next, &OF) {
+            return self.after(next.end).take(3).any(|it| is_capitalised(&it));
         }
         // After a comma, `the Agreement` is more likely the subject of the sentence.
         let is_lead =
