@@ -21,7 +21,7 @@ pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditR
             }
             reply => reply?,
         };
-        let is_meant_again = reply.undone || reply.in_base && names_other_clause(doc, &request, &reply).await?;
+        let is_meant_again = reply.undone || reply.in_base && names_other_clauses(doc, &request, &reply).await?;
         if !is_meant_again {
             return Ok(reply);
         }
@@ -30,29 +30,43 @@ pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditR
     }
 }
 
-/// Whether an agent that has seen an earlier call's result now means another clause by one of that call's names.
-async fn names_other_clause(doc: &Doc, request: &api::EditRequest, earlier: &api::EditReply) -> Result<bool> {
-    let title = async |name: &str, at| match doc.clause_with(name, &api::ReadClause { at, view: None }).await {
-        Err(error) if matches!(error.code(), Some(api::Code::NotFound | api::Code::Ambiguous)) => Ok(None),
-        read => read.map(|read| Some(read.clause.title)),
-    };
+/// Whether an agent that has seen an earlier call's result now means another clause by each name of that call. In doubt
+/// it is a repeat, whose note says to pass a new key.
+async fn names_other_clauses(doc: &Doc, request: &api::EditRequest, earlier: &api::EditReply) -> Result<bool> {
+    let (then, now) = (Some(earlier.version.clone()), &request.base);
     for edit in &request.edits {
         let name = match edit {
             api::Edit::Quote(quote) => quote.clause.as_deref(),
             api::Edit::Relocate(relocate) => relocate.moved.clause.as_deref(),
             _ => None,
         };
-        let Some(name) = name else { continue };
-        // The move itself gave the number away. By a title it is in place already, and changes nothing.
-        if matches!(edit, api::Edit::Relocate(_)) && request.renumber && earlier.changed {
-            return Ok(true);
-        }
-        let (then, now) = (title(name, Some(earlier.version.clone())).await?, title(name, request.base.clone()).await?);
-        if then.zip(now).is_some_and(|(then, now)| then != now) {
-            return Ok(true);
+        let Some(name) = name else { return Ok(false) };
+        let Some((old, new)) = named(doc, name, &then).await?.zip(named(doc, name, now).await?) else {
+            return Ok(false);
+        };
+        let is_other = if matches!(edit, api::Edit::Relocate(_)) {
+            // The move itself gave the number to the clause that still has it.
+            let is_number = new.number.is_some_and(|number| name.ends_with(&number));
+            request.renumber && earlier.changed && earlier.reverted_by.is_empty() && is_number && old.title == new.title
+        } else {
+            // The earlier clause is still there, under another name.
+            let is_unique = !old.title.is_empty() && named(doc, &old.title, &then).await?.is_some_and(|it| it == old);
+            is_unique && named(doc, &old.title, now).await?.is_some_and(|it| it.title == old.title && it != new)
+        };
+        if !is_other {
+            return Ok(false);
         }
     }
-    Ok(false)
+    Ok(true)
+}
+
+/// The one clause that has a name at a version.
+async fn named(doc: &Doc, name: &str, at: &Option<String>) -> Result<Option<api::Clause>> {
+    use api::Code::{Ambiguous, BadRequest, NotFound};
+    match doc.clause_with(name, &api::ReadClause { at: at.clone(), view: None }).await {
+        Err(error) if matches!(error.code(), Some(NotFound | Ambiguous | BadRequest)) => Ok(None),
+        read => Ok(Some(read?.clause)),
+    }
 }
 
 /// Takes the present version if the clause to rewrite is back to what the agent read, so that the rewrite is not stale.
