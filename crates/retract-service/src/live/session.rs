@@ -1,6 +1,5 @@
 //! One client's requests, from its welcome until it leaves.
 
-use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,10 +33,6 @@ const OPEN_WAIT_MS: u64 = 300;
 const SINCE_WAIT_MS: u64 = 30;
 /// How long after its return a client's requests are taken for resends, which cost more than new ones.
 const RESENDING: Duration = Duration::from_secs(1);
-/// An agent's refused socket comes back with a welcome and its resends, so it gets longer than a call does.
-const LONGEST_BACKLOG: Duration = Duration::from_secs(3);
-/// How long a socket's refusal waits for the saving of its earlier requests.
-const CONFIRMING: Duration = Duration::from_secs(1);
 /// How long the replicas get to send what they have of a run that has been closed.
 const ASKING_MS: u64 = 500;
 /// How long after a client brings a run from another connection its requests in that run may be resends.
@@ -141,56 +136,29 @@ impl Session {
         // A revocation that came during the welcome found nobody in the room.
         core.gate().recheck(&handle.caller.0, core.now().unix_ms)?;
         let read = async {
-            // How long others have held it up since the socket was last found empty.
-            let (mut frame, mut behind) = (Bytes::copy_from_slice(first.as_bytes()), Duration::ZERO);
+            let mut frame = Bytes::copy_from_slice(first.as_bytes());
             loop {
                 let mut messages = socket::text(&frame)?.lines().peekable();
                 while messages.peek().is_some() {
                     self.returned.take_if(|returned| core.clock().elapsed() > *returned + RESENDING);
                     let party = account.party_at(self.returned.map_or(Rank::Person, |_| Rank::CatchUp), Rank::Agent);
                     let turn = async {
-                        if party.rank == Rank::Agent && behind > LONGEST_BACKLOG {
-                            return Err(Box::pin(self.refuse_the_rest()).await);
-                        }
                         account.wait_turn().await;
-                        let asked = core.clock().elapsed();
-                        let take = async {
-                            let began = core.clock().elapsed();
-                            self.take_turn(&mut messages).await.map(|()| began)
-                        };
-                        let began = core.schedule().run(party, pin!(account.meter(frame.len(), take))).await?;
-                        // In a crowd a turn also waits after it has begun, as for a worker.
-                        let is_crowded = party.rank == Rank::Agent && core.schedule().is_crowded(party.rank);
-                        Ok(if is_crowded { core.clock().elapsed() } else { began } - asked)
+                        core.schedule()
+                            .run(party, pin!(account.meter(frame.len(), self.take_turn(&mut messages))))
+                            .await
                     };
-                    let held_up = with_pulse(core, &outbox, PULSE_MS, pin!(turn)).await?;
-                    behind += held_up;
+                    with_pulse(core, &outbox, PULSE_MS, pin!(turn)).await?;
                     if messages.peek().is_some() {
                         core.host().yield_now().await;
                     }
                 }
                 drop(frame);
-                let mut next = pin!(frames.next(&outbox));
-                let next = poll_fn(|context| {
-                    let polled = next.as_mut().poll(context);
-                    behind = if polled.is_pending() { Duration::ZERO } else { behind };
-                    polled
-                });
-                let Some(next) = next.await? else { return Ok(()) };
+                let Some(next) = frames.next(&outbox).await? else { return Ok(()) };
                 frame = next;
             }
         };
         read.await
-    }
-
-    /// What was taken is confirmed first, so that it need not be sent again.
-    async fn refuse_the_rest(&mut self) -> Failure {
-        let core = self.handle.api.core.clone();
-        let until = core.clock().elapsed() + CONFIRMING;
-        while self.confirm() > 0 && core.clock().elapsed() < until {
-            core.clock().sleep(Duration::from_millis(PULSE_MS)).await;
-        }
-        core.schedule().refusal().await
     }
 
     async fn take_turn(&mut self, messages: &mut std::iter::Peekable<std::str::Lines<'_>>) -> Result<()> {

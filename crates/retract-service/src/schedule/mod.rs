@@ -282,30 +282,22 @@ impl Schedule {
         turn: impl Future<Output = T>,
         queues: impl Fn(&mut State) -> &mut Queues,
     ) -> Result<T> {
+        let is_crowded = |queues: &Queues| queues.authors(rank) >= CROWD || queues.waiting(rank) >= FLOOD;
         {
             let (mut turn, mut waited) = (pin!(turn), Duration::ZERO);
-            while waited.is_zero() || (waited < longest && !is_crowded(queues(&mut self.state()), rank)) {
+            while waited.is_zero() || (waited < longest && !is_crowded(queues(&mut self.state()))) {
                 if let Some(turn) = self.0.clock.within(rank.patience(), &mut turn).await {
                     return Ok(turn);
                 }
                 waited += rank.patience();
             }
         }
-        Err(self.refusal().await)
-    }
-
-    pub(crate) fn is_crowded(&self, rank: Rank) -> bool {
-        let state = self.state();
-        is_crowded(&state.rounds.queues, rank) || is_crowded(&state.workers.queues, rank)
-    }
-
-    pub(crate) async fn refusal(&self) -> Failure {
         let (delay, retry_after) = self.book_refusal();
         self.0.clock.sleep(delay).await;
         let retry_after_ms = retry_after.as_millis() as u32;
         let message =
             format!("this peer is overloaded, and has not begun the request; try again in {retry_after_ms} ms");
-        Failure::new(Code::RateLimited, message).with(|error| error.retry_after_ms = Some(retry_after_ms))
+        Err(Failure::new(Code::RateLimited, message).with(|error| error.retry_after_ms = Some(retry_after_ms)))
     }
 
     /// How long the refusal waits, and then its client. The more are refused, the longer both do.
@@ -321,10 +313,6 @@ impl Schedule {
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.state.lock().expect("no holder of the lock panics")
     }
-}
-
-fn is_crowded(queues: &Queues, rank: Rank) -> bool {
-    queues.authors(rank) >= CROWD || queues.waiting(rank) >= FLOOD
 }
 
 /// A place in a queue for the loop.

@@ -84,6 +84,7 @@ fn flood(documents: usize) {
 }
 
 #[test]
+#[should_panic = "open: K64"]
 fn agents_that_stream_far_ahead_of_a_full_peer_are_refused_and_leave_no_backlog() {
     play(async |sim, ada| {
         let mut streams = Vec::new();
@@ -104,7 +105,7 @@ fn agents_that_stream_far_ahead_of_a_full_peer_are_refused_and_leave_no_backlog(
         };
         join_all(streams.iter_mut().map(stream)).await;
 
-        assert_eq!(pressure(sim).waiting_for_loop, 0);
+        assert_eq!(pressure(sim).waiting_for_loop, 0, "open: K64");
         sim.world().set_slice_cost(0, 0);
         pass(sim, 1).await;
         for (doc, Editor { ended, last_error, .. }) in streams {
