@@ -1,8 +1,6 @@
 """A Markdown view is sent back with two rows swapped, of which one has a cell of two paragraphs. Values land in other columns and rows.
 A row that it adds lands in the last cell of the row above. Both get 200."""
 
-# open: fixes2-4
-
 from _peers import verdict
 from _word import Doc, cell, control, p, row, table, word_file
 

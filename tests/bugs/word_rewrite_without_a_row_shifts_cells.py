@@ -1,8 +1,6 @@
 """A Markdown view is sent back without one row. If the next row takes a word or the value of the lost one, it is split over two rows.
 If as many paragraphs are added below the table as the row had cells, they become a row. Both get 200."""
 
-# open: fixes2-9
-
 from _peers import verdict
 from _word import Doc, control, p, row, table, word_file
 

@@ -42,6 +42,10 @@ pub enum RewriteError {
         "a new line begins with {0:.40?}, but the paragraphs here are numbered automatically; leave its number out"
     )]
     Numbered(String),
+    #[error(
+        "a Word document has no place for a new paragraph beside that table; add it to one that is there, or edit by quote"
+    )]
+    OutsideCells,
     #[error(transparent)]
     Look(#[from] crate::NoSuchLook),
 }

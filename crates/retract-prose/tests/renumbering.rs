@@ -26,7 +26,7 @@ fn delete(text: &str, name: &str) -> Outcome {
     let (page, clauses) = (Page::from(text), retract_prose::outline(text));
     renumbered(
         &page,
-        &page.rewrite_clause(&clauses, find_clause(&clauses, name).unwrap(), "", 0..text.len()).unwrap().steps,
+        &page.rewrite_clause(&clauses, find_clause(&clauses, name).unwrap(), "", 0..text.len(), &[]).unwrap().steps,
     )
 }
 

@@ -46,9 +46,9 @@ fn seeded_values_stay_in_their_cells() {
         let wanted = page(&lines).text;
         let clause = format!("1. {}", wanted.strip_suffix("\nLaw. English.\n").unwrap());
         let outline = old.outline();
-        let by_clause = old.rewrite_clause(&outline, &outline[0], &clause, 0..old.text.len());
+        let by_clause = old.rewrite_clause(&outline, &outline[0], &clause, 0..old.text.len(), &[]);
         refused += usize::from(by_clause.is_err());
-        for Restated { steps, .. } in by_clause.into_iter().chain([old.rewrite(&wanted).unwrap()]) {
+        for Restated { steps, .. } in by_clause.into_iter().chain([old.rewrite(&wanted, &[]).unwrap()]) {
             assert_eq!(rewritten(&old, &steps), (wanted.clone(), Vec::from_iter(0..9)), "seed {seed}: {:?}", old.text);
         }
     }
@@ -71,7 +71,7 @@ fn only_the_line_that_was_written_with_a_number_gets_one() {
         "Freedom\nEach side may deal with others.\nAlways.",
         "Freedom\nEach side may deal with others",
     ] {
-        let (text, marks) = rewritten(&old, &old.rewrite(&format!("1. Fees\n2. {new}\n3. Law\n")).unwrap().steps);
+        let (text, marks) = rewritten(&old, &old.rewrite(&format!("1. Fees\n2. {new}\n3. Law\n"), &[]).unwrap().steps);
         let wanted = [vec![0, 1], vec![2; new.lines().count() - 1], vec![3]].concat();
         assert_eq!((text, marks), (format!("Fees\n{new}\nLaw\n"), wanted));
     }
@@ -99,7 +99,7 @@ fn a_number_that_stands_twice_retypes_no_other_line() {
             rest[10].2 = Some("(b)");
         }
         rest.remove(gone);
-        let steps = old.rewrite(&numbered(&rest));
+        let steps = old.rewrite(&numbered(&rest), &[]);
         let marks = Vec::from_iter((0..lines.len()).filter(|&line| line != gone));
         assert_eq!(rewritten(&old, &steps.unwrap().steps), (page(&rest).text, marks));
     }
@@ -116,7 +116,7 @@ fn a_clause_moves_past_one_that_is_rewritten_under_its_number() {
         ("Signed by both.", 0, None),
     ];
     let new = [(lines[2].0, 0, Some("2.")), lines[3], lines[4], lines[0], lines[5]];
-    let steps = page(&lines).rewrite(&numbered(&new)).unwrap().steps;
+    let steps = page(&lines).rewrite(&numbered(&new), &[]).unwrap().steps;
     assert_eq!(rewritten(&page(&lines), &steps), (page(&new).text, vec![1, 3, 4, 0, 5]));
 }
 
@@ -126,6 +126,6 @@ fn a_deleted_reference_does_not_take_the_place_of_typed_words() {
         ("Changes follow Annex \u{fffc} below.\n", "Tests must meet Annex 1 below, at no cost to the Buyer.\n");
     let old = Page::of_word([gone, typed].concat(), vec![(21, Note::Object("1".into()))]);
     for new in [typed, &typed.replace("Buyer", "Seller")] {
-        assert_eq!(old.after(&old.rewrite(new).unwrap().steps).text, new);
+        assert_eq!(old.after(&old.rewrite(new, &[]).unwrap().steps).text, new);
     }
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use retract_api::{AddClause, Code, Edit, Extent, FileWarning, Move, Quote, Rewrite};
-use retract_prose::{Difference, Excerpt, Modelled, Page, QuoteError, Restated, RewriteError, Span, Splice};
+use retract_prose::{Difference, Excerpt, Modelled, Page, QuoteError, Restated, RewriteError, Span, Splice, Table};
 use retract_text::{Step, Unit};
 
 use super::failure::{Failure, Result};
@@ -113,19 +113,34 @@ pub fn check_edits(text: impl Into<Page>, edits: &[Edit]) -> Result<()> {
     Resolver::new(text, Unit::Scalar).renumbering(false, edits).go_on(edits, usize::MAX).map(drop)
 }
 
+/// The tables of each edit that was made from a Word document's Markdown view, by its index.
+pub type Tables = std::collections::BTreeMap<usize, Vec<Table>>;
+
 /// Resolves a request's edits a few at a time, so that others get their turn, and nothing is done for a caller who has gone.
 pub struct Resolver {
     /// As the edits so far have left it.
     page: Page,
     unit: Unit,
     renumbering: Option<Renumbering>,
+    tables: Tables,
     pub done: usize,
     pub resolved: Resolved,
 }
 
 impl Resolver {
     pub fn new(page: impl Into<Page>, unit: Unit) -> Self {
-        Self { page: page.into(), unit, renumbering: None, done: 0, resolved: Resolved::default() }
+        Self {
+            page: page.into(),
+            unit,
+            renumbering: None,
+            tables: Tables::new(),
+            done: 0,
+            resolved: Resolved::default(),
+        }
+    }
+
+    pub fn with_tables(self, tables: Tables) -> Self {
+        Self { tables, ..self }
     }
 
     /// If `is_asked`, or if an edit adds a clause, it renumbers after each new clause and after the last edit.
@@ -165,7 +180,9 @@ impl Resolver {
                 Edit::Relocate(edit) => super::relocate::place(page, edit, unit),
                 Edit::AddClause(edit) => add_clause(page, &edit.add_clause, unit).map(keep_models),
                 Edit::Quote(quote) => replace_quote(page, quote, unit).map(keep_models),
-                Edit::Rewrite(rewrite) => replace_whole(page, rewrite, unit).map(keep_models),
+                Edit::Rewrite(rewrite) => {
+                    replace_whole(page, rewrite, self.tables.get(&index).map_or(&[], |it| it), unit).map(keep_models)
+                }
                 Edit::Restore(_) => Err(super::restoring::not_alone()),
             };
             let (differences, named) =
@@ -253,15 +270,20 @@ fn replace_quote(page: &Page, quote: &Quote, unit: Unit) -> Result<(Placed, Vec<
     Ok(((steps, quoted(&passage, quote.clause.as_ref())), modelled))
 }
 
-fn replace_whole(page: &Page, rewrite: &Rewrite, unit: Unit) -> Result<(Placed, Vec<Modelled>)> {
-    let code =
-        |error: &RewriteError| if matches!(error, RewriteError::Look(_)) { Code::ReadOnly } else { Code::Ambiguous };
+fn replace_whole(page: &Page, rewrite: &Rewrite, tables: &[Table], unit: Unit) -> Result<(Placed, Vec<Modelled>)> {
+    let code = |error: &RewriteError| {
+        if matches!(error, RewriteError::Look(_) | RewriteError::OutsideCells) {
+            Code::ReadOnly
+        } else {
+            Code::Ambiguous
+        }
+    };
     let Some(name) = &rewrite.clause else {
         if rewrite.read.is_some() {
             return Err(Failure::bad("`read` goes with `clause`; a whole text replaces all that its `base` has"));
         }
         let Restated { steps, modelled } =
-            page.rewrite(&rewrite.text).map_err(|error| Failure::new(code(&error), error.to_string()))?;
+            page.rewrite(&rewrite.text, tables).map_err(|error| Failure::new(code(&error), error.to_string()))?;
         return Ok(((steps, Vec::new()), modelled));
     };
     let (text, outline) = (&page.text, page.outline());
@@ -276,11 +298,12 @@ fn replace_whole(page: &Page, rewrite: &Rewrite, unit: Unit) -> Result<(Placed, 
         text.char_indices().find(is_there).map_or(text.len(), |(at, _)| at)
     };
     let read = rewrite.read.map_or(0..0, |Extent { at, len }| byte(at)..byte(at.saturating_add(len)));
-    let Restated { steps, modelled } = page.rewrite_clause(&outline, clause, &rewrite.text, read).map_err(|error| {
-        let is_unsaid = matches!(error, RewriteError::DropsUnread(_)) && rewrite.read.is_none();
-        let advice = if is_unsaid { ", with the clause's `at` and `len` as `read`" } else { "" };
-        with_passages(Failure::new(code(&error), format!("{error}{advice}")), page, error.passages(), unit)
-    })?;
+    let Restated { steps, modelled } =
+        page.rewrite_clause(&outline, clause, &rewrite.text, read, tables).map_err(|error| {
+            let is_unsaid = matches!(error, RewriteError::DropsUnread(_)) && rewrite.read.is_none();
+            let advice = if is_unsaid { ", with the clause's `at` and `len` as `read`" } else { "" };
+            with_passages(Failure::new(code(&error), format!("{error}{advice}")), page, error.passages(), unit)
+        })?;
     Ok(((steps, vec![(Naming::Rewritten, clause.span.chars.clone())]), modelled))
 }
 

@@ -9,7 +9,7 @@ use retract_text::{ChangeId, Key, RunId, Unit, Version};
 use super::edits::{Outcome, only_quotes, write};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::resolve::{Resolved, Resolver, named_by, new_bytes, own_bytes};
+use super::resolve::{Resolved, Resolver, Tables, named_by, new_bytes, own_bytes};
 use super::since::Since;
 use super::taken_back;
 use super::word::Source;
@@ -17,8 +17,8 @@ use super::word::Source;
 /// How many bytes a request searches before the next in line gets a turn.
 const TURN_BYTES: usize = 4 << 20;
 
-/// A page, and the edits without the marks of any view of it.
-type Placing = (Page, Arc<Vec<Edit>>);
+/// A page, and the edits without the marks of any view of it, with the tables that those marks stood for.
+type Placing = (Page, (Arc<Vec<Edit>>, Tables));
 
 /// A request with quotes or whole texts in it.
 pub struct Wording<'a> {
@@ -117,7 +117,7 @@ impl Wording<'_> {
     async fn page(&self, source: Source) -> Result<Placing> {
         let edits = self.edits.clone();
         match source {
-            Source::Text(text) => Ok((text.into(), edits)),
+            Source::Text(text) => Ok((text.into(), (edits, Tables::new()))),
             word => {
                 let work = word.work();
                 let read = move || {
@@ -130,14 +130,14 @@ impl Wording<'_> {
     }
 
     /// Resolves the edits in `text`, which is that at `version`.
-    async fn place(&self, (text, edits): Placing, version: Version) -> Result<(Version, Resolved)> {
+    async fn place(&self, (text, (edits, tables)): Placing, version: Version) -> Result<(Version, Resolved)> {
         let searched =
             (text.text.len() + self.edits.iter().map(new_bytes).sum::<usize>()).saturating_mul(self.edits.len());
         if searched > limits::QUOTE_WORK {
             return Err(too_many_quotes());
         }
         let work = searched + self.edits.iter().map(own_bytes).sum::<usize>();
-        let mut resolver = Resolver::new(text, self.unit).renumbering(self.renumber, &self.edits);
+        let mut resolver = Resolver::new(text, self.unit).with_tables(tables).renumbering(self.renumber, &self.edits);
         while resolver.done < self.edits.len() {
             let edits = edits.clone();
             let turn = self.handle.compute(work, move || resolver.go_on(&edits, TURN_BYTES)).await?;
@@ -211,7 +211,7 @@ impl Wording<'_> {
 
     /// A request that `is_fixed` is never placed there: a peer that has not seen what made it stale takes it at its base.
     async fn place_in_present(&self, text: Page, version: Version, is_fixed: bool) -> Result<(Version, Resolved)> {
-        let (version, resolved) = self.place((text, self.edits.clone()), version).await?;
+        let (version, resolved) = self.place((text, (self.edits.clone(), Tables::new())), version).await?;
         if !is_fixed {
             return Ok((version, resolved));
         }

@@ -44,7 +44,7 @@ mod xml;
 
 pub use bulk::Bulk;
 pub use error::Error;
-pub use layout::{Cell, Format, Guard, Layout, Object, Paragraph, ReadOnly, View};
+pub use layout::{Cell, Format, Guard, Layout, NoSuchRow, Object, Paragraph, ReadOnly, Unviewed, View};
 pub use map::{Align, Map, ObjectKind, Part};
 pub use package::{LARGEST_FILE, is_word};
 pub use pour::{compare_text, export_text};

@@ -141,7 +141,7 @@ fn anchors(old: &[u64], new: &[u64]) -> Vec<Point> {
 }
 
 /// The longest subsequence whose first members rise, by patience sorting.
-pub(super) fn longest_rising(pairs: &[Point]) -> Vec<Point> {
+pub(crate) fn longest_rising(pairs: &[Point]) -> Vec<Point> {
     let mut tops: Vec<usize> = Vec::new();
     let mut previous = Vec::with_capacity(pairs.len());
     for (index, pair) in pairs.iter().enumerate() {

@@ -11,6 +11,7 @@ mod tokens;
 use std::borrow::Cow;
 use std::ops::Range;
 
+pub(crate) use align::longest_rising;
 pub(crate) use hunks::Hunk;
 use hunks::OnStyle;
 pub(crate) use style::{line_ends, plain, with_line_ends, with_quotes};

@@ -5,6 +5,7 @@
 //! is led back to its own offsets.
 
 mod adding;
+mod cells;
 mod counting;
 mod looks;
 mod objects;
@@ -16,6 +17,7 @@ mod spelling;
 use std::ops::Range;
 
 pub use adding::{AddError, Modelled};
+pub use cells::Table;
 pub use looks::{NoSuchLook, Restated};
 use rustc_hash::FxHashMap;
 use spelling::{Spelling, With, disguised, undisguised};
@@ -215,19 +217,26 @@ impl Page {
         }
         let quoted = self.with_tokens(quote, quote);
         self.among_signs((span, Some(quote), replacement), |page, span, new| {
-            page.restate_numbered(span, new, Some(&quoted), quote.contains(OBJECT)).map_err(QuoteError::Numbered)
+            let (new, numbers) = page.without_numbers(span, new, Some(&quoted)).map_err(QuoteError::Numbered)?;
+            Ok(page.restate(span, &new, &numbers, quote.contains(OBJECT)))
         })
     }
 
-    /// The steps to a whole new text, which takes the style of this one.
-    pub fn rewrite(&self, new: &str) -> Result<Restated, RewriteError> {
+    /// The steps to a whole new text, which takes the style of this one. `tables` are all of them, if it was written with any.
+    pub fn rewrite(&self, new: &str, tables: &[Table]) -> Result<Restated, RewriteError> {
         if !self.is_word() {
             return Ok(crate::compare(&self.text, new, Styles::Keep).into());
         }
         let all = Ruler::new(&self.text).span(0..self.text.len());
-        self.among_signs((&all, None, new), |page, all, new| match new.contains(OBJECT) || !page.is_numbered(new) {
-            true => Ok(page.restate(all, new, &[], new.contains(OBJECT))),
-            false => page.restate_numbered(all, new, None, false).map_err(RewriteError::Numbered),
+        self.among_signs((&all, None, new), |page, all, new| {
+            let (new, numbers) = match new.contains(OBJECT) || !page.is_numbered(new) {
+                true => (new.to_owned(), vec![None; new.split('\n').count()]),
+                false => page.without_numbers(all, new, None).map_err(RewriteError::Numbered)?,
+            };
+            match tables {
+                [] => Ok(page.restate(all, &new, &numbers, new.contains(OBJECT))),
+                _ => page.restate_tables(all, (&new, &numbers), tables),
+            }
         })
     }
 
@@ -250,11 +259,12 @@ impl Page {
         clause: &Clause,
         new: &str,
         read: Range<usize>,
+        tables: &[Table],
     ) -> Result<Restated, RewriteError> {
         if !self.is_word() {
             return crate::rewrite_clause(&self.text, clauses, clause, new, read).map(Restated::from);
         }
-        let whole = self.as_markdown(clauses, clause, |spelling, clauses, spelt| {
+        let mut whole = self.as_markdown(clauses, clause, |spelling, clauses, spelt| {
             let new = spelling.with_headings(&spelt.span.bytes, &disguised(new));
             let steps = crate::rewrite_clause(spelling.body(), clauses, spelt, &new, spelling.spelt(&read));
             steps.map_err(|error| error.map(|passages| spelling.excerpts(&self.text, passages)))?;
@@ -263,11 +273,25 @@ impl Page {
         })?;
         let Range { start, end } = clause.span.bytes;
         let line_end = self.text[end..].find('\n').map_or(self.text.len(), |by| end + by + 1);
-        let is_lines = whole.is_empty() && (start == 0 || self.text[..start].ends_with('\n'));
+        let is_lines = (whole.is_empty() || !tables.is_empty()) && (start == 0 || self.text[..start].ends_with('\n'));
         let span = Ruler::new(&self.text)
             .span(start..if is_lines { line_end } else { self.text[..end].trim_end_matches('\n').len() });
+        let mut tables = tables.to_vec();
+        if !tables.is_empty() {
+            // It may have gained its heading, and has lost its last cells if those are empty.
+            let [now, was] = [&whole, new.trim_end()].map(|it| it.matches('\n').count());
+            for [_, lines] in tables.iter_mut().flat_map(|it| &mut it.cells) {
+                let start = (lines.start + now).checked_sub(was).ok_or(RewriteError::OutsideCells)?;
+                *lines = start..start + lines.len();
+            }
+            whole += &new[new.trim_end().len()..];
+        }
         self.among_signs((&span, None, &whole), |page, span, whole| {
-            page.restate_numbered(span, whole, None, new.contains(OBJECT)).map_err(RewriteError::Numbered)
+            let (whole, numbers) = page.without_numbers(span, whole, None).map_err(RewriteError::Numbered)?;
+            match &tables[..] {
+                [] => Ok(page.restate(span, &whole, &numbers, new.contains(OBJECT))),
+                tables => page.restate_tables(span, (&whole, &numbers), tables),
+            }
         })
     }
 

@@ -48,10 +48,23 @@ impl Page {
                 && arranged.text.get(span.bytes.end..) == Some(&self.text[span.bytes.end..])
                 && in_cells(&self.lines_after(span, &old, moves), &old).is_empty()
             {
-                return [moves, &arranged.paired(span, new, numbers, seen_objects, splices.to_vec())].concat();
+                return [moves, &arranged.with_reworded(span, new, numbers, seen_objects, splices.to_vec())].concat();
             }
+            return self.paired(span, new, numbers, seen_objects, steps);
         }
-        let moves = if moves.is_empty() { self.moves_of_reworded(span, new, numbers, &steps) } else { Vec::new() };
+        self.with_reworded(span, new, numbers, seen_objects, steps)
+    }
+
+    /// As [`Self::paired`] for `steps` that move nothing, after moving the clauses that they would write anew elsewhere.
+    fn with_reworded(
+        &self,
+        span: &Span,
+        new: &str,
+        numbers: &[Option<&str>],
+        seen_objects: bool,
+        steps: Vec<Difference>,
+    ) -> Vec<Difference> {
+        let moves = self.moves_of_reworded(span, new, numbers, &steps);
         if moves.is_empty() {
             return self.paired(span, new, numbers, seen_objects, steps);
         }
@@ -73,7 +86,7 @@ impl Page {
             (self.lines_after(span, &old, steps), vec![span.chars.start], Vec::<Difference>::new());
         old.iter().for_each(|line| starts.push(starts[starts.len() - 1] + line.chars().count()));
         let kept = lines.iter().zip(0usize..).filter(|(line, _)| line.is_kept);
-        let kept = BTreeMap::from_iter(kept.filter_map(|(line, old)| Some((line.end.or(line.words)?, old))));
+        let kept = BTreeMap::from_iter(kept.filter_map(|(line, old)| Some((line.words.or(line.end)?, old))));
         let mut written = Vec::from_iter((0..new.len().min(numbers.len())).filter(|at| !kept.contains_key(at)));
         let is_gone =
             |line: &Line| !line.is_kept && line.end.is_none() && line.mark.flow == 0 && line.text.ends_with('\n');
@@ -86,10 +99,11 @@ impl Page {
                 }
             };
             let Some(at) = written.iter().position(is_same).map(|index| written.remove(index)) else { continue };
-            let Some((_, &to)) = kept.range(at..).next() else { continue };
+            let last = old.last().filter(|it| it.ends_with('\n')).map(|_| old.len());
+            let Some(to) = kept.range(at..).next().map(|(_, &to)| to).or(last) else { continue };
             let now = |line: usize| moves.iter().try_fold(starts[line], |at, step| step.follow(at));
             if lines[from.min(to)..from.max(to)].iter().any(|it: &Line| it.is_kept)
-                && lines[to].mark.flow == 0
+                && lines[to.saturating_sub(1)..lines.len().min(to + 1)].iter().any(|it| it.mark.flow == 0)
                 && (from.min(to) > 0 || span.bytes.start == 0 || self.text[..span.bytes.start].ends_with('\n'))
                 && let Some((at, to)) = now(from).zip(now(to))
             {
@@ -174,7 +188,7 @@ impl Page {
 }
 
 /// A step of a part that begins at `start`. It adds what the text grows by to `end`.
-fn shifted(mut step: Difference, start: usize, end: &mut usize) -> Difference {
+pub(super) fn shifted(mut step: Difference, start: usize, end: &mut usize) -> Difference {
     match &mut step {
         Difference::Splice(splice) | Difference::Restyle(splice) => {
             splice.at += start;
@@ -188,10 +202,12 @@ fn shifted(mut step: Difference, start: usize, end: &mut usize) -> Difference {
 /// The lines of each table, or row of notes, that is to lose none but whole rows, and whose ends would not stay in place.
 fn in_cells(lines: &[Line], new: &[&str]) -> Vec<[usize; 2]> {
     // A blank paragraph reads like an empty cell, so only one with words shows where a table ends.
-    let (mut end, is_prose) = (0, |line: &Line| line.mark.flow == 0 && !line.is_blank);
+    let (mut end, is_prose) =
+        (0, |line: &Line| line.mark.flow == 0 && !line.is_blank || super::cells::is_stand_in(line.text));
     let tables = lines.chunk_by(|a, b| is_prose(a) == is_prose(b)).filter_map(|same| {
         end += same.len();
-        same.iter().any(|line| line.mark.flow != same[0].mark.flow).then_some(end - same.len()..end)
+        (!is_prose(&same[0]) && same.iter().any(|line| line.mark.flow != same[0].mark.flow))
+            .then_some(end - same.len()..end)
     });
     let paired = |table: Range<usize>| {
         let places = |line: &Line| Vec::from_iter([line.words, line.end].into_iter().flatten());

@@ -10,6 +10,9 @@ use crate::compare::compare_paragraphs_in;
 use crate::outline::lines;
 use crate::{Difference, Span, Splice, apply, diff};
 
+/// More lines with one number are not told apart.
+const MOST_NAMESAKES: usize = 200;
+
 /// What could be a number at the start of a line.
 fn number_of(line: &str) -> Option<&str> {
     let marker = lines(line).next()?.marker?;
@@ -76,14 +79,13 @@ impl Page {
         2 * found > all || with > without
     }
 
-    /// Restates a stretch by new lines, without the numbers that its lines have now. The error is any other number.
-    pub(super) fn restate_numbered(
+    /// A stretch's new lines without the numbers that its lines have now, and those numbers. The error is any other number.
+    pub(super) fn without_numbers(
         &self,
         span: &Span,
         new: &str,
         quote: Option<&str>,
-        seen_objects: bool,
-    ) -> Result<Vec<Difference>, String> {
+    ) -> Result<(String, Vec<Option<&str>>), String> {
         let (mut numbers, old) = (self.numbers(span), &self.text[span.bytes.clone()]);
         let is_automatic =
             !numbers.is_empty() || self.mark_at(span.chars.end).is_some_and(|mark| mark.number.is_some());
@@ -98,8 +100,25 @@ impl Page {
             let first = line[..line.len() - rest.len()].trim();
             first.chars().all(char::is_alphanumeric) && (first != number || !rest.starts_with(char::is_uppercase))
         };
+        // A contract may have both a typed `(b)` and an automatic one. A line is the kind whose words it shares.
+        let (mut namesakes, mut end) = (FxHashMap::<_, Vec<_>>::default(), span.chars.start);
+        for line in old.split('\n').take_while(|_| !typed.is_empty()) {
+            end += line.chars().count() + 1;
+            let automatic = self.mark_at(end - 1).and_then(|mark| mark.number.as_deref());
+            let number = automatic.or_else(|| number_of(line)).filter(|it| typed.contains(it));
+            number.into_iter().for_each(|it| namesakes.entry(it).or_default().push((line, automatic.is_none())));
+        }
+        let is_typed = |line: &str| {
+            let Some(all) = line.split_whitespace().next().and_then(|it| namesakes.get(it)) else { return false };
+            let words = FxHashSet::from_iter(line.split_whitespace().skip(1));
+            let likeness = |&(other, is_typed): &(&str, bool)| {
+                let other = FxHashSet::from_iter(other.split_whitespace().skip(is_typed.into()));
+                (1000 * words.intersection(&other).count() / (words.len() + other.len()).max(1), !is_typed)
+            };
+            all.len() <= MOST_NAMESAKES && all.iter().map(likeness).max().is_some_and(|(_, is_automatic)| !is_automatic)
+        };
         let line = |(index, line): (usize, &str)| match line.strip_suffix('\r').unwrap_or(line) {
-            line if index == 0 && !starts_line || kept.contains(line) => Ok((line.to_owned(), None)),
+            line if index == 0 && !starts_line || kept.contains(line) || is_typed(line) => Ok((line.to_owned(), None)),
             line if (saw_numbers || !number_at(line, &numbers).is_some_and(|it| may_be_word(line, it)))
                 && let Some((number, rest)) = unnumbered(line, &mut numbers) =>
             {
@@ -120,7 +139,7 @@ impl Page {
         let is_meant = |(index, line): &(usize, &str)| !inner.contains(index) || !matches!(*line, "" | "\r");
         let (lines, numbers): (Vec<_>, Vec<_>) =
             new.split('\n').enumerate().filter(is_meant).map(line).collect::<Result<_, _>>()?;
-        Ok(self.restate(span, &lines.join("\n"), &numbers, seen_objects))
+        Ok((lines.join("\n"), numbers))
     }
 
     /// A writer who has not `seen_objects` as U+FFFC knows nothing of those that show nothing, so they stay.

@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use retract_api::{
-    Align, Cell, Edit, Embedded, Extent, Format, Paragraph, Paragraphs, Part, ReadParagraphs, Rewrite, View,
+    Align, Cell, Code, Edit, Embedded, Extent, Format, Paragraph, Paragraphs, Part, ReadParagraphs, Rewrite, View,
 };
-use retract_prose::{Mark, Note, Page};
+use retract_prose::{Mark, Note, Page, Table};
 use retract_text::{Unit, Version};
-use retract_word::Layout;
+use retract_word::{Layout, NoSuchRow};
 
 use super::{Source, element};
 use crate::extract::{Params, Reply};
@@ -17,6 +17,7 @@ use crate::failure::{Failure, Result};
 use crate::handle::Handle;
 use crate::message::{IntoResponse, Response};
 use crate::reading::find_clause;
+use crate::resolve::Tables;
 use crate::schedule::room::reserve;
 use crate::views::Text;
 
@@ -84,20 +85,27 @@ impl Source {
     }
 
     /// The same edits, in which whole texts that were made from a view have lost its marks. `page` is this one's.
-    pub fn without_views(&self, page: &Page, mut edits: Arc<Vec<Edit>>) -> Result<Arc<Vec<Edit>>> {
+    pub fn without_views(&self, page: &Page, mut edits: Arc<Vec<Edit>>) -> Result<(Arc<Vec<Edit>>, Tables)> {
         let has_any = edits.iter().any(|edit| matches!(edit, Edit::Rewrite(_)));
-        let Some((map, state)) = has_any.then(|| self.open()).transpose()?.flatten() else { return Ok(edits) };
+        let Some((map, state)) = has_any.then(|| self.open()).transpose()?.flatten() else {
+            return Ok((edits, Tables::new()));
+        };
         let (layout, outline) = (Layout::new(&map, &state), std::cell::LazyCell::new(|| page.outline()));
-        for edit in Arc::make_mut(&mut edits) {
+        let mut tables = Tables::new();
+        for (index, edit) in Arc::make_mut(&mut edits).iter_mut().enumerate() {
             let Edit::Rewrite(Rewrite { clause, text, .. }) = edit else { continue };
             let chars = match clause.as_ref().map(|name| find_clause(&page.text, &outline, name, Unit::Scalar)) {
                 None => 0..u32::MAX,
                 Some(Ok(clause)) => clause.span.chars.start as u32..clause.span.chars.end as u32,
                 Some(Err(_)) => continue,
             };
-            layout.without_view(chars, text).into_iter().for_each(|own| *text = own);
+            let refusal =
+                |why: NoSuchRow| Failure::new(Code::ReadOnly, why.to_string()).with(|it| it.edit = Some(index as u32));
+            let Some(own) = layout.without_view(chars, text).map_err(refusal)? else { continue };
+            tables.insert(index, own.tables.into_iter().map(|(lines, cells)| Table { lines, cells }).collect());
+            *text = own.text;
         }
-        Ok(edits)
+        Ok((edits, tables))
     }
 
     /// Some characters as a view shows them. `None` if that is as they stand.

@@ -2,10 +2,12 @@
 
 mod bookmarks;
 mod guard;
+mod marks;
 mod numbers;
 mod paragraphs;
 mod placing;
 mod references;
+mod rows;
 mod tokens;
 mod tree;
 mod unviewing;
@@ -23,8 +25,10 @@ pub use guard::{Guard, ReadOnly};
 use numbers::Number;
 pub use paragraphs::{Cell, Format, Object, Paragraph};
 pub(crate) use references::{LONGEST_TARGET, MOST_TARGETED, Value, note_first_values};
+pub use rows::NoSuchRow;
 pub(crate) use tokens::{Kind, NO_ID, Token};
 pub(crate) use tree::{Block, Flow, Row, Table};
+pub use unviewing::Unviewed;
 pub(crate) use views::MOST_COLUMNS;
 pub use views::View;
 

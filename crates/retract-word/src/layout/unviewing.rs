@@ -1,32 +1,54 @@
 //! Leads a view that a writer has changed back to the document's own lines, with their numbers and what their objects show.
 //!
 //! Both texts are cut into *pieces*: paragraphs, and the lines of cells. A piece that is still there gets its own characters
-//! back, and the empty paragraphs that the view leaves out stay where they were, unless their cell goes.
+//! back, and the empty paragraphs that the view leaves out stay where they were, unless their cell goes. Tables are paired
+//! [row by row](super::rows) first, so that a piece is looked for only in its own cell.
 
 use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::views::{MERGED_WITH_ABOVE, MERGED_WITH_LEFT, spell};
+use super::marks::{BREAK, Block, blocks_of, unmarked};
+use super::rows::{Cells, NoSuchRow, partners};
+use super::views::{MERGED_WITH_ABOVE, MERGED_WITH_LEFT, MOST_COLUMNS, spell};
 use super::{Cell, Layout, Paragraph, View};
 use crate::reply::pairing::{Bag, Candidate, pair};
 use crate::{LINE_BREAK, OBJECT, ObjectKind, Track};
 
-const BREAK: &str = "<br>";
-
-/// Lines that the view leaves out, each with its outermost cell.
-type Unseen = Vec<(Option<Cell>, String)>;
+/// With a number, it is a piece that stands for a table. No Word document can hold it.
+const TABLE: char = '\0';
 
 /// A piece of the document.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Piece<'a> {
-    /// What stands between it and the piece before, and what ends it.
-    before: Unseen,
     end: &'static str,
     /// As the page spells it, and as a view does, which shows letters in a font of symbols as those.
     own: String,
     shown: String,
     paragraph: Option<&'a Paragraph>,
+    /// Its line's index in the text, and the outermost cell around that.
+    line: usize,
+    cell: Option<Cell>,
+    /// The view leaves it out.
+    is_unseen: bool,
+}
+
+/// The old and the new lines of a cell.
+type Lines = [Range<usize>; 2];
+
+pub struct Unviewed {
+    pub text: String,
+    /// The old lines of each table, and the cells that stay in their new order. Empty unless the tables were written as such.
+    pub tables: Vec<(Range<usize>, Vec<Lines>)>,
+}
+
+/// Takes a view's marks out of what its writer has sent.
+struct Reader<'a> {
+    chars: &'a [char],
+    is_markdown: bool,
+    /// The words of the Markdown view, and how lines begin that are no headings.
+    unchanged: FxHashSet<&'a str>,
+    typed_starts: FxHashSet<String>,
 }
 
 /// What tells one view from another: its words and rows of signs, and whether a blank line follows a line, with and without that
@@ -51,15 +73,17 @@ fn is_made_from(markdown: &str, others: [&str; 2], new: &str) -> bool {
 
 impl Layout<'_> {
     /// `new` is to replace some characters of the text. `None` if it needs no change, since it has no marks of a view.
-    pub fn without_view(&self, range: Range<u32>, new: &str) -> Option<String> {
+    pub fn without_view(&self, range: Range<u32>, new: &str) -> Result<Option<Unviewed>, NoSuchRow> {
         let chars = Vec::from_iter(self.state.text().chars());
-        let range = range.start..range.end.min(chars.len() as u32);
-        if new.contains(OBJECT) || new.trim().is_empty() {
-            return None;
+        let mut range = range.start..range.end.min(chars.len() as u32);
+        if new.contains([OBJECT, TABLE]) || new.trim().is_empty() {
+            return Ok(None);
         }
         let plain = String::from_iter(&chars[range.start as usize..range.end as usize]);
         let [numbered, markdown] = [View::Numbered, View::Markdown].map(|view| self.view(view, range.clone()));
         let is_markdown = is_made_from(&markdown, [&numbered, &plain], new);
+        // A clause ends before its last line's end.
+        range.end += u32::from(chars.get(range.end as usize) == Some(&'\n'));
         let paragraphs = self.paragraphs_with_symbols(range.clone());
         let lacks = |it: &Paragraph| {
             // Only a text that was made from no view has its line more often than the view has.
@@ -67,15 +91,131 @@ impl Layout<'_> {
             let count = |text: &str| text.lines().filter(|&other| other == line).count();
             line.is_empty() || count(new) <= count(&numbered)
         };
-        if !is_markdown
-            && self.map.more.symbols.is_empty()
-            && !paragraphs.iter().filter(|it| self.is_left_out(it)).any(lacks)
-        {
-            return None;
+        let has_symbols = !self.map.more.symbols.is_empty();
+        if !is_markdown && !has_symbols && !paragraphs.iter().filter(|it| self.is_left_out(it)).any(lacks) {
+            return Ok(None);
         }
-        let (old, rest) = self.pieces(&paragraphs, &chars, &range, is_markdown);
-        let written =
-            if is_markdown { pieces_of(new, &markdown, &numbered) } else { new.lines().map(str::to_owned).collect() };
+        let (unchanged, typed_starts) = (markdown.split_whitespace().collect(), numbered.lines().map(start).collect());
+        let reader = Reader { chars: &chars, is_markdown, unchanged, typed_starts };
+        let (old, blocks) = (self.pieces(&paragraphs, &chars, &range, is_markdown), blocks_of(new));
+        let is_edge = |at: u32| at == 0 || chars[at as usize - 1] == '\n';
+        let ends_line =
+            is_edge(range.end) || paragraphs.last().is_some_and(|it| it.cell.is_none() && it.at + it.len == range.end);
+        let by_rows = is_markdown && is_edge(range.start) && ends_line;
+        if let Some(mut unviewed) =
+            by_rows.then(|| reader.by_rows(&old, &blocks_of(&markdown), &blocks)).transpose()?.flatten()
+        {
+            unviewed.text.truncate(unviewed.text.len() - usize::from(!is_edge(range.end)));
+            return Ok(Some(unviewed));
+        }
+        let written = match is_markdown {
+            true => blocks.iter().flat_map(|it| reader.pieces_of(it)).collect(),
+            false => Vec::from_iter(new.lines().map(str::to_owned)),
+        };
+        let mut text = reader.restored(&old, &written);
+        if !plain.ends_with('\n') {
+            text.pop();
+        }
+        Ok(Some(Unviewed { text, tables: Vec::new() }))
+    }
+
+    fn pieces<'a>(
+        &self,
+        paragraphs: &'a [Paragraph],
+        chars: &[char],
+        range: &Range<u32>,
+        is_markdown: bool,
+    ) -> Vec<Piece<'a>> {
+        let first = chars[..range.start as usize].iter().filter(|&&c| c == '\n').count();
+        let (outer, mut plain, mut pieces) =
+            (self.outer_cells(), self.paragraphs(range.clone()).zip(first..), Vec::new());
+        for cell in paragraphs.chunk_by(|a, b| outer(a).is_some() && outer(a) == outer(b)) {
+            let spelt = |paragraph: &Paragraph| spell(paragraph, chars, range, View::Numbered);
+            let is_cell = is_markdown && outer(&cell[0]).is_some();
+            let mut needs_piece = is_cell && cell.iter().all(|it| spelt(it).trim().is_empty());
+            for (paragraph, (own, line)) in cell.iter().zip(plain.by_ref()) {
+                let (own, shown, is_left_out) = (spelt(&own), spelt(paragraph), self.is_left_out(paragraph));
+                let piece = Piece { line, cell: outer(paragraph).filter(|_| !is_left_out), ..Piece::default() };
+                if is_left_out || is_markdown && shown.trim().is_empty() && !std::mem::take(&mut needs_piece) {
+                    pieces.push(Piece { own, end: "\n", is_unseen: true, ..piece });
+                    // The numbered view has an empty line for it.
+                    pieces.extend((!is_markdown).then(Piece::default));
+                    continue;
+                }
+                let cut = |line| if is_cell { lines_of_cell(line) } else { vec![(line, "\n")] };
+                for ((own, end), (shown, _)) in cut(&own).into_iter().zip(cut(&shown)) {
+                    let (own, shown) = (own.to_owned(), shown.to_owned());
+                    pieces.push(Piece { end, own, shown, paragraph: Some(paragraph), ..piece });
+                }
+            }
+        }
+        pieces
+    }
+}
+
+fn start(line: &str) -> String {
+    line.trim_start().chars().take(4).collect()
+}
+
+impl Reader<'_> {
+    /// `None` unless there are tables, and the writer has not put their cells down as paragraphs.
+    fn by_rows(&self, old: &[Piece], view: &[Block], new: &[Block]) -> Result<Option<Unviewed>, NoSuchRow> {
+        let table = |it: &Piece| it.cell.map(|cell| cell.table);
+        let parts = Vec::from_iter(old.chunk_by(|a, b| table(a).is_some() && table(a) == table(b)));
+        let own = Vec::from_iter(parts.iter().filter(|it| it[0].cell.is_some()));
+        let [shown, written] = [view, new].map(|all| Vec::from_iter(all.iter().filter_map(Block::rows)));
+        if own.len() != shown.len() || own.iter().zip(&shown).any(|(own, shown)| rows_of(own).count() != shown.len()) {
+            return Ok(None);
+        } else if written.is_empty() {
+            let lines = FxHashSet::from_iter(new.iter().flat_map(|it| self.pieces_of(it)));
+            let words = own.iter().flat_map(|it| it.iter()).filter(|it| !it.shown.trim().is_empty());
+            let kept = words.clone().filter(|it| lines.contains(it.shown.trim())).count();
+            if own.is_empty() || old[0].cell.is_some() || 2 * kept > words.count() {
+                return Ok(None);
+            }
+        }
+        let [was, now] = [&shown, &written].map(|all| Vec::from_iter(all.iter().map(|rows| rows.concat())));
+        let mut paired = partners(&was, &now, |_, _| true).map_err(|at| NoSuchRow::new(&written[at][0]))?.into_iter();
+        let (mut pieces, mut rows_of_table) = (Vec::new(), vec![&[][..]; own.len()]);
+        for block in new {
+            match block.rows().and_then(|rows| Some((paired.next()?, rows))) {
+                Some((index, rows)) => {
+                    rows_of_table[index] = rows;
+                    pieces.push(format!("{TABLE}{index}"));
+                }
+                None => pieces.extend(self.pieces_of(block)),
+            }
+        }
+        let mut names = (0..).map(|index| format!("{TABLE}{index}"));
+        let around = parts.iter().map(|part| match part[0].cell.and_then(|_| names.next()) {
+            Some(shown) => Piece { shown, end: "\n", ..Piece::default() },
+            None => part[0].clone(),
+        });
+        let lines = |pieces: &[Piece]| pieces[0].line..pieces[pieces.len() - 1].line + 1;
+        let (mut text, mut count) = (String::new(), 0);
+        let mut tables = Vec::from_iter(own.iter().map(|it| (lines(it), Vec::new())));
+        for line in self.restored(&Vec::from_iter(around), &pieces).split_inclusive('\n') {
+            let Some(index) = line.strip_prefix(TABLE).and_then(|it| it.trim().parse::<usize>().ok()) else {
+                text += line;
+                count += 1;
+                continue;
+            };
+            for (cell, words) in cells_of(own[index], shown[index], rows_of_table[index])? {
+                let words = self.restored(cell, &self.pieces_of_cell(words));
+                let end = count + words.matches('\n').count();
+                tables[index].1.push([lines(cell), std::mem::replace(&mut count, end)..end]);
+                text += &words;
+            }
+        }
+        Ok(Some(Unviewed { text, tables }))
+    }
+
+    /// The `written` pieces as lines, in which those that are still there have their own characters.
+    fn restored(&self, all: &[Piece], written: &[String]) -> String {
+        let Self { chars, is_markdown, .. } = *self;
+        let mut old = Vec::from_iter(all.split_inclusive(|it| !it.is_unseen));
+        let rest = old.pop_if(|last| last[last.len() - 1].is_unseen).unwrap_or_default();
+        let (old, before): (Vec<_>, Vec<_>) = old.into_iter().filter_map(<[_]>::split_last).unzip();
         let candidate =
             |words: &str| Candidate::new(words.trim(), Bag::from_iter(words.split_whitespace()), Track::default());
         let seen = |piece: &Piece| match piece.bullet().filter(|_| is_markdown) {
@@ -86,19 +226,17 @@ impl Layout<'_> {
             &Vec::from_iter(old.iter().map(|it| candidate(&seen(it)))),
             &Vec::from_iter(written.iter().map(|it| candidate(it))),
         );
-        let (mut out, mut bullet) = (String::new(), old.iter().find_map(Piece::bullet));
-        let new_line = Piece { end: "\n", ..Piece::default() };
-        let (outer, place) = (self.outer_cells(), |cell: Cell| (cell.table, cell.row, cell.column));
-        let staying = pairs.iter().filter_map(|&[was, now]| outer(old[now.and(was)?].paragraph?).map(place));
-        let staying = FxHashSet::from_iter(staying);
-        let unseen = |lines: &Unseen| {
-            let kept = lines.iter().filter(|(cell, _)| cell.is_none_or(|cell| staying.contains(&place(cell))));
-            String::from_iter(kept.map(|(_, line)| &line[..]))
+        let (mut out, mut bullet) = (String::new(), old.iter().find_map(|it| it.bullet()));
+        let (new_line, place) = (Piece { end: "\n", ..Piece::default() }, |it: Cell| (it.table, it.row, it.column));
+        let staying = FxHashSet::from_iter(pairs.iter().filter_map(|&[was, now]| old[now.and(was)?].cell.map(place)));
+        let unseen = |lines: &[Piece]| {
+            let kept = lines.iter().filter(|it| it.cell.is_none_or(|cell| staying.contains(&place(cell))));
+            String::from_iter(kept.flat_map(|it| [&it.own[..], it.end]))
         };
         for [was, now] in pairs {
-            let piece = was.map_or(&new_line, |index| &old[index]);
+            let piece = was.map_or(&new_line, |index| old[index]);
             bullet = piece.bullet().or(bullet);
-            out += &unseen(&piece.before);
+            out += &unseen(was.map_or(&[], |index| before[index]));
             let Some(words) = now.map(|index| &written[index]) else {
                 // Its paragraph may have other pieces, which still need its end.
                 if piece.end == "\n" && out.ends_with(LINE_BREAK) {
@@ -108,8 +246,10 @@ impl Layout<'_> {
                 continue;
             };
             let (own, bare) = (&piece.own, piece.own.trim());
-            if !is_markdown {
-                out += &if *words == piece.shown { own.clone() } else { piece.with_letters(words, &chars) };
+            if words.starts_with(TABLE) {
+                out += words;
+            } else if !is_markdown {
+                out += &if *words == piece.shown { own.clone() } else { piece.with_letters(words, chars) };
             } else if was.is_some() && words.trim() == seen(piece).replace(BREAK, "\u{2028}").trim() {
                 out += own;
             } else if was.is_none() && words.is_empty() {
@@ -118,52 +258,69 @@ impl Layout<'_> {
                 let item = bullet.zip(words.strip_prefix("- ")).filter(|_| !bare.starts_with("- "));
                 let words = item.map_or(words.clone(), |(bullet, rest)| format!("{bullet} {rest}"));
                 let (lead, rest) = own.split_at(own.len() - own.trim_start().len());
-                out.extend([lead, &piece.with_letters(words.trim(), &chars), &rest[bare.len()..]]);
+                out.extend([lead, &piece.with_letters(words.trim(), chars), &rest[bare.len()..]]);
             }
             out += if piece.end.is_empty() && !words.is_empty() { "\n" } else { piece.end };
         }
-        out += &unseen(&rest);
-        if !plain.ends_with('\n') {
-            out.pop();
-        }
-        Some(out)
+        out + &unseen(rest)
     }
 
-    /// With the empty paragraphs after the last.
-    fn pieces<'a>(
-        &self,
-        paragraphs: &'a [Paragraph],
-        chars: &[char],
-        range: &Range<u32>,
-        is_markdown: bool,
-    ) -> (Vec<Piece<'a>>, Unseen) {
-        let (outer, mut plain) = (self.outer_cells(), self.paragraphs(range.clone()));
-        let (mut pieces, mut before) = (Vec::new(), Vec::new());
-        for cell in paragraphs.chunk_by(|a, b| outer(a).is_some() && outer(a) == outer(b)) {
-            let spelt = |paragraph: &Paragraph| spell(paragraph, chars, range, View::Numbered);
-            let is_cell = is_markdown && outer(&cell[0]).is_some();
-            let mut needs_piece = is_cell && cell.iter().all(|it| spelt(it).trim().is_empty());
-            for (paragraph, own) in cell.iter().zip(plain.by_ref()) {
-                let (own, shown) = (spelt(&own), spelt(paragraph));
-                if self.is_left_out(paragraph)
-                    || is_markdown && shown.trim().is_empty() && !std::mem::take(&mut needs_piece)
-                {
-                    before.push((outer(paragraph).filter(|_| !self.is_left_out(paragraph)), own + "\n"));
-                    // The numbered view has an empty line for it.
-                    pieces.extend(
-                        (!is_markdown).then(|| Piece { before: std::mem::take(&mut before), ..Piece::default() }),
-                    );
-                    continue;
-                }
-                let cut = |line| if is_cell { lines_of_cell(line) } else { vec![(line, "\n")] };
-                for ((own, end), (shown, _)) in cut(&own).into_iter().zip(cut(&shown)) {
-                    let (before, own, shown) = (std::mem::take(&mut before), own.to_owned(), shown.to_owned());
-                    pieces.push(Piece { before, end, own, shown, paragraph: Some(paragraph) });
-                }
+    /// Without its marks.
+    fn pieces_of(&self, block: &Block) -> Vec<String> {
+        match block {
+            Block::Line(line) => {
+                let is_heading = line.starts_with('#') && !self.typed_starts.contains(&start(line));
+                let words = line.trim_start_matches('#').strip_prefix(' ').filter(|_| is_heading).unwrap_or(line);
+                Vec::from_iter(Some(unmarked(words, &self.unchanged)).filter(|it| !it.trim().is_empty()))
+            }
+            Block::Table(rows) => {
+                let cells = rows.iter().flatten().filter(|&&it| it != MERGED_WITH_LEFT);
+                cells.flat_map(|it| self.pieces_of_cell(it)).collect()
             }
         }
-        (pieces, before)
     }
+
+    fn pieces_of_cell(&self, cell: &str) -> Vec<String> {
+        let is_merged = [MERGED_WITH_ABOVE, MERGED_WITH_LEFT].contains(&cell);
+        let words = if is_merged { String::new() } else { unmarked(cell, &self.unchanged) };
+        lines_of_cell(&words).into_iter().map(|(line, _)| line.to_owned()).collect()
+    }
+}
+
+fn rows_of<'a, 'b>(table: &'a [Piece<'b>]) -> impl Iterator<Item = &'a [Piece<'b>]> {
+    table.chunk_by(|a, b| a.cell.map(|it| it.row) == b.cell.map(|it| it.row))
+}
+
+/// The cells of a table that stay, in their new order and each with its new words.
+fn cells_of<'a, 'b, 'c>(
+    table: &'a [Piece<'b>],
+    shown: &[Cells],
+    written: &[Cells<'c>],
+) -> Result<Vec<(&'a [Piece<'b>], &'c str)>, NoSuchRow> {
+    // Each cell that has lines, with its place in the view's row.
+    let rows = Vec::from_iter(rows_of(table).map(|row| {
+        let (cells, mut passed) = (row.chunk_by(|a, b| a.cell == b.cell), 0);
+        Vec::from_iter(cells.filter_map(|own| Some((own, own[0].cell?))).map(|(own, cell)| {
+            let further = MOST_COLUMNS.min(passed + (cell.span as usize).clamp(1, MOST_COLUMNS) - 1);
+            (cell.column as usize + std::mem::replace(&mut passed, further), own)
+        }))
+    }));
+    let fits = |old: usize, new: usize| {
+        let is_cell = |at: usize| rows[old].binary_search_by_key(&at, |it| it.0).is_ok();
+        // The first row is as wide as the table.
+        rows[old].iter().all(|it| it.0 < written[new].len())
+            && written[new].len() <= shown[0].len()
+            && written[new]
+                .iter()
+                .zip(0..)
+                .all(|(words, at)| is_cell(at) || words.is_empty() || shown[old].get(at) == Some(words))
+    };
+    let partners = partners(shown, written, fits).map_err(|at| NoSuchRow::new(&written[at]))?;
+    Ok(partners
+        .into_iter()
+        .zip(written)
+        .flat_map(|(old, new)| rows[old].iter().map(|&(at, own)| (own, new[at])))
+        .collect())
 }
 
 impl<'a> Piece<'a> {
@@ -196,83 +353,4 @@ fn lines_of_cell(cell: &str) -> Vec<(&str, &'static str)> {
     }
     lines.push((&cell[start..], "\n"));
     lines
-}
-
-/// Those of a changed Markdown `view`, without its marks.
-fn pieces_of(new: &str, view: &str, numbered: &str) -> Vec<String> {
-    let start = |line: &str| String::from_iter(line.trim_start().chars().take(4));
-    let (mut row, typed_starts) = (0, FxHashSet::from_iter(numbered.lines().map(start)));
-    let (unchanged, mut pieces) = (FxHashSet::from_iter(view.split_whitespace()), Vec::new());
-    for line in new.lines() {
-        let is_heading = line.starts_with('#') && !typed_starts.contains(&start(line));
-        let Some(cells) = line.trim().strip_prefix('|') else {
-            let words = line.trim_start_matches('#').strip_prefix(' ').filter(|_| is_heading).unwrap_or(line);
-            pieces.extend(Some(unmarked(words, &unchanged)).filter(|it| !it.trim().is_empty()));
-            row = 0;
-            continue;
-        };
-        row += 1;
-        if row == 2 && cells.contains('-') && cells.chars().all(|c| "|-: ".contains(c)) {
-            continue;
-        }
-        let mut is_escaped = false;
-        let is_bar = |c: char| {
-            let is_plain = !std::mem::take(&mut is_escaped);
-            is_escaped = is_plain && c == '\\';
-            is_plain && c == '|'
-        };
-        for cell in cells.split_terminator(is_bar).map(str::trim).filter(|&it| it != MERGED_WITH_LEFT) {
-            let words = if cell == MERGED_WITH_ABOVE { String::new() } else { unmarked(cell, &unchanged) };
-            pieces.extend(lines_of_cell(&words).into_iter().map(|(line, _)| line.to_owned()));
-        }
-    }
-    pieces
-}
-
-/// A row of stars, by where it would stand among the other characters.
-struct Stars {
-    at: usize,
-    len: usize,
-    can_open: bool,
-    can_close: bool,
-    is_mark: bool,
-}
-
-/// A line without emphasis and escapes. Outside the view's `unchanged` words only stars that pair are emphasis, since the writer
-/// may mean a product, a note or a redaction.
-fn unmarked(line: &str, unchanged: &FxHashSet<&str>) -> String {
-    let (mut bare, mut rows) = (String::new(), Vec::new());
-    for word in line.split_inclusive(char::is_whitespace) {
-        let (mut chars, is_mark) = (word.chars().peekable(), unchanged.contains(word.trim_end()));
-        while let Some(c) = chars.next() {
-            if c != '*' {
-                bare.push(chars.next_if(|&next| c == '\\' && "\\*|".contains(next)).unwrap_or(c));
-                continue;
-            }
-            let len = 1 + std::iter::from_fn(|| chars.next_if_eq(&'*')).count();
-            let [before, after] = [bare.chars().next_back(), chars.peek().copied()].map(|it| it.unwrap_or(' '));
-            let can_open =
-                !(after.is_whitespace() || after == ']' || len == 1 && (before.is_alphanumeric() || before == ')'));
-            let can_close =
-                !(before.is_whitespace() || before == '[' || len == 1 && (after.is_alphanumeric() || after == '('));
-            rows.push(Stars { at: bare.len(), len, can_open, can_close, is_mark });
-        }
-    }
-    // The row that has begun italics, and the one that has begun bold.
-    let mut open = [None; 2];
-    for index in 0..rows.len() {
-        let Stars { len, can_open, can_close, .. } = rows[index];
-        for kind in std::iter::repeat_n(0, len % 2).chain(std::iter::repeat_n(1, len.min(6) / 2)) {
-            match open[kind].take_if(|first| can_close && *first < index) {
-                Some(first) => [first, index].into_iter().for_each(|it| rows[it].is_mark = true),
-                None if can_open => open[kind] = Some(index),
-                None => {}
-            }
-        }
-    }
-    let (mut out, mut done) = (String::new(), 0);
-    for Stars { at, len, .. } in rows.into_iter().filter(|it| !it.is_mark) {
-        out.extend([&bare[std::mem::replace(&mut done, at)..at], &"*".repeat(len)]);
-    }
-    (out + &bare[done..]).replace(BREAK, "\u{2028}")
 }
