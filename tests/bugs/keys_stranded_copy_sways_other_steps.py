@@ -3,8 +3,6 @@
 Each story is told twice, and the control leaves the stranded try out.
 """
 
-# open: stranded-copy
-
 import time
 
 from _known import cluster, cut, give_up, heal, settle, text, until

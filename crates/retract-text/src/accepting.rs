@@ -211,7 +211,7 @@ impl Document {
         let acceptance = history.opening(history.find_run(acceptance)?);
         let mut switched = history.edits_where(run, |target| {
             let mut links = history.uses(target).links.iter().flat_map(|&op| history.releasing(op).chain([op]));
-            let is_unseen = |op: Op| history.is_by_author_of(run, op) && !history.saw(acceptance, op);
+            let is_unseen = |op: Op| history.is_by_author_of(run, op) && !self.knew_of(acceptance, op);
             // Cancelling a revert that has been undone turns nothing.
             let differs_without = |op: Op, has: &dyn Fn(Op) -> bool| {
                 history.level_among(target, has) % 2 != history.level_among(target, |it| it != op && has(it)) % 2

@@ -555,7 +555,8 @@ impl View<'_> {
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
         let (history, own) = (&self.history, self.history.opening(revert));
         let named = &history.targets[target as usize];
-        let is_later = |other| history.lv(other) > history.lv(own);
+        let is_later = |other| other != own && history.saw_request(other, own);
+        let has_raced = |other| !history.saw_request(other, own) && !history.saw_request(own, other);
         let span = self.noted_span(own);
         let first = history.opening(self.first_decision(revert));
         let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.edits_in(named)));
@@ -569,8 +570,7 @@ impl View<'_> {
                 let is_span = |op| !span.is_empty() || !self.noted_span(op).is_empty();
                 let found_held = Effect::Op(Link::Judges, history.opening(others.run));
                 let is_left = |op| !is_later(op) && history.effects(first).contains(&found_held);
-                let counts =
-                    |op| history.are_concurrent(own, op) || (is_span(op) && !(is_open && is_later(op)) && !is_left(op));
+                let counts = |op| has_raced(op) || (is_span(op) && !(is_open && is_later(op)) && !is_left(op));
                 let is_restore = |op: Op| history.is_restore(self.first_decision(history.chain(op.chain).run));
                 let same = writes.filter(|&&(op, level)| {
                     level % 2 == 1 && alike(op) && counts(op) && is_restore(op) == is_restore(own)

@@ -130,17 +130,30 @@ impl Document {
         (own.signature.author == leading.signature.author && (self.is_retired(step) || is_covered())).then_some(leader)
     }
 
-    fn cause_of_cancelling(&self, step: RunId) -> Option<RunId> {
+    /// For a peer's cancellation of a copy: the step whose signature it bears, and that copy.
+    fn cancellation(&self, step: RunId) -> Option<(RunIx, RunId)> {
         let (history, by) = (&self.history, self.signature(step).filter(|_| self.key_of(step).is_none())?);
-        let own = history.find_run(step).ok()?;
+        let own = self.view().find_revert(step).ok()?;
         // A cancellation builds on its cause, so that comes first on every replica.
         let alike = self.reverts_at(by.time_ms).filter(|&it| self.signature(it) == Some(by));
         let cause = alike.filter_map(|it| history.find_run(it).ok()).min().filter(|&first| first < own)?;
         let [(target, _)] = history.levels_turned(own)[..] else { return None };
         let cancelled = history.run(history.step_named(target)?).id;
+        (self.names_of(cancelled).len() > 1).then_some((cause, cancelled))
+    }
+
+    /// Whether an operation's writer had seen the decision that another belongs to, in any of its copies.
+    pub(crate) fn knew_of(&self, op: Op, decision: Op) -> bool {
+        let history = &self.history;
+        let cause = self.has_copies().then(|| self.cancellation(history.run_of(decision.chain).id)).flatten();
+        history.saw_request(op, cause.map_or(decision, |(cause, _)| history.opening(cause)))
+    }
+
+    fn cause_of_cancelling(&self, step: RunId) -> Option<RunId> {
+        let (history, (cause, cancelled)) = (&self.history, self.cancellation(step)?);
         let is_covered = |&copy: &RunId| !self.is_step(copy) || self.covering_copy(copy).is_some();
         let (copies, cause) = (self.names_of(cancelled), history.run(cause).id);
-        let is_one = copies.len() > 1 && (self.is_retired(cancelled) || copies.iter().all(is_covered));
+        let is_one = self.is_retired(cancelled) || copies.iter().all(is_covered);
         is_one.then(|| self.covering_copy(cause).unwrap_or(cause))
     }
 

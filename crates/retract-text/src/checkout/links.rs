@@ -50,6 +50,13 @@ impl History {
         all.filter(move |last| last.chain != of.chain)
     }
 
+    /// Whether one request was made in view of another: some copy of the one had seen some copy of the other.
+    pub(crate) fn saw_request(&self, op: Op, other: Op) -> bool {
+        let copies = |op: Op| self.other_copies(op).chain([op]);
+        let saw = |one: Op| copies(other).any(|it| it.chain != one.chain && self.saw(one, it));
+        self.saw(op, other) || (!self.copies.is_empty() && copies(op).any(saw))
+    }
+
     /// The reviewers' operations that release what other copies of a choice's request chose for some of its `edits`.
     pub(crate) fn releases_of_copies(&self, choice: Op, edits: u32) -> Vec<Op> {
         let edits = &self.targets[edits as usize];

@@ -1,0 +1,13 @@
+# A step's stranded copy counted as a race with decisions that its saved copy had met
+
+The tester of the core found the first, and the drills `copies_of_steps` and `copies_of_choices` the others. All came with [reverts that need no quorum](../reverts-need-no-quorum.md).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| Kim's undo of her revert also lifted Lee's later one. | One undo lifts reverts that raced, and his stranded copy had not seen hers. | Two requests raced only if no copy of either saw a copy of the other (`saw_request`). |
+| A sparing take-back took accepted work. | The acceptance had not seen the stranded copy of the author's own step, nor the server's cancellation of it, which bears her name. | Both count as the decision that it had seen (`knew_of`). |
+| A needless revert outvoted the `original` before it. | A copy that would outvote a choice gives way unless it leads, and the latest led. Here that was the stranded one. | The copy that had seen more choices leads. That is fixed when each is written, so two servers never retire each other's leader. |
+
+**Tests.** `core_retried_revert_is_lifted_by_anothers_undo.py` and `keys_stranded_copy_sways_other_steps.py`.
+
+**Cost.** Nothing in a document without copies. No stored change reads differently, but a peer of e710879b judges as before.
