@@ -26,3 +26,5 @@ These were read, and no fix was built for any. Each either cannot be fixed, or e
 - **Safe can come later than 5 s after an empty disk (K60).** Seen in debug builds on an overloaded machine. The two runs in which it never came were not traced.
 - **A laptop is awaited in vain after two servers were away (K54).** A returning witness could drop a visitor that has shown its copies since it last
   witnessed it. That is sound only if a witness stores what it has witnessed before it says so, which e710879b does not. Done wrongly, `status` would say Safe over a lost edit.
+  Storing first is not enough. While the witness is linked, a laptop saves with the one home whatever it has shown since. If it shows, saves, and the witness loses power before it has heard, the witness would drop it wrongly.
+  So the laptop would have to wait for the witness after each showing, and a witness would have to know which laptops and hosts do. That changes the saved rule to end a wait that the laptop's return ends too, and was not built.

@@ -11,3 +11,6 @@ The tester of the core found the first, and the drills `copies_of_steps` and `co
 **Tests.** `core_retried_revert_is_lifted_by_anothers_undo.py` and `keys_stranded_copy_sways_other_steps.py`.
 
 **Cost.** Nothing in a document without copies. No stored change reads differently, but a peer of e710879b judges as before.
+
+**Still open.** A step can make an earlier restore or take-back count again which had seen only one copy. A server then cancels the other in a change of its own. The text is right a moment later, but the step's preview and `changed` leave that out
+(`an_undo_says_changed_although_a_stranded_copy_goes_only_after_it`). `turned_by` would find such copies beforehand. It was not built: every take-back, restore, undo and preview would have to ask it, and tell whose decision comes back.

@@ -146,6 +146,30 @@ fn the_redo_of_a_take_back_or_a_restore_cancels_every_copy_of_a_revert() {
     }
 }
 
+/// The undo lets the first restore count again, which had seen only the retry. A server then cancels the stranded copy.
+#[test]
+#[should_panic = "open: the cancellation is a change of its own"]
+fn an_undo_says_changed_although_a_stranded_copy_goes_only_after_it() {
+    play(async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        let request = keyed(doc, "/reverts", "k", json!({"run": edited(sim, doc).await.run}));
+        let Doc { version: before, .. } = ada.require(1, &Request::get_in(doc, "")).await.unwrap();
+        cut_off(sim, &[0], 1);
+        pass(sim, 3).await;
+        ask(ada, 0, &request, "").await.result.unwrap();
+        let mut step = ask(ada, 1, &request, "resent=true").await.result.unwrap();
+        for version in [before.into(), step["version"].clone()] {
+            step = post(ada, 1, doc, "/edits", json!({"base": step["version"], "edits": [{"restore": version}]})).await;
+        }
+        heal(sim, 0).await;
+        assert_eq!(texts(ada, doc).await, [TERMS; 3]);
+        let receipt = undo(ada, 1, doc, &step).await;
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, [EDITED; 3]);
+        assert_eq!(receipt["changed"], true, "open: the cancellation is a change of its own");
+    });
+}
+
 #[test]
 fn a_copy_that_is_cancelled_lifts_no_colleagues_revert() {
     play(async |sim, ada| {
