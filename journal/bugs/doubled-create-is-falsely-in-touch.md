@@ -30,7 +30,8 @@ a new home is seated only once a home on a third machine has given a receipt for
 `a_new_home_saves_nothing_while_one_disk_alone_knows_of_it` showed the false claim. It replaces an open story that demanded the undone rule, in a history where no claim was false.
 The receipt is the roll call's, which e710879b gives too. A home that still runs e710879b seats itself as before.
 
-It costs availability after two deaths. With one holder and one new home left, and no third machine, that document's edits get 202 until a machine returns or joins, or the dead ones are drained.
+It costs availability if a holder dies before a new home has heard from it, and only those two machines are left: a second death among four, or one among three while the third is being filled.
+That document's edits got 202 for the grace period. They now do until a machine returns or joins, or the dead ones are drained.
 A document with one seated machine and no other listed, as in a cluster of one, still seats its next home with that witness alone. Readers ask that server for as long as it is a home.
 
 **The planted bugs that the guard hid.** Four of them passed their stories once two silent machines were named, and were made to switch the guard off too. On a second reading each is a bug with the guard on.
