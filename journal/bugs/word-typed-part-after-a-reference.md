@@ -1,3 +1,8 @@
 # The typed rest of a citation after a live reference stayed, unsaid (late1-3)
 
-Open. The tester of the Word fixes found it. The test is `word_typed_part_after_a_reference_stays_unsaid.py`.
+- **Found by** the tester of the Word fixes. After `add_clause`, `Sections 2 and 3` read `Sections 3 and 3` if only the 2 was a field.
+- **Cause.** The reader of citations saw U+FFFC for the first number, and so no citation.
+- **Fix.** It reads the numbers that references show. A typed number of the chain follows its clause, and a typed item behind a reference gets a warning.
+- **Not chosen.** Changing that item too: after an earlier edit of the same request the reference's number is no longer known.
+- **Cost.** Nothing.
+- **Test.** `word_typed_part_after_a_reference_stays_unsaid.py`.

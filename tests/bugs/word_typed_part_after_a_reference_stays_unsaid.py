@@ -1,8 +1,6 @@
 """After `add_clause`, the typed part of a citation that begins with a live reference neither follows nor gets a warning:
 "Sections 2 and 3" becomes "Sections 3 and 3", and "Section 2.1(b)" names another item. In the control all of it is typed."""
 
-# open: late1-3
-
 from _peers import verdict
 from _word import Doc, bookmark, clause, control, field, word_file
 

@@ -17,7 +17,29 @@ const MOST_NAMESAKES: usize = 64;
 /// New text for some stretches.
 type Changes = Vec<(Range<usize>, String)>;
 
+/// A text in which citations are read.
+#[derive(Default)]
+pub struct Spelt {
+    pub chars: Vec<char>,
+    /// Those that a Word document's references show, each with the offset of its object. They follow their clauses by themselves.
+    pub references: Vec<(Range<usize>, usize)>,
+}
+
+impl Spelt {
+    /// The offset in the document's own text.
+    fn own(&self, at: usize) -> usize {
+        let last = self.references[..self.references.partition_point(|it| it.0.start <= at)].last();
+        last.map_or(at, |(chars, own)| own + (at + 1).saturating_sub(chars.end))
+    }
+
+    fn is_live(&self, part: &Range<usize>) -> bool {
+        let next = self.references.get(self.references.partition_point(|it| it.0.end <= part.start));
+        next.is_some_and(|it| it.0.start < part.end)
+    }
+}
+
 struct Index<'a> {
+    spelt: &'a Spelt,
     then: &'a Entries<'a>,
     now: &'a Entries<'a>,
     numbers: &'a [Number],
@@ -36,10 +58,10 @@ struct Index<'a> {
 type Path = Vec<(Range<usize>, usize)>;
 
 impl<'a> Index<'a> {
-    fn new(text: &[char], chains: &[Vec<Citation>], [then, now]: [&'a Entries; 2], numbers: &'a [Number]) -> Self {
+    fn new(spelt: &'a Spelt, chains: &[Vec<Citation>], [then, now]: [&'a Entries; 2], numbers: &'a [Number]) -> Self {
         let ((by_number, by_parent), is_now) = (Default::default(), vec![None; then.0.len()]);
-        let (in_line, stretch) = (items_in_line(text, chains, now), stretches(then, now));
-        let mut index = Self { then, now, numbers, is_now, by_number, by_parent, in_line, stretch };
+        let (in_line, stretch) = (items_in_line(spelt, chains, now), stretches(then, now));
+        let mut index = Self { spelt, then, now, numbers, is_now, by_number, by_parent, in_line, stretch };
         for (own, entry) in now.0.iter().enumerate() {
             entry.was.into_iter().for_each(|was| index.is_now[was] = Some(own));
         }
@@ -148,8 +170,11 @@ impl<'a> Index<'a> {
     /// `last` is the clause of the item that was cited just before it. `part` is its chain's [`own_part`].
     fn judge(&self, text: &[char], citation: &Citation, last: Option<usize>, part: Option<&str>) -> Verdict {
         let (then, now) = (self.then, self.now);
-        let holder = now.0.partition_point(|entry| entry.head.start < citation.end).checked_sub(1);
-        if holder.and_then(|it| now.label(it)).is_some_and(|it| it.span.chars.end > citation.parts[0].start) {
+        let holder = now.0.partition_point(|entry| entry.head.start < self.spelt.own(citation.end)).checked_sub(1);
+        if holder
+            .and_then(|it| now.label(it))
+            .is_some_and(|it| it.span.chars.end > self.spelt.own(citation.parts[0].start))
+        {
             return Verdict { meant: None, changes: Some(Vec::new()), is_clear: false, is_gone: false };
         }
         let near = now.ancestry(holder).find_map(|entry| now.0[entry].was);
@@ -212,15 +237,16 @@ fn own_part(rest: &[char]) -> Option<&'static str> {
     (is_next("of") && is_next("this")).then(|| level_word(words.next()?))?.filter(|word| names_division(word))
 }
 
-fn items_in_line(text: &[char], chains: &[Vec<Citation>], now: &Entries) -> FxHashSet<(usize, String)> {
+fn items_in_line(spelt: &Spelt, chains: &[Vec<Citation>], now: &Entries) -> FxHashSet<(usize, String)> {
     let labels = now.0.iter().filter_map(|entry| Some(&entry.label.as_ref()?.span.chars));
-    let named = FxHashSet::from_iter(chains.iter().flatten().flat_map(|it| &it.parts).chain(labels).map(|it| it.start));
+    let (text, parts) = (&spelt.chars, chains.iter().flatten().flat_map(|it| &it.parts).map(|it| spelt.own(it.start)));
+    let named = FxHashSet::from_iter(parts.chain(labels.map(|it| it.start)));
     let items = |at: usize| {
-        let holder = now.0[now.0.partition_point(|entry| entry.head.start <= at).checked_sub(1)?].was?;
+        let holder = now.0[now.0.partition_point(|entry| entry.head.start <= spelt.own(at)).checked_sub(1)?].was?;
         Some(cited(&text[at..])?.1.into_iter().map(move |item| (holder, item)))
     };
     let opens = |&at: &usize| text[at] == '(' && !text[at - 1].is_alphanumeric() && text[at - 1] != ')';
-    (1..text.len()).filter(opens).filter(|at| !named.contains(&(at + 1))).filter_map(items).flatten().collect()
+    (1..text.len()).filter(opens).filter(|at| !named.contains(&spelt.own(at + 1))).filter_map(items).flatten().collect()
 }
 
 fn stretches(then: &Entries, now: &Entries) -> Vec<usize> {
@@ -234,10 +260,10 @@ fn stretches(then: &Entries, now: &Entries) -> Vec<usize> {
 }
 
 /// The new numbers for the citations in a text, and those that must be left.
-pub fn follow(text: &str, then: &Entries, now: &Entries, numbers: &[Number]) -> (Changes, Vec<Doubt>) {
-    let text = Vec::from_iter(text.chars());
-    let chains = Vec::from_iter(chains(&text));
-    let (index, mut changes, mut doubts) = (Index::new(&text, &chains, [then, now], numbers), Vec::new(), Vec::new());
+pub fn follow(spelt: &Spelt, then: &Entries, now: &Entries, numbers: &[Number]) -> (Changes, Vec<Doubt>) {
+    let text = &spelt.chars;
+    let chains = Vec::from_iter(chains(text));
+    let (index, mut changes, mut doubts) = (Index::new(spelt, &chains, [then, now], numbers), Vec::new(), Vec::new());
     let mut chains = chains.into_iter().peekable();
     while let Some(mut chain) = chains.next() {
         let (mut verdicts, part) = (Vec::<Verdict>::new(), chain.last().and_then(|it| own_part(&text[it.end..])));
@@ -247,14 +273,15 @@ pub fn follow(text: &str, then: &Entries, now: &Entries, numbers: &[Number]) -> 
             gap.is_some_and(|gap| String::from_iter(gap).trim().eq_ignore_ascii_case("of"))
         };
         let outer = chains.peek().map(|next| &next[0]).filter(is_outer);
-        let outer = outer.and_then(|it| index.judge(&text, it, None, None).meant);
+        let is_of_live = outer.is_some_and(|it| spelt.is_live(&it.parts[0]));
+        let outer = outer.and_then(|it| index.judge(text, it, None, None).meant);
         for citation in &mut chain {
             let before = verdicts.last().and_then(|verdict| verdict.meant);
             let last = if citation.is_in_last { before } else { before.and_then(|it| then.0[it].parent) };
             // An item is no surer than its clause.
             citation.is_in_doubt |= citation.is_item()
                 && verdicts.last().is_some_and(|it| !it.is_clear && (citation.is_in_last || it.meant.is_some()));
-            verdicts.push(index.judge(&text, citation, last.or(outer.filter(|_| citation.is_item())), part));
+            verdicts.push(index.judge(text, citation, last.or(outer.filter(|_| citation.is_item())), part));
             if let [.., first, last] = &mut verdicts[..]
                 && citation.ends_range
                 && !index.keeps_members([first, last])
@@ -262,11 +289,24 @@ pub fn follow(text: &str, then: &Entries, now: &Entries, numbers: &[Number]) -> 
                 (first.changes, last.changes) = (Some(Vec::new()), None);
             }
         }
-        for (Citation { start, end, .. }, Verdict { changes: own, is_gone, .. }) in chain.into_iter().zip(verdicts) {
+        // Whether the number of the clause is a reference, and whether all of the last citation was.
+        let (mut is_live, mut was_all_live) = (is_of_live, false);
+        for (citation, Verdict { changes: mut own, is_gone, .. }) in chain.into_iter().zip(verdicts) {
+            let Citation { start, end, ref parts, ends_range, .. } = citation;
+            is_live = is_live && parts[0].is_empty() || parts.iter().any(|it| spelt.is_live(it));
+            let is_all_live = parts.iter().all(|it| it.is_empty() || spelt.is_live(it));
+            if (std::mem::replace(&mut was_all_live, is_all_live) || !ends_range) && is_all_live {
+                continue;
+            }
+            // A reference may have followed an earlier edit of the request, so an item behind it is only warned of.
+            own.iter_mut().for_each(|own| own.retain(|(part, _)| !spelt.is_live(part)));
+            own.take_if(|own| is_live && !own.is_empty());
             let words = || String::from_iter(&text[start.max(end.saturating_sub(LONGEST_TITLE))..end]);
             match own {
-                Some(own) => changes.extend(own),
-                None => doubts.push(Doubt { at: start, words: words(), is_gone }),
+                Some(own) => {
+                    changes.extend(own.into_iter().map(|(it, new)| (spelt.own(it.start)..spelt.own(it.end), new)))
+                }
+                None => doubts.push(Doubt { at: spelt.own(start), words: words(), is_gone }),
             }
         }
     }

@@ -11,6 +11,7 @@ mod reader;
 
 use std::ops::Range;
 
+pub(crate) use citations::Spelt;
 use entries::{Automatic, Entries};
 use origins::Origins;
 pub(crate) use reader::texts_named;
@@ -71,7 +72,7 @@ impl Page {
             let shown = with_context(&earlier.text, bytes, CONTEXT, &(0..earlier.text.len()));
             Ruler::new(&earlier.text).excerpt(bytes.clone(), shown)
         })?;
-        let (mut changes, mut doubts) = citations::follow(&self.text, &then, &now, &numbers);
+        let (mut changes, mut doubts) = citations::follow(&self.with_references(), &then, &now, &numbers);
         changes.extend(now.0.iter().zip(numbers).filter_map(|(entry, number)| {
             let label = entry.label.as_ref().filter(|label| number.is_written && label.text != number.cited)?;
             Some((label.span.chars.clone(), number.cited))

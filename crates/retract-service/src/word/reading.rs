@@ -81,7 +81,9 @@ impl Source {
         let paragraphs = layout.paragraphs(0..u32::MAX).map(|one| describe(one, |at, len| (at, len)));
         let signed =
             layout.signed_stretches().into_iter().map(|(own, signs)| (own.start as usize..own.end as usize, signs));
-        Ok(page_of(self.text().to_owned(), paragraphs.collect()).with_signs(signed).with_counter(layout.counter()))
+        Ok(page_of(self.text().to_owned(), paragraphs.collect())
+            .with_signs(signed)
+            .with_counter(layout.lists(), layout.counter()))
     }
 
     /// The same edits, in which whole texts that were made from a view have lost its marks. `page` is this one's.
