@@ -12,6 +12,7 @@ LOOKS = {
     "<sub>": '<w:vertAlign w:val="subscript"/>',
 }
 Phrase = list[tuple[str, str]]
+refused = list[int]()
 
 
 def phrase(rng: random.Random) -> Phrase:
@@ -56,7 +57,11 @@ def is_right(seed: int) -> bool:
         ]
     )
     wanted = [spelt(line), *[old] * ("add_clause" in edit), spelt(lines[1]), spelt(last)]
-    doc.edit(edit, base=doc.get()["version"])
+    status, said = doc.attempt("/edits", edits=[edit], base=doc.get()["version"])
+    # Two phrases can differ only in their signs.
+    if status == 409 and "no redline shows" in str(said):
+        refused.append(seed)
+        wanted = [old, *wanted[-2:]]
     got = [it[3:] for it in doc.view().splitlines()]
     if got != wanted:
         print(f"seed {seed}", edit, old, got[0], sep="\n  ")
@@ -79,4 +84,7 @@ CASES = [
     leaves({"text": "1. Pay ~~30~~ to 10<sup>6</sup> m ~~~~\n"}, "Pay ~~30~~ to 10<sup>6</sup>"),
     leaves({"find": "for", "replace": "for CO<sub>2</sub>"}, "Pay ~~30~~ for 10<sup>6</sup>", 409),
 ]
-verdict(not all([*CASES, *map(is_right, range(int(sys.argv[1]) if sys.argv[1:] else 40))]))
+SEEDS = range(int(sys.argv[1]) if sys.argv[1:] else 40)
+are_right = [*CASES, *map(is_right, SEEDS)]
+print("refused:", refused)
+verdict(not all(are_right) or len(refused) > len(SEEDS) / 10)

@@ -47,7 +47,7 @@ pub enum RewriteError {
     )]
     OutsideCells,
     #[error(transparent)]
-    Look(#[from] crate::NoSuchLook),
+    Look(#[from] crate::LookError),
 }
 
 impl RewriteError {

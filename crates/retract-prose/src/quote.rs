@@ -34,7 +34,7 @@ pub enum QuoteError {
     )]
     Numbered(String),
     #[error(transparent)]
-    Look(#[from] crate::NoSuchLook),
+    Look(#[from] crate::LookError),
 }
 
 /// The one place where `quote` stands, in the whole text or `within` a part of it such as a clause, past whose

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{NoSuchLook, Page, Restated};
+use super::{LookError, Page, Restated};
 use crate::compare::{line_ends, with_line_ends, with_quotes};
 use crate::outline::{Marker, after_separator, is_caption, lines};
 use crate::span::Ruler;
@@ -19,7 +19,7 @@ pub enum AddError {
     #[error("that clause begins in the middle of a line; add one after it, or edit it by quote")]
     InLine,
     #[error(transparent)]
-    Look(#[from] NoSuchLook),
+    Look(#[from] LookError),
 }
 
 /// New characters of a Word document, and the one whose format they take. The offsets are into the text that has them.

@@ -11,10 +11,14 @@ use crate::{Difference, Splice, apply};
 /// A bit for each of struck, raised and lowered.
 pub type Look = u8;
 const STRUCK: Look = 1;
+/// So many characters between two changes may be alike by chance.
+const BY_CHANCE: usize = 40;
 
-/// What a character has in place of a run if it ends a line, or has been written since the page was read.
+/// What a character has in place of a run if it ends a line, or is being written.
 const MARK: u32 = u32::MAX;
 const NEW: u32 = 1 << 31;
+/// Added to the run that it took the place of or follows, if an earlier edit of the request wrote it.
+const EARLIER: u32 = 1 << 30;
 
 /// The steps to a new wording, and the models of its new characters.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,17 +34,34 @@ impl From<Vec<Difference>> for Restated {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "no words of this Word document are struck, raised or lowered in that way, and no format can be added; leave out the signs"
-)]
-pub struct NoSuchLook;
+pub enum LookError {
+    #[error(
+        "this Word document has no plain words that are struck, raised or lowered in that way, and no format can be added; leave out the signs"
+    )]
+    Missing,
+    #[error(
+        "this would change only whether some words are struck, raised or lowered, which no redline shows; keep their signs, or delete them first"
+    )]
+    SameWords,
+}
+
+/// Some characters that have any format.
+pub struct Format {
+    pub chars: Range<usize>,
+    /// Struck, raised and lowered.
+    pub look: [bool; 3],
+    /// Bold, italic and underlined.
+    pub emphasis: [bool; 3],
+    pub is_hidden: bool,
+}
 
 /// Some characters of one line and one format.
 #[derive(Clone, Copy, Debug, Default)]
 struct Run {
     look: Look,
-    /// A view shows no signs around a raised `st`.
-    has_signs: bool,
+    /// As much of that as a view shows. It has no signs around a raised `st`.
+    signs: Look,
+    emphasis: [bool; 3],
     /// One of its characters, by its offset before any step.
     model: Option<usize>,
 }
@@ -83,14 +104,16 @@ struct Insertion {
 
 impl Looks {
     pub(super) fn after(&self, steps: &[Difference]) -> Self {
-        let chars = if self.chars.is_empty() { Vec::new() } else { self.follow(steps, |_, _| NEW) };
+        let near =
+            |cut: &[u32], beside: [u32; 2]| EARLIER | cut.iter().chain(&beside).find(|&&it| it != MARK).unwrap_or(&0);
+        let chars = if self.chars.is_empty() { Vec::new() } else { self.follow(steps, near) };
         Self { runs: self.runs.clone(), chars }
     }
 
-    pub(super) fn note_signs(&mut self, stretch: Range<usize>) {
+    pub(super) fn note_signs(&mut self, stretch: Range<usize>, look: Look) {
         let runs = Arc::make_mut(&mut self.runs);
         for &run in self.chars.get(stretch).unwrap_or_default() {
-            runs.get_mut(run as usize).into_iter().for_each(|run| run.has_signs = true);
+            runs.get_mut(run as usize).into_iter().for_each(|run| run.signs |= look);
         }
     }
 
@@ -127,7 +150,7 @@ impl Looks {
         self.runs.get(run as usize).map_or(0, |run| run.look)
     }
 
-    /// Each new character has `NEW` and the index of its insertion. The first stands for those of earlier steps.
+    /// Each new character has `NEW` and the index of its insertion. The first is none.
     fn insertions(&self, steps: &[Difference], wanted: &Wanted) -> (Vec<u32>, Vec<Insertion>) {
         let (mut all, mut erased) = (vec![Insertion::default()], 0);
         let chars = self.follow(steps, |cut, beside| {
@@ -138,8 +161,8 @@ impl Looks {
             // Words that take the place of all that is struck are meant to count.
             let is_among_struck = beside.iter().any(|&it| self.look(it) & STRUCK != 0);
             let usual = if is_replacing { shared(&like) } else { shared(&beside) };
-            let may_be = |&run: &u32| if run > NEW { u8::MAX } else { 1 << self.look(run) };
-            let near = |&run: &u32| if run < NEW { run as usize } else { all[(run - NEW) as usize].near };
+            let may_be = |&run: &u32| if run >= EARLIER { u8::MAX } else { 1 << self.look(run) };
+            let near = |&run: &u32| if run < NEW { (run & !EARLIER) as usize } else { all[(run - NEW) as usize].near };
             let near = like.first().map_or(all[all.len() - 1].near, near);
             let mut natural = like.iter().map(may_be).reduce(|a, b| a | b).unwrap_or(1);
             // Words also look like those that the step before has deleted in their place.
@@ -159,25 +182,29 @@ impl Looks {
 
     fn model(&self, look: Look, near: usize) -> Option<usize> {
         let outward = (0..self.runs.len()).flat_map(|by| [near.wrapping_sub(by), near + by + 1]);
-        outward.filter_map(|run| self.runs.get(run)).find_map(|run| run.model.filter(|_| run.look == look))
+        let mut all =
+            outward.filter_map(|run| self.runs.get(run)).filter(|run| run.look == look && run.model.is_some());
+        let emphasis = self.runs.get(near).map(|run| run.emphasis);
+        all.clone().find(|run| Some(run.emphasis) == emphasis).or_else(|| all.next())?.model
     }
 }
 
 impl Page {
-    /// Takes in order the stretches that have any format, each with its look and whether it is hidden.
-    pub fn with_looks(mut self, formats: &[(Range<usize>, [bool; 3], bool)]) -> Self {
+    /// Takes in order the stretches that have any format.
+    pub fn with_looks(mut self, formats: &[Format]) -> Self {
         let (mut runs, mut chars, mut last) = (Vec::<Run>::new(), Vec::new(), None);
-        let (is_plain, mut formats) = (formats.iter().all(|it| it.1 == [false; 3]), formats.iter().peekable());
+        let (is_plain, mut formats) = (formats.iter().all(|it| it.look == [false; 3]), formats.iter().peekable());
         for (at, c) in self.text.chars().enumerate().take_while(|_| !is_plain) {
-            while formats.next_if(|it| it.0.end <= at).is_some() {}
-            let format = formats.peek().filter(|it| it.0.start <= at);
-            let own = (c != '\n').then_some(format.map(|it| it.0.start));
+            while formats.next_if(|it| it.chars.end <= at).is_some() {}
+            let format = formats.peek().filter(|it| it.chars.start <= at);
+            let own = (c != '\n').then_some(format.map(|it| it.chars.start));
             if std::mem::replace(&mut last, own) != own && own.is_some() {
-                let look = format.map_or(0, |it| it.1.iter().rev().fold(0, |look, &has| 2 * look + u8::from(has)));
-                runs.push(Run { look, ..Run::default() });
+                let look = format.map_or(0, |it| it.look.iter().rev().fold(0, |look, &has| 2 * look + u8::from(has)));
+                runs.push(Run { look, emphasis: format.map_or([false; 3], |it| it.emphasis), ..Run::default() });
             }
             chars.push(if c == '\n' { MARK } else { runs.len() as u32 - 1 });
-            if let Some(run) = runs.last_mut().filter(|_| !matches!(c, '\n' | OBJECT) && format.is_none_or(|it| !it.2))
+            if let Some(run) =
+                runs.last_mut().filter(|_| !matches!(c, '\n' | OBJECT) && format.is_none_or(|it| !it.is_hidden))
             {
                 run.model.get_or_insert(at);
             }
@@ -186,34 +213,73 @@ impl Page {
         self
     }
 
-    /// Writes anew the old characters that some steps leave with another look than is wanted.
-    fn retyped(&self, steps: &[Difference], wanted: &Wanted) -> Vec<Splice> {
-        let (looks, text, mut retyped) = (&self.looks, apply(&self.text, steps), Vec::<Splice>::new());
-        for ((at, c), run) in text.chars().enumerate().zip(looks.follow(steps, |_, _| NEW)) {
-            let Some((run, look)) = looks.runs.get(run as usize).zip(wanted.at(at)) else { continue };
-            // Spaces at the edge of a stretch stand outside its signs.
-            let is_said = run.has_signs && wanted.seen.contains(&at) && !c.is_whitespace();
-            if (look & !run.look != 0 || look != run.look && is_said) && c != OBJECT {
-                match retyped.last_mut().filter(|last| last.at + last.delete == at) {
-                    Some(last) => {
-                        last.insert.push(c);
-                        last.delete += 1;
-                    }
-                    None => retyped.push(Splice { at, delete: 1, insert: c.into() }),
-                }
+    /// Keeps some characters from being models. New words beside a link or a control take nothing from what is in it.
+    pub fn without_models(mut self, is_wrapped: impl Fn(usize) -> bool) -> Self {
+        Arc::make_mut(&mut self.looks.runs).iter_mut().for_each(|run| _ = run.model.take_if(|at| is_wrapped(*at)));
+        self
+    }
+
+    /// Writes anew the old characters that some steps leave with another look. Words that are spelt as before must keep their look,
+    /// since passages and redlines compare only letters.
+    fn retyped(&self, steps: &[Difference], wanted: &Wanted) -> Result<Vec<Splice>, LookError> {
+        let (looks, mut retyped) = (&self.looks, Vec::<Splice>::new());
+        if wanted.looks.is_empty() {
+            return Ok(retyped);
+        }
+        let [old, new] = [&self.text, &apply(&self.text, steps)].map(|it| Vec::from_iter(it.chars()));
+        // The old offset of each character, and that of the letter which it only types again.
+        let offsets = Looks { chars: (0..old.len() as u32).collect(), ..Looks::default() }.follow(steps, |_, _| NEW);
+        let (mut same, mut is_free) = (offsets.clone(), vec![true; old.len()]);
+        offsets.iter().filter(|&&it| it < NEW).for_each(|&it| is_free[it as usize] = false);
+        let forward = (0..new.len()).map(|at| (at, at.wrapping_sub(1), 1, 0));
+        let back = (0..new.len()).rev().map(|at| (at, at + 1, u32::MAX, old.len().saturating_sub(1) as u32));
+        for (at, last, by, first) in forward.chain(back) {
+            let next = same.get(last).map_or(first, |&it| if it < NEW { it.wrapping_add(by) } else { NEW });
+            if same[at] >= NEW
+                && old.get(next as usize) == Some(&new[at])
+                && std::mem::take(&mut is_free[next as usize])
+            {
+                same[at] = next;
             }
         }
-        retyped
+        for (at, &c) in new.iter().enumerate().filter(|(_, c)| **c != OBJECT) {
+            let run = looks.chars.get(same[at] as usize).and_then(|&run| looks.runs.get(run as usize));
+            let Some((run, look)) = run.zip(wanted.at(at)) else { continue };
+            let (gains, is_new) = (look & !run.look != 0, offsets[at] >= NEW);
+            let differs =
+                !c.is_whitespace() && (gains || run.signs & !look != 0 && (is_new || wanted.seen.contains(&at)));
+            if retyped.last().is_some_and(|last| at < last.at + last.delete) {
+                continue;
+            } else if differs {
+                // A comparison also keeps a few letters by chance, between two changes. They are then a part of those.
+                let goes_on = |&at: &usize| offsets[at - 1] < NEW && offsets[at - 1] + 1 == offsets[at];
+                let start = at - (1..=at).rev().take(BY_CHANCE).take_while(goes_on).count();
+                let kept = &new[start..at + 1 + (at + 1..new.len()).take(BY_CHANCE).take_while(goes_on).count()];
+                if is_new || kept.len() > BY_CHANCE || kept.iter().any(|&c| matches!(c, '\n' | OBJECT)) {
+                    return Err(LookError::SameWords);
+                }
+                retyped.retain(|it| it.at < start);
+                retyped.push(Splice { at: start, delete: kept.len(), insert: kept.iter().collect() });
+            } else if gains && !is_new {
+                retyped.push(Splice { at, delete: 1, insert: c.into() });
+            }
+        }
+        Ok(retyped)
     }
 
     /// The same steps and models, with those that give each character its look.
-    pub(super) fn dressed(&self, restated: Restated, wanted: &Wanted) -> Result<Restated, NoSuchLook> {
+    pub(super) fn dressed(&self, restated: Restated, wanted: &Wanted) -> Result<Restated, LookError> {
         let (Restated { mut steps, modelled: given }, looks) = (restated, &self.looks);
         if looks.chars.is_empty() {
             let is_plain = wanted.looks.iter().flatten().all(|&look| look == 0);
-            return if is_plain { Ok(Restated { steps, modelled: given }) } else { Err(NoSuchLook) };
+            return if is_plain { Ok(Restated { steps, modelled: given }) } else { Err(LookError::Missing) };
         }
-        steps.extend(self.retyped(&steps, wanted).into_iter().map(Difference::Splice));
+        let retyped = self.retyped(&steps, wanted)?;
+        steps.extend(retyped.iter().cloned().map(Difference::Splice));
+        // What is written anew must not end up at the edge of a change, where a redline would leave it out.
+        if !retyped.is_empty() {
+            self.retyped(&steps, wanted)?;
+        }
 
         // The engine keeps the letters that a replacement spells as before, and those would keep their looks.
         let (_, all) = looks.insertions(&steps, wanted);
@@ -238,11 +304,11 @@ impl Page {
             if let Some(&Insertion { is_mixed, usual, near, .. }) = insertions.get((own - NEW) as usize) {
                 let run = given.map(|it| chars[it.model]);
                 let look = wanted.at(at).unwrap_or(if run.is_some() { 0 } else { usual });
-                let near = run.filter(|&run| run < NEW).map_or(near, |run| run as usize);
+                let near = run.filter(|&run| run < NEW).map_or(near, |run| (run & !EARLIER) as usize);
                 if run.map_or(is_mixed, |run| looks.look(run) != look) {
                     match *found.entry((look, near)).or_insert_with(|| looks.model(look, near)) {
                         Some(other) => model = Some((other, true)),
-                        None if look != 0 && wanted.at(at).is_some() => return Err(NoSuchLook),
+                        None if look != 0 && wanted.at(at).is_some() => return Err(LookError::Missing),
                         None => {}
                     }
                 }

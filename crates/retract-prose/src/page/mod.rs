@@ -18,7 +18,7 @@ use std::ops::Range;
 
 pub use adding::{AddError, Modelled};
 pub use cells::Table;
-pub use looks::{NoSuchLook, Restated};
+pub use looks::{Format, LookError, Restated};
 use rustc_hash::FxHashMap;
 use spelling::{Spelling, With, disguised, undisguised};
 

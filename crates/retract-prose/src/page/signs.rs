@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::looks::{Look, NoSuchLook, Restated, Wanted};
+use super::looks::{Look, LookError, Restated, Wanted};
 use super::{Modelled, Note, OBJECT, Page};
 use crate::span::Ruler;
 use crate::{Difference, Excerpt, Span, Splice, apply};
@@ -40,7 +40,7 @@ impl Page {
         for (chars, [open, close]) in stretches {
             self.signs.push(Sign { at: chars.start, is_after: false, spelt: open });
             ends.push(Sign { at: chars.end - 1, is_after: true, spelt: close });
-            self.looks.note_signs(chars);
+            self.looks.note_signs(chars, 1 << SIGNS.iter().position(|it| it.0 == open).unwrap_or(0).div_ceil(2));
         }
         self.signs.extend(ends.into_iter().rev());
         self.signs.sort_by_key(|it| (it.at, it.is_after));
@@ -97,7 +97,7 @@ impl Page {
     }
 
     /// What `restate` finds for the `new` words of a stretch, which it gets with tokens for their signs.
-    pub(super) fn among_signs<E: From<NoSuchLook>>(
+    pub(super) fn among_signs<E: From<LookError>>(
         &self,
         (span, quote, new): (&Span, Option<&str>, &str),
         restate: impl Fn(&Self, &Span, &str) -> Result<Vec<Difference>, E>,
@@ -128,7 +128,7 @@ impl Page {
     }
 
     /// The same for an insertion that has tokens, and its models. Those are still offsets into this page.
-    pub(super) fn without_tokens(&self, step: Difference, mut modelled: Vec<Modelled>) -> Result<Restated, NoSuchLook> {
+    pub(super) fn without_tokens(&self, step: Difference, mut modelled: Vec<Modelled>) -> Result<Restated, LookError> {
         let text = apply(&self.text, std::slice::from_ref(&step));
         let tokens = Vec::from_iter(text.chars().enumerate().filter(|(_, c)| is_token(*c)).map(|(at, _)| at));
         let own = |at: usize| at - tokens.partition_point(|&token| token < at);

@@ -82,6 +82,7 @@ impl Source {
         let signed =
             layout.signed_stretches().into_iter().map(|(own, signs)| (own.start as usize..own.end as usize, signs));
         Ok(page_of(self.text().to_owned(), paragraphs.collect())
+            .without_models(|at| layout.is_wrapped(at as u32))
             .with_signs(signed)
             .with_counter(layout.lists(), layout.counter()))
     }
@@ -124,9 +125,12 @@ impl Source {
 /// A Word document's page, from its text and all its paragraphs with offsets in characters.
 pub fn page_of(text: String, paragraphs: Vec<Paragraph>) -> Page {
     let formats = paragraphs.iter().flat_map(|it| &it.formats);
-    let formats = Vec::from_iter(
-        formats.map(|it| (it.at as usize..(it.at + it.len) as usize, [it.struck, it.raised, it.lowered], it.hidden)),
-    );
+    let formats = Vec::from_iter(formats.map(|it| retract_prose::Format {
+        chars: it.at as usize..(it.at + it.len) as usize,
+        look: [it.struck, it.raised, it.lowered],
+        emphasis: [it.bold, it.italic, it.underline],
+        is_hidden: it.hidden,
+    }));
     let notes = paragraphs.into_iter().enumerate().flat_map(|(line, own)| {
         let Paragraph { at, len, number, style, level, heading, part, flow, indent, align, objects, .. } = own;
         let row = own.cell.map(|cell| [cell.table, cell.row]);

@@ -185,6 +185,11 @@ impl<'a> Layout<'a> {
         around(*token).filter(|frame| !unwrapped.contains(frame))
     }
 
+    /// Whether the character at an offset has its format from within a link, a control or a tag.
+    pub fn is_wrapped(&self, at: u32) -> bool {
+        self.tokens.get(self.token_at(at)).is_some_and(|it| self.map.inline_frames(it.atom).next().is_some())
+    }
+
     /// The words that some tokens spell, with the stored results of fields.
     pub(crate) fn words(&self, tokens: Range<usize>) -> String {
         self.tokens[tokens].iter().map(|token| token.ch).filter(|&c| c != crate::OBJECT).collect()
