@@ -2,5 +2,7 @@
 
 - **Found by** the known issues, as part of K47.
 - **Cause.** Its number is not in its text, so the outline with deleted text put back had no clause there.
-- **Fix.** Deleted lines that stood between clauses are a clause, named by its first words. Its old number still does not find it.
-- **Test.** `word_deleted_clause_has_no_name.py`. Open: `word_deleted_clause_has_no_number.py`.
+- **Fix.** Deleted lines that stood between clauses are a clause, named by its first words. A number that no clause has now is looked up in the version before the run,
+  and finds the passage that deleted those lines. If that holds other lines too, the clause is in doubt.
+- **Test.** `word_deleted_clause_has_no_name.py` and `word_deleted_clause_has_no_number.py`.
+- **Cost.** A name that is not found takes a copy of the document and an older version.

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use retract_api::Code;
 use retract_prose::is_line_end;
-use retract_text::{AnchorRange, Clauses, Passage, RunId, Unit, Version};
+use retract_text::{AnchorRange, Clauses, Document, Passage, RunId, Unit, Version};
 
 use super::extract::parse_version;
 use super::failure::{Failure, Result};
@@ -44,7 +44,7 @@ pub async fn select(
     previewed: Option<Version>,
 ) -> Result<(Vec<String>, Option<AnchorRange>)> {
     let (shown, version, ids) = find(handle, run, clause, previewed).await?;
-    let anchors = |document: &mut retract_text::Document| {
+    let anchors = |document: &mut Document| {
         Ok(shown.map(|chars| document.anchor_range_at(&version, chars, Unit::Scalar)).transpose()?)
     };
     Ok((ids, handle.read(anchors).await?))
@@ -58,26 +58,65 @@ async fn find(
 ) -> Result<(Option<Range<usize>>, Version, Vec<String>)> {
     let unit = handle.unit;
     let Some(version) = previewed else {
-        let unseen = move |text: Outlined, passages| {
-            let found = InClause::find(&text, passages, &clause, unit)?;
+        let (name, answer) = (clause.clone(), |found: InClause, text: Outlined| {
             Ok((found.shown.clone(), parse_version("version", &text.version)?, found.unseen(text.version)?))
+        });
+        let unseen = move |text: Outlined, passages| answer(InClause::find(&text, passages, &name, unit)?, text);
+        let on_copy = move |copy: &mut Document| {
+            let (text, passages) = (Outlined::of(copy)?, copy.passages(run)?);
+            answer(InClause::find_in(copy, run, (&text, passages), &clause, unit)?, text)
         };
-        return Outlined::review(handle, run, move |document| Ok(document.passages(run)?), unseen).await;
+        let found = Outlined::review(handle, run, move |document| Ok(document.passages(run)?), unseen).await;
+        let is_missing = found.as_ref().is_err_and(|failure| failure.code() == Code::NotFound);
+        let is_word = |document: &mut Document| Ok(document.attachment().is_some());
+        return if is_missing && handle.read(is_word).await? { handle.study(on_copy).await } else { found };
     };
-    let as_seen = move |copy: &mut retract_text::Document| {
+    let as_seen = move |copy: &mut Document| {
         let (text, passages) = copy.passages_at(run, &version)?;
         let text = if copy.attachment().is_some() {
             crate::word::Source::of(copy, Some(&version))?.page()?
         } else {
             text.into()
         };
-        let found = InClause::find(&Outlined::new(version.to_string(), text), passages, &clause, unit)?;
+        let found = InClause::find_in(copy, run, (&Outlined::new(version.to_string(), text), passages), &clause, unit)?;
         Ok((found.shown.clone(), version, found.ids()))
     };
     handle.study(as_seen).await
 }
 
 impl InClause {
+    /// As [`Self::find`]. A deleted clause of a Word document, whose number is not in its text, also goes by the one that
+    /// it had before the run.
+    pub fn find_in(
+        copy: &mut Document,
+        run: RunId,
+        (present, passages): (&Outlined, Vec<Passage>),
+        clause: &str,
+        unit: Unit,
+    ) -> Result<Self> {
+        let Some(before) = copy.attachment().and_then(|_| copy.version_before(run)) else {
+            return Self::find(present, passages, clause, unit);
+        };
+        let failure = match Self::find(present, passages.clone(), clause, unit) {
+            Err(failure) if failure.code() == Code::NotFound => failure,
+            found => return found,
+        };
+        let then = Outlined::new(String::new(), crate::word::Source::of(copy, Some(&before))?.page()?);
+        let Ok(old) = find_clause_to_write(&then.text.string, &then.outline, clause, unit) else { return Err(failure) };
+        let lines = then.text.string[old.span.bytes.clone()].trim();
+        let has_deleted = |it: &Passage| {
+            it.present.trim().is_empty() && format!("\n{}\n", it.original).contains(&format!("\n{lines}\n"))
+        };
+        let selected = Vec::from_iter((0..passages.len()).filter(|&index| has_deleted(&passages[index])));
+        let [first, ..] = selected[..] else { return Err(failure) };
+        // Its name in the redline brings the usual questions.
+        let named = Clauses::new(&present.text.string, &present.outline, &passages).names(first);
+        let named = named.and_then(|[name, _]| Self::find(present, passages.clone(), &name, unit).ok());
+        let is_exact = selected.len() == 1 && passages[first].original.trim() == lines;
+        let named = named.filter(|it| is_exact && it.selected == selected);
+        Ok(named.unwrap_or(Self { passages, shown: None, selected, related: Vec::new(), is_in_doubt: true }))
+    }
+
     pub fn find(present: &Outlined, passages: Vec<Passage>, clause: &str, unit: Unit) -> Result<Self> {
         let (text, outline) = (&present.text.string, &present.outline);
         let clauses = Clauses::new(text, outline, &passages);

@@ -350,7 +350,8 @@ async fn preview_clause(
     let reviewer = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
     let preview = move |copy: &mut Document| {
         let present = Outlined::of(copy)?;
-        let found = InClause::find(&present, copy.passages(run)?, &clause, unit)?;
+        let passages = copy.passages(run)?;
+        let found = InClause::find_in(copy, run, (&present, passages), &clause, unit)?;
         let selection = Selection::Passages { run, ids: found.ids() };
         let preview = copy.preview_by(&reviewer, &selection, &choices)?;
         let ((reply, complete), [selected, related]) =

@@ -22,6 +22,13 @@ impl Document {
         self.version_of(self.history.runs.iter().find(|run| run.opening.role == Role::Import)?.id)
     }
 
+    /// The version on which a run's first edit was made.
+    pub fn version_before(&self, run: RunId) -> Option<Version> {
+        let (history, (_, first)) = (&self.history, self.history.find_change(&self.run(run)?.first?).ok()?);
+        let parents = history.graph.parents(first);
+        (!parents.is_empty()).then(|| parents.into_iter().map(|parent| history.id(parent).head()).collect())
+    }
+
     /// The runs that had closed by a time and the reverts made by then, with all that they build on.
     pub fn version_by(&self, time_ms: u64) -> Option<Version> {
         let history = &self.history;

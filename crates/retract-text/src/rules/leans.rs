@@ -112,7 +112,9 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
     // What is written at the end of a line stays with that line.
     let [starts_line, ends_line] = sides.map(|side| side.is_none_or(|it| is_line_end(view.history.char(it))));
     let is_line = starts_line || kind == Kind::NextLine;
-    let fence = markers.iter().position(|it| ends_line && parts_line_from_end(sight, it, is_line));
+    let is_fence =
+        |it: &Marker| (!is_line && grain_of(view, it) == Grain::Line) || parts_line_from_end(sight, it, is_line);
+    let fence = markers.iter().position(|it| ends_line && is_fence(it));
     if !markers.is_empty() && (kind != Kind::Joins || !follows_hidden) {
         let passed = match kind {
             Kind::Joins => 0,

@@ -8,7 +8,7 @@ use retract_prose::is_line_end;
 use super::leans::parts_line_from_end;
 use super::sight::{Sight, State, in_order};
 use crate::change::Role;
-use crate::checkout::{Form, Point, View};
+use crate::checkout::{Form, Marker, Point, View};
 use crate::draft::Draft;
 use crate::local::Slot;
 use crate::{Edges, Splice};
@@ -142,9 +142,14 @@ fn leads(sight: Sight, at: u32) -> bool {
     let (view, end) = (sight.view, sight.view.slot_at(at).0);
     let next = sight.shown_from(at, true).take(MOST_ENDS).find(|&(c, ..)| !is_line_end(c));
     let markers = view.markers_between(at.checked_sub(1).map(|left| view.slot_at(left).0), Some(end));
+    // Its run has written the next words, or moved them there.
+    let has_brought = |next: Slot| {
+        let opens = |it: &Marker| it.bounds.is_some_and(|it| it.opens && it.applies && it.other.is_none());
+        let moves = view.markers_between(Some(end), Some(next)).into_iter().filter(opens).map(|it| it.slot);
+        moves.chain([next]).any(|slot| sight.run_of(slot.chain) == sight.run_of(end.chain))
+    };
     markers.iter().any(|it| parts_line_from_end(sight, it, true))
-        || (next.is_some_and(|(_, slot, _)| sight.run_of(slot.chain) == sight.run_of(end.chain))
-            && parts_older_line(sight, at, end))
+        || (next.is_some_and(|(_, slot, _)| has_brought(slot)) && parts_older_line(sight, at, end))
 }
 
 /// New lines at the start of a line that is led by its ends, as they are written from the end of the line before.

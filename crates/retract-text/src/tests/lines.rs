@@ -465,3 +465,14 @@ fn a_paragraph_beside_a_new_last_one_keeps_the_blank_line_above_it() {
     }
     assert_eq!(without_first("A.\n", &[last, keys(14, " Tax.")]), "A.\n\n Tax.\n");
 }
+
+#[test]
+fn additions_stay_in_place_around_a_paragraph_that_was_cut_and_pasted_last() {
+    let (first, line) = ("Pay now.\n\nSend it by post.\n\nSign it.\n", "\n\nSend it by post.");
+    let moved = vec![(8, line.len(), String::new()), (18, 0, line.into())];
+    for (at, after, added) in [(18, "it.", "\n\nSo it is."), (36, "post.", " So it is.")] {
+        for work in [keys(at, added), vec![(at, 0, added.into())]] {
+            assert_eq!(without_first(first, &[moved.clone(), work]), first.replace(after, &[after, added].concat()));
+        }
+    }
+}
