@@ -19,3 +19,10 @@ The judge still found a flaw in 21 of 3,000 stories in Markdown and 26 in Word, 
 - **Cost.** Such a paste in Word reads the document's models once.
 - **Left.** Four paragraphs were put beside one that had raced the deletion of its section, and go under that heading when it returns. Two were added at the end of a section whose move was then redone.
   Three are joined after someone's own join, and one lost the text's last line end. No fix was tried.
+
+## What a tester of that fix found
+
+- **It caused a bug.** A hidden last sentence went along also when the words were pasted into another paragraph, and so returned in another clause. Now it goes only with words that get a line of their own.
+  The test is `fixes_deleted_sentence_returns_in_another_clause.py`.
+- **It missed one.** Words that were pasted back into their old place kept their new line end, and a colleague's racing move could land between the two. That paste now withdraws the Backspace and the Enter too.
+  The test is `fixes_paragraph_pasted_back_joins_a_racing_one.py`.

@@ -97,7 +97,7 @@ impl Plan {
         };
         let is_paragraph = grain != Grain::Line && (fills_line(range.clone()) || fills_line(to..to));
         let closes = if is_paragraph { leans::CLOSES_PARAGRAPH } else { leans::CLOSES };
-        let parts = parts::parts(draft.sight(), range.clone(), ends, grain);
+        let parts = parts::parts(draft.sight(), range.clone(), ends, grain, fills_line(to..to));
         draft.parts_budget = draft.parts_budget.saturating_sub(parts.len().saturating_sub(1));
         if parts.len() > most_parts {
             return;

@@ -21,8 +21,15 @@ const MOST_HIDDEN: usize = 4_000;
 pub(super) type Part = (Option<Slot>, Option<Slot>);
 
 /// One part for each stretch of the range that has one owner. An earlier move that the range encloses is gone around,
-/// so that only its destination travels, but one of exactly the same text is gone inside.
-pub(super) fn parts(sight: Sight, range: Range<u32>, ends: Option<[Slot; 2]>, grain: Grain) -> Vec<Part> {
+/// so that only its destination travels, but one of exactly the same text is gone inside. `gets_own_line` says that it goes into
+/// an empty one.
+pub(super) fn parts(
+    sight: Sight,
+    range: Range<u32>,
+    ends: Option<[Slot; 2]>,
+    grain: Grain,
+    gets_own_line: bool,
+) -> Vec<Part> {
     let view = sight.view;
     let char_at = |offset: u32| (offset < view.size().chars).then(|| view.slot_at(offset).0);
     let [before, first, last, after] =
@@ -44,8 +51,11 @@ pub(super) fn parts(sight: Sight, range: Range<u32>, ends: Option<[Slot; 2]>, gr
         start(sight, range.start, from.expect("a range is not empty"), &markers[..enclosed.start], grain);
     let closing = if enclosed.end > inner.end { Some(markers[enclosed.end - 1].slot) } else { last };
     let closing = closing.map(|last| with_replacement(view, last, |stretch| !stretch.visible));
-    let hidden_rest = if grain == Grain::Line { end_of_section } else { end_of_paragraph };
-    let closing = closing.and_then(|last| hidden_rest(sight, &range, last)).or(closing);
+    let hidden_rest = |last| match grain {
+        Grain::Line => end_of_section(sight, &range, last),
+        _ => gets_own_line.then(|| end_of_paragraph(sight, &range, last))?,
+    };
+    let closing = closing.and_then(hidden_rest).or(closing);
 
     let (mut parts, mut part) = (Vec::new(), (opening, view.owner(opening)));
     // A part of nothing but the bounds of earlier moves is left out, or each move would repeat all those before it.
