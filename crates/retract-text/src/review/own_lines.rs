@@ -65,6 +65,10 @@ impl Lines<'_> {
         let ends = Vec::from_iter(shown.skip_while(|&it| !self.is_end(it)).take_while(|&it| self.is_end(it)));
         let rest = || self.beyond(ends[ends.len() - 1], forward);
         let next = ends.last().map(|_| rest().find(|&it| self.will_show(it)))?;
+        // Beyond the edge of a move that goes back, other text will stand.
+        let far = next.unwrap_or(ends[ends.len() - 1]);
+        let passed = edge.min(far)..edge.max(far) + 1;
+        self.window.moves_in(&passed).all(|op| self.with.standing(op) == self.standing.standing(op)).then_some(())?;
         // They may make a blank line with the end that shows there.
         let goes_on = |end: usize| {
             rest().find(|&it| version.shows(&self.window.cells[it])) == Some(end)

@@ -89,7 +89,9 @@ pub(super) fn grain_of(view: View, marker: &Marker) -> Grain {
 /// The markers between two characters that stand at the edge of whole lines.
 pub(crate) fn line_markers(view: View, [left, right]: [Slot; 2]) -> Vec<Slot> {
     let markers = view.markers_between(Some(left), Some(right));
-    markers.iter().filter(|it| grain_of(view, it) == Grain::Line).map(|it| it.slot).collect()
+    let is_of_lines =
+        |it: &&Marker| grain_of(view, it) == Grain::Line || parts_line_from_end(Sight { view, run: 0 }, it, false);
+    markers.iter().filter(is_of_lines).map(|it| it.slot).collect()
 }
 
 /// A place that was chosen among hidden text without regard to markers.

@@ -476,3 +476,14 @@ fn additions_stay_in_place_around_a_paragraph_that_was_cut_and_pasted_last() {
         }
     }
 }
+
+#[test]
+fn a_new_paragraphs_end_stays_if_a_move_to_the_end_has_left_it_to_another() {
+    let mut document = created("1. Pay.\n\n2. Send.\n\n3. Keep.\n\n4. Sign.\n");
+    let [agent, lee] = ["agent", "lee"].map(|author| document.start(author));
+    document.splice(agent, 17, 0, "\n\nTax is due.");
+    let steps = &[Step::Move { at: 7, len: 23, to: 50 }];
+    document.edit(&Edit { run: lee, base: None, steps, unit: Unit::Scalar, key: None }).unwrap();
+    document.take_back(agent);
+    assert_eq!(document.text().trim_end(), "1. Pay.\n\n3. Keep.\n\n4. Sign.\n\n2. Send.");
+}
