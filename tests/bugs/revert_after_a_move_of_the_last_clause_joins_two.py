@@ -35,4 +35,4 @@ CASES = [
 ]
 if any(is_joined(TEXT + "\n\n5. English law applies.\n", *edits) for edits in CASES):
     give_up("the control")
-verdict(any([is_joined(TEXT + "\n", *edits) for edits in CASES]))
+verdict(sum(is_joined(TEXT + "\n", *edits) for edits in CASES) > 0)
