@@ -1,6 +1,5 @@
 """A peer of 2 GiB refuses the return of 4 million characters by its estimate. An idle peer of 0.5.0 took it, in 1.1 GiB."""
 
-# open: large-word-work-refused
 # needs: release, memory
 
 from _peers import call, new, ok, token, up, verdict

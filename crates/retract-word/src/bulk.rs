@@ -18,6 +18,8 @@ pub struct Bulk {
     /// Elements and attributes, or what a map has made of them.
     nodes: usize,
     bytes: usize,
+    /// What a comparison takes one by one. They are counted only for that.
+    words: usize,
 }
 
 /// The bytes for each character, paragraph, node and byte.
@@ -28,11 +30,13 @@ const READING: Rates = [50, 2_000, 200, 3];
 const WRITING: Rates = [100, 800, 200, 4];
 const UNLABELLING: Rates = [100, 1_500, 600, 5];
 const POURING: Rates = [90, 2_600, 420, 6];
-const RETURNING: Rates = [320, 1_500, 250, 5];
-const COMPARING: Rates = [100, 1_500, 250, 3];
+const RETURNING: Rates = [185, 1_500, 250, 5];
+const COMPARING: Rates = [30, 1_500, 250, 3];
 /// For each character of a text.
 const GLYPH: usize = 45;
 const MARKING: usize = 80;
+/// For each word of either text that is compared.
+const WORD: usize = 100;
 
 impl Add for Bulk {
     type Output = Self;
@@ -43,6 +47,7 @@ impl Add for Bulk {
             paragraphs: self.paragraphs + other.paragraphs,
             nodes: self.nodes + other.nodes,
             bytes: self.bytes + other.bytes,
+            words: self.words + other.words,
         }
     }
 }
@@ -73,7 +78,7 @@ impl Bulk {
         let (text, paragraphs) = (state.text(), crate::pour::Poured::most_blocks(state.text(), state.dialect));
         let signs = text.as_bytes().chunk_by(|a, b| a == b).filter(|same| b"*_`~[]<>".contains(&same[0])).count();
         let nodes = 3 * (signs + text.matches(['\t', LINE_BREAK]).count()) + state.stretches.len();
-        Self { chars: state.chars() as usize, paragraphs, nodes, bytes: text.len() }
+        Self { chars: state.chars() as usize, paragraphs, nodes, bytes: text.len(), words: 0 }
     }
 
     /// All that a file has, deleted or not.
@@ -83,7 +88,7 @@ impl Bulk {
         let comments = opened.threads.iter().flat_map(|thread| &thread.comments);
         let own =
             Self { nodes: comments.clone().count(), bytes: comments.map(|it| it.text.len()).sum(), ..Self::default() };
-        own + Self::of_version(&opened.map, &whole)
+        own + Self { words: words(&whole), ..Self::of_version(&opened.map, &whole) }
     }
 
     /// The least that so many lines come to.
@@ -99,6 +104,7 @@ impl Bulk {
             paragraphs: map.paragraphs.len().max(memchr::memchr_iter(b'\n', state.text().as_bytes()).count()),
             nodes: map.spans.len() + map.frames.len() + map.objects.len() + map.bookmarks.len() + state.stretches.len(),
             bytes: state.text().len() + 4 * cited_chars(map) + map.addresses.values().map(String::len).sum::<usize>(),
+            words: 0,
         }
     }
 
@@ -157,19 +163,29 @@ impl Bulk {
 
     /// Those of [`crate::compare`], if this is the file that has come back.
     pub fn to_compare(self, map: &Map, base: &State) -> usize {
-        self.against(Self::of_version(map, base))
+        self.against(Self { words: words(base), ..Self::of_version(map, base) })
     }
 
     /// Those of [`crate::compare_text`].
     pub fn to_compare_text(self, base: &State) -> usize {
-        let base = Self::of_text(base);
+        let base = Self { words: words(base), ..Self::of_text(base) };
         base.at(POURING).max(self.against(base) + GLYPH * base.chars)
     }
 
-    /// What a short file has deleted costs twice.
+    /// What a short file has deleted costs up to three times as much.
     fn against(self, base: Self) -> usize {
-        self.at(RETURNING).max(base.at(COMPARING)) + base.at(COMPARING)
+        self.at(RETURNING).max(2 * base.at(COMPARING)) + base.at(COMPARING) + WORD * (self.words + base.words)
     }
+}
+
+/// At most. Each character counts, unless it is a letter or a space after a letter, in a script that parts its words.
+fn words(state: &State) -> usize {
+    let (is_letter, mut last) = (|c: char| c.is_alphabetic() && c < '\u{700}', ' ');
+    state
+        .text()
+        .chars()
+        .filter(|&c| !(is_letter(std::mem::replace(&mut last, c)) && (is_letter(c) || c == ' ')))
+        .count()
 }
 
 /// The most that references can come to show.

@@ -29,14 +29,11 @@ fn prose() -> String {
     "The Supplier shall pay the fees within 30 days. ".repeat(10)
 }
 
-fn rewritten(state: &State) -> State {
-    let mut other = State::default();
-    other.push(
-        &state.text().replace(|c: char| c.is_alphanumeric() || c == OBJECT, "z"),
-        Some(1 << 30),
-        Source::Like(0),
-        None,
-    );
+/// With a letter of so many changed.
+fn rewritten(state: &State, every: usize) -> State {
+    let (mut other, mut letters) = (State::default(), (1..=every).cycle());
+    let changed = |c: char| if c == OBJECT || c.is_alphanumeric() && letters.next() == Some(1) { 'z' } else { c };
+    other.push(&String::from_iter(state.text().chars().map(changed)), Some(1 << 30), Source::Like(0), None);
     other
 }
 
@@ -48,6 +45,8 @@ fn files() -> Vec<(&'static str, File)> {
     vec![
         ("prose", File::new(&p(&run(&prose())).repeat(550))),
         ("one paragraph", File::new(&p(&run(&prose().repeat(550))))),
+        ("signs", File::new(&p(&run(&"a,".repeat(240))).repeat(550))),
+        ("long words", File::new(&p(&run(&format!("{} ", "a".repeat(39)).repeat(12))).repeat(550))),
         ("short words", File::new(&p(&run(&"a ".repeat(240))).repeat(550))),
         ("Chinese", File::new(&p(&run(&"漢".repeat(480))).repeat(550))),
         ("empty paragraphs", File::new(&"<w:p/>".repeat(MANY))),
@@ -91,13 +90,21 @@ fn work_on_a_word_document_fits_its_estimate() {
         let foreseen = Bulk::of_opened(&empty).to_compare(map, &first);
         excesses.check(&format!("{name}: compare, deleted"), foreseen, || compare(&map.clone(), &first, &empty));
         now.push(&"New\n".repeat(1_000), Some(1 << 30), Source::Like(0), None);
-        for (side, now) in [("same", &first), ("short", &now), ("other", &rewritten(&first))] {
+        for (side, now) in [("same", &first), ("short", &now), ("other", &rewritten(&first, 1))] {
             let redline = Export { base: Some(&first), is_for_stranger: true, ..Export::clean(now) };
             excesses.check(&format!("{name}: redline, {side}"), Bulk::to_export(map, &redline), || {
                 drop(export(&file, &map.clone(), &redline))
             });
             let foreseen = own.to_compare(map, now);
             excesses.check(&format!("{name}: compare, {side}"), foreseen, || compare(&map.clone(), now, &opened));
+        }
+        for every in [2, 5, 15]
+            .into_iter()
+            .filter(|_| ["prose", "signs", "long words", "short words", "Chinese"].contains(&name))
+        {
+            let now = &rewritten(&first, every);
+            let foreseen = own.to_compare(map, now);
+            excesses.check(&format!("{name}: compare, {every}"), foreseen, || compare(&map.clone(), now, &opened));
         }
     }
     assert_eq!(excesses.0, [""; 0]);
@@ -110,6 +117,7 @@ fn work_on_a_text_fits_its_estimate() {
         ("prose", (prose() + "\n\n").repeat(550)),
         ("one line", prose().repeat(550)),
         ("Chinese", ("漢".repeat(480) + "\n").repeat(550)),
+        ("short words", ("a ".repeat(240) + "a\n").repeat(550)),
         ("quotation marks", ("\"".repeat(480) + "\n").repeat(550)),
         ("short lines", "a\n".repeat(MANY)),
         ("bullets", "- a\n".repeat(MANY)),
@@ -123,7 +131,7 @@ fn work_on_a_text_fits_its_estimate() {
     for (name, text) in texts {
         let mut state = State::default();
         state.push(&text, Some(0), Source::Like(0), None);
-        let (other, clean) = (rewritten(&state), Export::clean(&state));
+        let (other, clean) = (rewritten(&state, 1), Export::clean(&state));
         let redline = Export { base: Some(&other), ..clean };
         excesses.check(&format!("{name}: redline"), Bulk::to_export_text(&redline), || export_text(&redline)).unwrap();
         let sent = excesses.check(&format!("{name}: export"), Bulk::to_export_text(&clean), || export_text(&clean));

@@ -1,10 +1,12 @@
 //! Puts what the comparison has found for each character together as edits, and lists the rest.
 
+use std::mem::take;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
 use super::remainder::Outcome;
+use super::runs::Runs;
 use super::side::Side;
 use super::{Change, Comparer, Insertion, NotApplied, Reply, Unapplied};
 use crate::layout::Line;
@@ -60,16 +62,19 @@ impl Comparer<'_> {
         }
         let mut changes = Vec::from_iter(edits.iter().map(|edit| self.change(edit)));
         let ((result, landed), accepted) = (self.applied(&edits, &changes), returned.accepted());
-        let (ours, theirs) =
-            (&Side::new(self.base.layout.map, &result, Vec::new()), &Layout::new(&returned.map, &accepted));
-        self.list_remainder(&Outcome { ours, theirs, landed });
+        let mut replaced = Vec::from_iter(edits.iter().map(|edit| (edit.gone.end, edit.gone.start)));
+        drop(edits);
+        self.list_remainder(&Outcome {
+            ours: &Side::new(self.base.layout.map, &result, Runs::default()),
+            theirs: &Layout::new(&returned.map, &accepted),
+            landed,
+        });
         changes.retain(|change| change.delete > 0 || !change.insert.is_empty() || !change.struck.0.is_empty());
 
         let (end, mut last) = (self.base.layout.state.chars(), 0..0);
-        let mut replaced = edits.iter().map(|edit| (edit.gone.end, edit.gone.start)).collect::<Vec<_>>();
         replaced.dedup_by_key(|(end, _)| *end);
         // For each character of the file, those of the base that it stands for or beside.
-        let spots = Vec::from_iter(self.places.iter().map(|place| {
+        let mut spots = Vec::from_iter(self.places.iter().map(|place| {
             last = match *place {
                 Some(Ok(at)) => at..at + 1,
                 Some(Err(at)) => replaced.binary_search_by_key(&at, |it| it.0).map_or(at, |it| replaced[it].1)..at,
@@ -86,9 +91,10 @@ impl Comparer<'_> {
         });
         self.not_applied.append(&mut self.not_deleted);
         self.not_applied.sort_by_key(|entry| entry.at);
-        let shown = Vec::from_iter(spots.iter().enumerate().filter(|(at, _)| self.file.track(*at).deleted.is_none()));
+        let mut offsets = 0..;
+        spots.retain(|_| offsets.next().is_some_and(|at| self.file.track(at).deleted.is_none()));
         let place = |thread: &Thread| {
-            let spot = |at: u32| shown.get(at as usize).map_or(end..end, |(_, spot)| (*spot).clone());
+            let spot = |at: u32| spots.get(at as usize).cloned().unwrap_or(end..end);
             let start = spot(thread.range.start).start;
             Thread { range: start..spot(thread.range.end.saturating_sub(1)).end.max(start), ..thread.clone() }
         };
@@ -96,11 +102,11 @@ impl Comparer<'_> {
     }
 
     /// The base with the changes, and where each character of the file is in that.
-    fn applied(&self, edits: &[Edit], changes: &[Change]) -> (State, Vec<Option<usize>>) {
+    fn applied(&self, edits: &[Edit], changes: &[Change]) -> (State, Vec<Option<u32>>) {
         let (base, mut result, mut done) = (self.base.layout.state, State::default(), 0);
         let (mut offsets, mut landed) = (vec![None; self.base.chars.len()], vec![None; self.file.chars.len()]);
         let mut keep = |result: &mut State, Range { mut start, end }: Range<u32>| {
-            (start..end).zip(result.chars() as usize..).for_each(|(old, new)| offsets[old as usize] = Some(new));
+            (start..end).zip(result.chars()..).for_each(|(old, new)| offsets[old as usize] = Some(new));
             while let Some((_, source, _)) = base.at(start).filter(|_| start < end) {
                 let next = base.stretches[base.stretches.partition_point(|it| it.end <= start)].end.min(end);
                 result.push(&String::from_iter(&self.base.chars[start as usize..next as usize]), None, source, None);
@@ -121,11 +127,12 @@ impl Comparer<'_> {
             for one in edit.come.iter().rev() {
                 let len = self.spelt(one.from).chars().count();
                 at -= len;
-                landed[one.from] = (len > 0).then_some(at);
+                landed[one.from] = (len > 0).then_some(at as u32);
             }
         }
         keep(&mut result, done..base.chars());
-        let kept = Vec::from_iter((0..).zip(&offsets).filter_map(|(old, new)| Some((old, (*new)? as u32))));
+        let mut kept = Vec::with_capacity(offsets.len());
+        kept.extend((0..).zip(&offsets).filter_map(|(old, new)| Some((old, (*new)?))));
         let follow =
             |at: u32| kept[..kept.partition_point(|it: &(u32, u32)| it.0 < at)].last().map_or(0, |it| it.1 + 1);
         result.moved = base.moved.iter().map(|it| follow(it.start)..follow(it.end)).chain(moved).collect();
@@ -140,12 +147,16 @@ impl Comparer<'_> {
         if self.twins.contains_key(&at) { self.file.chars[at].into() } else { spell(self.file, at) }
     }
 
-    fn edits(&self) -> Vec<Edit> {
-        let deleted = self.deleted.iter().map(|(&at, &by)| (at, true, by, None));
-        let inserted =
-            self.inserted.iter().flat_map(|(&at, all)| all.iter().map(move |&one| (at, false, one.by, Some(one))));
-        let (mut all, mut edits) = (Vec::from_iter(inserted.chain(deleted)), Vec::<Edit>::new());
-        all.sort_by_key(|&(at, deletes, ..)| (at, deletes));
+    /// Uses up `deleted` and `inserted`.
+    fn edits(&mut self) -> Vec<Edit> {
+        let mut deleted = take(&mut self.deleted).into_iter().map(|(at, by)| (at, true, by, None)).peekable();
+        let inserted = take(&mut self.inserted).into_iter();
+        let mut inserted =
+            inserted.flat_map(|(at, all)| all.into_iter().map(move |one| (at, false, one.by, Some(one)))).peekable();
+        let all = std::iter::from_fn(|| {
+            inserted.next_if(|new| deleted.peek().is_none_or(|old| new.0 <= old.0)).or_else(|| deleted.next())
+        });
+        let mut edits = Vec::<Edit>::new();
         for (at, deletes, by, insertion) in all {
             let by = by.map(|by| self.names[by as usize]);
             let is_struck = insertion.is_some_and(|it| it.is_struck);

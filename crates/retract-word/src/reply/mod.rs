@@ -6,6 +6,7 @@ mod moved;
 pub(crate) mod pairing;
 mod remainder;
 mod result;
+mod runs;
 mod side;
 mod twins;
 mod words;
@@ -17,6 +18,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use pairing::{Bag, Candidate, pair};
+use runs::Runs;
 use side::Side;
 use words::Fate;
 
@@ -104,12 +106,18 @@ struct Comparer<'a> {
 ///
 /// A character of `base` that is still the tracked insertion of one of the file's authors has the first with that name as its `by`.
 pub fn compare(map: &Map, base: &State, returned: &Opened) -> Reply {
-    let (mut whole, mut tracks, mut firsts) = (State::default(), Vec::new(), FxHashMap::default());
+    let (mut whole, mut tracks, mut firsts) = (State::default(), Runs::default(), FxHashMap::default());
     for piece in &returned.pieces {
         whole.push(&piece.text, None, Source::Own(piece.atoms.start), None);
-        tracks.extend(piece.atoms.clone().map(|_| piece.track));
     }
-    let (ours, file) = (&Side::new(map, base, Vec::new()), &Side::made_from(map, &returned.map, &whole, tracks));
+    let mut at = returned.pieces.iter().map(|piece| piece.atoms.len()).sum();
+    for piece in returned.pieces.iter().rev() {
+        for _ in piece.atoms.clone() {
+            at -= 1;
+            tracks.set(at, piece.track);
+        }
+    }
+    let (ours, file) = (&Side::new(map, base, Runs::default()), &Side::made_from(map, &returned.map, &whole, tracks));
     let (deleted, inserted, twins, strays, redrawn, not_applied, not_deleted) = Default::default();
     let names =
         &Vec::from_iter(returned.authors.iter().zip(0..).map(|(it, index)| *firsts.entry(&it.name).or_insert(index)));
@@ -269,32 +277,31 @@ impl Comparer<'_> {
         if is_note && is_tab(file, &new) && !is_tab(base, &old) {
             new.remove(0);
         }
+        [&mut old, &mut new].into_iter().for_each(Vec::shrink_to_fit);
         let ours = Vec::from_iter(old.iter().map(|&at| base.chars[at]));
         let author = |&at: &usize| base.layout.state.at(at as u32)?.2.filter(|&by| (by as usize) < self.names.len());
         let theirs = Vec::from_iter(new.iter().map(|&at| (file.chars[at], file.track(at))));
-        for fate in words::compare(
-            &ours,
-            &Vec::from_iter(old.iter().map(author)),
-            &theirs,
-            (self.names, &base.layout.state.newcomers),
-        ) {
+        let open = Vec::from_iter(old.iter().map(author));
+        let fates = words::compare(&ours, &open, &theirs, (self.names, &base.layout.state.newcomers));
+        drop((ours, open, theirs));
+        for fate in fates {
             if let Fate::Kept(ours, _) | Fate::Deleted(ours, _) = fate {
-                at = old[ours] + 1;
+                at = old[ours as usize] + 1;
             }
             match fate {
-                Fate::Kept(ours, theirs) => self.places[new[theirs]] = Some(Ok(old[ours])),
-                Fate::Deleted(ours, by) => _ = self.deleted.insert(old[ours], by),
+                Fate::Kept(ours, theirs) => self.places[new[theirs as usize]] = Some(Ok(old[ours as usize])),
+                Fate::Deleted(ours, by) => _ = self.deleted.insert(old[ours as usize], by),
                 Fate::Inserted(theirs, by) => {
-                    self.places[new[theirs]] = Some(Err(at));
+                    self.places[new[theirs as usize]] = Some(Err(at));
                     self.inserted.entry(at).or_default().push(Insertion {
-                        from: new[theirs],
+                        from: new[theirs as usize],
                         by,
                         flow,
                         is_struck: false,
                     });
                 }
                 Fate::Struck(theirs, by) => {
-                    let struck = Insertion { from: new[theirs], by: Some(by), flow, is_struck: true };
+                    let struck = Insertion { from: new[theirs as usize], by: Some(by), flow, is_struck: true };
                     self.inserted.entry(at).or_default().push(struck);
                 }
             }

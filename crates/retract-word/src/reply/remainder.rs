@@ -23,7 +23,7 @@ pub struct Outcome<'a> {
     pub ours: &'a Side<'a>,
     pub theirs: &'a Layout<'a>,
     /// By offset of the whole file: the same character of `ours`.
-    pub landed: Vec<Option<usize>>,
+    pub landed: Vec<Option<u32>>,
 }
 
 /// The number of a line, as it is printed and as it is cited.
@@ -121,7 +121,7 @@ impl Comparer<'_> {
             is_joined = follows_deleted_mark && is_like_last() || is_joined && file.chars[theirs - 1] != '\n';
             follows_deleted_mark = c == '\n' && is_deleted;
             shown += u32::from(!is_deleted);
-            let Some(own) = outcome.landed[theirs].filter(|_| !is_deleted) else { continue };
+            let Some(own) = outcome.landed[theirs].filter(|_| !is_deleted).map(|it| it as usize) else { continue };
             let accepted = || outcome.theirs.token_at(shown - 1);
             if let Some(old) = ours.object(own)
                 && let [new] = outcome.theirs.objects_in(&(accepted()..accepted() + 1))

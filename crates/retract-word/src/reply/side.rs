@@ -5,6 +5,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::pairing::{Bag, Candidate};
+use super::runs::Runs;
 use crate::details::{Section, digest};
 use crate::layout::{Block, Flow, Kind, Layout, Line, Row, Showing};
 use crate::map::{FrameKind, Look, ObjectKind, Spans};
@@ -21,23 +22,23 @@ pub struct Side<'a> {
     /// The same once each paragraph whose mark is deleted has joined the next, and taken its style.
     pub joined_formats: Vec<u8>,
     /// Digests of each character's other properties, without and with that joining. A mark has its paragraph's.
-    pub looks: Vec<[u64; 2]>,
+    pub looks: Runs<[u64; 2]>,
     /// Digests of each character's language, and of the file's own. 0 stands for none.
-    pub languages: Vec<u32>,
+    pub languages: Runs<u32>,
     pub language: u32,
     /// The names of its styles in lower case, as they may have gone out.
     pub styles: Vec<String>,
     /// Empty for the base.
-    pub tracks: Vec<Track>,
+    pub tracks: Runs<Track>,
 }
 
 impl<'a> Side<'a> {
-    pub fn new(map: &'a Map, state: &'a State, tracks: Vec<Track>) -> Self {
+    pub fn new(map: &'a Map, state: &'a State, tracks: Runs<Track>) -> Self {
         Self::made_from(map, map, state, tracks)
     }
 
     /// A file that was made from `first`. If that names no font or size, any editor has given it its own.
-    pub fn made_from(first: &Map, map: &'a Map, state: &'a State, tracks: Vec<Track>) -> Self {
+    pub fn made_from(first: &Map, map: &'a Map, state: &'a State, tracks: Runs<Track>) -> Self {
         let [named, mut supplied] =
             [&first.details, &map.details].map(|it| it.resolved(it.styles.last().map(|&[_, runs]| runs)));
         // Editors add a country to a language that names none.
@@ -47,15 +48,16 @@ impl<'a> Side<'a> {
             named.is_empty() && first.styles.is_empty() && matches!(*path, "rFonts.ascii" | "sz.val")
         });
         let (layout, mut chars, mut spans) =
-            (Layout::new(map, state), Vec::from_iter(state.text().chars()), Spans::of(map));
+            (Layout::new(map, state), Vec::with_capacity(state.chars() as usize + 1), Spans::of(map));
+        chars.extend(state.text().chars());
         chars.extend(chars.last().is_some_and(|&last| last != '\n').then_some('\n'));
         let (mut formats, mut joined_formats) = (vec![0; chars.len()], vec![0; chars.len()]);
-        let (mut looks, mut joined, mut digests) = (vec![[0; 2]; chars.len()], Look::default(), FxHashMap::default());
-        let mut languages = vec![0; chars.len()];
+        let (mut looks, mut joined, mut digests) = (Runs::default(), Look::default(), FxHashMap::default());
+        let mut languages = Runs::default();
         let (details, mut last, mut worded) = (&map.details, None, usize::MAX);
         for line in layout.lines.iter().rev() {
             let (paragraph, mark) = (layout.mark(line), layout.tokens[line.tokens.end - 1].at as usize);
-            if tracks.get(mark).is_none_or(|track| track.deleted.is_none()) {
+            if tracks[mark].deleted.is_none() {
                 joined = paragraph.look;
             }
             let table = line.path.iter().map(|&it| map.frame(it)).rfind(|it| matches!(it.kind, FrameKind::Table));
@@ -92,7 +94,9 @@ impl<'a> Side<'a> {
                             })
                         })
                     });
-                (looks[at], languages[at], last) = (found.map(|it| it.0), found[0].1, Some((key, found)));
+                looks.set(at, found.map(|it| it.0));
+                languages.set(at, found[0].1);
+                last = Some((key, found));
             }
         }
         let styles = map.styles.iter().map(|it| first.details.namer.style(it).to_lowercase()).collect();
@@ -141,7 +145,7 @@ impl<'a> Side<'a> {
     }
 
     pub fn track(&self, at: usize) -> Track {
-        self.tracks.get(at).copied().unwrap_or_default()
+        self.tracks[at]
     }
 
     /// The characters that begin in some lines.

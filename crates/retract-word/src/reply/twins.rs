@@ -109,10 +109,11 @@ impl Comparer<'_> {
     pub(super) fn find_twins(&mut self) {
         self.part_marks();
         self.part_objects();
-        let mut gone = FxHashSet::from_iter(self.deleted.keys().copied());
-        self.twins.values().for_each(|(ours, _)| _ = gone.remove(ours));
-        let come = self.inserted.values().flatten().filter(|one| !one.is_struck && !self.twins.contains_key(&one.from));
-        let come = FxHashMap::from_iter(come.map(|one| (one.from, one.flow)));
+        let (mut gone, mut come) = (vec![false; self.base.chars.len()], vec![None; self.file.chars.len()]);
+        self.deleted.keys().for_each(|&ours| gone[ours] = true);
+        self.twins.values().for_each(|&(ours, _)| gone[ours] = false);
+        let new = self.inserted.values().flatten().filter(|one| !one.is_struck && !self.twins.contains_key(&one.from));
+        new.for_each(|one| come[one.from] = Some(one.flow));
         self.twin_lines(&mut gone, &come);
         self.twin_objects(&gone, &come);
     }
@@ -165,7 +166,7 @@ impl Comparer<'_> {
         self.places[from] = Some(Err(ours));
     }
 
-    fn twin_lines(&mut self, gone: &mut FxHashSet<usize>, come: &FxHashMap<usize, FrameIx>) {
+    fn twin_lines(&mut self, gone: &mut [bool], come: &[Option<FrameIx>]) {
         let (base, file) = (self.base, self.file);
         let changed = |side: &Side, is_changed: &dyn Fn(&usize) -> bool| {
             let lines = side.layout.flows[0].lines.clone().map(|line| side.chars_of(&(line..line + 1)));
@@ -176,7 +177,7 @@ impl Comparer<'_> {
                 },
             ))
         };
-        let (old, new) = (changed(base, &|at| gone.contains(at)), changed(file, &|at| come.contains_key(at)));
+        let (old, new) = (changed(base, &|at| gone[*at]), changed(file, &|at| come[*at].is_some()));
         let mut equal = FxHashMap::<_, Vec<_>>::default();
         old.iter().rev().for_each(|line| equal.entry(&line.0).or_default().push(line));
         let mut pairs = Vec::from_iter(new.iter().map(|line| (equal.get_mut(&line.0).and_then(Vec::pop), line)));
@@ -188,7 +189,7 @@ impl Comparer<'_> {
             let (ends, mut done) = ([own_text.len(), text.len()].map(|end| end..end), [0, 0]);
             for [before, after] in words::hunks(own_text, text).into_iter().chain([ends]) {
                 for (&ours, &theirs) in own_offsets[done[0]..before.start].iter().zip(&offsets[done[1]..]) {
-                    let Some(&flow) = come.get(&theirs) else { continue };
+                    let Some(flow) = come[theirs] else { continue };
                     let line = base.line_at(ours);
                     if base.chars[ours] == '\n' {
                         // A mark of the file's own would take its section or its cell along.
@@ -196,7 +197,7 @@ impl Comparer<'_> {
                         self.twins.extend(
                             (base.layout.flow_of(line) == flow && same.is_some()).then_some((theirs, (ours, like))),
                         );
-                    } else if gone.remove(&ours) {
+                    } else if std::mem::take(&mut gone[ours]) {
                         self.add_twin(ours, theirs);
                     }
                 }
@@ -206,16 +207,16 @@ impl Comparer<'_> {
     }
 
     /// Finds the objects that have moved without their line, and takes images and boxes to the paragraphs that they are in now.
-    fn twin_objects(&mut self, gone: &FxHashSet<usize>, come: &FxHashMap<usize, FrameIx>) {
+    fn twin_objects(&mut self, gone: &[bool], come: &[Option<FrameIx>]) {
         let (base, file) = (self.base, self.file);
         let (mut left, strays) = (FxHashMap::<_, Vec<_>>::default(), FxHashSet::from_iter(self.strays.clone()));
         base.objects()
             .into_iter()
             .rev()
-            .filter(|it| gone.contains(&it.1))
+            .filter(|it| gone[it.1])
             .for_each(|(key, at)| left.entry(key).or_default().push(at));
         for (key, theirs) in file.objects() {
-            let is_new = come.contains_key(&theirs);
+            let is_new = come[theirs].is_some();
             let partner = match self.places[theirs] {
                 _ if self.twins.contains_key(&theirs) => None,
                 // It stays with what stands before it, so a long row of images is not searched for each.
@@ -231,7 +232,7 @@ impl Comparer<'_> {
             let spot = self.spot(theirs, &base.layout.flows[0], &file.layout.flows[0]);
             let between = spot.min(ours)..spot.max(ours);
             let mut kept = between.filter(|at| !self.deleted.contains_key(at)).map(|at| base.chars[at]);
-            if gone.contains(&ours) || kept.clone().any(char::is_alphanumeric) && kept.any(|c| c == '\n') {
+            if gone[ours] || kept.clone().any(char::is_alphanumeric) && kept.any(|c| c == '\n') {
                 let flow = base.layout.flow_of(base.line_at(spot.min(base.chars.len() - 1)));
                 self.move_to(ours..ours + 1, theirs..theirs + 1, spot, flow);
             }

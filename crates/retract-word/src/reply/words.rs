@@ -26,11 +26,11 @@ pub type Names<'a> = (&'a [u32], &'a [bool]);
 /// What became of one character. The indices are into the two stretches, and the author is `None` if it was not tracked.
 #[derive(Clone, Copy, Debug)]
 pub enum Fate {
-    Kept(usize, usize),
-    Deleted(usize, Option<u32>),
-    Inserted(usize, Option<u32>),
+    Kept(u32, u32),
+    Deleted(u32, Option<u32>),
+    Inserted(u32, Option<u32>),
     /// It came back silently, as when a change of ours is rejected, and then its deletion was tracked.
-    Struck(usize, u32),
+    Struck(u32, u32),
 }
 
 /// Where the base differs from the file with their changes rejected.
@@ -41,6 +41,13 @@ struct Difference {
     around: Range<usize>,
     /// `None` if it is silent.
     by: Option<u32>,
+}
+
+/// Collects most of many things, without the room to spare of a vector that has grown.
+fn at_most<T>(things: impl Iterator<Item = T>) -> Vec<T> {
+    let mut all = Vec::with_capacity(things.size_hint().1.unwrap_or(0));
+    all.extend(things);
+    all
 }
 
 /// The stretches of the two texts that differ.
@@ -98,7 +105,7 @@ fn hunks_around(old: &[char], new: &[char], precious: &[Range<usize>]) -> Vec<[R
 /// In the order of both texts. What the file has only as deleted, and the base lacks, is not listed unless they deleted it.
 /// `open` has for each character of the base the author whose tracked insertion it still is.
 pub fn compare(base: &[char], open: &[Option<u32>], file: &[(char, Track)], names: Names) -> Vec<Fate> {
-    let shown = Vec::from_iter((0..file.len()).filter(|&index| file[index].1.deleted.is_none()));
+    let shown = at_most((0..file.len()).filter(|&index| file[index].1.deleted.is_none()));
     let differing = hunks(base, &Vec::from_iter(shown.iter().map(|&index| file[index].0)));
     // The places to be judged, by offsets among what shows.
     let (mut places, mut at) = (Vec::from_iter(differing.iter().map(|[_, new]| new.clone())), 0);
@@ -121,7 +128,7 @@ pub fn compare(base: &[char], open: &[Option<u32>], file: &[(char, Track)], name
     for place in places {
         let own = Vec::from_iter(std::iter::from_fn(|| differing.next_if(|[_, hunk]| hunk.end <= place.end)));
         let Some([last_old, last_new]) = own.last() else { continue };
-        fates.extend((old..).zip(&shown[new..place.start]).map(|(old, &new)| Fate::Kept(old, new)));
+        fates.extend((old..).zip(&shown[new..place.start]).map(|(old, &new)| Fate::Kept(old as u32, new as u32)));
         let of_base = old + place.start - new..last_old.end + place.end - last_new.end;
         let first = place.start.checked_sub(1).map_or(0, |before| shown[before] + 1);
         let of_file = first..shown.get(place.end).copied().unwrap_or(file.len());
@@ -135,7 +142,7 @@ pub fn compare(base: &[char], open: &[Option<u32>], file: &[(char, Track)], name
         );
         [old, new] = [of_base.end, place.end];
     }
-    fates.extend((old..).zip(&shown[new..]).map(|(old, &new)| Fate::Kept(old, new)));
+    fates.extend((old..).zip(&shown[new..]).map(|(old, &new)| Fate::Kept(old as u32, new as u32)));
     fates
 }
 
@@ -180,7 +187,7 @@ fn explain(
         (inserted == 0 || !theirs[inserted]) && (deleted == 0 || theirs[deleted])
     };
     let before = |theirs: &[bool]| {
-        Vec::from_iter(file.iter().zip(&changes).filter(|(_, own)| was_there(theirs, **own)).map(|((c, _), _)| *c))
+        at_most(file.iter().zip(&changes).filter(|(_, own)| was_there(theirs, **own)).map(|((c, _), _)| *c))
     };
     let pairs = |chars: &[char]| Bag::from_iter(['\0'].iter().chain(chars).zip(chars.iter().chain(&['\0'])));
     let wanted = pairs(base);
@@ -200,7 +207,7 @@ fn explain(
     );
     let silent = |theirs: &[bool]| {
         // No edit could insert an object again, and what they tracked as deleted should not count as a silent change.
-        let (there, mut at) = (Vec::from_iter((0..file.len()).filter(|&it| was_there(theirs, changes[it]))), 0);
+        let (there, mut at) = (at_most((0..file.len()).filter(|&it| was_there(theirs, changes[it]))), 0);
         let stretches = there.chunk_by(|&a, &b| changes[a][1] != 0 && changes[a][1] == changes[b][1]);
         let precious = stretches.filter_map(|own| {
             at += own.len();
@@ -260,19 +267,19 @@ fn explain(
         (differences.iter().peekable(), [0; 3], None);
     for (index, own) in changes.iter().map(Some).chain([None]).enumerate() {
         while let Some(Difference { gone, come, by, .. }) = differences.next_if(|it| it.come.start == seen) {
-            fates.extend(gone.clone().map(|old| Fate::Deleted(base_start + old, *by)));
+            fates.extend(gone.clone().map(|old| Fate::Deleted((base_start + old) as u32, *by)));
             (old, silent_end, amender) = (gone.end, come.end, *by);
         }
         let Some((&own, &(_, Track { inserted, deleted }))) = own.zip(file.get(index)) else { break };
-        let is_old = was_there(&theirs, own);
+        let (is_old, own_at) = (was_there(&theirs, own), (file_start + index) as u32);
         if is_old && seen >= silent_end {
-            let at = base_start + old;
-            fates.push(if deleted.is_some() { Fate::Deleted(at, deleted) } else { Fate::Kept(at, file_start + index) });
+            let at = (base_start + old) as u32;
+            fates.push(if deleted.is_some() { Fate::Deleted(at, deleted) } else { Fate::Kept(at, own_at) });
             old += 1;
         } else if let Some(by) = deleted {
-            fates.extend(is_old.then_some(Fate::Struck(file_start + index, by)));
+            fates.extend(is_old.then_some(Fate::Struck(own_at, by)));
         } else {
-            fates.push(Fate::Inserted(file_start + index, if is_old { amender } else { inserted }));
+            fates.push(Fate::Inserted(own_at, if is_old { amender } else { inserted }));
         }
         seen += usize::from(is_old);
     }
