@@ -73,6 +73,31 @@ def a_restore(doc: str, kim: str) -> str:
     return runs[0]
 
 
+def three_restores(doc: str, kim: str) -> str:
+    def restore(who: str, version: str) -> str:
+        made: str = ok(a, who, doc + "/edits", {"base": ok(a, LEE, doc)["version"], "edits": [{"restore": version}]})[
+            "version"
+        ]
+        return made
+
+    first, early = write(doc, BOT, ("post", "mail")), ok(a, LEE, doc)["version"]
+    accepted, late = write(doc, BOT, ("30", "45")), ok(a, LEE, doc)["version"]
+    ok(a, LEE, doc + "/reverts", {"run": first})
+    kims = restore(kim, late)
+    restore(LEE, early)
+    restore(kim, kims)
+    return accepted
+
+
+def a_take_back_beside_her_own_revert(doc: str, kim: str) -> str:
+    run = write(doc, BOT, ("30", "45"), ("English", "Swiss"))
+    second = ok(a, LEE, f"{doc}/runs/{run}/passages")["passages"][1]["id"]
+    ok(a, token("max"), doc + "/reverts", {"run": run})
+    ok(a, kim, doc + "/reverts", {"run": run, "passages": [second]})
+    ok(a, kim, doc + "/reverts", {"author": "max"})
+    return run
+
+
 def is_wrong(story: Callable[[str, str], str], notice: str, is_sweep: bool) -> bool:
     name, doc = f"kim{next(NAMES)}", new(a, LEE, FIRST)[0]
     run = f"{doc}/runs/{story(doc, token(name))}"
@@ -106,5 +131,7 @@ STORIES = [
     (an_undo_that_revives_a_revert, "mail"),
     (a_take_back_that_cancels_a_revert, "mail"),
     (a_restore, "mail"),
+    (three_restores, "mail"),
+    (a_take_back_beside_her_own_revert, "post"),
 ]
 verdict(sum(is_wrong(*story, is_sweep) for story in STORIES for is_sweep in (True, False)) > 0)

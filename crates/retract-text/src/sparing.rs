@@ -84,14 +84,15 @@ impl Document {
     /// `work` is an author's runs, and their steps, oldest first.
     pub(crate) fn sparing(&self, work: &[RunId]) -> Sparing {
         let (history, view) = (&self.history, self.view());
-        let steps = work.iter().filter_map(|&step| view.find_revert(step).ok().filter(|_| !self.is_taken_back(step)));
-        let steps = Vec::from_iter(steps);
+        // Those that stand cancelled are held, so cancelling the others revives none of them.
+        let all = work.iter().filter_map(|&step| view.find_revert(step).ok());
+        let (found, steps): (Vec<_>, Vec<_>) = all.partition(|&step| self.is_taken_back(history.run(step).id));
         let upheld =
             Upheld { document: self, accepted: if steps.is_empty() { Vec::new() } else { self.accepted_in_effect() } };
         if upheld.accepted.is_empty() {
             return Sparing::default();
         }
-        let (mut cancelled, mut held) = (BTreeSet::new(), Vec::new());
+        let (mut cancelled, mut held) = (BTreeSet::from_iter(found.iter().copied()), Vec::new());
         let mut standing = BTreeSet::from_iter(upheld.cancel(&steps, &[], &mut cancelled));
         for step in standing.clone() {
             let holds = upheld.holds_of(step);
@@ -101,9 +102,18 @@ impl Document {
                 standing.remove(&step);
             }
         }
+        // What is held here cancels nothing, so the steps that it would have kept cancelled are held as well.
+        let [mut rest, revived] = view.turned_without(history, &[], &steps.iter().chain(&found).copied().collect());
+        let [_, also_revived] = view.turned_without(history, &held, &cancelled);
+        let revived = BTreeSet::from_iter(revived);
+        for step in also_revived.into_iter().filter(|it| !revived.contains(it) && history.step_named(*it).is_some()) {
+            held.push((step, view.level(step)));
+            if upheld.loses(&held, &cancelled) {
+                held.pop();
+            }
+        }
         let (gone, theirs) = (BTreeSet::from_iter(upheld.lost(&held, &cancelled)), BTreeSet::from_iter(work));
         let target_of = |target: u32| history.targets[target as usize].clone();
-        let mut rest = upheld.lost(&[], &steps.iter().copied().collect());
         // An accepted restore stays with all that it did.
         let restores = rest.iter().filter_map(|&it| history.step_named(it).filter(|_| upheld.has(it)));
         let restored = BTreeSet::from_iter(restores.flat_map(|step| history.targets_beneath(step)));
@@ -114,16 +124,22 @@ impl Document {
         let others = Vec::from_iter(rest.iter().filter_map(|&it| history.step_named(it).filter(|_| !upheld.has(it))));
         upheld.cancel(&others, &held, &mut cancelled);
         let edits = rest.into_iter().filter(|&it| history.step_named(it).is_none()).map(target_of);
+        let [_, lifted] = view.turned_without(history, &held, &cancelled).map(BTreeSet::from_iter);
         Sparing {
             standing,
             held: BTreeMap::from_iter(held).into_keys().map(target_of).collect(),
             cancelled: others.into_iter().filter(|step| cancelled.contains(step)).map(Target::whole).collect(),
-            edits: edits.filter_map(|target| self.unaccepted(target)).filter(|it| !self.is_all_held(it)).collect(),
+            edits: edits
+                .filter_map(|target| self.unaccepted(target))
+                .filter(|it| !self.stays_held(it, &lifted))
+                .collect(),
         }
     }
 
-    fn is_all_held(&self, part: &Target) -> bool {
-        let held = Ops::normalize(self.held_parts(part.run).flat_map(|it| it.edits.iter().copied()));
+    /// Whether reverts of parts hold all of some edits, also once some targets are `lifted`.
+    fn stays_held(&self, part: &Target, lifted: &BTreeSet<u32>) -> bool {
+        let stays = |it: &&Target| self.history.find_target(it).is_some_and(|it| !lifted.contains(&it));
+        let held = Ops::normalize(self.held_parts(part.run).filter(stays).flat_map(|it| it.edits.iter().copied()));
         !part.edits.is_empty() && without(&part.edits, &held).is_empty()
     }
 

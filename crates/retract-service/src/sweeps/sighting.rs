@@ -212,9 +212,15 @@ impl Judge<'_> {
         let work @ Work { name, .. } = work.into();
         let starts = || self.readings.iter().filter(|it| it.sighting.purpose == Purpose::Start);
         let was_gone = |it: &Reading| matches!(&it.sighting.found, Some(Held::Listed(_, gone)) if gone.contains(&name));
+        // A run without edits is in no list, so no answer is about it.
+        let listed = || match self.document.run(name) {
+            Some(run) => work.from.or(run.first).map(|first| Work { name, from: Some(first) }),
+            None => Some(work),
+        };
+        let had = |it: &Reading| listed().is_some_and(|work| self.has(it, work));
         let answer = |it: &Reading| match it.sighting.purpose {
-            Purpose::Answer(UnsureChoice::Take) if self.has(it, work) => Some(Verdict::Take),
-            Purpose::Answer(UnsureChoice::Leave) if self.has(it, work) => Some(Verdict::Leave),
+            Purpose::Answer(UnsureChoice::Take) if had(it) => Some(Verdict::Take),
+            Purpose::Answer(UnsureChoice::Leave) if had(it) => Some(Verdict::Leave),
             _ => None,
         };
         let verdict = if starts().any(|it| self.has(it, work)) {
