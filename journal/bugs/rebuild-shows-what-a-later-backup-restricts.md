@@ -5,4 +5,4 @@
 - **Cause:** only catching up waited for the backups, and those three ways do not catch up.
 - **Fix:** the check of access, a laptop's pull and a list all ask `may_lack_a_backup`.
 - **Test:** `access_rebuild_shows_what_a_later_backup_restricts.py`
-- **Cost:** until every server of the founder's `--join` has come, only admins list or read restored documents. A document that a laptop makes meanwhile looks restored: it was already unsaved and refused on the servers until then, and is now missing from their lists too.
+- **Cost:** until every server of the founder's `--join` has come, only admins list or read restored documents. A document that a laptop made meanwhile looked restored, which [a later fix](rebuild-wait-locks-a-laptops-new-document.md) ended.

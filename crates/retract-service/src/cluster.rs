@@ -10,7 +10,7 @@ use retract_sync::{
 
 use super::extract::{Body, Caller, Name, Reply, parse_doc, wait_ms};
 use super::failure::{Failure, Result};
-use super::handle::{Handle, written};
+use super::handle::{Handle, check_access, written};
 use super::{Api, views};
 
 /// How long a question to the whole cluster waits for a silent peer.
@@ -147,7 +147,7 @@ fn at_risk(node: &Node, caller: &Caller, answered: &HashMap<PeerId, &Status>) ->
         let in_reach = node.placement(doc).iter().filter(|it| answered.get(&it.peer).is_some_and(can_read)).count();
         let proven = counted.clone().filter(|(other, _)| *other == doc).map(|(_, copies)| u32::from(*copies)).max();
         let is_own = node.profile().owner.as_deref() == Some(caller.author()) && node.has_lost_changes(doc);
-        summary.map_or(caller.is_admin() || is_own, |summary| caller.may_read(doc, summary)).then(|| DocAtRisk {
+        summary.map_or(caller.is_admin() || is_own, |_| check_access(node, doc, caller).is_ok()).then(|| DocAtRisk {
             id: doc.to_string(),
             title: summary.map_or_else(String::new, |summary| summary.title.clone()),
             copies: proven.unwrap_or(in_reach as u32),

@@ -156,12 +156,18 @@ impl Node {
         let is_told = replica.role != CopyRole::Guest && replica.state.is_whole();
         let after = self.doubted_until(doc, None).max(if is_told { 0 } else { asked });
         let mut holders = self.possible_holders(doc);
+        if replica.is_created() && !replica.state.is_whole() && replica.is_unlisted(&self.roster) {
+            // It may come from one backup, while a later one was restored anywhere.
+            let others = self.servers_of_small_cluster().filter(|peer| *peer != self.me && !holders.contains(peer));
+            holders.extend(Vec::from_iter(others));
+        }
         holders.extend(self.surveys.found(doc, asked).into_iter().flat_map(|found| &found.holders));
         let unheard = holders.iter().copied().filter(|peer| !is_told || !self.has_all_of(doc, *peer));
         let unheard: Vec<PeerId> = unheard.collect();
         let Poll { waiting, unreachable } = self.poll_peers(doc, &unheard, after);
         if self.poll_peers(doc, &self.volunteers(doc), after).waiting || waiting {
-            return CatchUp::Waiting;
+            // Servers give a laptop no answer about such a copy.
+            return if self.may_be_in_awaited_backup(doc) { CatchUp::CutOff } else { CatchUp::Waiting };
         }
         if let Some(held_back) = self.hold_back_for_mending(doc, &unreachable) {
             return held_back;
@@ -195,6 +201,11 @@ impl Node {
             replica.state.catch_up();
         });
         CatchUp::CaughtUp
+    }
+
+    fn servers_of_small_cluster(&self) -> impl Iterator<Item = PeerId> {
+        let is_small = self.ring.servers().count() <= self.tuning.small_cluster;
+        self.ring.servers().map(|(peer, _)| peer).filter(move |_| is_small)
     }
 
     fn can_do_without(&self, doc: DocId, holders: &[PeerId], missing: &[PeerId]) -> bool {

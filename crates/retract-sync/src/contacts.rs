@@ -94,6 +94,10 @@ impl Contacts {
         self.dials.values().any(|dial| dial.next_ms == dial.began_ms + DIAL_LOST_MS).then_some(self.answered_ms)
     }
 
+    pub fn who_answered(&self, address: &str) -> Option<PeerId> {
+        self.dials.get(address)?.answered_by
+    }
+
     pub fn forget_who_answered(&mut self, address: &str) {
         self.dials.get_mut(address).into_iter().for_each(|dial| dial.answered_by = None);
     }

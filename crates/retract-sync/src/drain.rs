@@ -102,6 +102,18 @@ impl Node {
         if machines.len() < 2 && leaving.iter().any(Member::can_be_home) {
             return Err(Error::Refused("fewer than two working machines would remain, so nothing could be saved"));
         }
+        if !accept_loss && leaving.iter().any(|it| is_gone(it) && it.backups().has_restored) {
+            return Err(Error::Refused(
+                "it fell silent before it had handed on the backups that it restored, so documents may be on its disk \
+                 alone; bring it back, or restore those backups on another server and pass `--accept-loss`",
+            ));
+        }
+        if !accept_loss && leaving.iter().any(|it| self.is_gathering_founder(it.id())) {
+            return Err(Error::Refused(
+                "it founded the cluster, and a server in its `--join` has yet to come; start that one first, or give up \
+                 any backups that it has, with their edits and restrictions, by `--accept-loss`",
+            ));
+        }
         let is_awaited = |member: &Member| statuses.iter().any(|it| it.awaited.contains(&member.id()));
         let is_needed = |it: &Member| if it.is_laptop() { is_awaited(it) } else { self.may_hold_only_copies(it) };
         if !accept_loss && leaving.iter().any(|it| is_gone(it) && is_needed(it)) {

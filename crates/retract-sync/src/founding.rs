@@ -5,28 +5,24 @@
 //! of empty folders can pass for a cluster.
 //!
 //! In a rebuild, any of the first servers may have the backups. So until its founder has met all that it was told to join, a
-//! cluster is *gathering*: it denies no document, and serves none that was restored.
+//! cluster is *gathering*: it denies no document, and serves none that a backup may have. The founder's entry says so, and
+//! each server's says whether it has restored what no other machine has yet. Neither is given up without an explicit order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use retract_store::{Disk, Recovered, Store};
 use serde::{Deserialize, Serialize};
 
-use crate::ids::hash_bytes;
-use crate::member::{GATHERED, GATHERING};
+use crate::member::Backups;
 use crate::roster::{self, Roster};
 use crate::wire::{self, Message};
-use crate::{DocId, Level, Member, Node, PeerId, Profile};
+use crate::{DocId, Level, Member, MemberState, Node, PeerId, Profile};
 
 /// A refused server dials again well within this time, if it still runs.
 const OUTSIDER_MS: u64 = 25_000;
 const MOST_OUTSIDERS: usize = 20;
 /// A founder's entry names the addresses that it awaits once they are so few.
 const MOST_NAMED: usize = 16;
-
-fn mark_of(address: &str) -> [u8; 8] {
-    hash_bytes(address.as_bytes()).to_le_bytes()
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
@@ -84,6 +80,14 @@ pub fn found<D: Disk>(store: &mut Store<D>, recovered: &Recovered, cluster: Clus
 #[derive(Default)]
 pub(crate) struct Outsiders(BTreeMap<PeerId, (Profile, u64)>);
 
+#[derive(Default)]
+pub(crate) struct Gathering {
+    /// While it lasts: the founder, and when that first started. It changes only with the ring, which says whom a copy asks.
+    founder: Option<(PeerId, u64)>,
+    /// The awaited addresses at which a member has answered this server.
+    answered: BTreeSet<String>,
+}
+
 impl Node {
     /// None while it is joining. A laptop has that of the server whose roster it took last.
     pub fn cluster(&self) -> Option<ClusterId> {
@@ -91,42 +95,95 @@ impl Node {
     }
 
     pub(crate) fn review_gathering(&mut self) {
-        let own = self.own_entry();
-        if !own.is_gathering() {
-            return;
+        let (own, backups) = (self.own_entry(), self.own_entry().backups());
+        if !backups.is_gathering {
+            return self.dial_for_founder();
         }
-        let is_awaited = |seed: &&String| self.roster.iter().all(|member| member.profile.address != **seed);
-        let awaited = Vec::from_iter(self.contacts.seeds.iter().filter(is_awaited).take(MOST_NAMED + 1));
+        let awaited = self.contacts.seeds.iter().filter(|seed| !self.has_come(seed)).take(MOST_NAMED + 1);
+        let awaited = Vec::from_iter(awaited.cloned());
         let is_stranger = |peer: &PeerId| self.links.is_server(*peer) && self.member(*peer).is_none();
         if awaited.len() > MOST_NAMED || self.links.open.keys().any(is_stranger) {
             return;
         }
-        let mut more = Vec::from_iter(own.key_mark().into_iter().flatten().copied());
-        more.push(if awaited.is_empty() { GATHERED } else { GATHERING });
-        more.extend(awaited.into_iter().flat_map(|address| mark_of(address)));
-        if more != own.more {
-            self.adopt(Member { more, ..own.clone() }.raised(1));
+        let next = Backups { is_gathering: !awaited.is_empty(), awaited, ..backups };
+        if next != backups {
+            self.adopt(own.clone().with_backups(&next).raised(1));
         }
     }
 
-    /// A founder that has died cannot say that the last server has come.
-    fn still_gathers(&self, founder: &Member) -> bool {
-        let has_come = |mark: &[u8; 8]| self.roster.iter().any(|member| mark_of(&member.profile.address) == *mark);
-        founder.is_gathering() && (founder.awaited().is_empty() || !founder.awaited().iter().all(has_come))
+    /// A founder that has died cannot say that the last server has come, and only a dial shows whom a host name stands for.
+    fn dial_for_founder(&mut self) {
+        let Some((founder, _)) = self.gossip.gathering.founder else { return };
+        if self.is_healthy(founder) || self.own_entry().is_laptop() {
+            return;
+        }
+        let mut awaited = self.member(founder).map(Member::backups).unwrap_or_default().awaited;
+        awaited.retain(|address| !self.has_come(address));
+        for address in awaited {
+            if self.contacts.who_answered(&address).is_some_and(|peer| self.member(peer).is_some()) {
+                self.gossip.gathering.answered.insert(address);
+                self.gossip.hasten_ring();
+            } else {
+                self.dial(address);
+            }
+        }
     }
 
-    /// A server that has yet to join may have a later backup of this copy.
+    fn has_come(&self, address: &str) -> bool {
+        self.gossip.gathering.answered.contains(address) || self.roster.iter().any(|it| it.profile.address == address)
+    }
+
+    /// Call it on each new ring.
+    pub(crate) fn find_gathering_founder(&mut self) {
+        let still_gathers = |member: &&Member| {
+            let Backups { is_gathering, awaited, .. } = member.backups();
+            is_gathering && (awaited.is_empty() || !awaited.iter().all(|address| self.has_come(address)))
+        };
+        let founder = self.members().find(still_gathers).map(|founder| (founder.id(), founder.joined_ms));
+        self.gossip.gathering.founder = founder;
+    }
+
+    /// This peer's entry, once it has found that of a life which its folder does not know.
+    pub(crate) fn take_over_gathering(&mut self, earlier: &Member, own: Member) -> Member {
+        let Backups { is_gathering, awaited, .. } = earlier.backups();
+        if !is_gathering || earlier.state == MemberState::Left {
+            return own;
+        }
+        self.contacts.seeds.extend(awaited);
+        let backups = Backups { is_gathering, ..own.backups() };
+        own.with_backups(&backups)
+    }
+
+    /// The cluster is new, and a server that its founder was told to join has yet to come.
+    pub fn is_gathering(&self) -> bool {
+        self.gossip.gathering.founder.is_some()
+    }
+
+    pub(crate) fn is_gathering_founder(&self, peer: PeerId) -> bool {
+        self.gossip.gathering.founder.is_some_and(|(founder, _)| founder == peer)
+    }
+
+    /// A server that has yet to join may have a later backup of this copy. None has one of a document that is younger than
+    /// the cluster, as a laptop's new one is. Another cluster's list shows its age whatever the clocks said.
+    pub(crate) fn may_be_in_awaited_backup(&self, doc: DocId) -> bool {
+        let Some((_, founded_ms)) = self.gossip.gathering.founder else { return false };
+        let (replica, summary) = (&self.docs[&doc], &self.docs[&doc].summary);
+        replica.is_created()
+            && replica.is_unlisted(&self.roster)
+            && (summary.created_ms <= founded_ms || !summary.tenures.is_empty())
+    }
+
     pub(crate) fn awaits_backups_of(&self, doc: DocId) -> bool {
-        self.docs[&doc].is_unlisted(&self.roster) && self.awaits_backups()
+        self.awaits_backups() && self.may_be_in_awaited_backup(doc)
     }
 
     pub(crate) fn awaits_backups(&self) -> bool {
-        !self.own_entry().is_laptop() && self.members().any(|member| self.still_gathers(member))
+        self.is_gathering() && !self.own_entry().is_laptop()
     }
 
     /// That backup may shut anyone out, so only admins are shown the copy or its title.
     pub(crate) fn may_lack_a_backup(&self, doc: DocId) -> bool {
-        self.docs.get(&doc).is_some_and(|it| it.is_created() && !it.state.is_caught_up()) && self.awaits_backups_of(doc)
+        self.docs.get(&doc).is_some_and(|it| !it.state.is_caught_up()) && self.awaits_backups_of(doc)
     }
 
     pub(crate) fn is_outsider(&self, peer: PeerId, theirs: Option<ClusterId>) -> bool {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use retract_store::Request;
 
+use crate::founding::Gathering;
 use crate::identity::Identity;
 use crate::member::KeyMark;
 use crate::revocations::Revocations;
@@ -29,6 +30,7 @@ pub(crate) struct Gossip {
     /// Its folder belongs to a cluster, and it has not stepped aside for a twin.
     pub joined: bool,
     pub identity: Identity,
+    pub gathering: Gathering,
     /// See [`Node::outdated_by`].
     pub outdated_by: Option<Level>,
     pub revocations: Revocations,
@@ -310,6 +312,7 @@ impl Node {
             self.gossip.next_ring_ms = now_ms + size / 4;
             self.ring = Ring::new(self.roster.iter().map(|member| &**member)).small_up_to(self.tuning.small_cluster);
             self.contacts.adjacent = self.ring.adjacent(self.me);
+            self.find_gathering_founder();
             self.place_all();
             self.doubt_partners();
             self.dial_absent();

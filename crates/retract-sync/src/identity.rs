@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::member::{GATHERED, GATHERING, KeyMark, Start};
+use crate::member::{Backups, KeyMark, Start};
 use crate::roster::Roster;
 use crate::{DiskId, Life, Marks, Member, MemberState, Node, PeerId, Profile, Release, Time};
 
@@ -117,9 +117,10 @@ impl Node {
         let (profile, life) =
             (self.under(self.me, profile), Life { started_ms: self.now.unix_ms, nonce: self.random() });
         let is_founder = is_new && self.roster.len() == 0 && self.roster.cluster.is_some() && profile.owner.is_none();
-        let is_gathering =
-            (is_founder && !self.contacts.seeds.is_empty()) || self.member(self.me).is_some_and(Member::is_gathering);
-        let more = key_mark.into_iter().chain([if is_gathering { GATHERING } else { GATHERED }]).collect();
+        let is_gathering = (is_founder && !self.contacts.seeds.is_empty())
+            || self.member(self.me).is_some_and(|stored| stored.backups().is_gathering);
+        let has_restored = self.knowledge.losses.began_restored() && profile.owner.is_none();
+        let (more, backups) = (key_mark.to_vec(), Backups { has_restored, is_gathering, awaited: Vec::new() });
         let entry = match self.member(self.me).cloned() {
             Some(stored) => {
                 self.knowledge.losses.shown_before = stored.marks.is_known.then_some(stored.marks.shown);
@@ -129,16 +130,19 @@ impl Node {
                 let past_visitors = self.past_visitors_after(&stored);
                 let entry =
                     Member { down: false, profile, life, start, past_visitors, release, more, ..stored.clone() };
-                let entry = entry.moved_from(&stored);
+                let entry = entry.with_backups(&backups).moved_from(&stored);
                 if moved || entry < stored { entry.raised(1) } else { entry }
             }
             None => Member {
+                // An empty folder in its place must read this entry before it can outrank it.
+                incarnation: is_gathering.into(),
                 disk: DiskId(self.random() | 1),
                 life,
                 release,
                 more,
                 ..Member::new(profile, self.now.unix_ms)
-            },
+            }
+            .with_backups(&backups),
         };
         self.adopt(entry);
     }
@@ -245,9 +249,12 @@ impl Node {
         let is_handed_on = drained.as_ref().is_some_and(|left| left.disk == theirs.disk && theirs <= *left);
         let is_later = |last: &Life| theirs.life > *last && theirs.start != Start::Unstored(last.nonce);
         let is_forgotten = |last: &mut Life| theirs.life != own.life && (is_later(last) || *is_new || is_other_disk);
-        if !is_guesser && !is_handed_on && last_life.take_if(is_forgotten).is_some() {
+        let own = if !is_guesser && !is_handed_on && last_life.take_if(is_forgotten).is_some() {
             self.knowledge.losses.note_lost_disk();
-        }
+            self.take_over_gathering(&theirs, own)
+        } else {
+            own
+        };
         let is_known = own.marks.is_known || (theirs.marks.is_known && theirs.state != MemberState::Left);
         let is_news = self.roster.is_news(&theirs);
         // A twin's address is no former one of the original's.

@@ -386,6 +386,7 @@ pub struct Status {
     /// Documents that it cannot leave, since a keyed write there waits for holders that are out of reach.
     pub stuck_plans: u64,
     /// A power cut could make it forget that it is known, or that it has seen an order to give a member up through.
+    /// Or its entry has yet to say that it has handed on what it restored.
     pub has_unstored_marks: bool,
 }
 

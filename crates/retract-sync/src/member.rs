@@ -33,10 +33,20 @@ impl Profile {
 /// Tells a cluster's key from its earlier ones.
 pub type KeyMark = [u8; 8];
 
-/// Follows the key's mark in the entry of a founder that [is gathering](Member::is_gathering).
-pub(crate) const GATHERING: u8 = 1;
-/// Stands there otherwise. Release e710879b has neither.
-pub(crate) const GATHERED: u8 = 2;
+/// What a server's entry says of backups. It follows the key's mark, except in release e710879b, as a byte of
+/// flags and then any addresses.
+#[derive(Default, PartialEq, Eq)]
+pub(crate) struct Backups {
+    /// It has restored documents that may be on no other machine yet.
+    pub has_restored: bool,
+    /// It founded the cluster, and some of the servers that it was told to join have never answered.
+    pub is_gathering: bool,
+    /// Their addresses, unless they are many.
+    pub awaited: Vec<String>,
+}
+
+const RESTORED: u8 = 1;
+const GATHERING: u8 = 2;
 
 /// Names a folder, and so also its copies. Zero for one that the first release made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -123,8 +133,8 @@ pub struct Member {
     pub release: Release,
     /// Where a server ran before it lately moved, the latest last. If this life is a twin's, the original is at one of them.
     pub former_addresses: Vec<String>,
-    /// The mark of the key that it last ran under, and then the fields of later releases, which this one stores and
-    /// passes on unread.
+    /// The mark of the key that it last ran under, its [`Backups`], and then the fields of later releases, which
+    /// this one stores and passes on unread.
     pub more: Vec<u8>,
 }
 
@@ -182,14 +192,21 @@ impl Member {
         self.more.len() <= size_of::<KeyMark>()
     }
 
-    /// It founded the cluster, and some of the servers that it was told to join have never answered.
-    pub(crate) fn is_gathering(&self) -> bool {
-        self.more.get(size_of::<KeyMark>()) == Some(&GATHERING)
+    pub(crate) fn backups(&self) -> Backups {
+        let bytes = self.more.get(size_of::<KeyMark>()..).filter(|_| !self.is_laptop());
+        let Some([flags, rest @ ..]) = bytes else { return Backups::default() };
+        let (has_restored, is_gathering) = (flags & RESTORED != 0, flags & GATHERING != 0);
+        let awaited = if is_gathering { postcard::from_bytes(rest).unwrap_or_default() } else { Vec::new() };
+        Backups { has_restored, is_gathering, awaited }
     }
 
-    /// The marks of those servers' addresses, unless they are many.
-    pub(crate) fn awaited(&self) -> &[[u8; 8]] {
-        self.more.get(size_of::<KeyMark>() + 1..).unwrap_or_default().as_chunks().0
+    pub(crate) fn with_backups(mut self, backups: &Backups) -> Self {
+        self.more.truncate(size_of::<KeyMark>());
+        self.more.push(u8::from(backups.has_restored) * RESTORED + u8::from(backups.is_gathering) * GATHERING);
+        if backups.is_gathering {
+            self.more = postcard::to_extend(&backups.awaited, self.more).expect("a vector takes any length");
+        }
+        self
     }
 
     pub fn id(&self) -> PeerId {

@@ -45,9 +45,11 @@ impl Surveyed {
 /// caller's share, and another reviewer may resume the sweep.
 pub(super) async fn survey(api: &Api, caller: &Caller, plan: &Plan) -> Result<Surveyed> {
     let filter = Filter { author: Some((plan.author.clone(), plan.since_ms)), ..Filter::default() };
+    // A backup that is awaited may restrict any document.
+    let is_gathering = api.core.peek(|node| node.is_gathering());
     let mut all = find_all(api, caller, filter.clone()).await?;
     let is_in_doubt = |(doc, listing): &(DocId, retract_sync::Listing)| {
-        !caller.covers(*doc) || (listing.restricted && !caller.is_admin())
+        !caller.covers(*doc) || ((listing.restricted || is_gathering) && !caller.is_admin())
     };
     let mut docs = BTreeMap::from_iter(all.docs.iter().map(|(doc, listing)| (*doc, (listing.seen.clone(), None))));
     if all.docs.iter().any(is_in_doubt) {

@@ -232,7 +232,9 @@ impl Node {
         let is_open = |it: &Member| it.is_provisionally_given_up() && stored.shown < it.marks.lost;
         !own.is_laptop()
             && own.state != MemberState::Left
-            && ((self.roster.has_known && !stored.is_known) || self.roster.iter().any(|it| is_open(it)))
+            && ((self.roster.has_known && !stored.is_known)
+                || own.backups().has_restored
+                || self.roster.iter().any(|it| is_open(it)))
     }
 
     /// Whether a member that it may have saved a change with has lost data since this member last had its copies confirmed.

@@ -16,6 +16,7 @@ pub(crate) use self::page::Standing;
 use self::page::{Answers, Gathered};
 pub(crate) use self::page::{Offer, Wanted};
 use self::report::{Answering, Recipient, SURVEY_MS};
+use crate::member::Backups;
 use crate::placement::Epoch;
 use crate::wire::{Message, Question, Report, Stamp};
 use crate::{DocId, Doubt, Error, Member, Names, Node, Outcome, PeerId, Query, Status, Survey, Ticket};
@@ -326,11 +327,13 @@ impl Node {
     }
 
     /// Whether the other servers have all that was saved with these. What is saved is on two machines, but the second
-    /// can be a laptop, which no survey asks, or can have lost it.
+    /// can be a laptop, which no survey asks, or can have lost it. What a backup has may be on one, or be awaited.
     fn have_copies_elsewhere(&self, silent: &BTreeSet<PeerId>) -> bool {
         let machine = silent.first().and_then(|peer| self.member(*peer)).map(|member| &member.profile.machine);
         let is_there = |member: &Member| Some(&member.profile.machine) == machine;
-        let is_covered = |member: &Member| is_there(member) && !self.may_hold_only_copies(member);
+        let is_covered = |member: &Member| {
+            is_there(member) && !self.may_hold_only_copies(member) && member.backups() == Backups::default()
+        };
         silent.iter().all(|peer| self.member(*peer).is_some_and(is_covered))
             && !self.knowledge.losses.is_unannounced
             && !self.members().all(is_there)

@@ -220,7 +220,7 @@ impl Node {
             _ if !self.is_ready() => Some(Doubt::Joining),
             // It has taken no change since, so any of its documents may have been restricted.
             Question::List(_) if self.disk.failure.is_some() => Some(Doubt::DiskFailed),
-            _ if self.own_entry().is_gathering() => Some(Doubt::Alone),
+            _ if self.own_entry().backups().is_gathering => Some(Doubt::Alone),
             Question::List(wanted) => delay.or(self.may_have_lost(&wanted.filter).then_some(Doubt::LostChanges)),
             _ => delay,
         };

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use retract_store::{HEARD, RESTORED, Request};
 
+use crate::member::Backups;
 use crate::wire::Stamp;
 use crate::{Action, Life, Node, PeerId};
 
@@ -36,6 +37,8 @@ pub(super) struct Inquest {
     pub began_restored: bool,
     /// When the homes were last asked about those.
     called: Option<(Stamp, u64)>,
+    /// When the disk had been read, and when the homes are next asked about what it had restored.
+    handing_on: Option<(Stamp, u64)>,
     /// As the stored roster had them.
     laptops: BTreeMap<PeerId, Life>,
 }
@@ -52,6 +55,7 @@ impl Node {
 
     pub(super) fn review_verdicts(&mut self) {
         self.review_restore();
+        self.review_handing_on();
         let open = self.knowledge.damage.iter().filter_map(|(doc, damage)| match damage.verdict {
             Verdict::Asked(stamp) => Some((*doc, stamp, true)),
             Verdict::Open(stamp) => Some((*doc, stamp, false)),
@@ -85,6 +89,29 @@ impl Node {
                 Verdict::NeverSaved
             };
             self.with(doc, |replica, cx| replica.take_verdict(cx, verdict));
+        }
+    }
+
+    /// Takes [`Backups::has_restored`] out of this server's entry. `status` waits for that, and its receipts count too.
+    fn review_handing_on(&mut self) {
+        let backups = self.own_entry().backups();
+        if !backups.has_restored || !self.gossip.joined || !self.has_read_its_disk() {
+            return;
+        }
+        let (now, now_ms) = (self.stamp(), self.now.steady_ms);
+        let (since, next_ms) = *self.knowledge.losses.inquest.handing_on.get_or_insert((now, now_ms));
+        if self.is_all_elsewhere(since) {
+            self.adopt(self.own_entry().clone().with_backups(&Backups { has_restored: false, ..backups }).raised(1));
+            self.gossip.hasten_ring();
+            self.follow_roster();
+        } else if now_ms >= next_ms {
+            // A receipt lists all that is lacking, so a long handover asks seldom.
+            let pause_ms = ((now_ms - self.started_ms) / 8).min(ASKING_MS);
+            self.knowledge.losses.inquest.handing_on = Some((since, now_ms + pause_ms));
+            self.call_roll(now);
+        } else {
+            // A new ring voids the receipts.
+            self.call_roll(since);
         }
     }
 
