@@ -6,3 +6,6 @@
 - **Fix.** A line of undos counts as the decision that it began with (`decision_against`). A redo cancels the copies that it holds in its own change, so its receipt is right. Servers cancel one that arrives later, in the name of that first decision. In the redo's name it would have counted as an undo of the revert, and outlasted the redo.
 - **Tests.** `core_redone_take_back_misses_a_retried_revert.py`, and `the_redo_of_a_take_back_or_a_restore_cancels_every_copy_of_a_revert` in the simulator.
 - **Cost.** Nothing. The redo has one more level for each copy, which every release reads.
+
+The tester of the fixes found the same gap in the revert of a retried restore: its preview was empty and `changed` false, since a server cancelled the other copy afterwards.
+That revert, and a restore's Ctrl-Z, now cancel every copy that they hold. `fixes_revert_of_a_retried_restore_denies_its_change.py` and `the_revert_or_ctrl_z_of_a_retried_restore_says_what_it_does` show it.

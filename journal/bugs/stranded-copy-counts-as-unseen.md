@@ -14,3 +14,6 @@ The tester of the core found the first, and the drills `copies_of_steps` and `co
 
 **Still open.** A step can make an earlier restore or take-back count again which had seen only one copy. A server then cancels the other in a change of its own. The text is right a moment later, but the step's preview and `changed` leave that out
 (`an_undo_says_changed_although_a_stranded_copy_goes_only_after_it`). `turned_by` would find such copies beforehand. It was not built: every take-back, restore, undo and preview would have to ask it, and tell whose decision comes back.
+
+The drills also found the reverse (`keys_stranded_copy_outlasts_two_restores.py`). The undo of a restore lifts only the copy that it had seen. A second restore still holds the other, so a server seems to cancel the first again. That cause is read from the code.
+The undo would have to lift every copy, but not one that gave way. It was found too late to build and try that.

@@ -96,6 +96,12 @@ impl Document {
         }
     }
 
+    /// A step, and if it is a restore, its other copies that count. Whoever ends one means all.
+    pub(crate) fn with_standing_copies(&self, step: RunId) -> impl Iterator<Item = RunId> {
+        let stands = move |&copy: &RunId| copy != step && self.is_restore(copy) && !self.is_taken_back(copy);
+        [step].into_iter().chain(self.names_of(step).into_iter().filter(stands))
+    }
+
     /// The first operation of each restore that was asked for in a run. Passages and acceptances name a restore by that.
     pub(crate) fn restores_of(&self, run: RunId) -> Vec<Op> {
         let steps = self.restores_in(&Selection::Runs(vec![run])).into_iter();

@@ -70,7 +70,7 @@ impl Document {
             Selection::Author(work) | Selection::Unaccepted(work) => {
                 &[&work[..], &self.taken_back_in_silence(work)].concat()
             }
-            _ => &self.restores_in(selection),
+            _ => &Vec::from_iter(self.restores_in(selection).into_iter().flat_map(|it| self.with_standing_copies(it))),
         };
         let Sparing { standing, held: mut found, mut cancelled, .. } =
             if let Selection::Unaccepted(work) = selection { self.sparing(work) } else { Sparing::default() };

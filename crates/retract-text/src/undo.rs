@@ -36,8 +36,12 @@ impl Document {
 
     /// An undo that only cancels its step, and so lifts no equal revert. It is as if the step had never been made.
     pub fn cancel(&mut self, step: RunId, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
-        let target = self.history.intern(Target::whole(self.view().find_revert(step)?));
-        self.write_undo(step, &[(target, self.history.next_level(target, true))], signature, key)
+        let mut levels = Vec::new();
+        for copy in Vec::from_iter(self.with_standing_copies(step)) {
+            let target = self.history.intern(Target::whole(self.view().find_revert(copy)?));
+            levels.push((target, self.history.next_level(target, true)));
+        }
+        self.write_undo(step, &levels, signature, key)
     }
 
     /// What an undo of a revert has to lift, as numbers that mean something only here. `None` for a settlement, which is

@@ -171,6 +171,35 @@ fn an_undo_says_changed_although_a_stranded_copy_goes_only_after_it() {
 }
 
 #[test]
+fn the_revert_or_ctrl_z_of_a_retried_restore_says_what_it_does() {
+    for (is_ctrl_z, named) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        play(async move |sim, ada| {
+            let (doc, _) = terms(ada).await;
+            edited(sim, doc).await;
+            let Doc { version, .. } = ada.require(0, &Request::get_in(doc, "")).await.unwrap();
+            let request = keyed(doc, "/edits", "k", json!({"base": version, "edits": [{"restore": "original"}]}));
+            cut_off(sim, &[0], 1);
+            pass(sim, 3).await;
+            let receipts = join_all([0, 1].map(|peer| ask(ada, peer, &request, ""))).await;
+            let Value::Object(restore) = receipts[named].result.as_ref().unwrap() else { panic!() };
+            heal(sim, 0).await;
+            let toggle = |redo| json!({"first": restore["change"], "last": restore["change"], "redo": redo});
+            let mut step = Value::Null;
+            for (turn, expected) in [EDITED, TERMS, EDITED].into_iter().enumerate() {
+                step = match turn {
+                    _ if is_ctrl_z => post(ada, 1, doc, "/edits/undo", toggle(turn == 1)).await,
+                    0 => post(ada, 1, doc, "/reverts", json!({"run": restore["run"]})).await,
+                    _ => undo(ada, 1, doc, &step).await,
+                };
+                assert_eq!(step["changed"], true, "{is_ctrl_z} {named} {turn}");
+                pass(sim, 1).await;
+                assert_eq!(texts(ada, doc).await, [expected; 3], "{is_ctrl_z} {named} {turn}");
+            }
+        });
+    }
+}
+
+#[test]
 fn a_copy_that_is_cancelled_lifts_no_colleagues_revert() {
     play(async |sim, ada| {
         let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
