@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::change::Role;
-use crate::checkout::View;
+use crate::checkout::{Standing, View};
 use crate::history::Level;
-use crate::local::{Effect, Op, Operation, RunIx, Target};
+use crate::local::{Effect, Link, Op, Operation, RunIx, Target};
 use crate::review::meter::affords;
 use crate::{Document, Error, Key, RunId, Signature, Written};
 
@@ -312,7 +312,21 @@ impl View<'_> {
         };
         // A settlement is undone by a level on its own run.
         let is_older = |target: &u32| history.lv(history.opening(history.targets[*target as usize].run)) < since;
-        since + later.map(|opening| history.chain(opening.chain).next_seq).sum::<u32>() == history.graph.len
+        // A run that was brought back and taken back anew has other choices and repairs than before.
+        let decides_anew = |op: Op| {
+            let effects = history.effects(op);
+            let is_new = |effect: &Effect| match *effect {
+                Effect::Op(Link::Release, other) => history.lv(other) < since,
+                _ => matches!(effect, Effect::Target(Link::Spares | Link::Original, _)),
+            };
+            let ends = |effect: &Effect| matches!(effect, Effect::Target(Link::While, it) if turned.contains(it));
+            effects.iter().any(is_new) && !effects.iter().any(ends) && self.standing(op) == Standing::InEffect
+        };
+        let ops_of = |opening: Op| (0..history.chain(opening.chain).next_seq).map(move |seq| Op { seq, ..opening });
+        let is_undone = |run: RunIx| history.find_target(&Target::whole(run)).is_some_and(|it| turned.contains(&it));
+        let stays = |opening: &Op| !is_undone(history.chain(opening.chain).run);
+        since + later.clone().map(|opening| history.chain(opening.chain).next_seq).sum::<u32>() == history.graph.len
             && (0..history.targets.len() as u32).filter(is_older).all(is_as_before)
+            && !later.filter(stays).flat_map(ops_of).any(decides_anew)
     }
 }

@@ -351,3 +351,21 @@ meanwhile 6 revert agent1
 "#,
     );
 }
+
+#[test]
+#[should_panic(expected = "! RaceMatters")]
+fn overwriting_a_replacement_keeps_no_word_of_a_separate_cut_away() {
+    play(
+        r#"text "Revenue exist. Belief.\nAttach.\n"
+agent1 quote "[Belief.|Accrue.]"
+kim1 backspace "ex[i|y]st"
+agent1 quote "[Revenue exyst. Accrue.\n|]"
+agent1 quote "[Attach|Permit]"
+agent1 send "[Permit|Further]"
+revert kim1
+agent1 quote "[Further.|Officer.]"
+lee1 splice "[Officer|Defect]"
+revert agent1
+"#,
+    );
+}

@@ -15,9 +15,11 @@ use super::rewrite::Rewrite;
 use super::survey::{Sides, Traced};
 use super::window::Cell;
 use crate::change::Role;
-use crate::checkout::{OpSet, Standing, View};
-use crate::local::{Effect, Link, Op, Operation, RunIx};
-use crate::{Action, Change, ChangeId, Document, Error, Key, Received, Report, RunId, Signature, Spot, Written};
+use crate::checkout::{MarkKind, OpSet, Standing, View};
+use crate::local::{Effect, Link, Op, Operation, RunIx, Slots};
+use crate::{
+    Action, Change, ChangeId, Document, Error, KeptKind, Key, Received, Report, RunId, Signature, Spot, Written,
+};
 
 /// Reading this many characters or operations takes a few milliseconds.
 const HEAVY: u32 = 200_000;
@@ -266,7 +268,16 @@ impl Findings<'_> {
             let mut targets = scene.scope.runs.keys().flat_map(|&run| &history.run(run).targets);
             targets.any(|&target| history.level_among(target, |write| scene.past.saw(op, write)) % 2 == 1)
         };
-        self.kept.retain(|entry| entry.mark.by.iter().any(saw_revert));
+        // An entry names only each author's earliest edit, and of an inherited cover only the heir.
+        let is_covered = |slots: &Slots| {
+            let (view, slot) = (scene.view, slots.first());
+            let covers =
+                view.marks().of_kind(view.fragment(view.point_before(slot).at).marks(), slot.n, MarkKind::Cover);
+            covers.filter(|&op| view.acts(MarkKind::Cover, op)).any(|op| saw_revert(&op))
+        };
+        self.kept.retain(|Named { mark, .. }| {
+            mark.by.iter().any(saw_revert) || (mark.kind == KeptKind::NotRestored && mark.slots.iter().any(is_covered))
+        });
         self.check.clear();
         self
     }

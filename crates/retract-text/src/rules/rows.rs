@@ -88,6 +88,7 @@ impl Sight<'_> {
             // Whoever erases what has been written since their last key begins anew.
             let is_news = |slot: Slot| !self.is_own(slot.chain) && self.written_at(slot) > self.clock(key);
             if self.view.standing(key) != Standing::InEffect
+                || self.has_lost_its_word(key)
                 || written.each().rev().take(MOST_KEYS).any(is_changed)
                 || self.cut_ends(row.first).is_some_and(|ends| ends.into_iter().any(is_news))
             {
@@ -105,6 +106,16 @@ impl Sight<'_> {
             row = Row { first: key, start: row.start.min(place.start), name, ..row };
         }
         row
+    }
+
+    /// Whether a key erased inside a word that someone else has since replaced. Its caret is gone with that.
+    fn has_lost_its_word(&self, key: Op) -> bool {
+        let history = self.view.history;
+        let is_others = |op: Op| !self.is_own(op.chain) && self.clock(op) > self.clock(key) && !self.is_erasure(op);
+        let left = self.cut_ends(key).and_then(|[first, _]| {
+            slot_before(self.view, first).filter(|&it| history.is_row(it, first) && !history.char(it).is_whitespace())
+        });
+        left.is_some_and(|left| self.markers(self.marks_of(left), left.n, MarkKind::Delete).any(is_others))
     }
 
     /// A run's operations from one back to an earlier one.
