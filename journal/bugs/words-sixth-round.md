@@ -9,6 +9,9 @@ The author of these fixes shrank the failures of 1,000 plain and 2,000 full stor
 | A lawyer erased a letter, an agent replaced the word, and the lawyer typed before it. The agent's revert changed nothing. | The old erasure passed for the start of the lawyer's row of keys | `Sight::has_lost_its_word` |
 | `places` left out words that an undo had not brought back | It asked only each author's earliest edit, and only the heir of a cover, whether it had seen the revert | `left_by_undo` |
 
+**Gain.** Small. Of those 2,000 full stories 168 failed before and 163 after the first two fixes, with other fixes between. The counts of fresh seeds stopped at 3,000 of each kind, after 15 minutes.
+Their five lost words (61000353, 61001621, 61001856, 61001925, 61002835) and twelve garbled texts were not traced.
+
 **Cost.** No format changes. An undo reads the effects of the reverts since its own. Speed was not measured.
 
 **Tried in vain.** Counting backspaces as one row although a colleague's words now stand between them (`key_before`). It ended no seed, and made `original` leave a scrap in one.
