@@ -10,7 +10,7 @@ The author of these fixes shrank the failures of 1,000 plain and 2,000 full stor
 | `places` left out words that an undo had not brought back | It asked only each author's earliest edit, and only the heir of a cover, whether it had seen the revert | `left_by_undo` |
 
 **Gain.** Small. Of those 2,000 full stories 168 failed before and 163 after the first two fixes, with other fixes between. The counts of fresh seeds stopped at 3,000 of each kind, after 15 minutes.
-Their five lost words (61000353, 61001621, 61001856, 61001925, 61002835) and twelve garbled texts were not traced.
+Their five lost words (61000353, 61001621, 61001856, 61001925, 61002835) and twelve garbled texts fail in the same way before these fixes, and were not traced.
 
 **Cost.** No format changes. An undo reads the effects of the reverts since its own. Speed was not measured.
 
