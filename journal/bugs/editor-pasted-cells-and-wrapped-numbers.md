@@ -6,4 +6,4 @@
 - **Fix:** a paste keeps its bars where it replaces as many, or the next cells are empty. A number is no marker after a line that runs on and has none of its kind. A search is for an address only with a domain, `@` or `//`.
 - **Test:** `web/tests/cells.test.ts` and `finding.test.ts`
 - **Cost:** nothing.
-- **Not done:** Enter in a heading's cell still parts the table (fixes2-7, in `cells.test.ts`).
+- **Later:** [Enter in a heading's cell](editor-keys-that-parted-tables.md) (fixes2-7).

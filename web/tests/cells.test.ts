@@ -2,6 +2,7 @@
 
 import { expect, test } from "vitest";
 import { World } from "./browser";
+import { openWord } from "./docx";
 
 const world = World.forEachTest();
 const TEXT = "| Item | Fee | Cap |\n| --- | --- | --- |\n| Setup | 100 | 500 |\n| Help | 200 | 900 |\n\nEnd.\n";
@@ -9,6 +10,7 @@ const TEXT = "| Item | Fee | Cap |\n| --- | --- | --- |\n| Setup | 100 | 500 |\n
 test.each([
   ["100 | 500", "c", "200 | 900"],
   ["100 | 500", "x", undefined],
+  ["Help | 200 | 9", "x", undefined],
   ["100 | 500 |\n| Help | 200", "x", undefined],
 ])("pasted cells keep their columns: %j after Ctrl-%s", async (cells, key, over) => {
   const doc = await world.cluster.author("Ines").create("Hire", TEXT);
@@ -21,9 +23,35 @@ test.each([
   await world.agreeOn(TEXT.replace(over ?? cells, `${cells}0`), doc, [ana, ben]);
 });
 
-test.fails("fixes2-7: Enter in a heading's cell leaves the table whole", async () => {
-  const ana = await world.open("Ana", 0, { doc: await world.cluster.author("Ines").create("Hire", TEXT) });
-  await ana.place("Fee");
-  await ana.press("Enter");
-  expect(await ana.text()).toContain("| Cap |\n| --- |");
+test("cells of a Word table that are cut and pasted back are where they were", async () => {
+  const { doc, ana, ben, text } = await openWord(world);
+  await ana.place("Item\nRate", "select");
+  for (const key of ["Control+x", "Control+v", "s"]) await ana.press(key);
+  await world.agreeOn(text.replace("Rate", "Rates"), doc, [ana, ben]);
+});
+
+const SHEET = "<table><tr><td>Oil</td><td>1</td><td>2</td></tr><tr><td>Gas</td><td>3</td><td>4</td></tr></table>";
+const SETUP = "| Setup | 100 | 500 |";
+
+test.for(["\n", "\r\n"])("no key or paste parts a table, with %j for line ends", async (lineEnd) => {
+  const ended = (text: string) => text.replaceAll("\n", lineEnd);
+  const doc = await world.cluster.author("Ines").create("Hire", ended(TEXT));
+  const ana = await world.open("Ana", 0, { doc });
+  for (const [quote, how, keys, old, fresh] of [
+    ["Fee", "after", "Enter A", SETUP, `| A |  |  |\n${SETUP}`],
+    ["Setup", "after", "Control+Alt+2 s", "Setup", "Setups"],
+    ["Setup | 100 | 500", "select", "Delete", `${SETUP}\n`, ""],
+    ["Setup | 100 | 500", "select", "Control+x Control+v", "", ""],
+    ["900 |\n", "after", "Backspace Backspace Backspace", "900 |\n", "9 |"],
+    ["100", "after", "", SETUP, `${SETUP}\n| Oil | 1 | 2 |\n| Gas | 3 | 4 |`],
+  ] as const) {
+    await ana.place("End");
+    await ana.press("Control+a");
+    await ana.paste(TEXT);
+    await ana.place(ended(quote), how);
+    if (keys) for (const key of keys.split(" ")) await ana.press(key);
+    else await ana.paste("Oil\t1\t2\nGas\t3\t4\n", SHEET);
+    expect.soft(await ana.text(), keys).toBe(ended(TEXT.replace(old, fresh)));
+  }
+  await world.agreeOn(await ana.text(), doc, [ana]);
 });

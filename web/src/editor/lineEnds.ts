@@ -2,12 +2,26 @@
 // imported file changes. A "\r" before a break is thus a character of its line: hidden, and moved with the break.
 // A byte order mark likewise stays where it is, before all that is typed.
 
-import { EditorSelection, EditorState, type Extension, type Text, Transaction } from "@codemirror/state";
+import { EditorSelection, EditorState, type Extension, StateField, type Text, Transaction } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 
 /** The first line decides which break new lines get. */
 function breakOf(doc: Text): string {
   return doc.lines > 1 && doc.line(1).text.endsWith("\r") ? "\r\n" : "\n";
+}
+
+/** What was last copied or dragged in this text, with its own breaks, which the clipboard does not keep. */
+const copied = StateField.define<{ text: string }>({ create: () => ({ text: "" }), update: (value) => value });
+
+export function isLastCopy(state: EditorState, text: string): boolean {
+  return text.replaceAll("\r\n", "\n") === state.field(copied).text.replaceAll("\r\n", "\n");
+}
+
+/** A paste of this document's own text gets back the breaks that it had, or it would be no move. */
+function withBreaks(tr: Transaction, text: string): string {
+  const { startState: state } = tr;
+  const isOwn = ["input.paste", "move.drop", "input.drop"].some((it) => tr.isUserEvent(it)) && isLastCopy(state, text);
+  return isOwn ? state.field(copied).text : text.replace(/\r?\n/g, breakOf(state.doc));
 }
 
 function insideBreak(doc: Text, at: number): boolean {
@@ -29,7 +43,7 @@ function wholeBreaks(tr: Transaction) {
     const start = Math.max(startOf(doc), insideBreak(doc, from) ? from - 1 : from);
     const end = Math.max(start, !insideBreak(doc, to) ? to : !text && from === to - 1 ? to + 1 : to - 1);
     // Half a surrogate pair, which a paste can bring, is no character, and every peer would refuse it.
-    const insert = text.replace(/\r?\n/g, breakOf(doc)).replace(/\p{Surrogate}/gu, "\uFFFD");
+    const insert = withBreaks(tr, text).replace(/\p{Surrogate}/gu, "\uFFFD");
     rewritten ||= start !== from || end !== to || insert !== text;
     edits.push({ from: start, to: end, insert });
   });
@@ -57,7 +71,13 @@ export const lineEnds: Extension = [
   EditorState.lineSeparator.of("\n"),
   EditorView.clipboardInputFilter.of((text) => text.replace(/\r\n?/g, "\n")),
   // A line that was copied with no selection is pasted as a line only if it comes back just as it went.
-  EditorView.clipboardOutputFilter.of((text) => text.replace(/^\uFEFF|\r$/g, "")),
+  EditorView.clipboardOutputFilter.of((text, state) => {
+    const { empty, head } = state.selection.main;
+    const end = empty && state.doc.lineAt(head).to < state.doc.length ? "\n" : "";
+    state.field(copied).text = text.replace(/^\uFEFF/, "") + end;
+    return text.replace(/^\uFEFF|\r$/g, "");
+  }),
+  copied,
   EditorView.atomicRanges.of(nextBreak),
   // Filters run from the last to the first.
   EditorState.transactionFilter.of(outsideBreaks),

@@ -37,6 +37,7 @@ import { MEND } from "./markup/racing";
 import { tableKeys } from "./markup/tables";
 import { mendStep } from "./markup/undoing";
 import { richPaste } from "./paste";
+import { pasteBack } from "./pasteBack";
 import { dispatchSteadily } from "./steady";
 import { TableView } from "./tableView";
 
@@ -185,6 +186,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       lastTyped,
       awaitingUndo,
       carriedCaret,
+      pasteBack,
       doc.isWord
         ? [withinLimits, editing, pasting(doc)]
         : doc.isMarkdown

@@ -18,6 +18,9 @@ export interface Cut {
   pasted?: Span;
 }
 
+/** As in `~~**_`. */
+const MOST_MARKS = 5;
+
 interface Range {
   from: number;
   to: number;
@@ -55,6 +58,32 @@ export function isMarkOf(mark: string, text: string): boolean {
 export function isPasteOf(mark: string, changes: ChangeSet): boolean {
   const [only, ...others] = toSplices(changes);
   return only !== undefined && !others.length && isMarkOf(mark, only.insert!);
+}
+
+/**
+ * A cut from amid emphasis leaves the marks behind, and its copy has new ones. Gives such a paste as two changes: the
+ * paste of the cut, and then those marks.
+ */
+export function styledPasteOf(mark: string, changes: ChangeSet): ChangeSet[] | undefined {
+  const [only, ...others] = toSplices(changes);
+  const text = (!others.length && only?.insert) || "";
+  const [start, end] = [text.length - text.trimStart().length, text.trimEnd().length];
+  const marksIn = (stretch: string, pattern: RegExp) => pattern.exec(stretch)![0].length;
+  const opening = marksIn(text.slice(start, start + MOST_MARKS), /^[*_~]*/);
+  const closing = marksIn(text.slice(Math.max(start + opening, end - MOST_MARKS), end), /[*_~]*$/);
+  const added = text.length - parseInt(mark);
+  for (let lead = Math.max(0, added - closing); added > 0 && lead <= Math.min(opening, added); lead++) {
+    const last = end - (added - lead);
+    const insert = text.slice(0, start) + text.slice(start + lead, last) + text.slice(end);
+    if (!isMarkOf(mark, insert)) continue;
+    const bare = fromSplices([{ ...only!, insert }], changes.length);
+    const marks = [
+      { from: only!.at + start, insert: text.slice(start, start + lead) },
+      { from: only!.at + last - lead, insert: text.slice(last, end) },
+    ];
+    return [bare, changeSet(marks, bare.newLength)];
+  }
+  return undefined;
 }
 
 /** A cut that has pieces, as a row of changes in the order of `Cut.parts`. */

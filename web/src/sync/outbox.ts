@@ -7,7 +7,7 @@
 import { ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import type { Edit, Patch, Span } from "../api/live";
 import { BLANK, composeAll, narrowed, replacement, textOf, unwrittenWithin } from "./changes";
-import { type Cut, isPasteOf, partsOfCut, partsOfPaste, spanOf } from "./cuts";
+import { type Cut, isPasteOf, partsOfCut, partsOfPaste, spanOf, styledPasteOf } from "./cuts";
 import { fromPatches, redragged, toEdits, toPatches } from "./moves";
 
 /** A peer that is alone never saves. Past this many, the oldest requests are left to that peer's disk. */
@@ -202,6 +202,11 @@ export class Outbox {
     const { changes, step, cut, pastes = true, part, stored: withheld } = draft;
     if (cut && part === undefined) this.cut = undefined;
     if (changes.empty) return undefined;
+    const styled = part === undefined && draft.pastes && this.cut && styledPasteOf(this.cut.mark, changes);
+    if (styled) {
+      this.drafts.unshift(...styled.map((changes, index) => ({ ...draft, changes, pastes: !index })));
+      return this.freeze(run, text);
+    }
     const source = part === undefined && pastes && this.cut && isPasteOf(this.cut.mark, changes) ? this.cut : undefined;
     const parts = source
       ? partsOfPaste(source.mark, changes)

@@ -2,7 +2,7 @@
 
 import { ChangeSet, type Text } from "@codemirror/state";
 import { narrowed } from "./changes";
-import { isPasteOf } from "./cuts";
+import { isPasteOf, styledPasteOf } from "./cuts";
 import type { Follow } from "./moves";
 import type { Outbox, UndoStep } from "./outbox";
 
@@ -84,7 +84,10 @@ export class UndoStack {
     this.follow(changes);
     const step: UndoStep = continues ? open.step : { spans: [], sent: false, at: 0, alone, cut };
     if (cut) this.clip = { mark: cut, cut: step };
-    else if (this.clip) step.pastes = Boolean(alone && this.unpasted && isPasteOf(this.clip.mark, changes));
+    else if (this.clip)
+      step.pastes = Boolean(
+        alone && this.unpasted && (isPasteOf(this.clip.mark, changes) || styledPasteOf(this.clip.mark, changes)),
+      );
     if (step.pastes) this.clip!.paste = step;
     if (!continues && !isPartOfUndo && this.done.push(step) > MOST_STEPS) this.done.shift();
     if (!isMend) this.undone = [];

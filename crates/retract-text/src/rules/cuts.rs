@@ -39,10 +39,14 @@ pub(super) fn complete(draft: &mut Draft, splice: &Splice, deleted: &str, may_ad
     let Splice { at, delete, insert } = *splice;
     let is_paste = !insert.is_empty();
     let text = if is_paste { insert } else { deleted };
-    if !can_move(text) {
+    let is_whole = can_move(text);
+    // Other words move if they were all of a line, and begin one again.
+    let may_be_line = || is_paste && text.len() > 3 && turns::starts_line(draft.sight(), at as u32);
+    if !is_whole && !may_be_line() {
         return false;
     }
     let half = halves::own(draft.sight(), draft.last(), is_paste, text);
+    let half = half.filter(|cut| is_whole || cut.empties_line(draft.view()));
     match half {
         Some(cut) if is_paste && delete > 0 => {
             splice::write(draft, &Splice { at, delete, insert: "" });
@@ -53,7 +57,7 @@ pub(super) fn complete(draft: &mut Draft, splice: &Splice, deleted: &str, may_ad
         }
         Some(cut) if is_paste && paste(draft, cut, at as u32, may_adjust) => true,
         Some(copy) if !is_paste && move_to_copy(draft, copy, at as u32..(at + delete) as u32, |_, _| ()) => true,
-        _ if is_paste && delete > 0 => false,
+        _ if !is_whole || (is_paste && delete > 0) => false,
         _ => agents_lines(draft, at, text, is_paste),
     }
 }

@@ -5,17 +5,19 @@ use std::collections::BTreeMap;
 use retract_prose::is_line_end;
 
 use super::cuts::can_move;
-use super::sight::{NOBODY, Sight};
+use super::sight::{NOBODY, Sight, in_order};
 use crate::change::Role;
-use crate::checkout::{MarkKind, Standing, View};
+use crate::checkout::{Form, MarkKind, Standing, Stretch, View};
 use crate::draft::Draft;
-use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots, Target};
+use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
 use crate::{AuthorKind, Signature};
 
 /// So many edits may come between the two halves.
 pub(super) const KEYSTROKES: u32 = 50;
 /// An author's last run, and others' open ones, are looked for among so many of the newest.
 const MOST_RUNS: usize = 256;
+/// So many hidden characters may stand between a cut and the edge of its line.
+const MOST_HIDDEN: usize = 4_096;
 
 /// Some lines of one splice that only deleted, or only inserted.
 #[derive(Clone, Copy, Debug)]
@@ -96,6 +98,34 @@ impl Half {
         view.standings_of(self.ops).all(|(standing, ops)| standing == Standing::InEffect || is_aside(ops))
     }
 
+    /// Whether this is a person's cut of all the words of a line, as that read when they cut it.
+    pub fn empties_line(self, view: View) -> bool {
+        let (history, cut, slots) = (view.history, self.first(), self.slots(view));
+        let sight = Sight { view, run: history.chain(cut.chain).run };
+        let was_seen = |op: Op| history.clock(op) < history.clock(cut) && !history.are_concurrent(op, cut);
+        let went_since = |slot: Slot| {
+            let mut deleters = sight.markers(sight.marks_of(slot), slot.n, MarkKind::Delete).peekable();
+            deleters.peek().is_some() && !deleters.any(was_seen)
+        };
+        let did_show = |&(one, slot): &(Stretch, Slot)| {
+            (one.visible || (one.writer == Standing::InEffect && went_since(slot))) && was_seen(history.writer(slot))
+        };
+        let is_blank = |c: char| !is_line_end(c) && (c.is_whitespace() || c == '\u{FEFF}');
+        let is_edge = |from, forward| {
+            let each =
+                sight.walk(from, forward).flat_map(|(one, _)| in_order(one.slots, forward).map(move |it| (one, it)));
+            let text = each.take(MOST_HIDDEN).filter(|(one, slot)| one.form == Form::Text && !slot.is_space());
+            let mut signs = text.filter(|&(_, slot)| !is_blank(history.char(slot)));
+            signs.find(did_show).is_none_or(|(_, slot)| is_line_end(history.char(slot)))
+        };
+        slots.iter().map(|slots| slots.len()).sum::<u32>() > 3
+            && history.written(cut.into()).is_empty()
+            && history.run(sight.run).opening.signature.kind != AuthorKind::Agent
+            && is_edge(view.point_before(slots[0].first()), false)
+            && is_edge(view.point_after(slots[slots.len() - 1].last()), true)
+            && !self.text(view).trim().is_empty()
+    }
+
     /// Takes in the next lines of the same splice.
     pub fn join(&mut self, next: Self) -> bool {
         let joins = next.goes_on && self.ops.join(next.ops);
@@ -121,7 +151,7 @@ pub(crate) fn is_movable(view: View, op: Op) -> bool {
         |row: &[Slots]| [row[0].first(), row[row.len() - 1].last()].iter().any(|&it| is_line_end(history.char(it)));
     (len > 1 && (written == 0 || written == len) && history.chain(op.chain).format > 1)
         && history.run_of(op.chain).opening.role == Role::Edits
-        && (len > LONG || rows.any(is_line) || can_move(&half.text(view)))
+        && (len > LONG || rows.any(is_line) || can_move(&half.text(view)) || half.empties_line(view))
 }
 
 /// The lines that a run has cut, or else pasted, in the last so many edits up to `last`, newest first. Takes the edits
@@ -182,17 +212,24 @@ pub(super) fn own(sight: Sight, last: Op, cuts: bool, text: &str) -> Option<Half
     let run = view.history.run(sight.run);
     let signature = &run.opening.signature;
     let earlier = runs_before(view, (signature.time_ms, run.id)).take_while(|_| flows_on(signature));
-    let earlier = earlier.filter(|&other| {
+    let is_own = |&other: &RunIx| {
         let theirs = &view.history.run(other).opening.signature;
-        theirs.author == signature.author && flows_on(theirs)
-    });
-    let mut ends = [last].into_iter().chain(earlier.map(|run| view.tip(run)));
-    while budget > 0 {
-        if let Some(half) = find(view, lines(view, ends.next()?, cuts, &mut budget), text) {
+        other != sight.run && theirs.author == signature.author && flows_on(theirs)
+    };
+    let mut ends = [last].into_iter().chain(earlier.filter(is_own).map(|run| view.tip(run)));
+    while let Some(end) = (budget > 0).then(|| ends.next()).flatten() {
+        if let Some(half) = find(view, lines(view, end, cuts, &mut budget), text) {
             return Some(half);
         }
     }
-    None
+    // Another tab's run goes on beside this one, whichever began first. Its cut counts if it is newer than this one's last keys.
+    (cuts && flows_on(signature)).then_some(())?;
+    let seq = last.seq.saturating_sub(KEYSTROKES).max(view.history.chain(last.chain).first_seq);
+    let is_recent = |op: Op| sight.clock(op) >= sight.clock(Op { seq, ..last });
+    let tips = runs_before(view, (u64::MAX, crate::RunId(u64::MAX))).filter(is_own).map(|run| view.tip(run));
+    tips.filter(|&tip| is_recent(tip)).find_map(|tip| {
+        find(view, lines(view, tip, true, &mut (KEYSTROKES + 1)), text).filter(|it| is_recent(it.first()))
+    })
 }
 
 /// Whether a run's cuts and copies count in its author's next. Any other is a piece of work that is taken back by itself.

@@ -15,7 +15,7 @@ pub(super) fn write(draft: &mut Draft, pasted: &Splice, cut: &Head) -> bool {
     let Some(cut) = standing_cut(draft.view(), draft.run(), cut) else { return false };
     let (Splice { at, delete, insert }, text) = (*pasted, cut.text(draft.view()));
     // An object of a Word file cannot be typed anew, so the fewest words move with it.
-    let moves = can_move(&text) || text.contains('\u{FFFC}');
+    let moves = can_move(&text) || text.contains('\u{FFFC}') || cut.empties_line(draft.view());
     // A few words are typed anew. Some of those on the clipboard may have left before the cut reached them.
     if !moves && text.len() >= insert.len() {
         return false;

@@ -26,6 +26,14 @@ function isAtEnd({ line, cells }: TableRow, at: number): boolean {
 
 const endOf = ({ cells }: TableRow) => cells.at(-1)!.to;
 
+const hasRowBelow = (doc: Text, { line }: TableRow) => line.to < doc.length && rowAt(doc, line.to + 1) !== undefined;
+
+/** Whole rows that are deleted from amid others take their line end, since an empty line would end the table. */
+function withLineEnd(doc: Text, { from, to }: Stretch): Stretch {
+  const last = from > 0 && doc.lineAt(from).from === from && rowAt(doc, from - 1) && rowAt(doc, to);
+  return { from, to: last && to >= endOf(last) && hasRowBelow(doc, last) ? last.line.to + 1 : to };
+}
+
 /** With the outer bars of the rows that it has all of, and without those of a row that it only touches. */
 function withWholeRows(doc: Text, { from, to }: Stretch): Stretch {
   const [first, last] = [rowAt(doc, from), rowAt(doc, to)];
@@ -65,12 +73,18 @@ function isInLastSpace({ line, cells }: TableRow, at: number): boolean {
 /** Words go into a cell, and a line end or whole rows beside the row. */
 function placed(doc: Text, row: TableRow, at: number, text: string): Edit & { caret: number } {
   const [{ line, cells }, end] = [row, endOf(row)];
+  // Nothing comes between the headings and the line under them.
+  const isHead = !row.isRule && (line.number === 1 || !rowAt(doc, line.from - 1));
+  const above = isHead ? rowAt(doc, line.to + 1)! : row;
   const put = (from: number, insert: string, caret = insert.length) => ({ from, to: from, insert, caret });
   const [lineEnd, isRows] = [doc.line(1).text.endsWith("\r") ? "\r\n" : "\n", ROWS.test(text)];
   const isOwnLines = text.endsWith("\n") && (at === line.from || !text.trim());
-  if (isAtStart(row, at) && (isRows || isOwnLines)) return put(line.from, text.endsWith("\n") ? text : text + lineEnd);
-  if (isRows) return put(end, lineEnd + text.trimEnd());
-  if (/^\r?\n/.test(text)) return put(end, text);
+  if (isAtStart(row, at) && !row.isRule && (isRows || isOwnLines))
+    return put(line.from, text.endsWith("\n") ? text : text + lineEnd);
+  if (isRows) return put(endOf(above), lineEnd + text.trimEnd());
+  if (text === lineEnd && above.isRule && hasRowBelow(doc, above))
+    return put(endOf(above), `${lineEnd}|${"  |".repeat(row.columns)}`, lineEnd.length + 2);
+  if (/^\r?\n/.test(text)) return put(endOf(above), text);
   const last = cells.at(-1)!.words.to;
   const bar = line.text.indexOf("|", last - line.from);
   const hasRoom = row.isRule || cells.length < row.columns;
@@ -104,6 +118,7 @@ function withinBorders(tr: Transaction) {
   tr.changes.iterChanges((from, to, _from, _to, text) => {
     const isKey = tr.isUserEvent("delete.backward") || tr.isUserEvent("delete.forward");
     const edit = { ...(isKey ? { from, to } : withWholeRows(doc, { from, to })), insert: text.toString() };
+    if (!isKey && !edit.insert) Object.assign(edit, withLineEnd(doc, edit));
     // Whoever searches for a bar means it.
     if (tr.isUserEvent("input.replace") && barsIn(doc.sliceString(from, to)).length)
       return void edits.push({ from, to, insert: edit.insert });
@@ -181,8 +196,17 @@ function pastBorders(tr: Transaction) {
   return at === main.head ? tr : [tr, { selection: { anchor: caretAt(doc, at) } }];
 }
 
+/** Backspace from the line below comes into the last cell, or the next one would take the row's bars. */
+function intoLastCell(tr: Transaction) {
+  const { head } = tr.newSelection.main;
+  if (!tr.isUserEvent("delete.backward") || tr.newDoc.lines === tr.startState.doc.lines) return tr;
+  const at = inCell(tr.newDoc, head, 0);
+  return at >= head ? tr : [tr, { selection: { anchor: caretAt(tr.newDoc, at) }, sequential: true }];
+}
+
 /** With the pairing of marks, which must come between its filters. Those run from the last to the first. */
 export const bordersAndPairing: Extension = [
+  EditorState.transactionFilter.of(intoLastCell),
   EditorState.transactionFilter.of(withSameBars),
   pairing,
   EditorState.transactionFilter.of(pastBorders),

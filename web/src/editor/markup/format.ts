@@ -24,6 +24,7 @@ import {
   unplaced,
 } from "./read";
 import { placed, rewrite } from "./rows";
+import { rowAt } from "./tables";
 import { BOLD, ITALIC, linkTo } from "./write";
 
 /** What makes a line a quotation, a list item, a rule or the line under a table's headings, and would not inside marks. */
@@ -140,12 +141,13 @@ const editLink: Command = (view) => {
   return true;
 };
 
-/** Level 0 is plain text. */
+/** Level 0 is plain text. A table's row can be no heading. */
 function setHeading(level: number): StateCommand {
   return ({ state, dispatch }) => {
     if (state.readOnly) return true;
     const changes = state.changes(
       linesOf(state, state.selection.main).map(({ from: start, text }) => {
+        if (rowAt(state.doc, start)) return [];
         const { from, heading } = readLine(text);
         const wanted = level && (text.trim() || state.selection.main.empty) ? `${"#".repeat(level)} ` : "";
         return wanted === heading ? [] : { from: start + from, to: start + from + heading.length, insert: wanted };
